@@ -1,0 +1,3 @@
+//! What tenant code sees of Roost.
+
+pub mod runtime;

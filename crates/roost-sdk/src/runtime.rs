@@ -1,0 +1,199 @@
+//! The contract between classes and whatever hosts them: a node, the simulator or a test.
+//!
+//! A turn reads rows and returns what it would change. It touches nothing itself, so the host
+//! makes a turn atomic by keeping all of its changes or none.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// Milliseconds since the Unix epoch.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Timestamp(pub u64);
+
+impl Timestamp {
+    /// The time from `earlier` to this, or zero if that is later.
+    pub fn since(self, earlier: Self) -> Duration {
+        Duration::from_millis(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl std::ops::Add<Duration> for Timestamp {
+    type Output = Self;
+
+    fn add(self, span: Duration) -> Self {
+        Self(self.0.saturating_add(span.as_millis().try_into().unwrap_or(u64::MAX)))
+    }
+}
+
+/// A tenant's classes, with their types erased.
+pub trait Classes: Send + Sync {
+    fn class(&self, name: &str) -> Option<&ClassInfo>;
+
+    /// Runs one turn. A panic in the handler is caught and returned as [`Failure::Panicked`].
+    fn invoke(&self, invocation: Invocation<'_>) -> Result<Completion, Failure>;
+}
+
+#[derive(Clone, Debug)]
+pub struct ClassInfo {
+    pub name: &'static str,
+    pub schema: u32,
+    /// An object that no turn has written for this long is deleted.
+    pub expire_after: Option<Duration>,
+    pub methods: Vec<MethodInfo>,
+}
+
+impl ClassInfo {
+    pub fn method(&self, name: &str) -> Option<&MethodInfo> {
+        self.methods.iter().find(|method| method.name == name)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct MethodInfo {
+    pub name: &'static str,
+    pub read_only: bool,
+    pub access: Access,
+    /// How long an idempotency key is remembered.
+    pub key_lifetime: Duration,
+}
+
+/// The least trusted caller that a method admits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Timers, messages and effect results only.
+    Internal,
+    Servers,
+    Users,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Caller {
+    /// The holder of a server token, by that token's subject. Empty where tokens are off.
+    Server(String),
+    User(String),
+    Object(Address),
+    /// One of the object's own timers or effects.
+    Itself,
+}
+
+/// An object of the same tenant.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Address {
+    pub class: String,
+    pub id: String,
+}
+
+/// One object's stored state, as of the start of a turn.
+pub trait Rows: Send + Sync {
+    fn get(&self, key: &[u8]) -> Option<Bytes>;
+
+    /// The first `limit` rows of the range, taken in `direction`.
+    fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)>;
+}
+
+pub type KeyRange<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Ascending,
+    Descending,
+}
+
+/// A method's name and its arguments as JSON.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Call {
+    pub method: String,
+    pub args: Bytes,
+}
+
+pub struct Invocation<'a> {
+    pub class: &'a str,
+    pub id: &'a str,
+    pub call: &'a Call,
+    pub caller: &'a Caller,
+    /// Never earlier than the object's last write. Read-only methods do not see it.
+    pub time: Timestamp,
+    /// The schema that `rows` follow, or `None` for an empty object. Older rows are migrated
+    /// first, so even a read-only method may return changes. Newer rows fail the turn.
+    pub schema: Option<u32>,
+    pub rows: Arc<dyn Rows>,
+}
+
+#[derive(Debug)]
+pub struct Completion {
+    /// JSON.
+    pub result: Bytes,
+    pub changes: Changes,
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Changes {
+    /// Drops all rows and timers before the other changes take effect.
+    pub delete: bool,
+    /// `None` removes the row.
+    pub rows: BTreeMap<Bytes, Option<Bytes>>,
+    /// By name. `None` cancels the timer.
+    pub timers: BTreeMap<String, Option<Timer>>,
+    pub messages: Vec<Message>,
+    pub effects: Vec<Effect>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Timer {
+    pub at: Timestamp,
+    pub call: Call,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Message {
+    pub to: Address,
+    pub call: Call,
+    pub reply: Option<Callback>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Effect {
+    pub name: String,
+    /// JSON.
+    pub args: Bytes,
+    /// After this many failures the effect is marked failed and `then` hears of it.
+    pub max_attempts: u32,
+    pub then: Option<Callback>,
+}
+
+/// The method that receives a message's reply or an effect's result.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Callback {
+    pub method: String,
+    /// JSON that is handed back untouched.
+    pub context: Bytes,
+}
+
+impl Callback {
+    /// The call that delivers `outcome`, which is JSON on success.
+    pub fn call(&self, outcome: Result<&[u8], &Failure>) -> Call {
+        todo!("{outcome:?}")
+    }
+}
+
+/// Why a turn changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Failure {
+    Refused {
+        code: String,
+        detail: String,
+    },
+    NoSuchMethod,
+    BadArguments(String),
+    Forbidden(String),
+    /// The turn passed a limit on what it may write or return.
+    TooLarge(String),
+    Panicked(String),
+}
