@@ -1,0 +1,37 @@
+//! The directory's slots. An id's slot depends on the id alone, so it never changes.
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::ids::ObjectKey;
+
+/// Spreads ids over a site's shards. Most shard counts divide it.
+const SPREAD: u64 = 240;
+const PLAIN_GROUPS: u64 = 1024;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Slot {
+    /// Picks the site: the hash of the name after the id's last `@`, or else a small number.
+    pub group: u64,
+    /// Picks the shard within the site.
+    pub spread: u8,
+}
+
+impl Slot {
+    pub fn of(object: &ObjectKey) -> Self {
+        let hash = object.stable_hash();
+        let group = match object.id().rsplit_once('@') {
+            Some((_, site)) => Self::group_of_site(site),
+            None => hash / SPREAD % PLAIN_GROUPS,
+        };
+        Self { group, spread: (hash % SPREAD) as u8 }
+    }
+
+    pub fn group_of_site(name: &str) -> u64 {
+        xxh3_64(name.as_bytes())
+    }
+
+    pub(crate) fn pick<T: Copy>(self, choices: &[T]) -> Option<T> {
+        usize::from(self.spread).checked_rem(choices.len()).map(|position| choices[position])
+    }
+}

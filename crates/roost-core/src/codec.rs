@@ -1,0 +1,27 @@
+//! The one encoding of everything on the wire and on disk.
+//!
+//! It is positional: changing the fields or the order of variants of an encoded type changes the
+//! format, and needs a new [`WIRE_VERSION`] or [`DISK_FORMAT`].
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub const WIRE_VERSION: u16 = 1;
+pub const DISK_FORMAT: u16 = 1;
+
+pub use postcard::Error as DecodeError;
+
+pub fn encode(value: &impl Serialize) -> Bytes {
+    let mut buffer = Vec::with_capacity(64);
+    encode_into(value, &mut buffer);
+    buffer.into()
+}
+
+pub fn encode_into(value: &impl Serialize, buffer: &mut Vec<u8>) {
+    postcard::to_io(value, buffer).expect("encoding into memory cannot fail");
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
+    postcard::from_bytes(bytes)
+}

@@ -1,0 +1,59 @@
+//! What every part of a node may see and add to.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use roost_sdk::runtime::Classes;
+use serde::Serialize;
+
+use crate::cluster::ClusterMap;
+use crate::ids::{Incarnation, NodeId, SiteId};
+use crate::io::{Address, Letter, Output, PeerMessage};
+use crate::time::Now;
+
+pub struct Context {
+    pub me: NodeId,
+    pub incarnation: Incarnation,
+    pub now: Now,
+    pub map: Arc<ClusterMap>,
+    pub classes: Arc<dyn Classes>,
+    pub random: fastrand::Rng,
+    pub counters: Counters,
+    /// For the driver.
+    pub outputs: Vec<Output>,
+    /// For the router.
+    pub letters: VecDeque<(Address, Letter)>,
+}
+
+impl Context {
+    pub fn site(&self) -> SiteId {
+        self.map.node(self.me).site
+    }
+
+    /// Sends on the direct link.
+    pub fn send(&mut self, to: NodeId, message: PeerMessage) {
+        self.outputs.push(Output::Send(to, message));
+    }
+
+    /// Sends by way of the router, which also delivers within this node.
+    pub fn post(&mut self, to: Address, letter: Letter) {
+        self.letters.push_back((to, letter));
+    }
+}
+
+/// Totals since the node started. Each becomes the metric `roost_<name>_total`.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Counters {
+    pub turns: u64,
+    /// Turns that changed an object.
+    pub writes: u64,
+    pub handler_panics: u64,
+    pub timer_failures: u64,
+    pub effect_failures: u64,
+    pub births: u64,
+    pub moves: u64,
+    pub moves_aborted: u64,
+    /// Requests declined for overload.
+    pub shed: u64,
+    pub elections: u64,
+}

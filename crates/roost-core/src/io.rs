@@ -1,0 +1,117 @@
+//! Everything that passes between a node and its driver, and between nodes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roost_sdk::runtime::Call;
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::ClusterMap;
+use crate::ids::{NodeId, ObjectKey, ShardId};
+use crate::owner::{EffectTicket, ShardLetter};
+use crate::request::{Answer, Delivery, Reply, Request, Response, Verdict};
+use crate::route::RouteMessage;
+use crate::shard::ShardMessage;
+use crate::snapshot::SnapshotLetter;
+use crate::storage::{DiskEvent, DiskTask};
+use roost_sdk::runtime::Caller;
+
+/// The driver's name for a client's request or watch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ClientId(pub u64);
+
+pub enum Input {
+    /// Gets exactly one [`Output::Respond`], within 5 s.
+    Request(ClientId, Request),
+    /// Gets an [`Output::Update`] now and after changes, until it is ended.
+    Watch(ClientId, Watch),
+    Unwatch(ClientId),
+    Peer(NodeId, PeerMessage),
+    /// The connection to this node broke or was refused. A hint only: silence has no such sign.
+    LinkDown(NodeId),
+    Disk(DiskEvent),
+    /// The JSON result of an [`Output::RunEffect`], or why it failed.
+    EffectDone(EffectTicket, Result<Bytes, String>),
+    /// Takes effect if it is newer than the node's.
+    Map(Arc<ClusterMap>),
+}
+
+pub enum Output {
+    Respond(ClientId, Response),
+    /// Versions only rise within a watch.
+    Update(ClientId, Answer),
+    /// May be lost, delayed, repeated or reordered.
+    Send(NodeId, PeerMessage),
+    Disk(DiskTask),
+    RunEffect(EffectRun),
+}
+
+/// The driver keeps one for all the clients that watch the same thing.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Watch {
+    pub object: ObjectKey,
+    pub call: Call,
+    pub caller: Caller,
+}
+
+pub struct EffectRun {
+    pub ticket: EffectTicket,
+    pub name: String,
+    /// The same on every run of this effect, and on no other effect.
+    pub key: String,
+    pub args: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// Between members of a shard, which are always linked directly.
+    Shard(ShardMessage),
+    Route(RouteMessage),
+}
+
+/// A link sends its queues in this order, and sheds from the last first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Priority {
+    Lease,
+    Request,
+    Bulk,
+}
+
+impl PeerMessage {
+    pub fn priority(&self) -> Priority {
+        match self {
+            Self::Shard(message) => message.priority(),
+            Self::Route(message) => message.priority(),
+        }
+    }
+}
+
+/// What the router carries, at best effort, between any two places in the cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Letter {
+    Delivery(Delivery),
+    Reply(Reply),
+    Shard(ShardLetter),
+    Snapshot(SnapshotLetter),
+}
+
+impl Letter {
+    pub fn priority(&self) -> Priority {
+        match self {
+            Self::Delivery(_) | Self::Reply(_) => Priority::Request,
+            Self::Shard(letter) => letter.priority(),
+            Self::Snapshot(letter) => letter.priority(),
+        }
+    }
+
+    pub(crate) fn verdict(copy: u64, verdict: Verdict) -> Self {
+        Self::Reply(Reply { copy, verdict, timing: Default::default() })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Address {
+    Node(NodeId),
+    /// Whichever node leads the shard.
+    Shard(ShardId),
+}

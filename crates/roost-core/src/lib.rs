@@ -1,0 +1,29 @@
+//! Roost's decisions, with no I/O, clock or randomness of their own.
+//!
+//! A driver, either a real node or the simulator, feeds a [`Node`] with [`io::Input`]s and acts
+//! on its [`io::Output`]s. From the bottom up:
+//!
+//! - [`storage`]: rows in layers, the write-ahead log and checkpoints.
+//! - [`shard`]: one replicated log and one lease for each shard.
+//! - [`owner`]: what a shard's leader does with it: objects, the directory and moves.
+//! - [`snapshot`]: copies that answer reads away from the owner.
+//! - [`route`]: getting a request to its object and the answer back.
+
+pub mod cluster;
+pub mod codec;
+pub mod collections;
+mod context;
+pub mod ids;
+pub mod io;
+mod node;
+pub mod owner;
+pub mod request;
+pub mod route;
+pub mod shard;
+pub mod snapshot;
+pub mod storage;
+pub mod time;
+pub mod turn;
+
+pub use context::{Context, Counters};
+pub use node::{Node, Start};

@@ -1,0 +1,184 @@
+//! One node: its parts, and the order in which they are driven.
+
+use std::sync::Arc;
+
+use roost_sdk::runtime::Classes;
+
+use crate::cluster::ClusterMap;
+use crate::context::{Context, Counters};
+use crate::ids::{Incarnation, NodeId};
+use crate::io::{Address, Input, Letter, Output, PeerMessage};
+use crate::owner::Owners;
+use crate::route::Router;
+use crate::shard::Shards;
+use crate::snapshot::Snapshots;
+use crate::storage::{Damage, Disk};
+use crate::time::{Instant, Now};
+use crate::turn::{FinishedTurn, Ticket, Turn};
+
+pub struct Start {
+    pub me: NodeId,
+    /// Fresh random bits on every start. They also seed the node's own randomness.
+    pub incarnation: Incarnation,
+    pub map: Arc<ClusterMap>,
+    pub classes: Arc<dyn Classes>,
+    pub disk: Disk,
+    pub now: Now,
+}
+
+/// A driver repeats these steps:
+///
+/// 1. [`handle`](Self::handle) every input that is waiting.
+/// 2. Run some turns, each between [`next_turn`](Self::next_turn) and
+///    [`finish_turn`](Self::finish_turn).
+/// 3. [`flush`](Self::flush), and act on the outputs. All since the last flush is one batch: one
+///    log entry for each shard, one packet for each peer and one sync.
+/// 4. Wait for an input, or until [`wake_at`](Self::wake_at).
+pub struct Node {
+    cx: Context,
+    shards: Shards,
+    owners: Owners,
+    snapshots: Snapshots,
+    router: Router,
+    /// Owners and copies take turns in turn, so neither starves the other.
+    copies_go_first: bool,
+}
+
+impl Node {
+    /// After [`Damage`], the driver sets the disk aside and starts again with an empty one.
+    pub fn start(start: Start) -> Result<Self, Damage> {
+        let Start { me, incarnation, map, classes, disk, now } = start;
+        let mut cx = Context {
+            me,
+            incarnation,
+            now,
+            map,
+            classes,
+            random: fastrand::Rng::with_seed(incarnation.0 as u64),
+            counters: Counters::default(),
+            outputs: Vec::new(),
+            letters: Default::default(),
+        };
+        Ok(Self {
+            shards: Shards::open(&mut cx, disk)?,
+            owners: Owners::default(),
+            snapshots: Snapshots::new(&mut cx),
+            router: Router::new(&mut cx),
+            copies_go_first: false,
+            cx,
+        })
+    }
+
+    pub fn handle(&mut self, now: Now, input: Input) {
+        let Self { cx, shards, owners, snapshots, router, .. } = self;
+        cx.now = now;
+        match input {
+            Input::Request(client, request) => {
+                if let Some(request) = snapshots.on_request(cx, shards, client, request) {
+                    router.on_request(cx, shards, client, request);
+                }
+            }
+            Input::Watch(client, watch) => snapshots.on_watch(cx, shards, client, watch),
+            Input::Unwatch(client) => snapshots.on_unwatch(cx, client),
+            Input::Peer(from, PeerMessage::Shard(message)) => shards.on_message(cx, from, message),
+            Input::Peer(from, PeerMessage::Route(message)) => {
+                router.on_message(cx, shards, from, message);
+            }
+            Input::LinkDown(peer) => {
+                shards.on_link_down(cx, peer);
+                router.on_link_down(cx, shards, peer);
+            }
+            Input::Disk(event) => shards.on_disk(cx, event),
+            Input::EffectDone(ticket, result) => owners.on_effect_done(cx, shards, ticket, result),
+            Input::Map(map) if map.version > cx.map.version => {
+                cx.map = map;
+                shards.on_map(cx);
+            }
+            Input::Map(_) => {}
+        }
+        self.settle();
+    }
+
+    pub fn next_turn(&mut self, now: Now) -> Option<Turn> {
+        let Self { cx, shards, owners, snapshots, copies_go_first, .. } = self;
+        cx.now = now;
+        *copies_go_first = !*copies_go_first;
+        if *copies_go_first {
+            snapshots.next_turn(cx, shards).or_else(|| owners.next_turn(cx, shards))
+        } else {
+            owners.next_turn(cx, shards).or_else(|| snapshots.next_turn(cx, shards))
+        }
+    }
+
+    pub fn finish_turn(&mut self, now: Now, turn: FinishedTurn) {
+        let Self { cx, shards, owners, snapshots, .. } = self;
+        cx.now = now;
+        cx.counters.turns += 1;
+        match turn.ticket {
+            Ticket::Owner(ticket) => owners.finish_turn(cx, shards, ticket, turn.result),
+            Ticket::Snapshot(ticket) => snapshots.finish_turn(cx, shards, ticket, turn.result),
+        }
+    }
+
+    /// Does whatever is due, ends the batch and appends its outputs to `outputs`.
+    pub fn flush(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        self.cx.now = now;
+        self.shards.tick(&mut self.cx);
+        self.router.tick(&mut self.cx, &self.shards);
+        self.settle();
+        self.owners.flush(&mut self.cx, &mut self.shards);
+        self.snapshots.flush(&mut self.cx, &mut self.shards, &mut self.router);
+        self.settle();
+        self.owners.seal(&mut self.shards);
+        self.shards.flush(&mut self.cx);
+        self.settle();
+        self.router.flush(&mut self.cx);
+        outputs.append(&mut self.cx.outputs);
+    }
+
+    /// When to go round again if no input comes. In the past if there is work now.
+    pub fn wake_at(&self) -> Instant {
+        let others =
+            [self.owners.wake_at(&self.cx), self.snapshots.wake_at(), self.router.wake_at()];
+        others.into_iter().flatten().fold(self.shards.wake_at(), Instant::min)
+    }
+
+    pub fn context(&self) -> &Context {
+        &self.cx
+    }
+
+    pub fn shards(&self) -> &Shards {
+        &self.shards
+    }
+
+    pub fn owners(&self) -> &Owners {
+        &self.owners
+    }
+
+    pub fn router(&self) -> &Router {
+        &self.router
+    }
+
+    /// Passes changes of leadership and local letters between the parts until none is left.
+    fn settle(&mut self) {
+        let Self { cx, shards, owners, snapshots, router, .. } = self;
+        while let Some(event) = shards.poll_event() {
+            owners.on_shard_event(cx, shards, event);
+        }
+        while let Some((to, letter)) = router.next_local_letter(cx, shards) {
+            match (to, letter) {
+                (Address::Shard(shard), Letter::Delivery(delivery)) => {
+                    owners.on_delivery(cx, shards, shard, delivery);
+                }
+                (Address::Shard(shard), Letter::Shard(letter)) => {
+                    owners.on_letter(cx, shards, shard, letter);
+                }
+                (_, Letter::Reply(reply)) => router.on_reply(cx, shards, reply),
+                (to, Letter::Snapshot(letter)) => {
+                    snapshots.on_letter(cx, shards, router, to, letter)
+                }
+                (Address::Node(_), Letter::Delivery(_) | Letter::Shard(_)) => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! Time as the driver reports it.
+
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+pub use roost_sdk::runtime::Timestamp;
+use serde::{Deserialize, Serialize};
+
+/// Nanoseconds on one incarnation's monotonic clock, which keeps running through a pause.
+/// It means nothing to another node, which can only echo it.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Instant(pub u64);
+
+impl Add<Duration> for Instant {
+    type Output = Self;
+
+    fn add(self, span: Duration) -> Self {
+        Self(self.0.saturating_add(span.as_nanos().try_into().unwrap_or(u64::MAX)))
+    }
+}
+
+impl Sub for Instant {
+    type Output = Duration;
+
+    /// Zero if `earlier` is in fact later.
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0))
+    }
+}
+
+/// Both clocks, read after the input that they accompany had arrived.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Now {
+    pub instant: Instant,
+    /// May step either way. Nothing's safety rests on it.
+    pub wall: Timestamp,
+}

@@ -1,0 +1,54 @@
+//! One call of tenant code, packed so that it can run without the node.
+//!
+//! A turn owns all that it reads. While a slow handler runs, the driver can go on feeding the node
+//! from another thread, so leases are kept and other objects are served.
+
+use std::sync::Arc;
+
+use roost_sdk::runtime::{Call, Caller, Classes, Completion, Failure, Invocation, Rows};
+
+use crate::ids::ObjectKey;
+use crate::owner::OwnerTicket;
+use crate::snapshot::SnapshotTicket;
+use crate::time::Timestamp;
+
+pub struct Turn {
+    pub object: ObjectKey,
+    pub call: Call,
+    pub(crate) caller: Caller,
+    pub(crate) time: Timestamp,
+    pub(crate) schema: Option<u32>,
+    pub(crate) rows: Arc<dyn Rows>,
+    pub(crate) ticket: Ticket,
+}
+
+/// Who asked for a turn, and what they need to finish it.
+pub(crate) enum Ticket {
+    Owner(OwnerTicket),
+    Snapshot(SnapshotTicket),
+}
+
+pub struct FinishedTurn {
+    pub(crate) ticket: Ticket,
+    pub(crate) result: Result<Completion, Failure>,
+}
+
+impl Turn {
+    pub fn run(self, classes: &dyn Classes) -> FinishedTurn {
+        let result = classes.invoke(Invocation {
+            class: self.object.class(),
+            id: self.object.id(),
+            call: &self.call,
+            caller: &self.caller,
+            time: self.time,
+            schema: self.schema,
+            rows: self.rows,
+        });
+        FinishedTurn { ticket: self.ticket, result }
+    }
+
+    /// Ends the turn without running it.
+    pub fn fail(self, failure: Failure) -> FinishedTurn {
+        FinishedTurn { ticket: self.ticket, result: Err(failure) }
+    }
+}
