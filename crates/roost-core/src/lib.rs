@@ -9,6 +9,7 @@
 //! - [`snapshot`]: copies that answer reads away from the owner.
 //! - [`route`]: getting a request to its object and the answer back.
 
+pub mod bugs;
 pub mod cluster;
 pub mod codec;
 pub mod collections;

@@ -1,0 +1,49 @@
+//! Deliberate bugs, with which the simulator proves that its checks can fail.
+//!
+//! They exist only where debug assertions do. A Cargo feature would not do: building the whole
+//! workspace would switch it on for the server too.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    /// Members acknowledge entries before they are synced.
+    ReplyBeforeSync,
+    QuorumOfTwo,
+    /// A leader answers reads without looking at its lease.
+    UncheckedLease,
+    /// A member votes while a lease that it granted may still run.
+    VoteDuringLease,
+    UnconfirmedVote,
+    /// Recovery ends with its election, without waiting for all five to sync its entry.
+    OneRoundRecovery,
+    /// A reply leaves before the writes that its turn saw are committed.
+    OpenOutputGate,
+    /// An owner applies every copy of a request that a gateway sent twice.
+    ForgottenAttempts,
+    /// An owner applies every retry under an idempotency key.
+    ForgottenKeys,
+    /// A copy answers snapshot reads however old its proof is.
+    UncheckedFreshness,
+}
+
+#[cfg(debug_assertions)]
+thread_local! {
+    static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
+}
+
+impl Bug {
+    /// Gives the bug to every node that this thread drives from now on.
+    #[cfg(debug_assertions)]
+    pub fn plant(self) {
+        PLANTED.set(Some(self));
+    }
+
+    #[cfg(debug_assertions)]
+    pub fn is_planted(self) -> bool {
+        PLANTED.get() == Some(self)
+    }
+
+    #[cfg(not(debug_assertions))]
+    pub const fn is_planted(self) -> bool {
+        false
+    }
+}
