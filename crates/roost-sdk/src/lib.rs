@@ -1,3 +1,36 @@
-//! What tenant code sees of Roost.
+//! What tenant code sees of Roost: classes written as plain Rust, whose objects the cluster keeps
+//! durable, single-writer and near their users.
+//!
+//! A method call is a *turn*. It runs alone and to its end, and a refusal or a panic undoes all of
+//! it. Nothing that it returns, sends or starts leaves the object before its writes are durable.
 
+mod app;
+mod call;
+mod class;
+pub mod edge;
+mod effect;
+pub mod limits;
 pub mod runtime;
+mod state;
+mod turn;
+
+pub use app::App;
+pub use call::{Call, Outcome, Then};
+pub use class::{Class, Refusal, State, owner_of};
+pub use effect::{Effect, EffectError};
+pub use roost_macros::{Refusal, State, class, data};
+pub use runtime::{Caller, Failure, Timestamp};
+pub use state::{Cell, Key, KeyRef, List, Table};
+pub use turn::Turn;
+pub use {http, schemars, serde, serde_json};
+
+/// What the macros' output refers to.
+#[doc(hidden)]
+pub mod glue {
+    pub use crate::call::Members;
+    pub use crate::class::{
+        Audience, ClassDefinition, DEFAULT_KEY_LIFETIME, MethodDefinition, Parameter, Signature,
+        any, codes, encode_result, parse, refused,
+    };
+    pub use crate::state::{Draft, Field};
+}

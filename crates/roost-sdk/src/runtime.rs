@@ -9,11 +9,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+
+use crate::call::Members;
 
 /// Milliseconds since the Unix epoch.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    Serialize,
+    Deserialize,
+    JsonSchema,
 )]
 pub struct Timestamp(pub u64);
 
@@ -172,28 +186,60 @@ pub struct Effect {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Callback {
     pub method: String,
-    /// JSON that is handed back untouched.
+    /// The method's other arguments, as a JSON object.
     pub context: Bytes,
 }
 
 impl Callback {
     /// The call that delivers `outcome`, which is JSON on success.
     pub fn call(&self, outcome: Result<&[u8], &Failure>) -> Call {
-        todo!("{outcome:?}")
+        let outcome = match outcome {
+            Ok(json) => Members::default().with_json("Ok", json),
+            Err(failure) => Members::default().with("Err", failure),
+        };
+        let args = Members::reopen(&self.context).with_json("outcome", &outcome.close());
+        Call { method: self.method.clone(), args: args.close() }
     }
 }
 
 /// Why a turn changed nothing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Failure {
-    Refused {
-        code: String,
-        detail: String,
-    },
+    #[error("{detail}")]
+    Refused { code: String, detail: String },
+    #[error("no such class or method")]
     NoSuchMethod,
+    #[error("{0}")]
     BadArguments(String),
+    #[error("{0}")]
     Forbidden(String),
-    /// The turn passed a limit on what it may write or return.
+    /// The turn passed one of the [`limits`](crate::limits).
+    #[error("{0}")]
     TooLarge(String),
+    #[error("{0}")]
     Panicked(String),
+}
+
+impl Failure {
+    /// The code of a refusal.
+    pub fn refusal(&self) -> Option<&str> {
+        match self {
+            Self::Refused { code, .. } => Some(code),
+            _ => None,
+        }
+    }
+}
+
+impl Rows for BTreeMap<Bytes, Bytes> {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        BTreeMap::get(self, key).cloned()
+    }
+
+    fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
+        let rows = self.range::<[u8], _>(range).map(|(key, value)| (key.clone(), value.clone()));
+        match direction {
+            Direction::Ascending => rows.take(limit).collect(),
+            Direction::Descending => rows.rev().take(limit).collect(),
+        }
+    }
 }

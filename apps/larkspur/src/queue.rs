@@ -1,0 +1,73 @@
+//! A waiting room. Each buyer gets one position for good, and admission goes in that order.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use roost_sdk::{Cell, State, Table, class, data};
+
+use crate::DEFAULT_PAGE;
+
+#[derive(State)]
+pub struct Queue {
+    progress: Cell<Progress>,
+    positions: Table<String, u64>,
+}
+
+#[data]
+#[derive(Default)]
+pub struct Progress {
+    pub joined: u64,
+    /// Never more than `joined`.
+    pub admitted: u64,
+}
+
+#[data]
+pub struct Place {
+    pub position: u64,
+    pub admitted: bool,
+}
+
+/// A first-come, first-served waiting room.
+#[class]
+impl Queue {
+    /// Returns the buyer's position, the same one if they have joined before.
+    #[roost(user = buyer)]
+    pub fn join(&mut self, buyer: String) -> u64 {
+        if let Some(position) = self.positions.get(&buyer) {
+            return position;
+        }
+        let position = self.progress.update(|progress| {
+            progress.joined += 1;
+            progress.joined - 1
+        });
+        self.positions.insert(&buyer, &position);
+        position
+    }
+
+    /// Lets in up to `count` more of those who wait, and returns how many are admitted in all.
+    pub fn admit(&mut self, count: u64) -> u64 {
+        self.progress.update(|progress| {
+            progress.admitted += count.min(progress.joined - progress.admitted);
+            progress.admitted
+        })
+    }
+
+    /// Null for a buyer who has not joined.
+    #[roost(user = buyer)]
+    pub fn position(&self, buyer: String) -> Option<Place> {
+        let position = self.positions.get(&buyer)?;
+        Some(Place { position, admitted: position < self.progress.get().admitted })
+    }
+
+    /// The same for every buyer, so a crowd can share one watch of it.
+    #[roost(users)]
+    pub fn progress(&self) -> Progress {
+        self.progress.get()
+    }
+
+    /// The positions of the buyers whose names sort after `after`, 10,000 by default.
+    pub fn buyers(&self, after: Option<String>, limit: Option<usize>) -> BTreeMap<String, u64> {
+        let names = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+        self.positions.range(names).take(limit.unwrap_or(DEFAULT_PAGE)).collect()
+    }
+}

@@ -1,0 +1,301 @@
+//! A hall's seats. A seat has at most one buyer; holds lapse, and purchases never do.
+//!
+//! A free seat has no row, so no method's cost depends on the size of the hall.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use roost_sdk::{Caller, Cell, Class, Refusal, State, Table, Timestamp, Turn, class, data};
+
+use crate::DEFAULT_PAGE;
+
+/// Servers choose freely, but a user must not keep a hall to themselves.
+const LONGEST_USER_HOLD: Duration = Duration::from_mins(10);
+/// Keeps a turn short when a whole hall lapses at once.
+const LAPSES_PER_TURN: usize = 1_000;
+
+#[derive(State)]
+pub struct SeatMap {
+    hall: Cell<Option<Hall>>,
+    seats: Table<u64, Claim>,
+    /// Every held seat, in the order in which the holds end.
+    lapses: Table<(Timestamp, u64), ()>,
+}
+
+#[data]
+#[derive(Default)]
+struct Hall {
+    seats: u64,
+    held: u64,
+    sold: u64,
+    /// When the timer is due. Never later than the first of `lapses`.
+    next_lapse: Option<Timestamp>,
+}
+
+#[data]
+#[serde(rename_all = "snake_case")]
+enum Claim {
+    Held {
+        buyer: String,
+        until: Timestamp,
+    },
+    /// Held while `order` is paid for. Only that order can sell or release it.
+    Locked {
+        buyer: String,
+        until: Timestamp,
+        order: String,
+    },
+    Sold {
+        buyer: String,
+    },
+}
+
+/// Seat numbers. One that is named twice counts once.
+pub type Seats = BTreeSet<u64>;
+
+#[data]
+pub struct Counts {
+    pub free: u64,
+    pub held: u64,
+    pub sold: u64,
+}
+
+#[data]
+pub struct Seat {
+    pub state: SeatState,
+    pub buyer: Option<String>,
+}
+
+#[data]
+#[serde(rename_all = "snake_case")]
+pub enum SeatState {
+    Free,
+    Held,
+    Sold,
+}
+
+#[data]
+pub struct SoldSeat {
+    pub seat: u64,
+    pub buyer: String,
+}
+
+#[derive(Debug, thiserror::Error, Refusal)]
+pub enum SeatRefusal {
+    #[error("the seat map has been created already")]
+    Exists,
+    #[error("there is no seat {0}")]
+    NoSuchSeat(u64),
+    #[error("seat {0} is taken")]
+    Taken(u64),
+    #[error("the buyer has no live hold on seat {0}")]
+    NotHeld(u64),
+}
+
+type Result<T> = std::result::Result<T, SeatRefusal>;
+
+/// The seats of one hall for one show. Each method acts on all of its seats or on none.
+#[class(name = "seatmap")]
+impl SeatMap {
+    /// Opens a hall whose seats are numbered from 0.
+    pub fn create(&mut self, seats: u64) -> Result<()> {
+        if self.hall.get().is_some() {
+            return Err(SeatRefusal::Exists);
+        }
+        self.hall.set(&Some(Hall { seats, ..Hall::default() }));
+        Ok(())
+    }
+
+    /// Keeps free seats for the buyer for `ttl_ms`, which for a user is cut to ten minutes.
+    #[roost(user = buyer)]
+    pub fn hold(
+        &mut self,
+        turn: &mut Turn<Self>,
+        buyer: String,
+        seats: Seats,
+        ttl_ms: u64,
+    ) -> Result<()> {
+        let mut ttl = Duration::from_millis(ttl_ms);
+        if let Caller::User(_) = turn.caller() {
+            ttl = ttl.min(LONGEST_USER_HOLD);
+        }
+        let until = turn.now() + ttl;
+        let held = Claim::Held { buyer, until };
+        self.change(turn, &seats, Some(held), |seat, claim| match claim {
+            None => Ok(()),
+            Some(_) => Err(SeatRefusal::Taken(seat)),
+        })
+    }
+
+    /// Frees seats that the buyer holds.
+    #[roost(user = buyer)]
+    pub fn release(&mut self, turn: &mut Turn<Self>, buyer: String, seats: Seats) -> Result<()> {
+        self.change(turn, &seats, None, held_by(&buyer, turn.now()))
+    }
+
+    /// Sells seats that the buyer holds. It takes no payment, so users buy through a checkout.
+    pub fn buy(&mut self, turn: &mut Turn<Self>, buyer: String, seats: Seats) -> Result<()> {
+        let sold = Claim::Sold { buyer: buyer.clone() };
+        self.change(turn, &seats, Some(sold), held_by(&buyer, turn.now()))
+    }
+
+    #[roost(users)]
+    pub fn counts(&self) -> Counts {
+        let Hall { seats, held, sold, .. } = self.hall.get().unwrap_or_default();
+        Counts { free: seats - held - sold, held, sold }
+    }
+
+    /// One seat's state, and who has it.
+    pub fn seat(&self, seat: u64) -> Result<Seat> {
+        self.hall_with(seat)?;
+        Ok(match self.seats.get(&seat) {
+            None => Seat { state: SeatState::Free, buyer: None },
+            Some(Claim::Sold { buyer }) => Seat { state: SeatState::Sold, buyer: Some(buyer) },
+            Some(Claim::Held { buyer, .. } | Claim::Locked { buyer, .. }) => {
+                Seat { state: SeatState::Held, buyer: Some(buyer) }
+            }
+        })
+    }
+
+    /// A letter for each seat from `from` on: `.` is free, `h` held and `s` sold. It covers `limit`
+    /// seats, 10,000 at most.
+    #[roost(users)]
+    pub fn chart(&self, from: Option<u64>, limit: Option<usize>) -> String {
+        let from = from.unwrap_or(0);
+        let limit = limit.unwrap_or(DEFAULT_PAGE).min(DEFAULT_PAGE) as u64;
+        let length = self.hall.get().map_or(0, |hall| hall.seats.saturating_sub(from).min(limit));
+        let mut chart = vec!['.'; length as usize];
+        for (seat, claim) in self.seats.range(from..from + length) {
+            chart[(seat - from) as usize] = if claim.until().is_some() { 'h' } else { 's' };
+        }
+        chart.into_iter().collect()
+    }
+
+    /// The sold seats numbered `from` and up, in order: 10,000 unless `limit` says otherwise.
+    pub fn sold(&self, from: Option<u64>, limit: Option<usize>) -> Vec<SoldSeat> {
+        let sold = self.seats.range(from.unwrap_or(0)..).filter_map(|(seat, claim)| match claim {
+            Claim::Sold { buyer } => Some(SoldSeat { seat, buyer }),
+            Claim::Held { .. } | Claim::Locked { .. } => None,
+        });
+        sold.take(limit.unwrap_or(DEFAULT_PAGE)).collect()
+    }
+
+    /// Hands the buyer's holds to an order for the time that its payment may take.
+    #[roost(internal)]
+    pub fn lock(
+        &mut self,
+        turn: &mut Turn<Self>,
+        order: String,
+        buyer: String,
+        seats: Seats,
+        ttl: Duration,
+    ) -> Result<()> {
+        let locked = Claim::Locked { buyer: buyer.clone(), until: turn.now() + ttl, order };
+        self.change(turn, &seats, Some(locked), held_by(&buyer, turn.now()))
+    }
+
+    /// Refused once the order's lock has lapsed.
+    #[roost(internal)]
+    pub fn sell(
+        &mut self,
+        turn: &mut Turn<Self>,
+        order: String,
+        buyer: String,
+        seats: Seats,
+    ) -> Result<()> {
+        self.change(turn, &seats, Some(Claim::Sold { buyer }), locked_by(&order))
+    }
+
+    #[roost(internal)]
+    pub fn unlock(&mut self, turn: &mut Turn<Self>, order: String, seats: Seats) -> Result<()> {
+        self.change(turn, &seats, None, locked_by(&order))
+    }
+
+    #[roost(internal)]
+    fn lapse(&mut self, turn: &mut Turn<Self>) {
+        let Some(mut hall) = self.hall.get() else { return };
+        let due = self.lapses.range(..=(turn.now(), u64::MAX)).take(LAPSES_PER_TURN);
+        for ((until, seat), ()) in due.collect::<Vec<_>>() {
+            self.lapses.remove(&(until, seat));
+            self.seats.remove(&seat);
+            hall.held -= 1;
+        }
+        hall.next_lapse = None;
+        if let Some(((until, _), ())) = self.lapses.iter().next() {
+            hall.wake_by(turn, until);
+        }
+        self.hall.set(&Some(hall));
+    }
+
+    /// Gives each seat the claim `new`, if `allow` accepts its present one. A refusal part of the
+    /// way through undoes the turn, so no seat needs checking beforehand.
+    fn change(
+        &mut self,
+        turn: &mut Turn<Self>,
+        seats: &Seats,
+        new: Option<Claim>,
+        allow: impl Fn(u64, Option<&Claim>) -> Result<()>,
+    ) -> Result<()> {
+        let Some(&highest) = seats.last() else { return Ok(()) };
+        let mut hall = self.hall_with(highest)?;
+        for &seat in seats {
+            let old = self.seats.get(&seat);
+            allow(seat, old.as_ref())?;
+            if let Some(until) = old.as_ref().and_then(Claim::until) {
+                self.lapses.remove(&(until, seat));
+                hall.held -= 1;
+            }
+            let Some(claim) = &new else {
+                self.seats.remove(&seat);
+                continue;
+            };
+            self.seats.insert(&seat, claim);
+            if let Some(until) = claim.until() {
+                self.lapses.insert(&(until, seat), &());
+                hall.held += 1;
+                hall.wake_by(turn, until);
+            } else {
+                hall.sold += 1;
+            }
+        }
+        self.hall.set(&Some(hall));
+        Ok(())
+    }
+
+    fn hall_with(&self, seat: u64) -> Result<Hall> {
+        self.hall.get().filter(|hall| seat < hall.seats).ok_or(SeatRefusal::NoSuchSeat(seat))
+    }
+}
+
+impl Hall {
+    fn wake_by(&mut self, turn: &mut Turn<SeatMap>, deadline: Timestamp) {
+        if self.next_lapse.is_none_or(|next| deadline < next) {
+            self.next_lapse = Some(deadline);
+            turn.set_timer("lapse", deadline, SeatMap::CALL.lapse());
+        }
+    }
+}
+
+impl Claim {
+    /// `None` for a purchase.
+    fn until(&self) -> Option<Timestamp> {
+        match self {
+            Self::Held { until, .. } | Self::Locked { until, .. } => Some(*until),
+            Self::Sold { .. } => None,
+        }
+    }
+}
+
+fn held_by(holder: &str, now: Timestamp) -> impl Fn(u64, Option<&Claim>) -> Result<()> {
+    move |seat, claim| match claim {
+        Some(Claim::Held { buyer, until }) if buyer == holder && now < *until => Ok(()),
+        _ => Err(SeatRefusal::NotHeld(seat)),
+    }
+}
+
+fn locked_by(locker: &str) -> impl Fn(u64, Option<&Claim>) -> Result<()> {
+    move |seat, claim| match claim {
+        Some(Claim::Locked { order, .. }) if order == locker => Ok(()),
+        _ => Err(SeatRefusal::NotHeld(seat)),
+    }
+}

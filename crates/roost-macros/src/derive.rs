@@ -1,0 +1,40 @@
+//! `#[derive(State)]` and `#[derive(Refusal)]`.
+
+use heck::ToSnakeCase;
+use proc_macro2::TokenStream;
+use quote::quote;
+use syn::ext::IdentExt;
+use syn::{Error, ItemEnum, ItemStruct, Result};
+
+pub fn state(item: ItemStruct) -> Result<TokenStream> {
+    let class = &item.ident;
+    let fields = item.fields.iter().map(|field| {
+        let unnamed = || Error::new_spanned(field, "a field is stored under its name: give it one");
+        let ident = field.ident.as_ref().ok_or_else(unnamed)?;
+        let name = ident.unraw().to_string();
+        Ok(quote!(#ident: ::roost_sdk::glue::Field::new(draft, #name).into()))
+    });
+    let fields = fields.collect::<Result<Vec<_>>>()?;
+    Ok(quote! {
+        impl ::roost_sdk::State for #class {
+            fn open(draft: &::std::rc::Rc<::roost_sdk::glue::Draft>) -> Self {
+                Self { #(#fields),* }
+            }
+        }
+    })
+}
+
+pub fn refusal(item: ItemEnum) -> Result<TokenStream> {
+    let refusal = &item.ident;
+    let variants: Vec<_> = item.variants.iter().map(|variant| &variant.ident).collect();
+    let codes: Vec<_> = variants.iter().map(|name| name.to_string().to_snake_case()).collect();
+    Ok(quote! {
+        impl ::roost_sdk::Refusal for #refusal {
+            const CODES: &'static [&'static str] = &[#(#codes),*];
+
+            fn code(&self) -> &'static str {
+                match *self { #(Self::#variants { .. } => #codes),* }
+            }
+        }
+    })
+}

@@ -1,0 +1,235 @@
+//! One method of a class: what its signature says, and the code that calls it with JSON.
+
+use proc_macro2::TokenStream;
+use quote::quote;
+use syn::ext::IdentExt;
+use syn::meta::ParseNestedMeta;
+use syn::{Attribute, Error, Expr, FnArg, Ident, ImplItemFn, Pat, Result, ReturnType, Type};
+
+use crate::doc_comment;
+
+#[derive(Default)]
+pub struct MethodOptions {
+    pub migrate: bool,
+    audience: Audience,
+    key_lifetime: Option<Expr>,
+}
+
+#[derive(Default, PartialEq)]
+enum Audience {
+    Internal,
+    #[default]
+    Servers,
+    Users,
+    Owner,
+    UserNamedBy(Ident),
+}
+
+impl MethodOptions {
+    /// Removes and reads the `#[roost(...)]` attributes, if there are any.
+    pub fn take(attributes: &mut Vec<Attribute>) -> Result<Option<Self>> {
+        let mut options: Option<Self> = None;
+        for attribute in attributes.extract_if(.., |attribute| attribute.path().is_ident("roost")) {
+            attribute.parse_nested_meta(|option| options.get_or_insert_default().read(option))?;
+        }
+        Ok(options)
+    }
+
+    fn read(&mut self, option: ParseNestedMeta) -> Result<()> {
+        match option.path.require_ident()?.to_string().as_str() {
+            "migrate" => self.migrate = true,
+            "key_lifetime" => self.key_lifetime = Some(option.value()?.parse()?),
+            "internal" | "users" | "owner" | "user" if self.audience != Audience::Servers => {
+                return Err(option.error("choose one of `users`, `user`, `owner` and `internal`"));
+            }
+            "internal" => self.audience = Audience::Internal,
+            "users" => self.audience = Audience::Users,
+            "owner" => self.audience = Audience::Owner,
+            "user" => self.audience = Audience::UserNamedBy(option.value()?.parse()?),
+            _ => {
+                let known = "`users`, `user`, `owner`, `internal`, `key_lifetime` or `migrate`";
+                return Err(option.error(format!("expected {known}")));
+            }
+        }
+        Ok(())
+    }
+}
+
+pub struct Method {
+    ident: Ident,
+    doc: String,
+    options: MethodOptions,
+    read_only: bool,
+    takes_turn: bool,
+    arguments: Vec<(Ident, Type)>,
+    output: Type,
+    fallible: bool,
+}
+
+impl Method {
+    pub fn read(function: &ImplItemFn, options: MethodOptions) -> Result<Self> {
+        let signature = &function.sig;
+        if let Some(keyword) = signature.asyncness {
+            let problem = "a turn cannot wait: use a timer, a message or an effect";
+            return Err(Error::new_spanned(keyword, problem));
+        }
+        let Some(receiver) = signature.receiver().filter(|receiver| receiver.reference.is_some())
+        else {
+            return Err(Error::new_spanned(signature, "a method takes `&self` or `&mut self`"));
+        };
+        let read_only = receiver.mutability.is_none();
+
+        let arguments = signature.inputs.iter().skip(1).map(named_argument);
+        let mut arguments = arguments.collect::<Result<Vec<_>>>()?;
+        let takes_turn = arguments.first().is_some_and(|(_, kind)| is_turn(kind));
+        if takes_turn {
+            let (turn, _) = arguments.remove(0);
+            if read_only {
+                let problem = "a read-only method has no turn, so one version gives one answer";
+                return Err(Error::new_spanned(turn, problem));
+            }
+        }
+        if let Some((_, kind)) = arguments.iter().find(|(_, ty)| matches!(ty, Type::Reference(_))) {
+            return Err(Error::new_spanned(kind, "arguments are owned, and the turn comes first"));
+        }
+
+        let returned = match &signature.output {
+            ReturnType::Default => syn::parse_quote!(()),
+            ReturnType::Type(_, returned) => (**returned).clone(),
+        };
+        let success = type_inside(&returned, "Result").cloned();
+        let method = Self {
+            ident: signature.ident.clone(),
+            doc: doc_comment(&function.attrs),
+            options,
+            read_only,
+            takes_turn,
+            arguments,
+            fallible: success.is_some(),
+            output: success.unwrap_or(returned),
+        };
+        if method.awaited().is_some() && method.options.audience != Audience::Internal {
+            let problem = "callers could forge this outcome: add `#[roost(internal)]`";
+            return Err(Error::new_spanned(&method.ident, problem));
+        }
+        Ok(method)
+    }
+
+    /// The `T` of a last argument `outcome: Outcome<T>`, which makes the method a callback.
+    fn awaited(&self) -> Option<&Type> {
+        let (_, kind) = self.arguments.last().filter(|(name, _)| name == "outcome")?;
+        type_inside(kind, "Outcome")
+    }
+
+    pub fn definition(&self) -> TokenStream {
+        let Self { ident, doc, read_only, .. } = self;
+        let name = ident.unraw().to_string();
+        let (names, types): (Vec<_>, Vec<_>) = self.arguments.iter().cloned().unzip();
+        let turn = self.takes_turn.then(|| quote!(&mut ::roost_sdk::Turn::new(invocation, draft),));
+        let refuse = self.fallible.then(|| quote!(.map_err(glue::refused)?));
+        let key_lifetime = match &self.options.key_lifetime {
+            Some(span) => quote!(#span),
+            None => quote!(glue::DEFAULT_KEY_LIFETIME),
+        };
+        let audience = match &self.options.audience {
+            Audience::Internal => quote!(Internal),
+            Audience::Servers => quote!(Servers),
+            Audience::Users => quote!(Users),
+            Audience::Owner => quote!(Owner),
+            Audience::UserNamedBy(user) => {
+                quote!(UserNamedBy(|json| Ok(glue::parse::<Arguments>(json)?.#user.into())))
+            }
+        };
+        let signature = self.signature();
+        quote! {{
+            use ::roost_sdk::glue;
+
+            #[derive(::roost_sdk::serde::Deserialize)]
+            #[serde(crate = "::roost_sdk::serde", deny_unknown_fields)]
+            struct Arguments { #(#names: #types),* }
+
+            glue::MethodDefinition {
+                name: #name,
+                doc: #doc,
+                read_only: #read_only,
+                key_lifetime: #key_lifetime,
+                audience: glue::Audience::#audience,
+                signature: #signature,
+                run: |invocation, draft| {
+                    let arguments: Arguments = glue::parse(&invocation.call.args)?;
+                    glue::encode_result(&state(draft).#ident(#turn #(arguments.#names),*) #refuse)
+                },
+            }
+        }}
+    }
+
+    fn signature(&self) -> TokenStream {
+        if self.options.audience == Audience::Internal {
+            return quote!(None);
+        }
+        let Self { ident, output, .. } = self;
+        let parameters = self.arguments.iter().map(|(name, kind)| {
+            let name = name.unraw().to_string();
+            let required = type_inside(kind, "Option").is_none();
+            quote!(glue::Parameter::new::<#kind>(#name, #required))
+        });
+        let refusals = if self.fallible {
+            // The error type may hide behind an alias, so the compiler is asked for it.
+            let turn = self.takes_turn.then(|| quote!(&mut glue::any(),));
+            let arguments = self.arguments.iter().map(|_| quote!(glue::any()));
+            quote!(glue::codes(|state: &mut Self| state.#ident(#turn #(#arguments),*)))
+        } else {
+            quote!(&[])
+        };
+        quote!(Some(glue::Signature::new::<#output>(vec![#(#parameters),*], #refusals)))
+    }
+
+    pub fn typed_call(&self, class: &Ident) -> TokenStream {
+        let Self { ident, doc, output, .. } = self;
+        let name = ident.unraw().to_string();
+        let (returned, arguments) = match self.awaited() {
+            Some(awaited) => {
+                (quote!(Then::<#class, #awaited>), &self.arguments[..self.arguments.len() - 1])
+            }
+            None => (quote!(Call::<#class, #output>), &self.arguments[..]),
+        };
+        let parameters = arguments.iter().map(|(name, kind)| match kind {
+            Type::Path(kind) if kind.path.is_ident("String") => quote!(#name: &str),
+            kind => quote!(#name: #kind),
+        });
+        let members = arguments.iter().map(|(argument, _)| {
+            let name = argument.unraw().to_string();
+            quote!(.with(#name, &#argument))
+        });
+        quote! {
+            #[doc = #doc]
+            pub fn #ident(&self, #(#parameters),*) -> ::roost_sdk::#returned {
+                ::roost_sdk::#returned::new(#name, ::roost_sdk::glue::Members::default() #(#members)*)
+            }
+        }
+    }
+}
+
+fn named_argument(argument: &FnArg) -> Result<(Ident, Type)> {
+    match argument {
+        FnArg::Typed(argument) if let Pat::Ident(name) = &*argument.pat => {
+            Ok((name.ident.clone(), (*argument.ty).clone()))
+        }
+        _ => Err(Error::new_spanned(argument, "callers pass arguments by name: give it one")),
+    }
+}
+
+fn is_turn(kind: &Type) -> bool {
+    matches!(kind, Type::Reference(borrowed) if type_inside(&borrowed.elem, "Turn").is_some())
+}
+
+/// The `T` of `wrapper<T, ...>`.
+fn type_inside<'a>(kind: &'a Type, wrapper: &str) -> Option<&'a Type> {
+    let Type::Path(kind) = kind else { return None };
+    let last = kind.path.segments.last().filter(|segment| segment.ident == wrapper)?;
+    let syn::PathArguments::AngleBracketed(generics) = &last.arguments else { return None };
+    generics.args.iter().find_map(|generic| match generic {
+        syn::GenericArgument::Type(inner) => Some(inner),
+        _ => None,
+    })
+}

@@ -1,0 +1,84 @@
+//! Calls as values, checked by the compiler against the method that they name.
+
+use std::marker::PhantomData;
+
+use bytes::Bytes;
+use serde::Serialize;
+
+use crate::Failure;
+use crate::runtime::{self, Callback};
+
+/// A call of a method of `C` that returns `R`. [`Class::CALL`](crate::Class::CALL) builds it.
+#[must_use = "a call does nothing until it is sent or scheduled"]
+pub struct Call<C, R> {
+    pub(crate) untyped: runtime::Call,
+    types: PhantomData<fn() -> (C, R)>,
+}
+
+impl<C, R> Call<C, R> {
+    #[doc(hidden)]
+    pub fn new(method: &str, arguments: Members) -> Self {
+        let untyped = runtime::Call { method: method.into(), args: arguments.close() };
+        Self { untyped, types: PhantomData }
+    }
+}
+
+impl<C, R> From<Call<C, R>> for runtime::Call {
+    fn from(call: Call<C, R>) -> Self {
+        call.untyped
+    }
+}
+
+/// A message's reply or an effect's result.
+pub type Outcome<T> = Result<T, Failure>;
+
+/// A call of a method of `C` that still lacks its last argument, `outcome: Outcome<T>`.
+#[must_use = "a callback does nothing until it is given to a message or an effect"]
+pub struct Then<C, T> {
+    pub(crate) callback: Callback,
+    types: PhantomData<fn() -> (C, T)>,
+}
+
+impl<C, T> Then<C, T> {
+    #[doc(hidden)]
+    pub fn new(method: &str, arguments: Members) -> Self {
+        let callback = Callback { method: method.into(), context: arguments.close() };
+        Self { callback, types: PhantomData }
+    }
+}
+
+/// The members of a JSON object that is being written.
+#[derive(Default)]
+pub struct Members(Vec<u8>);
+
+impl Members {
+    /// Continues an object that `close` returned.
+    pub(crate) fn reopen(object: &[u8]) -> Self {
+        let inside = object.strip_prefix(b"{").and_then(|rest| rest.strip_suffix(b"}"));
+        Self(inside.unwrap_or_default().to_vec())
+    }
+
+    pub fn with(self, name: &str, value: &(impl Serialize + ?Sized)) -> Self {
+        self.with_json(name, &to_json(value))
+    }
+
+    pub(crate) fn with_json(mut self, name: &str, json: &[u8]) -> Self {
+        if !self.0.is_empty() {
+            self.0.push(b',');
+        }
+        for part in [&to_json(name), &b":"[..], json] {
+            self.0.extend_from_slice(part);
+        }
+        self
+    }
+
+    pub(crate) fn close(self) -> Bytes {
+        [b"{", &self.0[..], b"}"].concat().into()
+    }
+}
+
+/// Sized exactly, because the host may keep it for long.
+pub(crate) fn to_json(value: &(impl Serialize + ?Sized)) -> Bytes {
+    let json = serde_json::to_vec(value).expect("the value has no JSON form");
+    json.into_boxed_slice().into()
+}

@@ -1,0 +1,165 @@
+//! What a class is, as `#[class]` describes it to an [`App`](crate::App).
+
+use std::fmt::Display;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use schemars::{JsonSchema, Schema, SchemaGenerator};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::runtime::{Access, Invocation};
+use crate::state::Draft;
+use crate::{Caller, Failure, limits};
+
+/// A struct of cells, tables and lists. Derive it.
+pub trait State: Sized {
+    #[doc(hidden)]
+    fn open(draft: &Rc<Draft>) -> Self;
+}
+
+/// State with methods. `#[class]` implements it.
+pub trait Class: State {
+    const NAME: &'static str;
+    type Calls;
+    /// Builds calls for timers, messages, edge handlers and tests: `Cart::CALL.add("tea", 2)`.
+    const CALL: Self::Calls;
+
+    #[doc(hidden)]
+    fn definition() -> ClassDefinition;
+}
+
+/// Why a method said no. The caller gets the code and the text, and nothing changes. Derive it.
+pub trait Refusal: Display {
+    const CODES: &'static [&'static str];
+
+    fn code(&self) -> &'static str;
+}
+
+pub const DEFAULT_KEY_LIFETIME: Duration = Duration::from_mins(15);
+
+pub struct ClassDefinition {
+    pub doc: &'static str,
+    pub schema: u32,
+    pub expire_after: Option<Duration>,
+    pub migrate: fn(&Rc<Draft>, u32),
+    pub methods: Vec<MethodDefinition>,
+}
+
+pub struct MethodDefinition {
+    pub name: &'static str,
+    pub doc: &'static str,
+    pub read_only: bool,
+    pub key_lifetime: Duration,
+    pub audience: Audience,
+    /// `None` for an internal method.
+    pub signature: Option<Signature>,
+    pub run: fn(&Invocation<'_>, &Rc<Draft>) -> Result<Bytes, Failure>,
+}
+
+/// Who may call a method. It never depends on state, so a shared watch can check each watcher.
+pub enum Audience {
+    Internal,
+    Servers,
+    Users,
+    Owner,
+    /// The user whose name the function finds in the arguments.
+    UserNamedBy(fn(&[u8]) -> Result<String, Failure>),
+}
+
+impl Audience {
+    pub(crate) fn access(&self) -> Access {
+        match self {
+            Self::Internal => Access::Internal,
+            Self::Servers => Access::Servers,
+            Self::Users | Self::Owner | Self::UserNamedBy(_) => Access::Users,
+        }
+    }
+
+    pub(crate) fn admit(&self, caller: &Caller, id: &str, args: &[u8]) -> Result<(), Failure> {
+        let objection = match (self, caller) {
+            (Self::Internal, Caller::Server(_) | Caller::User(_)) => {
+                "only timers, messages and effects may call this method"
+            }
+            (Self::Servers, Caller::User(_)) => "this method is closed to users",
+            (Self::Owner, Caller::User(user)) if owner_of(id) != Some(user) => {
+                "this object is not yours: its id must be your name, `~` and a suffix"
+            }
+            (Self::UserNamedBy(named), Caller::User(user)) if named(args)? != *user => {
+                "you may not act as another user"
+            }
+            _ => return Ok(()),
+        };
+        Err(Failure::Forbidden(objection.into()))
+    }
+}
+
+/// The user that an id of the form `USER~SUFFIX` belongs to.
+pub fn owner_of(id: &str) -> Option<&str> {
+    id.rsplit_once('~').map(|(user, _)| user)
+}
+
+type SchemaFn = fn(&mut SchemaGenerator) -> Schema;
+
+pub struct Signature {
+    pub(crate) parameters: Vec<Parameter>,
+    pub(crate) result: SchemaFn,
+    pub(crate) refusals: &'static [&'static str],
+}
+
+impl Signature {
+    pub fn new<R: JsonSchema>(parameters: Vec<Parameter>, codes: &'static [&'static str]) -> Self {
+        Self { parameters, result: SchemaGenerator::subschema_for::<R>, refusals: codes }
+    }
+}
+
+pub struct Parameter {
+    pub(crate) name: &'static str,
+    pub(crate) required: bool,
+    /// Whether `name=123` in a query means the string "123".
+    pub(crate) textual: bool,
+    pub(crate) schema: SchemaFn,
+}
+
+impl Parameter {
+    pub fn new<T: JsonSchema>(name: &'static str, required: bool) -> Self {
+        let inline = schemars::generate::SchemaSettings::default()
+            .with(|settings| settings.inline_subschemas = true);
+        let textual = match inline.into_generator().subschema_for::<T>().get("type") {
+            Some(serde_json::Value::Array(kinds)) => kinds.iter().any(|kind| kind == "string"),
+            kind => kind.is_some_and(|kind| kind == "string"),
+        };
+        Self { name, required, textual, schema: SchemaGenerator::subschema_for::<T> }
+    }
+}
+
+/// The refusal codes of whatever `_method` returns. It is never called.
+pub fn codes<C, T, R: Refusal>(_method: fn(&mut C) -> Result<T, R>) -> &'static [&'static str] {
+    R::CODES
+}
+
+/// Stands for an argument in the closure given to [`codes`].
+pub fn any<T>() -> T {
+    unreachable!("only its type is used")
+}
+
+pub fn refused(refusal: impl Refusal) -> Failure {
+    Failure::Refused { code: refusal.code().into(), detail: refusal.to_string() }
+}
+
+pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Failure> {
+    // serde would also fill a struct from an array, by position.
+    let parsed = match json.trim_ascii_start().first() {
+        None => serde_json::from_slice(b"{}"),
+        Some(b'{') => serde_json::from_slice(json),
+        Some(_) => return Err(Failure::BadArguments("arguments are a JSON object".into())),
+    };
+    parsed.map_err(|error| Failure::BadArguments(error.to_string()))
+}
+
+pub fn encode_result(result: &impl Serialize) -> Result<Bytes, Failure> {
+    let json = crate::call::to_json(result);
+    limits::enforce(json.len(), limits::RESULT_BYTES, "a turn may return");
+    Ok(json)
+}

@@ -1,0 +1,153 @@
+//! Edge handlers: stateless async code behind HTTP routes, run in the caller's site. They may
+//! wait, and they reach state only by calling objects.
+
+mod problem;
+mod router;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use http::header::CONTENT_TYPE;
+use http::{HeaderValue, StatusCode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use problem::Problem;
+pub use router::Route;
+pub(crate) use router::Router;
+
+use crate::call::to_json;
+use crate::runtime::{self, Address};
+use crate::{Call, Caller, Class};
+
+pub type Response = http::Response<Bytes>;
+
+/// How the host lets edge handlers reach objects.
+pub trait Objects: Send + Sync {
+    /// The result is JSON.
+    fn call(&self, call: ObjectCall) -> BoxFuture<'static, Result<Bytes, Problem>>;
+
+    /// A fresh id whose object is born in this site.
+    fn mint_id(&self) -> String;
+}
+
+#[derive(Clone, Debug)]
+pub struct ObjectCall {
+    pub to: Address,
+    pub call: runtime::Call,
+    pub caller: Caller,
+    pub idempotency_key: Option<String>,
+    /// Whether a nearby copy may answer a read-only method.
+    pub snapshot: bool,
+}
+
+/// One request to an edge handler.
+pub struct Edge {
+    request: http::Request<Bytes>,
+    path_parameters: Vec<(String, String)>,
+    caller: Option<Caller>,
+    objects: Arc<dyn Objects>,
+}
+
+impl Edge {
+    pub fn request(&self) -> &http::Request<Bytes> {
+        &self.request
+    }
+
+    /// `None` when a public route is called without a token.
+    pub fn caller(&self) -> Option<&Caller> {
+        self.caller.as_ref()
+    }
+
+    /// The decoded part of the path that matched `{name}`.
+    ///
+    /// # Panics
+    /// If the route has no such parameter.
+    pub fn parameter(&self, name: &str) -> &str {
+        let found = self.path_parameters.iter().find(|(known, _)| known == name);
+        &found.unwrap_or_else(|| panic!("the route has no `{{{name}}}`")).1
+    }
+
+    /// The request's body, read as JSON.
+    pub fn body<T: DeserializeOwned>(&self) -> Result<T, Problem> {
+        serde_json::from_slice(self.request.body()).map_err(|error| {
+            if error.is_data() {
+                Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "bad_arguments", error)
+            } else {
+                Problem::new(StatusCode::BAD_REQUEST, "bad_json", error)
+            }
+        })
+    }
+
+    pub fn mint_id(&self) -> String {
+        self.objects.mint_id()
+    }
+
+    /// Calls an object with the rights of the request's caller. Await it to send it.
+    pub fn call<C: Class, R>(&self, id: &str, call: Call<C, R>) -> EdgeCall<R> {
+        EdgeCall {
+            objects: Arc::clone(&self.objects),
+            to: Address { class: C::NAME.into(), id: id.into() },
+            call: call.untyped,
+            caller: self.caller.clone(),
+            idempotency_key: None,
+            snapshot: false,
+            result: std::marker::PhantomData,
+        }
+    }
+}
+
+#[must_use = "a call is sent when it is awaited"]
+pub struct EdgeCall<R> {
+    objects: Arc<dyn Objects>,
+    to: Address,
+    call: runtime::Call,
+    caller: Option<Caller>,
+    idempotency_key: Option<String>,
+    snapshot: bool,
+    result: std::marker::PhantomData<fn() -> R>,
+}
+
+impl<R> EdgeCall<R> {
+    /// Calls with a server's rights, for a handler that has made its own checks.
+    pub fn trusted(self) -> Self {
+        Self { caller: Some(Caller::Server("edge".into())), ..self }
+    }
+
+    /// Applies the write once, however often it is sent under `key`.
+    pub fn key(self, key: impl Into<String>) -> Self {
+        Self { idempotency_key: Some(key.into()), ..self }
+    }
+
+    /// Lets a nearby copy answer, at most two seconds stale.
+    pub fn snapshot(self) -> Self {
+        Self { snapshot: true, ..self }
+    }
+}
+
+impl<R: DeserializeOwned> IntoFuture for EdgeCall<R> {
+    type Output = Result<R, Problem>;
+    type IntoFuture = BoxFuture<'static, Self::Output>;
+
+    fn into_future(self) -> Self::IntoFuture {
+        let Self { objects, to, call, caller, idempotency_key, snapshot, .. } = self;
+        Box::pin(async move {
+            let caller = caller.ok_or_else(Problem::no_token)?;
+            let call = ObjectCall { to, call, caller, idempotency_key, snapshot };
+            serde_json::from_slice(&objects.call(call).await?).map_err(Problem::handler_failed)
+        })
+    }
+}
+
+/// A 200 response.
+pub fn respond(content_type: &'static str, body: impl Into<Bytes>) -> Response {
+    let mut response = Response::new(body.into());
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
+}
+
+/// A 200 response with a JSON body.
+pub fn json(body: &impl Serialize) -> Response {
+    respond("application/json", to_json(body))
+}

@@ -1,0 +1,117 @@
+//! Finds a request's edge handler, and checks its caller before the handler runs.
+
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use http::{Method, StatusCode};
+use percent_encoding::percent_decode_str;
+
+use super::{Edge, Objects, Problem, Response};
+use crate::app::panic_message;
+use crate::{Caller, Failure};
+
+const RESERVED_PREFIXES: [&str; 4] = ["v1", "healthz", "metrics", "console"];
+
+/// A method and a path such as `/sales/{sale}`. Only servers may call it until it is opened.
+pub struct Route {
+    method: Method,
+    path: &'static str,
+    audience: Audience,
+}
+
+#[derive(Clone, Copy)]
+enum Audience {
+    Servers,
+    Users,
+    Anyone,
+}
+
+impl Route {
+    pub fn new(method: Method, path: &'static str) -> Self {
+        Self { method, path, audience: Audience::Servers }
+    }
+
+    pub fn get(path: &'static str) -> Self {
+        Self::new(Method::GET, path)
+    }
+
+    pub fn post(path: &'static str) -> Self {
+        Self::new(Method::POST, path)
+    }
+
+    /// Admits any user with a token.
+    pub fn users(self) -> Self {
+        Self { audience: Audience::Users, ..self }
+    }
+
+    /// Admits anyone, with a token or without.
+    pub fn public(self) -> Self {
+        Self { audience: Audience::Anyone, ..self }
+    }
+}
+
+type Handler = dyn Fn(Edge) -> BoxFuture<'static, Result<Response, Problem>> + Send + Sync;
+
+#[derive(Default)]
+pub(crate) struct Router(std::collections::HashMap<Method, Paths>);
+
+type Paths = matchit::Router<(Audience, Arc<Handler>)>;
+
+impl Router {
+    pub fn insert<F>(&mut self, route: Route, handler: impl Fn(Edge) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Result<Response, Problem>> + Send + 'static,
+    {
+        let Route { method, path, audience } = route;
+        let prefix = path.strip_prefix('/').and_then(|rest| rest.split('/').next());
+        assert!(
+            prefix.is_some_and(|prefix| !RESERVED_PREFIXES.contains(&prefix)),
+            "the route `{path}` must start with `/` and lie outside Roost's own paths"
+        );
+        let handler: Arc<Handler> = Arc::new(move |edge| handler(edge).boxed());
+        let inserted = self.0.entry(method).or_default().insert(path, (audience, handler));
+        inserted.unwrap_or_else(|error| panic!("the route `{path}` cannot be added: {error}"));
+    }
+
+    pub fn serve(
+        &self,
+        request: http::Request<Bytes>,
+        caller: Option<Caller>,
+        objects: Arc<dyn Objects>,
+    ) -> BoxFuture<'static, Response> {
+        let found = self.find(Edge { request, path_parameters: Vec::new(), caller, objects });
+        let handled = AssertUnwindSafe(async move {
+            let (handler, edge) = found?;
+            handler(edge).await
+        });
+        Box::pin(handled.catch_unwind().map(|ended| {
+            ended
+                .unwrap_or_else(|panic| Err(Problem::handler_failed(panic_message(&*panic))))
+                .unwrap_or_else(Problem::into_response)
+        }))
+    }
+
+    fn find(&self, mut edge: Edge) -> Result<(Arc<Handler>, Edge), Problem> {
+        let paths = self.0.get(edge.request.method());
+        let Some(matched) = paths.and_then(|paths| paths.at(edge.request.uri().path()).ok()) else {
+            return Err(Problem::new(StatusCode::NOT_FOUND, "not_found", "no route matches"));
+        };
+        let (audience, handler) = matched.value;
+        match (audience, &edge.caller) {
+            (Audience::Servers | Audience::Users, None) => return Err(Problem::no_token()),
+            (Audience::Servers, Some(Caller::User(_))) => {
+                return Err(Failure::Forbidden("this route is closed to users".into()).into());
+            }
+            _ => {}
+        }
+        for (name, encoded) in matched.params.iter() {
+            let value = percent_decode_str(encoded).decode_utf8();
+            let value = value.map_err(|why| Problem::new(StatusCode::BAD_REQUEST, "bad_path", why));
+            edge.path_parameters.push((name.into(), value?.into()));
+        }
+        Ok((Arc::clone(handler), edge))
+    }
+}

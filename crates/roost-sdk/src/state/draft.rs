@@ -1,0 +1,120 @@
+//! A turn's changes so far, laid over the stored rows so that it reads its own writes.
+
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::limits;
+use crate::runtime::{Call, Callback, Changes, Direction, Effect, KeyRange, Message, Rows, Timer};
+
+/// Counted for each row, timer, message and effect, so that tiny ones are limited too.
+const ITEM_OVERHEAD_BYTES: usize = 16;
+
+pub struct Draft {
+    stored: Arc<dyn Rows>,
+    changes: RefCell<Changes>,
+    read_bytes: Cell<usize>,
+    written_bytes: Cell<usize>,
+}
+
+impl Draft {
+    pub(crate) fn new(stored: Arc<dyn Rows>) -> Self {
+        let (read_bytes, written_bytes) = Default::default();
+        Self { stored, changes: RefCell::default(), read_bytes, written_bytes }
+    }
+
+    pub(crate) fn take_changes(&self) -> Changes {
+        self.changes.take()
+    }
+
+    pub(crate) fn get(&self, key: &[u8]) -> Option<Bytes> {
+        let changes = self.changes.borrow();
+        match changes.rows.get(key) {
+            Some(written) => written.clone(),
+            None if changes.delete => None,
+            None => self.stored.get(key),
+        }
+    }
+
+    /// Stored rows, without this turn's writes.
+    pub(crate) fn scan(
+        &self,
+        range: KeyRange,
+        from: Direction,
+        limit: usize,
+    ) -> Vec<(Bytes, Bytes)> {
+        if self.changes.borrow().delete {
+            return Vec::new();
+        }
+        self.stored.scan(range, from, limit)
+    }
+
+    /// The first row of the range that this turn wrote or removed.
+    pub(crate) fn first_written(
+        &self,
+        range: KeyRange,
+        direction: Direction,
+    ) -> Option<(Bytes, Option<Bytes>)> {
+        let changes = self.changes.borrow();
+        let mut written = changes.rows.range::<[u8], _>(range);
+        let first = match direction {
+            Direction::Ascending => written.next(),
+            Direction::Descending => written.next_back(),
+        };
+        first.map(|(key, value)| (key.clone(), value.clone()))
+    }
+
+    pub(crate) fn set_row(&self, key: Bytes, value: Option<Bytes>) {
+        let size = |value: &Option<Bytes>| value.as_ref().map_or(0, Bytes::len);
+        let (key_bytes, value_bytes) = (key.len(), size(&value));
+        if let Some(replaced) = self.changes.borrow_mut().rows.insert(key, value) {
+            let freed = key_bytes + size(&replaced) + ITEM_OVERHEAD_BYTES;
+            self.written_bytes.update(|bytes| bytes - freed);
+        }
+        self.count_write(key_bytes + value_bytes);
+    }
+
+    pub(crate) fn set_timer(&self, name: &str, timer: Option<Timer>) {
+        limits::enforce(name.len(), limits::KEY_BYTES, "a timer's name may take");
+        self.count_write(name.len() + timer.as_ref().map_or(0, |timer| call_bytes(&timer.call)));
+        self.changes.borrow_mut().timers.insert(name.into(), timer);
+    }
+
+    pub(crate) fn push_message(&self, message: Message) {
+        let Message { to, call, reply } = &message;
+        limits::enforce(to.id.len(), limits::KEY_BYTES, "an id may take");
+        self.count_write(to.id.len() + call_bytes(call) + callback_bytes(reply));
+        self.changes.borrow_mut().messages.push(message);
+    }
+
+    pub(crate) fn push_effect(&self, effect: Effect) {
+        self.count_write(effect.args.len() + callback_bytes(&effect.then));
+        self.changes.borrow_mut().effects.push(effect);
+    }
+
+    pub(crate) fn delete_object(&self) {
+        let mut changes = self.changes.borrow_mut();
+        changes.delete = true;
+        changes.rows.clear();
+        changes.timers.clear();
+    }
+
+    pub(crate) fn count_read(&self, bytes: usize) {
+        self.read_bytes.update(|read| read + bytes + ITEM_OVERHEAD_BYTES);
+        limits::enforce(self.read_bytes.get(), limits::READ_BYTES, "a turn may read");
+    }
+
+    fn count_write(&self, bytes: usize) {
+        self.written_bytes.update(|written| written + bytes + ITEM_OVERHEAD_BYTES);
+        limits::enforce(self.written_bytes.get(), limits::WRITE_BYTES, "a turn may write");
+    }
+}
+
+fn call_bytes(call: &Call) -> usize {
+    call.method.len() + call.args.len()
+}
+
+fn callback_bytes(callback: &Option<Callback>) -> usize {
+    callback.as_ref().map_or(0, |callback| callback.method.len() + callback.context.len())
+}

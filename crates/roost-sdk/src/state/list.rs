@@ -1,0 +1,44 @@
+//! A stored sequence that only grows.
+
+use std::marker::PhantomData;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::Field;
+
+/// An append-only sequence with one row for each item, and one for its length.
+pub struct List<T>(Field, PhantomData<T>);
+
+impl<T> From<Field> for List<T> {
+    fn from(field: Field) -> Self {
+        Self(field, PhantomData)
+    }
+}
+
+impl<T: Serialize + DeserializeOwned> List<T> {
+    pub fn len(&self) -> u64 {
+        self.0.get(&()).unwrap_or(0)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn get(&self, position: u64) -> Option<T> {
+        self.0.get(&position)
+    }
+
+    /// Appends `item` and returns its position, counting from 0.
+    pub fn push(&mut self, item: &T) -> u64 {
+        let position = self.len();
+        self.0.set(&position, item);
+        self.0.set(&(), &(position + 1));
+        position
+    }
+
+    /// The items at `position` and after, read as they are asked for.
+    pub fn iter_from(&self, position: u64) -> impl DoubleEndedIterator<Item = T> {
+        self.0.range(position..).map(|(_, item)| item)
+    }
+}

@@ -1,0 +1,19 @@
+//! An object's state: cells, tables and lists over ordered rows. A turn pays for the rows that it
+//! touches, whatever the object's size.
+//!
+//! A row's key is its field's name, a zero byte and the encoded table key. Its value is JSON.
+
+mod cell;
+mod draft;
+mod field;
+mod key;
+mod list;
+mod scan;
+mod table;
+
+pub use cell::Cell;
+pub use draft::Draft;
+pub use field::Field;
+pub use key::{Key, KeyRef};
+pub use list::List;
+pub use table::Table;

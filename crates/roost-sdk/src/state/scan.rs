@@ -1,0 +1,101 @@
+//! Walks a range of rows from either end, merging the turn's writes with what is stored. It
+//! fetches in growing batches, so stopping early is cheap.
+
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
+use std::vec;
+
+use bytes::Bytes;
+
+use super::Draft;
+use crate::runtime::{Direction, KeyRange};
+
+const FIRST_BATCH_ROWS: usize = 4;
+const MAX_BATCH_ROWS: usize = 256;
+
+pub struct Scan<'a> {
+    draft: &'a Draft,
+    /// The part of the range that has not been walked yet.
+    start: Bound<Bytes>,
+    end: Bound<Bytes>,
+    batch: Option<Batch>,
+}
+
+/// The next stored rows at one end of the range.
+struct Batch {
+    direction: Direction,
+    rows: vec::IntoIter<(Bytes, Bytes)>,
+    /// How many rows to fetch after these, or `None` if no more are stored.
+    next_size: Option<usize>,
+}
+
+impl<'a> Scan<'a> {
+    pub fn new(draft: &'a Draft, start: Bound<Bytes>, end: Bound<Bytes>) -> Self {
+        Self { draft, start, end, batch: None }
+    }
+
+    fn step(&mut self, direction: Direction) -> Option<(Bytes, Bytes)> {
+        loop {
+            let range = remaining(&self.start, &self.end)?;
+            let stored = refill(&mut self.batch, self.draft, range, direction);
+            let written = self.draft.first_written(range, direction);
+            let order = stored.as_slice().first().map(|(stored, _)| match (&written, direction) {
+                (None, _) => std::cmp::Ordering::Less,
+                (Some((written, _)), Direction::Ascending) => stored.cmp(written),
+                (Some((written, _)), Direction::Descending) => written.cmp(stored),
+            });
+            // On a tie the stored row is taken too, and the written one hides it.
+            let taken = order.filter(|order| order.is_le()).and_then(|_| stored.next());
+            let (key, value) = match order {
+                Some(std::cmp::Ordering::Less) => taken.map(|(key, value)| (key, Some(value)))?,
+                _ => written?,
+            };
+            match direction {
+                Direction::Ascending => self.start = Excluded(key.clone()),
+                Direction::Descending => self.end = Excluded(key.clone()),
+            }
+            if let Some(value) = value {
+                return Some((key, value));
+            }
+        }
+    }
+}
+
+fn refill<'b>(
+    batch: &'b mut Option<Batch>,
+    draft: &Draft,
+    range: KeyRange,
+    direction: Direction,
+) -> &'b mut vec::IntoIter<(Bytes, Bytes)> {
+    batch.take_if(|batch| batch.direction != direction);
+    let empty = || Batch { direction, rows: Default::default(), next_size: Some(FIRST_BATCH_ROWS) };
+    let batch = batch.get_or_insert_with(empty);
+    if let Some(size) = batch.next_size.filter(|_| batch.rows.len() == 0) {
+        batch.rows = draft.scan(range, direction, size).into_iter();
+        batch.next_size = (batch.rows.len() == size).then(|| MAX_BATCH_ROWS.min(size * 4));
+    }
+    &mut batch.rows
+}
+
+/// `None` once the bounds have met, because ordered maps panic on a backward range.
+fn remaining<'b>(start: &'b Bound<Bytes>, end: &'b Bound<Bytes>) -> Option<KeyRange<'b>> {
+    let open = match (start, end) {
+        (Unbounded, _) | (_, Unbounded) => true,
+        (Included(start), Included(end)) => start <= end,
+        (Included(start) | Excluded(start), Included(end) | Excluded(end)) => start < end,
+    };
+    open.then(|| (start.as_ref().map(|key| &key[..]), end.as_ref().map(|key| &key[..])))
+}
+
+impl Iterator for Scan<'_> {
+    type Item = (Bytes, Bytes);
+
+    fn next(&mut self) -> Option<Self::Item> {
+        self.step(Direction::Ascending)
+    }
+}
+
+impl DoubleEndedIterator for Scan<'_> {
+    fn next_back(&mut self) -> Option<Self::Item> {
+        self.step(Direction::Descending)
+    }
+}

@@ -1,0 +1,80 @@
+//! What a writing method can do besides change its state. All of it commits with the turn's
+//! writes, or not at all.
+
+use std::marker::PhantomData;
+
+use crate::call::to_json;
+use crate::runtime::{self, Address, Callback, Invocation, Message, Timer};
+use crate::state::Draft;
+use crate::{Call, Caller, Class, Effect, Then, Timestamp};
+
+/// One call of a writing method of `C`.
+pub struct Turn<'a, C> {
+    invocation: &'a Invocation<'a>,
+    draft: &'a Draft,
+    class: PhantomData<C>,
+}
+
+impl<'a, C> Turn<'a, C> {
+    #[doc(hidden)]
+    pub fn new(invocation: &'a Invocation<'a>, draft: &'a Draft) -> Self {
+        Self { invocation, draft, class: PhantomData }
+    }
+
+    pub fn id(&self) -> &'a str {
+        self.invocation.id
+    }
+
+    pub fn caller(&self) -> &'a Caller {
+        self.invocation.caller
+    }
+
+    /// Fixed for the turn, and never earlier than the object's last write.
+    pub fn now(&self) -> Timestamp {
+        self.invocation.time
+    }
+
+    /// Makes `call` once, no earlier than `at`. Replaces any timer of the same name.
+    pub fn set_timer<R>(&mut self, name: &str, at: Timestamp, call: Call<C, R>) {
+        self.draft.set_timer(name, Some(Timer { at, call: call.untyped }));
+    }
+
+    pub fn cancel_timer(&mut self, name: &str) {
+        self.draft.set_timer(name, None);
+    }
+
+    /// Makes `call` on another object: once, and in order with this object's other messages to it.
+    pub fn send<To: Class, R>(&mut self, id: &str, call: Call<To, R>) {
+        self.post(id, call, None);
+    }
+
+    /// Like [`send`](Self::send), and `then` receives the result or the refusal.
+    pub fn ask<To: Class, R>(&mut self, id: &str, call: Call<To, R>, then: Then<C, R>) {
+        self.post(id, call, Some(then.callback));
+    }
+
+    /// Runs `effect` at least once, after this turn is durable.
+    pub fn run<E: Effect>(&mut self, effect: E) {
+        self.start(effect, None);
+    }
+
+    /// Like [`run`](Self::run), and `then` receives the result, once.
+    pub fn run_then<E: Effect>(&mut self, effect: E, then: Then<C, E::Output>) {
+        self.start(effect, Some(then.callback));
+    }
+
+    /// Drops the object's state and timers. Its messages and effects still go out.
+    pub fn delete(&mut self) {
+        self.draft.delete_object();
+    }
+
+    fn post<To: Class, R>(&mut self, id: &str, call: Call<To, R>, reply: Option<Callback>) {
+        let to = Address { class: To::NAME.into(), id: id.into() };
+        self.draft.push_message(Message { to, call: call.untyped, reply });
+    }
+
+    fn start<E: Effect>(&mut self, effect: E, then: Option<Callback>) {
+        let (name, args) = (E::NAME.into(), to_json(&effect));
+        self.draft.push_effect(runtime::Effect { name, args, max_attempts: E::MAX_ATTEMPTS, then });
+    }
+}
