@@ -1,0 +1,5 @@
+//! The node as clients see it.
+
+mod reply;
+
+pub use reply::{Body, Problem, Response, json, response, stream};

@@ -1,0 +1,137 @@
+//! Responses, and errors as `application/problem+json`.
+
+use std::borrow::Cow;
+use std::io;
+
+use bytes::Bytes;
+use futures_util::{Stream, TryStreamExt};
+use http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use http::{HeaderValue, StatusCode};
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{BodyExt, Either, Full, StreamBody};
+use hyper::body::Frame;
+use roost_core::ids::Version;
+use roost_core::request::{self, Answer, Outcome};
+use roost_sdk::runtime::Failure;
+use serde::Serialize;
+
+pub type Body = Either<Full<Bytes>, UnsyncBoxBody<Bytes, io::Error>>;
+pub type Response = http::Response<Body>;
+
+pub fn response(content_type: &'static str, body: impl Into<Bytes>) -> Response {
+    typed(content_type, Either::Left(Full::new(body.into())))
+}
+
+pub fn json(value: &impl Serialize) -> Response {
+    response("application/json", serde_json::to_vec(value).expect("replies have string keys"))
+}
+
+/// An error in `chunks` breaks the response off, so the client cannot take it for whole.
+pub fn stream(
+    content_type: &'static str,
+    chunks: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
+) -> Response {
+    typed(content_type, Either::Right(StreamBody::new(chunks.map_ok(Frame::data)).boxed_unsync()))
+}
+
+fn typed(content_type: &'static str, body: Body) -> Response {
+    let mut response = Response::new(body);
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
+}
+
+/// Why a request failed.
+#[derive(Clone, Debug, Serialize, thiserror::Error)]
+#[error("{code}: {detail}")]
+pub struct Problem {
+    pub status: u16,
+    pub code: Cow<'static, str>,
+    pub detail: String,
+    pub retryable: bool,
+    /// `not_applied` or `unknown`.
+    pub outcome: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version: Option<Version>,
+}
+
+impl Problem {
+    /// A request that changed nothing. It is retryable if the status is 429 or 503.
+    pub fn new(status: u16, code: impl Into<Cow<'static, str>>, detail: impl ToString) -> Self {
+        Self {
+            status,
+            code: code.into(),
+            detail: detail.to_string(),
+            retryable: matches!(status, 429 | 503),
+            outcome: "not_applied",
+            version: None,
+        }
+    }
+
+    #[must_use]
+    pub fn with_outcome(mut self, outcome: Outcome) -> Self {
+        if outcome == Outcome::Unknown {
+            self.outcome = "unknown";
+        }
+        self
+    }
+
+    /// The result and version of a response from the core, if it is a success.
+    pub fn check(response: request::Response) -> Result<(Bytes, Version), Self> {
+        match response.answer {
+            Ok(answer) => Self::check_answer(answer),
+            Err((problem, outcome)) => Err(Self::from(problem).with_outcome(outcome)),
+        }
+    }
+
+    pub(crate) fn check_answer(answer: Answer) -> Result<(Bytes, Version), Self> {
+        match answer.result {
+            Ok(result) => Ok((result, answer.version)),
+            Err(failure) => Err(Self { version: Some(answer.version), ..failure.into() }),
+        }
+    }
+
+    pub(crate) fn to_json(&self) -> String {
+        serde_json::to_string(self).expect("a problem has string keys")
+    }
+}
+
+impl From<Failure> for Problem {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::Refused { code, detail } => Self::new(409, code, detail),
+            Failure::NoSuchMethod => Self::new(404, "no_such_method", "no such method"),
+            Failure::BadArguments(detail) => Self::new(422, "bad_arguments", detail),
+            Failure::Forbidden(detail) => Self::new(403, "forbidden", detail),
+            Failure::TooLarge(detail) => Self::new(413, "too_large", detail),
+            // A panic's message may quote the object's state, so only the log has it.
+            Failure::Panicked(_) => Self::new(500, "handler_failed", "see the owner's log"),
+        }
+    }
+}
+
+impl From<request::Problem> for Problem {
+    fn from(problem: request::Problem) -> Self {
+        use request::Problem::{KeyReused, KeySuperseded, Overloaded, Unavailable};
+        match problem {
+            Overloaded => Self::new(429, "overloaded", "too much is waiting; try again shortly"),
+            Unavailable => Self::new(503, "unavailable", "the owner did not answer in time"),
+            KeyReused => Self::new(422, "key_reused", "the key was first used for another call"),
+            KeySuperseded => Self::new(422, "key_superseded", "the key has a higher sequence now"),
+        }
+    }
+}
+
+impl From<Problem> for Response {
+    fn from(problem: Problem) -> Self {
+        let mut response = response("application/problem+json", problem.to_json());
+        *response.status_mut() =
+            StatusCode::from_u16(problem.status).expect("a three-digit status");
+        if problem.retryable {
+            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        if problem.status == 401 {
+            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
+    }
+}
