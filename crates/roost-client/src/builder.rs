@@ -1,0 +1,123 @@
+//! The settings of a client. Every one is checked when the client is built.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::HeaderValue;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+
+use crate::gateways::Gateways;
+use crate::http::Http;
+use crate::{Client, Error};
+
+/// How calls travel to a gateway.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(feature = "clap", derive(clap::ValueEnum))]
+pub enum Protocol {
+    /// HTTP/1.1, with a connection for each call in flight.
+    Http1,
+    /// HTTP/2, with one connection for all calls.
+    #[default]
+    Http2,
+    /// One WebSocket for all calls and watches.
+    #[cfg_attr(feature = "clap", value(name = "websocket"))]
+    WebSocket,
+}
+
+/// Builds a [`Client`].
+#[derive(Clone)]
+pub struct Builder {
+    gateways: Vec<String>,
+    token: Option<String>,
+    authority_file: Option<PathBuf>,
+    protocol: Protocol,
+    patience: Duration,
+    retry: bool,
+}
+
+impl Builder {
+    pub(crate) fn new(gateways: Vec<String>) -> Self {
+        Self {
+            gateways,
+            token: None,
+            authority_file: None,
+            protocol: Protocol::default(),
+            patience: Duration::from_secs(30),
+            retry: true,
+        }
+    }
+
+    /// Sends a server's token or a user's JWT with every call.
+    pub fn token(mut self, token: impl Into<String>) -> Self {
+        self.token = Some(token.into());
+        self
+    }
+
+    /// Trusts the certificate authorities in a PEM file instead of the public ones.
+    pub fn authority_file(mut self, path: impl Into<PathBuf>) -> Self {
+        self.authority_file = Some(path.into());
+        self
+    }
+
+    pub fn protocol(mut self, protocol: Protocol) -> Self {
+        self.protocol = protocol;
+        self
+    }
+
+    /// The longest that a call may take, retries included. The default is 30 s.
+    pub fn patience(mut self, patience: Duration) -> Self {
+        self.patience = patience;
+        self
+    }
+
+    /// Returns the first error of each call instead of trying again.
+    pub fn without_retries(mut self) -> Self {
+        self.retry = false;
+        self
+    }
+
+    /// Connections open on first use, on the Tokio runtime that makes the call.
+    pub fn build(self) -> Result<Client, Error> {
+        let http = Http::new(self.tls()?, self.protocol, self.authorization()?);
+        let gateways = Gateways::new(&self.gateways)?;
+        Ok(Client::new(gateways, http, self.protocol, self.patience, self.retry))
+    }
+
+    fn authorization(&self) -> Result<Option<HeaderValue>, Error> {
+        let Some(token) = &self.token else { return Ok(None) };
+        let mut value = HeaderValue::try_from(format!("Bearer {}", token.trim()))
+            .map_err(|_| Error::Invalid("the token holds a control character".to_owned()))?;
+        value.set_sensitive(true);
+        Ok(Some(value))
+    }
+
+    fn tls(&self) -> Result<rustls::ClientConfig, Error> {
+        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        Ok(rustls::ClientConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .expect("the provider supports its own default versions")
+            .with_root_certificates(self.authorities()?)
+            .with_no_client_auth())
+    }
+
+    fn authorities(&self) -> Result<rustls::RootCertStore, Error> {
+        let Some(path) = &self.authority_file else {
+            return Ok(webpki_roots::TLS_SERVER_ROOTS.iter().cloned().collect());
+        };
+        let unusable = |cause: &dyn std::fmt::Display| {
+            Error::Invalid(format!("cannot trust {}: {cause}", path.display()))
+        };
+        let mut roots = rustls::RootCertStore::empty();
+        for certificate in CertificateDer::pem_file_iter(path).map_err(|error| unusable(&error))? {
+            let certificate = certificate.map_err(|error| unusable(&error))?;
+            roots.add(certificate).map_err(|error| unusable(&error))?;
+        }
+        if roots.is_empty() {
+            return Err(unusable(&"it holds no PEM certificate"));
+        }
+        Ok(roots)
+    }
+}

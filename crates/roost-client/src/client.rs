@@ -1,0 +1,157 @@
+//! The client: one session with a cluster, through whichever of its gateways answers.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::Method;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::call::{Call, Mode, ObjectKey, RawReply, encode};
+use crate::gateways::{Gateway, Gateways};
+use crate::http::Http;
+use crate::keys::Keys;
+use crate::retry::{Repeat, Retries};
+use crate::session::Session;
+use crate::{Builder, Error, Object, Protocol};
+
+/// A gateway answers every call within 5 s, so one that takes longer is frozen or cut off.
+pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// A session with a cluster. Clones are cheap, and share its connections and its session.
+#[derive(Clone)]
+pub struct Client(pub(crate) Arc<Shared>);
+
+pub(crate) struct Shared {
+    pub gateways: Gateways,
+    pub http: Http,
+    pub keys: Keys,
+    pub protocol: Protocol,
+    pub patience: Duration,
+    retry: bool,
+    session: Mutex<Session>,
+}
+
+impl Client {
+    /// Starts a client of the gateways at these URLs, best first.
+    pub fn builder(gateways: impl IntoIterator<Item: Into<String>>) -> Builder {
+        Builder::new(gateways.into_iter().map(Into::into).collect())
+    }
+
+    pub(crate) fn new(
+        gateways: Gateways,
+        http: Http,
+        protocol: Protocol,
+        patience: Duration,
+        retry: bool,
+    ) -> Self {
+        let session = Mutex::new(Session::new(Instant::now().into_std()));
+        let keys = Keys::new();
+        Self(Arc::new(Shared { gateways, http, keys, protocol, patience, retry, session }))
+    }
+
+    /// Names an object, which need not exist yet.
+    pub fn object<'a>(&'a self, class: &'a str, id: &'a str) -> Object<'a> {
+        Object::new(self, class, id)
+    }
+
+    /// A fresh id whose object will be born in the gateway's site.
+    pub async fn mint_id(&self) -> Result<String, Error> {
+        #[derive(Deserialize)]
+        struct Minted {
+            id: String,
+        }
+        Ok(self.request::<Minted>(Method::POST, "/v1/ids", &()).await?.id)
+    }
+
+    /// Makes any JSON request, such as an admin call. `()` stands for no body, either way.
+    pub async fn request<R: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<R, Error> {
+        let reply = self.request_bytes(method, path, body).await?;
+        let json: &[u8] = if reply.is_empty() { b"null" } else { &reply };
+        serde_json::from_slice(json).map_err(Error::bad_reply)
+    }
+
+    /// Like [`Client::request`], for a response that is not JSON. One attempt may take all of the
+    /// client's patience. A `POST` is repeated only if it was certainly not applied.
+    pub async fn request_bytes(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<Bytes, Error> {
+        let repeat =
+            if method.is_idempotent() { Repeat::Harmless } else { Repeat::OnlyIfNotApplied };
+        let (http, body) = (&self.0.http, encode(body)?);
+        let reply = self.retrying(repeat, self.0.patience, |Gateway { url, .. }| {
+            http.exchange(url, http.request(method.clone(), url, path), body.as_deref())
+        });
+        Ok(reply.await?.body)
+    }
+
+    pub(crate) async fn call(&self, call: &Call<'_>) -> Result<RawReply, Error> {
+        let http = &self.0.http;
+        // Only HTTP carries a hint at birth.
+        let by_socket = self.0.protocol == Protocol::WebSocket
+            && !matches!(call.mode, Mode::Write { birth_site: Some(_), .. });
+        let attempt = |gateway| async move {
+            let Gateway { url, socket }: &Gateway = gateway;
+            if by_socket {
+                socket.send(http, url, call).await?.next(url).await
+            } else {
+                http.call(url, call).await
+            }
+        };
+        self.retrying(Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await
+    }
+
+    /// Makes attempts until one succeeds, an error is final, or the client's patience runs out.
+    pub(crate) async fn retrying<'a, T, F: Future<Output = Result<T, Error>>>(
+        &'a self,
+        repeat: Repeat,
+        attempt_timeout: Duration,
+        attempt: impl Fn(&'a Gateway) -> F,
+    ) -> Result<T, Error> {
+        let Shared { gateways, patience, retry, .. } = &*self.0;
+        if gateways.should_probe_first() {
+            tokio::spawn(self.clone().probe_first_gateway());
+        }
+        let repeat = if *retry { repeat } else { Repeat::Never };
+        let mut retries = Retries::new(gateways, repeat, *patience);
+        loop {
+            let gateway = gateways.get(retries.gateway);
+            let deadline = retries.deadline.min(Instant::now() + attempt_timeout);
+            let error = match tokio::time::timeout_at(deadline, attempt(gateway)).await {
+                Ok(Ok(answer)) => return Ok(answer),
+                Ok(Err(error)) => error,
+                Err(_) => Error::lost(&gateway.url, "timed out"),
+            };
+            let pause = retries.after(error)?;
+            if !pause.is_zero() {
+                tokio::time::sleep(pause).await;
+            }
+        }
+    }
+
+    async fn probe_first_gateway(self) {
+        let (http, url) = (&self.0.http, &self.0.gateways.get(0).url);
+        let probe = http.exchange(url, http.request(Method::GET, url, "/healthz"), None);
+        if let Ok(Ok(_)) = tokio::time::timeout(ATTEMPT_TIMEOUT, probe).await {
+            self.0.gateways.return_to_first();
+        }
+    }
+
+    pub(crate) fn session(&self) -> MutexGuard<'_, Session> {
+        self.0.session.lock().expect("nothing panics under this lock")
+    }
+
+    pub(crate) fn observe(&self, object: ObjectKey, version: u64) {
+        self.session().observe(object, version, Instant::now().into_std());
+    }
+}

@@ -1,0 +1,130 @@
+//! What can go wrong with a call, and whether the call may have been applied all the same.
+
+use std::time::Duration;
+
+use serde::Deserialize;
+
+/// What a failed call did to its object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// No copy of the request was applied, or ever will be.
+    NotApplied,
+    /// The request may have been applied.
+    Unknown,
+}
+
+/// An error as the cluster reports it.
+#[derive(Clone, Debug, Deserialize, thiserror::Error)]
+#[error("{detail} ({code}, HTTP {status})")]
+pub struct Problem {
+    #[serde(default)]
+    pub status: u16,
+    pub code: String,
+    pub detail: String,
+    pub retryable: bool,
+    pub outcome: Outcome,
+    /// The version of the object that refused the call.
+    pub version: Option<u64>,
+    #[serde(skip)]
+    pub retry_after: Option<Duration>,
+}
+
+impl Problem {
+    const REFUSED: u16 = 409;
+
+    /// Reads an error response, which a proxy on the way may have written in its own format.
+    pub(crate) fn from_response(status: http::StatusCode, body: &[u8]) -> Self {
+        let problem = serde_json::from_slice(body).unwrap_or_else(|_| Self {
+            status: 0,
+            code: "unexpected_response".to_owned(),
+            detail: String::from_utf8_lossy(&body[..body.len().min(200)]).into_owned(),
+            retryable: matches!(status.as_u16(), 429 | 502..=504),
+            outcome: Outcome::Unknown,
+            version: None,
+            retry_after: None,
+        });
+        Self { status: status.as_u16(), ..problem }
+    }
+}
+
+/// Why a call failed, after every retry that was safe.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    /// The cluster answered with an error, which may be a handler's refusal.
+    #[error(transparent)]
+    Problem(Box<Problem>),
+    /// No gateway answered. This is the last one that was tried.
+    #[error("no answer from {gateway}: {cause}")]
+    Unreachable { gateway: String, cause: String, outcome: Outcome },
+    /// The call succeeded, but its result is not of the type that was asked for.
+    #[error("cannot read the reply: {0}")]
+    BadReply(String),
+    /// A setting or an argument is unusable. Nothing was sent.
+    #[error("{0}")]
+    Invalid(String),
+}
+
+impl Error {
+    /// Whether the call may have been applied, counting every attempt that was made.
+    pub fn outcome(&self) -> Outcome {
+        match self {
+            Self::Problem(problem) => problem.outcome,
+            Self::Unreachable { outcome, .. } => *outcome,
+            Self::BadReply(_) => Outcome::Unknown,
+            Self::Invalid(_) => Outcome::NotApplied,
+        }
+    }
+
+    /// The cluster's own account of the error, if it gave one.
+    pub fn problem(&self) -> Option<&Problem> {
+        match self {
+            Self::Problem(problem) => Some(problem),
+            _ => None,
+        }
+    }
+
+    /// The code with which the object's handler refused the call, such as `taken`.
+    pub fn refusal(&self) -> Option<&str> {
+        let refused = self.problem().filter(|problem| problem.status == Problem::REFUSED);
+        refused.map(|problem| problem.code.as_str())
+    }
+
+    /// Accounts for an earlier attempt that may have been applied.
+    pub(crate) fn after_doubt(mut self) -> Self {
+        match &mut self {
+            // A refusal is the first answer under the call's key, so it speaks for every attempt.
+            Self::Problem(problem) if problem.status == Problem::REFUSED => {}
+            Self::Problem(problem) => problem.outcome = Outcome::Unknown,
+            Self::Unreachable { outcome, .. } => *outcome = Outcome::Unknown,
+            Self::BadReply(_) | Self::Invalid(_) => {}
+        }
+        self
+    }
+
+    pub(crate) fn unreachable(
+        gateway: &str,
+        error: &(dyn std::error::Error + 'static),
+        outcome: Outcome,
+    ) -> Self {
+        let root = std::iter::successors(Some(error), |error| error.source()).last();
+        let cause = root.unwrap_or(error).to_string();
+        Self::Unreachable { gateway: gateway.to_owned(), cause, outcome }
+    }
+
+    /// The connection ended, or fell silent, after the request may have been sent.
+    pub(crate) fn lost(gateway: &str, cause: &str) -> Self {
+        let (gateway, cause) = (gateway.to_owned(), cause.to_owned());
+        Self::Unreachable { gateway, cause, outcome: Outcome::Unknown }
+    }
+
+    pub(crate) fn bad_reply(error: serde_json::Error) -> Self {
+        Self::BadReply(error.to_string())
+    }
+}
+
+impl From<Problem> for Error {
+    fn from(problem: Problem) -> Self {
+        Self::Problem(Box::new(problem))
+    }
+}

@@ -1,0 +1,94 @@
+//! Reads a watch's server-sent events.
+
+use bytes::{Buf, BytesMut};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+
+use crate::call::RawReply;
+use crate::{Error, Outcome, Problem};
+
+pub(crate) struct Events {
+    body: Incoming,
+    parser: Parser,
+}
+
+impl Events {
+    pub fn new(body: Incoming) -> Self {
+        Self { body, parser: Parser::default() }
+    }
+
+    pub async fn next(&mut self, gateway: &str) -> Result<RawReply, Error> {
+        loop {
+            match self.parser.next_event() {
+                Some(Event { is_error: false, data }) => {
+                    return Ok(RawReply { body: data.into(), owner: None });
+                }
+                Some(Event { data, .. }) => {
+                    let problem = serde_json::from_slice::<Problem>(&data);
+                    return Err(problem.map_or_else(Error::bad_reply, Error::from));
+                }
+                None => {}
+            }
+            let frame = self.body.frame().await;
+            let frame = frame.ok_or_else(|| Error::lost(gateway, "the stream ended"))?;
+            let frame =
+                frame.map_err(|error| Error::unreachable(gateway, &error, Outcome::Unknown))?;
+            self.parser.unread.extend_from_slice(&frame.into_data().unwrap_or_default());
+        }
+    }
+}
+
+#[derive(Default)]
+struct Event {
+    is_error: bool,
+    data: Vec<u8>,
+}
+
+#[derive(Default)]
+struct Parser {
+    unread: BytesMut,
+    /// This much of `unread` holds no line end, so a long line is searched only once.
+    searched: usize,
+    event: Event,
+}
+
+impl Parser {
+    fn next_event(&mut self) -> Option<Event> {
+        while let Some(found) = self.unread[self.searched..].iter().position(|&byte| byte == b'\n')
+        {
+            let end = std::mem::take(&mut self.searched) + found;
+            let line = self.unread[..end].trim_ascii_end();
+            if let Some(data) = line.strip_prefix(b"data:") {
+                self.event.data.extend_from_slice(data);
+            } else if let Some(name) = line.strip_prefix(b"event:") {
+                self.event.is_error = name.trim_ascii_start() != b"message";
+            }
+            let complete = line.is_empty() && !self.event.data.is_empty();
+            self.unread.advance(end + 1);
+            if complete {
+                return Some(std::mem::take(&mut self.event));
+            }
+        }
+        self.searched = self.unread.len();
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn events_are_the_same_wherever_the_stream_is_cut() {
+        let stream = b": hello\n\nid: 1\ndata:[1]\n\nevent: error\r\ndata:[2]\r\n\r\n";
+        for chunk_bytes in 1..stream.len() {
+            let (mut parser, mut events) = (Parser::default(), Vec::new());
+            for chunk in stream.chunks(chunk_bytes) {
+                parser.unread.extend_from_slice(chunk);
+                let found = std::iter::from_fn(|| parser.next_event());
+                events.extend(found.map(|event| (event.is_error, event.data)));
+            }
+            assert_eq!(events, [(false, b"[1]".to_vec()), (true, b"[2]".to_vec())]);
+        }
+    }
+}

@@ -1,0 +1,43 @@
+//! The Rust client for Roost.
+//!
+//! A write is applied at most once however often it is retried, a snapshot read never goes back
+//! behind what the same [`Client`] has seen, and a lost gateway costs time, not an error.
+//!
+//! ```no_run
+//! # async fn example() -> Result<(), roost_client::Error> {
+//! use serde_json::{Value, json};
+//!
+//! let client = roost_client::Client::builder(["http://127.0.0.1:7100"]).build()?;
+//! let hall = client.object("seatmap", "hall");
+//! match hall.call::<()>("hold", &json!({"buyer": "ada", "seats": [12], "ttl_ms": 60_000})).await {
+//!     Ok(held) => println!("held at version {}", held.version),
+//!     Err(error) if error.refusal() == Some("taken") => println!("someone was faster"),
+//!     Err(error) => return Err(error),
+//! }
+//! let counts = hall.snapshot::<Value>("counts", &()).await?.result;
+//! # Ok(()) }
+//! ```
+
+mod builder;
+mod call;
+mod client;
+mod cluster;
+mod error;
+mod events;
+mod gateways;
+mod http;
+mod keys;
+mod object;
+mod retry;
+mod session;
+mod socket;
+mod watch;
+
+pub use ::http::Method;
+pub use builder::{Builder, Protocol};
+pub use call::Reply;
+pub use client::Client;
+pub use cluster::{Cluster, Node, Process, Target};
+pub use error::{Error, Outcome, Problem};
+pub use object::{Object, Placement};
+pub use watch::Watch;

@@ -1,0 +1,156 @@
+//! Everything that a client can ask of one object.
+
+use http::Method;
+use serde::Serialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
+
+use crate::call::{Call, Mode, ObjectKey, RawReply, encode, path_of};
+use crate::client::ATTEMPT_TIMEOUT;
+use crate::gateways::Gateway;
+use crate::retry::Repeat;
+use crate::session::Floor;
+use crate::{Client, Error, Reply, Watch};
+
+/// One object, as seen by one client. Arguments are anything that serializes as a JSON object, or
+/// `()` for none.
+#[derive(Clone, Copy)]
+pub struct Object<'a> {
+    client: &'a Client,
+    class: &'a str,
+    id: &'a str,
+    key: ObjectKey,
+    birth_site: Option<&'a str>,
+}
+
+/// Where an object should be. What is left as `None` stays as it is.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Placement {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pin: Option<bool>,
+    /// The only sites that may hold a copy. An empty list lifts the limit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub confine: Option<Vec<String>>,
+}
+
+impl<'a> Object<'a> {
+    pub(crate) fn new(client: &'a Client, class: &'a str, id: &'a str) -> Self {
+        Self { client, class, id, key: ObjectKey::new(class, id), birth_site: None }
+    }
+
+    /// Asks that the object be born in `site`, should a call through this handle create it.
+    pub fn born_in(self, site: &'a str) -> Self {
+        Self { birth_site: Some(site), ..self }
+    }
+
+    /// Calls any method, and applies it at most once however often it is retried.
+    pub async fn call<R: DeserializeOwned>(
+        &self,
+        method: &str,
+        args: &impl Serialize,
+    ) -> Result<Reply<R>, Error> {
+        let loan = self.client.0.keys.lend(self.key);
+        let (key, sequence) = (&loan.key(), Some(loan.sequence));
+        self.send(method, args, Mode::Write { key, sequence, birth_site: self.birth_site }).await
+    }
+
+    /// Calls a method under the caller's own idempotency key, such as an order number, so that
+    /// the call stays once-only when another process repeats it.
+    pub async fn call_once<R: DeserializeOwned>(
+        &self,
+        key: &str,
+        method: &str,
+        args: &impl Serialize,
+    ) -> Result<Reply<R>, Error> {
+        let mode = Mode::Write { key, sequence: None, birth_site: self.birth_site };
+        self.send(method, args, mode).await
+    }
+
+    /// Calls a read-only method at the owner. The result is linearizable.
+    pub async fn read<R: DeserializeOwned>(
+        &self,
+        method: &str,
+        args: &impl Serialize,
+    ) -> Result<Reply<R>, Error> {
+        self.send(method, args, Mode::Read).await
+    }
+
+    /// Calls a read-only method on a nearby copy. The result is at most 2 s stale, and never older
+    /// than anything that this client has seen of the object.
+    pub async fn snapshot<R: DeserializeOwned>(
+        &self,
+        method: &str,
+        args: &impl Serialize,
+    ) -> Result<Reply<R>, Error> {
+        let mode = match self.client.session().floor(self.key) {
+            Floor::Any => Mode::Snapshot { min_version: None },
+            Floor::Version(version) => Mode::Snapshot { min_version: Some(version) },
+            Floor::Forgotten => Mode::Read,
+        };
+        self.send(method, args, mode).await
+    }
+
+    /// Follows a read-only method's result as it changes.
+    pub fn watch<R: DeserializeOwned>(
+        &self,
+        method: &str,
+        args: &impl Serialize,
+    ) -> Result<Watch<R>, Error> {
+        Ok(Watch::new(self.client.clone(), [self.class, self.id, method], encode(args)?))
+    }
+
+    /// Deletes the object, and returns the version at which it is gone.
+    pub async fn delete(&self) -> Result<u64, Error> {
+        let (http, loan) = (&self.client.0.http, self.client.0.keys.lend(self.key));
+        let path = path_of("/v1/objects", &[self.class, self.id]);
+        let attempt = |Gateway { url, .. }: &'a Gateway| {
+            let request = http
+                .request(Method::DELETE, url, &path)
+                .header("idempotency-key", loan.key())
+                .header("idempotency-sequence", loan.sequence);
+            http.exchange(url, request, None)
+        };
+        let answer = self.client.retrying(Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await;
+        Ok(self.finish::<IgnoredAny>(answer)?.version)
+    }
+
+    /// Moves, pins or confines the object, and returns once that is done.
+    pub async fn place(&self, placement: &Placement) -> Result<(), Error> {
+        let path = path_of("/v1/placement", &[self.class, self.id]);
+        self.client.request_bytes(Method::PUT, &path, placement).await.map(drop)
+    }
+
+    /// The object's owner, size, timers, demand and moves. Needs an admin token.
+    pub async fn inspect<R: DeserializeOwned>(&self) -> Result<R, Error> {
+        let path = path_of("/v1/admin/objects", &[self.class, self.id]);
+        self.client.request(Method::GET, &path, &()).await
+    }
+
+    async fn send<R: DeserializeOwned>(
+        &self,
+        method: &str,
+        args: &impl Serialize,
+        mode: Mode<'_>,
+    ) -> Result<Reply<R>, Error> {
+        let args = encode(args)?;
+        let call = Call { class: self.class, id: self.id, method, args: args.as_deref(), mode };
+        self.finish(self.client.call(&call).await)
+    }
+
+    /// Parses an answer and notes its version, which a refusal has too.
+    fn finish<R: DeserializeOwned>(
+        &self,
+        answer: Result<RawReply, Error>,
+    ) -> Result<Reply<R>, Error> {
+        let reply = answer.and_then(RawReply::parse);
+        let version = match &reply {
+            Ok(reply) => Some(reply.version),
+            Err(error) => error.problem().and_then(|problem| problem.version),
+        };
+        if let Some(version) = version {
+            self.client.observe(self.key, version);
+        }
+        reply
+    }
+}

@@ -1,0 +1,88 @@
+//! Decides, after each failed attempt of one call, whether, when and where to try again.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use crate::gateways::Gateways;
+use crate::{Error, Outcome};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(20);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
+const OVERLOADED: u16 = 429;
+
+/// Whether a request may be sent again when an earlier copy may have been applied.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Repeat {
+    Harmless,
+    OnlyIfNotApplied,
+    Never,
+}
+
+pub(crate) struct Retries<'a> {
+    gateways: &'a Gateways,
+    repeat: Repeat,
+    pub deadline: Instant,
+    /// The gateway for the next attempt.
+    pub gateway: usize,
+    failures: usize,
+    backoff: Duration,
+    in_doubt: bool,
+}
+
+impl<'a> Retries<'a> {
+    pub fn new(gateways: &'a Gateways, repeat: Repeat, patience: Duration) -> Self {
+        Self {
+            gateways,
+            repeat,
+            deadline: Instant::now() + patience,
+            gateway: gateways.current(),
+            failures: 0,
+            backoff: FIRST_BACKOFF,
+            in_doubt: false,
+        }
+    }
+
+    /// The pause before the next attempt, or the call's final error.
+    pub fn after(&mut self, error: Error) -> Result<Duration, Error> {
+        self.failures += 1;
+        let was_in_doubt = self.in_doubt;
+        self.in_doubt |= error.outcome() == Outcome::Unknown;
+        let safe = match self.repeat {
+            Repeat::Harmless => true,
+            Repeat::OnlyIfNotApplied => !self.in_doubt,
+            Repeat::Never => false,
+        };
+        match self.choose_next(&error) {
+            Some(pause) if safe && Instant::now() + pause < self.deadline => Ok(pause),
+            _ if was_in_doubt => Err(error.after_doubt()),
+            _ => Err(error),
+        }
+    }
+
+    fn choose_next(&mut self, error: &Error) -> Option<Duration> {
+        match error {
+            Error::Unreachable { .. } => {
+                self.gateways.abandon(self.gateway);
+                self.gateway = self.gateways.after(self.gateway);
+                let untried_gateway = self.failures < self.gateways.count();
+                Some(if untried_gateway { Duration::ZERO } else { self.back_off(None) })
+            }
+            Error::Problem(problem) if problem.retryable => {
+                // Another gateway may have a path to the owner, but cannot make it less busy.
+                if problem.status != OVERLOADED {
+                    self.gateway = self.gateways.after(self.gateway);
+                }
+                Some(self.back_off(problem.retry_after))
+            }
+            _ => None,
+        }
+    }
+
+    /// Jitter keeps callers that were turned away together from coming back together.
+    fn back_off(&mut self, asked: Option<Duration>) -> Duration {
+        let least = asked.unwrap_or_default().max(self.backoff);
+        self.backoff = (self.backoff * 2).min(LONGEST_BACKOFF);
+        least.mul_f64(1.0 + fastrand::f64() / 2.0)
+    }
+}

@@ -1,0 +1,236 @@
+//! Many calls and watches over one WebSocket. When it breaks, each of them fails with an unknown
+//! outcome, and the next attempt opens a new one.
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use futures_util::{SinkExt, StreamExt};
+use http::header::AUTHORIZATION;
+use hyper_rustls::MaybeHttpsStream;
+use hyper_util::rt::TokioIo;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use tokio::net::TcpStream;
+use tokio::sync::{mpsc, watch};
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::client::IntoClientRequest;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::{self, Message};
+use tower_service::Service;
+
+use crate::call::{Call, Mode, RawReply};
+use crate::http::{Http, KEEP_ALIVE};
+use crate::{Error, Outcome, Problem};
+
+const READ_BUFFER_BYTES: usize = 16 << 10;
+
+type Stream = WebSocketStream<TokioIo<MaybeHttpsStream<TokioIo<TcpStream>>>>;
+/// Holds only the latest answer, which merges the updates of a watcher that is slow.
+type Latest = Option<Result<RawReply, Error>>;
+
+/// The socket to one gateway, if one is open.
+#[derive(Default)]
+pub(crate) struct SocketSlot {
+    last_id: AtomicU64,
+    commands: Mutex<Option<mpsc::UnboundedSender<Command>>>,
+    opening: tokio::sync::Mutex<()>,
+}
+
+enum Command {
+    Send { id: u64, frame: String, waiter: Waiter },
+    Forget { id: u64 },
+}
+
+struct Waiter {
+    answers: watch::Sender<Latest>,
+    is_watch: bool,
+}
+
+/// The answers to one request: one for a call, many for a watch. Dropping it cancels the request.
+pub(crate) struct Answers {
+    id: u64,
+    latest: watch::Receiver<Latest>,
+    commands: mpsc::UnboundedSender<Command>,
+}
+
+impl SocketSlot {
+    pub async fn send(
+        &self,
+        http: &Http,
+        gateway: &str,
+        call: &Call<'_>,
+    ) -> Result<Answers, Error> {
+        let commands = match self.open_socket() {
+            Some(commands) => commands,
+            None => Box::pin(self.open(http, gateway)).await?,
+        };
+        let id = self.last_id.fetch_add(1, Relaxed) + 1;
+        let frame = serde_json::to_string(&RequestFrame::new(id, call)).expect("frames are JSON");
+        let (answers, latest) = watch::channel(None);
+        let waiter = Waiter { answers, is_watch: matches!(call.mode, Mode::Watch { .. }) };
+        // If the socket has just closed, the waiter is dropped and `Answers` reports it.
+        let _ = commands.send(Command::Send { id, frame, waiter });
+        Ok(Answers { id, latest, commands })
+    }
+
+    fn open_socket(&self) -> Option<mpsc::UnboundedSender<Command>> {
+        let commands = self.commands.lock().expect("nothing panics under this lock");
+        commands.clone().filter(|commands| !commands.is_closed())
+    }
+
+    async fn open(
+        &self,
+        http: &Http,
+        gateway: &str,
+    ) -> Result<mpsc::UnboundedSender<Command>, Error> {
+        let _alone = self.opening.lock().await;
+        if let Some(commands) = self.open_socket() {
+            return Ok(commands);
+        }
+        let (commands, inbox) = mpsc::unbounded_channel();
+        tokio::spawn(serve(connect(http, gateway).await?, inbox));
+        *self.commands.lock().expect("nothing panics under this lock") = Some(commands.clone());
+        Ok(commands)
+    }
+}
+
+impl Answers {
+    pub async fn next(&mut self, gateway: &str) -> Result<RawReply, Error> {
+        let closed = |_| Error::lost(gateway, "the WebSocket closed");
+        self.latest.changed().await.map_err(closed)?;
+        self.latest.borrow_and_update().clone().expect("only answers are sent")
+    }
+}
+
+impl Drop for Answers {
+    fn drop(&mut self) {
+        let still_awaited = self.latest.has_changed().is_ok();
+        if still_awaited {
+            let _ = self.commands.send(Command::Forget { id: self.id });
+        }
+    }
+}
+
+async fn connect(http: &Http, gateway: &str) -> Result<Stream, Error> {
+    let not_sent = |error: &(dyn std::error::Error + 'static)| {
+        Error::unreachable(gateway, error, Outcome::NotApplied)
+    };
+    let address = gateway.parse().expect("gateway URLs are checked when the client is built");
+    let stream = http.connector.clone().call(address).await.map_err(|error| not_sent(&*error))?;
+    let url = format!("{}/v1/socket", gateway.replacen("http", "ws", 1));
+    let mut request = url.into_client_request().map_err(|error| not_sent(&error))?;
+    request.headers_mut().extend(http.authorization.clone().map(|token| (AUTHORIZATION, token)));
+    let config = Some(WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES));
+    match tokio_tungstenite::client_async_with_config(request, TokioIo::new(stream), config).await {
+        Ok((socket, _)) => Ok(socket),
+        Err(tungstenite::Error::Http(response)) => {
+            let body = response.body().as_deref().unwrap_or_default();
+            Err(Problem::from_response(response.status(), body).into())
+        }
+        Err(error) => Err(not_sent(&error)),
+    }
+}
+
+/// Runs until the socket fails or falls silent, or the client is dropped.
+async fn serve(socket: Stream, mut commands: mpsc::UnboundedReceiver<Command>) -> Option<()> {
+    let (mut sink, mut source) = socket.split();
+    let (outbox, mut frames) = mpsc::unbounded_channel();
+    // Writing is a future of its own so that a full socket cannot stop answers from being read.
+    let mut writing = std::pin::pin!(async move {
+        let mut batch = Vec::new();
+        while frames.recv_many(&mut batch, usize::MAX).await > 0 {
+            for frame in batch.drain(..) {
+                sink.feed(frame).await.ok()?;
+            }
+            sink.flush().await.ok()?;
+        }
+        Some(())
+    });
+    let mut waiters = HashMap::<u64, Waiter>::default();
+    let mut check = tokio::time::interval_at(tokio::time::Instant::now() + KEEP_ALIVE, KEEP_ALIVE);
+    check.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let mut heard = true;
+    loop {
+        tokio::select! {
+            biased;
+            command = commands.recv() => match command? {
+                Command::Send { id, frame, waiter } => {
+                    waiters.insert(id, waiter);
+                    outbox.send(Message::text(frame)).ok()?;
+                }
+                Command::Forget { id } => {
+                    if waiters.remove(&id).is_some_and(|waiter| waiter.is_watch) {
+                        outbox.send(Message::text(format!(r#"{{"id":{id},"op":"cancel"}}"#))).ok()?;
+                    }
+                }
+            },
+            _ = &mut writing => return None,
+            message = source.next() => {
+                heard = true;
+                if let Message::Text(text) = message?.ok()? {
+                    deliver(&mut waiters, text.into())?;
+                }
+            }
+            _ = check.tick() => {
+                std::mem::take(&mut heard).then_some(())?;
+                outbox.send(Message::Ping(Bytes::new())).ok()?;
+            }
+        }
+    }
+}
+
+fn deliver(waiters: &mut HashMap<u64, Waiter>, body: Bytes) -> Option<()> {
+    let AnswerFrame { id, error } = serde_json::from_slice(&body).ok()?;
+    // An answer that nobody awaits belongs to a request that was cancelled.
+    if let Some(waiter) = waiters.get(&id) {
+        let is_last = error.is_some() || !waiter.is_watch;
+        let answer = error.map_or(Ok(RawReply { body, owner: None }), |error| Err(error.into()));
+        waiter.answers.send_replace(Some(answer));
+        if is_last {
+            waiters.remove(&id);
+        }
+    }
+    Some(())
+}
+
+#[derive(Deserialize)]
+struct AnswerFrame {
+    id: u64,
+    error: Option<Problem>,
+}
+
+#[derive(Default, Serialize)]
+struct RequestFrame<'a> {
+    id: u64,
+    op: &'static str,
+    class: &'a str,
+    object: &'a str,
+    method: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    args: Option<&'a RawValue>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    sequence: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    read: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    min_version: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    after: Option<u64>,
+}
+
+impl<'a> RequestFrame<'a> {
+    fn new(id: u64, call: &Call<'a>) -> Self {
+        let Call { class, id: object, method, args, mode } = *call;
+        let frame = Self { id, op: "call", class, object, method, args, ..Self::default() };
+        match mode {
+            Mode::Write { key, sequence, .. } => Self { key: Some(key), sequence, ..frame },
+            Mode::Read => Self { read: Some("linearizable"), ..frame },
+            Mode::Snapshot { min_version } => Self { read: Some("snapshot"), min_version, ..frame },
+            Mode::Watch { after } => Self { op: "watch", after, ..frame },
+        }
+    }
+}

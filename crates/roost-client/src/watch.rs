@@ -1,0 +1,120 @@
+//! A live view of a read-only method. Its versions only rise, also across gateways.
+
+use std::marker::PhantomData;
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
+use tokio::time::Instant;
+
+use crate::call::{Call, Mode, ObjectKey, RawReply};
+use crate::client::ATTEMPT_TIMEOUT;
+use crate::events::Events;
+use crate::gateways::Gateway;
+use crate::retry::Repeat;
+use crate::socket::Answers;
+use crate::{Client, Error, Protocol, Reply};
+
+/// The least time between two connections of one watch, before jitter.
+const RECONNECT_GAP: Duration = Duration::from_millis(250);
+
+/// The results of a read-only method: the present one, then one after each change. Changes that
+/// come faster than they are read may be merged.
+pub struct Watch<R> {
+    client: Client,
+    /// Class, id and method.
+    names: [String; 3],
+    args: Option<Box<RawValue>>,
+    version: Option<u64>,
+    feed: Option<(String, Feed)>,
+    reconnect_at: Option<Instant>,
+    reconnects: u64,
+    result: PhantomData<fn() -> R>,
+}
+
+enum Feed {
+    Events(Events),
+    Socket(Answers),
+}
+
+impl<R: DeserializeOwned> Watch<R> {
+    pub(crate) fn new(client: Client, names: [&str; 3], args: Option<Box<RawValue>>) -> Self {
+        Self {
+            client,
+            names: names.map(str::to_owned),
+            args,
+            version: None,
+            feed: None,
+            reconnect_at: None,
+            reconnects: 0,
+            result: PhantomData,
+        }
+    }
+
+    /// Waits for the next result. A broken connection is resumed, on another gateway if need be.
+    /// After an error, calling this again resumes too.
+    pub async fn next(&mut self) -> Result<Reply<R>, Error> {
+        loop {
+            match self.receive().await? {
+                Ok(raw) => {
+                    let reply = raw.parse()?;
+                    if self.version < Some(reply.version) {
+                        self.version = Some(reply.version);
+                        let [class, id, _] = &self.names;
+                        self.client.observe(ObjectKey::new(class, id), reply.version);
+                        return Ok(reply);
+                    }
+                }
+                Err(error) => {
+                    self.feed = None;
+                    self.reconnects += 1;
+                    if error.problem().is_some_and(|problem| !problem.retryable) {
+                        return Err(error);
+                    }
+                }
+            }
+        }
+    }
+
+    /// How often the watch has lost its connection.
+    pub fn reconnects(&self) -> u64 {
+        self.reconnects
+    }
+
+    /// The outer error is a failure to connect, and the inner one ends a feed that was open.
+    async fn receive(&mut self) -> Result<Result<RawReply, Error>, Error> {
+        let (gateway, feed) = match &mut self.feed {
+            Some(open) => open,
+            None => {
+                if let Some(at) = self.reconnect_at {
+                    tokio::time::sleep_until(at).await;
+                }
+                let gap = RECONNECT_GAP.mul_f64(1.0 + fastrand::f64());
+                self.reconnect_at = Some(Instant::now() + gap);
+                let open = Box::pin(self.connect()).await?;
+                self.feed.insert(open)
+            }
+        };
+        Ok(match feed {
+            Feed::Events(events) => events.next(gateway).await,
+            Feed::Socket(answers) => answers.next(gateway).await,
+        })
+    }
+
+    async fn connect(&self) -> Result<(String, Feed), Error> {
+        let (shared, [class, id, method]) = (&*self.client.0, &self.names);
+        let mode = Mode::Watch { after: self.version };
+        let call = &Call { class, id, method, args: self.args.as_deref(), mode };
+        let attempt = |gateway| async move {
+            let (Gateway { url, socket }, http): (&Gateway, _) = (gateway, &shared.http);
+            let feed = if shared.protocol == Protocol::WebSocket {
+                Feed::Socket(socket.send(http, url, call).await?)
+            } else {
+                let response = http.send(url, http.request_for(url, call)?, None).await?;
+                Feed::Events(Events::new(response.into_body()))
+            };
+            Ok((url.clone(), feed))
+        };
+        self.client.retrying(Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await
+    }
+}

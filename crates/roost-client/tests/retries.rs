@@ -1,0 +1,160 @@
+//! The client against gateways that follow a script.
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use http::request::Parts;
+use http::{Request, Response};
+use http_body_util::Full;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto;
+use roost_client::{Client, Method, Outcome, Protocol};
+use serde_json::{Value, json};
+use tokio::net::TcpListener;
+
+/// Gives the scripted answers in order, the last one for ever, and keeps the requests.
+struct Gateway {
+    url: String,
+    requests: Arc<Mutex<Vec<Parts>>>,
+}
+
+impl Gateway {
+    async fn start(script: Vec<(u16, String)>) -> Self {
+        let (listener, url) = listen().await;
+        let requests = Arc::new(Mutex::new(Vec::new()));
+        let seen = requests.clone();
+        let service = hyper::service::service_fn(move |request: Request<_>| {
+            let mut seen = seen.lock().unwrap();
+            let (status, body) = script[seen.len().min(script.len() - 1)].clone();
+            seen.push(request.into_parts().0);
+            let response = Response::builder()
+                .status(status)
+                .header("retry-after", u16::from(status == 429))
+                .body(Full::<bytes::Bytes>::from(body));
+            std::future::ready(Ok::<_, Infallible>(response.unwrap()))
+        });
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                let (server, service) = (auto::Builder::new(TokioExecutor::new()), service.clone());
+                let stream = TokioIo::new(stream);
+                tokio::spawn(async move { server.serve_connection(stream, service).await });
+            }
+        });
+        Self { url, requests }
+    }
+
+    fn client(&self) -> Client {
+        Client::builder([&self.url]).build().unwrap()
+    }
+
+    fn headers(&self, name: &str) -> Vec<String> {
+        let header = |request: &Parts| {
+            request.headers.get(name).map_or("", |value| value.to_str().unwrap()).to_owned()
+        };
+        self.requests.lock().unwrap().iter().map(header).collect()
+    }
+}
+
+async fn listen() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    (listener, url)
+}
+
+fn success(version: u64) -> (u16, String) {
+    (200, json!({"result": null, "version": version}).to_string())
+}
+
+fn problem(status: u16, outcome: &str) -> (u16, String) {
+    let retryable = matches!(status, 429 | 503);
+    let body = json!({"code": "taken", "detail": "", "retryable": retryable, "outcome": outcome});
+    (status, body.to_string())
+}
+
+#[tokio::test]
+async fn a_retry_keeps_its_key_and_sequence_and_the_next_write_raises_the_sequence() {
+    for protocol in [Protocol::Http1, Protocol::Http2] {
+        let gateway = Gateway::start(vec![problem(503, "unknown"), success(1)]).await;
+        let client = Client::builder([&gateway.url]).protocol(protocol).build().unwrap();
+        for _ in 0..2 {
+            client.object("register", "r").call::<()>("put", &json!({"value": 1})).await.unwrap();
+        }
+        let keys = gateway.headers("idempotency-key");
+        assert!(keys.iter().all(|key| !key.is_empty() && *key == keys[0]));
+        assert_eq!(gateway.headers("idempotency-sequence"), ["1", "1", "2"]);
+    }
+}
+
+#[tokio::test]
+async fn an_overloaded_gateway_is_left_alone_for_as_long_as_it_asks() {
+    let gateway = Gateway::start(vec![problem(429, "not_applied"), success(1)]).await;
+    let began = Instant::now();
+    gateway.client().object("register", "r").read::<()>("get", &()).await.unwrap();
+    assert!(began.elapsed() >= Duration::from_secs(1));
+}
+
+#[tokio::test]
+async fn not_applied_is_never_reported_after_an_attempt_that_may_have_applied() {
+    let gateway = Gateway::start(vec![problem(503, "unknown"), problem(401, "not_applied")]).await;
+    let error = gateway.client().object("log", "l").call::<()>("append", &()).await.unwrap_err();
+    assert_eq!(error.outcome(), Outcome::Unknown);
+}
+
+#[tokio::test]
+async fn a_refusal_is_final_and_settles_earlier_attempts() {
+    let gateway = Gateway::start(vec![problem(503, "unknown"), problem(409, "not_applied")]).await;
+    let error = gateway.client().object("seatmap", "s").call::<()>("hold", &()).await.unwrap_err();
+    assert_eq!((error.refusal(), error.outcome()), (Some("taken"), Outcome::NotApplied));
+    assert_eq!(gateway.requests.lock().unwrap().len(), 2);
+}
+
+#[tokio::test]
+async fn a_post_without_a_key_is_not_repeated_once_it_may_have_applied() {
+    let gateway = Gateway::start(vec![problem(503, "unknown"), success(1)]).await;
+    gateway.client().request::<Value>(Method::POST, "/v1/admin/x", &()).await.unwrap_err();
+    assert_eq!(gateway.requests.lock().unwrap().len(), 1);
+}
+
+#[tokio::test]
+async fn a_gateway_that_hangs_up_is_passed_over() {
+    let (broken, broken_url) = listen().await;
+    tokio::spawn(async move { while broken.accept().await.is_ok() {} });
+    let healthy = Gateway::start(vec![success(4)]).await;
+    let client = Client::builder([&broken_url, &healthy.url]).build().unwrap();
+    assert_eq!(client.object("cart", "c").call::<()>("add", &()).await.unwrap().version, 4);
+}
+
+#[tokio::test]
+async fn snapshot_reads_ask_for_the_highest_version_seen_of_that_object() {
+    let gateway = Gateway::start(vec![success(9)]).await;
+    let client = gateway.client();
+    client.object("cart", "mine").call::<()>("add", &()).await.unwrap();
+    client.object("cart", "mine").snapshot::<()>("items", &()).await.unwrap();
+    client.object("cart", "yours").snapshot::<()>("items", &()).await.unwrap();
+    assert_eq!(gateway.headers("roost-min-version"), ["", "9", ""]);
+}
+
+#[tokio::test]
+async fn ids_and_arguments_stay_text_in_a_url() {
+    let gateway = Gateway::start(vec![success(0)]).await;
+    let args = json!({"buyer": "a&b=c d", "limit": 3, "from": null});
+    gateway.client().object("queue", "../x?@nyc1").read::<()>("position", &args).await.unwrap();
+    assert_eq!(
+        gateway.requests.lock().unwrap()[0].uri.path_and_query().unwrap().as_str(),
+        "/v1/objects/queue/%2E%2E%2Fx%3F@nyc1/position?buyer=a%26b%3Dc%20d&limit=3"
+    );
+}
+
+#[tokio::test]
+async fn a_watch_resumes_after_its_last_version_and_never_steps_back() {
+    let events = |versions: [u64; 2]| {
+        (200, versions.map(|version| format!("data: {}\n\n", success(version).1)).concat())
+    };
+    let gateway = Gateway::start(vec![events([1, 5]), events([3, 6])]).await;
+    let mut watch = gateway.client().object("register", "r").watch::<()>("get", &()).unwrap();
+    for version in [1, 5, 6] {
+        assert_eq!(watch.next().await.unwrap().version, version);
+    }
+    assert_eq!(gateway.headers("last-event-id"), ["", "5"]);
+}
