@@ -5,17 +5,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Slot, Topology};
+use super::{Slot, Topology, TopologySite};
 use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
 
 /// A shard's members, each in its own site.
 pub const MEMBERS: usize = 5;
-
-/// Enough for a lost node's shards to go to four different successors.
-const SHARDS_PER_NODE: usize = 4;
-
-/// Sites within this round trip of a region's centre belong to the region.
-const REGION_RADIUS: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -24,9 +18,9 @@ pub struct ClusterMap {
     pub nodes: Vec<NodeInfo>,
     pub shards: Vec<ShardInfo>,
     /// Each founding site's founding shards, which first hold every slot. Never changes.
-    founding_shards: Vec<Vec<ShardId>>,
-    /// The founding site of each slot group that is named after one. Never changes.
-    named_groups: BTreeMap<u64, SiteId>,
+    pub(super) founding_shards: Vec<Vec<ShardId>>,
+    /// The site of each slot group that is named after one. Only grows.
+    pub(super) named_groups: BTreeMap<u64, SiteId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,13 +28,13 @@ pub struct SiteInfo {
     pub name: String,
     pub lat: f64,
     pub lon: f64,
-    /// By lane. Empty once the site is removed.
+    /// Those in service, by lane. Empty before the first has joined and once the site is removed.
     pub nodes: Vec<NodeId>,
     /// Anchored here, ordered so that a slot picks a shard on the node that it picks.
     pub shards: Vec<ShardId>,
     /// To each site.
     pub rtt_micros: Vec<u32>,
-    /// The other sites, nearest first.
+    /// The other sites that have nodes, nearest first.
     pub nearest: Vec<SiteId>,
     /// The centre of its region.
     pub region: SiteId,
@@ -50,7 +44,7 @@ pub struct SiteInfo {
 pub struct NodeInfo {
     pub name: String,
     pub site: SiteId,
-    /// Its position among its site's nodes.
+    /// Its shards' members have the same lane, where their sites do. Never changes.
     pub lane: u16,
     pub state: NodeState,
 }
@@ -73,68 +67,6 @@ pub struct ShardInfo {
 }
 
 impl ClusterMap {
-    /// The first map of a cluster with `nodes_per_site` nodes in each site of a checked topology.
-    pub fn found(topology: &Topology, nodes_per_site: u16) -> Self {
-        let mut map = Self {
-            version: 1,
-            sites: Vec::new(),
-            nodes: Vec::new(),
-            shards: Vec::new(),
-            founding_shards: Vec::new(),
-            named_groups: BTreeMap::new(),
-        };
-        for (site, rtt_ms) in topology.sites.iter().zip(&topology.rtt_ms) {
-            let id = SiteId(map.sites.len() as u16);
-            let first_node = map.nodes.len() as u32;
-            map.nodes.extend((0..nodes_per_site).map(|lane| NodeInfo {
-                name: format!("{}-{lane}", site.name),
-                site: id,
-                lane,
-                state: NodeState::Active,
-            }));
-            map.named_groups.insert(Slot::group_of_site(&site.name), id);
-            map.sites.push(SiteInfo {
-                name: site.name.clone(),
-                lat: site.lat,
-                lon: site.lon,
-                nodes: (first_node..map.nodes.len() as u32).map(NodeId).collect(),
-                shards: Vec::new(),
-                rtt_micros: rtt_ms.iter().map(|ms| (ms * 1000.0).round() as u32).collect(),
-                nearest: Vec::new(),
-                region: id,
-            });
-        }
-        map.rank_sites();
-        for site in map.site_ids() {
-            map.found_shards(site);
-        }
-        map.founding_shards = map.sites.iter().map(|site| site.shards.clone()).collect();
-        map
-    }
-
-    fn rank_sites(&mut self) {
-        let mut centres: Vec<SiteId> = Vec::new();
-        for site in self.site_ids() {
-            let mut nearest: Vec<_> = self.site_ids().filter(|&other| other != site).collect();
-            nearest.sort_by_key(|&other| self.rtt(site, other));
-            let closest = centres.iter().copied().min_by_key(|&centre| self.rtt(site, centre));
-            let region = closest.filter(|&centre| self.rtt(site, centre) <= REGION_RADIUS);
-            if region.is_none() {
-                centres.push(site);
-            }
-            let info = &mut self.sites[usize::from(site.0)];
-            (info.nearest, info.region) = (nearest, region.unwrap_or(site));
-        }
-    }
-
-    fn found_shards(&mut self, site: SiteId) {
-        for anchor in self.site(site).nodes.repeat(SHARDS_PER_NODE) {
-            let founders = self.candidates(anchor).take(MEMBERS).collect();
-            self.sites[usize::from(site.0)].shards.push(ShardId(self.shards.len() as u32));
-            self.shards.push(ShardInfo { anchor, founders });
-        }
-    }
-
     pub fn site(&self, site: SiteId) -> &SiteInfo {
         &self.sites[usize::from(site.0)]
     }
@@ -155,6 +87,27 @@ impl ClusterMap {
         self.site_ids().find(|&site| self.site(site).name == name)
     }
 
+    pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.nodes.len() as u32).map(NodeId)
+    }
+
+    pub fn node_named(&self, name: &str) -> Option<NodeId> {
+        self.node_ids().find(|&node| self.node(node).name == name)
+    }
+
+    pub fn shard_ids(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (0..self.shards.len() as u32).map(ShardId)
+    }
+
+    /// Every site that there has been, in the order of their ids.
+    pub fn topology(&self) -> Topology {
+        let row = |site: &SiteInfo| site.rtt_micros.iter().map(|&us| f64::from(us) / 1e3).collect();
+        Topology {
+            sites: self.sites.iter().map(SiteInfo::place).collect(),
+            rtt_ms: self.sites.iter().map(row).collect(),
+        }
+    }
+
     /// The site of the shard's anchor.
     pub fn shard_site(&self, shard: ShardId) -> SiteId {
         self.node(self.shard(shard).anchor).site
@@ -167,7 +120,9 @@ impl ClusterMap {
     /// The node of `site` in the same lane as `node`.
     pub fn counterpart(&self, node: NodeId, site: SiteId) -> Option<NodeId> {
         let nodes = &self.site(site).nodes;
-        usize::from(self.node(node).lane).checked_rem(nodes.len()).map(|lane| nodes[lane])
+        let lane = self.node(node).lane;
+        let position = nodes.binary_search_by_key(&lane, |&other| self.node(other).lane).ok();
+        position.or(usize::from(lane).checked_rem(nodes.len())).map(|position| nodes[position])
     }
 
     /// The anchor and then its counterparts, nearest first: the nodes that its shards would choose
@@ -191,15 +146,31 @@ impl ClusterMap {
     /// The shard that held the slot when the cluster was founded. If the slot has left, that shard
     /// knows where it went.
     pub fn founding_registrar(&self, slot: Slot) -> ShardId {
-        let site = match self.named_groups.get(&slot.group) {
-            Some(site) => usize::from(site.0),
-            None => (slot.group % self.founding_shards.len() as u64) as usize,
-        };
+        let founding_sites = self.founding_shards.len();
+        let named = self.named_groups.get(&slot.group).map(|site| usize::from(site.0));
+        let site = named
+            .filter(|&site| site < founding_sites)
+            .unwrap_or((slot.group % founding_sites as u64) as usize);
         slot.pick(&self.founding_shards[site]).expect("a founding site has shards")
     }
 
     /// The shard that should hold the slot. One that lacks it passes requests on.
     pub fn registrar(&self, slot: Slot) -> ShardId {
-        self.founding_registrar(slot)
+        let named = self.named_groups.get(&slot.group).copied();
+        let site = named.unwrap_or_else(|| slot.site(self.founding_shards.len(), self.sites.len()));
+        let shards = &self.site(self.site_in_service(site)).shards;
+        slot.pick(shards).expect("a site in service has shards")
+    }
+
+    /// The site itself if it has nodes, or else the nearest that has.
+    pub fn site_in_service(&self, site: SiteId) -> SiteId {
+        let info = self.site(site);
+        if info.nodes.is_empty() { info.nearest[0] } else { site }
+    }
+}
+
+impl SiteInfo {
+    pub fn place(&self) -> TopologySite {
+        TopologySite { name: self.name.clone(), lat: self.lat, lon: self.lon }
     }
 }

@@ -1,9 +1,11 @@
 //! The sites, nodes and shards of a cluster, and what follows from them alone.
 
 mod map;
+mod membership;
 mod slot;
 mod topology;
 
 pub use map::{ClusterMap, MEMBERS, NodeInfo, NodeState, ShardInfo, SiteInfo};
+pub use membership::{MapChange, MembershipError};
 pub use slot::Slot;
-pub use topology::{Topology, TopologySite};
+pub use topology::{Topology, TopologyError, TopologySite};

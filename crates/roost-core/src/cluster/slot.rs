@@ -1,9 +1,9 @@
 //! The directory's slots. An id's slot depends on the id alone, so it never changes.
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::ids::ObjectKey;
+use crate::ids::{ObjectKey, SiteId};
 
 /// Spreads ids over a site's shards. Most shard counts divide it.
 const SPREAD: u64 = 240;
@@ -29,6 +29,15 @@ impl Slot {
 
     pub fn group_of_site(name: &str) -> u64 {
         xxh3_64(name.as_bytes())
+    }
+
+    /// The site of a group that is named after none. Each added site takes an even share from all
+    /// the earlier ones, and no other group changes its site.
+    pub(super) fn site(self, founding_sites: usize, sites: usize) -> SiteId {
+        let group = self.group.to_le_bytes();
+        let takes = |site: &u64| xxh3_64_with_seed(&group, *site).is_multiple_of(site + 1);
+        let added = (founding_sites as u64..sites as u64).rev().find(takes);
+        SiteId(added.unwrap_or(self.group % founding_sites as u64) as u16)
     }
 
     pub(crate) fn pick<T: Copy>(self, choices: &[T]) -> Option<T> {

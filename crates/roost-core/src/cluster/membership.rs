@@ -1,0 +1,364 @@
+//! How a map comes to be, and how it changes.
+//!
+//! A change is a pure function of the map, so nodes that apply the same changes in the same order
+//! have the same map. Ids are never reused and shards never end, so an old map is only ever a
+//! worse hint, and never names the wrong thing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::topology::MAX_SITES;
+use super::{ClusterMap, MEMBERS, NodeInfo, NodeState, ShardInfo, SiteInfo};
+use super::{Slot, Topology, TopologyError, TopologySite};
+use crate::ids::{NodeId, ShardId, SiteId};
+
+/// Enough for a lost node's shards to go to four different successors.
+const SHARDS_PER_NODE: usize = 4;
+
+/// Sites within this round trip of a region's centre belong to the region.
+const REGION_RADIUS: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum MapChange {
+    /// A site with no nodes yet, and its round trip to each earlier site.
+    AddSite { site: TopologySite, rtt_micros: Vec<u32> },
+    /// A node with new shards of its own. Nothing is routed to it until it is enlisted.
+    AddNode(SiteId),
+    /// Puts a node in service, once its shards are founded. Slots and objects then come to it.
+    Enlist(NodeId),
+    /// Takes nodes out of service. Their shards get new anchors, and every shard replaces them.
+    Retire(Vec<NodeId>),
+    /// What one site has measured.
+    RoundTrips { from: SiteId, rtt_micros: Vec<(SiteId, u32)> },
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum MembershipError {
+    #[error(transparent)]
+    Site(#[from] TopologyError),
+    #[error("there is already a site named {0}")]
+    SiteExists(String),
+    #[error("the change does not fit the cluster's sites and nodes")]
+    Misfit,
+    #[error("{0} is leaving or gone, and cannot be put in service")]
+    Retired(String),
+    #[error("fewer than five sites would be left; add a site first")]
+    TooFewSites,
+}
+
+impl ClusterMap {
+    /// The first map of a cluster with `nodes_per_site` nodes in each site of a checked topology.
+    pub fn found(topology: &Topology, nodes_per_site: u16) -> Self {
+        Self::found_with(topology, &vec![nodes_per_site; topology.sites.len()])
+    }
+
+    /// As [`Self::found`], with a number of nodes, at least one, for each site.
+    pub fn found_with(topology: &Topology, node_counts: &[u16]) -> Self {
+        let mut map = Self {
+            version: 1,
+            sites: Vec::new(),
+            nodes: Vec::new(),
+            shards: Vec::new(),
+            founding_shards: Vec::new(),
+            named_groups: BTreeMap::new(),
+        };
+        for (site, rtt_ms) in topology.sites.iter().zip(&topology.rtt_ms) {
+            map.push_site(site, rtt_ms.iter().map(|ms| (ms * 1000.0).round() as u32).collect());
+        }
+        for (site, &count) in map.site_ids().zip(node_counts) {
+            map.site_mut(site).nodes = (0..count).map(|_| map.push_node(site)).collect();
+        }
+        map.rank_sites();
+        for site in map.site_ids() {
+            let anchors = map.site(site).nodes.repeat(SHARDS_PER_NODE);
+            let shards: Vec<_> = anchors.into_iter().map(|node| map.push_shard(node)).collect();
+            map.founding_shards.push(shards.clone());
+            map.site_mut(site).shards = shards;
+        }
+        map
+    }
+
+    /// Makes the change and raises the version, or leaves the map as it was.
+    pub fn apply(&mut self, change: &MapChange) -> Result<(), MembershipError> {
+        match change {
+            MapChange::AddSite { site, rtt_micros } => self.add_site(site, rtt_micros)?,
+            &MapChange::AddNode(site) => self.add_node(site)?,
+            &MapChange::Enlist(node) => self.enlist(node)?,
+            MapChange::Retire(nodes) => self.retire(nodes)?,
+            MapChange::RoundTrips { from, rtt_micros } => self.set_rtts(*from, rtt_micros)?,
+        }
+        self.rank_sites();
+        self.version += 1;
+        Ok(())
+    }
+
+    /// Shuts a node out for good. No change depends on who is fenced, so fences need no order and
+    /// no agreement, and can be set while the cluster agrees on nothing.
+    pub fn fence(&mut self, node: NodeId) {
+        self.nodes[node.0 as usize].state = NodeState::Gone;
+        self.version += 1;
+    }
+
+    /// Whether requests, slots and new members of shards go to the node.
+    pub fn is_in_service(&self, node: NodeId) -> bool {
+        self.site(self.node(node).site).nodes.contains(&node)
+    }
+
+    fn add_site(&mut self, site: &TopologySite, rtt_micros: &[u32]) -> Result<(), MembershipError> {
+        site.check()?;
+        if self.sites.iter().any(|other| other.name.eq_ignore_ascii_case(&site.name)) {
+            return Err(MembershipError::SiteExists(site.name.clone()));
+        } else if self.sites.len() == MAX_SITES {
+            return Err(TopologyError::TooManySites(MAX_SITES + 1).into());
+        } else if rtt_micros.len() != self.sites.len() {
+            return Err(MembershipError::Misfit);
+        }
+        for (other, &rtt) in self.sites.iter_mut().zip(rtt_micros) {
+            other.rtt_micros.push(rtt);
+        }
+        self.push_site(site, [rtt_micros, &[0]].concat());
+        Ok(())
+    }
+
+    fn add_node(&mut self, site: SiteId) -> Result<(), MembershipError> {
+        self.require_site(site)?;
+        let node = self.push_node(site);
+        for _ in 0..SHARDS_PER_NODE {
+            self.push_shard(node);
+        }
+        Ok(())
+    }
+
+    fn enlist(&mut self, node: NodeId) -> Result<(), MembershipError> {
+        let NodeInfo { name, site, .. } = self.require_node(node)?.clone();
+        if self.own_shards(node).any(|shard| self.shard(shard).anchor != node) {
+            return Err(MembershipError::Retired(name));
+        }
+        if !self.is_in_service(node) {
+            self.set_service(site, [&self.site(site).nodes[..], &[node]].concat());
+        }
+        Ok(())
+    }
+
+    fn retire(&mut self, nodes: &[NodeId]) -> Result<(), MembershipError> {
+        nodes.iter().try_for_each(|&node| self.require_node(node).map(drop))?;
+        let stays = |node: &NodeId| !nodes.contains(node);
+        if self.sites.iter().filter(|site| site.nodes.iter().any(stays)).count() < MEMBERS {
+            return Err(MembershipError::TooFewSites);
+        }
+        for &node in nodes {
+            let info = &mut self.nodes[node.0 as usize];
+            if info.state == NodeState::Active {
+                info.state = NodeState::Leaving;
+            }
+            let site = info.site;
+            self.set_service(site, self.site(site).nodes.iter().copied().filter(stays).collect());
+        }
+        self.rank_sites();
+        for shard in self.shard_ids() {
+            let anchor = self.shard(shard).anchor;
+            if !stays(&anchor) {
+                let site = self.site_in_service(self.node(anchor).site);
+                let heir = self.counterpart(anchor, site).expect("a site in service has nodes");
+                self.shards[shard.0 as usize].anchor = heir;
+            }
+        }
+        Ok(())
+    }
+
+    fn set_rtts(&mut self, from: SiteId, rtts: &[(SiteId, u32)]) -> Result<(), MembershipError> {
+        self.require_site(from)?;
+        rtts.iter().try_for_each(|&(to, _)| self.require_site(to))?;
+        for &(to, rtt) in rtts.iter().filter(|(to, _)| *to != from) {
+            self.site_mut(from).rtt_micros[usize::from(to.0)] = rtt;
+            self.site_mut(to).rtt_micros[usize::from(from.0)] = rtt;
+        }
+        Ok(())
+    }
+
+    /// Deals the nodes' own shards in turn, so that a slot's shard is on the slot's node. Shards
+    /// that a node inherited are left out: they get nothing new, and empty as objects move on.
+    fn set_service(&mut self, site: SiteId, mut nodes: Vec<NodeId>) {
+        nodes.sort_by_key(|&node| self.node(node).lane);
+        let own: Vec<Vec<_>> = nodes.iter().map(|&node| self.own_shards(node).collect()).collect();
+        let deal = |round: usize| own.iter().map(move |shards| shards[round]);
+        let info = self.site_mut(site);
+        (info.nodes, info.shards) = (nodes, (0..SHARDS_PER_NODE).flat_map(deal).collect());
+    }
+
+    /// The shards that were founded for the node.
+    fn own_shards(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
+        self.shard_ids().filter(move |&shard| self.shard(shard).founders[0] == node)
+    }
+
+    fn push_site(&mut self, site: &TopologySite, rtt_micros: Vec<u32>) {
+        let id = SiteId(self.sites.len() as u16);
+        self.named_groups.insert(Slot::group_of_site(&site.name), id);
+        self.sites.push(SiteInfo {
+            name: site.name.clone(),
+            lat: site.lat,
+            lon: site.lon,
+            nodes: Vec::new(),
+            shards: Vec::new(),
+            rtt_micros,
+            nearest: Vec::new(),
+            region: id,
+        });
+    }
+
+    /// Gives the node the site's next number, and its lowest free lane.
+    fn push_node(&mut self, site: SiteId) -> NodeId {
+        let siblings: Vec<_> = self.node_ids().filter(|&id| self.node(id).site == site).collect();
+        let has_left = |node| self.own_shards(node).any(|shard| self.shard(shard).anchor != node);
+        let holds = |node, lane| self.node(node).lane == lane && !has_left(node);
+        let lane = (0..).find(|&lane| !siblings.iter().any(|&node| holds(node, lane)));
+        self.nodes.push(NodeInfo {
+            name: format!("{}-{}", self.site(site).name, siblings.len()),
+            site,
+            lane: lane.expect("lanes outnumber nodes"),
+            state: NodeState::Active,
+        });
+        NodeId(self.nodes.len() as u32 - 1)
+    }
+
+    fn push_shard(&mut self, anchor: NodeId) -> ShardId {
+        let founders = self.candidates(anchor).take(MEMBERS).collect();
+        self.shards.push(ShardInfo { anchor, founders });
+        ShardId(self.shards.len() as u32 - 1)
+    }
+
+    fn rank_sites(&mut self) {
+        let in_service: Vec<_> =
+            self.site_ids().filter(|&site| !self.site(site).nodes.is_empty()).collect();
+        let mut centres: Vec<SiteId> = Vec::new();
+        for site in self.site_ids() {
+            let mut nearest: Vec<_> = in_service.iter().copied().filter(|&id| id != site).collect();
+            nearest.sort_by_key(|&other| self.rtt(site, other));
+            let closest = centres.iter().copied().min_by_key(|&centre| self.rtt(site, centre));
+            let region = closest.filter(|&centre| self.rtt(site, centre) <= REGION_RADIUS);
+            if region.is_none() && in_service.contains(&site) {
+                centres.push(site);
+            }
+            let info = self.site_mut(site);
+            (info.nearest, info.region) = (nearest, region.unwrap_or(site));
+        }
+    }
+
+    fn require_site(&self, site: SiteId) -> Result<(), MembershipError> {
+        self.sites.get(usize::from(site.0)).map(drop).ok_or(MembershipError::Misfit)
+    }
+
+    fn require_node(&self, node: NodeId) -> Result<&NodeInfo, MembershipError> {
+        self.nodes.get(node.0 as usize).ok_or(MembershipError::Misfit)
+    }
+
+    fn site_mut(&mut self, site: SiteId) -> &mut SiteInfo {
+        &mut self.sites[usize::from(site.0)]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::ObjectKey;
+
+    fn world(nodes_per_site: u16) -> ClusterMap {
+        let topology = Topology::parse(include_str!("../../../../topologies/world-10.json"));
+        ClusterMap::found(&topology.unwrap(), nodes_per_site)
+    }
+
+    fn carts(suffix: &str) -> impl Iterator<Item = ObjectKey> {
+        (0..5000).map(move |n| ObjectKey::new("default", "cart", &format!("{n}{suffix}")).unwrap())
+    }
+
+    fn registrar_site(map: &ClusterMap, object: &ObjectKey) -> String {
+        map.site(map.shard_site(map.registrar(Slot::of(object)))).name.clone()
+    }
+
+    fn add_amsterdam(map: &mut ClusterMap) -> NodeId {
+        let site = TopologySite { name: "ams1".into(), lat: 52.4, lon: 4.9 };
+        let rtt_micros = [[80_000; 5], [7_000; 5]].concat();
+        map.apply(&MapChange::AddSite { site, rtt_micros }).unwrap();
+        map.apply(&MapChange::AddNode(SiteId(10))).unwrap();
+        map.node_named("ams1-0").unwrap()
+    }
+
+    #[test]
+    fn a_new_cluster_has_every_slot_where_it_belongs() {
+        let map = world(3);
+        for slot in carts("").chain(carts("@lon2")).map(|cart| Slot::of(&cart)) {
+            assert_eq!(map.registrar(slot), map.founding_registrar(slot));
+        }
+    }
+
+    #[test]
+    fn an_added_site_gets_its_own_ids_and_an_even_share_of_the_rest() {
+        let (before, mut map) = (world(1), world(1));
+        let node = add_amsterdam(&mut map);
+        assert!(carts("@ams1").all(|cart| registrar_site(&map, &cart).starts_with("lon")));
+
+        map.apply(&MapChange::Enlist(node)).unwrap();
+        assert!(carts("@ams1").all(|cart| registrar_site(&map, &cart) == "ams1"));
+        let moved: Vec<_> = carts("")
+            .filter(|cart| registrar_site(&map, cart) != registrar_site(&before, cart))
+            .collect();
+        assert!((300..650).contains(&moved.len()), "{} of 5000 moved", moved.len());
+        assert!(moved.iter().all(|cart| registrar_site(&map, cart) == "ams1"));
+        for slot in carts("@ams1").map(|cart| Slot::of(&cart)) {
+            assert_eq!(map.founding_registrar(slot), before.founding_registrar(slot));
+        }
+    }
+
+    #[test]
+    fn a_removed_sites_ids_and_shards_pass_to_its_nearest_neighbour() {
+        let mut map = world(2);
+        let lon1 = map.site_named("lon1").unwrap();
+        let leaving = map.site(lon1).nodes.clone();
+        map.apply(&MapChange::Retire(leaving.clone())).unwrap();
+
+        assert!(carts("@lon1").all(|cart| registrar_site(&map, &cart) == "lon5"));
+        assert!(map.shards.iter().all(|shard| !leaving.contains(&shard.anchor)));
+        assert!(map.sites.iter().all(|site| !site.nearest.contains(&lon1)));
+        assert!(map.apply(&MapChange::Enlist(leaving[0])).is_err());
+    }
+
+    #[test]
+    fn a_replacement_takes_the_free_lane_and_a_new_name() {
+        let mut map = world(2);
+        map.apply(&MapChange::Retire(vec![NodeId(0)])).unwrap();
+        map.apply(&MapChange::AddNode(SiteId(0))).unwrap();
+        let replacement = map.node_named("nyc1-2").unwrap();
+        map.apply(&MapChange::Enlist(replacement)).unwrap();
+
+        assert_eq!(
+            map.counterpart(map.node_named("nyc2-0").unwrap(), SiteId(0)),
+            Some(replacement)
+        );
+        for cart in carts("") {
+            let shard = map.home_shard(SiteId(0), &cart).unwrap();
+            assert_eq!(Some(map.shard(shard).anchor), map.lane_node(SiteId(0), &cart));
+        }
+    }
+
+    #[test]
+    fn the_fifth_site_cannot_be_removed() {
+        let mut map = world(1);
+        let before = map.clone();
+        assert!(map.apply(&MapChange::Retire((0..6).map(NodeId).collect())).is_err());
+        assert_eq!(map, before);
+    }
+
+    #[test]
+    fn fences_and_changes_give_one_map_in_either_order() {
+        let (mut fenced_first, mut fenced_last) = (world(1), world(1));
+        fenced_first.fence(NodeId(5));
+        for map in [&mut fenced_first, &mut fenced_last] {
+            add_amsterdam(map);
+            map.apply(&MapChange::Retire(vec![NodeId(5)])).unwrap();
+        }
+        fenced_last.fence(NodeId(5));
+        assert_eq!(fenced_first, fenced_last);
+    }
+}
