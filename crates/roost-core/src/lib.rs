@@ -10,6 +10,7 @@
 //! - [`route`]: getting a request to its object and the answer back.
 
 pub mod bugs;
+pub mod bugs;
 pub mod cluster;
 pub mod codec;
 pub mod collections;
