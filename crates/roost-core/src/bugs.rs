@@ -1,30 +1,28 @@
 //! Deliberate bugs, with which the simulator proves that its checks can fail.
 //!
-//! They exist only where debug assertions do. A Cargo feature would not keep them out of a release,
-//! because a build of the whole workspace gives every crate the features that the simulator asks for.
+//! They exist only where debug assertions do. A Cargo feature would not do: building the whole
+//! workspace would switch it on for the server too.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
-    /// Two members commit an entry.
+    /// Members acknowledge entries before they are synced.
+    ReplyBeforeSync,
     QuorumOfTwo,
-    /// A member counts an entry as durable once it is logged.
-    AckBeforeSync,
-    /// A leader believes that it always holds the lease.
+    /// A leader answers reads without looking at its lease.
     UncheckedLease,
     /// A member votes while a lease that it granted may still run.
     VoteDuringLease,
-    /// A member votes and acknowledges straight after a restart.
     UnconfirmedVote,
-    /// A recovery is complete once its election is won.
+    /// Recovery ends with its election, without waiting for all five to sync its entry.
     OneRoundRecovery,
-    /// A recovery needs only a majority.
-    MajorityRecovery,
-    /// A member votes for a candidate whose log is behind its own.
-    VoteForShorterLog,
-    /// An owner replies before the write is committed.
-    ReplyBeforeCommit,
-    /// An owner applies a repeated request again.
-    ForgottenKey,
+    /// A reply leaves before the writes that its turn saw are committed.
+    OpenOutputGate,
+    /// An owner applies every copy of a request that a gateway sent twice.
+    ForgottenAttempts,
+    /// An owner applies every retry under an idempotency key.
+    ForgottenKeys,
+    /// A copy answers snapshot reads however old its proof is.
+    UncheckedFreshness,
 }
 
 #[cfg(debug_assertions)]
@@ -32,20 +30,20 @@ thread_local! {
     static PLANTED: std::cell::Cell<Option<Bug>> = const { std::cell::Cell::new(None) };
 }
 
-/// Gives the bug to every node that this thread drives, in place of the last one.
-#[cfg(debug_assertions)]
-pub fn plant(bug: Option<Bug>) {
-    PLANTED.set(bug);
-}
-
 impl Bug {
+    /// Gives the bug to every node that this thread drives from now on.
     #[cfg(debug_assertions)]
-    pub(crate) fn is_planted(self) -> bool {
+    pub fn plant(self) {
+        PLANTED.set(Some(self));
+    }
+
+    #[cfg(debug_assertions)]
+    pub fn is_planted(self) -> bool {
         PLANTED.get() == Some(self)
     }
 
     #[cfg(not(debug_assertions))]
-    pub(crate) const fn is_planted(self) -> bool {
+    pub const fn is_planted(self) -> bool {
         false
     }
 }

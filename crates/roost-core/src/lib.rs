@@ -10,7 +10,6 @@
 //! - [`route`]: getting a request to its object and the answer back.
 
 pub mod bugs;
-pub mod bugs;
 pub mod cluster;
 pub mod codec;
 pub mod collections;
