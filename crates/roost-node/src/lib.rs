@@ -1,5 +1,6 @@
 //! Roost's I/O: the shell that drives a [`roost_core::Node`] with a real disk, links and clients.
 
+pub mod config;
 mod handle;
 pub mod http;
 

@@ -1,0 +1,295 @@
+//! What every node knows of its cluster: the map, the addresses, and whom to trust.
+//!
+//! A charter is its founding state, plus a list of amendments that the cluster agreed on in order,
+//! plus a set of nodes that are lost. Both only grow, so two charters merge without conflict, and
+//! news of either may come from any peer, late or twice.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use roost_core::cluster::{ClusterMap, MapChange, NodeState};
+use roost_core::ids::{NodeId, SiteId};
+use serde::{Deserialize, Serialize};
+
+use super::files;
+
+const FORMAT: u16 = 1;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Charter {
+    format: u16,
+    /// Random. Every certificate names it.
+    pub id: String,
+    pub mode: Mode,
+    pub map: Arc<ClusterMap>,
+    /// By [`NodeId`].
+    pub addresses: Vec<Addresses>,
+    /// PEM certificates. There are two while one replaces the other.
+    pub authorities: Vec<String>,
+    pub token_keys: Vec<TokenKey>,
+    pub tenants: BTreeMap<String, Quota>,
+    amendments: Vec<Amendment>,
+    lost: BTreeSet<NodeId>,
+}
+
+/// Fixed at founding: no amendment or setting can open a production cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    Dev,
+    TestBed,
+    Production,
+}
+
+impl Mode {
+    /// Whether links are emulated, faults may be injected, and calls need no token.
+    pub fn is_open(self) -> bool {
+        self != Self::Production
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Addresses {
+    /// For clients, with no trailing slash.
+    pub url: String,
+    /// For other nodes, as `host:port`.
+    pub peer: String,
+}
+
+/// A public key that tokens may be signed with.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TokenKey {
+    /// A token's `kid`.
+    pub id: String,
+    /// The only tenant that it speaks for. `None` is any tenant, and admins too.
+    pub tenant: Option<String>,
+    pub jwk: serde_json::Value,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Quota {
+    /// At each node.
+    pub requests_per_second: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Amendment {
+    Map(MapChange),
+    AddNode { site: SiteId, addresses: Addresses },
+    SetAuthorities(Vec<String>),
+    AddTokenKey(TokenKey),
+    RemoveTokenKey(String),
+    SetTenant { name: String, quota: Quota },
+    RemoveTenant(String),
+}
+
+/// Tells charters of one cluster apart.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edition {
+    pub amendments: usize,
+    lost_digest: u64,
+}
+
+/// What one charter has that an earlier edition may lack.
+#[derive(Serialize, Deserialize)]
+struct News {
+    /// How many amendments come before these.
+    after: usize,
+    amendments: Vec<Amendment>,
+    lost: BTreeSet<NodeId>,
+}
+
+impl Charter {
+    pub fn found(id: String, mode: Mode, map: ClusterMap, addresses: Vec<Addresses>) -> Self {
+        assert_eq!(addresses.len(), map.nodes.len(), "every node has addresses");
+        Self {
+            format: FORMAT,
+            id,
+            mode,
+            map: Arc::new(map),
+            addresses,
+            authorities: Vec::new(),
+            token_keys: Vec::new(),
+            tenants: BTreeMap::from([("default".to_owned(), Quota::default())]),
+            amendments: Vec::new(),
+            lost: BTreeSet::new(),
+        }
+    }
+
+    pub fn load(path: &Path) -> Result<Self> {
+        #[derive(Deserialize)]
+        struct Header {
+            format: u16,
+        }
+
+        let text = files::read_text(path)?;
+        let damaged = || format!("{} is damaged; copy another node's", path.display());
+        let Header { format } = serde_json::from_str(&text).with_context(damaged)?;
+        let path = path.display();
+        ensure!(format == FORMAT, "{path} has format {format}, and this release knows {FORMAT}");
+        serde_json::from_str(&text).with_context(damaged)
+    }
+
+    pub fn save(&self, path: &Path) -> Result<()> {
+        files::write(path, serde_json::to_vec(self)?)
+    }
+
+    pub fn addresses_of(&self, node: NodeId) -> &Addresses {
+        &self.addresses[node.0 as usize]
+    }
+
+    /// False once the node is removed or declared lost, whatever certificate it shows. A node that
+    /// is newer than this charter is let in, since it brings the news of itself.
+    pub fn admits(&self, node: NodeId) -> bool {
+        self.map.nodes.get(node.0 as usize).is_none_or(|info| info.state != NodeState::Gone)
+    }
+
+    pub fn edition(&self) -> Edition {
+        let digest = |node: &NodeId| xxhash_rust::xxh3::xxh3_64(&node.0.to_le_bytes());
+        let lost_digest = self.lost.iter().map(digest).fold(0, u64::wrapping_add);
+        Edition { amendments: self.amendments.len(), lost_digest }
+    }
+
+    /// What to tell the holder of that edition, if anything.
+    pub fn news_since(&self, theirs: Edition) -> Option<Bytes> {
+        let ours = self.edition();
+        if theirs.amendments >= ours.amendments && theirs.lost_digest == ours.lost_digest {
+            return None;
+        }
+        let after = theirs.amendments.min(ours.amendments);
+        let amendments = self.amendments[after..].to_vec();
+        let news = News { after, amendments, lost: self.lost.clone() };
+        Some(serde_json::to_vec(&news).expect("news has string keys").into())
+    }
+
+    /// Takes in the result of a peer's [`Self::news_since`].
+    pub(super) fn learn(&mut self, news: &[u8]) -> Result<()> {
+        let News { after, amendments, lost } = serde_json::from_slice(news)?;
+        self.extend(after, amendments)?;
+        lost.into_iter().try_for_each(|node| self.declare_lost(node))
+    }
+
+    /// Applies those of the amendments that are new. `after` counts the ones before them.
+    pub fn extend(&mut self, after: usize, amendments: Vec<Amendment>) -> Result<()> {
+        let known = self.amendments.len().checked_sub(after).context("amendments are missing")?;
+        amendments.into_iter().skip(known).try_for_each(|amendment| self.amend(amendment))
+    }
+
+    pub fn declare_lost(&mut self, node: NodeId) -> Result<()> {
+        ensure!((node.0 as usize) < self.map.nodes.len(), "there is no node {node}");
+        if self.lost.insert(node) {
+            Arc::make_mut(&mut self.map).fence(node);
+        }
+        Ok(())
+    }
+
+    /// Applies the next amendment, or says why not and stays as it was.
+    pub fn amend(&mut self, amendment: Amendment) -> Result<()> {
+        match &amendment {
+            Amendment::Map(change) => {
+                ensure!(!matches!(change, MapChange::AddNode(_)), "a node needs addresses");
+                Arc::make_mut(&mut self.map).apply(change)?;
+            }
+            Amendment::AddNode { site, addresses } => {
+                Arc::make_mut(&mut self.map).apply(&MapChange::AddNode(*site))?;
+                self.addresses.push(addresses.clone());
+            }
+            Amendment::SetAuthorities(authorities) => {
+                super::tls::roots(authorities)?;
+                self.authorities.clone_from(authorities);
+            }
+            Amendment::AddTokenKey(key) => {
+                let is_taken = self.token_keys.iter().any(|other| other.id == key.id);
+                ensure!(!is_taken, "there is already a token key with the id {:?}", key.id);
+                key.tenant.iter().try_for_each(|tenant| self.require_tenant(tenant))?;
+                self.token_keys.push(key.clone());
+            }
+            Amendment::RemoveTokenKey(id) => self.remove_token_key(id)?,
+            Amendment::SetTenant { name, quota } => {
+                let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+                let is_usable = name.starts_with(|first: char| first.is_ascii_alphanumeric())
+                    && name.len() <= 48
+                    && name.bytes().all(is_plain);
+                ensure!(is_usable, "a tenant's name has 1 to 48 letters, digits, `-` or `_`");
+                self.tenants.insert(name.clone(), quota.clone());
+            }
+            Amendment::RemoveTenant(name) => {
+                self.require_tenant(name)?;
+                self.tenants.remove(name);
+                self.token_keys.retain(|key| key.tenant.as_ref() != Some(name));
+            }
+        }
+        self.amendments.push(amendment);
+        Ok(())
+    }
+
+    fn remove_token_key(&mut self, id: &str) -> Result<()> {
+        ensure!(self.token_keys.iter().any(|key| key.id == id), "no token key has the id {id:?}");
+        let admins_remain = self.token_keys.iter().any(|key| key.id != id && key.tenant.is_none());
+        ensure!(admins_remain, "{id} is the last key that admin tokens can be signed with");
+        self.token_keys.retain(|key| key.id != id);
+        Ok(())
+    }
+
+    fn require_tenant(&self, name: &str) -> Result<()> {
+        ensure!(self.tenants.contains_key(name), "there is no tenant named {name:?}");
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roost_core::cluster::Topology;
+
+    use super::*;
+
+    fn founding() -> Charter {
+        let topology = Topology::parse(include_str!("../../../../topologies/world-10.json"));
+        let addresses = Addresses { url: "http://a:1".into(), peer: "a:2".into() };
+        let map = ClusterMap::found(&topology.unwrap(), 1);
+        Charter::found("c".into(), Mode::Production, map, vec![addresses; 10])
+    }
+
+    fn tell(from: &Charter, to: &mut Charter) {
+        to.learn(&from.news_since(to.edition()).expect("there is news")).unwrap();
+    }
+
+    #[test]
+    fn charters_that_heard_different_news_merge_into_one() {
+        let (mut east, mut west) = (founding(), founding());
+        let addresses = east.addresses[0].clone();
+        east.amend(Amendment::AddNode { site: SiteId(0), addresses }).unwrap();
+        east.declare_lost(NodeId(10)).unwrap();
+        west.declare_lost(NodeId(3)).unwrap();
+
+        tell(&west, &mut east);
+        tell(&east, &mut west);
+        assert_eq!(east, west);
+        assert_eq!(east.news_since(west.edition()), None);
+        assert!(!west.admits(NodeId(10)) && !east.admits(NodeId(3)) && east.admits(NodeId(4)));
+    }
+
+    #[test]
+    fn news_heard_twice_counts_once() {
+        let (mut sender, mut receiver) = (founding(), founding());
+        let addresses = sender.addresses[0].clone();
+        sender.amend(Amendment::AddNode { site: SiteId(0), addresses }).unwrap();
+        let news = sender.news_since(receiver.edition()).unwrap();
+        receiver.learn(&news).unwrap();
+        receiver.learn(&news).unwrap();
+        assert_eq!(receiver, sender);
+    }
+
+    #[test]
+    fn admins_cannot_lock_themselves_out() {
+        let mut charter = founding();
+        let key = TokenKey { id: "only".into(), tenant: None, jwk: serde_json::Value::Null };
+        charter.amend(Amendment::AddTokenKey(key)).unwrap();
+        assert!(charter.amend(Amendment::RemoveTokenKey("only".into())).is_err());
+        assert!(charter.amend(Amendment::SetAuthorities(Vec::new())).is_err());
+    }
+}

@@ -1,0 +1,138 @@
+//! A node's folder, while the node runs. A change is on disk before anything acts on it.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use roost_core::ids::NodeId;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use tokio::sync::watch;
+
+use super::{Charter, Identity, Settings, Tls, files, tls};
+
+pub const CHARTER_FILE: &str = "charter.json";
+pub const FAULTS_FILE: &str = "faults.json";
+
+pub struct NodeFolder {
+    pub settings: Settings,
+    pub me: NodeId,
+    path: PathBuf,
+    charter: watch::Sender<Arc<Charter>>,
+    /// Also held while the charter changes, so that changes take turns.
+    credentials: Mutex<Credentials>,
+    _lock: File,
+}
+
+struct Credentials {
+    identity: Identity,
+    tls: Arc<Tls>,
+}
+
+impl NodeFolder {
+    /// The stem of the certificate's and the key's file names.
+    pub const IDENTITY: &str = "node";
+
+    /// Checks all that the folder holds, and keeps a second node from opening it.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self> {
+        let path = std::path::absolute(path)?;
+        let settings = Settings::load(&path)?.resolve(&path);
+        let lock = files::lock_folder(&path)?;
+        let charter = Charter::load(&path.join(CHARTER_FILE))?;
+        let name = &settings.name;
+        let me = charter.map.node_named(name);
+        let me = me.with_context(|| format!("node.toml names {name:?}, a node that is unknown"))?;
+        ensure!(charter.admits(me), "{name} was removed or declared lost; add a new node instead");
+        let credentials =
+            Credentials::new(Identity::load(&path, Self::IDENTITY)?, &charter, me, &settings)?;
+        Ok(Self {
+            settings,
+            me,
+            path,
+            charter: watch::Sender::new(charter.into()),
+            credentials: credentials.into(),
+            _lock: lock,
+        })
+    }
+
+    pub fn charter(&self) -> Arc<Charter> {
+        self.charter.borrow().clone()
+    }
+
+    pub fn charters(&self) -> watch::Receiver<Arc<Charter>> {
+        self.charter.subscribe()
+    }
+
+    /// Ask for each connection, since certificates and authorities are replaced while serving.
+    pub fn tls(&self) -> Arc<Tls> {
+        self.credentials.lock().tls.clone()
+    }
+
+    /// The node's own, as PEM.
+    pub fn certificate(&self) -> String {
+        self.credentials.lock().identity.certificate.clone()
+    }
+
+    pub fn faults_path(&self) -> PathBuf {
+        self.path.join(FAULTS_FILE)
+    }
+
+    /// Takes in the result of a peer's [`Charter::news_since`].
+    pub fn learn(&self, news: &[u8]) -> Result<()> {
+        self.revise(|charter| charter.learn(news))
+    }
+
+    /// Changes the charter, or on any error leaves it as it was.
+    pub fn revise(&self, change: impl FnOnce(&mut Charter) -> Result<()>) -> Result<()> {
+        let mut credentials = self.credentials.lock();
+        let old = self.charter();
+        let mut new = Charter::clone(&old);
+        change(&mut new)?;
+        if new.edition() == old.edition() {
+            return Ok(());
+        }
+        new.save(&self.path.join(CHARTER_FILE))?;
+        if new.authorities != old.authorities {
+            credentials.tls = configure(&credentials.identity, &new, self.me, &self.settings)?;
+        }
+        tracing::info!(amendments = new.edition().amendments, "the charter has changed");
+        self.charter.send_replace(new.into());
+        Ok(())
+    }
+
+    /// Takes a new certificate for the same key, if peers would accept it.
+    pub fn replace_certificate(&self, certificate: String) -> Result<()> {
+        let mut credentials = self.credentials.lock();
+        let identity = Identity { certificate, key: credentials.identity.key.clone() };
+        let renewed = Credentials::new(identity, &self.charter(), self.me, &self.settings)?;
+        renewed.identity.save(&self.path, Self::IDENTITY)?;
+        *credentials = renewed;
+        Ok(())
+    }
+}
+
+impl Credentials {
+    fn new(identity: Identity, charter: &Charter, me: NodeId, settings: &Settings) -> Result<Self> {
+        let der = CertificateDer::from_pem_slice(identity.certificate.as_bytes());
+        tls::verify_node(charter, me, &der.context("the node's certificate is not PEM")?)?;
+        Ok(Self { tls: configure(&identity, charter, me, settings)?, identity })
+    }
+}
+
+fn configure(
+    own: &Identity,
+    charter: &Charter,
+    me: NodeId,
+    settings: &Settings,
+) -> Result<Arc<Tls>> {
+    let https = match &settings.https {
+        Some(https) => Some(Identity {
+            certificate: files::read_text(&https.certificate)?,
+            key: files::read_secret(&https.key)?,
+        }),
+        None => charter.addresses_of(me).url.starts_with("https:").then(|| own.clone()),
+    };
+    Tls::new(charter, own, https.as_ref()).map(Arc::new)
+}

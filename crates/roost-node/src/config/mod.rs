@@ -1,0 +1,17 @@
+//! What a node is told rather than what it stores: its settings, its identity and its charter.
+//!
+//! All of it lies in the node's folder, outside `data_dir`, so a node whose data is lost still
+//! knows who it is. The folder names nothing outside itself, and can be copied to any machine.
+
+mod authority;
+mod charter;
+pub mod files;
+mod folder;
+mod settings;
+mod tls;
+
+pub use authority::{Authority, Identity, expiry_of};
+pub use charter::{Addresses, Amendment, Charter, Edition, Mode, Quota, TokenKey};
+pub use folder::{CHARTER_FILE, FAULTS_FILE, NodeFolder};
+pub use settings::{Https, Settings};
+pub use tls::Tls;

@@ -1,0 +1,129 @@
+//! `node.toml`: what an operator may set for one node.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use super::files;
+
+const FILE: &str = "node.toml";
+
+/// Paths are relative to the node's folder in the file, and resolved by [`Settings::resolve`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    pub name: String,
+    /// For clients.
+    pub listen: SocketAddr,
+    /// For other nodes.
+    pub peer_listen: SocketAddr,
+    #[serde(default = "default_data_dir")]
+    pub data_dir: PathBuf,
+    /// Of the store's page cache.
+    #[serde(default = "default_cache_mib")]
+    pub cache_mib: usize,
+    /// The web origins whose pages may call this node.
+    #[serde(default)]
+    pub cors_origins: Vec<String>,
+    /// Shown to clients in place of the node's own certificate.
+    pub https: Option<Https>,
+}
+
+/// PEM files.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Https {
+    pub certificate: PathBuf,
+    pub key: PathBuf,
+}
+
+fn default_data_dir() -> PathBuf {
+    "data".into()
+}
+
+fn default_cache_mib() -> usize {
+    64
+}
+
+impl Settings {
+    pub fn new(name: &str, listen: SocketAddr, peer_listen: SocketAddr) -> Self {
+        Self {
+            name: name.to_owned(),
+            listen,
+            peer_listen,
+            data_dir: default_data_dir(),
+            cache_mib: default_cache_mib(),
+            cors_origins: Vec::new(),
+            https: None,
+        }
+    }
+
+    pub fn load(folder: &Path) -> Result<Self> {
+        let path = folder.join(FILE);
+        Self::parse(&files::read_text(&path)?).with_context(|| format!("in {}", path.display()))
+    }
+
+    pub fn save(&self, folder: &Path) -> Result<()> {
+        files::write(&folder.join(FILE), toml::to_string(self)?)
+    }
+
+    #[must_use]
+    pub fn resolve(mut self, folder: &Path) -> Self {
+        self.data_dir = folder.join(&self.data_dir);
+        if let Some(Https { certificate, key }) = &mut self.https {
+            (*certificate, *key) = (folder.join(&certificate), folder.join(&key));
+        }
+        self
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        let settings: Self = toml::from_str(text)?;
+        let Self { listen, peer_listen, cache_mib, .. } = settings;
+        ensure!(listen != peer_listen, "listen and peer_listen are both {listen}");
+        ensure!((1..=1 << 20).contains(&cache_mib), "cache_mib is {cache_mib}, not 1 to 1048576");
+        for origin in &settings.cors_origins {
+            // Browsers send exactly a scheme and a host, so anything else would silently never match.
+            let host = origin.strip_prefix("https://").or(origin.strip_prefix("http://"));
+            ensure!(
+                origin == "*" || host.is_some_and(|host| !host.is_empty() && !host.contains('/')),
+                "cors_origins has {origin:?}, but an origin looks like \"https://shop.example\""
+            );
+        }
+        Ok(settings)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLEAN: &str =
+        "name = \"nyc1-0\"\nlisten = \"0.0.0.0:7100\"\npeer_listen = \"[::]:7101\"\n";
+
+    fn load(bytes: impl AsRef<[u8]>) -> Result<Settings, String> {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join(FILE), bytes).unwrap();
+        Settings::load(folder.path()).map_err(|error| format!("{error:#}"))
+    }
+
+    #[test]
+    fn settings_load_the_same_however_an_editor_saved_them() {
+        let clean = load(CLEAN).unwrap();
+        let windows = format!("\u{feff}{}", CLEAN.replace('\n', "\r\n"));
+        let utf16: Vec<u8> = windows.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        assert_eq!(load(windows).unwrap(), clean);
+        assert_eq!(load(utf16).unwrap(), clean);
+    }
+
+    #[test]
+    fn a_slip_is_named_with_its_place() {
+        let misspelt = load(format!("{CLEAN}cach_mib = 8\n")).unwrap_err();
+        assert!(misspelt.contains("line 4") && misspelt.contains("cach_mib"), "{misspelt}");
+        let portless = load(CLEAN.replace(":7100", "")).unwrap_err();
+        assert!(portless.contains("line 2") && portless.contains("address"), "{portless}");
+        let with_path = load(format!("{CLEAN}cors_origins = [\"https://a.example/\"]"));
+        assert!(with_path.unwrap_err().contains("https://a.example/"));
+    }
+}
