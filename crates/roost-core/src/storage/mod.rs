@@ -2,194 +2,235 @@
 //!
 //! A shard's state is an ordered map of spaces, each an ordered map of rows. A read passes down
 //! through layers: uncommitted (on the leader), committed, being checkpointed, and the store.
+//! Only changes are held in memory, so a space that was not written lately costs none.
+//!
+//! After a crash, [`Storage::open`] gives the rows and preamble of one whole checkpoint and every
+//! record that was synced after it, or it reports [`Damage`].
+
+mod checkpoint;
+mod disk;
+mod generation;
+mod layer;
+mod memory;
+mod patch;
+mod schedule;
+mod span;
+mod staging;
+mod store;
+#[cfg(test)]
+mod tests;
+mod view;
+mod wal;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Direction, KeyRange, Rows};
 use serde::{Deserialize, Serialize};
 
+use self::checkpoint::Summary;
+pub use self::checkpoint::{Change, Checkpoint};
+pub use self::disk::{Append, Damage, Disk, DiskEvent, DiskTask};
+use self::generation::Generation;
+pub use self::memory::{MemoryDisk, MemoryStore};
+pub use self::patch::{Patch, Space, WriteSet};
+use self::schedule::Schedule;
+use self::staging::Staging;
+pub use self::store::StoreView;
+pub use self::view::{ShardView, SpaceView};
+use self::wal::Wal;
+use crate::collections::Map;
 use crate::context::Context;
-use crate::ids::{LogIndex, ObjectKey, ShardId};
+use crate::ids::{LogIndex, ShardId};
+use crate::io::Output;
 use crate::time::Instant;
 
-/// The name of a group of rows, such as an object's. It never holds a zero byte.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Space(pub Bytes);
-
-impl From<&ObjectKey> for Space {
-    fn from(key: &ObjectKey) -> Self {
-        Self(key.as_bytes().clone())
-    }
-}
-
-/// Changes to one space.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Patch {
-    /// Rows with any of these prefixes go first. The empty prefix clears the space.
-    pub cleared: Vec<Bytes>,
-    /// `None` removes the row.
-    pub rows: BTreeMap<Bytes, Option<Bytes>>,
-}
-
-/// The changes of one log entry. Cheap to clone and to encode.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct WriteSet;
-
-/// One space as it was at some moment. Cheap to take, and later writes do not show in it.
-/// Drop it before writing to the space, or the write has to copy a layer.
-#[derive(Clone)]
-pub struct SpaceView;
-
-impl Rows for SpaceView {
-    fn get(&self, _key: &[u8]) -> Option<Bytes> {
-        todo!()
-    }
-
-    fn scan(
-        &self,
-        _range: KeyRange<'_>,
-        _direction: Direction,
-        _limit: usize,
-    ) -> Vec<(Bytes, Bytes)> {
-        todo!()
-    }
-}
-
-/// A shard's committed state at some moment, for catching up a member, listing and export.
-#[derive(Clone)]
-pub struct ShardView;
-
-impl ShardView {
-    pub fn space(&self, _space: &Space) -> SpaceView {
-        todo!()
-    }
-
-    /// The first space that has rows, at or after `from`.
-    pub fn next_space(&self, _from: std::ops::Bound<&Space>) -> Option<Space> {
-        todo!()
-    }
-}
-
-/// The store as of one checkpoint: an ordered map that never changes.
-pub type StoreView = Arc<dyn Rows>;
-
-/// What a node finds on its disk at start.
-pub struct Disk {
-    pub store: StoreView,
-    /// The bytes of each log segment.
-    pub segments: Vec<Bytes>,
-}
-
-/// The disk cannot be trusted.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub struct Damage(pub String);
-
-/// Counts the records that this incarnation has logged.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+/// A record's position in the node's log. The first is 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RecordSeq(pub u64);
-
-/// Work for the disk: append and sync, or write a checkpoint.
-pub enum DiskTask {}
-
-/// A [`DiskTask`] has finished.
-pub enum DiskEvent {}
 
 /// What the shards left on the disk.
 pub struct Replay {
-    /// As passed to the last [`Storage::checkpoint`] that finished. `None` on an empty disk.
+    /// As passed to the last [`Storage::checkpoint`] that finished. `None` if there was none.
     pub preamble: Option<Bytes>,
     /// Every whole record logged since that call, in order.
     pub records: Vec<Bytes>,
 }
 
-pub struct Storage;
+pub struct Storage {
+    shards: Map<ShardId, ShardRows>,
+    store: StoreView,
+    wal: Wal,
+    checkpoint_bytes: usize,
+    schedule: Schedule,
+    /// The last record that the checkpoint in flight sums up.
+    checkpointing: Option<RecordSeq>,
+}
+
+struct ShardRows {
+    staging: Staging,
+    committed: ShardView,
+}
 
 impl Storage {
-    pub fn open(_cx: &mut Context, _disk: Disk) -> Result<(Self, Replay), Damage> {
-        todo!()
+    pub fn open(cx: &mut Context, disk: Disk) -> Result<(Self, Replay), Damage> {
+        let Disk { store, segments, checkpoint_bytes } = disk;
+        let summary = Summary::read(&store)?;
+        let log_start = summary.as_ref().map(|summary| summary.log);
+        let (wal, records) = Wal::open(&segments, log_start, cx.random.u64(..))?;
+        let mut schedule = Schedule::new(checkpoint_bytes, &mut cx.random);
+        schedule.log_bytes = records.iter().map(Bytes::len).sum();
+        let shards = Map::default();
+        let storage = Self { shards, store, wal, checkpoint_bytes, schedule, checkpointing: None };
+        Ok((storage, Replay { preamble: summary.map(|summary| summary.preamble), records }))
     }
 
     /// Adds a record to the next group commit.
-    pub fn log(&mut self, _record: &impl Serialize) -> RecordSeq {
-        todo!()
+    pub fn log(&mut self, record: &impl Serialize) -> RecordSeq {
+        let (seq, bytes) = self.wal.log(record);
+        self.schedule.log_bytes += bytes;
+        seq
     }
 
     /// Every record up to this one is durable.
     pub fn synced(&self) -> RecordSeq {
-        todo!()
+        self.wal.synced()
     }
 
     /// Starts a group commit, unless one is in flight or there is nothing to write.
-    pub fn flush(&mut self, _cx: &mut Context) {
-        todo!()
+    pub fn flush(&mut self, cx: &mut Context) {
+        self.schedule.observe(cx.now.instant);
+        if let Some(append) = self.wal.next_append(cx.now.instant) {
+            cx.outputs.push(Output::Disk(DiskTask::Append(append)));
+        }
     }
 
-    pub fn on_disk(&mut self, _cx: &mut Context, _event: DiskEvent) {
-        todo!()
+    pub fn on_disk(&mut self, cx: &mut Context, event: DiskEvent) {
+        match event {
+            DiskEvent::Synced => self.wal.on_synced(),
+            DiskEvent::Checkpointed(store) => {
+                let covered = self.checkpointing.take().expect("a checkpoint was in flight");
+                self.wal.on_checkpointed(covered);
+                let mut written = Vec::new();
+                for rows in self.shards.values_mut() {
+                    written.extend(rows.committed.previous.take());
+                    rows.committed.store = store.clone();
+                }
+                let garbage = (written, std::mem::replace(&mut self.store, store));
+                cx.outputs.push(Output::Disk(DiskTask::Discard(Box::new(garbage))));
+            }
+        }
     }
 
     /// When the sync in flight began, so that a hung disk can be noticed.
     pub fn syncing_since(&self) -> Option<Instant> {
-        todo!()
+        self.wal.syncing_since()
     }
 
-    pub fn wants_checkpoint(&self, _now: Instant) -> bool {
-        todo!()
+    pub fn wants_checkpoint(&self, now: Instant) -> bool {
+        self.checkpoint_due_at().is_some_and(|due| due <= now)
+    }
+
+    /// `None` while there is nothing to write, or a checkpoint is in flight.
+    pub fn checkpoint_due_at(&self) -> Option<Instant> {
+        self.schedule.due_at().filter(|_| !self.is_checkpointing())
+    }
+
+    pub fn is_checkpointing(&self) -> bool {
+        self.checkpointing.is_some()
+    }
+
+    /// Whether changes come faster than checkpoints take them. Writers must then wait, or memory
+    /// would grow without bound.
+    pub fn is_behind(&self) -> bool {
+        self.is_checkpointing() && self.schedule.is_far_overdue()
     }
 
     /// Writes all committed rows to the store, atomically with `preamble`, which must sum up every
     /// record logged so far. The log before this point is then reused.
-    pub fn checkpoint(&mut self, _cx: &mut Context, _preamble: Bytes) {
-        todo!()
+    pub fn checkpoint(&mut self, cx: &mut Context, preamble: Bytes) {
+        assert!(!self.is_checkpointing(), "only one checkpoint may be in flight");
+        let log = self.wal.cut();
+        self.checkpointing = Some(log.after);
+        self.schedule = Schedule::new(self.checkpoint_bytes, &mut cx.random);
+        let mut shards = BTreeMap::new();
+        for (&shard, rows) in &mut self.shards {
+            let generation = std::mem::take(&mut rows.committed.current);
+            shards.insert(shard, generation.clone());
+            rows.committed.previous = Some(generation);
+        }
+        let checkpoint = Checkpoint { shards, summary: Summary { log, preamble } };
+        cx.outputs.push(Output::Disk(DiskTask::Checkpoint(checkpoint)));
     }
 
     /// On a leader: adds to the open entry, which will have this index.
-    pub fn stage(&mut self, _shard: ShardId, _index: LogIndex, _space: &Space, _patch: Patch) {
-        todo!()
+    pub fn stage(&mut self, shard: ShardId, index: LogIndex, space: &Space, patch: Patch) {
+        assert!(!space.0.contains(&0), "{space:?} has a zero byte in its name");
+        self.rows(shard).staging.stage(index, space, patch);
     }
 
     /// Closes the open entry, if anything was staged. Its rows stay visible in [`Self::latest`].
-    pub fn seal(&mut self, _shard: ShardId) -> Option<WriteSet> {
-        todo!()
+    pub fn seal(&mut self, shard: ShardId) -> Option<WriteSet> {
+        self.shards.get_mut(&shard)?.staging.seal()
     }
 
     /// Forgets everything staged and not yet applied.
-    pub fn discard_staged(&mut self, _shard: ShardId) {
-        todo!()
+    pub fn discard_staged(&mut self, shard: ShardId) {
+        self.rows(shard).staging = Staging::default();
     }
 
     /// Applies a committed entry, on a leader or a follower.
-    pub fn apply(&mut self, _shard: ShardId, _index: LogIndex, _writes: &WriteSet) {
-        todo!()
+    pub fn apply(&mut self, shard: ShardId, index: LogIndex, writes: &WriteSet) {
+        let ShardRows { staging, committed } = self.rows(shard);
+        let mut bytes = writes.len();
+        writes.for_each_space(|space, edits| {
+            staging.retire(index, space, edits);
+            let edits = edits.iter().map(|edit| edit.map(|part| writes.share(part)));
+            bytes += Arc::make_mut(&mut committed.current).edit(Space(writes.share(space)), edits);
+        });
+        self.schedule.memory_bytes += bytes;
     }
 
-    /// Puts rows straight into the committed state, for catching up from a copy.
-    pub fn install(&mut self, _shard: ShardId, _space: &Space, _patch: Patch) {
-        todo!()
+    /// Puts rows straight into the committed state, for catching up from a copy. Like
+    /// [`Self::apply`] it logs nothing, so the rows are durable only after the next checkpoint.
+    pub fn install(&mut self, shard: ShardId, space: &Space, patch: Patch) {
+        self.apply(shard, LogIndex::default(), &WriteSet::of([(space, &patch)]));
     }
 
-    pub fn clear_shard(&mut self, _shard: ShardId) {
-        todo!()
+    /// Drops all rows of the shard, staged ones too.
+    pub fn clear_shard(&mut self, shard: ShardId) {
+        self.discard_staged(shard);
+        self.rows(shard).committed.current = Arc::new(Generation::cleared());
+        self.schedule.memory_bytes += size_of::<Generation>();
     }
 
     /// With uncommitted rows.
-    pub fn latest(&self, _shard: ShardId, _space: &Space) -> SpaceView {
-        todo!()
+    pub fn latest(&self, shard: ShardId, space: &Space) -> SpaceView {
+        let staged = self.shards.get(&shard).and_then(|rows| rows.staging.get(space));
+        self.committed(shard, space).under(staged.map(|(layer, _)| layer.clone()))
     }
 
     /// The last entry that staged a change to the space, unless that has been applied.
-    pub fn staged_index(&self, _shard: ShardId, _space: &Space) -> Option<LogIndex> {
-        todo!()
+    pub fn staged_index(&self, shard: ShardId, space: &Space) -> Option<LogIndex> {
+        self.shards.get(&shard)?.staging.get(space).map(|&(_, index)| index)
     }
 
-    pub fn committed(&self, _shard: ShardId, _space: &Space) -> SpaceView {
-        todo!()
+    pub fn committed(&self, shard: ShardId, space: &Space) -> SpaceView {
+        match self.shards.get(&shard) {
+            Some(rows) => rows.committed.space(space),
+            None => self.shard_view(shard).space(space),
+        }
     }
 
-    pub fn shard_view(&self, _shard: ShardId) -> ShardView {
-        todo!()
+    pub fn shard_view(&self, shard: ShardId) -> ShardView {
+        let known = self.shards.get(&shard).map(|rows| rows.committed.clone());
+        known.unwrap_or_else(|| ShardView::stored(shard, &self.store))
+    }
+
+    fn rows(&mut self, shard: ShardId) -> &mut ShardRows {
+        self.shards.entry(shard).or_insert_with(|| ShardRows {
+            staging: Staging::default(),
+            committed: ShardView::stored(shard, &self.store),
+        })
     }
 }

@@ -1,0 +1,91 @@
+//! A checkpoint: the committed changes since the last one, as the store wants them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roost_sdk::runtime::Direction;
+use serde::{Deserialize, Serialize};
+
+use super::generation::Generation;
+use super::layer::{Layer, overlay};
+use super::span::Span;
+use super::store::{self, CHECKPOINT_KEY, StoreView};
+use super::wal::LogStart;
+use super::{Damage, RecordSeq, Space};
+use crate::codec;
+use crate::ids::ShardId;
+
+/// Stored with the rows, so that both change in one step.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Summary {
+    pub log: LogStart,
+    pub preamble: Bytes,
+}
+
+impl Summary {
+    pub fn read(store: &StoreView) -> Result<Option<Self>, Damage> {
+        let summary = store.get(CHECKPOINT_KEY).map(|bytes| codec::decode(&bytes)).transpose();
+        summary.map_err(|error| Damage(format!("the last checkpoint is unreadable: {error}")))
+    }
+}
+
+/// The driver writes all of [`changes`](Self::changes) durably, or none.
+pub struct Checkpoint {
+    pub(super) shards: BTreeMap<ShardId, Arc<Generation>>,
+    pub(super) summary: Summary,
+}
+
+/// A key of the store and its new value. `None` removes it.
+pub type Change = (Bytes, Option<Bytes>);
+
+impl Checkpoint {
+    /// The first checkpoint of a founding disk. `log_tag` is a random number.
+    pub fn founding(preamble: Bytes, log_tag: u64) -> Self {
+        let log = LogStart { tag: log_tag, after: RecordSeq::default() };
+        Self { shards: BTreeMap::new(), summary: Summary { log, preamble } }
+    }
+
+    /// What to change in `store`, in rising order of keys and with no key twice.
+    pub fn changes<'a>(&'a self, store: &'a StoreView) -> impl Iterator<Item = Change> + 'a {
+        let rows = self.shards.iter().flat_map(move |(&shard, generation)| {
+            let changes = generation.spaces().iter().flat_map(move |space| {
+                let layer = generation.layer(space).expect("a listed space has a layer");
+                space_changes(store, shard, space, layer)
+            });
+            let cleared = generation.hides_older.then(|| store::shard_prefix(shard));
+            overlay(changes, removals(store, cleared), Direction::Ascending)
+        });
+        let summary = (Bytes::from_static(CHECKPOINT_KEY), Some(codec::encode(&self.summary)));
+        rows.chain([summary])
+    }
+}
+
+fn space_changes<'a>(
+    store: &'a StoreView,
+    shard: ShardId,
+    space: &'a Space,
+    layer: &'a Layer,
+) -> impl Iterator<Item = Change> + 'a {
+    // A prefix that lies within the one before it would remove rows twice.
+    let mut outer: Option<&Bytes> = None;
+    let outermost = layer.cleared().filter(move |&prefix| {
+        let nested = outer.is_some_and(|outer| prefix.starts_with(outer));
+        outer = if nested { outer } else { Some(prefix) };
+        !nested
+    });
+    let cleared = outermost.map(move |prefix| store::row_key(shard, space, prefix));
+    let rows =
+        layer.rows().map(move |(key, row)| (store::row_key(shard, space, key), row.cloned()));
+    // Most removed rows came and went between two checkpoints, and need leave no mark.
+    let rows = rows.filter(|(key, value)| value.is_some() || store.get(key).is_some());
+    overlay(rows, removals(store, cleared), Direction::Ascending)
+}
+
+fn removals(
+    store: &StoreView,
+    prefixes: impl IntoIterator<Item = Bytes>,
+) -> impl Iterator<Item = Change> {
+    let rows = |prefix| store::scan(&**store, Span::of_prefix(&prefix), Direction::Ascending, 64);
+    prefixes.into_iter().flat_map(rows).map(|(key, _)| (key, None))
+}

@@ -1,0 +1,43 @@
+//! What storage asks of the driver's disk, and what it hears back.
+
+use bytes::Bytes;
+
+use super::{Checkpoint, StoreView};
+
+/// What a node finds on its disk at start. All of it must be durable.
+pub struct Disk {
+    pub store: StoreView,
+    /// The bytes of each log segment, by its number.
+    pub segments: Vec<Bytes>,
+    /// About how much log, or memory for changed rows, makes a checkpoint due.
+    pub checkpoint_bytes: usize,
+}
+
+/// The disk cannot be trusted.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Damage(pub String);
+
+/// At most one append and one checkpoint are in flight, and either may finish first.
+pub enum DiskTask {
+    /// Ends with [`DiskEvent::Synced`].
+    Append(Append),
+    /// Ends with [`DiskEvent::Checkpointed`].
+    Checkpoint(Checkpoint),
+    /// Memory that would stall requests if their thread freed it. Ends with no event.
+    Discard(Box<dyn Send>),
+}
+
+/// Bytes to write over part of a log segment, which is created or grown as needed, and to sync.
+#[derive(Clone)]
+pub struct Append {
+    pub segment: usize,
+    pub offset: u64,
+    pub bytes: Bytes,
+}
+
+/// A [`DiskTask`] has finished, and what it wrote is durable.
+pub enum DiskEvent {
+    Synced,
+    Checkpointed(StoreView),
+}

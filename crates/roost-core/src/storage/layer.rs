@@ -1,0 +1,202 @@
+//! Recent changes to one space, laid over whatever is beneath them.
+
+use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use bytes::Bytes;
+use roost_sdk::runtime::Direction;
+
+use super::patch::{Edit, remove_prefix};
+use super::span::Span;
+use crate::ids::LogIndex;
+
+/// A space has a few queues at most, and each needs one gap.
+const MAX_GAPS: usize = 8;
+
+/// Rows in the order of a scan.
+pub(super) type Cursor<'a> = Box<dyn Iterator<Item = (Bytes, Bytes)> + 'a>;
+
+#[derive(Default)]
+pub(super) struct Layer {
+    /// Prefixes that hide the rows beneath, each with the entry that cleared it.
+    cleared: BTreeMap<Bytes, LogIndex>,
+    /// `None` hides the row beneath.
+    rows: BTreeMap<Bytes, (Option<Bytes>, LogIndex)>,
+    /// Spans in which a scan through this layer found nothing, oldest first. Without them, taking
+    /// the head of a queue would step again over every row that was ever taken from it.
+    gaps: Mutex<Vec<Span>>,
+}
+
+impl Clone for Layer {
+    fn clone(&self) -> Self {
+        let gaps = Mutex::new(self.gaps().clone());
+        Self { cleared: self.cleared.clone(), rows: self.rows.clone(), gaps }
+    }
+}
+
+impl Layer {
+    pub fn edit(&mut self, edit: Edit<Bytes>, index: LogIndex) {
+        match edit {
+            Edit::Clear(prefix) => {
+                remove_prefix(&mut self.rows, &prefix);
+                remove_prefix(&mut self.cleared, &prefix);
+                self.cleared.insert(prefix, index);
+            }
+            Edit::Set(key, value) => {
+                if value.is_some() {
+                    self.split_gaps(&key);
+                }
+                self.rows.insert(key, (value, index));
+            }
+        }
+    }
+
+    /// Forgets an edit that is now beneath this layer too, unless a later entry overwrote it.
+    pub fn retire(&mut self, edit: &Edit<&[u8]>, applied: LogIndex) {
+        match *edit {
+            Edit::Clear(prefix) => {
+                if self.cleared.get(prefix).is_some_and(|&index| index <= applied) {
+                    self.cleared.remove(prefix);
+                }
+            }
+            Edit::Set(key, _) => {
+                if self.rows.get(key).is_some_and(|&(_, index)| index <= applied) {
+                    self.rows.remove(key);
+                }
+            }
+        }
+    }
+
+    /// `None` if the answer lies beneath.
+    pub fn get(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        match self.rows.get(key) {
+            Some((value, _)) => Some(value.clone()),
+            None => self.cleared.keys().any(|prefix| key.starts_with(prefix)).then_some(None),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
+    /// In key order.
+    pub fn cleared(&self) -> impl Iterator<Item = &Bytes> {
+        self.cleared.keys()
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = (&Bytes, Option<&Bytes>)> {
+        self.rows.iter().map(|(key, (value, _))| (key, value.as_ref()))
+    }
+
+    /// The rows of `span`, where `beneath` scans what this layer covers.
+    pub fn scan<'a>(
+        &'a self,
+        span: Span,
+        direction: Direction,
+        beneath: impl Fn(Span) -> Cursor<'a> + 'a,
+    ) -> Cursor<'a> {
+        let rest = self.skip_gaps(span.clone(), direction);
+        if rest.is_empty() {
+            return Box::new(std::iter::empty());
+        }
+        let own = self.rows.range::<[u8], _>(rest.bounds());
+        let own = directed(own, direction).map(|(key, (value, _))| (key.clone(), value.clone()));
+        let beneath = directed(self.uncleared(rest).into_iter(), direction).flat_map(beneath);
+        let mut rows = overlay(own, beneath, direction)
+            .filter_map(|(key, value)| Some((key, value?)))
+            .peekable();
+        self.note_gap(match (rows.peek(), direction) {
+            (None, _) => span,
+            (Some((first, _)), Direction::Ascending) => span.below(first),
+            (Some((first, _)), Direction::Descending) => span.above(first),
+        });
+        Box::new(rows)
+    }
+
+    /// The parts of `span` in which rows beneath show through, in order.
+    fn uncleared(&self, span: Span) -> Vec<Span> {
+        let mut parts = vec![span];
+        for prefix in self.cleared.keys() {
+            // Prefixes come in order, so each can only cut the last part.
+            let Some(last) = parts.pop() else { break };
+            parts.extend(last.without(&Span::of_prefix(prefix)));
+        }
+        parts
+    }
+
+    /// Drops the empty stretch, if one is known, at the end of `span` where a scan begins.
+    fn skip_gaps(&self, mut span: Span, direction: Direction) -> Span {
+        for gap in self.gaps().iter() {
+            let leads = match (direction, &span.end) {
+                (Direction::Ascending, _) => gap.contains(&span.start),
+                (Direction::Descending, None) => gap.end.is_none(),
+                (Direction::Descending, Some(end)) => gap.end.as_ref().is_none_or(|own| end <= own),
+            };
+            if leads {
+                let Some(rest) = span.without(gap).next() else {
+                    return span.below(&span.start);
+                };
+                span = rest;
+            }
+        }
+        span
+    }
+
+    fn note_gap(&self, gap: Span) {
+        if gap.is_empty() {
+            return;
+        }
+        let mut gaps = self.gaps();
+        gaps.retain(|old| old.without(&gap).next().is_some());
+        let surplus = (gaps.len() + 1).saturating_sub(MAX_GAPS);
+        gaps.drain(..surplus);
+        gaps.push(gap);
+    }
+
+    fn split_gaps(&mut self, key: &Bytes) {
+        let gaps = self.gaps.get_mut().unwrap_or_else(PoisonError::into_inner);
+        while let Some(position) = gaps.iter().position(|gap| gap.contains(key)) {
+            let parts = [gaps[position].below(key), gaps[position].above(key)];
+            let room = if gaps.len() < MAX_GAPS { 2 } else { 1 };
+            let parts = parts.into_iter().filter(|part| !part.is_empty()).take(room);
+            gaps.splice(position..=position, parts);
+        }
+    }
+
+    fn gaps(&self) -> MutexGuard<'_, Vec<Span>> {
+        self.gaps.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+pub(super) fn directed<I: DoubleEndedIterator>(
+    mut items: I,
+    direction: Direction,
+) -> impl Iterator<Item = I::Item> {
+    std::iter::from_fn(move || match direction {
+        Direction::Ascending => items.next(),
+        Direction::Descending => items.next_back(),
+    })
+}
+
+/// Merges two runs of rows that both go in `direction`. Where both have a key, `top` wins.
+pub(super) fn overlay<V: Into<Option<Bytes>>>(
+    top: impl Iterator<Item = (Bytes, Option<Bytes>)>,
+    bottom: impl Iterator<Item = (Bytes, V)>,
+    direction: Direction,
+) -> impl Iterator<Item = (Bytes, Option<Bytes>)> {
+    let (mut top, mut bottom) = (top.peekable(), bottom.peekable());
+    std::iter::from_fn(move || {
+        let comes_first = |(key, _): &(Bytes, V)| {
+            top.peek().is_none_or(|(rival, _)| match direction {
+                Direction::Ascending => key < rival,
+                Direction::Descending => key > rival,
+            })
+        };
+        if let Some((key, value)) = bottom.next_if(comes_first) {
+            return Some((key, value.into()));
+        }
+        let row = top.next()?;
+        bottom.next_if(|(key, _)| *key == row.0);
+        Some(row)
+    })
+}

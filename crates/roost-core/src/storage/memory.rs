@@ -1,0 +1,120 @@
+//! A disk in memory, for tests and the simulator to tear and corrupt.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use roost_sdk::runtime::{Direction, KeyRange, Rows};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::layer::directed;
+use super::span::Span;
+use super::{Append, Checkpoint, Disk, DiskEvent, DiskTask, StoreView};
+
+/// Far smaller than a real sector, so that even short frames tear.
+const SECTOR_BYTES: usize = 32;
+
+/// Holds only what is durable, so a clone is a backup. The default is an empty disk.
+#[derive(Clone, Default)]
+pub struct MemoryDisk {
+    store: Arc<MemoryStore>,
+    segments: Vec<Vec<u8>>,
+}
+
+impl MemoryDisk {
+    /// Small, so that short tests cross many checkpoints.
+    const CHECKPOINT_BYTES: usize = 64 << 10;
+
+    pub fn founded(preamble: Bytes) -> Self {
+        let mut disk = Self::default();
+        let log_tag = xxh3_64(&preamble);
+        disk.write_checkpoint(&Checkpoint::founding(preamble, log_tag));
+        disk
+    }
+
+    pub fn open(&self) -> Disk {
+        Disk {
+            store: self.store.clone(),
+            segments: self.segments.iter().cloned().map(Bytes::from).collect(),
+            checkpoint_bytes: Self::CHECKPOINT_BYTES,
+        }
+    }
+
+    /// Carries a task out in full.
+    pub fn finish(&mut self, task: DiskTask) -> Option<DiskEvent> {
+        match task {
+            DiskTask::Append(append) => {
+                self.target(&append).copy_from_slice(&append.bytes);
+                Some(DiskEvent::Synced)
+            }
+            DiskTask::Checkpoint(checkpoint) => {
+                self.write_checkpoint(&checkpoint);
+                Some(DiskEvent::Checkpointed(self.store.clone()))
+            }
+            DiskTask::Discard(_) => None,
+        }
+    }
+
+    /// Loses power during a task. Any of an append's sectors may have been written.
+    pub fn tear(&mut self, task: DiskTask, random: &mut Rng) {
+        match task {
+            DiskTask::Append(append) => {
+                let written_share = random.f32();
+                let sectors = self.target(&append).chunks_mut(SECTOR_BYTES);
+                for (sector, bytes) in sectors.zip(append.bytes.chunks(SECTOR_BYTES)) {
+                    if random.f32() < written_share {
+                        sector.copy_from_slice(bytes);
+                    }
+                }
+            }
+            whole_or_nothing if random.bool() => drop(self.finish(whole_or_nothing)),
+            _ => {}
+        }
+    }
+
+    /// Flips one bit of the log, if there is any log.
+    pub fn flip_bit(&mut self, random: &mut Rng) {
+        let written: Vec<_> = self.segments.iter_mut().filter(|bytes| !bytes.is_empty()).collect();
+        if let Some(segment) = random.choice(written) {
+            let position = random.usize(..segment.len());
+            segment[position] ^= 1 << random.u8(..8);
+        }
+    }
+
+    fn target(&mut self, append: &Append) -> &mut [u8] {
+        self.segments.resize(self.segments.len().max(append.segment + 1), Vec::new());
+        let segment = &mut self.segments[append.segment];
+        let (start, end) = (append.offset as usize, append.offset as usize + append.bytes.len());
+        segment.resize(segment.len().max(end), 0);
+        &mut segment[start..end]
+    }
+
+    fn write_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        let before: StoreView = self.store.clone();
+        let rows = &mut Arc::make_mut(&mut self.store).0;
+        let mut last = None;
+        for (key, value) in checkpoint.changes(&before) {
+            assert!(last.replace(key.clone()).is_none_or(|last| last < key), "keys must rise");
+            match value {
+                Some(value) => rows.insert(key, value),
+                None => rows.remove(&key),
+            };
+        }
+    }
+}
+
+/// Rows in a plain map.
+#[derive(Clone, Default)]
+pub struct MemoryStore(pub BTreeMap<Bytes, Bytes>);
+
+impl Rows for MemoryStore {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        self.0.get(key).cloned()
+    }
+
+    fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
+        let rows = directed(self.0.range::<[u8], _>(Span::of(range).bounds()), direction);
+        rows.take(limit).map(|(key, value)| (key.clone(), value.clone())).collect()
+    }
+}

@@ -1,0 +1,88 @@
+//! Half-open ranges of keys, which are simpler to cut and compare than pairs of bounds.
+
+use std::ops::Bound;
+
+use bytes::Bytes;
+use roost_sdk::runtime::KeyRange;
+
+/// The keys from `start` up to but not including `end`.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Span {
+    pub start: Bytes,
+    /// `None` is past every key.
+    pub end: Option<Bytes>,
+}
+
+impl Span {
+    pub fn of((start, end): KeyRange<'_>) -> Self {
+        let start = match start {
+            Bound::Included(key) => Bytes::copy_from_slice(key),
+            Bound::Excluded(key) => successor(key),
+            Bound::Unbounded => Bytes::new(),
+        };
+        let end = match end {
+            Bound::Included(key) => Some(successor(key)),
+            Bound::Excluded(key) => Some(Bytes::copy_from_slice(key)),
+            Bound::Unbounded => None,
+        };
+        Self { start, end }
+    }
+
+    /// Every key that begins with `prefix`.
+    pub fn of_prefix(prefix: &Bytes) -> Self {
+        let end = prefix.iter().rposition(|&byte| byte != u8::MAX).map(|last| {
+            let mut end = prefix[..=last].to_vec();
+            end[last] += 1;
+            end.into()
+        });
+        Self { start: prefix.clone(), end }
+    }
+
+    /// The same keys with `prefix` before each.
+    pub fn under(&self, prefix: &Bytes) -> Self {
+        let join = |key: &[u8]| Bytes::from([prefix, key].concat());
+        let end = self.end.as_deref().map(join).or_else(|| Self::of_prefix(prefix).end);
+        Self { start: join(&self.start), end }
+    }
+
+    /// An empty span gives bounds that are equal, never crossed.
+    pub fn bounds(&self) -> KeyRange<'_> {
+        let end = self.end.as_ref().map(|end| &end.max(&self.start)[..]);
+        (Bound::Included(&self.start), end.map_or(Bound::Unbounded, Bound::Excluded))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        !self.ends_after(&self.start)
+    }
+
+    pub fn contains(&self, key: &[u8]) -> bool {
+        *self.start <= *key && self.ends_after(key)
+    }
+
+    pub fn ends_after(&self, key: &[u8]) -> bool {
+        self.end.as_deref().is_none_or(|end| key < end)
+    }
+
+    /// The part before `key`.
+    pub fn below(&self, key: &Bytes) -> Self {
+        let end = if self.ends_after(key) { Some(key.clone()) } else { self.end.clone() };
+        Self { start: self.start.clone(), end }
+    }
+
+    /// The part after `key`.
+    pub fn above(&self, key: &[u8]) -> Self {
+        Self { start: successor(key).max(self.start.clone()), end: self.end.clone() }
+    }
+
+    /// The parts on either side of `hole`, in order and without empty ones.
+    pub fn without(&self, hole: &Self) -> impl DoubleEndedIterator<Item = Self> + use<> {
+        let after = (hole.end.as_ref())
+            .map(|end| Self { start: end.max(&self.start).clone(), end: self.end.clone() });
+        [Some(self.below(&hole.start)), after].into_iter().flatten().filter(|part| !part.is_empty())
+    }
+}
+
+/// The first key after `key`.
+fn successor(key: &[u8]) -> Bytes {
+    [key, &[0]].concat().into()
+}

@@ -1,0 +1,212 @@
+//! The write-ahead log: one stream of numbered records for the whole node.
+//!
+//! Records are written in frames, one frame for each sync. The next frame is not begun until the
+//! last is durable, so a crash can tear only the final one. Replay takes every valid frame that it
+//! finds in any segment, and goes by the records' numbers alone:
+//!
+//! - Frames that the checkpoint covers are stale, so a segment is reused without being wiped.
+//! - A missing frame with none after it is a torn tail, and is forgotten.
+//! - A missing frame with one after it had been synced, so the disk is damaged.
+
+use bytes::{Buf, BufMut, Bytes};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Append, Damage, RecordSeq};
+use crate::codec::{self, DISK_FORMAT};
+use crate::time::Instant;
+
+/// The tag, the checksum of all that follows it, the number of records before the frame, and the
+/// count and bytes of its own. All are little-endian.
+const HEADER_BYTES: usize = 8 + 8 + 8 + 4 + 4;
+const CHECKSUMMED_FROM: usize = 16;
+
+/// Where replay begins.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct LogStart {
+    /// Opens each frame. It is random, so that no user's data can pass for a frame.
+    pub tag: u64,
+    pub after: RecordSeq,
+}
+
+pub(super) struct Wal {
+    tag: u64,
+    /// `synced <= submitted <= logged`.
+    synced: RecordSeq,
+    submitted: RecordSeq,
+    logged: RecordSeq,
+    /// Room for a header, and the records after `submitted`.
+    frame: Vec<u8>,
+    syncing_since: Option<Instant>,
+    /// The last record in each segment. A segment is free once `covered` has reached that.
+    segment_ends: Vec<RecordSeq>,
+    /// The last record that a durable checkpoint sums up.
+    covered: RecordSeq,
+    /// The segment and offset of the next frame. `None` starts on a free segment.
+    tail: Option<(usize, u64)>,
+}
+
+impl Wal {
+    /// Also returns the records after `start`. A disk with no checkpoint has no `start`, and its
+    /// log takes `fresh_tag` if it has no records either.
+    pub fn open(
+        segments: &[Bytes],
+        start: Option<LogStart>,
+        fresh_tag: u64,
+    ) -> Result<(Self, Vec<Bytes>), Damage> {
+        let covered = start.map(|start| start.after).unwrap_or_default();
+        let first_tag = || segments.first()?.first_chunk().copied().map(u64::from_le_bytes);
+        let tag = start.map(|start| start.tag).or_else(first_tag);
+        let frames = tag.map(|tag| live_frames(segments, tag, covered)).unwrap_or_default();
+        let is_in_use = start.is_some() || !frames.is_empty();
+        let mut wal = Self {
+            tag: tag.filter(|_| is_in_use).unwrap_or(fresh_tag),
+            synced: covered,
+            submitted: covered,
+            logged: covered,
+            frame: vec![0; HEADER_BYTES],
+            syncing_since: None,
+            segment_ends: vec![RecordSeq::default(); segments.len()],
+            covered,
+            tail: None,
+        };
+        let mut records = Vec::new();
+        for frame in frames {
+            wal.replay(frame, &mut records)?;
+        }
+        (wal.synced, wal.submitted) = (wal.logged, wal.logged);
+        Ok((wal, records))
+    }
+
+    fn replay(&mut self, frame: Frame, records: &mut Vec<Bytes>) -> Result<(), Damage> {
+        let Frame { segment, offset, after, last, mut payload } = frame;
+        let damage = |what| Damage(format!("log segment {segment} at byte {offset}: {what}"));
+        // Only the first frame may begin among the records that the checkpoint covers.
+        if after > self.logged || (after < self.logged && self.tail.is_some()) {
+            let found = format!("record {} follows record {}", after.0 + 1, self.logged.0);
+            return Err(damage(format!("{found}, so a synced write is missing or corrupt")));
+        }
+        self.tail = Some((segment, (offset + HEADER_BYTES + payload.len()) as u64));
+        for number in after.0 + 1..=last.0 {
+            let length = payload.try_get_u32_le().ok().map(|length| length as usize);
+            let length = length.filter(|&length| length <= payload.len());
+            let record = payload.split_to(length.ok_or_else(|| damage("a short record".into()))?);
+            if number > self.covered.0 {
+                records.push(record);
+            }
+        }
+        (self.logged, self.segment_ends[segment]) = (last, last);
+        Ok(())
+    }
+
+    /// Also returns the record's size in bytes.
+    pub fn log(&mut self, record: &impl Serialize) -> (RecordSeq, usize) {
+        let start = self.frame.len();
+        self.frame.put_u32_le(0);
+        codec::encode_into(record, &mut self.frame);
+        let length = self.frame.len() - start - size_of::<u32>();
+        (&mut self.frame[start..]).put_u32_le(narrow(length));
+        self.logged.0 += 1;
+        (self.logged, length)
+    }
+
+    /// The next frame, unless one is in flight or there is nothing to write.
+    pub fn next_append(&mut self, now: Instant) -> Option<Append> {
+        if self.syncing_since.is_some() || self.submitted == self.logged {
+            return None;
+        }
+        let mut next = Vec::with_capacity(self.frame.len().min(1 << 16) * 2);
+        next.resize(HEADER_BYTES, 0);
+        let mut frame = std::mem::replace(&mut self.frame, next);
+        let payload_bytes = narrow(frame.len() - HEADER_BYTES);
+        let mut header = &mut frame[CHECKSUMMED_FROM..];
+        header.put_u64_le(self.submitted.0);
+        header.put_u32_le(narrow(self.logged.0 - self.submitted.0));
+        header.put_u32_le(payload_bytes);
+        let checksum = checksum(self.tag, &frame);
+        let mut header = &mut frame[..];
+        header.put_u64_le(self.tag);
+        header.put_u64_le(checksum);
+
+        let (segment, offset) = self.tail.unwrap_or_else(|| (self.free_segment(), 0));
+        self.tail = Some((segment, offset + frame.len() as u64));
+        self.segment_ends[segment] = self.logged;
+        self.submitted = self.logged;
+        self.syncing_since = Some(now);
+        Some(Append { segment, offset, bytes: frame.into() })
+    }
+
+    fn free_segment(&mut self) -> usize {
+        self.segment_ends.iter().position(|&end| end <= self.covered).unwrap_or_else(|| {
+            self.segment_ends.push(RecordSeq::default());
+            self.segment_ends.len() - 1
+        })
+    }
+
+    pub fn on_synced(&mut self) {
+        assert!(self.syncing_since.take().is_some(), "a sync finished that never began");
+        self.synced = self.submitted;
+    }
+
+    /// Leaves the current segment, so that a checkpoint of all records so far will free it.
+    pub fn cut(&mut self) -> LogStart {
+        self.tail = None;
+        LogStart { tag: self.tag, after: self.logged }
+    }
+
+    pub fn on_checkpointed(&mut self, covered: RecordSeq) {
+        self.covered = covered;
+    }
+
+    pub fn synced(&self) -> RecordSeq {
+        self.synced
+    }
+
+    pub fn syncing_since(&self) -> Option<Instant> {
+        self.syncing_since
+    }
+}
+
+struct Frame {
+    segment: usize,
+    offset: usize,
+    after: RecordSeq,
+    last: RecordSeq,
+    payload: Bytes,
+}
+
+/// Every valid frame with a record after `covered`, in order.
+fn live_frames(segments: &[Bytes], tag: u64, covered: RecordSeq) -> Vec<Frame> {
+    let tag_bytes = tag.to_le_bytes();
+    let finder = memchr::memmem::Finder::new(&tag_bytes);
+    let mut frames = Vec::new();
+    for (segment, bytes) in segments.iter().enumerate() {
+        let read = |offset: usize| {
+            let mut header = &bytes.get(offset..offset + HEADER_BYTES)?[tag_bytes.len()..];
+            let (expected, after) = (header.get_u64_le(), RecordSeq(header.get_u64_le()));
+            let last = RecordSeq(after.0.checked_add(header.get_u32_le().into())?);
+            let frame = bytes[offset..].get(..HEADER_BYTES + header.get_u32_le() as usize)?;
+            (last > covered && checksum(tag, frame) == expected).then(|| {
+                let payload = bytes.slice_ref(&frame[HEADER_BYTES..]);
+                Frame { segment, offset, after, last, payload }
+            })
+        };
+        // A match that begins in the bytes before a frame must not hide that frame's own tag.
+        let mut from = 0;
+        while let Some(found) = finder.find(&bytes[from..]) {
+            let frame = read(from + found);
+            from += found + frame.as_ref().map_or(1, |frame| HEADER_BYTES + frame.payload.len());
+            frames.extend(frame);
+        }
+    }
+    frames.sort_by_key(|frame| frame.after);
+    frames
+}
+
+fn checksum(tag: u64, frame: &[u8]) -> u64 {
+    xxh3_64_with_seed(&frame[CHECKSUMMED_FROM..], tag ^ u64::from(DISK_FORMAT))
+}
+
+fn narrow(count: impl TryInto<u32>) -> u32 {
+    count.try_into().ok().expect("a frame is far smaller than 4 GiB")
+}
