@@ -22,6 +22,11 @@ pub fn encode_into(value: &impl Serialize, buffer: &mut Vec<u8>) {
     postcard::to_io(value, buffer).expect("encoding into memory cannot fail");
 }
 
+pub fn encoded_len(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("counting cannot fail")
+}
+
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     postcard::from_bytes(bytes)
 }

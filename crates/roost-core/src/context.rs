@@ -56,4 +56,10 @@ pub struct Counters {
     /// Requests declined for overload.
     pub shed: u64,
     pub elections: u64,
+    /// Copies of requests that this gateway sent after their first.
+    pub retries: u64,
+    /// Overdue parcels sent again through a third site.
+    pub hedges: u64,
+    /// Packets carried for two other sites.
+    pub relayed: u64,
 }

@@ -40,7 +40,7 @@ pub enum Output {
     Respond(ClientId, Response),
     /// Versions only rise within a watch.
     Update(ClientId, Answer),
-    /// May be lost, delayed, repeated or reordered.
+    /// May be lost, delayed, repeated or reordered, but reaches one start of the peer at most.
     Send(NodeId, PeerMessage),
     Disk(DiskTask),
     RunEffect(EffectRun),

@@ -1,80 +1,136 @@
 //! Getting a request to its object and the answer back, and letters to shards and nodes.
+//!
+//! Everything here is a hint. A wrong one costs hops or time, and never a right answer.
+//!
+//! - The `gateway` sees a client's request through, however many copies that takes.
+//! - The `post` carries a letter to a node or to a shard's leader, at most once.
+//! - A `link` carries the post between two nodes, and goes round when the direct way is slow.
 
-use serde::{Deserialize, Serialize};
+mod envelope;
+mod errand;
+mod gateway;
+mod leaders;
+mod link;
+mod locations;
+mod post;
+mod replicas;
+mod throttle;
 
 use crate::context::Context;
-use crate::ids::NodeId;
-use crate::io::{Address, ClientId, Letter, Priority};
-use crate::request::{Reply, Request};
+use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
+use crate::io::{Address, ClientId, Letter};
+use crate::request::{Location, Reply, Request};
 use crate::shard::Shards;
 use crate::time::Instant;
+use envelope::Note;
+use gateway::Gateway;
+pub use link::{LinkHealth, LinkState, RouteMessage};
+use post::{Arrival, Post};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum RouteMessage {}
-
-impl RouteMessage {
-    pub fn priority(&self) -> Priority {
-        todo!()
-    }
+pub struct Router {
+    gateway: Gateway,
+    post: Post,
 }
 
-pub struct Router;
-
 impl Router {
-    pub fn new(_cx: &mut Context) -> Self {
-        todo!()
+    pub fn new(cx: &mut Context) -> Self {
+        Self { gateway: Gateway::new(cx), post: Post::new(cx) }
     }
 
     /// Acts as the request's gateway, and responds to the client exactly once.
     pub fn on_request(
         &mut self,
-        _cx: &mut Context,
-        _shards: &Shards,
-        _client: ClientId,
-        _request: Request,
+        cx: &mut Context,
+        shards: &Shards,
+        client: ClientId,
+        request: Request,
     ) {
-        todo!()
+        self.gateway.on_request(cx, shards, &mut self.post, client, request);
     }
 
-    pub fn on_reply(&mut self, _cx: &mut Context, _shards: &Shards, _reply: Reply) {
-        todo!()
+    pub fn on_reply(&mut self, cx: &mut Context, shards: &Shards, reply: Reply) {
+        self.gateway.on_reply(cx, shards, &mut self.post, reply);
     }
 
     pub fn on_message(
         &mut self,
-        _cx: &mut Context,
+        cx: &mut Context,
         _shards: &Shards,
         _from: NodeId,
-        _message: RouteMessage,
+        message: RouteMessage,
     ) {
-        todo!()
+        self.post.on_message(cx, message);
     }
 
-    pub fn on_link_down(&mut self, _cx: &mut Context, _shards: &Shards, _peer: NodeId) {
-        todo!()
+    pub fn on_link_down(&mut self, cx: &mut Context, _shards: &Shards, peer: NodeId) {
+        self.post.on_link_down(cx, peer);
     }
 
     /// Sends posted and relayed letters on their way, and returns the next that is for this node
     /// or for a shard that it leads.
     pub fn next_local_letter(
         &mut self,
-        _cx: &mut Context,
-        _shards: &Shards,
+        cx: &mut Context,
+        shards: &Shards,
     ) -> Option<(Address, Letter)> {
-        todo!()
+        let Self { gateway, post } = self;
+        loop {
+            match post.next_arrival(cx, shards)? {
+                Arrival::Letter(to, letter) => return Some((to, letter)),
+                Arrival::WhereIs { asker, object, errand } => {
+                    if let Some(location) = replicas::find(cx, shards, &object) {
+                        post.send_note(cx, asker, Note::Sighted { errand, location });
+                    }
+                }
+                Arrival::Sighted { errand, location } => {
+                    gateway.on_sighted(cx, shards, post, errand, location);
+                }
+                Arrival::LeaderFound { shard, is_new } => {
+                    gateway.on_leader_found(cx, shards, post, shard, is_new);
+                }
+                Arrival::Silence(peer) => gateway.on_silence(cx, shards, post, peer),
+            }
+        }
     }
 
     /// Acts on timeouts. Called on every flush, so it is cheap when none is due.
-    pub fn tick(&mut self, _cx: &mut Context, _shards: &Shards) {
-        todo!()
+    pub fn tick(&mut self, cx: &mut Context, shards: &Shards) {
+        self.post.tick(cx, shards);
+        self.gateway.tick(cx, shards, &mut self.post);
     }
 
     /// Sends whatever was held back to fill a batch.
-    pub fn flush(&mut self, _cx: &mut Context) {
-        todo!()
+    pub fn flush(&mut self, cx: &mut Context) {
+        self.post.flush(cx);
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        todo!()
+        self.gateway.wake_at().into_iter().chain(self.post.wake_at()).min()
+    }
+
+    /// Where the object was last seen, by a reply or in this node's replicas. With `None`, ask its
+    /// registrar.
+    pub fn locate(
+        &mut self,
+        cx: &Context,
+        shards: &Shards,
+        object: &ObjectKey,
+    ) -> Option<Location> {
+        self.gateway.locations.find(cx, shards, object)
+    }
+
+    /// Notes where the object is, or with `None` that it is not where it was last seen.
+    pub fn learn(&mut self, cx: &Context, object: &ObjectKey, location: Option<Location>) {
+        self.gateway.locations.learn(cx, object, location);
+    }
+
+    /// The site that leads the shard, as far as this node knows.
+    pub fn leading_site(&self, cx: &Context, shards: &Shards, shard: ShardId) -> Option<SiteId> {
+        self.post.leading_site(cx, shards, shard)
+    }
+
+    /// The links that have lately carried letters, by peer.
+    pub fn link_health(&self, cx: &Context) -> Vec<LinkHealth> {
+        self.post.link_health(cx)
     }
 }

@@ -1,0 +1,102 @@
+//! What the post carries.
+
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::ClusterMap;
+use crate::ids::{NodeId, ObjectKey, ShardId};
+use crate::io::{Address, Letter, Priority};
+use crate::request::{Location, Reply, Verdict};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Envelope {
+    pub origin: NodeId,
+    pub to: Address,
+    /// The node that is `to`, or is believed to lead it.
+    pub target: NodeId,
+    pub hops: u8,
+    /// The origin leads the shard that its reply names.
+    pub from_leader: bool,
+    pub content: Content,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "nearly all are letters, which a box would slow")]
+pub(super) enum Content {
+    Letter(Letter),
+    Note(Note),
+}
+
+/// What routers tell each other.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Note {
+    /// Answered only by the leader, at once or as soon as it is elected.
+    WhoLeads {
+        shard: ShardId,
+        asker: NodeId,
+    },
+    Leads {
+        shard: ShardId,
+        leader: NodeId,
+    },
+    /// Answered only by a node whose replicas have seen the object.
+    WhereIs {
+        object: ObjectKey,
+        errand: u64,
+    },
+    Sighted {
+        errand: u64,
+        location: Location,
+    },
+}
+
+impl Envelope {
+    pub fn is_bulk(&self) -> bool {
+        matches!(&self.content, Content::Letter(letter) if letter.priority() == Priority::Bulk)
+    }
+
+    /// A question changes lane before it leaves its site and an answer after it arrives, so both
+    /// cross on one link, and each acknowledges the other.
+    pub fn changes_lane_first(&self) -> bool {
+        let asks =
+            matches!(self.content, Content::Note(Note::WhoLeads { .. } | Note::WhereIs { .. }));
+        asks || matches!(self.to, Address::Shard(_))
+    }
+
+    /// The leader that this envelope reveals to every node that it passes.
+    pub fn leader(&self) -> Option<(ShardId, NodeId)> {
+        match &self.content {
+            Content::Note(Note::Leads { shard, leader }) => Some((*shard, *leader)),
+            Content::Letter(letter) if self.from_leader => {
+                answering_shard(letter).map(|shard| (shard, self.origin))
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether the map has all that the envelope is addressed by. A newer map may have made it.
+    pub fn fits(&self, map: &ClusterMap) -> bool {
+        let to_is_known = match self.to {
+            Address::Node(node) => node == self.target,
+            Address::Shard(shard) => has_shard(map, shard),
+        };
+        to_is_known && has_node(map, self.target)
+    }
+}
+
+/// The shard in which a reply says that its object is.
+pub(super) fn answering_shard(letter: &Letter) -> Option<ShardId> {
+    match letter {
+        Letter::Reply(Reply { verdict: Verdict::Answered { location, .. }, .. }) => {
+            location.map(|location| location.shard)
+        }
+        _ => None,
+    }
+}
+
+pub(super) fn has_node(map: &ClusterMap, node: NodeId) -> bool {
+    (node.0 as usize) < map.nodes.len()
+}
+
+pub(super) fn has_shard(map: &ClusterMap, shard: ShardId) -> bool {
+    (shard.0 as usize) < map.shards.len()
+}

@@ -1,0 +1,155 @@
+//! One client's request and its copies: what their verdicts let a gateway say, and do next.
+//!
+//! A copy is *open* until a verdict says that it was not applied. The gateway says `NotApplied`,
+//! passes on an unrecorded answer to a write, or stamps a write anew, only while none is open.
+
+use crate::ids::ShardId;
+use crate::io::ClientId;
+use crate::request::{
+    Answer, AttemptId, Delivery, Location, Operation, Outcome, Problem, ReplyTo, Request, Verdict,
+};
+use crate::time::Instant;
+
+/// An errand's copies are numbered within it by this many low bits.
+pub(super) const COPY_BITS: u32 = 6;
+
+pub(super) struct Errand {
+    pub client: ClientId,
+    pub request: Request,
+    pub deadline: Instant,
+    pub stage: Stage,
+    /// When the stage is given up and another copy is sent.
+    pub due: Instant,
+    /// Where the last copy went.
+    pub shard: ShardId,
+    /// Copies that were turned away.
+    pub setbacks: u32,
+    /// Copies that got no verdict in time.
+    pub timeouts: u32,
+    pub lead: Lead,
+    attempt: Option<AttemptId>,
+    copies: u32,
+    /// A bit for each open copy.
+    open: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// For the verdict on the last copy.
+    Awaiting,
+    /// For a leader of this shard.
+    Parked(ShardId),
+    BackingOff,
+}
+
+/// What is known of the object's whereabouts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lead {
+    /// Go by the cache and the local replicas.
+    Hints,
+    /// They had nothing, so the registrar and the neighbours have been asked.
+    Cold,
+    /// They pointed at this shard in vain.
+    Misled(ShardId),
+}
+
+/// What the gateway should do about a verdict.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Next {
+    Answer(Answer, Option<Location>),
+    Fail(Problem),
+    Resend,
+    Wait,
+}
+
+impl Errand {
+    pub fn new(client: ClientId, request: Request, deadline: Instant) -> Self {
+        Self {
+            client,
+            request,
+            deadline,
+            stage: Stage::BackingOff,
+            due: deadline,
+            shard: ShardId::default(),
+            setbacks: 0,
+            timeouts: 0,
+            lead: Lead::Hints,
+            attempt: None,
+            copies: 0,
+            open: 0,
+        }
+    }
+
+    /// The next copy, unless they have run out. `first` names the errand's first copy, and `fresh`
+    /// is used if the write needs an attempt id.
+    pub fn copy(&mut self, first: ReplyTo, fresh: AttemptId) -> Option<Delivery> {
+        if self.copies == 1 << COPY_BITS {
+            return None;
+        }
+        let writes = self.request.operation.writes();
+        if self.open == 0 && writes && self.request.key.is_none() {
+            self.attempt = Some(fresh);
+        }
+        let delivery = Delivery {
+            request: self.request.clone(),
+            reply_to: ReplyTo { copy: first.copy + u64::from(self.copies), ..first },
+            attempt: self.attempt,
+            has_twin: writes && self.open != 0,
+            via: None,
+            forwards: 0,
+        };
+        self.open |= 1 << self.copies;
+        self.copies += 1;
+        Some(delivery)
+    }
+
+    pub fn on_verdict(&mut self, copy: u32, verdict: Verdict) -> Next {
+        if self.open & (1 << copy) == 0 {
+            return Next::Wait;
+        }
+        if !matches!(verdict, Verdict::Unknown { .. }) {
+            self.open &= !(1 << copy);
+        }
+        let is_settled = self.open == 0 || !self.request.operation.writes();
+        let is_last = copy + 1 == self.copies && self.stage == Stage::Awaiting;
+        match verdict {
+            Verdict::Answered { answer, recorded, location } if recorded || is_settled => {
+                Next::Answer(answer, location)
+            }
+            Verdict::Declined(problem @ (Problem::KeyReused | Problem::KeySuperseded)) => {
+                Next::Fail(problem)
+            }
+            Verdict::Declined(Problem::Overloaded) if self.open == 0 => {
+                Next::Fail(Problem::Overloaded)
+            }
+            // A twin may yet be answered, and more copies would fare no better than this one.
+            Verdict::Declined(Problem::Overloaded) => Next::Wait,
+            Verdict::BadStamp { .. } if !is_settled => Next::Wait,
+            _ if is_last => Next::Resend,
+            _ => Next::Wait,
+        }
+    }
+
+    /// What is true of the request if it ends now in `problem`.
+    pub fn outcome(&self, problem: Problem) -> Outcome {
+        let operation = &self.request.operation;
+        let changes = operation.writes() || matches!(operation, Operation::Place(_));
+        // The client may have sent the same key before, through any gateway.
+        let may_be_repeat = self.request.key.is_some() && problem != Problem::KeyReused;
+        if changes && (self.open != 0 || may_be_repeat) {
+            Outcome::Unknown
+        } else {
+            Outcome::NotApplied
+        }
+    }
+
+    /// The memory that it pins, roughly.
+    pub fn bytes(&self) -> usize {
+        let args = match &self.request.operation {
+            Operation::Read(call) | Operation::Write(call) => call.args.len(),
+            Operation::SnapshotRead { call, .. } => call.args.len(),
+            Operation::Delete | Operation::Place(_) | Operation::Inspect => 0,
+        };
+        args + 1024
+    }
+}

@@ -1,0 +1,130 @@
+//! Who leads each shard, as far as this node has heard, and the search for leaders that are lost.
+//!
+//! A search costs a few notes for each shard, however many requests wait for it. Those who are
+//! asked remember the question, so the winner of an election answers the moment that it leads.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::envelope::Note;
+use crate::cluster::{ClusterMap, MEMBERS};
+use crate::collections::Map;
+use crate::context::Context;
+use crate::ids::{NodeId, ShardId};
+use crate::shard::Shards;
+use crate::time::Instant;
+
+/// Asking again only makes up for lost notes.
+const ASK_EVERY: Duration = Duration::from_millis(400);
+/// How long a search outlives the last letter or request that needed it.
+const SEARCH_LINGERS: Duration = Duration::from_secs(2);
+const QUESTION_LASTS: Duration = Duration::from_secs(1);
+/// Repair picks members beyond the nearest, so each round of a search asks more, up to this many.
+const MOST_ASKED: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Leaders {
+    heard: Map<ShardId, NodeId>,
+    searches: BTreeMap<ShardId, Search>,
+    /// Others' searches, for shards that this node may come to lead.
+    questions: BTreeMap<ShardId, Question>,
+}
+
+struct Search {
+    rounds: usize,
+    ask_at: Instant,
+    wanted_until: Instant,
+}
+
+#[derive(Default)]
+struct Question {
+    askers: BTreeSet<NodeId>,
+    until: Instant,
+}
+
+impl Leaders {
+    /// Those who may lead the shard, likeliest first.
+    pub fn guesses(
+        &self,
+        cx: &Context,
+        shards: &Shards,
+        shard: ShardId,
+    ) -> impl Iterator<Item = NodeId> + use<> {
+        let heard = self.heard.get(&shard).copied();
+        let as_member = shards.leader_hint(shard);
+        // Once another has been heard of, the anchor is no better a guess than any member.
+        let anchor = heard.or(as_member).is_none().then(|| cx.map.shard(shard).anchor);
+        heard.into_iter().chain(as_member).chain(anchor)
+    }
+
+    /// Ends any search. If there was one, returns whether it found a leader other than the last.
+    pub fn learn(&mut self, cx: &Context, shard: ShardId, leader: NodeId) -> Option<bool> {
+        let last = self.heard.insert(shard, leader).unwrap_or(cx.map.shard(shard).anchor);
+        self.searches.remove(&shard).map(|_| leader != last)
+    }
+
+    pub fn is_lost(&self, shard: ShardId) -> bool {
+        self.searches.contains_key(&shard)
+    }
+
+    /// Starts a search, or keeps one going.
+    pub fn search(&mut self, now: Instant, shard: ShardId) {
+        let new = Search { rounds: 0, ask_at: now, wanted_until: now };
+        self.searches.entry(shard).or_insert(new).wanted_until = now + SEARCH_LINGERS;
+    }
+
+    /// Keeps the question for [`Self::tick`], and returns whom to pass it on to: a leader that the
+    /// asker would not think of.
+    pub fn on_question(
+        &mut self,
+        cx: &Context,
+        shards: &Shards,
+        shard: ShardId,
+        asker: NodeId,
+    ) -> Option<NodeId> {
+        let question = self.questions.entry(shard).or_default();
+        question.askers.insert(asker);
+        question.until = cx.now.instant + QUESTION_LASTS;
+        let leader = shards.leader_hint(shard).filter(|&leader| leader != cx.me)?;
+        asked(&cx.map, shard, 0).all(|node| node != leader).then_some(leader)
+    }
+
+    /// Returns the questions and answers that are due, with whom they are for.
+    pub fn tick(&mut self, cx: &Context, shards: &Shards) -> Vec<(NodeId, Note)> {
+        let (me, now) = (cx.me, cx.now.instant);
+        let mut notes = Vec::new();
+        self.questions.retain(|&shard, question| {
+            let leads = shards.leads(shard);
+            if leads {
+                let answer = |&asker| (asker, Note::Leads { shard, leader: me });
+                notes.extend(question.askers.iter().map(answer));
+            }
+            !leads && now < question.until
+        });
+        self.searches.retain(|&shard, search| {
+            if shards.leads(shard) {
+                notes.push((me, Note::Leads { shard, leader: me }));
+            } else if search.ask_at <= now {
+                let known = self.heard.get(&shard).copied().into_iter();
+                let known = known.chain(shards.leader_hint(shard));
+                let mut nodes: BTreeSet<_> = asked(&cx.map, shard, search.rounds).collect();
+                nodes.extend(known);
+                nodes.remove(&me);
+                let question = |node| (node, Note::WhoLeads { shard, asker: me });
+                notes.extend(nodes.into_iter().map(question));
+                search.rounds += 1;
+                search.ask_at = now + ASK_EVERY;
+            }
+            now < search.wanted_until
+        });
+        notes
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.searches.values().map(|search| search.ask_at).min()
+    }
+}
+
+fn asked(map: &ClusterMap, shard: ShardId, round: usize) -> impl Iterator<Item = NodeId> {
+    map.candidates(map.shard(shard).anchor).take((MEMBERS + round).min(MOST_ASKED))
+}

@@ -1,0 +1,208 @@
+//! Which way a link's parcels go: direct, through a third site, or nowhere that answers.
+//!
+//! Acknowledgements are the first probe, so a healthy link costs none. When one is overdue, the
+//! link tries the next path and the first to be acknowledged wins. The allowance follows how late
+//! acknowledgements have lately been, so a busy peer is not mistaken for a slow link.
+
+use std::time::Duration;
+
+use super::packet::Path;
+use crate::cluster::ClusterMap;
+use crate::context::Context;
+use crate::ids::{NodeId, SiteId};
+use crate::time::Instant;
+
+/// The least that an acknowledgement waits for a packet to ride on.
+const NEAR_ACK_DELAY: Duration = Duration::from_millis(3);
+const FAR_ACK_DELAY: Duration = Duration::from_millis(20);
+const LEAST_SLACK: Duration = Duration::from_millis(1);
+const LATENESS_HALF_LIFE: Duration = Duration::from_millis(100);
+/// Relays that get a copy of an overdue parcel, one after the other.
+const MAX_HEDGES: usize = 3;
+/// Beyond any slow link, and well within an election.
+const SILENCE: Duration = Duration::from_millis(300);
+const FIRST_PROBE_GAP: Duration = Duration::from_millis(5);
+const LAST_PROBE_GAP: Duration = Duration::from_millis(100);
+/// A direct path that keeps answering this much later than it should is compared with the relays.
+const SLUGGISH: Duration = Duration::from_millis(20);
+
+pub(super) struct Course {
+    peer: NodeId,
+    pub path: Path,
+    /// No path has answered for a long time.
+    pub is_silent: bool,
+    /// Of the last acknowledged parcel, with the time that its acknowledgement waited.
+    pub round_trip: Duration,
+    /// Paths given up since the last acknowledgement.
+    strikes: usize,
+    taken_at: Instant,
+    acked_at: Instant,
+    /// The worst recent lateness, as of `acked_at`.
+    lateness: Duration,
+    probe_at: Instant,
+    probe_gap: Duration,
+    /// Counts relays probed, so that each gets its turn.
+    probed: usize,
+}
+
+impl Course {
+    pub fn new(peer: NodeId) -> Self {
+        Self {
+            peer,
+            path: Path::Direct,
+            is_silent: false,
+            round_trip: Duration::ZERO,
+            strikes: 0,
+            taken_at: Instant::default(),
+            acked_at: Instant::default(),
+            lateness: Duration::ZERO,
+            probe_at: Instant::default(),
+            probe_gap: FIRST_PROBE_GAP,
+            probed: 0,
+        }
+    }
+
+    /// The round trip that the map promises.
+    pub fn expected(&self, cx: &Context, path: Path) -> Duration {
+        let (map, here, there) = (&cx.map, cx.site(), cx.map.node(self.peer).site);
+        match path {
+            Path::Direct => map.rtt(here, there),
+            Path::Relay(relay) => detour(map, here, map.node(relay).site, there),
+        }
+    }
+
+    /// The same at both ends. Only a link that may hedge needs prompt acknowledgements.
+    pub fn ack_delay(&self, cx: &Context) -> Duration {
+        if self.is_sibling(cx) {
+            return FAR_ACK_DELAY;
+        }
+        (self.expected(cx, Path::Direct) / 4).clamp(NEAR_ACK_DELAY, FAR_ACK_DELAY)
+    }
+
+    /// When to try the next path for a parcel that is still unacknowledged.
+    pub fn hedge_at(&self, cx: &Context, sent_at: Instant) -> Option<Instant> {
+        let allowance = self.expected(cx, self.path) + self.ack_delay(cx) + self.slack(sent_at);
+        (self.strikes <= MAX_HEDGES && !self.is_sibling(cx))
+            .then(|| sent_at.max(self.taken_at) + allowance)
+    }
+
+    /// When to give the peer up. It allows for the round trips that open a connection.
+    pub fn silent_at(&self, cx: &Context, sent_at: Instant, is_cold: bool) -> Instant {
+        let round_trips = if is_cold { 4 } else { 2 };
+        sent_at.max(self.acked_at) + SILENCE + self.expected(cx, Path::Direct) * round_trips
+    }
+
+    /// Gives up the present path. Returns whether there is another that is worth a second copy.
+    pub fn strike(&mut self, now: Instant, relays: &[NodeId]) -> bool {
+        let mut untried = relays.iter().take(MAX_HEDGES).map(|&relay| Path::Relay(relay));
+        let next = if self.strikes == 0 {
+            untried.find(|&path| path != self.path)
+        } else {
+            untried.skip_while(|&path| path != self.path).nth(1)
+        };
+        self.take(now, next.unwrap_or(Path::Direct));
+        self.strikes = if next.is_some() { self.strikes + 1 } else { MAX_HEDGES + 1 };
+        next.is_some()
+    }
+
+    pub fn take(&mut self, now: Instant, path: Path) {
+        (self.path, self.taken_at) = (path, now);
+        (self.probe_at, self.probe_gap) = (now, FIRST_PROBE_GAP);
+    }
+
+    pub fn fall_silent(&mut self, now: Instant) {
+        self.take(now, Path::Direct);
+        (self.is_silent, self.probed) = (true, 0);
+    }
+
+    /// The peer answers by `path`.
+    pub fn revive(&mut self, now: Instant, path: Path) {
+        if path != self.path {
+            self.take(now, path);
+        }
+        (self.is_silent, self.strikes) = (false, 0);
+    }
+
+    /// A parcel was acknowledged for the first time. `sent_at` is known unless it was given up.
+    pub fn on_ack(&mut self, cx: &Context, path: Path, sent_at: Option<Instant>) {
+        let now = cx.now.instant;
+        let mut lateness = self.lateness_at(now);
+        if let Some(sent_at) = sent_at {
+            let was_hedged = path != Path::Direct && sent_at < self.taken_at;
+            self.round_trip = now - if was_hedged { self.taken_at } else { sent_at };
+            let due = self.expected(cx, path) + self.ack_delay(cx);
+            lateness = lateness.max(self.round_trip.saturating_sub(due));
+        }
+        (self.lateness, self.acked_at) = (lateness, now);
+        if self.strikes > 0 || self.is_silent {
+            self.revive(now, path);
+        }
+    }
+
+    pub fn on_echo(&mut self, cx: &Context, path: Path, sent_at: Instant) {
+        let now = cx.now.instant;
+        let (round_trip, direct) = (now - sent_at, self.expected(cx, Path::Direct));
+        let is_better = match (self.path, path) {
+            (Path::Relay(_), Path::Direct) => {
+                round_trip <= self.expected(cx, self.path) + self.slack(now)
+            }
+            (Path::Direct, Path::Relay(_)) => {
+                self.is_sluggish(cx) && round_trip < (direct + self.round_trip) / 2
+            }
+            _ => false,
+        };
+        if is_better || self.is_silent {
+            self.revive(now, path);
+        }
+    }
+
+    pub fn probe_at(&self, cx: &Context) -> Option<Instant> {
+        let is_troubled = self.is_silent || self.path != Path::Direct || self.is_sluggish(cx);
+        is_troubled.then_some(self.probe_at)
+    }
+
+    /// The paths to probe now.
+    pub fn probe(&mut self, now: Instant, relays: &[NodeId]) -> Vec<Path> {
+        self.probe_at = now + self.probe_gap;
+        self.probe_gap = (self.probe_gap * 2).min(LAST_PROBE_GAP);
+        let (direct, choices) = match self.path {
+            _ if self.is_silent => (Some(Path::Direct), relays),
+            Path::Relay(_) => return vec![Path::Direct],
+            Path::Direct => (None, &relays[..relays.len().min(MAX_HEDGES)]),
+        };
+        let turn = self.probed.checked_rem(choices.len());
+        self.probed += 1;
+        direct.into_iter().chain(turn.map(|turn| Path::Relay(choices[turn]))).collect()
+    }
+
+    /// This node's counterparts in third sites, by the length of the way through them.
+    pub fn relays(&self, cx: &Context) -> Vec<NodeId> {
+        let (map, here, there) = (&cx.map, cx.site(), cx.map.node(self.peer).site);
+        let mut sites = if here == there { Vec::new() } else { map.site(here).nearest.clone() };
+        sites.retain(|&site| site != there);
+        sites.sort_by_key(|&site| detour(map, here, site, there));
+        sites.into_iter().filter_map(|site| map.counterpart(cx.me, site)).collect()
+    }
+
+    pub fn is_sluggish(&self, cx: &Context) -> bool {
+        let due = self.expected(cx, Path::Direct) + self.ack_delay(cx);
+        self.path == Path::Direct && self.round_trip > due + SLUGGISH
+    }
+
+    fn is_sibling(&self, cx: &Context) -> bool {
+        cx.map.node(self.peer).site == cx.site()
+    }
+
+    fn slack(&self, at: Instant) -> Duration {
+        LEAST_SLACK + 2 * self.lateness_at(at)
+    }
+
+    fn lateness_at(&self, at: Instant) -> Duration {
+        let half_lives = (at - self.acked_at).div_duration_f64(LATENESS_HALF_LIFE);
+        self.lateness.mul_f64((-half_lives).exp2())
+    }
+}
+
+fn detour(map: &ClusterMap, from: SiteId, through: SiteId, to: SiteId) -> Duration {
+    map.rtt(from, through) + map.rtt(through, to)
+}

@@ -1,0 +1,210 @@
+//! Carries envelopes to a neighbouring node, at most once, by the quickest path that works.
+//!
+//! All that goes to a peer in one flush is one numbered parcel. If its acknowledgement is overdue,
+//! a second copy goes through a third site and later parcels follow it, until a probe finds the
+//! direct path well again. The far end drops repeats, so an owner never sees a hedge. A peer that
+//! no path reaches falls silent, which is how the post learns of a death.
+
+mod course;
+mod packet;
+mod peer;
+mod window;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::envelope::{Envelope, has_node};
+use crate::collections::Map;
+use crate::context::Context;
+use crate::ids::NodeId;
+use crate::io::{Output, PeerMessage};
+use crate::time::Instant;
+pub use packet::RouteMessage;
+use packet::{Epoch, Path};
+use peer::Link;
+
+/// How long a link is reported after its last use.
+const REPORTED_FOR: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LinkHealth {
+    pub peer: NodeId,
+    pub state: LinkState,
+    /// Of the direct path, by the map.
+    pub expected: Duration,
+    /// From the last parcel to its acknowledgement, which waits a few milliseconds for a ride.
+    pub round_trip: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LinkState {
+    Healthy,
+    /// Slow, and no third site is quicker.
+    Slow,
+    /// Slow or cut, and carried through this node.
+    Detoured(NodeId),
+    Silent,
+}
+
+pub(super) struct Links {
+    epoch: Epoch,
+    /// Never forgotten, because each remembers which parcels have arrived.
+    links: Map<NodeId, Entry>,
+    /// Those whose entry `is_touched`.
+    touched: Vec<NodeId>,
+    timers: BTreeSet<(Instant, NodeId)>,
+}
+
+struct Entry {
+    link: Link,
+    /// Needs the next flush.
+    is_touched: bool,
+    has_ride: bool,
+    /// Its place in `timers`.
+    timer: Option<Instant>,
+}
+
+impl Links {
+    pub fn new(cx: &mut Context) -> Self {
+        Self {
+            epoch: Epoch(cx.random.u64(..)),
+            links: Map::default(),
+            touched: Vec::new(),
+            timers: BTreeSet::new(),
+        }
+    }
+
+    pub fn send(&mut self, cx: &mut Context, peer: NodeId, envelope: Envelope) {
+        self.touch(peer).link.send(cx, envelope);
+    }
+
+    /// Whether a letter should avoid the peer. Asking keeps a silent peer probed.
+    pub fn shuns(&mut self, cx: &Context, peer: NodeId) -> bool {
+        let is_silent = self.links.get(&peer).is_some_and(|entry| entry.link.course.is_silent);
+        if is_silent {
+            self.touch(peer).link.used_at = cx.now.instant;
+        }
+        is_silent
+    }
+
+    /// Relays the packet, or appends its envelopes to `to`.
+    pub fn on_message(
+        &mut self,
+        cx: &mut Context,
+        packet: RouteMessage,
+        to: &mut VecDeque<Envelope>,
+    ) {
+        let is_known = |node| has_node(&cx.map, node);
+        let relay = match packet.path {
+            Path::Direct => None,
+            Path::Relay(relay) => Some(relay),
+        };
+        if ![packet.from, packet.to].into_iter().chain(relay).all(is_known) {
+            return;
+        }
+        if packet.to == cx.me && packet.from != cx.me {
+            self.touch(packet.from).link.receive(cx, packet, to);
+        } else if packet.to != cx.me && relay == Some(cx.me) {
+            cx.counters.relayed += 1;
+            cx.send(packet.to, PeerMessage::Route(packet));
+        }
+    }
+
+    /// Returns whether the peer has only now fallen silent.
+    pub fn on_link_down(&mut self, cx: &Context, peer: NodeId) -> bool {
+        has_node(&cx.map, peer) && self.touch(peer).link.on_down(cx.now.instant)
+    }
+
+    /// Returns the peers that have fallen silent.
+    pub fn tick(&mut self, cx: &mut Context) -> Vec<NodeId> {
+        let mut silent = Vec::new();
+        while let Some(&(at, peer)) = self.timers.first()
+            && at <= cx.now.instant
+        {
+            self.timers.pop_first();
+            let link = &self.links[&peer].link;
+            let mut relays =
+                if link.needs_relays(cx) { link.course.relays(cx) } else { Vec::new() };
+            relays.retain(|&relay| self.is_sound(relay));
+            let entry = self.touch(peer);
+            entry.timer = None;
+            if entry.link.tick(cx, &relays) {
+                silent.push(peer);
+            }
+        }
+        silent
+    }
+
+    pub fn flush(&mut self, cx: &mut Context) {
+        self.find_rides(cx);
+        for peer in self.touched.drain(..) {
+            let entry = self.links.get_mut(&peer).expect("only links are touched");
+            entry.link.flush(cx, entry.has_ride);
+            (entry.is_touched, entry.has_ride) = (false, false);
+            let timer = entry.link.wake_at(cx);
+            if timer != entry.timer {
+                if let Some(at) = std::mem::replace(&mut entry.timer, timer) {
+                    self.timers.remove(&(at, peer));
+                }
+                self.timers.extend(timer.map(|at| (at, peer)));
+            }
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.timers.first().map(|&(at, _)| at)
+    }
+
+    pub fn health(&self, cx: &Context) -> Vec<LinkHealth> {
+        let mut health: Vec<_> = (self.links.iter())
+            .filter(|(_, entry)| cx.now.instant < entry.link.used_at + REPORTED_FOR)
+            .map(|(&peer, Entry { link: Link { course, .. }, .. })| LinkHealth {
+                peer,
+                state: match course.path {
+                    _ if course.is_silent => LinkState::Silent,
+                    Path::Relay(relay) => LinkState::Detoured(relay),
+                    Path::Direct if course.is_sluggish(cx) => LinkState::Slow,
+                    Path::Direct => LinkState::Healthy,
+                },
+                expected: course.expected(cx, Path::Direct),
+                round_trip: course.round_trip,
+            })
+            .collect();
+        health.sort_by_key(|link| link.peer);
+        health
+    }
+
+    /// Lets acknowledgements share the packets that this flush sends anyway.
+    fn find_rides(&mut self, cx: &Context) {
+        if self.timers.is_empty() && self.touched.is_empty() {
+            return;
+        }
+        for output in &cx.outputs {
+            if let Output::Send(peer, _) = *output
+                && self.links.get(&peer).is_some_and(|entry| entry.link.owes_ack())
+            {
+                self.touch(peer).has_ride = true;
+            }
+        }
+    }
+
+    fn is_sound(&self, peer: NodeId) -> bool {
+        let course = self.links.get(&peer).map(|entry| &entry.link.course);
+        course.is_none_or(|course| !course.is_silent && course.path == Path::Direct)
+    }
+
+    fn touch(&mut self, peer: NodeId) -> &mut Entry {
+        let entry = self.links.entry(peer).or_insert_with(|| Entry {
+            link: Link::new(peer, self.epoch),
+            is_touched: false,
+            has_ride: false,
+            timer: None,
+        });
+        if !std::mem::replace(&mut entry.is_touched, true) {
+            self.touched.push(peer);
+        }
+        entry
+    }
+}

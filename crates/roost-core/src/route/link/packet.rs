@@ -1,0 +1,59 @@
+//! What passes between the two ends of a link.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::NodeId;
+use crate::io::Priority;
+use crate::route::envelope::Envelope;
+use crate::time::Instant;
+
+/// A short name for one start of one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Epoch(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Path {
+    Direct,
+    /// Through this node of a third site.
+    Relay(NodeId),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RouteMessage {
+    pub(super) from: NodeId,
+    pub(super) from_epoch: Epoch,
+    pub(super) to: NodeId,
+    /// A node that has restarted cannot tell a repeat, so it refuses what was meant for its past.
+    pub(super) to_epoch: Option<Epoch>,
+    pub(super) path: Path,
+    /// The highest parcel that has arrived, which came by this same path.
+    pub(super) ack: Option<u64>,
+    pub(super) body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Body {
+    Empty,
+    Parcel {
+        seq: u64,
+        /// Sent before by another path, on which it is overdue.
+        is_hedge: bool,
+        envelopes: Arc<Vec<Envelope>>,
+    },
+    /// Neither numbered nor hedged: it may wait behind all else, and its sender repeats it.
+    Bulk(Box<Envelope>),
+    Probe(Instant),
+    /// Returns by the path that its probe took.
+    Echo(Instant),
+}
+
+impl RouteMessage {
+    pub fn priority(&self) -> Priority {
+        match self.body {
+            Body::Bulk(_) => Priority::Bulk,
+            _ => Priority::Request,
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! This node's end of one link: numbered parcels out, acknowledgements back.
+
+use std::collections::VecDeque;
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::course::Course;
+use super::packet::{Body, Epoch, Path, RouteMessage};
+use super::window::Arrived;
+use crate::codec;
+use crate::context::Context;
+use crate::ids::NodeId;
+use crate::io::PeerMessage;
+use crate::route::envelope::Envelope;
+use crate::time::Instant;
+
+/// A parcel is closed once it is this large.
+const PARCEL_BYTES: usize = 64 << 10;
+/// Past this, the oldest unacknowledged parcels lose their chance of a second copy.
+const MAX_UNACKED_BYTES: usize = 4 << 20;
+/// A link is probed only for this long after a letter needed it.
+const IN_USE: Duration = Duration::from_secs(1);
+
+pub(super) struct Link {
+    peer: NodeId,
+    my_epoch: Epoch,
+    peer_epoch: Option<Epoch>,
+    pub course: Course,
+    pub used_at: Instant,
+    /// The open parcel and its size. It may be empty, to learn whether the peer is there.
+    outbox: Option<(Vec<Envelope>, usize)>,
+    last_sent: u64,
+    last_acked: u64,
+    /// By rising `seq`, each above `last_acked`.
+    unacked: VecDeque<Sent>,
+    unacked_bytes: usize,
+    arrived: Arrived,
+    owed: Option<OwedAck>,
+}
+
+struct Sent {
+    seq: u64,
+    at: Instant,
+    bytes: usize,
+    /// Kept only if it was sent to a known epoch, since no other can tell a second copy.
+    envelopes: Option<Arc<Vec<Envelope>>>,
+}
+
+#[derive(Clone, Copy)]
+struct OwedAck {
+    seq: u64,
+    path: Path,
+    due: Instant,
+}
+
+impl Link {
+    pub fn new(peer: NodeId, my_epoch: Epoch) -> Self {
+        Self {
+            peer,
+            my_epoch,
+            peer_epoch: None,
+            course: Course::new(peer),
+            used_at: Instant::default(),
+            outbox: None,
+            last_sent: 0,
+            last_acked: 0,
+            unacked: VecDeque::new(),
+            unacked_bytes: 0,
+            arrived: Arrived::default(),
+            owed: None,
+        }
+    }
+
+    pub fn send(&mut self, cx: &mut Context, envelope: Envelope) {
+        self.used_at = cx.now.instant;
+        let (envelopes, bytes) = self.outbox.get_or_insert_default();
+        if envelope.is_bulk() {
+            return self.emit(cx, self.course.path, Body::Bulk(Box::new(envelope)));
+        }
+        *bytes += codec::encoded_len(&envelope);
+        envelopes.push(envelope);
+        if *bytes >= PARCEL_BYTES {
+            self.close_parcel(cx);
+        }
+    }
+
+    /// With `has_ride`, a packet is going to the peer anyway.
+    pub fn flush(&mut self, cx: &mut Context, has_ride: bool) {
+        self.close_parcel(cx);
+        if let Some(owed) = self.owed
+            && (owed.due <= cx.now.instant || has_ride && owed.path == Path::Direct)
+        {
+            self.emit(cx, owed.path, Body::Empty);
+        }
+    }
+
+    pub fn owes_ack(&self) -> bool {
+        self.owed.is_some()
+    }
+
+    pub fn receive(&mut self, cx: &mut Context, packet: RouteMessage, to: &mut VecDeque<Envelope>) {
+        let RouteMessage { from_epoch, to_epoch, path, ack, body, .. } = packet;
+        if self.peer_epoch != Some(from_epoch) {
+            self.meet(cx, from_epoch, path);
+        }
+        if to_epoch.is_some_and(|epoch| epoch != self.my_epoch) {
+            // Any packet tells the peer of this epoch, and a probe's echo confirms it.
+            if !matches!(body, Body::Empty | Body::Echo(_)) {
+                self.emit(cx, path, Body::Probe(cx.now.instant));
+            }
+            return;
+        }
+        if let Some(seq) = ack {
+            self.on_ack(cx, seq, path);
+        }
+        match body {
+            Body::Empty => {}
+            Body::Parcel { seq, is_hedge, envelopes } => {
+                let is_new = self.arrived.admit(from_epoch, seq);
+                if is_hedge && (is_new || self.owed.is_none()) {
+                    self.follow(cx, path);
+                }
+                if seq == self.arrived.highest(from_epoch) && (is_new || self.owed.is_none()) {
+                    let due = cx.now.instant + self.course.ack_delay(cx);
+                    let due = self.owed.map_or(due, |owed| owed.due);
+                    self.owed = Some(OwedAck { seq, path, due });
+                }
+                if is_new {
+                    to.extend(Arc::unwrap_or_clone(envelopes));
+                }
+            }
+            Body::Bulk(envelope) => to.push_back(*envelope),
+            Body::Probe(sent_at) => self.emit(cx, path, Body::Echo(sent_at)),
+            Body::Echo(sent_at) => self.course.on_echo(cx, path, sent_at),
+        }
+    }
+
+    /// The connection broke. Returns whether the peer has only now fallen silent.
+    pub fn on_down(&mut self, now: Instant) -> bool {
+        if self.course.path != Path::Direct {
+            return false;
+        }
+        (self.peer_epoch, self.owed) = (None, None);
+        !self.course.is_silent && self.fall_silent(now)
+    }
+
+    /// Whether [`Self::tick`] may need relays.
+    pub fn needs_relays(&self, cx: &Context) -> bool {
+        self.hedge_at(cx).into_iter().chain(self.probe_at(cx)).any(|at| at <= cx.now.instant)
+    }
+
+    /// Returns whether the peer has only now fallen silent.
+    pub fn tick(&mut self, cx: &mut Context, relays: &[NodeId]) -> bool {
+        let now = cx.now.instant;
+        let is_due = |at: Option<Instant>| at.is_some_and(|at| at <= now);
+        if is_due(self.silent_at(cx)) {
+            return self.fall_silent(now);
+        }
+        if is_due(self.hedge_at(cx)) && self.course.strike(now, relays) {
+            self.hedge(cx);
+        }
+        if is_due(self.probe_at(cx)) {
+            for path in self.course.probe(now, relays) {
+                self.emit(cx, path, Body::Probe(now));
+            }
+        }
+        false
+    }
+
+    pub fn wake_at(&self, cx: &Context) -> Option<Instant> {
+        let ack_at = self.owed.map(|owed| owed.due);
+        [ack_at, self.hedge_at(cx), self.silent_at(cx), self.probe_at(cx)]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    fn hedge_at(&self, cx: &Context) -> Option<Instant> {
+        let oldest = self.unacked.front().filter(|sent| sent.envelopes.is_some())?;
+        self.course.hedge_at(cx, oldest.at)
+    }
+
+    fn silent_at(&self, cx: &Context) -> Option<Instant> {
+        let oldest = self.unacked.front()?;
+        Some(self.course.silent_at(cx, oldest.at, oldest.envelopes.is_none()))
+    }
+
+    fn probe_at(&self, cx: &Context) -> Option<Instant> {
+        self.course.probe_at(cx).filter(|&at| at.max(cx.now.instant) < self.used_at + IN_USE)
+    }
+
+    /// The peer is heard for the first time, or has restarted.
+    fn meet(&mut self, cx: &Context, epoch: Epoch, path: Path) {
+        if self.peer_epoch.replace(epoch).is_some() {
+            self.forget_unacked();
+        }
+        self.owed = None;
+        if self.course.is_silent {
+            self.course.revive(cx.now.instant, path);
+        }
+    }
+
+    /// The peer found the direct path slow, which it most likely is in this direction too.
+    fn follow(&mut self, cx: &mut Context, path: Path) {
+        if self.course.path == Path::Direct {
+            self.course.revive(cx.now.instant, path);
+            self.hedge(cx);
+        }
+    }
+
+    fn on_ack(&mut self, cx: &Context, seq: u64, path: Path) {
+        if seq <= self.last_acked || seq > self.last_sent {
+            return;
+        }
+        self.last_acked = seq;
+        let sent_at = self.unacked.front().filter(|sent| sent.seq <= seq).map(|sent| sent.at);
+        while let Some(sent) = self.unacked.pop_front_if(|sent| sent.seq <= seq) {
+            self.unacked_bytes -= sent.bytes;
+        }
+        self.course.on_ack(cx, path, sent_at);
+    }
+
+    fn close_parcel(&mut self, cx: &mut Context) {
+        let Some((envelopes, bytes)) = self.outbox.take() else {
+            return;
+        };
+        self.last_sent += 1;
+        let (seq, envelopes) = (self.last_sent, Arc::new(envelopes));
+        if !self.course.is_silent {
+            let kept = self.peer_epoch.map(|_| Arc::clone(&envelopes));
+            self.unacked.push_back(Sent { seq, at: cx.now.instant, bytes, envelopes: kept });
+            self.unacked_bytes += bytes;
+            while self.unacked_bytes > MAX_UNACKED_BYTES && self.unacked.len() > 1 {
+                // The oldest stays, because silence is counted from it.
+                self.unacked_bytes -= self.unacked.remove(1).map_or(0, |sent| sent.bytes);
+            }
+        }
+        self.emit(cx, self.course.path, Body::Parcel { seq, is_hedge: false, envelopes });
+    }
+
+    /// Sends every unacknowledged parcel again, by the present path.
+    fn hedge(&mut self, cx: &mut Context) {
+        let unacked = mem::take(&mut self.unacked);
+        for Sent { seq, envelopes, .. } in &unacked {
+            if let Some(envelopes) = envelopes.clone() {
+                cx.counters.hedges += 1;
+                self.emit(
+                    cx,
+                    self.course.path,
+                    Body::Parcel { seq: *seq, is_hedge: true, envelopes },
+                );
+            }
+        }
+        self.unacked = unacked;
+    }
+
+    fn fall_silent(&mut self, now: Instant) -> bool {
+        self.forget_unacked();
+        self.course.fall_silent(now);
+        true
+    }
+
+    fn forget_unacked(&mut self) {
+        (self.unacked, self.unacked_bytes) = (VecDeque::new(), 0);
+    }
+
+    fn emit(&mut self, cx: &mut Context, path: Path, body: Body) {
+        let packet = RouteMessage {
+            from: cx.me,
+            from_epoch: self.my_epoch,
+            to: self.peer,
+            to_epoch: self.peer_epoch,
+            path,
+            ack: match body {
+                Body::Bulk(_) => None,
+                _ => self.owed.take_if(|owed| owed.path == path).map(|owed| owed.seq),
+            },
+            body,
+        };
+        let first = match path {
+            Path::Direct => self.peer,
+            Path::Relay(relay) => relay,
+        };
+        cx.send(first, PeerMessage::Route(packet));
+    }
+}

@@ -1,0 +1,320 @@
+//! Carries letters to nodes and to shards' leaders, each at most once and in few hops.
+//!
+//! A node talks only to its siblings and its counterparts, so a letter may change lane on the way.
+//! A request for a shard with no known leader is turned back at once, so that it waits at its
+//! gateway, which then knows that it was not applied. Other letters wait here for a while.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::envelope::{Content, Envelope, Note, answering_shard, has_node, has_shard};
+use super::leaders::Leaders;
+use super::link::{LinkHealth, Links, RouteMessage};
+use crate::cluster::NodeState;
+use crate::context::Context;
+use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
+use crate::io::{Address, Letter};
+use crate::request::{Location, Verdict};
+use crate::shard::Shards;
+use crate::time::Instant;
+
+/// Two to reach a node, and room for a few that no longer lead.
+const MAX_HOPS: u8 = 8;
+const MAX_HELD: usize = 1024;
+/// Long enough for an election.
+const HOLD_LETTER: Duration = Duration::from_secs(1);
+/// Long enough for a handover to finish.
+const HOLD_REQUEST: Duration = Duration::from_millis(100);
+
+/// What the post has for the rest of its node.
+#[expect(clippy::large_enum_variant, reason = "nearly all are letters, which a box would slow")]
+pub(super) enum Arrival {
+    Letter(Address, Letter),
+    WhereIs {
+        asker: NodeId,
+        object: ObjectKey,
+        errand: u64,
+    },
+    Sighted {
+        errand: u64,
+        location: Location,
+    },
+    /// A search has ended.
+    LeaderFound {
+        shard: ShardId,
+        is_new: bool,
+    },
+    /// Whatever was lately sent to this peer may be lost.
+    Silence(NodeId),
+}
+
+pub(super) struct Post {
+    links: Links,
+    leaders: Leaders,
+    unsorted: VecDeque<Envelope>,
+    arrivals: VecDeque<Arrival>,
+    held: Vec<Held>,
+}
+
+struct Held {
+    shard: ShardId,
+    until: Instant,
+    envelope: Envelope,
+}
+
+impl Post {
+    pub fn new(cx: &mut Context) -> Self {
+        Self {
+            links: Links::new(cx),
+            leaders: Leaders::default(),
+            unsorted: VecDeque::new(),
+            arrivals: VecDeque::new(),
+            held: Vec::new(),
+        }
+    }
+
+    pub fn send_note(&mut self, cx: &Context, to: NodeId, note: Note) {
+        self.unsorted.push_back(seal(cx, Address::Node(to), Content::Note(note)));
+    }
+
+    pub fn on_message(&mut self, cx: &mut Context, message: RouteMessage) {
+        self.links.on_message(cx, message, &mut self.unsorted);
+    }
+
+    pub fn on_link_down(&mut self, cx: &Context, peer: NodeId) {
+        if self.links.on_link_down(cx, peer) {
+            self.arrivals.push_back(Arrival::Silence(peer));
+        }
+    }
+
+    /// Sorts the post until something turns up for this node.
+    pub fn next_arrival(&mut self, cx: &mut Context, shards: &Shards) -> Option<Arrival> {
+        loop {
+            if let Some(arrival) = self.arrivals.pop_front() {
+                return Some(arrival);
+            }
+            if let Some(envelope) = self.unsorted.pop_front() {
+                self.sort(cx, shards, envelope);
+                continue;
+            }
+            let (to, letter) = cx.letters.pop_front()?;
+            if is_here(cx, shards, to) {
+                return Some(Arrival::Letter(to, letter));
+            }
+            let from_leader = answering_shard(&letter).is_some_and(|shard| shards.leads(shard));
+            let envelope = Envelope { from_leader, ..seal(cx, to, Content::Letter(letter)) };
+            self.sort(cx, shards, envelope);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, shards: &Shards) {
+        self.arrivals.extend(self.links.tick(cx).into_iter().map(Arrival::Silence));
+        for (to, note) in self.leaders.tick(cx, shards) {
+            self.send_note(cx, to, note);
+        }
+        let now = cx.now.instant;
+        let is_over = |held: &mut Held| shards.leads(held.shard) || held.until <= now;
+        for Held { shard, envelope, .. } in self.held.extract_if(.., is_over) {
+            if shards.leads(shard) {
+                self.unsorted.push_back(envelope);
+            } else {
+                turn_back(cx, shard, &envelope);
+            }
+        }
+    }
+
+    pub fn flush(&mut self, cx: &mut Context) {
+        self.links.flush(cx);
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        let held = self.held.iter().map(|held| held.until);
+        held.chain(self.links.wake_at()).chain(self.leaders.wake_at()).min()
+    }
+
+    /// Whether a search for the shard's leader is on.
+    pub fn is_lost(&self, shard: ShardId) -> bool {
+        self.leaders.is_lost(shard)
+    }
+
+    pub fn search(&mut self, cx: &Context, shard: ShardId) {
+        self.leaders.search(cx.now.instant, shard);
+    }
+
+    pub fn learn_leader(&mut self, cx: &Context, shard: ShardId, leader: NodeId) {
+        if has_shard(&cx.map, shard)
+            && has_node(&cx.map, leader)
+            && let Some(is_new) = self.leaders.learn(cx, shard, leader)
+        {
+            let released = self.held.extract_if(.., |held| held.shard == shard);
+            self.unsorted.extend(released.map(|held| Envelope { target: leader, ..held.envelope }));
+            self.arrivals.push_back(Arrival::LeaderFound { shard, is_new });
+        }
+    }
+
+    pub fn leading_site(&self, cx: &Context, shards: &Shards, shard: ShardId) -> Option<SiteId> {
+        if shards.leads(shard) {
+            return Some(cx.site());
+        }
+        self.others_who_may_lead(cx, shards, shard).next().map(|leader| cx.map.node(leader).site)
+    }
+
+    /// Whether letters for the shard would have gone to or through `peer`.
+    pub fn relies_on(&self, cx: &Context, shards: &Shards, shard: ShardId, peer: NodeId) -> bool {
+        !shards.leads(shard)
+            && self.others_who_may_lead(cx, shards, shard).any(|leader| {
+                leader == peer || forwarders(cx, leader).is_some_and(|both| both.contains(&peer))
+            })
+    }
+
+    pub fn link_health(&self, cx: &Context) -> Vec<LinkHealth> {
+        self.links.health(cx)
+    }
+
+    fn others_who_may_lead(
+        &self,
+        cx: &Context,
+        shards: &Shards,
+        shard: ShardId,
+    ) -> impl Iterator<Item = NodeId> {
+        let guesses = has_shard(&cx.map, shard).then(|| self.leaders.guesses(cx, shards, shard));
+        guesses.into_iter().flatten().filter(|&node| node != cx.me && has_node(&cx.map, node))
+    }
+
+    fn sort(&mut self, cx: &mut Context, shards: &Shards, envelope: Envelope) {
+        if !envelope.fits(&cx.map) {
+            return;
+        }
+        if let Some((shard, leader)) = envelope.leader() {
+            self.learn_leader(cx, shard, leader);
+        }
+        match envelope.to {
+            to if is_here(cx, shards, to) => self.open(cx, shards, envelope),
+            Address::Node(_) => self.pass_on(cx, envelope),
+            Address::Shard(shard) if envelope.hops >= MAX_HOPS => self.strand(cx, shard, envelope),
+            Address::Shard(shard) => {
+                if envelope.target == cx.me || self.is_dead(cx, envelope.target) {
+                    self.aim(cx, shards, shard, envelope);
+                } else {
+                    self.pass_on(cx, envelope);
+                }
+            }
+        }
+    }
+
+    fn open(&mut self, cx: &Context, shards: &Shards, envelope: Envelope) {
+        let arrival = match envelope.content {
+            Content::Letter(letter) => Arrival::Letter(envelope.to, letter),
+            Content::Note(Note::WhereIs { object, errand }) => {
+                Arrival::WhereIs { asker: envelope.origin, object, errand }
+            }
+            Content::Note(Note::Sighted { errand, location }) => {
+                Arrival::Sighted { errand, location }
+            }
+            Content::Note(note @ Note::WhoLeads { shard, asker }) => {
+                if has_shard(&cx.map, shard)
+                    && let Some(leader) = self.leaders.on_question(cx, shards, shard, asker)
+                    && asker == envelope.origin
+                {
+                    self.send_note(cx, leader, note);
+                }
+                return;
+            }
+            Content::Note(Note::Leads { .. }) => return,
+        };
+        self.arrivals.push_back(arrival);
+    }
+
+    /// Finds a target for an envelope that has none, or whose target proved wrong.
+    fn aim(&mut self, cx: &mut Context, shards: &Shards, shard: ShardId, envelope: Envelope) {
+        let as_member = shards.leader_hint(shard);
+        if as_member == Some(cx.me) {
+            return self.hold(cx, shard, envelope);
+        }
+        // Hearsay could send an envelope in circles, so one who was taken for the leader passes it
+        // on only by what it knows as a member.
+        let was_mistaken = envelope.hops > 0 && envelope.target == cx.me;
+        let guesses: Vec<_> = self.others_who_may_lead(cx, shards, shard).collect();
+        let leader = guesses
+            .into_iter()
+            .filter(|&node| !was_mistaken || Some(node) == as_member)
+            .find(|&node| !self.is_dead(cx, node));
+        let Some(leader) = leader else {
+            return self.strand(cx, shard, envelope);
+        };
+        if envelope.origin != cx.me {
+            self.send_note(cx, envelope.origin, Note::Leads { shard, leader });
+        }
+        self.pass_on(cx, Envelope { target: leader, ..envelope });
+    }
+
+    /// Deals with an envelope for a shard whose leader is not to be found.
+    fn strand(&mut self, cx: &mut Context, shard: ShardId, envelope: Envelope) {
+        self.search(cx, shard);
+        if !turn_back(cx, shard, &envelope) {
+            self.hold(cx, shard, Envelope { hops: 0, ..envelope });
+        }
+    }
+
+    fn hold(&mut self, cx: &mut Context, shard: ShardId, envelope: Envelope) {
+        let is_request = matches!(envelope.content, Content::Letter(Letter::Delivery(_)));
+        let until = cx.now.instant + if is_request { HOLD_REQUEST } else { HOLD_LETTER };
+        if self.held.len() < MAX_HELD && !envelope.is_bulk() {
+            self.held.push(Held { shard, until, envelope });
+        } else {
+            turn_back(cx, shard, &envelope);
+        }
+    }
+
+    fn pass_on(&mut self, cx: &mut Context, mut envelope: Envelope) {
+        if envelope.hops >= MAX_HOPS {
+            return;
+        }
+        envelope.hops += 1;
+        let forwarder = forwarders(cx, envelope.target).and_then(|mut both| {
+            if !envelope.changes_lane_first() {
+                both.reverse();
+            }
+            both.into_iter().find(|&node| !self.is_dead(cx, node))
+        });
+        self.links.send(cx, forwarder.unwrap_or(envelope.target), envelope);
+    }
+
+    fn is_dead(&mut self, cx: &Context, node: NodeId) -> bool {
+        cx.map.node(node).state == NodeState::Gone || self.links.shuns(cx, node)
+    }
+}
+
+fn seal(cx: &Context, to: Address, content: Content) -> Envelope {
+    let target = match to {
+        Address::Node(node) => node,
+        Address::Shard(_) => cx.me,
+    };
+    Envelope { origin: cx.me, to, target, hops: 0, from_leader: false, content }
+}
+
+fn is_here(cx: &Context, shards: &Shards, address: Address) -> bool {
+    match address {
+        Address::Node(node) => node == cx.me,
+        Address::Shard(shard) => shards.leads(shard),
+    }
+}
+
+/// The sibling in the target's lane and the counterpart in its site, unless it is a neighbour.
+fn forwarders(cx: &Context, target: NodeId) -> Option<[NodeId; 2]> {
+    let (here, there) = (cx.site(), cx.map.node(target).site);
+    let sibling = cx.map.counterpart(target, here)?;
+    let counterpart = cx.map.counterpart(cx.me, there)?;
+    (here != there && sibling != cx.me && counterpart != target).then_some([sibling, counterpart])
+}
+
+/// If the envelope holds a request, tells its gateway that it was not applied.
+fn turn_back(cx: &mut Context, shard: ShardId, envelope: &Envelope) -> bool {
+    let Content::Letter(Letter::Delivery(delivery)) = &envelope.content else {
+        return false;
+    };
+    let verdict = Verdict::NotLeader { shard, leader: None };
+    let reply_to = delivery.reply_to;
+    cx.post(Address::Node(reply_to.gateway), Letter::verdict(reply_to.copy, verdict));
+    true
+}

@@ -1,0 +1,60 @@
+//! Finding a nearby object without its registrar, in the replicas of this node and its neighbours.
+
+use std::time::Duration;
+
+use super::envelope::has_shard;
+use crate::cluster::{ClusterMap, MEMBERS, Slot};
+use crate::context::Context;
+use crate::ids::{ObjectKey, ShardId, SiteId};
+use crate::owner::Presence;
+use crate::request::Location;
+use crate::shard::Shards;
+use crate::storage::Space;
+
+/// An object further off than this cannot be written at local speed anyway.
+const NEARBY: Duration = Duration::from_millis(7);
+
+/// Where this node's replicas last saw the object. It looks only in the object's usual shards.
+pub(super) fn find(cx: &Context, shards: &Shards, object: &ObjectKey) -> Option<Location> {
+    let slot = Slot::of(object);
+    let is_usual = |&shard: &ShardId| {
+        has_shard(&cx.map, shard)
+            && slot.pick(&cx.map.site(cx.map.shard_site(shard)).shards) == Some(shard)
+    };
+    let space = Space::from(object);
+    let mut pointer: Option<Location> = None;
+    // Most requests come to their object's own site, so what this node leads goes first.
+    let led = shards.readable().filter(|&shard| shards.leads(shard));
+    let followed = shards.readable().filter(|&shard| !shards.leads(shard));
+    for shard in led.chain(followed).filter(is_usual) {
+        match Presence::of(&shards.storage().committed(shard, &space)) {
+            Presence::Here(header) => {
+                return Some(Location { shard, move_number: header.move_number, via: None });
+            }
+            Presence::Left(to) if pointer.is_none_or(|old| old.move_number < to.move_number) => {
+                pointer = Some(to);
+            }
+            Presence::Left(_) | Presence::Unknown => {}
+        }
+    }
+    pointer
+}
+
+/// A few sites, `home` first, that together hold a replica of every shard near `home`.
+pub(super) fn witnesses(map: &ClusterMap, home: SiteId) -> Vec<SiteId> {
+    let holds = |witness: SiteId, site: SiteId| {
+        witness == site || map.site(site).nearest.iter().take(MEMBERS - 1).any(|&s| s == witness)
+    };
+    let nearby = map.site(home).nearest.iter().copied().take_while(|&s| is_nearby(map, home, s));
+    let mut witnesses = vec![home];
+    for site in nearby.clone() {
+        if !witnesses.iter().any(|&witness| holds(witness, site)) {
+            witnesses.extend(nearby.clone().find(|&witness| holds(witness, site)));
+        }
+    }
+    witnesses
+}
+
+pub(super) fn is_nearby(map: &ClusterMap, home: SiteId, site: SiteId) -> bool {
+    map.rtt(home, site) <= NEARBY
+}
