@@ -2,22 +2,32 @@
 
 pub mod cart;
 pub mod chat;
+pub mod checkout;
 pub mod log;
+pub mod payments;
 pub mod queue;
 pub mod register;
 pub mod seatmap;
+mod shop;
 
 use roost_sdk::App;
+
+use crate::payments::PaymentServer;
 
 /// How many entries a paged read returns unless it is told otherwise.
 const DEFAULT_PAGE: usize = 10_000;
 
+/// The shop, charging cards at the server that `LARKSPUR_PAYMENT_URL` names.
 pub fn app() -> App {
-    App::new()
+    let payments = PaymentServer::new(std::env::var(payments::URL_SETTING).ok());
+    let classes = App::new()
         .with_class::<seatmap::SeatMap>()
         .with_class::<queue::Queue>()
         .with_class::<cart::Cart>()
         .with_class::<chat::Chat>()
+        .with_class::<checkout::Checkout>()
         .with_class::<register::Register>()
-        .with_class::<log::Log>()
+        .with_class::<log::Log>();
+    let takes_cards = payments.is_set();
+    shop::with_routes(payments.with_effects(classes), takes_cards)
 }

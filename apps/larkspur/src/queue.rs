@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::time::Duration;
 
-use roost_sdk::{Cell, State, Table, class, data};
+use roost_sdk::{Cell, Class, State, Table, Turn, class, data};
 
 use crate::DEFAULT_PAGE;
 
@@ -11,6 +12,8 @@ use crate::DEFAULT_PAGE;
 pub struct Queue {
     progress: Cell<Progress>,
     positions: Table<String, u64>,
+    /// While this is above zero and anyone waits, the door timer is set.
+    admitted_per_second: Cell<u64>,
 }
 
 #[data]
@@ -32,16 +35,24 @@ pub struct Place {
 impl Queue {
     /// Returns the buyer's position, the same one if they have joined before.
     #[roost(user = buyer)]
-    pub fn join(&mut self, buyer: String) -> u64 {
+    pub fn join(&mut self, turn: &mut Turn<Self>, buyer: String) -> u64 {
         if let Some(position) = self.positions.get(&buyer) {
             return position;
         }
-        let position = self.progress.update(|progress| {
-            progress.joined += 1;
-            progress.joined - 1
-        });
+        let Progress { joined: position, admitted } = self.progress.get();
+        self.progress.set(&Progress { joined: position + 1, admitted });
         self.positions.insert(&buyer, &position);
+        if position == admitted {
+            self.schedule_door(turn);
+        }
         position
+    }
+
+    /// From now on admits `per_second` buyers each second. Zero, as at first, admits nobody.
+    pub fn pace(&mut self, turn: &mut Turn<Self>, per_second: u64) {
+        if self.admitted_per_second.update(|pace| std::mem::replace(pace, per_second)) == 0 {
+            self.schedule_door(turn);
+        }
     }
 
     /// Lets in up to `count` more of those who wait, and returns how many are admitted in all.
@@ -69,5 +80,18 @@ impl Queue {
     pub fn buyers(&self, after: Option<String>, limit: Option<usize>) -> BTreeMap<String, u64> {
         let names = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
         self.positions.range(names).take(limit.unwrap_or(DEFAULT_PAGE)).collect()
+    }
+
+    #[roost(internal)]
+    fn open_door(&mut self, turn: &mut Turn<Self>) {
+        if self.admit(self.admitted_per_second.get()) < self.progress.get().joined {
+            self.schedule_door(turn);
+        }
+    }
+
+    fn schedule_door(&self, turn: &mut Turn<Self>) {
+        if self.admitted_per_second.get() > 0 {
+            turn.set_timer("door", turn.now() + Duration::from_secs(1), Self::CALL.open_door());
+        }
     }
 }

@@ -12,6 +12,7 @@ mod effect;
 pub mod limits;
 pub mod runtime;
 mod state;
+pub mod testing;
 mod turn;
 
 pub use app::App;

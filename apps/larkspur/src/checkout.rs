@@ -1,0 +1,205 @@
+//! One order, from admission to tickets. Each charge ends in exactly one sale or one refund.
+//!
+//! No transaction spans the order, the seat map and the payment server. Instead the seat map alone
+//! decides whether an order gets its seats, and the order refunds whatever it may have charged
+//! whenever the answer is not a sale.
+
+use std::time::Duration;
+
+use roost_sdk::{Caller, Cell, Class, Outcome, Refusal, State, Turn, class, data, owner_of};
+
+use crate::cart::{Cart, Tickets};
+use crate::payments::{Charge, Refund, Verdict};
+use crate::queue::{Place, Queue};
+use crate::seatmap::{SeatMap, Seats};
+
+pub const SEAT_PRICE_CENTS: u64 = 4_500;
+const LONGEST_PAYMENT: Duration = Duration::from_mins(2);
+
+#[derive(State)]
+pub struct Checkout {
+    order: Cell<Order>,
+    stage: Cell<Option<Stage>>,
+}
+
+#[data]
+#[derive(Default)]
+struct Order {
+    /// Names the order to the seat map and the payment server, even if its id is used again.
+    reference: String,
+    buyer: String,
+    sale: String,
+    seats: Seats,
+    cart: Option<String>,
+    card: Option<String>,
+    pay_within: Duration,
+}
+
+/// How far an order has got. `sold`, `failed` and `refunded` are final.
+#[data]
+#[serde(tag = "stage", rename_all = "snake_case")]
+pub enum Stage {
+    Reserving,
+    Paying,
+    Sold,
+    /// Nothing was charged.
+    Failed {
+        reason: Reason,
+    },
+    Refunding {
+        reason: Reason,
+    },
+    /// Whatever was charged has been paid back.
+    Refunded {
+        reason: Reason,
+    },
+}
+
+#[data]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    NotAdmitted,
+    NotHeld,
+    Declined,
+    PaymentUnanswered,
+    PaidTooLate,
+}
+
+#[derive(Debug, thiserror::Error, Refusal)]
+pub enum CheckoutRefusal {
+    #[error("this order has been started already")]
+    Exists,
+    #[error("an order's id is its buyer's name, `~` and a suffix")]
+    NoBuyer,
+    #[error("an order needs at least one seat")]
+    NoSeats,
+    #[error("only the box office may give seats away")]
+    CardRequired,
+    #[error("the cart is another buyer's")]
+    NotYourCart,
+}
+
+/// One purchase. Its id is the buyer's name, `~` and any suffix.
+#[class]
+impl Checkout {
+    /// Buys seats that the buyer holds, once the sale's queue has admitted them. `card` is a token
+    /// from the payment server; a server may leave it out to give the seats away. A payment that
+    /// takes over `pay_within_ms`, two minutes at most, is refunded.
+    #[roost(owner)]
+    pub fn start(
+        &mut self,
+        turn: &mut Turn<Self>,
+        sale: String,
+        seats: Seats,
+        card: Option<String>,
+        cart: Option<String>,
+        pay_within_ms: Option<u64>,
+    ) -> Result<(), CheckoutRefusal> {
+        let buyer = owner_of(turn.id()).ok_or(CheckoutRefusal::NoBuyer)?.to_owned();
+        let by_user = matches!(turn.caller(), Caller::User(_));
+        if self.stage.get().is_some() {
+            return Err(CheckoutRefusal::Exists);
+        } else if seats.is_empty() {
+            return Err(CheckoutRefusal::NoSeats);
+        } else if by_user && card.is_none() {
+            return Err(CheckoutRefusal::CardRequired);
+        } else if by_user && cart.as_ref().is_some_and(|cart| owner_of(cart) != Some(&buyer)) {
+            return Err(CheckoutRefusal::NotYourCart);
+        }
+        turn.ask(&sale, Queue::CALL.position(&buyer), Self::CALL.on_place());
+        let reference = format!("{}/{}", turn.id(), turn.now().0);
+        let pay_within = pay_within_ms.map_or(Duration::MAX, Duration::from_millis);
+        let pay_within = pay_within.min(LONGEST_PAYMENT);
+        self.order.set(&Order { reference, buyer, sale, seats, cart, card, pay_within });
+        self.enter(Stage::Reserving);
+        Ok(())
+    }
+
+    /// Null until the order is started. Watch it to follow the purchase.
+    #[roost(owner)]
+    pub fn status(&self) -> Option<Stage> {
+        self.stage.get()
+    }
+
+    #[roost(internal)]
+    fn on_place(&mut self, turn: &mut Turn<Self>, outcome: Outcome<Option<Place>>) {
+        let Ok(Some(Place { admitted: true, .. })) = outcome else {
+            return self.enter(Stage::Failed { reason: Reason::NotAdmitted });
+        };
+        let Order { reference, buyer, sale, seats, pay_within, .. } = self.order.get();
+        let lock = SeatMap::CALL.lock(&reference, &buyer, seats, pay_within);
+        turn.ask(&sale, lock, Self::CALL.on_locked());
+    }
+
+    #[roost(internal)]
+    fn on_locked(&mut self, turn: &mut Turn<Self>, outcome: Outcome<()>) {
+        if outcome.is_err() {
+            return self.enter(Stage::Failed { reason: Reason::NotHeld });
+        }
+        let Order { reference, seats, card, .. } = self.order.get();
+        let Some(card) = card else { return self.sell(turn) };
+        let amount_cents = SEAT_PRICE_CENTS * seats.len() as u64;
+        turn.run_then(Charge { reference, card, amount_cents }, Self::CALL.on_charged());
+        self.enter(Stage::Paying);
+    }
+
+    #[roost(internal)]
+    fn on_charged(&mut self, turn: &mut Turn<Self>, outcome: Outcome<Verdict>) {
+        match outcome {
+            Ok(Verdict::Approved) => self.sell(turn),
+            Ok(Verdict::Declined) => {
+                self.unlock(turn);
+                self.enter(Stage::Failed { reason: Reason::Declined });
+            }
+            // An attempt that went unanswered may still have charged the card.
+            Err(_) => {
+                self.unlock(turn);
+                self.refund(turn, Reason::PaymentUnanswered);
+            }
+        }
+    }
+
+    #[roost(internal)]
+    fn on_sold(&mut self, turn: &mut Turn<Self>, outcome: Outcome<()>) {
+        let Order { sale, seats, cart, card, .. } = self.order.get();
+        if outcome.is_err() {
+            return match card {
+                Some(_) => self.refund(turn, Reason::PaidTooLate),
+                None => self.enter(Stage::Failed { reason: Reason::NotHeld }),
+            };
+        }
+        if let Some(cart) = cart {
+            turn.send(&cart, Cart::CALL.purchased(Tickets { sale, seats }));
+        }
+        self.enter(Stage::Sold);
+    }
+
+    #[roost(internal)]
+    fn on_refunded(&mut self, turn: &mut Turn<Self>, reason: Reason, outcome: Outcome<()>) {
+        match outcome {
+            Ok(()) => self.enter(Stage::Refunded { reason }),
+            // The buyer is owed the money however long the payment server is down.
+            Err(_) => self.refund(turn, reason),
+        }
+    }
+
+    fn sell(&self, turn: &mut Turn<Self>) {
+        let Order { reference, buyer, sale, seats, .. } = self.order.get();
+        turn.ask(&sale, SeatMap::CALL.sell(&reference, &buyer, seats), Self::CALL.on_sold());
+    }
+
+    fn unlock(&self, turn: &mut Turn<Self>) {
+        let Order { reference, sale, seats, .. } = self.order.get();
+        turn.send(&sale, SeatMap::CALL.unlock(&reference, seats));
+    }
+
+    fn refund(&mut self, turn: &mut Turn<Self>, reason: Reason) {
+        let refund = Refund { reference: self.order.get().reference };
+        turn.run_then(refund, Self::CALL.on_refunded(reason.clone()));
+        self.enter(Stage::Refunding { reason });
+    }
+
+    fn enter(&mut self, stage: Stage) {
+        self.stage.set(&Some(stage));
+    }
+}

@@ -1,0 +1,118 @@
+//! The effects that move money, and the client of the payment server that performs them.
+//!
+//! The server must give every repeat of an `Idempotency-Key` the first answer, and must decline a
+//! charge whose reference has been refunded, since a slow charge can arrive after its refund.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use http_body_util::BodyExt;
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioExecutor;
+use roost_sdk::http::header::CONTENT_TYPE;
+use roost_sdk::http::{Request, StatusCode};
+use roost_sdk::{App, Effect, EffectError, data, serde_json};
+
+/// The environment variable that holds the payment server's base URL.
+pub const URL_SETTING: &str = "LARKSPUR_PAYMENT_URL";
+const TIMEOUT: Duration = Duration::from_secs(3);
+
+/// `POST /charges`, answered with 200 or, for a declined card, 402.
+#[data]
+pub struct Charge {
+    pub reference: String,
+    pub card: String,
+    pub amount_cents: u64,
+}
+
+#[data]
+pub enum Verdict {
+    Approved,
+    Declined,
+}
+
+impl Effect for Charge {
+    const NAME: &'static str = "charge";
+    /// Few, because a buyer is waiting and their seats are off sale.
+    const MAX_ATTEMPTS: u32 = 4;
+    type Output = Verdict;
+}
+
+/// `POST /refunds`, answered with 200 whether or not anything was charged.
+#[data]
+pub struct Refund {
+    pub reference: String,
+}
+
+impl Effect for Refund {
+    const NAME: &'static str = "refund";
+    type Output = ();
+}
+
+pub(crate) struct PaymentServer {
+    url: Option<String>,
+    /// Made on first use, so that a node that takes no payments keeps no root certificates.
+    client: OnceLock<Client<HttpsConnector<HttpConnector>, String>>,
+}
+
+impl PaymentServer {
+    pub fn new(url: Option<String>) -> Self {
+        let url = url.map(|url| url.trim().trim_end_matches('/').to_owned());
+        Self { url: url.filter(|url| !url.is_empty()), client: OnceLock::new() }
+    }
+
+    pub fn is_set(&self) -> bool {
+        self.url.is_some()
+    }
+
+    pub fn with_effects(self, app: App) -> App {
+        let for_charges = Arc::new(self);
+        let for_refunds = Arc::clone(&for_charges);
+        app.with_effect(move |key, charge| Arc::clone(&for_charges).charge(key, charge))
+            .with_effect(move |key, refund| Arc::clone(&for_refunds).refund(key, refund))
+    }
+
+    async fn charge(self: Arc<Self>, key: String, charge: Charge) -> Result<Verdict, EffectError> {
+        match self.post("charges", key, serde_json::to_string(&charge)?).await? {
+            StatusCode::PAYMENT_REQUIRED => Ok(Verdict::Declined),
+            status => expect_ok(status).map(|()| Verdict::Approved),
+        }
+    }
+
+    async fn refund(self: Arc<Self>, key: String, refund: Refund) -> Result<(), EffectError> {
+        expect_ok(self.post("refunds", key, serde_json::to_string(&refund)?).await?)
+    }
+
+    async fn post(&self, path: &str, key: String, json: String) -> Result<StatusCode, EffectError> {
+        let url = self.url.as_ref().ok_or_else(|| format!("{URL_SETTING} is not set"))?;
+        let request = Request::post(format!("{url}/{path}"))
+            .header(CONTENT_TYPE, "application/json")
+            .header("idempotency-key", key)
+            .body(json)?;
+        let exchange = async {
+            let (head, mut body) = self.client().request(request).await?.into_parts();
+            // A connection is used again only once its last body has been read.
+            while body.frame().await.transpose()?.is_some() {}
+            Ok(head.status)
+        };
+        tokio::time::timeout(TIMEOUT, exchange).await?
+    }
+
+    fn client(&self) -> &Client<HttpsConnector<HttpConnector>, String> {
+        self.client.get_or_init(|| {
+            let tls = HttpsConnectorBuilder::new()
+                .with_provider_and_webpki_roots(rustls::crypto::ring::default_provider())
+                .expect("ring supports the default TLS versions");
+            Client::builder(TokioExecutor::new()).build(tls.https_or_http().enable_http1().build())
+        })
+    }
+}
+
+fn expect_ok(status: StatusCode) -> Result<(), EffectError> {
+    match status {
+        StatusCode::OK => Ok(()),
+        status => Err(format!("the payment server answered {status}").into()),
+    }
+}

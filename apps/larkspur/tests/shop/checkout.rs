@@ -1,0 +1,117 @@
+use std::time::Duration;
+
+use larkspur::cart::{Cart, Tickets};
+use larkspur::checkout::{Checkout, Reason, Stage};
+use larkspur::payments::{Charge, Refund, Verdict};
+use larkspur::queue::Queue;
+use larkspur::seatmap::SeatMap;
+use roost_sdk::testing::World;
+use roost_sdk::{Class, Failure, Outcome};
+
+use crate::{HALL, assert_refused, chart, hall_of};
+
+const ORDER: &str = "ann~1";
+const CART: &str = "ann~cart";
+
+/// Ann has been admitted, and holds the first two of three seats for a second.
+fn ann_at_the_till() -> World {
+    let world = hall_of(3);
+    world.call(HALL, Queue::CALL.join("ann")).unwrap();
+    world.call(HALL, Queue::CALL.admit(1)).unwrap();
+    world.call(HALL, SeatMap::CALL.hold("ann", [0, 1].into(), 1000)).unwrap();
+    world
+}
+
+fn start(world: &World, order: &str, card: Option<&str>, cart: &str) -> Outcome<()> {
+    let (card, cart) = (card.map(Into::into), Some(cart.into()));
+    world.call(order, Checkout::CALL.start(HALL, [0, 1].into(), card, cart, None))
+}
+
+fn ann_paying() -> World {
+    let world = ann_at_the_till();
+    start(&world.user("ann"), ORDER, Some("visa"), CART).unwrap();
+    world
+}
+
+fn stage(world: &World, order: &str) -> Stage {
+    world.call(order, Checkout::CALL.status()).unwrap().unwrap()
+}
+
+#[test]
+fn payment_that_outlasts_the_hold_still_buys_the_seats_and_tells_the_cart() {
+    let world = ann_paying();
+    let charge = world.take_effect::<Charge>().unwrap();
+    assert_eq!(charge.args.amount_cents, 9_000);
+    world.advance(Duration::from_secs(60));
+    charge.succeed(Verdict::Approved);
+    assert_eq!((stage(&world, ORDER), chart(&world)), (Stage::Sold, "ss.".into()));
+    let tickets = Tickets { sale: HALL.into(), seats: [0, 1].into() };
+    assert_eq!(world.call(CART, Cart::CALL.tickets()), Ok(vec![tickets]));
+    assert!(world.take_effect::<Refund>().is_none());
+}
+
+#[test]
+fn declined_card_frees_the_seats() {
+    let world = ann_paying();
+    world.take_effect::<Charge>().unwrap().succeed(Verdict::Declined);
+    assert_eq!(stage(&world, ORDER), Stage::Failed { reason: Reason::Declined });
+    assert_eq!(chart(&world), "...");
+}
+
+#[test]
+fn late_payment_is_refunded_and_leaves_the_next_order_alone() {
+    let world = ann_paying();
+    let late = world.take_effect::<Charge>().unwrap();
+    let reference = late.args.reference.clone();
+    world.advance(Duration::from_mins(2));
+    world.call(HALL, SeatMap::CALL.hold("ann", [0, 1].into(), 1000)).unwrap();
+    start(&world, "ann~2", Some("visa"), CART).unwrap();
+
+    late.succeed(Verdict::Approved);
+    let refund = world.take_effect::<Refund>().unwrap();
+    assert_eq!(refund.args.reference, reference);
+    refund.succeed(());
+    assert_eq!(stage(&world, ORDER), Stage::Refunded { reason: Reason::PaidTooLate });
+    assert_eq!((stage(&world, "ann~2"), chart(&world)), (Stage::Paying, "hh.".into()));
+}
+
+#[test]
+fn unanswered_charge_is_refunded_however_many_tries_that_takes() {
+    let world = ann_paying();
+    world.take_effect::<Charge>().unwrap().give_up();
+    assert_eq!(chart(&world), "...");
+    world.take_effect::<Refund>().unwrap().give_up();
+    world.take_effect::<Refund>().unwrap().succeed(());
+    assert_eq!(stage(&world, ORDER), Stage::Refunded { reason: Reason::PaymentUnanswered });
+}
+
+#[test]
+fn seats_being_paid_for_cannot_be_released_or_ordered_twice() {
+    let world = ann_paying();
+    assert_refused(world.call(HALL, SeatMap::CALL.release("ann", [0].into())), "not_held");
+    assert_refused(start(&world, ORDER, Some("visa"), CART), "exists");
+    start(&world, "ann~2", Some("visa"), CART).unwrap();
+    assert_eq!(stage(&world, "ann~2"), Stage::Failed { reason: Reason::NotHeld });
+    assert!(world.take_effect::<Charge>().is_some() && world.take_effect::<Charge>().is_none());
+}
+
+#[test]
+fn buyer_who_is_still_queueing_is_not_charged() {
+    let world = hall_of(3);
+    world.call(HALL, Queue::CALL.join("ann")).unwrap();
+    world.call(HALL, SeatMap::CALL.hold("ann", [0, 1].into(), 1000)).unwrap();
+    start(&world, ORDER, Some("visa"), CART).unwrap();
+    assert_eq!(stage(&world, ORDER), Stage::Failed { reason: Reason::NotAdmitted });
+    assert!(world.take_effect::<Charge>().is_none());
+}
+
+#[test]
+fn user_orders_only_for_themselves_and_only_a_server_gives_seats_away() {
+    let world = ann_at_the_till();
+    let as_bob = start(&world.user("bob"), ORDER, Some("visa"), CART);
+    assert!(matches!(as_bob, Err(Failure::Forbidden(_))));
+    assert_refused(start(&world.user("ann"), ORDER, Some("visa"), "bob~cart"), "not_your_cart");
+    assert_refused(start(&world.user("ann"), ORDER, None, CART), "card_required");
+    start(&world, ORDER, None, CART).unwrap();
+    assert_eq!((stage(&world, ORDER), chart(&world)), (Stage::Sold, "ss.".into()));
+}

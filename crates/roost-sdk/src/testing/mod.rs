@@ -1,0 +1,131 @@
+//! Tests classes with no cluster. Time moves only when the test moves it, messages arrive before
+//! the call that sent them returns, and effects wait for the test to answer them.
+
+mod host;
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::{self, BoxFuture};
+use serde::de::DeserializeOwned;
+
+use self::host::Host;
+use crate::call::to_json;
+use crate::edge::{ObjectCall, Objects, Problem, Response};
+use crate::runtime::{self, Address};
+use crate::{App, Call, Caller, Class, Effect, Failure, Outcome, Timestamp};
+
+/// An app's objects in memory, called as a server unless [`World::user`] says otherwise.
+///
+/// A timer or a callback that fails would be retried for ever by a cluster, so here it panics.
+pub struct World {
+    host: Arc<Mutex<Host>>,
+    caller: Caller,
+}
+
+impl World {
+    pub fn new(app: App) -> Self {
+        Self { host: Arc::new(Mutex::new(Host::new(app))), caller: Caller::Server("test".into()) }
+    }
+
+    /// The same world, as the user `name` sees it.
+    pub fn user(&self, name: &str) -> Self {
+        Self { host: Arc::clone(&self.host), caller: Caller::User(name.into()) }
+    }
+
+    pub fn call<C: Class, R: DeserializeOwned>(&self, id: &str, call: Call<C, R>) -> Outcome<R> {
+        let json = self.host().call(&address(C::NAME, id), &call.untyped, &self.caller)?;
+        Ok(serde_json::from_slice(&json).expect("the result reads back as its own type"))
+    }
+
+    /// A call as it arrives over HTTP, for input that the types would not allow.
+    pub fn call_json(&self, class: &str, id: &str, method: &str, args: &str) -> Outcome<String> {
+        let call = runtime::Call { method: method.into(), args: args.to_owned().into() };
+        let json = self.host().call(&address(class, id), &call, &self.caller)?;
+        Ok(String::from_utf8_lossy(&json).into_owned())
+    }
+
+    /// Sends `request` to the app's edge handlers. Idempotency keys are not modelled.
+    pub fn request(&self, request: http::Request<impl Into<Bytes>>) -> Response {
+        let app = self.host().app();
+        let response =
+            app.serve(request.map(Into::into), Some(self.caller.clone()), self.host.clone());
+        futures_executor::block_on(response)
+    }
+
+    pub fn now(&self) -> Timestamp {
+        self.host().now()
+    }
+
+    /// Moves the clock on, running each timer and expiry at its own time.
+    pub fn advance(&self, span: Duration) {
+        self.host().advance(span);
+    }
+
+    /// Removes and returns the oldest waiting effect of type `E`.
+    pub fn take_effect<E: Effect>(&self) -> Option<StartedEffect<E>> {
+        let (origin, effect) = self.host().take_effect(E::NAME)?;
+        let args = serde_json::from_slice(&effect.args).expect("the effect reads back");
+        Some(StartedEffect { args, origin, then: effect.then, host: Arc::clone(&self.host) })
+    }
+
+    /// Whether the object has been written, and not deleted since.
+    pub fn exists<C: Class>(&self, id: &str) -> bool {
+        self.host().exists(&address(C::NAME, id))
+    }
+
+    /// Replaces the code and keeps the objects, to test a migration.
+    pub fn deploy(&self, app: App) {
+        self.host().deploy(app);
+    }
+
+    fn host(&self) -> MutexGuard<'_, Host> {
+        lock(&self.host)
+    }
+}
+
+/// An effect whose result the test decides.
+pub struct StartedEffect<E> {
+    pub args: E,
+    origin: Address,
+    then: Option<runtime::Callback>,
+    host: Arc<Mutex<Host>>,
+}
+
+impl<E: Effect> StartedEffect<E> {
+    pub fn succeed(self, output: E::Output) {
+        self.finish(Ok(&to_json(&output)));
+    }
+
+    /// Ends the effect as if all of its attempts had failed.
+    pub fn give_up(self) {
+        let (code, detail) = ("effect_failed".into(), "the test gave up on it".into());
+        self.finish(Err(&Failure::Refused { code, detail }));
+    }
+
+    fn finish(self, outcome: Result<&[u8], &Failure>) {
+        if let Some(then) = self.then {
+            lock(&self.host).finish_effect(&self.origin, &then.call(outcome));
+        }
+    }
+}
+
+impl Objects for Mutex<Host> {
+    fn call(&self, call: ObjectCall) -> BoxFuture<'static, Result<Bytes, Problem>> {
+        let answer = lock(self).call(&call.to, &call.call, &call.caller);
+        Box::pin(future::ready(answer.map_err(Problem::from)))
+    }
+
+    fn mint_id(&self) -> String {
+        lock(self).mint_id()
+    }
+}
+
+fn lock(host: &Mutex<Host>) -> MutexGuard<'_, Host> {
+    host.lock().expect("an earlier step of the test panicked")
+}
+
+fn address(class: &str, id: &str) -> Address {
+    Address { class: class.into(), id: id.into() }
+}

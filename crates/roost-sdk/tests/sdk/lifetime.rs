@@ -1,0 +1,124 @@
+use std::time::Duration;
+
+use roost_sdk::testing::World;
+use roost_sdk::{App, Cell, Class, Failure, List, State, Timestamp, Turn, class};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[derive(State)]
+struct Clock {
+    rings: List<Timestamp>,
+    degrees: Cell<i32>,
+}
+
+#[class(expire_after = 100 * SECOND)]
+impl Clock {
+    pub fn set(&mut self, turn: &mut Turn<Self>, name: String, seconds: u32, repeats: u32) {
+        turn.set_timer(&name, turn.now() + seconds * SECOND, Self::CALL.ring(repeats));
+    }
+
+    pub fn cancel(&mut self, turn: &mut Turn<Self>, name: String) {
+        turn.cancel_timer(&name);
+    }
+
+    #[roost(internal)]
+    fn ring(&mut self, turn: &mut Turn<Self>, repeats: u32) {
+        self.rings.push(&turn.now());
+        if repeats > 0 {
+            turn.set_timer("again", turn.now(), Self::CALL.ring(repeats - 1));
+        }
+    }
+
+    pub fn smash(&mut self, turn: &mut Turn<Self>) -> usize {
+        self.degrees.set(&99);
+        turn.delete();
+        self.rings.iter_from(0).count() + self.rings.len() as usize + self.degrees.get() as usize
+    }
+
+    pub fn warm(&mut self, degrees: i32) {
+        self.degrees.set(&degrees);
+    }
+
+    pub fn rings(&self) -> Vec<Timestamp> {
+        self.rings.iter_from(0).collect()
+    }
+}
+
+#[derive(State)]
+struct FinerClock {
+    degrees: Cell<i32>,
+    millidegrees: Cell<i32>,
+}
+
+#[class(name = "clock", schema = 2)]
+impl FinerClock {
+    #[roost(migrate)]
+    fn migrate(&mut self, from: u32) {
+        assert_eq!(from, 1);
+        self.millidegrees.set(&(self.degrees.take() * 1000));
+    }
+
+    pub fn warmth(&self) -> i32 {
+        self.millidegrees.get()
+    }
+}
+
+fn world() -> World {
+    World::new(App::new().with_class::<Clock>())
+}
+
+#[test]
+fn timer_rings_at_its_time_unless_replaced_or_cancelled() {
+    let world = world();
+    let start = world.now();
+    for (name, seconds) in [("tea", 5), ("egg", 2), ("tea", 3), ("nap", 4)] {
+        world.call("a", Clock::CALL.set(name, seconds, 0)).unwrap();
+    }
+    world.call("a", Clock::CALL.cancel("nap")).unwrap();
+    world.advance(10 * SECOND);
+    let rings = world.call("a", Clock::CALL.rings()).unwrap();
+    assert_eq!(rings, [start + 2 * SECOND, start + 3 * SECOND]);
+}
+
+#[test]
+fn timer_that_sets_itself_for_now_runs_each_time() {
+    let world = world();
+    world.call("a", Clock::CALL.set("tea", 0, 999)).unwrap();
+    assert_eq!(world.call("a", Clock::CALL.rings()).unwrap().len(), 1000);
+}
+
+#[test]
+fn deleted_object_reads_as_empty_at_once_and_its_timers_never_ring() {
+    let world = world();
+    world.call("a", Clock::CALL.set("tea", 0, 3)).unwrap();
+    world.call("a", Clock::CALL.set("egg", 5, 0)).unwrap();
+    assert_eq!(world.call("a", Clock::CALL.smash()), Ok(0));
+    world.advance(10 * SECOND);
+    assert!(!world.exists::<Clock>("a"));
+}
+
+#[test]
+fn object_expires_after_its_last_write_however_often_it_is_read() {
+    let world = world();
+    for _ in 0..2 {
+        world.call("a", Clock::CALL.warm(1)).unwrap();
+        world.advance(99 * SECOND);
+    }
+    world.call("a", Clock::CALL.rings()).unwrap();
+    assert!(world.exists::<Clock>("a"));
+    world.advance(SECOND);
+    assert!(!world.exists::<Clock>("a"));
+}
+
+#[test]
+fn old_state_is_migrated_once_and_old_code_refuses_it_afterwards() {
+    let world = world();
+    world.call("a", Clock::CALL.warm(21)).unwrap();
+    world.deploy(App::new().with_class::<FinerClock>());
+    assert_eq!(world.call("a", FinerClock::CALL.warmth()), Ok(21_000));
+    assert_eq!(world.call("a", FinerClock::CALL.warmth()), Ok(21_000));
+
+    world.deploy(App::new().with_class::<Clock>());
+    let refused = Failure::Panicked("the object has schema 2, and this build knows 1".into());
+    assert_eq!(world.call("a", Clock::CALL.warm(5)), Err(refused));
+}
