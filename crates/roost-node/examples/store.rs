@@ -1,0 +1,133 @@
+//! Times the store on the rows of many small objects, and the log's syncs beside its checkpoints.
+//!
+//! `cargo run --release -p roost-node --example store -- OBJECTS [btree]`
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::ops::Bound;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use fastrand::Rng;
+use roost_core::storage::StoreView;
+use roost_node::disk::{BTreeStore, Store};
+use roost_sdk::runtime::Direction;
+use rustix::time::{ClockId, clock_gettime};
+
+const CHECKPOINTS: usize = 24;
+const WRITES_PER_CHECKPOINT: usize = 30_000;
+const READS: u32 = 100_000;
+const ITEMS: u8 = 4;
+
+type Changes = BTreeMap<Bytes, Option<Bytes>>;
+
+fn main() -> Result<()> {
+    let objects: u32 = std::env::args().nth(1).context("how many objects?")?.parse()?;
+    let folder = tempfile::tempdir()?;
+    let log = File::create(folder.path().join("log"))?;
+    let path = folder.path().join("store");
+    fs::create_dir(&path)?;
+    if std::env::args().nth(2).is_some() {
+        let store = BTreeStore::open(&path, |error| panic!("{error}"))?;
+        run(objects, &log, |changes| store.write(changes.into_iter()).unwrap(), || store.view())
+    } else {
+        let store = Store::open(&path, |error| panic!("{error}"))?;
+        run(objects, &log, |changes| store.write(changes.into_iter()).unwrap(), || store.view())
+    }
+}
+
+fn run(
+    objects: u32,
+    log: &File,
+    write: impl Fn(Changes),
+    view: impl Fn() -> StoreView,
+) -> Result<()> {
+    let mut random = Rng::new();
+    for first in (0..objects).step_by(WRITES_PER_CHECKPOINT) {
+        let born = first..objects.min(first + WRITES_PER_CHECKPOINT as u32);
+        write(
+            born.flat_map(|object| (0..ITEMS).flat_map(move |item| turn(object, item))).collect(),
+        );
+    }
+    let turns = |random: &mut Rng| turn(skewed(random, objects), random.u8(..ITEMS));
+    let batch = |_| (0..WRITES_PER_CHECKPOINT).flat_map(|_| turns(&mut random)).collect();
+    let batches: Vec<Changes> = (0..CHECKPOINTS).map(batch).collect();
+    let rows = batches.iter().flatten();
+    let changed: usize =
+        rows.map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len)).sum();
+
+    let calm = time_syncs(log, || Ok(std::thread::sleep(Duration::from_millis(500))))?;
+    let busy = time_syncs(log, || {
+        let (cpu, written) = (thread_cpu(), bytes_written()?);
+        batches.into_iter().for_each(write);
+        let cpu = (thread_cpu() - cpu) / (CHECKPOINTS * WRITES_PER_CHECKPOINT) as u32;
+        let amplification = (bytes_written()? - written) as f64 / changed as f64;
+        println!("checkpoints: {cpu:.1?} of CPU a write, write amplification {amplification:.1}");
+        Ok(())
+    })?;
+    println!("log syncs, p50 p99 max: {calm:.1?} in calm, {busy:.1?} during checkpoints");
+
+    let view = view();
+    let mut time = |name: &str, read: &dyn Fn(u32) -> bool| {
+        let start = Instant::now();
+        assert!((0..READS).all(|_| read(skewed(&mut random, objects))), "a wrong {name}");
+        println!("{name}: {:.1?}", start.elapsed() / READS);
+    };
+    time("get", &|object| view.get(&key(object, "h")).is_some());
+    time("get of an absent row", &|object| view.get(&key(object, "k")).is_none());
+    time("scan of an object", &|object| {
+        let (start, end) = (key(object, "d"), key(object, "e"));
+        let range = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
+        view.scan(range, Direction::Ascending, 100).len() == usize::from(ITEMS)
+    });
+    Ok(())
+}
+
+/// Half of all picks fall on an eighth of the objects.
+fn skewed(random: &mut Rng, objects: u32) -> u32 {
+    (random.f64().powi(3) * f64::from(objects)) as u32
+}
+
+fn key(object: u32, row: &str) -> Bytes {
+    let id = xxhash_rust::xxh3::xxh3_64(&object.to_le_bytes());
+    format!("{:04}olarkspur/cart/{id:016x}@nyc1\0{row}", id % 20).into()
+}
+
+fn turn(object: u32, item: u8) -> [(Bytes, Option<Bytes>); 2] {
+    let value = || Some(std::iter::repeat_with(|| fastrand::u8(..)).take(24).collect());
+    [(key(object, "h"), value()), (key(object, &format!("ditem-{item}")), value())]
+}
+
+/// The median, 99th percentile and longest of small syncs, one a millisecond while `work` runs.
+fn time_syncs(log: &File, work: impl FnOnce() -> Result<()>) -> Result<[Duration; 3]> {
+    let done = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        let syncs = scope.spawn(|| {
+            let mut times = Vec::new();
+            while !done.load(Ordering::Relaxed) {
+                let start = Instant::now();
+                log.write_all_at(&[1; 512], 0)?;
+                log.sync_data()?;
+                times.push(start.elapsed());
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            times.sort();
+            Ok([50, 99, 100].map(|percent| times[(times.len() - 1) * percent / 100]))
+        });
+        let worked = work();
+        done.store(true, Ordering::Relaxed);
+        worked.and(syncs.join().expect("the syncs do not panic"))
+    })
+}
+
+fn thread_cpu() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+fn bytes_written() -> Result<u64> {
+    let counts = fs::read_to_string("/proc/thread-self/io")?;
+    Ok(counts.lines().find_map(|line| line.strip_prefix("wchar: ")).context("no wchar")?.parse()?)
+}

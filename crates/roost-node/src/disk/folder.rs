@@ -1,0 +1,148 @@
+//! The layout of a data folder, its lock, and what becomes of it when it fails.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use roost_core::codec::DISK_FORMAT;
+
+use super::DiskError;
+
+const FORMAT: &str = "format";
+const FORMAT_PREFIX: &str = "roost disk format ";
+const LOG: &str = "log";
+const STORE: &str = "store";
+/// If this file exists, the data cannot be trusted, and the file says why.
+const CONDEMNED: &str = "condemned";
+/// Keeps the last data that was set aside, for whoever wants to know what happened.
+const SET_ASIDE: &str = "set-aside";
+
+/// `EX_IOERR` of sysexits.h.
+const FAILED_DISK_EXIT_CODE: i32 = 74;
+
+/// A data folder that no other process is using and that is of no unknown format.
+pub struct Folder {
+    path: PathBuf,
+    /// The lock is on the folder itself, so that taking it writes nothing.
+    handle: File,
+}
+
+impl Folder {
+    pub fn lock(path: &Path) -> Result<Self, DiskError> {
+        let failed = |cause| DiskError::Io { path: path.to_owned(), cause };
+        fs::create_dir_all(path).map_err(failed)?;
+        let folder = Self { path: path.to_owned(), handle: File::open(path).map_err(failed)? };
+        folder.handle.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => DiskError::Locked(path.to_owned()),
+            TryLockError::Error(cause) => failed(cause),
+        })?;
+        match folder.format().map_err(failed)? {
+            Some(found) if found != u64::from(DISK_FORMAT) => {
+                Err(DiskError::UnknownFormat { path: path.to_owned(), found })
+            }
+            _ => Ok(folder),
+        }
+    }
+
+    pub fn log(&self) -> PathBuf {
+        self.path.join(LOG)
+    }
+
+    pub fn store(&self) -> PathBuf {
+        self.path.join(STORE)
+    }
+
+    pub fn has_data(&self) -> bool {
+        self.log().exists() || self.store().exists()
+    }
+
+    /// Lays out an empty folder, or checks that a used one may be read.
+    pub fn prepare(&self) -> io::Result<()> {
+        if let Some(reason) = self.read(CONDEMNED)? {
+            return Err(io::Error::new(ErrorKind::InvalidData, reason.trim()));
+        }
+        if self.format()?.is_none() {
+            if self.has_data() {
+                return Err(io::Error::new(
+                    ErrorKind::InvalidData,
+                    "the format file is unreadable",
+                ));
+            }
+            self.write(FORMAT, &format!("{FORMAT_PREFIX}{DISK_FORMAT}"))?;
+            sync_folder(&self.path.join(".."))?;
+        }
+        fs::create_dir_all(self.log())?;
+        fs::create_dir_all(self.store())?;
+        self.handle.sync_all()
+    }
+
+    /// Leaves the folder without data. If a crash interrupts this, the next start repeats it.
+    pub fn set_aside(&self, reason: &str) -> io::Result<()> {
+        let aside = self.path.join(SET_ASIDE);
+        tracing::error!(reason, kept_in = %aside.display(), "the disk is lost: starting empty");
+        self.write(CONDEMNED, reason)?;
+        if aside.exists() {
+            fs::remove_dir_all(&aside)?;
+        }
+        fs::create_dir(&aside)?;
+        for name in [LOG, STORE, CONDEMNED] {
+            if self.path.join(name).exists() {
+                fs::rename(self.path.join(name), aside.join(name))?;
+                self.handle.sync_all()?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn condemn(&self, reason: &str) {
+        if let Err(error) = self.write(CONDEMNED, reason) {
+            tracing::error!(%error, path = %self.path.display(), "cannot mark the disk as lost");
+        }
+    }
+
+    /// Ends the process. If the disk had merely run out of something, its data is kept.
+    pub fn fail(&self, action: &str, cause: io::Error) -> ! {
+        let reason = format!("cannot {action}: {cause}");
+        tracing::error!(reason, path = %self.path.display(), "the disk has failed: stopping");
+        if is_damage(&cause) {
+            self.condemn(&reason);
+        }
+        std::process::exit(FAILED_DISK_EXIT_CODE)
+    }
+
+    pub fn error(&self, cause: io::Error) -> DiskError {
+        DiskError::Io { path: self.path.clone(), cause }
+    }
+
+    fn format(&self) -> io::Result<Option<u64>> {
+        let text = self.read(FORMAT)?;
+        Ok(text.and_then(|text| text.trim().strip_prefix(FORMAT_PREFIX)?.parse().ok()))
+    }
+
+    fn read(&self, name: &str) -> io::Result<Option<String>> {
+        match fs::read(self.path.join(name)) {
+            Ok(bytes) => Ok(Some(String::from_utf8_lossy(&bytes).into_owned())),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    fn write(&self, name: &str, line: &str) -> io::Result<()> {
+        let mut file = File::create(self.path.join(name))?;
+        writeln!(file, "{line}")?;
+        file.sync_all()?;
+        self.handle.sync_all()
+    }
+}
+
+/// Whether the error casts doubt on the data, as a full disk or a missing permission does not.
+pub fn is_damage(error: &io::Error) -> bool {
+    use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
+    matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof)
+        || rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
+}
+
+/// Makes the names in a folder durable.
+pub fn sync_folder(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}

@@ -1,0 +1,178 @@
+//! A node's data folder, and the two threads that write to it.
+//!
+//! An event is reported only once its task is durable. A disk that fails while the node runs ends
+//! the process, with the reason in the log: no answer may rest on a read that failed its checksum,
+//! and a sync that failed once proves nothing by succeeding later. The next start sets such a disk
+//! aside, and the node catches up from the other members of its shards.
+
+mod btree;
+mod folder;
+mod segments;
+mod store;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{self, Sender};
+use std::thread::{self, JoinHandle};
+
+use bytes::Bytes;
+use roost_core::codec::DISK_FORMAT;
+use roost_core::storage::{Append, Checkpoint, Disk, DiskEvent, DiskTask};
+
+pub use self::btree::BTreeStore;
+use self::folder::Folder;
+use self::segments::Segments;
+pub use self::store::Store;
+
+/// Bounds both the memory that changed rows take and the log that a restart replays.
+const CHECKPOINT_BYTES: usize = 32 << 20;
+
+/// Why a data folder cannot be used. It has not been changed.
+#[derive(Debug, thiserror::Error)]
+pub enum DiskError {
+    #[error("{} is in use by another process", .0.display())]
+    Locked(PathBuf),
+    #[error("{} has disk format {found}, and this version of Roost knows only format {DISK_FORMAT}", .path.display())]
+    UnknownFormat { path: PathBuf, found: u64 },
+    #[error("{} already holds data, so it cannot found a cluster", .0.display())]
+    NotEmpty(PathBuf),
+    #[error("cannot use {}: {cause}", .path.display())]
+    Io { path: PathBuf, cause: io::Error },
+}
+
+/// Writes a founding disk into a folder that holds no data yet.
+pub fn found(path: &Path, preamble: Bytes) -> Result<(), DiskError> {
+    let folder = Folder::lock(path)?;
+    if folder.has_data() {
+        return Err(DiskError::NotEmpty(path.to_owned()));
+    }
+    let checkpoint = Checkpoint::founding(preamble, fastrand::u64(..));
+    let write = || {
+        folder.prepare()?;
+        let store = Store::open(&folder.store(), |_| {})?;
+        store.write(checkpoint.changes(&store.view()))
+    };
+    write().map_err(|cause| folder.error(cause))
+}
+
+/// Locks and reads the folder, which is created if need be. `on_event` is called on other threads.
+pub fn open(
+    path: &Path,
+    on_event: impl Fn(DiskEvent) + Send + Sync + 'static,
+) -> Result<(Disks, Disk), DiskError> {
+    let folder = Arc::new(Folder::lock(path)?);
+    let start = || {
+        let (segments, store, disk) = match load(&folder) {
+            Err(damage) if folder::is_damage(&damage) => {
+                folder.set_aside(&damage.to_string())?;
+                load(&folder)?
+            }
+            loaded => loaded?,
+        };
+        Ok((Disks::start(folder.clone(), segments, store, Arc::new(on_event))?, disk))
+    };
+    start().map_err(|cause| folder.error(cause))
+}
+
+fn load(folder: &Arc<Folder>) -> io::Result<(Segments, Store, Disk)> {
+    folder.prepare()?;
+    let (segments, contents) = Segments::open(folder.log())?;
+    let on_failure = folder.clone();
+    let store =
+        Store::open(&folder.store(), move |cause| on_failure.fail("read the store", cause))?;
+    let disk = Disk { store: store.view(), segments: contents, checkpoint_bytes: CHECKPOINT_BYTES };
+    Ok((segments, store, disk))
+}
+
+/// The running disk. Dropping it waits for the tasks that were submitted.
+pub struct Disks {
+    log: Worker<Append>,
+    background: Worker<Chore>,
+    fsyncs: Arc<AtomicU64>,
+    folder: Arc<Folder>,
+}
+
+enum Chore {
+    Checkpoint(Checkpoint),
+    Discard(Box<dyn Send>),
+}
+
+impl Disks {
+    fn start(
+        folder: Arc<Folder>,
+        mut segments: Segments,
+        store: Store,
+        on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
+    ) -> io::Result<Self> {
+        let fsyncs = Arc::new(AtomicU64::new(0));
+        let log = Worker::spawn("roost-log", {
+            let (folder, on_event, fsyncs) = (folder.clone(), on_event.clone(), fsyncs.clone());
+            move |append| {
+                segments.write(&append).unwrap_or_else(|cause| folder.fail("sync the log", cause));
+                fsyncs.fetch_add(1, Ordering::Relaxed);
+                on_event(DiskEvent::Synced);
+            }
+        })?;
+        let background = Worker::spawn("roost-store", {
+            let folder = folder.clone();
+            move |chore| match chore {
+                Chore::Checkpoint(checkpoint) => {
+                    let written = store.write(checkpoint.changes(&store.view()));
+                    written.unwrap_or_else(|cause| folder.fail("write a checkpoint", cause));
+                    on_event(DiskEvent::Checkpointed(store.view()));
+                }
+                Chore::Discard(garbage) => drop(garbage),
+            }
+        })?;
+        Ok(Self { log, background, fsyncs, folder })
+    }
+
+    /// Never blocks.
+    pub fn submit(&self, task: DiskTask) {
+        match task {
+            DiskTask::Append(append) => self.log.send(append),
+            DiskTask::Checkpoint(checkpoint) => self.background.send(Chore::Checkpoint(checkpoint)),
+            DiskTask::Discard(garbage) => self.background.send(Chore::Discard(garbage)),
+        }
+    }
+
+    /// Of the log, since the node started.
+    pub fn fsyncs(&self) -> u64 {
+        self.fsyncs.load(Ordering::Relaxed)
+    }
+
+    /// Makes the next [`open`] set this disk aside and begin an empty one.
+    pub fn condemn(self, reason: &str) {
+        self.folder.condemn(reason);
+    }
+}
+
+/// A thread that does jobs in order. The core bounds how many can wait.
+struct Worker<T>(Option<(Sender<T>, JoinHandle<()>)>);
+
+impl<T: Send + 'static> Worker<T> {
+    fn spawn(name: &str, work: impl FnMut(T) + Send + 'static) -> io::Result<Self> {
+        let (jobs, queue) = mpsc::channel();
+        let thread = thread::Builder::new().name(name.into());
+        Ok(Self(Some((jobs, thread.spawn(|| queue.into_iter().for_each(work))?))))
+    }
+
+    fn send(&self, job: T) {
+        let sent = self.0.as_ref().is_some_and(|(jobs, _)| jobs.send(job).is_ok());
+        assert!(sent, "a disk thread has panicked");
+    }
+}
+
+impl<T> Drop for Worker<T> {
+    fn drop(&mut self) {
+        if let Some((jobs, thread)) = self.0.take() {
+            drop(jobs);
+            // A panic of the thread has been printed already.
+            drop(thread.join());
+        }
+    }
+}
