@@ -138,6 +138,11 @@ impl Charter {
         files::write(path, serde_json::to_vec(self)?)
     }
 
+    /// The nodes that are not gone.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.map.node_ids().filter(|&node| self.admits(node))
+    }
+
     pub fn addresses_of(&self, node: NodeId) -> &Addresses {
         &self.addresses[node.0 as usize]
     }
@@ -167,7 +172,7 @@ impl Charter {
     }
 
     /// Takes in the result of a peer's [`Self::news_since`].
-    pub(super) fn learn(&mut self, news: &[u8]) -> Result<()> {
+    pub fn learn(&mut self, news: &[u8]) -> Result<()> {
         let News { after, amendments, lost } = serde_json::from_slice(news)?;
         self.extend(after, amendments)?;
         lost.into_iter().try_for_each(|node| self.declare_lost(node))
