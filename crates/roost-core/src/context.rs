@@ -26,6 +26,26 @@ pub struct Context {
 }
 
 impl Context {
+    pub fn new(
+        me: NodeId,
+        incarnation: Incarnation,
+        now: Now,
+        map: Arc<ClusterMap>,
+        classes: Arc<dyn Classes>,
+    ) -> Self {
+        Self {
+            me,
+            incarnation,
+            now,
+            map,
+            classes,
+            random: fastrand::Rng::with_seed(incarnation.0 as u64),
+            counters: Counters::default(),
+            outputs: Vec::new(),
+            letters: VecDeque::new(),
+        }
+    }
+
     pub fn site(&self) -> SiteId {
         self.map.node(self.me).site
     }

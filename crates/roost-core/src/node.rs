@@ -5,7 +5,7 @@ use std::sync::Arc;
 use roost_sdk::runtime::Classes;
 
 use crate::cluster::ClusterMap;
-use crate::context::{Context, Counters};
+use crate::context::Context;
 use crate::ids::{Incarnation, NodeId};
 use crate::io::{Address, Input, Letter, Output, PeerMessage};
 use crate::owner::Owners;
@@ -48,17 +48,7 @@ impl Node {
     /// After [`Damage`], the driver sets the disk aside and starts again with an empty one.
     pub fn start(start: Start) -> Result<Self, Damage> {
         let Start { me, incarnation, map, classes, disk, now } = start;
-        let mut cx = Context {
-            me,
-            incarnation,
-            now,
-            map,
-            classes,
-            random: fastrand::Rng::with_seed(incarnation.0 as u64),
-            counters: Counters::default(),
-            outputs: Vec::new(),
-            letters: Default::default(),
-        };
+        let mut cx = Context::new(me, incarnation, now, map, classes);
         Ok(Self {
             shards: Shards::open(&mut cx, disk)?,
             owners: Owners::default(),

@@ -153,3 +153,76 @@ impl Errand {
         args + 1024
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use roost_sdk::runtime::{Caller, Failure};
+
+    use super::*;
+    use crate::ids::{NodeId, ObjectKey, Version};
+    use crate::request::IdempotencyKey;
+    use crate::time::Timestamp;
+
+    const LEADERLESS: Verdict = Verdict::NotLeader { shard: ShardId(0), leader: None };
+
+    fn write() -> Errand {
+        let request = Request {
+            object: ObjectKey::new("larkspur", "cart", "7").unwrap(),
+            operation: Operation::Delete,
+            caller: Caller::Itself,
+            key: None,
+            birth_site: None,
+        };
+        Errand::new(ClientId(1), request, Instant(0))
+    }
+
+    fn send(errand: &mut Errand, nonce: u64) -> Delivery {
+        errand.stage = Stage::Awaiting;
+        let first = ReplyTo { gateway: NodeId(0), copy: 0 };
+        errand.copy(first, AttemptId { stamp: Timestamp(0), nonce }).unwrap()
+    }
+
+    fn refusal(recorded: bool) -> Verdict {
+        let answer = Answer { result: Err(Failure::NoSuchMethod), version: Version(1) };
+        Verdict::Answered { answer, recorded, location: None }
+    }
+
+    #[test]
+    fn a_write_is_not_applied_only_once_every_copy_is_turned_away() {
+        let mut errand = write();
+        send(&mut errand, 1);
+        send(&mut errand, 2);
+        assert_eq!(errand.on_verdict(1, LEADERLESS), Next::Resend);
+        assert_eq!(errand.outcome(Problem::Unavailable), Outcome::Unknown);
+        assert_eq!(errand.on_verdict(0, LEADERLESS), Next::Wait);
+        assert_eq!(errand.outcome(Problem::Unavailable), Outcome::NotApplied);
+    }
+
+    #[test]
+    fn an_unrecorded_refusal_is_withheld_while_a_twin_may_run() {
+        let mut errand = write();
+        assert!(!send(&mut errand, 1).has_twin);
+        assert!(send(&mut errand, 2).has_twin);
+        assert_eq!(errand.on_verdict(0, refusal(false)), Next::Wait);
+        assert!(matches!(errand.on_verdict(1, refusal(true)), Next::Answer(..)));
+    }
+
+    #[test]
+    fn a_write_keeps_its_attempt_id_while_any_copy_may_have_run() {
+        let mut errand = write();
+        send(&mut errand, 1);
+        errand.on_verdict(0, Verdict::BadStamp { shard_time: Timestamp(9) });
+        let restamped = send(&mut errand, 2).attempt;
+        assert_eq!(restamped.map(|attempt| attempt.nonce), Some(2));
+        errand.on_verdict(1, Verdict::Unknown { shard: ShardId(0) });
+        assert_eq!(send(&mut errand, 3).attempt, restamped);
+    }
+
+    #[test]
+    fn a_keyed_write_may_have_been_applied_through_another_gateway() {
+        let mut errand = write();
+        errand.request.key = Some(IdempotencyKey { text: "order-1".into(), sequence: 0 });
+        assert_eq!(errand.outcome(Problem::Overloaded), Outcome::Unknown);
+        assert_eq!(errand.outcome(Problem::KeyReused), Outcome::NotApplied);
+    }
+}

@@ -28,17 +28,9 @@ impl Rig {
     }
 
     fn open(disk: MemoryDisk) -> Result<(Self, Replay), Damage> {
-        let mut cx = Context {
-            me: NodeId(0),
-            incarnation: Incarnation(1),
-            now: Default::default(),
-            map: Arc::new(ClusterMap::found(&Topology { sites: vec![], rtt_ms: vec![] }, 1)),
-            classes: Arc::new(roost_sdk::App::new()),
-            random: Rng::with_seed(1),
-            counters: Default::default(),
-            outputs: Vec::new(),
-            letters: Default::default(),
-        };
+        let map = Arc::new(ClusterMap::found(&Topology { sites: vec![], rtt_ms: vec![] }, 1));
+        let classes = Arc::new(roost_sdk::App::new());
+        let mut cx = Context::new(NodeId(0), Incarnation(1), Default::default(), map, classes);
         let (storage, replay) = Storage::open(&mut cx, disk.open())?;
         Ok((Self { cx, storage, disk }, replay))
     }

@@ -8,6 +8,8 @@
 mod course;
 mod packet;
 mod peer;
+#[cfg(test)]
+mod tests;
 mod window;
 
 use std::collections::{BTreeSet, VecDeque};

@@ -187,7 +187,8 @@ impl Link {
     }
 
     fn probe_at(&self, cx: &Context) -> Option<Instant> {
-        self.course.probe_at(cx).filter(|&at| at.max(cx.now.instant) < self.used_at + IN_USE)
+        let at = self.course.probe_at(cx)?.max(cx.now.instant);
+        (at < self.used_at + IN_USE).then_some(at)
     }
 
     /// The peer is heard for the first time, or has restarted.

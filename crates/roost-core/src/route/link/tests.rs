@@ -1,0 +1,238 @@
+//! Links between the ten sites of the default world, on a hand-driven clock.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::*;
+use crate::cluster::{ClusterMap, Topology};
+use crate::ids::{Incarnation, ShardId, SiteId};
+use crate::io::Address;
+use crate::route::envelope::{Content, Note};
+
+const A: NodeId = NodeId(0);
+const B: NodeId = NodeId(1);
+const STEP: Duration = Duration::from_micros(100);
+const MS: Duration = Duration::from_millis(1);
+
+struct World {
+    map: Arc<ClusterMap>,
+    now: Instant,
+    nodes: Vec<(Context, Links)>,
+    in_flight: BTreeMap<(Instant, usize), (NodeId, RouteMessage)>,
+    packets: usize,
+    /// One-way delays that differ from the map's. `None` is a cut.
+    delays: Map<(NodeId, NodeId), Option<Duration>>,
+    repeats_packets: bool,
+    /// For each envelope, when it was sent and how long each of its arrivals took.
+    journeys: Vec<(Instant, Vec<Duration>)>,
+    silences: Vec<(NodeId, Instant)>,
+}
+
+impl World {
+    /// `A` and `B` have met.
+    fn new() -> Self {
+        let topology = Topology::parse(include_str!("../../../../../topologies/world-10.json"));
+        let mut world = Self {
+            map: Arc::new(ClusterMap::found(&topology.unwrap(), 1)),
+            now: Instant::default(),
+            nodes: Vec::new(),
+            in_flight: BTreeMap::new(),
+            packets: 0,
+            delays: Map::default(),
+            repeats_packets: false,
+            journeys: Vec::new(),
+            silences: Vec::new(),
+        };
+        world.nodes = world.map.node_ids().map(|node| world.start(node, node.0.into())).collect();
+        world.stream(20);
+        world.run_for(10 * MS);
+        world.journeys.clear();
+        world
+    }
+
+    fn start(&self, node: NodeId, incarnation: u128) -> (Context, Links) {
+        let (map, classes) = (Arc::clone(&self.map), Arc::new(roost_sdk::App::new()));
+        let mut cx = Context::new(node, Incarnation(incarnation), Default::default(), map, classes);
+        let links = Links::new(&mut cx);
+        (cx, links)
+    }
+
+    fn set_delay(&mut self, a: NodeId, b: NodeId, delay: Option<Duration>) {
+        self.delays.extend([((a, b), delay), ((b, a), delay)]);
+    }
+
+    /// Sends an envelope from `A` to `B` every millisecond.
+    fn stream(&mut self, count: usize) {
+        for _ in 0..count {
+            let note = Note::WhoLeads { shard: ShardId(self.journeys.len() as u32), asker: A };
+            let (to, content) = (Address::Node(B), Content::Note(note));
+            let envelope =
+                Envelope { origin: A, to, target: B, hops: 1, from_leader: false, content };
+            self.journeys.push((self.now, Vec::new()));
+            let (cx, links) = &mut self.nodes[0];
+            links.send(cx, B, envelope);
+            self.run_for(MS);
+        }
+    }
+
+    fn run_for(&mut self, span: Duration) {
+        let end = self.now + span;
+        while self.now < end {
+            (0..self.nodes.len()).for_each(|node| self.flush(node));
+            self.now = self.now + STEP;
+            self.nodes.iter_mut().for_each(|(cx, _)| cx.now.instant = self.now);
+            while let Some(first) = self.in_flight.first_entry().filter(|e| e.key().0 <= self.now) {
+                let (to, packet) = first.remove();
+                self.deliver(to, packet);
+            }
+        }
+    }
+
+    fn flush(&mut self, node: usize) {
+        let (cx, links) = &mut self.nodes[node];
+        self.silences.extend(links.tick(cx).into_iter().map(|peer| (peer, self.now)));
+        links.flush(cx);
+        assert!(links.wake_at().is_none_or(|at| at >= self.now), "a timer was left overdue");
+        for output in cx.outputs.drain(..) {
+            let Output::Send(to, PeerMessage::Route(packet)) = output else { unreachable!() };
+            let usual = self.map.rtt(SiteId(cx.me.0 as u16), SiteId(to.0 as u16)) / 2;
+            let Some(delay) = self.delays.get(&(cx.me, to)).copied().unwrap_or(Some(usual)) else {
+                continue;
+            };
+            for _ in 0..=u8::from(self.repeats_packets) {
+                self.packets += 1;
+                self.in_flight.insert((self.now + delay, self.packets), (to, packet.clone()));
+            }
+        }
+    }
+
+    fn deliver(&mut self, to: NodeId, packet: RouteMessage) {
+        let ((cx, links), mut arrived) = (&mut self.nodes[to.0 as usize], VecDeque::new());
+        links.on_message(cx, packet, &mut arrived);
+        for envelope in arrived {
+            let Content::Note(Note::WhoLeads { shard, .. }) = envelope.content else {
+                unreachable!()
+            };
+            let (sent_at, took) = &mut self.journeys[shard.0 as usize];
+            took.push(self.now - *sent_at);
+        }
+    }
+
+    /// How long each envelope took. Each must have arrived exactly once.
+    fn times(&mut self) -> Vec<Duration> {
+        self.run_for(300 * MS);
+        let once = |(_, took): (_, Vec<_>)| <[_; 1]>::try_from(took).expect("one arrival")[0];
+        self.journeys.drain(..).map(once).collect()
+    }
+
+    fn state(&self) -> LinkState {
+        let (cx, links) = &self.nodes[0];
+        links.health(cx)[0].state
+    }
+}
+
+#[test]
+fn a_healthy_link_is_neither_probed_nor_hedged() {
+    let mut world = World::new();
+    let before = world.packets;
+    world.stream(300);
+    assert!(world.times().iter().all(|&time| time < 2 * MS));
+    assert!(world.packets - before <= 400, "a parcel each, and an acknowledgement for every three");
+}
+
+#[test]
+fn parcels_caught_by_a_link_turning_slow_go_round_and_the_rest_follow() {
+    let mut world = World::new();
+    world.set_delay(A, B, Some(100 * MS));
+    world.stream(200);
+    assert!(matches!(world.state(), LinkState::Detoured(_)));
+    let times = world.times();
+    assert!(times.iter().all(|&time| time < 9 * MS), "{times:?}");
+    assert!(times[7..].iter().all(|&time| time <= 2 * MS), "{times:?}");
+}
+
+#[test]
+fn a_slow_relay_is_passed_over() {
+    let mut world = World::new();
+    world.set_delay(A, B, Some(100 * MS));
+    world.set_delay(NodeId(3), B, Some(100 * MS));
+    world.stream(200);
+    assert_eq!(world.state(), LinkState::Detoured(NodeId(2)));
+    assert!(world.times().iter().all(|&time| time < 20 * MS));
+}
+
+#[test]
+fn traffic_returns_to_a_link_that_is_well_again() {
+    let mut world = World::new();
+    world.set_delay(A, B, Some(100 * MS));
+    world.stream(300);
+    world.delays.clear();
+    world.stream(120);
+    assert_eq!(world.state(), LinkState::Healthy);
+    assert!(world.times().last().is_some_and(|&time| time < MS + 2 * STEP));
+}
+
+#[test]
+fn an_unused_link_is_not_probed() {
+    let mut world = World::new();
+    world.set_delay(A, B, Some(100 * MS));
+    world.stream(20);
+    world.run_for(1200 * MS);
+    let before = world.packets;
+    world.run_for(1000 * MS);
+    assert_eq!(world.packets, before);
+}
+
+#[test]
+fn a_one_way_cut_loses_and_repeats_nothing() {
+    for cut in [(A, B), (B, A)] {
+        let mut world = World::new();
+        world.repeats_packets = true;
+        world.delays.insert(cut, None);
+        world.stream(500);
+        assert!(world.times().iter().all(|&time| time < 9 * MS));
+        assert_eq!(world.silences, []);
+    }
+}
+
+#[test]
+fn a_peer_cut_off_from_its_whole_metro_is_reached_across_the_ocean() {
+    let mut world = World::new();
+    (0..5).for_each(|node| world.set_delay(NodeId(node), B, None));
+    world.stream(1000);
+    assert!(matches!(world.state(), LinkState::Detoured(relay) if relay.0 >= 5));
+    world.journeys.drain(..).for_each(|(_, took)| assert!(took.len() <= 1));
+}
+
+#[test]
+fn a_peer_that_no_path_reaches_falls_silent_once_and_is_found_when_it_returns() {
+    let mut world = World::new();
+    (0..10).for_each(|node| world.set_delay(NodeId(node), B, None));
+    let cut_at = world.now;
+    world.stream(1000);
+    assert!(matches!(world.silences[..], [(B, at)] if at - cut_at < 350 * MS));
+    world.delays.clear();
+    world.stream(20);
+    assert_eq!(world.state(), LinkState::Healthy);
+}
+
+#[test]
+fn a_restarted_peer_gets_no_second_copy_of_what_its_past_received() {
+    let mut world = World::new();
+    world.stream(1);
+    world.run_for(MS);
+    world.nodes[1] = world.start(B, 99);
+    world.run_for(50 * MS);
+    world.stream(1);
+    assert_eq!(world.times().len(), 2);
+}
+
+#[test]
+fn a_peer_that_is_late_by_every_path_draws_few_second_copies() {
+    let mut world = World::new();
+    (0..10).for_each(|node| world.set_delay(NodeId(node), B, Some(30 * MS)));
+    world.stream(2000);
+    assert_eq!(world.times().len(), 2000);
+    let hedges = world.nodes[0].0.counters.hedges;
+    assert!(hedges < 100, "{hedges} second copies");
+}
