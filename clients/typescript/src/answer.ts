@@ -1,0 +1,58 @@
+// What comes back from a request: an answer, or an error that says whether anything changed.
+
+export interface Answer<Result = unknown> {
+  result: Result;
+  /** The object's version. It never falls. */
+  version: number;
+  /** The site that owns the object, if the gateway said. */
+  owner?: string;
+}
+
+/** `not_applied` means that the write did not take effect and never will. */
+export type Outcome = "not_applied" | "unknown";
+
+export interface Problem {
+  /** The HTTP status, or 0 if no gateway answered. */
+  status: number;
+  code: string;
+  detail: string;
+  retryable: boolean;
+  outcome: Outcome;
+  version?: number;
+}
+
+const REFUSED = 409;
+
+export class RoostError extends Error {
+  override readonly name = "RoostError";
+  readonly status: number;
+  readonly code: string;
+  readonly detail: string;
+  readonly retryable: boolean;
+  readonly outcome: Outcome;
+  /** The version at which the object refused. */
+  readonly version: number | undefined;
+
+  constructor(problem: Problem, options?: ErrorOptions) {
+    super(`${problem.code}: ${problem.detail}`, options);
+    this.status = problem.status;
+    this.code = problem.code;
+    this.detail = problem.detail;
+    this.retryable = problem.retryable;
+    this.outcome = problem.outcome;
+    this.version = problem.version;
+  }
+
+  /** Whether the method itself said no, as opposed to the request failing. */
+  get refused(): boolean {
+    return this.status === REFUSED;
+  }
+}
+
+/** No usable answer came, so the request may or may not have run. */
+export function unanswered(detail: string, cause?: unknown): RoostError {
+  return new RoostError(
+    { status: 0, code: "unanswered", detail, retryable: true, outcome: "unknown" },
+    { cause },
+  );
+}

@@ -1,0 +1,49 @@
+// The entry point: one session with a cluster.
+
+import { Gateways, type Token } from "./gateways.js";
+import { type Connection, type Method, type Methods, ObjectHandle } from "./object.js";
+import { Session } from "./session.js";
+import { Watches } from "./watches.js";
+
+export interface Options {
+  /** Nodes' URLs, nearest first. The client moves to the next when one fails. */
+  gateways: string[];
+  /** A server's token or a user's JWT, or a function that gives the current one. */
+  token?: Token;
+  /** How long a call is retried: 30 seconds by default, and ten minutes at most. */
+  timeoutMs?: number;
+}
+
+/** A retry is only safe while the object remembers its key, which it does for 15 minutes. */
+const LONGEST_TIMEOUT_MS = 600_000;
+
+type Untyped = Record<string, Record<string, Method>>;
+
+/** `Api` comes from `roost-types`. Without it, any class and method may be named. */
+export class Roost<Api extends { [Name in keyof Api]: Methods<Api[Name]> } = Untyped> {
+  readonly #connection: Connection;
+
+  constructor({ gateways: urls, token, timeoutMs = 30_000 }: Options) {
+    if (!(timeoutMs > 0 && timeoutMs <= LONGEST_TIMEOUT_MS)) {
+      throw new RangeError(`timeoutMs must be between 1 and ${LONGEST_TIMEOUT_MS}`);
+    }
+    const gateways = new Gateways(urls, token, timeoutMs);
+    this.#connection = { gateways, session: new Session(), watches: new Watches(gateways) };
+  }
+
+  /** The gateway in use. */
+  get gateway(): string {
+    return this.#connection.gateways.current;
+  }
+
+  /** Names an object, which need not exist yet. Nothing is sent. */
+  object<Name extends keyof Api & string>(className: Name, id: string): ObjectHandle<Api[Name]> {
+    return new ObjectHandle(this.#connection, className, id);
+  }
+
+  /** A fresh id whose object is born in the gateway's site, at local speed. */
+  async mintId(): Promise<string> {
+    const { gateways } = this.#connection;
+    return (await gateways.send<{ id: string }>({ method: "POST", path: "/v1/ids" })).body.id;
+  }
+}

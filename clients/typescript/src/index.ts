@@ -1,0 +1,3 @@
+export { type Answer, type Outcome, RoostError } from "./answer.js";
+export { type Options, Roost } from "./client.js";
+export type { Attempt, Method, ObjectHandle, ReadOptions, WriteOptions } from "./object.js";

@@ -1,0 +1,35 @@
+// A loopback server that fails in whichever way a test scripts.
+
+import { once } from "node:events";
+import { createServer, type IncomingHttpHeaders, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import type { TestContext } from "node:test";
+import { WebSocketServer } from "ws";
+
+export type Step = (response: ServerResponse) => void;
+
+export function answer(result: unknown, version: number): Step {
+  return (response) => response.end(JSON.stringify({ result, version }));
+}
+
+export function problem(status: number, outcome: string, more: object = {}): Step {
+  const retryable = status === 429 || status === 503;
+  return (response) => {
+    response.writeHead(status, { "content-type": "application/problem+json" });
+    response.end(JSON.stringify({ code: `e${status}`, detail: "", retryable, outcome, ...more }));
+  };
+}
+
+export const hangUp: Step = (response) => response.destroy();
+
+/** Answers each request with the next step, and with the last one from then on. */
+export async function fakeGateway(test: TestContext, ...steps: Step[]) {
+  const requests: IncomingHttpHeaders[] = [];
+  const server = createServer((request, response) => {
+    steps[Math.min(requests.push(request.headers), steps.length) - 1]?.(response);
+  });
+  const sockets = new WebSocketServer({ server });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  test.after(() => server.close().closeAllConnections());
+  return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, requests, sockets };
+}

@@ -1,0 +1,79 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Roost } from "../src/index.js";
+import { Session } from "../src/session.js";
+import { answer, fakeGateway, hangUp, problem, type Step } from "./fake-gateway.js";
+
+function logAt(...gateways: { url: string }[]) {
+  return new Roost({ gateways: gateways.map(({ url }) => url) }).object("log", "a");
+}
+
+function keyOf(headers: Record<string, unknown>): string {
+  return `${headers["idempotency-key"]} ${headers["idempotency-sequence"]}`;
+}
+
+test("a write keeps its key through every failure and gateway", async (t) => {
+  const proxyError: Step = (response) => response.writeHead(502).end("<h1>Bad gateway</h1>");
+  const first = await fakeGateway(t, hangUp, proxyError);
+  const second = await fakeGateway(t, problem(503, "unknown"), answer(7, 1));
+  assert.equal((await logAt(first, second).call("append")).result, 7);
+  const keys = [...first.requests, ...second.requests].map(keyOf);
+  assert.deepEqual(keys, Array(4).fill(keys[0]));
+});
+
+test("writes in flight have their own keys, and later ones reuse them", async (t) => {
+  const gateway = await fakeGateway(t, answer(null, 1));
+  const log = logAt(gateway);
+  for (let round = 0; round < 3; round++) {
+    await Promise.all([log.call("append"), log.call("append")]);
+  }
+  assert.equal(new Set(gateway.requests.map(keyOf)).size, 6);
+  assert.equal(new Set(gateway.requests.map((headers) => headers["idempotency-key"])).size, 2);
+});
+
+test("after a lost answer, only a refusal may claim that nothing was applied", async (t) => {
+  const expired = await fakeGateway(t, hangUp, problem(401, "not_applied"));
+  await assert.rejects(logAt(expired).call("append"), { status: 401, outcome: "unknown" });
+  const refusing = await fakeGateway(t, hangUp, problem(409, "not_applied"));
+  await assert.rejects(logAt(refusing).call("append"), { status: 409, outcome: "not_applied" });
+});
+
+test("overload is waited out at the same gateway", async (t) => {
+  const busy = await fakeGateway(t, problem(429, "not_applied"), answer(null, 1));
+  const spare = await fakeGateway(t, answer(null, 1));
+  await logAt(busy, spare).call("append");
+  assert.deepEqual([busy.requests.length, spare.requests.length], [2, 0]);
+});
+
+test("a call to a silent gateway ends at its timeout or its signal", async (t) => {
+  const silent = await fakeGateway(t, () => {});
+  const hasty = new Roost({ gateways: [silent.url], timeoutMs: 50 }).object("log", "a");
+  await assert.rejects(hasty.call("append"), { code: "unanswered", outcome: "unknown" });
+  const signal = AbortSignal.timeout(50);
+  await assert.rejects(logAt(silent).call("append", {}, { signal }), { name: "TimeoutError" });
+});
+
+test("a snapshot read asks for the highest version seen, in a refusal too", async (t) => {
+  const refusal = problem(409, "not_applied", { version: 9 });
+  const gateway = await fakeGateway(t, refusal, answer(null, 4));
+  const log = logAt(gateway);
+  assert.deepEqual(await log.attempt("append"), { ok: false, code: "e409", detail: "" });
+  await log.call("append");
+  await log.read("read", {}, { snapshot: true });
+  assert.equal(gateway.requests[2]?.["roost-min-version"], "9");
+});
+
+test("a session that has forgotten an object no longer trusts copies of it", () => {
+  const session = new Session();
+  assert.equal(session.floor("0"), 0);
+  for (let object = 0; object <= 100_000; object++) session.saw(String(object), 5);
+  assert.deepEqual([session.floor("0"), session.floor("1")], [undefined, 5]);
+});
+
+test("settings that cannot work are refused by name", () => {
+  assert.throws(() => new Roost({ gateways: [] }), /at least one gateway/);
+  assert.throws(() => new Roost({ gateways: ["localhost:7100"] }), /must start with http/);
+  const gateways = ["http://127.0.0.1:7100"];
+  assert.throws(() => new Roost({ gateways, timeoutMs: Infinity }), /timeoutMs/);
+  assert.throws(() => new Roost({ gateways }).object("log", ".."), /cannot be used in a URL/);
+});

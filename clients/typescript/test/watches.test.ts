@@ -1,0 +1,71 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { test } from "node:test";
+import type { WebSocket, WebSocketServer } from "ws";
+import { Roost } from "../src/index.js";
+import { answer, fakeGateway, problem } from "./fake-gateway.js";
+
+/** The next socket to open, once it has sent its first frame. */
+async function nextWatch(sockets: WebSocketServer) {
+  const [socket] = (await once(sockets, "connection")) as [WebSocket];
+  const { id, after } = JSON.parse(String((await once(socket, "message"))[0]));
+  const push = (version: number) => socket.send(JSON.stringify({ id, result: null, version }));
+  return { socket, after, push };
+}
+
+function watchAt(gateways: { url: string }[], signal?: AbortSignal) {
+  const roost = new Roost({ gateways: gateways.map(({ url }) => url) });
+  const watch = roost.object("log", "a").watch("length", {}, { signal });
+  return async () => (await watch.next()).value?.version;
+}
+
+test("a watch resumes at the next gateway with no step back", async (t) => {
+  const first = await fakeGateway(t, answer(null, 5));
+  const second = await fakeGateway(t, answer(null, 5));
+  const stop = new AbortController();
+  const nextVersion = watchAt([first, second], stop.signal);
+  assert.equal(await nextVersion(), 5);
+
+  const resumed = nextVersion();
+  (await nextWatch(first.sockets)).socket.terminate();
+  const { after, push, socket } = await nextWatch(second.sockets);
+  assert.deepEqual([after, second.requests[0]?.["roost-min-version"]], [5, "5"]);
+  for (const version of [4, 5, 6]) push(version);
+  assert.equal(await resumed, 6);
+
+  stop.abort();
+  await once(socket, "close");
+  assert.equal(await nextVersion(), undefined);
+});
+
+test("a slow reader gets the newest version and skips the rest", async (t) => {
+  const gateway = await fakeGateway(t, answer(null, 1));
+  const stop = new AbortController();
+  t.after(() => stop.abort());
+  const nextVersion = watchAt([gateway], stop.signal);
+  await nextVersion();
+  const [second, { push, socket }] = [nextVersion(), await nextWatch(gateway.sockets)];
+  push(2);
+  await second;
+  for (const version of [3, 4, 5]) push(version);
+  socket.ping();
+  await once(socket, "pong");
+  assert.equal(await nextVersion(), 5);
+});
+
+test("a watch leaves a gateway that has gone silent", async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval"] });
+  const frozen = await fakeGateway(t, answer(null, 1));
+  const healthy = await fakeGateway(t, answer(null, 2));
+  const nextVersion = watchAt([frozen, healthy]);
+  await nextVersion();
+  const resumed = nextVersion();
+  await nextWatch(frozen.sockets);
+  t.mock.timers.tick(12_000);
+  assert.equal(await resumed, 2);
+});
+
+test("a watch that is not allowed fails at once", async (t) => {
+  const gateway = await fakeGateway(t, problem(403, "not_applied"));
+  await assert.rejects(watchAt([gateway])(), { status: 403 });
+});
