@@ -102,8 +102,13 @@ impl PaymentServer {
 
     fn client(&self) -> &Client<HttpsConnector<HttpConnector>, String> {
         self.client.get_or_init(|| {
+            #[allow(
+                deprecated,
+                reason = "ring has no post-quantum key exchange, but builds anywhere"
+            )]
+            let provider = rustls::crypto::ring::default_provider();
             let tls = HttpsConnectorBuilder::new()
-                .with_provider_and_webpki_roots(rustls::crypto::ring::default_provider())
+                .with_provider_and_webpki_roots(provider)
                 .expect("ring supports the default TLS versions");
             Client::builder(TokioExecutor::new()).build(tls.https_or_http().enable_http1().build())
         })

@@ -1,4 +1,6 @@
-//! The shop's edge handlers.
+//! The shop's edge handlers: its page, and what the page needs beyond calls of objects.
+
+use std::future::ready;
 
 use roost_sdk::edge::{self, Edge, Problem, Response, Route};
 use roost_sdk::serde_json::json;
@@ -8,12 +10,21 @@ use crate::checkout::SEAT_PRICE_CENTS;
 use crate::queue::Queue;
 use crate::seatmap::SeatMap;
 
-pub fn with_routes(app: App, takes_cards: bool) -> App {
+/// The script is built from `web/src` and committed, so that building Roost needs no Node.
+const PAGE: [(&str, &str, &str); 3] = [
+    ("/", "text/html; charset=utf-8", include_str!("../web/index.html")),
+    ("/shop.css", "text/css; charset=utf-8", include_str!("../web/shop.css")),
+    ("/shop.js", "text/javascript; charset=utf-8", include_str!("../web/dist/shop.js")),
+];
+
+pub fn with_routes(mut app: App, takes_cards: bool) -> App {
+    for (path, content_type, text) in PAGE {
+        let file = move |_| ready(Ok(edge::respond(content_type, text)));
+        app = app.with_route(Route::get(path).public(), file);
+    }
     let terms = json!({"takes_cards": takes_cards, "seat_price_cents": SEAT_PRICE_CENTS});
-    app.with_route(Route::post("/shop/sales/{sale}"), open_sale)
-        .with_route(Route::get("/shop/terms").public(), move |_| {
-            std::future::ready(Ok(edge::json(&terms)))
-        })
+    app.with_route(Route::get("/shop/terms").public(), move |_| ready(Ok(edge::json(&terms))))
+        .with_route(Route::post("/shop/sales/{sale}"), open_sale)
 }
 
 #[data]

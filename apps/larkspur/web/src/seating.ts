@@ -1,0 +1,112 @@
+// The live seat map, the buyer's seats and the buy button.
+
+import { RoostError } from "roost-client";
+import { drawHall, type Look, SEAT_COUNT, seatName } from "./hall.js";
+import { HOLD_MS, Holds } from "./holds.js";
+import { create, dollars, element, say } from "./page.js";
+import { cartId, purchase } from "./purchase.js";
+import { timed, type Visit } from "./visit.js";
+
+export class Seating {
+  readonly #visit: Visit;
+  readonly #holds: Holds;
+  readonly #paint = drawHall((seat) => this.#pick(seat));
+  #chart = "";
+  #bought: number[] = [];
+  #admitted = false;
+  #buying = false;
+
+  constructor(visit: Visit) {
+    this.#visit = visit;
+    this.#holds = new Holds(visit.sale, visit.buyer);
+    say("price", dollars(visit.terms.seat_price_cents));
+    element("buy").onclick = () => this.#buy();
+    setInterval(() => this.#render(), 1000);
+  }
+
+  admit(): void {
+    this.#admitted = true;
+  }
+
+  async watchChart(): Promise<void> {
+    for await (const { result } of this.#seatMap.watch("chart", { limit: SEAT_COUNT })) {
+      this.#chart = result;
+      this.#render();
+    }
+  }
+
+  async watchTickets(): Promise<void> {
+    const { roost, sale } = this.#visit;
+    for await (const { result } of roost.object("cart", cartId(this.#visit)).watch("tickets")) {
+      this.#bought = result.filter((order) => order.sale === sale).flatMap(({ seats }) => seats);
+      this.#holds.remove(this.#bought);
+      this.#render();
+    }
+  }
+
+  get #seatMap() {
+    return this.#visit.roost.object("seatmap", this.#visit.sale);
+  }
+
+  async #pick(seat: number): Promise<void> {
+    if (this.#buying) return;
+    if (!this.#admitted) return say("notice", "Hang on: it is not your turn yet.");
+    say("notice", "");
+    const choice = { buyer: this.#visit.buyer, seats: [seat] };
+    try {
+      if (this.#holds.has(seat)) {
+        await timed(this.#seatMap.call("release", choice));
+        this.#holds.remove([seat]);
+      } else {
+        const askedAt = Date.now();
+        await timed(this.#seatMap.call("hold", { ...choice, ttl_ms: HOLD_MS }));
+        this.#holds.add(seat, askedAt);
+      }
+    } catch (error) {
+      if (!(error instanceof RoostError && error.refused)) throw error;
+      say("notice", `${seatName(seat)} is taken.`);
+    }
+    this.#render();
+  }
+
+  async #buy(): Promise<void> {
+    const { seats } = this.#holds;
+    this.#buying = true;
+    this.#render();
+    try {
+      const end = await purchase(this.#visit, seats);
+      // One lapsed hold fails the order and leaves the others standing.
+      if (!(end?.stage === "failed" && end.reason === "not_held")) this.#holds.remove(seats);
+    } finally {
+      this.#buying = false;
+      this.#render();
+    }
+  }
+
+  #look(seat: number): Look {
+    if (this.#bought.includes(seat)) return "bought";
+    if (this.#holds.has(seat)) return "mine";
+    return this.#chart[seat] === "." ? "free" : this.#chart[seat] === "h" ? "held" : "sold";
+  }
+
+  #render(): void {
+    this.#paint((seat) => this.#look(seat));
+    for (const [id, letter] of Object.entries({ free: ".", held: "h", sold: "s" })) {
+      say(id, this.#chart.split(letter).length - 1);
+    }
+    const held = this.#holds.seats;
+    const tickets = [...this.#bought, ...held];
+    element("basket").replaceChildren(
+      ...tickets.map((seat) => create("li", this.#look(seat), seatName(seat))),
+    );
+    const total = dollars(held.length * this.#visit.terms.seat_price_cents);
+    say("buy", held.length > 0 ? `Buy ${held.length} for ${total}` : "Choose a seat");
+    element<HTMLButtonElement>("buy").disabled = this.#buying || held.length === 0;
+    say("countdown", held.length > 0 ? `held for ${clock(this.#holds.msUntilFirstEnds)}` : "");
+  }
+}
+
+function clock(ms: number): string {
+  const seconds = Math.floor(ms / 1000);
+  return `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")}`;
+}
