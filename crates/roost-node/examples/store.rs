@@ -1,6 +1,6 @@
 //! Times the store on the rows of many small objects, and the log's syncs beside its checkpoints.
 //!
-//! `cargo run --release -p roost-node --example store -- OBJECTS [btree]`
+//! `cargo run --release -p roost-node --example store -- OBJECTS`
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -12,8 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use fastrand::Rng;
-use roost_core::storage::StoreView;
-use roost_node::disk::{BTreeStore, Store};
+use roost_node::disk::Store;
 use roost_sdk::runtime::Direction;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -28,29 +27,15 @@ fn main() -> Result<()> {
     let objects: u32 = std::env::args().nth(1).context("how many objects?")?.parse()?;
     let folder = tempfile::tempdir()?;
     let log = File::create(folder.path().join("log"))?;
-    let path = folder.path().join("store");
-    fs::create_dir(&path)?;
-    if std::env::args().nth(2).is_some() {
-        let store = BTreeStore::open(&path, |error| panic!("{error}"))?;
-        run(objects, &log, |changes| store.write(changes.into_iter()).unwrap(), || store.view())
-    } else {
-        let store = Store::open(&path, |error| panic!("{error}"))?;
-        run(objects, &log, |changes| store.write(changes.into_iter()).unwrap(), || store.view())
-    }
-}
+    let store = Store::open(&folder.path().join("store"), |error| panic!("{error}"))?;
+    let write = |changes: Changes| store.write(changes.into_iter());
 
-fn run(
-    objects: u32,
-    log: &File,
-    write: impl Fn(Changes),
-    view: impl Fn() -> StoreView,
-) -> Result<()> {
     let mut random = Rng::new();
     for first in (0..objects).step_by(WRITES_PER_CHECKPOINT) {
         let born = first..objects.min(first + WRITES_PER_CHECKPOINT as u32);
         write(
             born.flat_map(|object| (0..ITEMS).flat_map(move |item| turn(object, item))).collect(),
-        );
+        )?;
     }
     let turns = |random: &mut Rng| turn(skewed(random, objects), random.u8(..ITEMS));
     let batch = |_| (0..WRITES_PER_CHECKPOINT).flat_map(|_| turns(&mut random)).collect();
@@ -59,10 +44,13 @@ fn run(
     let changed: usize =
         rows.map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len)).sum();
 
-    let calm = time_syncs(log, || Ok(std::thread::sleep(Duration::from_millis(500))))?;
-    let busy = time_syncs(log, || {
+    let calm = time_syncs(&log, || {
+        std::thread::sleep(Duration::from_millis(500));
+        Ok(())
+    })?;
+    let busy = time_syncs(&log, || {
         let (cpu, written) = (thread_cpu(), bytes_written()?);
-        batches.into_iter().for_each(write);
+        batches.into_iter().try_for_each(write)?;
         let cpu = (thread_cpu() - cpu) / (CHECKPOINTS * WRITES_PER_CHECKPOINT) as u32;
         let amplification = (bytes_written()? - written) as f64 / changed as f64;
         println!("checkpoints: {cpu:.1?} of CPU a write, write amplification {amplification:.1}");
@@ -70,7 +58,7 @@ fn run(
     })?;
     println!("log syncs, p50 p99 max: {calm:.1?} in calm, {busy:.1?} during checkpoints");
 
-    let view = view();
+    let view = store.view();
     let mut time = |name: &str, read: &dyn Fn(u32) -> bool| {
         let start = Instant::now();
         assert!((0..READS).all(|_| read(skewed(&mut random, objects))), "a wrong {name}");

@@ -5,7 +5,6 @@
 //! and a sync that failed once proves nothing by succeeding later. The next start sets such a disk
 //! aside, and the node catches up from the other members of its shards.
 
-mod btree;
 mod folder;
 mod segments;
 mod store;
@@ -23,7 +22,6 @@ use bytes::Bytes;
 use roost_core::codec::DISK_FORMAT;
 use roost_core::storage::{Append, Checkpoint, Disk, DiskEvent, DiskTask};
 
-pub use self::btree::BTreeStore;
 use self::folder::Folder;
 use self::segments::Segments;
 pub use self::store::Store;

@@ -137,7 +137,7 @@ fn a_flipped_bit_in_the_store_never_changes_a_row_unnoticed() {
     let expected = model.scan(EVERYTHING, Direction::Ascending, usize::MAX);
     let mut noticed = 0;
     for (path, intact) in contents(folder.path()) {
-        for position in (0..intact.len()).step_by(1) {
+        for position in 0..intact.len() {
             let mut bytes = intact.clone();
             bytes[position] ^= 1 << random.u8(..8);
             fs::write(&path, bytes).unwrap();
