@@ -1,21 +1,61 @@
 //! The replicated logs and leases of the shards that a node is a member of.
+//!
+//! An entry is committed once members in three of five sites have synced it, and from then on it is
+//! in the log of every later leader. That holds through any loss or delay of messages, any crash,
+//! and up to two members at once that return with an old or empty disk. A leader that
+//! [holds its lease](Leader::holds_lease) knows of everything that is committed.
+//!
+//! The protocol is Raft, with these additions:
+//!
+//! - A restarted member counts only once it is *confirmed* ([`replica`]).
+//! - When too few are confirmed, all five *recover* in two rounds ([`election`], [`leadership`]).
+//! - Followers *promise* not to vote for a while, which makes the lease ([`follower`], [`timing`]).
+//! - Entries go first to the fastest two followers ([`replication`]).
+//! - A shard picks its own leader ([`handover`]) and members ([`repair`], [`copy`], [`removal`]).
 
-use serde::{Deserialize, Serialize};
+mod copy;
+mod election;
+mod follower;
+mod handover;
+mod host;
+mod leader;
+mod leadership;
+mod ledger;
+mod log;
+mod membership;
+mod message;
+mod outbox;
+mod peers;
+mod persist;
+mod progress;
+mod removal;
+mod repair;
+mod replica;
+mod replication;
+mod roster;
+mod status;
+mod timing;
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use self::host::Host;
+pub use self::leader::Leader;
+pub use self::ledger::Holding;
+use self::ledger::{Ledger, Logged, Record};
+use self::log::{Base, Position};
+use self::membership::Membership;
+pub use self::message::ShardMessage;
+use self::message::{Body, Sender};
+pub use self::persist::founding_preamble;
+use self::replica::{Replica, Role};
+use self::replication::Due;
+pub use self::status::{ShardRole, ShardStatus, Status};
+use self::timing::{BEAT, DISK_TIMEOUT, SILENCE};
 use crate::context::Context;
-use crate::ids::{LogIndex, NodeId, ShardId, SiteId, Term};
-use crate::io::Priority;
-use crate::storage::{Damage, Disk, DiskEvent, Patch, Space, SpaceView, Storage};
+use crate::ids::{LogIndex, NodeId, ShardId, Term};
+use crate::storage::{Damage, Disk, DiskEvent, Storage};
 use crate::time::Instant;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ShardMessage {}
-
-impl ShardMessage {
-    pub fn priority(&self) -> Priority {
-        todo!()
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ShardEvent {
@@ -25,120 +65,251 @@ pub enum ShardEvent {
     SteppedDown { shard: ShardId, committed: LogIndex },
 }
 
-pub struct Shards;
+/// Why a node takes no part in its shards, which then treat it as dead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+enum Fault {
+    #[error("its disk is hung or full: a write has not finished in {} s", DISK_TIMEOUT.as_secs())]
+    Disk,
+    #[error("it has been declared lost or removed, and is fenced for good")]
+    Fenced,
+}
+
+pub struct Shards {
+    replicas: BTreeMap<ShardId, Replica>,
+    host: Host,
+    /// Shards with lower ids are never founded here: if this disk lacks one, it has lost it.
+    known_shards: u32,
+    /// A disk that was empty does not know its shards until their leaders have had time to call.
+    knows_shards_at: Instant,
+    beat_at: Instant,
+    fault: Option<Fault>,
+}
 
 impl Shards {
-    pub fn open(_cx: &mut Context, _disk: Disk) -> Result<Self, Damage> {
-        todo!()
+    pub fn open(cx: &mut Context, disk: Disk) -> Result<Self, Damage> {
+        let now = cx.now.instant;
+        let (mut storage, replay) = Storage::open(cx, disk)?;
+        let restored = persist::restore(&mut storage, replay)?;
+        let mut shards = Self {
+            replicas: BTreeMap::new(),
+            host: Host::new(cx.me, storage, now),
+            known_shards: restored.known_shards.unwrap_or(0),
+            knows_shards_at: if restored.known_shards.is_some() { now } else { now + SILENCE },
+            beat_at: now,
+            fault: None,
+        };
+        for (shard, ledger) in restored.ledgers {
+            if shard.0 as usize >= cx.map.shards.len() {
+                return Err(Damage(format!("it holds shard {shard}, which the cluster lacks")));
+            }
+            shards.replicas.insert(shard, Replica::new(cx, &shards.host, ledger));
+        }
+        shards.join_as_founder(cx, restored.known_shards.is_some());
+        Ok(shards)
     }
 
-    pub fn on_message(&mut self, _cx: &mut Context, _from: NodeId, _message: ShardMessage) {
-        todo!()
+    pub fn on_message(&mut self, cx: &mut Context, from: NodeId, message: ShardMessage) {
+        if self.fault.is_some() || from == cx.me || !roster::is_present(&cx.map, from) {
+            return;
+        }
+        let sender = Sender {
+            node: from,
+            incarnation: message.from.incarnation,
+            sent: message.from.at,
+            sent_after: message.echo.filter(|it| it.incarnation == cx.incarnation).map(|it| it.at),
+        };
+        let host = &mut self.host;
+        host.peers.on_message(cx.now.instant, sender);
+        if message.ping {
+            host.outbox.answer_ping(from);
+        }
+        for note in message.notes {
+            let shard = note.shard;
+            let takes_us_for_member = matches!(note.body, Body::Lead(_) | Body::Canvass(_));
+            if takes_us_for_member && shard.0 < self.known_shards {
+                let blank = || Replica::new(cx, host, Ledger::blank(shard));
+                self.replicas.entry(shard).or_insert_with(blank);
+            }
+            if let Some(replica) = self.replicas.get_mut(&shard) {
+                replica.on_note(cx, host, sender, note);
+            }
+        }
     }
 
-    pub fn on_disk(&mut self, _cx: &mut Context, _event: DiskEvent) {
-        todo!()
-    }
-
-    pub fn on_link_down(&mut self, _cx: &mut Context, _peer: NodeId) {
-        todo!()
+    pub fn on_disk(&mut self, cx: &mut Context, event: DiskEvent) {
+        self.host.storage.on_disk(cx, event);
+        self.replicas.values_mut().for_each(|replica| replica.on_synced(cx, &mut self.host));
     }
 
     /// `cx.map` has changed.
-    pub fn on_map(&mut self, _cx: &mut Context) {
-        todo!()
+    pub fn on_map(&mut self, cx: &mut Context) {
+        self.join_as_founder(cx, true);
+    }
+
+    /// Hands over every shard that this node leads, and from now on avoids leading any.
+    pub fn drain(&mut self, cx: &Context) {
+        self.host.draining = true;
+        self.beat_at = cx.now.instant;
+        self.replicas.values_mut().for_each(Replica::owe_ack);
     }
 
     /// Acts on timeouts. Called on every flush, so it is cheap when none is due.
-    pub fn tick(&mut self, _cx: &mut Context) {
-        todo!()
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.check_fault(cx);
+        if self.fault.is_none() {
+            self.replicas.values_mut().for_each(|replica| replica.tick(cx, &mut self.host));
+        }
     }
 
     /// Seals each open entry, sends it, and starts the group commit. Nothing else seals, so all
     /// writes to a shard between two flushes are one atomic entry.
-    pub fn flush(&mut self, _cx: &mut Context) {
-        todo!()
+    pub fn flush(&mut self, cx: &mut Context) {
+        let (now, host) = (cx.now.instant, &mut self.host);
+        let lazy = host.lazy_at.take_if(|at| *at <= now).is_some();
+        let due = Due { beat: self.beat_at <= now, lazy };
+        if due.beat {
+            self.beat_at = now + BEAT;
+        }
+        for replica in self.replicas.values_mut() {
+            replica.flush_entries(cx, host, due);
+            replica.flush_ack(host);
+        }
+        host.outbox.flush(cx, &host.peers, host.storage.synced());
+        if host.storage.wants_checkpoint(now) {
+            let ledgers = self.replicas.values().map(|replica| &replica.ledger);
+            host.storage.checkpoint(cx, persist::preamble(self.known_shards, ledgers));
+        }
+        host.storage.flush(cx);
     }
 
     pub fn wake_at(&self) -> Instant {
-        todo!()
+        if !self.host.outbox.is_empty() {
+            return Instant::default();
+        }
+        let replicas = self.replicas.values().filter(|_| self.fault.is_none());
+        let timers = [self.host.lazy_at, self.host.storage.checkpoint_due_at()];
+        let timers = timers.into_iter().flatten().fold(self.beat_at, Instant::min);
+        replicas.map(|replica| replica.wake_at(&self.host)).fold(timers, Instant::min)
     }
 
     pub fn poll_event(&mut self) -> Option<ShardEvent> {
-        todo!()
+        self.host.events.pop_front()
     }
 
     /// `Some` from [`ShardEvent::Leading`] until [`ShardEvent::SteppedDown`].
-    pub fn leader(&mut self, _shard: ShardId) -> Option<Leader<'_>> {
-        todo!()
+    pub fn leader(&mut self, shard: ShardId) -> Option<Leader<'_>> {
+        let Replica { ledger, role, .. } = self.replicas.get_mut(&shard)?;
+        let Role::Leading(leadership) = role else { return None };
+        leadership.is_serving.then(|| Leader { ledger, leadership, storage: &mut self.host.storage })
     }
 
     /// Whether [`Self::leader`] would be `Some`.
-    pub fn leads(&self, _shard: ShardId) -> bool {
-        todo!()
+    pub fn leads(&self, shard: ShardId) -> bool {
+        self.replicas.get(&shard).and_then(Replica::leadership).is_some_and(|it| it.is_serving)
     }
 
-    /// Who leads, or is being handed the lead, as far as this node knows as a member.
-    pub fn leader_hint(&self, _shard: ShardId) -> Option<NodeId> {
-        todo!()
+    /// As [`Leader::holds_lease`].
+    pub fn holds_lease(&self, shard: ShardId, now: Instant) -> bool {
+        let leadership = self.replicas.get(&shard).and_then(Replica::leadership);
+        leadership.is_some_and(|leadership| leadership.holds_lease(now))
+    }
+
+    /// Who leads, or is being handed the lead, as far as this node knows as a member. It may be
+    /// this node, a few milliseconds before it [`leads`](Self::leads).
+    pub fn leader_hint(&self, shard: ShardId) -> Option<NodeId> {
+        self.replicas.get(&shard)?.leader(self.host.me)
     }
 
     /// The shards in which this node is a confirmed member with whole, if lagging, state.
     pub fn readable(&self) -> impl Iterator<Item = ShardId> {
-        std::iter::empty()
+        let readable = self.replicas.values().filter(|replica| replica.is_readable());
+        readable.map(|replica| replica.ledger.shard)
+    }
+
+    /// The latest moment at which the committed rows here are known to have lacked nothing that was
+    /// committed anywhere. It rests on the lease, and on no clock but this node's.
+    pub fn fresh_as_of(&self, shard: ShardId, now: Instant) -> Option<Instant> {
+        let replica = self.replicas.get(&shard).filter(|replica| replica.is_readable())?;
+        if self.holds_lease(shard, now) { Some(now) } else { replica.fresh_as_of }
     }
 
     pub fn storage(&self) -> &Storage {
-        todo!()
-    }
-}
-
-/// A shard as its leader sees it.
-pub struct Leader<'a>(std::marker::PhantomData<&'a ()>);
-
-impl Leader<'_> {
-    pub fn term(&self) -> Term {
-        todo!()
+        &self.host.storage
     }
 
-    /// With uncommitted writes.
-    pub fn space(&self, _space: &Space) -> SpaceView {
-        todo!()
+    pub fn storage_mut(&mut self) -> &mut Storage {
+        &mut self.host.storage
     }
 
-    /// Adds to the open entry and returns its index. Visible in [`Self::space`] at once.
-    pub fn write(&mut self, _space: &Space, _patch: Patch) -> LogIndex {
-        todo!()
+    /// Whether the node counts in all its shards, so that another may be restarted.
+    pub fn healthy(&self, cx: &Context) -> bool {
+        self.fault.is_none()
+            && cx.now.instant >= self.knows_shards_at
+            && self.members().all(Replica::is_readable)
     }
 
-    /// Once this is committed, all that [`Self::space`] shows now is durable.
-    pub fn last_write(&self, _space: &Space) -> LogIndex {
-        todo!()
+    /// Whether every shard that is anchored here has a leader with a lease.
+    pub fn anchored_serve(&self, cx: &Context) -> bool {
+        let mut anchored = cx.map.shard_ids().filter(|&shard| cx.map.shard(shard).anchor == cx.me);
+        anchored.all(|shard| self.replicas.get(&shard).is_some_and(|it| it.is_served(cx)))
     }
 
-    pub fn committed(&self) -> LogIndex {
-        todo!()
+    /// Whether the node leads no shard, and is not about to.
+    pub fn leads_nothing(&self) -> bool {
+        self.members().all(|replica| replica.leader(self.host.me) != Some(self.host.me))
     }
 
-    /// Whether no other leader can have committed anything by `now`.
-    pub fn holds_lease(&self, _now: Instant) -> bool {
-        todo!()
+    pub fn status(&self, cx: &Context) -> Status {
+        Status {
+            fault: self.fault.map(|fault| fault.to_string()),
+            draining: self.host.draining,
+            shards: self.members().map(|replica| replica.status(cx, &self.host)).collect(),
+        }
     }
 
-    /// False while too much is uncommitted, and while the lead is about to be handed over.
-    /// The owner then starts no turns, so that the log drains.
-    pub fn has_room(&self) -> bool {
-        todo!()
+    fn members(&self) -> impl Iterator<Item = &Replica> {
+        self.replicas.values().filter(|replica| replica.is_member())
     }
 
-    /// The sites of all members, learners included.
-    pub fn member_sites(&self, _cx: &Context) -> Vec<SiteId> {
-        todo!()
+    /// Takes up the shards that are new to this disk and name this node as a founder. A founder
+    /// starts with an empty log, and the shard comes to life by an ordinary recovery.
+    fn join_as_founder(&mut self, cx: &Context, may_found: bool) {
+        let storage = &mut self.host.storage;
+        let mut ledgers = Vec::new();
+        for shard in cx.map.shard_ids().skip(self.known_shards as usize) {
+            let founders = &cx.map.shard(shard).founders;
+            if founders.contains(&cx.me) && !self.replicas.contains_key(&shard) {
+                let ledger = ledgers.push_mut(Ledger::blank(shard));
+                let membership = Arc::new(Membership::of(founders));
+                let base = Base { position: Position::default(), membership };
+                let holding = if may_found { Holding::Whole } else { Holding::Blank };
+                ledger.record(storage, Record::Reset { base, holding });
+            }
+        }
+        if (self.known_shards as usize) < cx.map.shards.len() {
+            self.known_shards = cx.map.shards.len() as u32;
+            storage.log(&Logged::<Record>::KnownShards(self.known_shards));
+        }
+        for ledger in ledgers {
+            self.replicas.insert(ledger.shard, Replica::new(cx, &self.host, ledger));
+        }
     }
 
-    /// Keeps repair from adding a member outside `sites`. `None` allows any. Volatile: the owner
-    /// sets it when it starts to lead, before the next tick, and when confined objects come or go.
-    pub fn confine(&mut self, _sites: Option<Vec<SiteId>>) {
-        todo!()
+    fn check_fault(&mut self, cx: &Context) {
+        let syncing_since = self.host.storage.syncing_since();
+        let is_hung = syncing_since.is_some_and(|since| cx.now.instant - since >= DISK_TIMEOUT);
+        let is_fenced = roster::is_lost(&cx.map, cx.me);
+        let fault = is_fenced.then_some(Fault::Fenced).or(is_hung.then_some(Fault::Disk));
+        match (std::mem::replace(&mut self.fault, fault), fault) {
+            (None, Some(fault)) => {
+                tracing::error!("this node stands aside, because {fault}");
+                for replica in self.replicas.values_mut() {
+                    replica.step_down(cx, &mut self.host, None, "the node has failed");
+                    replica.role = Role::Waiting { heir: None };
+                }
+            }
+            (Some(_), None) => tracing::info!("the disk works again"),
+            _ => {}
+        }
     }
 }

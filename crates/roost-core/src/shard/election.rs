@@ -1,0 +1,226 @@
+//! Choosing a leader: by a quorum of confirmed members, or else by all of them, as a recovery.
+//!
+//! A candidate polls first and raises the term only if it would win. The same ballots serve both
+//! kinds of election; what differs is which of them are enough.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::host::Host;
+use super::ledger::Holding;
+use super::membership::QUORUM;
+use super::message::{Ballot, Body, Canvass, Round, Sender, Standing};
+use super::replica::{Replica, Role};
+use super::roster;
+use super::timing::{PROMISE, SILENCE};
+use crate::bugs::Bug;
+use crate::context::Context;
+use crate::ids::{Incarnation, NodeId, Term};
+use crate::time::Instant;
+
+/// Allowed for scheduling and a sync, on top of any round trip.
+const SLACK: Duration = Duration::from_millis(20);
+
+/// Added for a vote, since starting again costs a term. It covers a link that has turned slow.
+const VOTE_SLACK: Duration = Duration::from_millis(250);
+
+pub struct Campaign {
+    round: Round,
+    grants: BTreeMap<NodeId, Grant>,
+}
+
+struct Grant {
+    incarnation: Incarnation,
+    standing: Standing,
+    at: Instant,
+}
+
+impl Campaign {
+    pub fn is_binding(&self) -> bool {
+        self.round == Round::Vote
+    }
+}
+
+/// How an election was won.
+pub enum Mandate {
+    Quorum,
+    /// By all of these. Nothing commits until each has synced the term's first entry.
+    Recovery(BTreeMap<NodeId, Incarnation>),
+}
+
+impl Replica {
+    /// Stands after `from`, once those ahead in the succession have had their chance.
+    pub fn await_turn(&mut self, cx: &Context, from: Instant, former_leader: Option<NodeId>) {
+        let order = self.succession(cx);
+        let ahead = order.into_iter().take_while(|&node| node != cx.me);
+        let rank = ahead.filter(|&node| Some(node) != former_leader).count() as u32;
+        // Even the first waits a little, for the promises of those who heard the leader later.
+        self.timeout = from + SLACK + self.exchange_time(cx) * rank;
+    }
+
+    pub fn succession(&self, cx: &Context) -> Vec<NodeId> {
+        roster::succession(&cx.map, self.ledger.shard, &self.ledger.log().membership().voters)
+    }
+
+    /// How long it should take to ask every voter and hear back.
+    pub fn exchange_time(&self, cx: &Context) -> Duration {
+        let voters = self.ledger.log().membership().voters.iter();
+        SLACK + voters.map(|&node| roster::rtt(&cx.map, cx.me, node)).max().unwrap_or_default()
+    }
+
+    pub fn on_timeout(&mut self, cx: &mut Context, host: &mut Host) {
+        if self.ledger.holding() == Holding::Tombstone {
+            (self.role, self.timeout) = (Role::Waiting { heir: None }, Instant(u64::MAX));
+            return;
+        }
+        self.attempts += 1;
+        let pause = (self.exchange_time(cx) * (1 + self.attempts)).min(SILENCE / 2);
+        self.timeout = cx.now.instant + pause.mul_f32(1.0 + cx.random.f32());
+        // A draining node stands only if nobody else seems able to win.
+        let holds_back = host.draining && self.attempts < 4;
+        if self.can_stand(cx) && !holds_back && !self.is_bound(cx, host) {
+            self.campaign(cx, host, Round::Poll);
+        } else {
+            self.role = Role::Waiting { heir: None };
+        }
+        self.enquire(cx, host);
+    }
+
+    pub fn can_stand(&self, cx: &Context) -> bool {
+        self.ledger.is_whole() && self.ledger.sides().any(|side| side.contains(&cx.me))
+    }
+
+    /// Whether a lease may rest on this member's not voting.
+    fn is_bound(&self, cx: &Context, host: &Host) -> bool {
+        let now = cx.now.instant;
+        let by_promise = now < self.promise.until && self.released < self.promise.term;
+        let by_earlier_incarnation = !self.confirmed && now < host.started + PROMISE;
+        let is_bound = by_promise || by_earlier_incarnation || self.leadership().is_some();
+        is_bound && !Bug::VoteDuringLease.is_planted()
+    }
+
+    pub fn campaign(&mut self, cx: &mut Context, host: &mut Host, round: Round) {
+        if round == Round::Vote {
+            self.enter_term(cx, host, self.ledger.term().next());
+            self.has_voted = true;
+            self.timeout = cx.now.instant + self.exchange_time(cx) + VOTE_SLACK;
+            tracing::debug!(shard = %self.ledger.shard, term = %self.ledger.term(), "standing");
+        }
+        // Polls add up, so one can succeed over links that are slower than its retries.
+        if !matches!(&self.role, Role::Campaigning(it) if it.round == round && !it.is_binding()) {
+            self.role = Role::Campaigning(Campaign { round, grants: BTreeMap::new() });
+        }
+        let (last, confirmed, released) = (self.ledger.log().last(), self.confirmed, self.released);
+        let note = self.note(Body::Canvass(Canvass { round, last, confirmed, released }));
+        for voter in self.ledger.electorate().into_iter().filter(|&voter| voter != cx.me) {
+            host.outbox.send_once_synced(self.term_record, voter, note.clone());
+        }
+    }
+
+    pub fn on_canvass(
+        &mut self,
+        cx: &Context,
+        host: &mut Host,
+        from: Sender,
+        is_current: bool,
+        canvass: Canvass,
+    ) {
+        self.tell_of_removal(host, from.node);
+        self.learn_of_release(canvass.released);
+        let round = canvass.round;
+        let granted = !self.is_bound(cx, host)
+            && match round {
+                Round::Poll => self.weigh_poll(cx, host, from.node, &canvass),
+                Round::Vote => is_current && self.cast_vote(cx, from.node, &canvass),
+            };
+        let ballot = Ballot { round, candidate: from.incarnation, granted, standing: self.standing() };
+        host.outbox.send_once_synced(self.term_record, from.node, self.note(Body::Ballot(ballot)));
+    }
+
+    pub fn learn_of_release(&mut self, term: Term) {
+        self.released = self.released.max(term);
+    }
+
+    /// Makes way for a candidate that is fit to lead, and hurries to stand in place of one that
+    /// is not.
+    fn weigh_poll(&mut self, cx: &Context, host: &Host, candidate: NodeId, poll: &Canvass) -> bool {
+        let now = cx.now.instant;
+        let last = self.ledger.log().last();
+        // A recovery needs every vote, so all must agree on one of two equal candidates.
+        let wins_tie = || {
+            let first = self.succession(cx).into_iter().find(|&it| it == cx.me || it == candidate);
+            let is_recovery = !(self.confirmed && poll.confirmed);
+            is_recovery && first == Some(cx.me) && self.can_stand(cx) && !host.draining
+        };
+        let granted = poll.last > last || (poll.last == last && !wins_tie());
+        if granted && (poll.confirmed || !self.confirmed) {
+            self.timeout = self.timeout.max(now + self.exchange_time(cx));
+        } else if !granted && self.leader(cx.me).is_none() {
+            let rank = self.succession(cx).iter().take_while(|&&node| node != cx.me).count();
+            self.timeout = self.timeout.min(now + SLACK / 4 * (1 + rank as u32));
+        }
+        granted
+    }
+
+    fn cast_vote(&mut self, cx: &Context, candidate: NodeId, canvass: &Canvass) -> bool {
+        if self.has_voted || canvass.last < self.ledger.log().last() {
+            return false;
+        }
+        self.has_voted = true;
+        self.role = Role::Waiting { heir: Some(candidate) };
+        self.await_turn(cx, cx.now.instant + self.exchange_time(cx) + VOTE_SLACK, None);
+        true
+    }
+
+    pub fn on_ballot(
+        &mut self,
+        cx: &mut Context,
+        host: &mut Host,
+        from: Sender,
+        is_current: bool,
+        ballot: Ballot,
+    ) {
+        self.blank_members.retain(|&node| node != from.node);
+        self.blank_members.extend((ballot.standing == Standing::Blank).then_some(from.node));
+
+        let (now, standing) = (cx.now.instant, self.standing());
+        let Role::Campaigning(Campaign { round, grants }) = &mut self.role else { return };
+        let round = *round;
+        let is_ours = ballot.round == round && ballot.candidate == cx.incarnation;
+        if !is_ours || !ballot.granted || (round == Round::Vote && !is_current) {
+            return;
+        }
+        grants.retain(|_, grant| now - grant.at < SILENCE);
+        let grant = |incarnation, standing| Grant { incarnation, standing, at: now };
+        grants.insert(from.node, grant(from.incarnation, ballot.standing));
+        grants.insert(cx.me, grant(cx.incarnation, standing));
+
+        match (self.mandate(cx), round) {
+            (None, _) => {}
+            (Some(_), Round::Poll) => self.campaign(cx, host, Round::Vote),
+            (Some(mandate), Round::Vote) => self.take_lead(cx, host, mandate),
+        }
+    }
+
+    fn mandate(&self, cx: &Context) -> Option<Mandate> {
+        let Role::Campaigning(Campaign { grants, .. }) = &self.role else { return None };
+        let standing = |node| grants.get(&node).map(|grant| grant.standing);
+        let is_confirmed = |node| standing(node) == Some(Standing::Confirmed);
+        if self.confirmed && self.ledger.log().membership().has_quorum(is_confirmed) {
+            return Some(Mandate::Quorum);
+        }
+
+        let is_lost = |node| roster::is_lost(&cx.map, node);
+        if self.has_lost_too_much(|node| is_lost(node) || standing(node) == Some(Standing::Blank)) {
+            return None;
+        }
+        let needed = self.ledger.electorate().into_iter().filter(|&node| !is_lost(node));
+        let pledges = needed.map(|node| Some((node, grants.get(&node)?.incarnation)));
+        pledges.collect::<Option<_>>().map(Mandate::Recovery)
+    }
+
+    /// Whether a committed entry may have been on none but the disks that are gone.
+    pub fn has_lost_too_much(&self, is_gone: impl Fn(NodeId) -> bool) -> bool {
+        self.ledger.sides().any(|side| side.iter().filter(|&&node| is_gone(node)).count() >= QUORUM)
+    }
+}

@@ -1,0 +1,137 @@
+//! Following a leader: taking its entries, promising not to replace it, and saying what is synced.
+
+use super::host::Host;
+use super::ledger::Ledger;
+use super::log::{Entry, Position};
+use super::message::{Ack, Body, Has, Lead, Sender, Task};
+use super::replica::{Promise, Replica, Role};
+use super::timing::PROMISE;
+use crate::context::Context;
+use crate::ids::{LogIndex, NodeId};
+use crate::time::Instant;
+
+/// How much applied log a follower keeps for others, in case it comes to lead.
+const KEPT_BYTES: u64 = 2 << 20;
+
+pub struct Following {
+    pub leader: NodeId,
+    /// When the leader sent the latest note that has arrived, on its clock.
+    promised: Instant,
+    /// The log is known to be the leader's through here.
+    pub verified: LogIndex,
+    /// The highest that the leader has announced, which may be beyond `verified`.
+    commit: LogIndex,
+    /// Nothing after this index was committed at this moment.
+    proof: Option<(LogIndex, Instant)>,
+    /// The latest copy that has begun, and how many of its chunks are in.
+    pub copy: Option<(Instant, u32)>,
+    /// `None` if an ack is due even with nothing new to report.
+    reported: Option<Has>,
+}
+
+impl Following {
+    fn new(leader: NodeId, ledger: &Ledger) -> Self {
+        let last = ledger.log().last();
+        Self {
+            leader,
+            promised: Instant::default(),
+            verified: if last.term == ledger.term() { last.index } else { ledger.commit() },
+            commit: LogIndex::default(),
+            proof: None,
+            copy: None,
+            reported: None,
+        }
+    }
+
+    fn has(&self, ledger: &Ledger) -> Has {
+        match self.copy {
+            _ if ledger.is_whole() => Has::Log(self.verified.min(ledger.durable())),
+            Some((copy, count)) => Has::Chunks { copy, count },
+            None => Has::Nothing,
+        }
+    }
+}
+
+impl Replica {
+    pub fn on_lead(&mut self, cx: &Context, host: &mut Host, from: Sender, lead: Lead) {
+        let term = self.ledger.term();
+        if term <= self.released {
+            return; // Overtaken by the news that its sender has stepped down.
+        }
+        assert!(self.leadership().is_none(), "shard {} has two leaders", self.ledger.shard);
+        if !matches!(self.role, Role::Following(_)) {
+            tracing::debug!(shard = %self.ledger.shard, %term, leader = %from.node, "following");
+            self.role = Role::Following(Following::new(from.node, &self.ledger));
+            (self.has_voted, self.attempts) = (true, 0);
+        }
+        self.promise = Promise { term, until: cx.now.instant + PROMISE };
+        self.timeout = self.promise.until;
+
+        match lead.task {
+            Task::Heartbeat => self.owe_ack(),
+            Task::Notice => {}
+            Task::Append { prev, entries } => self.on_append(host, from, prev, entries),
+            Task::Copy(chunk) => self.on_chunk(host, chunk),
+        }
+
+        let Role::Following(following) = &mut self.role else { return };
+        following.promised = following.promised.max(from.sent);
+        following.commit = following.commit.max(lead.commit);
+        let proof = from.sent_after.filter(|_| lead.leased).map(|at| (lead.commit, at));
+        // The older proof is kept until it is met, or one that lags would never meet any.
+        let proofs = [following.proof, proof];
+        let commit = following.commit.min(following.verified);
+        following.proof = proofs.into_iter().flatten().find(|&(index, _)| index > commit);
+        if self.ledger.is_whole() {
+            self.commit_through(cx, host, commit);
+            self.ledger.trim(lead.floor, KEPT_BYTES);
+            let met = proofs.into_iter().flatten().filter(|&(index, _)| index <= commit);
+            self.fresh_as_of = self.fresh_as_of.max(met.map(|(_, at)| at).max());
+        }
+    }
+
+    fn on_append(&mut self, host: &mut Host, from: Sender, prev: Position, entries: Vec<Entry>) {
+        if !self.ledger.is_whole() {
+            return self.owe_ack();
+        }
+        if !self.ledger.log().contains(prev) {
+            self.owe_ack();
+            let gap = Body::Gap { prev: prev.index, hint: self.hint(prev), sent: from.sent };
+            return self.send(host, from.node, gap);
+        }
+        let end = LogIndex(prev.index.0 + entries.len() as u64);
+        if end <= self.ledger.durable() {
+            self.owe_ack(); // The leader would not ask if it had our last one.
+        }
+        self.ledger.merge(&mut host.storage, prev.index, entries);
+        if let Role::Following(following) = &mut self.role {
+            following.verified = following.verified.max(end);
+        }
+    }
+
+    /// Where the logs may agree, given that they do not at `prev`.
+    fn hint(&self, prev: Position) -> LogIndex {
+        let log = self.ledger.log();
+        match log.position(prev.index) {
+            Some(ours) => log.index_before(ours.term).max(self.ledger.commit()),
+            None => log.last_index(),
+        }
+    }
+
+    pub fn owe_ack(&mut self) {
+        if let Role::Following(following) = &mut self.role {
+            following.reported = None;
+        }
+    }
+
+    /// Sends one ack for the whole batch, if it has anything to say.
+    pub fn flush_ack(&mut self, host: &mut Host) {
+        let Role::Following(following) = &mut self.role else { return };
+        let has = following.has(&self.ledger);
+        if following.reported.replace(has) != Some(has) {
+            let (leader, promised) = (following.leader, following.promised);
+            let ack = Ack { promised, confirmed: self.confirmed, draining: host.draining, has };
+            self.send(host, leader, Body::Ack(ack));
+        }
+    }
+}

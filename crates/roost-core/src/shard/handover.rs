@@ -1,0 +1,131 @@
+//! Passing the lead to a better-placed member, with a pause of a few round trips.
+//!
+//! The leader stops taking turns and waits until everything is committed and its heir has it all.
+//! Only then does it step down, so no request's outcome is left in doubt, and a handover that
+//! stalls before that point costs neither the term nor the lease.
+
+use std::time::Duration;
+
+use super::host::Host;
+use super::message::Round;
+use super::replica::{Replica, Role};
+use super::roster;
+use crate::context::Context;
+use crate::ids::{NodeId, Term};
+use crate::time::Instant;
+
+/// How long an heir must have been fit. It doubles with each handover that follows another.
+const FIRST_WAIT: Duration = Duration::from_millis(400);
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
+
+/// After this long, earlier handovers are not held against the next.
+const MEMORY: Duration = Duration::from_secs(60);
+
+pub struct Handover {
+    heir: NodeId,
+    pub deadline: Instant,
+}
+
+/// Keeps a member that comes and goes from stalling the shard each time.
+#[derive(Default)]
+pub struct Backoff {
+    last_tried: Instant,
+    tries: u32,
+}
+
+impl Backoff {
+    fn recent_tries(&self, now: Instant) -> u32 {
+        if now - self.last_tried < MEMORY { self.tries } else { 0 }
+    }
+
+    fn allows(&self, now: Instant, fit_since: Instant) -> bool {
+        let wait = FIRST_WAIT.saturating_mul(2u32.saturating_pow(self.recent_tries(now)));
+        now - fit_since.max(self.last_tried) >= wait.min(LONGEST_WAIT)
+    }
+
+    fn on_try(&mut self, now: Instant) {
+        *self = Self { last_tried: now, tries: self.recent_tries(now) + 1 };
+    }
+}
+
+impl Replica {
+    /// Begins a handover if a fit member is ahead in the succession, or if this node must go.
+    pub fn review_lead(&mut self, cx: &Context, host: &Host) {
+        let (now, order) = (cx.now.instant, self.succession(cx));
+        let deadline = now + self.exchange_time(cx) * 2;
+        let Role::Leading(leadership) = &mut self.role else { return };
+        let log = self.ledger.log();
+        for follower in &mut leadership.followers {
+            let is_fit = !follower.draining && follower.is_fit(now, log);
+            follower.fit_since = is_fit.then(|| follower.fit_since.unwrap_or(now));
+        }
+        let is_settled = log.membership_index() <= self.ledger.commit();
+        if !leadership.is_serving || leadership.handover.is_some() || !is_settled {
+            return;
+        }
+
+        let fit = |&node: &NodeId| Some((node, leadership.follower(node)?.fit_since?));
+        let heir = if host.draining || !order.contains(&cx.me) {
+            // Each try takes the next heir, in case the last is behind a slow link.
+            let tries = self.handover_backoff.recent_tries(now) as usize;
+            let heirs: Vec<_> = order.iter().filter_map(fit).collect();
+            tries.checked_rem(heirs.len()).map(|position| heirs[position])
+        } else {
+            let best = order.iter().take_while(|&&node| node != cx.me).find_map(fit);
+            best.filter(|&(_, fit_since)| self.handover_backoff.allows(now, fit_since))
+        };
+        if let Some((heir, _)) = heir {
+            self.handover_backoff.on_try(now);
+            leadership.handover = Some(Handover { heir, deadline });
+        }
+    }
+
+    pub fn finish_handover(&mut self, cx: &Context, host: &mut Host) {
+        let Role::Leading(leadership) = &mut self.role else { return };
+        let Some(Handover { heir, deadline }) = leadership.handover else { return };
+        let last = self.ledger.log().last_index();
+        let is_ready = leadership
+            .follower(heir)
+            .is_some_and(|heir| heir.matched == last && heir.confirmed && !heir.draining);
+        if is_ready && self.ledger.commit() == last {
+            self.step_down(cx, host, Some(heir), "handing over");
+        } else if cx.now.instant >= deadline {
+            leadership.handover = None;
+        }
+    }
+
+    pub fn on_release(
+        &mut self,
+        cx: &mut Context,
+        host: &mut Host,
+        leader: NodeId,
+        term: Term,
+        successor: Option<NodeId>,
+    ) {
+        self.learn_of_release(term);
+        let has_moved_on = term < self.ledger.term() && self.leader(cx.me).is_some();
+        if has_moved_on || term < self.released {
+            return;
+        }
+        let heir = successor.filter(|&heir| roster::is_present(&cx.map, heir));
+        let can_take_over = self.confirmed && self.can_stand(cx) && !host.draining;
+        if heir == Some(cx.me) && can_take_over && term == self.ledger.term() {
+            self.campaign(cx, host, Round::Vote);
+        } else {
+            self.await_heir(cx, term, heir.filter(|&heir| heir != cx.me), Some(leader));
+        }
+    }
+
+    /// The leader of `term` has gone, so there is no promise to wait out: only the heir's turn.
+    pub fn await_heir(
+        &mut self,
+        cx: &Context,
+        term: Term,
+        heir: Option<NodeId>,
+        former_leader: Option<NodeId>,
+    ) {
+        self.learn_of_release(term);
+        self.role = Role::Waiting { heir };
+        self.await_turn(cx, cx.now.instant + self.exchange_time(cx), former_leader);
+    }
+}

@@ -1,0 +1,76 @@
+//! A shard as the owner of its objects sees it.
+
+use super::leadership::Leadership;
+use super::ledger::Ledger;
+use super::roster;
+use crate::context::Context;
+use crate::ids::{LogIndex, SiteId, Term};
+use crate::storage::{Patch, Space, SpaceView, Storage};
+use crate::time::Instant;
+
+/// The most that may be written and not yet committed, give or take a turn.
+const UNCOMMITTED_BYTES: u64 = 2 << 20;
+
+pub struct Leader<'a> {
+    pub(super) ledger: &'a Ledger,
+    pub(super) leadership: &'a mut Leadership,
+    pub(super) storage: &'a mut Storage,
+}
+
+impl Leader<'_> {
+    pub fn term(&self) -> Term {
+        self.ledger.term()
+    }
+
+    /// With uncommitted writes.
+    pub fn space(&self, space: &Space) -> SpaceView {
+        self.storage.latest(self.ledger.shard, space)
+    }
+
+    /// Adds to the open entry and returns its index. Visible in [`Self::space`] at once.
+    pub fn write(&mut self, space: &Space, patch: Patch) -> LogIndex {
+        let rows = patch.rows.iter();
+        let bytes: usize = rows.map(|(key, row)| key.len() + row.as_ref().map_or(0, |it| it.len())).sum();
+        *self.leadership.open_bytes.get_or_insert(0) += (space.0.len() + bytes) as u64;
+        let index = self.ledger.log().last_index().next();
+        self.storage.stage(self.ledger.shard, index, space, patch);
+        index
+    }
+
+    /// Once this is committed, all that [`Self::space`] shows now is durable.
+    pub fn last_write(&self, space: &Space) -> LogIndex {
+        self.storage.staged_index(self.ledger.shard, space).unwrap_or(self.committed())
+    }
+
+    pub fn committed(&self) -> LogIndex {
+        self.ledger.commit()
+    }
+
+    /// Whether no other leader can have committed anything by `now`.
+    pub fn holds_lease(&self, now: Instant) -> bool {
+        self.leadership.holds_lease(now)
+    }
+
+    /// False while too much is uncommitted, and while the lead is about to be handed over.
+    /// The owner then starts no turns, so that the log drains.
+    pub fn has_room(&self) -> bool {
+        let log = self.ledger.log();
+        let sealed = log.bytes_between(self.committed(), log.last_index());
+        sealed + self.leadership.open_bytes.unwrap_or(0) < UNCOMMITTED_BYTES
+            && self.leadership.handover.is_none()
+            && !self.storage.is_behind()
+    }
+
+    /// The sites of all members, learners included. A member that the map lacks is given a site
+    /// that the map lacks too, which no confinement allows.
+    pub fn member_sites(&self, cx: &Context) -> Vec<SiteId> {
+        let members = self.ledger.log().membership().nodes();
+        members.map(|node| roster::site(&cx.map, node).unwrap_or(SiteId(u16::MAX))).collect()
+    }
+
+    /// Keeps repair from adding a member outside `sites`. `None` allows any. Volatile: the owner
+    /// sets it when it starts to lead, before the next tick, and when confined objects come or go.
+    pub fn confine(&mut self, sites: Option<Vec<SiteId>>) {
+        self.leadership.confined_to = sites;
+    }
+}

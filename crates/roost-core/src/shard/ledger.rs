@@ -1,0 +1,245 @@
+//! What a member keeps of a shard across restarts.
+//!
+//! Every change is a [`Record`], which is logged and then carried out by the same code that
+//! replays it after a crash.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use super::log::{Base, Entry, Log, Payload, Position};
+use crate::bugs::Bug;
+use crate::ids::{LogIndex, NodeId, ShardId, Term};
+use crate::storage::{RecordSeq, Storage, WriteSet};
+
+/// How much of the applied log a checkpoint keeps. Without it, a follower that was a moment behind
+/// at a power cut would need a whole copy.
+const SAVED_TAIL_BYTES: u64 = 256 << 10;
+
+/// What a member has of the shard's rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Holding {
+    /// Nothing, and no idea of what it had: the member is new, or its disk was lost.
+    #[default]
+    Blank,
+    /// Part of a copy. The member votes as if its log ended at the copy's base.
+    Partial,
+    Whole,
+    /// Nothing, since it was removed. It too votes as if its log ended at the base, which is
+    /// after its removal, and so it vetoes any recovery of the membership that it left.
+    Tombstone,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Record {
+    Term(Term),
+    /// Replaces whatever follows `after`.
+    Entries { after: LogIndex, entries: Vec<Entry>, commit: LogIndex },
+    Commit(LogIndex),
+    /// Drops the log and all rows.
+    Reset { base: Base, holding: Holding },
+    Chunk { rows: WriteSet, is_last: bool },
+}
+
+/// What the shards put in the write-ahead log.
+#[derive(Serialize, Deserialize)]
+pub enum Logged<R = Record> {
+    Shard(ShardId, R),
+    /// Shards with lower ids are never to be founded on this disk again.
+    KnownShards(u32),
+}
+
+/// A ledger in a checkpoint, beside rows that are applied through `commit`.
+#[derive(Serialize, Deserialize)]
+pub struct SavedLedger {
+    term: Term,
+    holding: Holding,
+    base: Base,
+    entries: Vec<Entry>,
+    commit: LogIndex,
+}
+
+pub struct Ledger {
+    pub shard: ShardId,
+    /// Votes are not kept: a member that has restarted takes this term's vote as spent.
+    term: Term,
+    holding: Holding,
+    log: Log,
+    /// Also the last entry applied. Between the log's base and its end.
+    commit: LogIndex,
+    /// The log is synced through here.
+    durable: LogIndex,
+    /// What `durable` becomes as each record is synced. Both parts rise.
+    syncing: VecDeque<(RecordSeq, LogIndex)>,
+}
+
+impl Ledger {
+    pub fn blank(shard: ShardId) -> Self {
+        Self {
+            shard,
+            term: Term::default(),
+            holding: Holding::Blank,
+            log: Log::default(),
+            commit: LogIndex::default(),
+            durable: LogIndex::default(),
+            syncing: VecDeque::new(),
+        }
+    }
+
+    pub fn restore(shard: ShardId, saved: SavedLedger) -> Self {
+        let SavedLedger { term, holding, base, entries, commit } = saved;
+        let mut log = Log::after(base);
+        entries.into_iter().for_each(|entry| log.push(entry));
+        Self { term, holding, commit, durable: log.last_index(), log, ..Self::blank(shard) }
+    }
+
+    pub fn save(&self) -> SavedLedger {
+        let from = self.log.index_within(SAVED_TAIL_BYTES, self.commit);
+        SavedLedger {
+            term: self.term,
+            holding: self.holding,
+            base: self.log.base_at(from),
+            entries: self.log.entries_after(from, u64::MAX),
+            commit: self.commit,
+        }
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    pub fn holding(&self) -> Holding {
+        self.holding
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.holding == Holding::Whole
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    pub fn commit(&self) -> LogIndex {
+        self.commit
+    }
+
+    pub fn committed_base(&self) -> Base {
+        self.log.base_at(self.commit)
+    }
+
+    pub fn durable(&self) -> LogIndex {
+        if Bug::ReplyBeforeSync.is_planted() { self.log.last_index() } else { self.durable }
+    }
+
+    /// Whom a recovery must hear from: the voters of the committed membership and of every later
+    /// one.
+    pub fn electorate(&self) -> Vec<NodeId> {
+        let mut nodes: Vec<_> = self.sides().flatten().copied().collect();
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes
+    }
+
+    /// The sets of five that make up the electorate.
+    pub fn sides(&self) -> impl Iterator<Item = &[NodeId]> {
+        self.log.memberships_from(self.commit).flat_map(|membership| membership.sides())
+    }
+
+    /// Logs the record and carries it out.
+    pub fn record(&mut self, storage: &mut Storage, record: Record) -> RecordSeq {
+        let seq = storage.log(&Logged::Shard(self.shard, &record));
+        let extends_log = matches!(record, Record::Entries { .. } | Record::Chunk { .. });
+        self.carry_out(storage, record);
+        if extends_log && self.is_whole() {
+            self.syncing.push_back((seq, self.log.last_index()));
+        }
+        seq
+    }
+
+    pub fn replay(&mut self, storage: &mut Storage, record: Record) {
+        self.carry_out(storage, record);
+        self.durable = self.log.last_index();
+    }
+
+    pub fn on_synced(&mut self, synced: RecordSeq) {
+        while let Some((_, index)) = self.syncing.pop_front_if(|(seq, _)| *seq <= synced) {
+            self.durable = index;
+        }
+    }
+
+    /// Adds a leader's entries, which follow `prev`, in place of any that differ from them.
+    pub fn merge(&mut self, storage: &mut Storage, prev: LogIndex, mut entries: Vec<Entry>) {
+        let positions = (prev.0 + 1..).zip(&entries);
+        let known = positions
+            .map(|(index, entry)| Position { term: entry.term, index: LogIndex(index) })
+            .take_while(|&position| self.log.contains(position))
+            .count();
+        entries.drain(..known);
+        if !entries.is_empty() {
+            let after = LogIndex(prev.0 + known as u64);
+            self.record(storage, Record::Entries { after, entries, commit: self.commit });
+        }
+    }
+
+    /// Applies the log through `index`. Returns whether a membership was among the entries.
+    pub fn commit_through(&mut self, storage: &mut Storage, index: LogIndex) -> bool {
+        let has_members = self.apply_through(storage, index);
+        if has_members {
+            // Or a recovery might wait for a member whose removal it did not know to be committed.
+            self.record(storage, Record::Commit(index));
+        }
+        has_members
+    }
+
+    /// Forgets applied entries through `floor`, and any more than `kept_bytes` old.
+    pub fn trim(&mut self, floor: LogIndex, kept_bytes: u64) {
+        self.log.trim(floor.max(self.log.index_within(kept_bytes, self.commit)).min(self.commit));
+    }
+
+    fn carry_out(&mut self, storage: &mut Storage, record: Record) {
+        match record {
+            Record::Term(term) => self.term = term,
+            Record::Entries { after, entries, commit } => {
+                self.truncate(after);
+                entries.into_iter().for_each(|entry| self.log.push(entry));
+                self.apply_through(storage, commit);
+            }
+            Record::Commit(index) => drop(self.apply_through(storage, index)),
+            Record::Reset { base, holding } => {
+                storage.clear_shard(self.shard);
+                let (term, commit, log) = (self.term, base.position.index, Log::after(base));
+                *self = Self { term, holding, commit, log, ..Self::blank(self.shard) };
+            }
+            Record::Chunk { rows, is_last } => {
+                assert_eq!(self.holding, Holding::Partial);
+                storage.apply(self.shard, self.commit, &rows);
+                if is_last {
+                    self.holding = Holding::Whole;
+                }
+            }
+        }
+    }
+
+    fn truncate(&mut self, after: LogIndex) {
+        assert!(after >= self.commit, "shard {} would lose committed entries", self.shard);
+        if after < self.log.last_index() {
+            self.log.truncate(after);
+            self.durable = self.durable.min(after);
+            self.syncing.iter_mut().for_each(|(_, index)| *index = after.min(*index));
+        }
+    }
+
+    fn apply_through(&mut self, storage: &mut Storage, index: LogIndex) -> bool {
+        let mut has_members = false;
+        while self.commit < index {
+            self.commit = self.commit.next();
+            match &self.log.entry(self.commit).expect("only logged entries commit").payload {
+                Payload::Writes(writes) => storage.apply(self.shard, self.commit, writes),
+                Payload::Members(_) => has_members = true,
+            }
+        }
+        has_members
+    }
+}

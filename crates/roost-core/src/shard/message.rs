@@ -1,0 +1,167 @@
+//! What the members of shards say to each other. Any of it may be lost, repeated or reordered.
+
+use serde::{Deserialize, Serialize};
+
+use super::log::{Base, Entry, Position};
+use crate::ids::{Incarnation, LogIndex, NodeId, ShardId, Term};
+use crate::io::Priority;
+use crate::storage::WriteSet;
+use crate::time::Instant;
+
+/// All that one node has to tell another at one priority, about every shard that they share.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardMessage {
+    pub(super) from: Stamp,
+    /// The `from` of the last message that the sender got from the receiver.
+    pub(super) echo: Option<Stamp>,
+    /// Asks for a message in return, to learn whether the receiver could be a member.
+    pub(super) ping: bool,
+    pub(super) notes: Vec<Note>,
+}
+
+impl ShardMessage {
+    pub fn priority(&self) -> Priority {
+        self.notes.first().map_or(Priority::Lease, |note| note.body.priority())
+    }
+}
+
+/// A moment on the clock of one incarnation.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stamp {
+    pub incarnation: Incarnation,
+    pub at: Instant,
+}
+
+/// What a message says of itself, for each of its notes.
+#[derive(Clone, Copy)]
+pub struct Sender {
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+    /// On the sender's clock.
+    pub sent: Instant,
+    /// A moment on our own clock, before the message was sent.
+    pub sent_after: Option<Instant>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Note {
+    pub shard: ShardId,
+    /// The sender's.
+    pub term: Term,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body {
+    Lead(Lead),
+    Ack(Ack),
+    /// Refuses the append that was sent at `sent`, because the log lacks its `prev`. The logs may
+    /// agree through `hint`.
+    Gap { prev: LogIndex, hint: LogIndex, sent: Instant },
+    /// Tells a leader that the note's term has replaced its own.
+    Outdated,
+    /// The leader of `term` has stepped down, and will never use its lease again.
+    Release { term: Term, successor: Option<NodeId> },
+    Canvass(Canvass),
+    Ballot(Ballot),
+    /// From a node that hears no leader and cannot stand: is it still a member?
+    Enquiry,
+    /// Tells a node that it, or the sender, is not a member as of this committed entry.
+    Removal(Base),
+}
+
+impl Body {
+    pub fn priority(&self) -> Priority {
+        match self {
+            Self::Lead(Lead { task: Task::Append { .. }, .. }) => Priority::Request,
+            Self::Lead(Lead { task: Task::Copy(_), .. }) => Priority::Bulk,
+            _ => Priority::Lease,
+        }
+    }
+}
+
+/// From a leader to a follower. Whatever its task, it asks for a new promise.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lead {
+    pub commit: LogIndex,
+    /// Every member has the log through here, so nobody need keep it in memory.
+    pub floor: LogIndex,
+    /// Whether the leader held its lease, so that nothing after `commit` was committed.
+    pub leased: bool,
+    pub task: Task,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Task {
+    /// Acknowledged at once.
+    Heartbeat,
+    /// Only brings the new commit index, and is not acknowledged.
+    Notice,
+    /// Acknowledged once synced. With no entries it asks whether the earlier ones arrived.
+    Append { prev: Position, entries: Vec<Entry> },
+    Copy(Chunk),
+}
+
+/// Part of the rows as of `base`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    /// When the copy began, which orders the copies of one term.
+    pub copy: Instant,
+    pub number: u32,
+    pub is_last: bool,
+    pub base: Base,
+    pub rows: WriteSet,
+}
+
+/// A follower's whole state, so only the latest matters.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ack {
+    /// The follower made its promise after this moment on the leader's clock.
+    pub promised: Instant,
+    pub confirmed: bool,
+    pub draining: bool,
+    pub has: Has,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Has {
+    /// The leader's log, synced through here.
+    Log(LogIndex),
+    Chunks { copy: Instant, count: u32 },
+    Nothing,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Canvass {
+    pub round: Round,
+    pub last: Position,
+    pub confirmed: bool,
+    /// No leader of this term or an earlier one has a lease.
+    pub released: Term,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Round {
+    /// Would you vote for me? It changes nothing, so a member that is cut off disturbs nobody.
+    Poll,
+    Vote,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ballot {
+    pub round: Round,
+    /// A candidate that came back with an old disk may stand again in the same term.
+    pub candidate: Incarnation,
+    pub granted: bool,
+    pub standing: Standing,
+}
+
+/// How far a member's word can be trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    Confirmed,
+    /// Its disk may be old.
+    Unconfirmed,
+    /// Its disk is known to be lost.
+    Blank,
+}

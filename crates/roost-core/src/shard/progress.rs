@@ -1,0 +1,152 @@
+//! What a leader knows of one follower, and what it has sent it.
+
+use std::time::Duration;
+
+use super::copy::Transfer;
+use super::log::Log;
+use super::message::{Ack, Has, Sender};
+use super::timing::SILENCE;
+use crate::ids::{Incarnation, LogIndex, NodeId};
+use crate::time::Instant;
+
+/// The most that may be sent and not yet acknowledged.
+const WINDOW_BYTES: u64 = 2 << 20;
+
+/// A follower that lacks less than this can soon be counted on.
+const CAUGHT_UP_BYTES: u64 = 2 * WINDOW_BYTES;
+
+/// The first wait for an ack before asking whether entries arrived. It doubles up to [`SILENCE`].
+const FIRST_RETRY: Duration = Duration::from_millis(40);
+
+/// All of it is about one incarnation, and starts afresh when another answers.
+pub struct Progress {
+    pub node: NodeId,
+    /// The last ack's sender. `None` until there is one.
+    pub latest: Option<Sender>,
+    /// When that came, or else when the leader began to wait.
+    pub heard: Instant,
+    /// The follower made a promise after this moment.
+    pub promised: Option<Instant>,
+    pub confirmed: bool,
+    pub draining: bool,
+    /// Synced by the follower. Never falls.
+    pub matched: LogIndex,
+    /// The next append follows this index. At least `matched`.
+    pub sent: LogIndex,
+    /// Where and when sending last began again. Gaps found by earlier appends are old news.
+    resumed: (LogIndex, Instant),
+    /// An unacknowledged entry and when it was sent, to time the follower.
+    timed: Option<(LogIndex, Instant)>,
+    last_sent_at: Instant,
+    /// When to ask, if anything is still unacknowledged by then, and how long that wait is.
+    retry: (Instant, Duration),
+    /// The commit index that it was last told.
+    pub told: LogIndex,
+    pub transfer: Option<Transfer>,
+    /// Since when it could have taken over the lead.
+    pub fit_since: Option<Instant>,
+}
+
+impl Progress {
+    /// Supposes that the follower has the log through `sent`. It will say if it does not.
+    pub fn new(node: NodeId, sent: LogIndex, now: Instant) -> Self {
+        Self {
+            node,
+            latest: None,
+            heard: now,
+            promised: None,
+            confirmed: false,
+            draining: false,
+            matched: LogIndex::default(),
+            sent,
+            resumed: (sent, Instant::default()),
+            timed: None,
+            last_sent_at: now,
+            retry: (now, FIRST_RETRY),
+            told: LogIndex::default(),
+            transfer: None,
+            fit_since: None,
+        }
+    }
+
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.latest.map(|sender| sender.incarnation)
+    }
+
+    /// Whether a newer ack has overtaken this one. Incarnations have no order, but the leader's own
+    /// time, which both echo, tells which of two was there later.
+    pub fn is_stale(&self, from: Sender, ack: &Ack) -> bool {
+        self.latest.is_some_and(|latest| match latest.incarnation == from.incarnation {
+            true => from.sent < latest.sent,
+            false => Some(ack.promised) <= self.promised,
+        })
+    }
+
+    /// Returns how long the follower took to sync an entry, if this ack ends a timing.
+    pub fn on_ack(&mut self, now: Instant, from: Sender, ack: &Ack) -> Option<Duration> {
+        if self.is_silent(now) {
+            self.retry = (now, FIRST_RETRY);
+        }
+        (self.latest, self.heard) = (Some(from), now);
+        (self.confirmed, self.draining) = (ack.confirmed, ack.draining);
+        self.promised = self.promised.max(Some(ack.promised));
+
+        let Has::Log(index) = ack.has else { return None };
+        if index > self.matched {
+            (self.matched, self.sent) = (index, self.sent.max(index));
+            self.retry = (now + FIRST_RETRY, FIRST_RETRY);
+        }
+        let (_, sent_at) = self.timed.take_if(|(timed, _)| *timed <= index)?;
+        self.timed = (self.sent > index).then_some((self.sent, self.last_sent_at));
+        Some(now - sent_at)
+    }
+
+    pub fn on_sent(&mut self, now: Instant, through: LogIndex) {
+        if self.sent == self.matched || self.sent == self.resumed.0 {
+            self.retry = (now + FIRST_RETRY, FIRST_RETRY);
+        }
+        (self.sent, self.last_sent_at) = (through, now);
+        self.timed.get_or_insert((through, now));
+    }
+
+    pub fn has_resumed_since(&self, at: Instant) -> bool {
+        at < self.resumed.1
+    }
+
+    pub fn resume_after(&mut self, now: Instant, index: LogIndex) {
+        self.sent = index.max(self.matched);
+        (self.resumed, self.timed) = ((self.sent, now), None);
+    }
+
+    /// When to ask whether what was sent has arrived.
+    pub fn retry_at(&self) -> Option<Instant> {
+        (self.matched < self.sent && self.transfer.is_none()).then_some(self.retry.0)
+    }
+
+    pub fn on_retry(&mut self, now: Instant) {
+        let wait = (self.retry.1 * 2).min(SILENCE);
+        self.retry = (now + wait, wait);
+    }
+
+    /// How long the entry that is being timed has gone unacknowledged.
+    pub fn waited(&self, now: Instant) -> Duration {
+        self.timed.map_or(Duration::ZERO, |(_, sent_at)| now - sent_at)
+    }
+
+    pub fn is_silent(&self, now: Instant) -> bool {
+        now - self.heard >= SILENCE
+    }
+
+    /// Whether more entries may be sent now.
+    pub fn is_open(&self, now: Instant, log: &Log) -> bool {
+        let in_flight = log.bytes_between(self.matched.max(self.resumed.0), self.sent);
+        self.transfer.is_none() && !self.is_silent(now) && in_flight < WINDOW_BYTES
+    }
+
+    /// Whether its ack of a new entry would count, and come soon.
+    pub fn is_fit(&self, now: Instant, log: &Log) -> bool {
+        let is_near = self.matched >= log.base_index()
+            && log.bytes_between(self.matched, log.last_index()) < CAUGHT_UP_BYTES;
+        self.confirmed && is_near && self.transfer.is_none() && !self.is_silent(now)
+    }
+}

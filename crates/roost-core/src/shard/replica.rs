@@ -1,0 +1,205 @@
+//! One node's part in one shard: its state, and which role handles each note.
+
+use super::election::Campaign;
+use super::follower::Following;
+use super::handover::Backoff;
+use super::host::Host;
+use super::leadership::Leadership;
+use super::ledger::{Holding, Ledger, Record};
+use super::message::{Body, Note, Sender, Standing};
+use super::timing::PROMISE;
+use crate::bugs::Bug;
+use crate::context::Context;
+use crate::ids::{LogIndex, NodeId, Term};
+use crate::storage::RecordSeq;
+use crate::time::Instant;
+
+pub struct Replica {
+    pub ledger: Ledger,
+    pub role: Role,
+    /// Whether this incarnation is known to have all that any earlier one acknowledged. Until then
+    /// its votes and acks count only towards a recovery.
+    pub confirmed: bool,
+    /// The entry that named this incarnation is committed, and lies at or before this index.
+    named_by: Option<LogIndex>,
+    /// This term's vote is spent, or may have been.
+    pub has_voted: bool,
+    /// The current term is durable once this record is.
+    pub term_record: RecordSeq,
+    pub promise: Promise,
+    /// No leader of this term or an earlier one has a lease.
+    pub released: Term,
+    /// When a replica that does not lead next acts by itself.
+    pub timeout: Instant,
+    /// Campaigns since it last knew a leader.
+    pub attempts: u32,
+    /// The members whose last ballot said that their disk was lost.
+    pub blank_members: Vec<NodeId>,
+    /// The committed rows held everything that was committed at this moment.
+    pub fresh_as_of: Option<Instant>,
+    pub handover_backoff: Backoff,
+}
+
+pub enum Role {
+    /// Knows of no leader, but may know who is about to be one.
+    Waiting { heir: Option<NodeId> },
+    Following(Following),
+    Campaigning(Campaign),
+    Leading(Box<Leadership>),
+}
+
+/// Not to vote or stand before `until`, for the sake of the lease of the leader of `term`.
+#[derive(Clone, Copy, Default)]
+pub struct Promise {
+    pub term: Term,
+    pub until: Instant,
+}
+
+impl Replica {
+    pub fn new(cx: &Context, host: &Host, ledger: Ledger) -> Self {
+        let mut replica = Self {
+            ledger,
+            role: Role::Waiting { heir: None },
+            confirmed: Bug::UnconfirmedVote.is_planted(),
+            named_by: None,
+            has_voted: true,
+            term_record: RecordSeq::default(),
+            promise: Promise::default(),
+            released: Term::default(),
+            timeout: Instant::default(),
+            attempts: 0,
+            blank_members: Vec::new(),
+            fresh_as_of: None,
+            handover_backoff: Backoff::default(),
+        };
+        replica.await_turn(cx, cx.now.instant.max(host.started + PROMISE), None);
+        replica
+    }
+
+    pub fn on_note(&mut self, cx: &mut Context, host: &mut Host, from: Sender, note: Note) {
+        let Note { term, body, .. } = note;
+        if term > self.ledger.term() {
+            self.enter_term(cx, host, term);
+        }
+        let is_current = term == self.ledger.term();
+        match body {
+            Body::Lead(lead) if is_current => self.on_lead(cx, host, from, lead),
+            Body::Lead(_) => self.send(host, from.node, Body::Outdated),
+            Body::Ack(ack) if is_current => self.on_ack(cx, host, from, ack),
+            Body::Gap { prev, hint, sent } if is_current => {
+                self.on_gap(cx, from, prev, hint, sent);
+            }
+            Body::Ack(_) | Body::Gap { .. } | Body::Outdated => {}
+            Body::Release { term, successor } => {
+                self.on_release(cx, host, from.node, term, successor);
+            }
+            Body::Canvass(canvass) => self.on_canvass(cx, host, from, is_current, canvass),
+            Body::Ballot(ballot) => self.on_ballot(cx, host, from, is_current, ballot),
+            Body::Enquiry => self.tell_of_removal(host, from.node),
+            Body::Removal(base) => self.on_removal(cx, host, base),
+        }
+    }
+
+    pub fn on_synced(&mut self, cx: &Context, host: &mut Host) {
+        self.ledger.on_synced(host.storage.synced());
+        self.check_confirmation(cx);
+        self.advance_commit(cx, host);
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, host: &mut Host) {
+        match &self.role {
+            Role::Leading(_) => self.check_quorum(cx, host),
+            _ if cx.now.instant < self.timeout => {}
+            Role::Following(following) => {
+                let leader = following.leader;
+                self.role = Role::Waiting { heir: None };
+                self.await_turn(cx, cx.now.instant, Some(leader));
+            }
+            Role::Waiting { .. } | Role::Campaigning(_) => self.on_timeout(cx, host),
+        }
+    }
+
+    pub fn wake_at(&self, host: &Host) -> Instant {
+        match &self.role {
+            Role::Leading(leadership) => leadership.wake_at(&self.ledger, host),
+            _ => self.timeout,
+        }
+    }
+
+    pub fn leadership(&self) -> Option<&Leadership> {
+        match &self.role {
+            Role::Leading(leadership) => Some(leadership),
+            _ => None,
+        }
+    }
+
+    /// Who leads, or is about to.
+    pub fn leader(&self, me: NodeId) -> Option<NodeId> {
+        match &self.role {
+            Role::Waiting { heir } => *heir,
+            Role::Following(following) => Some(following.leader),
+            Role::Campaigning(campaign) => campaign.is_binding().then_some(me),
+            Role::Leading(_) => Some(me),
+        }
+    }
+
+    pub fn is_member(&self) -> bool {
+        self.ledger.holding() != Holding::Tombstone
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.confirmed && self.ledger.is_whole()
+    }
+
+    pub fn standing(&self) -> Standing {
+        match (self.confirmed, self.ledger.holding()) {
+            (true, _) => Standing::Confirmed,
+            (false, Holding::Blank) => Standing::Blank,
+            (false, _) => Standing::Unconfirmed,
+        }
+    }
+
+    pub fn note(&self, body: Body) -> Note {
+        Note { shard: self.ledger.shard, term: self.ledger.term(), body }
+    }
+
+    pub fn send(&self, host: &mut Host, to: NodeId, body: Body) {
+        host.outbox.send(to, self.note(body));
+    }
+
+    pub fn enter_term(&mut self, cx: &Context, host: &mut Host, term: Term) {
+        match &self.role {
+            Role::Leading(_) => self.step_down(cx, host, None, "a later term has begun"),
+            // A poll is about the term after the latest, whichever that is.
+            Role::Campaigning(campaign) if !campaign.is_binding() => {}
+            _ => self.role = Role::Waiting { heir: None },
+        }
+        self.term_record = self.ledger.record(&mut host.storage, Record::Term(term));
+        self.has_voted = false;
+    }
+
+    /// Applies the log through `index`. Returns whether a membership was among the entries.
+    pub fn commit_through(&mut self, cx: &Context, host: &mut Host, index: LogIndex) -> bool {
+        let has_members = self.ledger.commit_through(&mut host.storage, index);
+        self.check_confirmation(cx);
+        has_members
+    }
+
+    /// The entry that names this incarnation was made after every earlier incarnation had ended, and
+    /// was committed without this one. So the log through it holds all that they helped to commit,
+    /// and no election that they voted in can still be won.
+    pub fn check_confirmation(&mut self, cx: &Context) {
+        if self.confirmed {
+            return;
+        }
+        let commit = self.ledger.commit();
+        let named = self.ledger.log().membership_at(commit).incarnations.get(&cx.me);
+        let is_named = self.ledger.is_whole() && named == Some(&cx.incarnation);
+        self.named_by = is_named.then(|| self.named_by.unwrap_or(commit));
+        if self.named_by.is_some_and(|index| index <= self.ledger.durable()) {
+            tracing::debug!(shard = %self.ledger.shard, "confirmed");
+            self.confirmed = true;
+            self.owe_ack();
+        }
+    }
+}
