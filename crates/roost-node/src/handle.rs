@@ -1,39 +1,122 @@
 //! A running node, as the tasks around it see it.
 
-use std::time::Duration;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use roost_core::Node;
+use roost_core::cluster::ClusterMap;
 use roost_core::ids::NodeId;
 use roost_core::io::Input;
-use roost_core::request::{Request, Response};
+use roost_core::request::{Outcome, Problem, Request, Response, Timing};
+use roost_sdk::App;
+use tokio::sync::oneshot;
+
+use crate::config::NodeFolder;
+use crate::driver::{Event, Inbox, Turns};
+use crate::http::Clients;
+use crate::link::{FaultsInForce, LinkReport};
+use crate::metrics::Metrics;
+use crate::tenant::Tenant;
+use crate::watch::Watches;
 
 /// Cheap to clone, and usable from any thread.
 #[derive(Clone)]
-pub struct Handle;
+pub struct Handle(Arc<Shared>);
 
-/// An open link.
-#[derive(Clone, Debug)]
-pub struct LinkReport {
-    pub peer: NodeId,
-    /// As measured, without emulated delay.
-    pub rtt: Duration,
+/// Its locks are all but uncontended: one thread does the work, unless a handler hangs.
+pub(crate) struct Shared {
+    folder: NodeFolder,
+    app: Arc<App>,
+    is_open: bool,
+    pub core: Mutex<Node>,
+    pub inbox: Arc<Inbox>,
+    pub turns: Turns,
+    pub watches: Watches,
+    pub faults: Mutex<FaultsInForce>,
+    pub clients: Clients,
+    pub tenant: Tenant,
+    pub metrics: Metrics,
 }
 
-#[expect(clippy::todo, unused_variables, reason = "interface only")]
 impl Handle {
-    /// Calls an object with this node as the gateway. No token or access level is checked.
-    pub async fn request(&self, request: Request) -> Response {
-        todo!()
+    pub(crate) fn new(
+        folder: NodeFolder,
+        app: Arc<App>,
+        core: Node,
+        inbox: Arc<Inbox>,
+    ) -> anyhow::Result<Self> {
+        let is_open = folder.charter().mode.is_open();
+        let faults = if is_open {
+            FaultsInForce::load(&folder.faults_path())?
+        } else {
+            FaultsInForce::default()
+        };
+        Ok(Self(Arc::new(Shared {
+            clients: Clients::new(&folder),
+            folder,
+            app,
+            is_open,
+            core: Mutex::new(core),
+            inbox,
+            turns: Turns::default(),
+            watches: Watches::default(),
+            faults: Mutex::new(faults),
+            tenant: Tenant::default(),
+            metrics: Metrics::default(),
+        })))
     }
+
+    pub(crate) fn shared(&self) -> &Shared {
+        &self.0
+    }
+
+    pub fn folder(&self) -> &NodeFolder {
+        &self.0.folder
+    }
+
+    pub fn app(&self) -> &App {
+        &self.0.app
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.0.folder.me
+    }
+
+    /// Whether links are emulated, faults may be injected, and calls need no token.
+    pub fn is_open(&self) -> bool {
+        self.0.is_open
+    }
+
+    pub fn map(&self) -> Arc<ClusterMap> {
+        Arc::clone(&self.0.folder.charter().map)
+    }
+
+    /// Calls an object with this node as the gateway. No token or limit is checked.
+    pub async fn request(&self, request: Request) -> Response {
+        let (client, response) = oneshot::channel();
+        self.0.inbox.push(Event::Request(request, client));
+        response.await.unwrap_or(Response {
+            answer: Err((Problem::Unavailable, Outcome::Unknown)),
+            owner: None,
+            timing: Timing::default(),
+        })
+    }
+
     /// Hands the core an input in its next batch.
     pub fn input(&self, input: Input) {
-        todo!()
+        self.0.inbox.push(Event::Input(input));
     }
-    /// Reads or changes the core between batches. Be quick: the node waits.
+
+    /// Reads or changes the core. Be quick: the node waits.
     pub fn with_node<T>(&self, work: impl FnOnce(&mut Node) -> T) -> T {
-        todo!()
+        let result = work(&mut self.0.core.lock());
+        self.0.inbox.push(Event::Wake);
+        result
     }
-    pub fn links(&self) -> Vec<LinkReport> {
-        todo!()
+
+    pub async fn links(&self) -> Vec<LinkReport> {
+        let (asker, report) = oneshot::channel();
+        self.0.inbox.push(Event::ReportLinks(asker));
+        report.await.unwrap_or_default()
     }
 }

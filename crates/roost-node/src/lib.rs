@@ -1,8 +1,22 @@
 //! Roost's I/O: the shell that drives a [`roost_core::Node`] with a real disk, links and clients.
+//!
+//! One thread runs the core, its links and its clients, in batches. Others only sync the disk,
+//! write checkpoints, run the tenant's async code and watch for a handler that hangs.
 
+mod admin;
+mod clock;
 pub mod config;
 pub mod disk;
+mod driver;
 mod handle;
 pub mod http;
+mod link;
+mod metrics;
+mod net;
+mod run;
+mod tenant;
+mod watch;
 
-pub use handle::{Handle, LinkReport};
+pub use handle::Handle;
+pub use link::{Faults, LinkReport, Partition, Slow};
+pub use run::run;

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::files;
+use crate::http::Limits;
 
 const FILE: &str = "node.toml";
 
@@ -29,6 +30,8 @@ pub struct Settings {
     pub cors_origins: Vec<String>,
     /// Shown to clients in place of the node's own certificate.
     pub https: Option<Https>,
+    #[serde(default)]
+    pub limits: Limits,
 }
 
 /// PEM files.
@@ -57,6 +60,7 @@ impl Settings {
             cache_mib: default_cache_mib(),
             cors_origins: Vec::new(),
             https: None,
+            limits: Limits::default(),
         }
     }
 

@@ -1,5 +1,60 @@
-//! The node as clients see it.
+//! The node as clients see it: HTTP/1.1, HTTP/2, server-sent events and a WebSocket.
+//!
+//! Bad input is refused here, before it costs another node anything. Whatever a client can make the
+//! node hold is bounded: connections, requests, bytes and watches.
 
+mod access;
+mod budget;
+mod call;
+mod connections;
+mod cors;
+mod edge;
+mod events;
+mod objects;
+mod rate;
 mod reply;
+mod routes;
+mod server;
+mod socket;
+mod token;
+mod upload;
+mod watching;
 
+pub use access::Limits;
 pub use reply::{Body, Problem, Response, json, response, stream};
+pub(crate) use routes::is_healthy;
+pub(crate) use server::serve;
+pub(crate) use watching::Update;
+
+use crate::config::NodeFolder;
+
+/// What the node keeps of all its clients together.
+pub(crate) struct Clients {
+    pub connections: connections::Connections,
+    gate: access::Gate,
+    /// Calls that wait for their answer.
+    calls: budget::Budget,
+    /// Bytes of large bodies, on their way in or out.
+    bytes: budget::Budget,
+    /// Edge handlers that are running.
+    handlers: budget::Budget,
+    /// HTTP/2 streams, answered or not.
+    streams: budget::Budget,
+    /// Turns true as the node stops, which ends every watch and WebSocket.
+    stopping: tokio::sync::watch::Sender<bool>,
+}
+
+impl Clients {
+    pub fn new(folder: &NodeFolder) -> Self {
+        let limits = &folder.settings.limits;
+        Self {
+            connections: connections::Connections::new(limits.connections),
+            gate: access::Gate::default(),
+            calls: budget::Budget::new(50_000),
+            bytes: budget::Budget::new(256 << 20),
+            handlers: budget::Budget::new(10_000),
+            streams: budget::Budget::new(250_000),
+            stopping: Default::default(),
+        }
+    }
+}

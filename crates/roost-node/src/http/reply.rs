@@ -34,6 +34,20 @@ pub fn stream(
     typed(content_type, Either::Right(StreamBody::new(chunks.map_ok(Frame::data)).boxed_unsync()))
 }
 
+/// Holds `guard` for as long as a streamed body lasts.
+pub(super) fn keep_until_sent(response: Response, guard: impl Send + 'static) -> Response {
+    response.map(|body| match body {
+        Either::Right(stream) => {
+            let guarded = stream.map_frame(move |frame| {
+                let _ = &guard;
+                frame
+            });
+            Either::Right(guarded.boxed_unsync())
+        }
+        whole => whole,
+    })
+}
+
 fn typed(content_type: &'static str, body: Body) -> Response {
     let mut response = Response::new(body);
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
@@ -65,6 +79,14 @@ impl Problem {
             outcome: "not_applied",
             version: None,
         }
+    }
+
+    pub fn not_found() -> Self {
+        Self::new(404, "not_found", "there is nothing at this path")
+    }
+
+    pub fn overloaded() -> Self {
+        request::Problem::Overloaded.into()
     }
 
     #[must_use]

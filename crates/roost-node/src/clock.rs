@@ -1,0 +1,74 @@
+//! The clocks, and one precise timer.
+//!
+//! The monotonic clock is `CLOCK_BOOTTIME`, which keeps running while the machine is suspended. A
+//! lease measured on a clock that stood still could outlive its successor's election.
+
+use std::io;
+use std::os::fd::OwnedFd;
+use std::task::{Context, Poll};
+
+use roost_core::time::{Instant, Now, Timestamp};
+use rustix::time::{
+    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, clock_gettime,
+    timerfd_create, timerfd_settime,
+};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+const NANOS_PER_SECOND: u64 = 1_000_000_000;
+
+pub fn now() -> Now {
+    Now { instant: instant(), wall: wall() }
+}
+
+pub fn instant() -> Instant {
+    Instant(nanos(ClockId::Boottime))
+}
+
+pub fn wall() -> Timestamp {
+    Timestamp(nanos(ClockId::Realtime) / 1_000_000)
+}
+
+fn nanos(clock: ClockId) -> u64 {
+    let time = clock_gettime(clock);
+    time.tv_sec as u64 * NANOS_PER_SECOND + time.tv_nsec as u64
+}
+
+/// Wakes a task within about 0.1 ms of a deadline, where tokio's timers take up to 2 ms.
+pub struct Alarm {
+    timer: AsyncFd<OwnedFd>,
+    set_for: Instant,
+}
+
+impl Alarm {
+    pub fn new() -> io::Result<Self> {
+        let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
+        let timer = timerfd_create(TimerfdClockId::Boottime, flags)?;
+        #[expect(deprecated, reason = "unsound only for a type that can swap its descriptor")]
+        let timer = AsyncFd::with_interest(timer, Interest::READABLE)?;
+        Ok(Self { timer, set_for: Instant(0) })
+    }
+
+    /// Wakes the task by `deadline`. An earlier setting is left to ring: under load deadlines move
+    /// later with every batch, and a needless ring costs less than a system call for each.
+    pub fn wake_by(&mut self, cx: &mut Context<'_>, deadline: Instant) {
+        let now = instant();
+        if deadline <= now {
+            return cx.waker().wake_by_ref();
+        }
+        while let Poll::Ready(Ok(mut rung)) = self.timer.poll_read_ready(cx) {
+            rung.clear_ready();
+        }
+        // Read again: a ring that came since `now` may just have been cleared.
+        if self.set_for <= instant() || deadline < self.set_for {
+            let time = |nanos: u64| Timespec {
+                tv_sec: (nanos / NANOS_PER_SECOND) as _,
+                tv_nsec: (nanos % NANOS_PER_SECOND) as _,
+            };
+            let setting = Itimerspec { it_interval: time(0), it_value: time(deadline.0) };
+            timerfd_settime(self.timer.get_ref(), TimerfdTimerFlags::ABSTIME, &setting)
+                .expect("the timer and the time are valid");
+            self.set_for = deadline;
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! The event loop: feeds the core in batches and acts on what it decides.
+//!
+//! The driver is the runtime's main future, which tokio polls ahead of its tasks and again after
+//! every few of them. Links belong to the driver and clients to tasks, so no number of clients can
+//! keep a heartbeat waiting.
+
+mod inbox;
+mod threads;
+mod turns;
+
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use foldhash::HashMap;
+pub use inbox::{Event, Inbox};
+use roost_core::Node;
+use roost_core::io::{ClientId, Input, Output};
+use roost_core::request::Response;
+use roost_core::time::Now;
+use roost_core::turn::Turn;
+pub use threads::drive;
+use tokio::sync::oneshot;
+pub use turns::Turns;
+
+use crate::clock::{self, Alarm};
+use crate::disk::Disks;
+use crate::link::Links;
+use crate::{Handle, tenant};
+
+/// A batch runs turns for this long before it sends their writes on.
+const TURNS_PER_BATCH: Duration = Duration::from_micros(500);
+
+pub struct Driver {
+    node: Handle,
+    links: Links,
+    disks: Disks,
+    alarm: Alarm,
+    clients: HashMap<ClientId, oneshot::Sender<Response>>,
+    next_client: u64,
+    /// Turns have run since the last flush.
+    batch_open: bool,
+    events: Vec<Event>,
+    inputs: Vec<Input>,
+    outputs: Vec<Output>,
+}
+
+/// Why the driver has left the runtime.
+enum Pause {
+    Turn(Turn),
+    Stop,
+}
+
+impl Driver {
+    pub fn new(node: Handle, disks: Disks) -> anyhow::Result<Self> {
+        Ok(Self {
+            links: Links::new(node.clone()),
+            node,
+            disks,
+            alarm: Alarm::new()?,
+            clients: HashMap::default(),
+            next_client: 0,
+            batch_open: false,
+            events: Vec::new(),
+            inputs: Vec::new(),
+            outputs: Vec::new(),
+        })
+    }
+
+    /// Runs one batch. If it has turns, this returns for them and ends the batch when next polled.
+    fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Pause> {
+        let node = self.node.clone();
+        let mut core = node.shared().core.lock();
+        if !std::mem::take(&mut self.batch_open)
+            && let Some(pause) = self.begin_batch(cx, &mut core)
+        {
+            return Poll::Ready(pause);
+        }
+        self.end_batch(cx, &mut core);
+        Poll::Pending
+    }
+
+    fn begin_batch(&mut self, cx: &mut Context<'_>, core: &mut Node) -> Option<Pause> {
+        let mut events = std::mem::take(&mut self.events);
+        self.node.shared().inbox.take(&mut events, cx.waker());
+        self.links.receive(cx, &mut self.inputs);
+        let now = clock::now();
+        for input in self.inputs.drain(..) {
+            core.handle(now, input);
+        }
+        for event in events.drain(..) {
+            if matches!(event, Event::Stop) {
+                return Some(Pause::Stop);
+            }
+            self.on_event(now, core, event);
+        }
+        self.events = events;
+        let turn = core.next_turn(now)?;
+        self.batch_open = true;
+        Some(Pause::Turn(turn))
+    }
+
+    fn on_event(&mut self, now: Now, core: &mut Node, event: Event) {
+        match event {
+            Event::Input(input) => core.handle(now, input),
+            Event::Request(request, client) => {
+                self.next_client += 1;
+                self.clients.insert(ClientId(self.next_client), client);
+                core.handle(now, Input::Request(ClientId(self.next_client), request));
+            }
+            Event::Turn(turn) => core.finish_turn(now, turn),
+            Event::Accepted(connection) => self.links.on_connected(*connection),
+            Event::Dialled(peer, outcome) => self.links.on_dialled(peer, outcome),
+            Event::Faults => self.links.on_faults(),
+            Event::ReportLinks(asker) => drop(asker.send(self.links.report())),
+            Event::Wake | Event::Stop => {}
+        }
+    }
+
+    fn end_batch(&mut self, cx: &mut Context<'_>, core: &mut Node) {
+        let now = clock::now();
+        core.flush(now, &mut self.outputs);
+        for output in self.outputs.drain(..) {
+            match output {
+                Output::Send(peer, message) => self.links.send(now.instant, peer, &message),
+                Output::Disk(task) => self.disks.submit(task),
+                Output::Respond(client, response) => {
+                    // The client may have gone.
+                    let _ = self.clients.remove(&client).map(|client| client.send(response));
+                }
+                Output::Update(watch, answer) => self.node.shared().watches.publish(watch, answer),
+                Output::RunEffect(effect) => tenant::run_effect(&self.node, effect),
+            }
+        }
+        let shared = self.node.shared();
+        shared.metrics.batches.add(1);
+        shared.metrics.fsyncs.set(self.disks.fsyncs());
+        let links_due = self.links.transmit();
+        // Entering the runtime after turns swallows the wake-ups that came during them.
+        if shared.inbox.has_events() || self.links.has_news() {
+            cx.waker().wake_by_ref();
+        } else {
+            self.alarm.wake_by(cx, core.wake_at().min(links_due));
+        }
+    }
+}
+
+/// Runs turns, starting with `first`, for one batch's time. Returns false if one of them took so
+/// long that another thread drives the node now.
+fn run_turns(node: &Handle, first: Turn) -> bool {
+    let shared = node.shared();
+    let mut started = clock::instant();
+    let batch_ends = started + TURNS_PER_BATCH;
+    let mut next = Some(first);
+    while let Some(turn) = next {
+        let finished = match shared.turns.run(node, turn, started) {
+            turns::Ran::Here(finished) => Some(finished),
+            turns::Ran::Aside => None,
+            turns::Ran::Replaced => return false,
+        };
+        let now = clock::now();
+        let mut core = shared.core.lock();
+        if let Some(finished) = finished {
+            core.finish_turn(now, finished);
+        }
+        next = (now.instant < batch_ends).then(|| core.next_turn(now)).flatten();
+        started = now.instant;
+    }
+    true
+}

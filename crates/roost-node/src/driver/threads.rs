@@ -1,0 +1,72 @@
+//! Which thread drives the node.
+//!
+//! Turns run on the driver's thread, outside the runtime and with nothing locked. If one does not
+//! return, the watchdog starts a new driver on the same runtime, so a hung handler costs no lease.
+
+use std::future::poll_fn;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+use std::{io, process, thread};
+
+use parking_lot::Mutex;
+use tokio::runtime::Runtime;
+use tokio::task::coop::unconstrained;
+
+use super::{Driver, Pause, run_turns};
+use crate::Handle;
+
+/// How long a stopping node waits for its disk, which may have hung.
+const DISK_CLOSES_WITHIN: Duration = Duration::from_secs(2);
+
+/// The exit code after a panic in the core: `EX_SOFTWARE`.
+const PANICKED: i32 = 70;
+
+struct Engine {
+    runtime: Runtime,
+    node: Handle,
+    /// Locked only while it is polled.
+    driver: Mutex<Option<Driver>>,
+}
+
+/// Drives the node until it stops. The calling thread becomes the watchdog.
+pub fn drive(runtime: Runtime, driver: Driver) -> io::Result<()> {
+    let node = driver.node.clone();
+    let engine = Arc::new(Engine { runtime, node, driver: Mutex::new(Some(driver)) });
+    loop {
+        let driven = Arc::clone(&engine);
+        thread::Builder::new().name("driver".into()).spawn(move || driven.run_or_exit())?;
+        if !engine.node.shared().turns.wait_for_hang(&engine.node) {
+            break;
+        }
+    }
+    let (closed, on_closed) = std::sync::mpsc::channel::<()>();
+    thread::Builder::new().spawn(move || drop((engine.driver.lock().take(), closed)))?;
+    let _ = on_closed.recv_timeout(DISK_CLOSES_WITHIN);
+    Ok(())
+}
+
+impl Engine {
+    /// A core that has panicked may be in any state, so it must not answer or vote again.
+    fn run_or_exit(&self) {
+        if catch_unwind(AssertUnwindSafe(|| self.run())).is_err() {
+            process::exit(PANICKED);
+        }
+    }
+
+    fn run(&self) {
+        loop {
+            let batches = poll_fn(|cx| match self.driver.lock().as_mut() {
+                Some(driver) => driver.poll(cx),
+                None => Poll::Ready(Pause::Stop),
+            });
+            let Pause::Turn(turn) = self.runtime.block_on(unconstrained(batches)) else {
+                return self.node.shared().turns.stop();
+            };
+            if !run_turns(&self.node, turn) {
+                return;
+            }
+        }
+    }
+}

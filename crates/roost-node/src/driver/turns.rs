@@ -1,0 +1,212 @@
+//! Keeps slow handlers out of the node's way.
+//!
+//! A method whose turn held up the driver is *set aside*: its turns go to a few threads of its own
+//! until one is quick again. So each method can stall the node once, for two ticks of the watchdog,
+//! and tie up [`THREADS_PER_METHOD`] threads at most, however many objects it hangs on.
+
+use std::collections::VecDeque;
+use std::thread;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use parking_lot::{Condvar, Mutex};
+use roost_core::ids::ObjectKey;
+use roost_core::time::Instant;
+use roost_core::turn::{FinishedTurn, Turn};
+use roost_sdk::runtime::{Classes, Failure};
+
+use super::Event;
+use crate::{Handle, clock};
+
+const WATCHDOG_TICK: Duration = Duration::from_millis(20);
+/// A turn that takes this long is counted and logged.
+const SLOW: Duration = Duration::from_millis(10);
+const THREADS_PER_METHOD: usize = 4;
+/// How long every thread of a method may stay in one turn before its waiting turns fail.
+const STUCK_AFTER: Duration = Duration::from_secs(2);
+const LOG_EVERY: Duration = Duration::from_secs(10);
+
+/// A class and one of its methods.
+pub type Method = (&'static str, &'static str);
+
+pub enum Ran {
+    Here(FinishedTurn),
+    /// It will reach the driver through its inbox.
+    Aside,
+    /// As `Aside`, and this thread is the driver no more.
+    Replaced,
+}
+
+#[derive(Default)]
+pub struct Turns {
+    state: Mutex<State>,
+    watchdog: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    /// How many turns drivers have begun. The last of them is `running`.
+    begun: u64,
+    running: Option<(Method, ObjectKey)>,
+    aside: HashMap<Method, Aside>,
+    slow: HashMap<Method, Slow>,
+    /// The watchdog ticks only while turns run, so an idle node pays nothing for it.
+    watchdog_asleep: bool,
+    stopped: bool,
+}
+
+struct Aside {
+    threads: usize,
+    /// At most one for each object, since an object runs one turn at a time.
+    waiting: VecDeque<Turn>,
+    last_begun: Instant,
+}
+
+#[derive(Default)]
+struct Slow {
+    turns: u64,
+    next_log: Instant,
+}
+
+impl Turns {
+    /// Called by the driver.
+    pub fn run(&self, node: &Handle, turn: Turn, now: Instant) -> Ran {
+        let Some(method) = method_of(node, &turn) else {
+            return Ran::Here(turn.run(node.app()));
+        };
+        let mut state = self.state.lock();
+        if std::mem::take(&mut state.watchdog_asleep) {
+            self.watchdog.notify_one();
+        }
+        if let Some(aside) = state.aside.get_mut(&method) {
+            aside.push(node, method, turn);
+            return Ran::Aside;
+        }
+        state.begun += 1;
+        state.running = Some((method, turn.object.clone()));
+        let mine = state.begun;
+        drop(state);
+
+        let finished = turn.run(node.app());
+
+        let took = clock::instant() - now;
+        let mut state = self.state.lock();
+        let running = if state.begun == mine { state.running.take() } else { None };
+        if let Some((_, object)) = running {
+            if took >= SLOW {
+                state.note_slow(method, &object, took);
+            }
+            return Ran::Here(finished);
+        }
+        drop(state);
+        node.shared().inbox.push(Event::Turn(finished));
+        self.work_aside(node, method);
+        Ran::Replaced
+    }
+
+    /// Called by a thread that `method`'s [`Aside`] counts.
+    fn work_aside(&self, node: &Handle, method: Method) {
+        let mut was_quick = false;
+        while let Some(turn) = self.next_aside(method, was_quick) {
+            let (object, started) = (turn.object.clone(), clock::instant());
+            let finished = turn.run(node.app());
+            let took = clock::instant() - started;
+            node.shared().inbox.push(Event::Turn(finished));
+            was_quick = took < SLOW;
+            if !was_quick {
+                self.state.lock().note_slow(method, &object, took);
+            }
+        }
+    }
+
+    fn next_aside(&self, method: Method, was_quick: bool) -> Option<Turn> {
+        let mut state = self.state.lock();
+        let aside = state.aside.get_mut(&method).expect("it stays while it has threads");
+        if let Some(turn) = aside.waiting.pop_front() {
+            aside.last_begun = clock::instant();
+            return Some(turn);
+        }
+        aside.threads -= 1;
+        if aside.threads == 0 && was_quick {
+            state.aside.remove(&method);
+        }
+        None
+    }
+
+    /// Called by the watchdog. Returns true once the driver is stuck in a turn and must be
+    /// replaced, and false once the node has stopped.
+    pub fn wait_for_hang(&self, node: &Handle) -> bool {
+        let mut state = self.state.lock();
+        while !state.stopped {
+            let begun = state.begun;
+            self.watchdog.wait_for(&mut state, WATCHDOG_TICK);
+            state.aside.values_mut().for_each(|aside| aside.fail_if_stuck(node));
+            if state.begun != begun || state.stopped {
+                continue;
+            }
+            if let Some((method, object)) = state.running.take() {
+                state.note_slow(method, &object, WATCHDOG_TICK);
+                let last_begun = clock::instant();
+                let aside = Aside { threads: 1, waiting: VecDeque::new(), last_begun };
+                state.aside.insert(method, aside);
+                return true;
+            }
+            if state.aside.values().all(|aside| aside.waiting.is_empty()) {
+                state.watchdog_asleep = true;
+                self.watchdog.wait(&mut state);
+            }
+        }
+        false
+    }
+
+    pub fn stop(&self) {
+        self.state.lock().stopped = true;
+        self.watchdog.notify_one();
+    }
+
+    /// Each method that has been slow: how often, and how many threads it occupies now.
+    pub fn slow_methods(&self) -> Vec<(Method, u64, usize)> {
+        let state = self.state.lock();
+        let threads = |method| state.aside.get(method).map_or(0, |aside| aside.threads);
+        state.slow.iter().map(|(method, slow)| (*method, slow.turns, threads(method))).collect()
+    }
+}
+
+impl State {
+    fn note_slow(&mut self, (class, method): Method, object: &ObjectKey, at_least: Duration) {
+        let (slow, now) = (self.slow.entry((class, method)).or_default(), clock::instant());
+        slow.turns += 1;
+        if now >= slow.next_log {
+            slow.next_log = now + LOG_EVERY;
+            tracing::warn!(class, method, ?object, ?at_least, "a handler is slow");
+        }
+    }
+}
+
+impl Aside {
+    fn push(&mut self, node: &Handle, method: Method, turn: Turn) {
+        self.waiting.push_back(turn);
+        if self.threads < THREADS_PER_METHOD {
+            let node = node.clone();
+            let work = move || node.shared().turns.work_aside(&node, method);
+            // If no thread can be had, the turn waits for one that exists, or fails as stuck.
+            self.threads +=
+                usize::from(thread::Builder::new().name("slow".into()).spawn(work).is_ok());
+            self.last_begun = clock::instant();
+        }
+    }
+
+    fn fail_if_stuck(&mut self, node: &Handle) {
+        if clock::instant() - self.last_begun >= STUCK_AFTER {
+            for turn in self.waiting.drain(..) {
+                let failure = Failure::Panicked("this method has hung on other objects".into());
+                node.shared().inbox.push(Event::Turn(turn.fail(failure)));
+            }
+        }
+    }
+}
+
+fn method_of(node: &Handle, turn: &Turn) -> Option<Method> {
+    let class = node.app().class(turn.object.class())?;
+    Some((class.name, class.method(&turn.call.method)?.name))
+}

@@ -1,0 +1,149 @@
+//! Who is calling, and whether they have used up their share.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use http::header::AUTHORIZATION;
+use http::request::Parts;
+use parking_lot::Mutex;
+use roost_sdk::runtime::Caller;
+use serde::{Deserialize, Serialize};
+
+use super::Problem;
+use super::rate::Rates;
+use super::token::{Grant, Identity, Tokens};
+use crate::{Handle, clock};
+
+/// What clients may ask of one node. Those for each caller apply where callers have tokens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub connections: usize,
+    pub user_requests_per_second: u32,
+    pub server_requests_per_second: u32,
+    pub user_watches: usize,
+    pub server_watches: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections: 100_000,
+            user_requests_per_second: 100,
+            server_requests_per_second: 200_000,
+            user_watches: 100,
+            server_watches: 100_000,
+        }
+    }
+}
+
+pub struct Gate {
+    open: Grant,
+    tokens: Mutex<Tokens>,
+    callers: Mutex<Rates<Arc<Identity>>>,
+    tenants: Mutex<Rates<String>>,
+    watches: Mutex<HashMap<Arc<Identity>, usize>>,
+}
+
+impl Default for Gate {
+    fn default() -> Self {
+        Self {
+            open: Grant::open(),
+            tokens: Mutex::default(),
+            callers: Mutex::default(),
+            tenants: Mutex::default(),
+            watches: Mutex::default(),
+        }
+    }
+}
+
+/// `None` if the request needs a token and has none.
+pub fn identify(node: &Handle, request: &Parts) -> Result<Option<Grant>, Problem> {
+    let gate = &node.shared().clients.gate;
+    if node.is_open() {
+        return Ok(Some(gate.open.clone()));
+    }
+    let in_header = request.headers.get(AUTHORIZATION).and_then(|value| {
+        let (scheme, token) = value.to_str().ok()?.split_once(' ')?;
+        scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
+    });
+    // For `EventSource` and `WebSocket`, to which browsers let no header be added.
+    let in_query =
+        || request.uri.query()?.split('&').find_map(|it| it.strip_prefix("access_token="));
+    let Some(token) = in_header.or_else(in_query) else { return Ok(None) };
+    gate.tokens.lock().grant(&node.folder().charter(), token, clock::wall()).map(Some)
+}
+
+pub fn require_token(node: &Handle, request: &Parts) -> Result<Grant, Problem> {
+    let grant = identify(node, request)?;
+    grant.ok_or_else(|| Problem::new(401, "unauthenticated", "this request needs a token"))
+}
+
+pub fn require_server(identity: &Identity) -> Result<(), Problem> {
+    match identity.caller {
+        Caller::Server(_) => Ok(()),
+        _ => Err(Problem::new(403, "forbidden", "this request needs a server's token")),
+    }
+}
+
+pub fn require_admin(identity: &Identity) -> Result<(), Problem> {
+    let refusal = || Problem::new(403, "forbidden", "this request needs an admin token");
+    identity.is_admin.then_some(()).ok_or_else(refusal)
+}
+
+/// Counts one request against the caller's rate and the tenant's quota.
+pub fn charge(node: &Handle, identity: &Arc<Identity>) -> Result<(), Problem> {
+    if node.is_open() {
+        return Ok(());
+    }
+    let (gate, limits) = (&node.shared().clients.gate, &node.folder().settings.limits);
+    let now = clock::instant();
+    let rate = match identity.caller {
+        Caller::User(_) => limits.user_requests_per_second,
+        _ => limits.server_requests_per_second,
+    };
+    if !gate.callers.lock().admit(identity, rate, now) {
+        let detail = format!("a caller may make {rate} requests a second");
+        return Err(Problem::new(429, "rate_limited", detail));
+    }
+    let charter = node.folder().charter();
+    let quota = charter.tenants.get(&identity.tenant).and_then(|it| it.requests_per_second);
+    match quota {
+        Some(quota) if !gate.tenants.lock().admit(&identity.tenant, quota, now) => {
+            let detail = format!("the tenant may make {quota} requests a second at each node");
+            Err(Problem::new(429, "over_quota", detail))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// One of a caller's watches, until it is dropped.
+pub struct WatchPermit(Handle, Arc<Identity>);
+
+impl WatchPermit {
+    pub fn take(node: &Handle, identity: &Arc<Identity>) -> Result<Self, Problem> {
+        let limits = &node.folder().settings.limits;
+        let limit = match identity.caller {
+            Caller::User(_) => limits.user_watches,
+            _ => limits.server_watches,
+        };
+        let mut watches = node.shared().clients.gate.watches.lock();
+        if watches.get(identity).copied().unwrap_or(0) >= limit {
+            let detail = format!("a caller may have {limit} watches");
+            return Err(Problem::new(429, "too_many_watches", detail));
+        }
+        *watches.entry(Arc::clone(identity)).or_default() += 1;
+        Ok(Self(node.clone(), Arc::clone(identity)))
+    }
+}
+
+impl Drop for WatchPermit {
+    fn drop(&mut self) {
+        let mut watches = self.0.shared().clients.gate.watches.lock();
+        let held = watches.get_mut(&self.1).expect("counted when taken");
+        *held -= 1;
+        if *held == 0 {
+            watches.remove(&self.1);
+        }
+    }
+}

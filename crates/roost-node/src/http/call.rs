@@ -1,0 +1,144 @@
+//! A call of an object, whichever way it came: by HTTP, by WebSocket or from an edge handler.
+
+use std::io::Write;
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_core::ids::{ObjectKey, SiteId, Version};
+use roost_core::request::{IdempotencyKey, Operation, Request, Timing};
+use roost_sdk::runtime::{Access, Call, Caller, Classes};
+
+use super::Problem;
+use super::budget::SMALL_BODY_BYTES;
+use crate::metrics::Kind;
+use crate::{Handle, clock};
+
+const MAX_KEY_BYTES: usize = 256;
+
+/// An object whose class exists.
+pub fn object_key(
+    node: &Handle,
+    tenant: &str,
+    class: &str,
+    id: &str,
+) -> Result<ObjectKey, Problem> {
+    if node.app().class(class).is_none() {
+        return Err(Problem::new(404, "no_such_class", format!("there is no class {class:.64?}")));
+    }
+    ObjectKey::new(tenant, class, id).map_err(|why| Problem::new(400, "bad_id", why))
+}
+
+/// Whether the method is read-only, if clients can call it at all.
+pub fn is_read_only(node: &Handle, class: &str, method: &str) -> Result<bool, Problem> {
+    let found = node.app().class(class).and_then(|class| class.method(method));
+    let found = found.filter(|method| method.access != Access::Internal);
+    let missing =
+        || Problem::new(404, "no_such_method", format!("{class} has no method {method:.64?}"));
+    Ok(found.ok_or_else(missing)?.read_only)
+}
+
+pub fn not_read_only() -> Problem {
+    Problem::new(405, "not_read_only", "this method writes, so it cannot be read or watched")
+}
+
+/// Refuses at the gateway what the owner would refuse. Copies and watches rely on it, since they
+/// give one answer to many callers.
+pub fn authorize(
+    node: &Handle,
+    object: &ObjectKey,
+    call: &Call,
+    caller: &Caller,
+) -> Result<(), Problem> {
+    if matches!(caller, Caller::User(_)) {
+        node.app().authorize(object.class(), object.id(), call, caller)?;
+    }
+    Ok(())
+}
+
+pub fn idempotency_key(
+    text: Option<String>,
+    sequence: Option<u64>,
+) -> Result<Option<IdempotencyKey>, Problem> {
+    match text {
+        Some(text) if (1..=MAX_KEY_BYTES).contains(&text.len()) => {
+            Ok(Some(IdempotencyKey { text, sequence: sequence.unwrap_or(0) }))
+        }
+        Some(_) => {
+            Err(Problem::new(400, "bad_key", format!("a key has 1 to {MAX_KEY_BYTES} bytes")))
+        }
+        None if sequence.is_some() => Err(Problem::new(400, "bad_key", "a sequence needs a key")),
+        None => Ok(None),
+    }
+}
+
+/// `snapshot` is the least version, if a copy may answer. A write ignores it.
+pub fn operation(call: Call, read_only: bool, snapshot: Option<Version>) -> Operation {
+    match (read_only, snapshot) {
+        (false, _) => Operation::Write(call),
+        (true, None) => Operation::Read(call),
+        (true, Some(min_version)) => Operation::SnapshotRead { call, min_version },
+    }
+}
+
+/// Whether the value of `Roost-Read` asks for a snapshot.
+pub fn wants_snapshot(read: Option<&str>) -> Result<bool, Problem> {
+    match read {
+        None => Ok(false),
+        Some(read) if read.eq_ignore_ascii_case("linearizable") => Ok(false),
+        Some(read) if read.eq_ignore_ascii_case("snapshot") => Ok(true),
+        Some(_) => Err(Problem::new(400, "bad_read", "a read is `snapshot` or `linearizable`")),
+    }
+}
+
+/// A fresh id whose object is born in this site.
+pub fn mint_id(node: &Handle) -> String {
+    let map = node.map();
+    format!("{:032x}@{}", crate::run::random(), map.site(map.node(node.me()).site).name)
+}
+
+pub struct Ended {
+    pub result: Result<(Bytes, Version), Problem>,
+    pub owner: Option<SiteId>,
+    pub timing: Timing,
+    pub took: Duration,
+}
+
+/// Sends the request, unless the node has too many waiting already.
+pub async fn send(node: &Handle, mut request: Request) -> Result<Ended, Problem> {
+    let shared = node.shared();
+    let _waiting = shared.clients.calls.take(1).ok_or_else(Problem::overloaded)?;
+    let kind = match request.operation {
+        Operation::Read(_) => Some(Kind::Read),
+        Operation::SnapshotRead { .. } => Some(Kind::SnapshotRead),
+        Operation::Write(_) | Operation::Delete => Some(Kind::Write),
+        Operation::Place(_) | Operation::Inspect => None,
+    };
+    if !request.operation.writes() {
+        request.key = None;
+    }
+    let started = clock::instant();
+    let response = node.request(request).await;
+    let took = clock::instant() - started;
+    kind.inspect(|&kind| shared.metrics.count_call(kind, took));
+    let (owner, timing) = (response.owner, response.timing);
+    Ok(Ended { result: Problem::check(response), owner, timing, took })
+}
+
+/// Appends `"result":…,"version":N`.
+pub fn write_success(out: &mut Vec<u8>, result: &[u8], version: Version) {
+    out.extend_from_slice(b"\"result\":");
+    out.extend_from_slice(result);
+    write!(out, ",\"version\":{version}").expect("a vector takes any bytes");
+}
+
+/// Counts large bytes against the node's memory while they last. With none left they are refused,
+/// unless they answer a write: that has happened, and its client must hear so.
+pub fn hold(node: &Handle, bytes: Vec<u8>, answers_write: bool) -> Result<Bytes, Problem> {
+    if bytes.len() <= SMALL_BODY_BYTES {
+        return Ok(bytes.into());
+    }
+    let memory = &node.shared().clients.bytes;
+    let share =
+        if answers_write { Some(memory.overdraw(bytes.len())) } else { memory.take(bytes.len()) };
+    Ok(share.ok_or_else(Problem::overloaded)?.cover(bytes))
+}

@@ -1,0 +1,166 @@
+//! Keeps slow and idle connections from using up the node.
+//!
+//! A connection is *busy* while the node owes it something: an answer to a whole request, or a
+//! watch. Any other is closed in time, and sooner if a new client needs its place.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use roost_core::time::Instant;
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::Notify;
+
+use crate::clock;
+
+const FIRST_REQUEST_WITHIN: Duration = Duration::from_secs(10);
+const NEXT_REQUEST_WITHIN: Duration = Duration::from_secs(120);
+/// Of the process's file descriptors, this share is kept for links and the disk.
+const RESERVED_SHARE: usize = 4;
+/// A full node closes up to this share of its connections at once, so it seldom has to search.
+const EVICTED_SHARE: usize = 32;
+
+pub struct Connections {
+    open: Arc<Mutex<Open>>,
+    limit: usize,
+}
+
+#[derive(Default)]
+struct Open {
+    by_id: HashMap<u64, Arc<Activity>>,
+    admitted: u64,
+}
+
+struct Activity {
+    busy: AtomicUsize,
+    /// The [`Instant`] at which it is closed unless busy.
+    expires: AtomicU64,
+    closed: Notify,
+}
+
+/// A connection's place among the open ones, which it keeps until the last clone is dropped.
+#[derive(Clone)]
+pub struct Place(Arc<Held>);
+
+struct Held {
+    id: u64,
+    activity: Arc<Activity>,
+    open: Arc<Mutex<Open>>,
+}
+
+/// Keeps its connection from being closed as idle.
+pub struct Busy(Place);
+
+impl Connections {
+    pub fn new(limit: usize) -> Self {
+        let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+        Self { open: Arc::default(), limit: limit.min(files - (files / RESERVED_SHARE).min(4096)) }
+    }
+
+    /// `None` if the node is full and every connection is busy.
+    pub fn admit(&self) -> Option<Place> {
+        let mut open = self.open.lock();
+        if open.by_id.len() >= self.limit {
+            let mut idle: Vec<_> = open.idle().collect();
+            idle.sort_unstable();
+            open.close(idle.into_iter().take(self.limit.div_ceil(EVICTED_SHARE)));
+        }
+        if open.by_id.len() >= self.limit {
+            return None;
+        }
+        let expires = AtomicU64::new((clock::instant() + FIRST_REQUEST_WITHIN).0);
+        let activity = Arc::new(Activity { busy: 0.into(), expires, closed: Notify::new() });
+        open.admitted += 1;
+        let id = open.admitted;
+        open.by_id.insert(id, Arc::clone(&activity));
+        Some(Place(Arc::new(Held { id, activity, open: Arc::clone(&self.open) })))
+    }
+
+    pub fn close_expired(&self, now: Instant) {
+        let mut open = self.open.lock();
+        let expired: Vec<_> = open.idle().filter(|&(expires, _)| expires <= now).collect();
+        open.close(expired);
+    }
+
+    pub fn count(&self) -> usize {
+        self.open.lock().by_id.len()
+    }
+}
+
+impl Open {
+    fn idle(&self) -> impl Iterator<Item = (Instant, u64)> {
+        let idle = self.by_id.iter().filter(|(_, activity)| activity.busy.load(Relaxed) == 0);
+        idle.map(|(&id, activity)| (Instant(activity.expires.load(Relaxed)), id))
+    }
+
+    fn close(&mut self, connections: impl IntoIterator<Item = (Instant, u64)>) {
+        for (_, id) in connections {
+            self.by_id.remove(&id).inspect(|activity| activity.closed.notify_one());
+        }
+    }
+}
+
+impl Place {
+    pub fn busy(&self) -> Busy {
+        self.0.activity.busy.fetch_add(1, Relaxed);
+        Busy(self.clone())
+    }
+
+    /// Ends once the connection has lost its place. One task at a time may wait for this.
+    pub async fn lost(&self) {
+        self.0.activity.closed.notified().await;
+    }
+}
+
+impl Drop for Busy {
+    fn drop(&mut self) {
+        let activity = &(self.0).0.activity;
+        activity.expires.store((clock::instant() + NEXT_REQUEST_WITHIN).0, Relaxed);
+        activity.busy.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Drop for Held {
+    fn drop(&mut self) {
+        self.open.lock().by_id.remove(&self.id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    fn is_lost(place: &Place) -> bool {
+        place.lost().now_or_never().is_some()
+    }
+
+    #[test]
+    fn a_full_node_gives_the_place_of_a_silent_connection_to_a_new_one() {
+        let connections = Connections::new(3);
+        let [watching, served, silent] = [(); 3].map(|()| connections.admit().unwrap());
+        let _watch = watching.busy();
+        drop(served.busy());
+        let newcomer = connections.admit().unwrap();
+        assert_eq!([&watching, &served, &silent].map(is_lost), [false, false, true]);
+
+        let _calls = (served.busy(), newcomer.busy());
+        assert!(connections.admit().is_none());
+    }
+
+    #[test]
+    fn only_connections_that_are_owed_nothing_expire() {
+        let connections = Connections::new(10);
+        let [watching, served, silent] = [(); 3].map(|()| connections.admit().unwrap());
+        let _watch = watching.busy();
+        drop(served.busy());
+        connections.close_expired(clock::instant() + FIRST_REQUEST_WITHIN);
+        assert_eq!([&served, &silent].map(is_lost), [false, true]);
+        connections.close_expired(clock::instant() + NEXT_REQUEST_WITHIN);
+        assert_eq!([&watching, &served].map(is_lost), [false, true]);
+    }
+}

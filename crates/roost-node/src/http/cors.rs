@@ -1,0 +1,56 @@
+//! Lets the pages of listed origins call the node, and refuses those of any other.
+//!
+//! A refusal is a 403, not just a missing header, since browsers send some writes and every
+//! WebSocket without asking first.
+
+use http::header::{
+    ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_ALLOW_ORIGIN,
+    ACCESS_CONTROL_EXPOSE_HEADERS, ACCESS_CONTROL_MAX_AGE, ACCESS_CONTROL_REQUEST_HEADERS,
+    ACCESS_CONTROL_REQUEST_METHOD, HOST, ORIGIN, VARY,
+};
+use http::request::Parts;
+use http::{HeaderValue, Method, StatusCode};
+
+use super::{Problem, Response, response};
+use crate::Handle;
+
+/// The request's origin, if it has one and that is allowed.
+pub fn check(node: &Handle, request: &Parts) -> Result<Option<HeaderValue>, Problem> {
+    let Some(value) = request.headers.get(ORIGIN) else { return Ok(None) };
+    let origin = value.to_str().unwrap_or_default();
+    let host = request.uri.authority().map(|authority| authority.as_str());
+    let host = host.or_else(|| request.headers.get(HOST)?.to_str().ok());
+    let is_ours = origin.split_once("://").is_some_and(|(_, theirs)| Some(theirs) == host);
+    let listed = &node.folder().settings.cors_origins;
+    // A page that one node served may turn to another.
+    let is_a_node = || node.folder().charter().addresses.iter().any(|node| node.url == origin);
+    if is_ours || listed.iter().any(|listed| listed == "*" || listed == origin) || is_a_node() {
+        return Ok(Some(value.clone()));
+    }
+    Err(Problem::new(403, "origin_refused", "the page's origin is not in cors_origins"))
+}
+
+/// The answer, if the request is a browser asking what it may send.
+pub fn preflight(request: &Parts) -> Option<Response> {
+    if request.method != Method::OPTIONS {
+        return None;
+    }
+    let method = request.headers.get(ACCESS_CONTROL_REQUEST_METHOD)?;
+    let mut answer = response("text/plain", "");
+    *answer.status_mut() = StatusCode::NO_CONTENT;
+    let headers = answer.headers_mut();
+    headers.insert(ACCESS_CONTROL_ALLOW_METHODS, method.clone());
+    if let Some(wanted) = request.headers.get(ACCESS_CONTROL_REQUEST_HEADERS) {
+        headers.insert(ACCESS_CONTROL_ALLOW_HEADERS, wanted.clone());
+    }
+    headers.insert(ACCESS_CONTROL_MAX_AGE, HeaderValue::from_static("7200"));
+    Some(answer)
+}
+
+pub fn allow(origin: HeaderValue, response: &mut Response) {
+    let exposed = HeaderValue::from_static("roost-owner, retry-after, server-timing");
+    let headers = response.headers_mut();
+    headers.insert(ACCESS_CONTROL_ALLOW_ORIGIN, origin);
+    headers.insert(ACCESS_CONTROL_EXPOSE_HEADERS, exposed);
+    headers.append(VARY, HeaderValue::from_static("origin"));
+}

@@ -1,0 +1,80 @@
+//! Serves the tenant's own routes, and lets their handlers call objects.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use http::StatusCode;
+use http_body_util::{Either, Full};
+use roost_core::ids::Version;
+use roost_core::request::{Outcome, Request};
+use roost_sdk::edge::{self, ObjectCall, Objects};
+use tokio::time::timeout;
+
+use super::routes::Exchange;
+use super::token::DEFAULT_TENANT;
+use super::upload::MAX_BODY_BYTES;
+use super::{Problem, Response, access, call};
+use crate::Handle;
+
+const ANSWERS_WITHIN: Duration = Duration::from_secs(30);
+
+pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
+    let node = exchange.node.clone();
+    let identity = access::identify(&node, &exchange.head)?.map(|grant| grant.identity);
+    identity.iter().try_for_each(|identity| access::charge(&node, identity))?;
+    let request = exchange.take_request(MAX_BODY_BYTES).await?;
+    let _busy = exchange.place.busy();
+    let share = node.shared().clients.handlers.take(1).ok_or_else(Problem::overloaded)?;
+
+    let tenant = identity.as_ref().map_or(DEFAULT_TENANT, |identity| &identity.tenant).into();
+    let objects = Arc::new(TenantObjects { node: node.clone(), tenant });
+    let handler = node.app().serve(request, identity.map(|it| it.caller.clone()), objects);
+    // The inner timeout frees the handler's memory. The outer one answers even if it blocks.
+    let handling = node.shared().tenant.runtime().spawn(async move {
+        let _share = share;
+        timeout(ANSWERS_WITHIN, handler).await
+    });
+    let Ok(Ok(Ok(response))) = timeout(ANSWERS_WITHIN, handling).await else {
+        let late = Problem::new(504, "handler_timeout", "the edge handler did not answer in time");
+        return Err(late.with_outcome(Outcome::Unknown));
+    };
+    Ok(response.map(|body| Either::Left(Full::new(body))))
+}
+
+struct TenantObjects {
+    node: Handle,
+    tenant: String,
+}
+
+impl TenantObjects {
+    fn request(&self, asked: ObjectCall) -> Result<Request, Problem> {
+        let ObjectCall { to, call, caller, idempotency_key, snapshot } = asked;
+        let object = call::object_key(&self.node, &self.tenant, &to.class, &to.id)?;
+        let read_only = call::is_read_only(&self.node, &to.class, &call.method)?;
+        call::authorize(&self.node, &object, &call, &caller)?;
+        let operation = call::operation(call, read_only, snapshot.then_some(Version(0)));
+        let key = call::idempotency_key(idempotency_key, None)?;
+        Ok(Request { object, operation, caller, key, birth_site: None })
+    }
+}
+
+impl Objects for TenantObjects {
+    fn call(&self, asked: ObjectCall) -> BoxFuture<'static, Result<Bytes, edge::Problem>> {
+        let (node, request) = (self.node.clone(), self.request(asked));
+        Box::pin(async move { Ok(call::send(&node, request?).await?.result?.0) })
+    }
+
+    fn mint_id(&self) -> String {
+        call::mint_id(&self.node)
+    }
+}
+
+impl From<Problem> for edge::Problem {
+    fn from(problem: Problem) -> Self {
+        let Problem { status, code, detail, retryable, outcome, .. } = problem;
+        let status = StatusCode::from_u16(status).expect("a three-digit status");
+        Self { retryable, outcome, ..Self::new(status, &code, detail) }
+    }
+}

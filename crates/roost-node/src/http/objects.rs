@@ -1,0 +1,213 @@
+//! Requests that name an object in their path.
+
+use std::borrow::Cow;
+use std::io::Write;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::header::ACCEPT;
+use http::{HeaderMap, HeaderName, HeaderValue, Method};
+use percent_encoding::percent_decode_str;
+use roost_core::ids::{ObjectKey, SiteId, Version};
+use roost_core::request::{Operation, Placement, Request};
+use roost_sdk::runtime::Call;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+
+use super::call::{self, Ended};
+use super::routes::Exchange;
+use super::token::Grant;
+use super::upload::MAX_BODY_BYTES;
+use super::{Problem, Response, access, events, response};
+use crate::Handle;
+
+pub const CALLS: &str = "/v1/objects/";
+pub const PLACEMENTS: &str = "/v1/placement/";
+pub const INSPECTIONS: &str = "/v1/admin/objects/";
+
+static KEY: HeaderName = HeaderName::from_static("idempotency-key");
+static SEQUENCE: HeaderName = HeaderName::from_static("idempotency-sequence");
+static READ: HeaderName = HeaderName::from_static("roost-read");
+static MIN_VERSION: HeaderName = HeaderName::from_static("roost-min-version");
+static BIRTH_SITE: HeaderName = HeaderName::from_static("roost-birth-site");
+static LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
+static OWNER: HeaderName = HeaderName::from_static("roost-owner");
+static SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");
+
+/// Calls or watches a method, or deletes the object.
+pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
+    let grant = exchange.admit()?;
+    let (object, method) = target(exchange, &grant, CALLS)?;
+    let Some(method) = method else {
+        exchange.require(Method::DELETE)?;
+        access::require_server(&grant.identity)?;
+        return send(exchange, &grant, object, Operation::Delete).await;
+    };
+    let read_only = call::is_read_only(&exchange.node, object.class(), &method)?;
+    let args = match exchange.head.method {
+        Method::POST => arguments(exchange.body(MAX_BODY_BYTES).await?)?,
+        Method::GET | Method::HEAD if read_only => match exchange.head.uri.query() {
+            Some(query) => {
+                exchange.node.app().arguments_from_query(object.class(), &method, query)?
+            }
+            None => NO_ARGUMENTS,
+        },
+        Method::GET | Method::HEAD => return Err(call::not_read_only()),
+        _ => return Err(Problem::new(405, "wrong_method", "a method is called by POST or GET")),
+    };
+    let call = Call { method, args };
+    call::authorize(&exchange.node, &object, &call, &grant.identity.caller)?;
+
+    let headers = &exchange.head.headers;
+    let min_version = Version(number(headers, &MIN_VERSION)?.unwrap_or(0));
+    if exchange.head.method == Method::GET && wants_events(headers) {
+        let after = number(headers, &LAST_EVENT_ID)?.max(min_version.0.checked_sub(1)).map(Version);
+        return Box::pin(events::watch(exchange, grant, object, call, after)).await;
+    }
+    let snapshot = call::wants_snapshot(text(headers, &READ)?)?.then_some(min_version);
+    send(exchange, &grant, object, call::operation(call, read_only, snapshot)).await
+}
+
+pub async fn place(exchange: &mut Exchange) -> Result<Response, Problem> {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Wish {
+        site: Option<String>,
+        pin: Option<bool>,
+        confine: Option<Vec<String>>,
+    }
+
+    let grant = exchange.admit()?;
+    access::require_server(&grant.identity)?;
+    let (object, None) = target(exchange, &grant, PLACEMENTS)? else {
+        return Err(Problem::not_found());
+    };
+    exchange.require(Method::PUT)?;
+    let Wish { site, pin, confine } = parse(&exchange.body(MAX_BODY_BYTES).await?)?;
+    let named = |name: String| site_named(&exchange.node, &name);
+    let site = site.map(named).transpose()?;
+    let confine = confine.map(|names| names.into_iter().map(named).collect()).transpose()?;
+    send(exchange, &grant, object, Operation::Place(Placement { site, pin, confine })).await
+}
+
+pub async fn inspect(exchange: &mut Exchange) -> Result<Response, Problem> {
+    let grant = exchange.admit()?;
+    access::require_admin(&grant.identity)?;
+    let (object, None) = target(exchange, &grant, INSPECTIONS)? else {
+        return Err(Problem::not_found());
+    };
+    exchange.require(Method::GET)?;
+    send(exchange, &grant, object, Operation::Inspect).await
+}
+
+/// Reads `CLASS/ID` or `CLASS/ID/METHOD` after `prefix`.
+fn target(
+    exchange: &Exchange,
+    grant: &Grant,
+    prefix: &str,
+) -> Result<(ObjectKey, Option<String>), Problem> {
+    fn decode(part: &str) -> Result<Cow<'_, str>, Problem> {
+        percent_decode_str(part).decode_utf8().map_err(|why| Problem::new(400, "bad_path", why))
+    }
+
+    let mut parts = exchange.head.uri.path()[prefix.len()..].split('/');
+    let [Some(class), Some(id), method, None] = std::array::from_fn(|_| parts.next()) else {
+        return Err(Problem::not_found());
+    };
+    let tenant = &grant.identity.tenant;
+    let object = call::object_key(&exchange.node, tenant, &decode(class)?, &decode(id)?)?;
+    Ok((object, method.map(decode).transpose()?.map(Cow::into_owned)))
+}
+
+pub const NO_ARGUMENTS: Bytes = Bytes::from_static(b"{}");
+
+/// Checks only that the body is JSON. What it means is for the method to say.
+fn arguments(body: Bytes) -> Result<Bytes, Problem> {
+    if content(&body).is_empty() {
+        return Ok(NO_ARGUMENTS);
+    }
+    Ok(body.slice_ref(parse::<&RawValue>(&body)?.get().as_bytes()))
+}
+
+/// Without the byte-order mark and the blanks that an editor may have saved with it.
+fn content(body: &[u8]) -> &[u8] {
+    body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body).trim_ascii()
+}
+
+pub fn parse<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Problem> {
+    serde_json::from_slice(content(body)).map_err(|why| match why.is_data() {
+        true => Problem::new(422, "bad_arguments", why),
+        false => Problem::new(400, "bad_json", why),
+    })
+}
+
+fn wants_events(headers: &HeaderMap) -> bool {
+    let accepts =
+        |value: &HeaderValue| value.to_str().is_ok_and(|it| it.contains("text/event-stream"));
+    headers.get_all(ACCEPT).iter().any(accepts)
+}
+
+fn text<'a>(headers: &'a HeaderMap, name: &HeaderName) -> Result<Option<&'a str>, Problem> {
+    let text = headers.get(name).map(|value| str::from_utf8(value.as_bytes())).transpose();
+    text.map_err(|_| Problem::new(400, "bad_header", format!("{name} is not UTF-8")))
+}
+
+fn number(headers: &HeaderMap, name: &HeaderName) -> Result<Option<u64>, Problem> {
+    let number = text(headers, name)?.map(str::parse).transpose();
+    number.map_err(|_| Problem::new(400, "bad_header", format!("{name} is not a whole number")))
+}
+
+fn site_named(node: &Handle, name: &str) -> Result<SiteId, Problem> {
+    let map = node.map();
+    let site = map.site_named(name).filter(|&site| !map.site(site).nodes.is_empty());
+    site.ok_or_else(|| Problem::new(422, "no_such_site", format!("there is no site {name:.64?}")))
+}
+
+async fn send(
+    exchange: &Exchange,
+    grant: &Grant,
+    object: ObjectKey,
+    operation: Operation,
+) -> Result<Response, Problem> {
+    let Exchange { node, head, .. } = exchange;
+    let key = text(&head.headers, &KEY)?.map(String::from);
+    let key = call::idempotency_key(key, number(&head.headers, &SEQUENCE)?)?;
+    let birth_site =
+        text(&head.headers, &BIRTH_SITE)?.map(|name| site_named(node, name)).transpose()?;
+    let (caller, wrote) = (grant.identity.caller.clone(), operation.writes());
+    let _busy = exchange.place.busy();
+    let ended = call::send(node, Request { object, operation, caller, key, birth_site }).await?;
+
+    let (timing, owner) = (server_timing(&ended), ended.owner);
+    let body = ended.result.and_then(|(result, version)| {
+        let mut body = Vec::with_capacity(result.len() + 48);
+        body.push(b'{');
+        call::write_success(&mut body, &result, version);
+        body.push(b'}');
+        call::hold(node, body, wrote)
+    });
+    let mut reply = body.map_or_else(Response::from, |body| response("application/json", body));
+    if let Some(Ok(owner)) = owner.map(|site| HeaderValue::from_str(&node.map().site(site).name)) {
+        reply.headers_mut().insert(&OWNER, owner);
+    }
+    reply.headers_mut().insert(&SERVER_TIMING, timing);
+    Ok(reply)
+}
+
+/// `route` is all that the owner does not account for: links, hops and retries.
+fn server_timing(Ended { timing, took, .. }: &Ended) -> HeaderValue {
+    let route = took.saturating_sub(timing.queue + timing.turn + timing.commit);
+    let parts: [(&str, Duration); 4] = [
+        ("route;dur=", route),
+        (", queue;dur=", timing.queue),
+        (", turn;dur=", timing.turn),
+        (", commit;dur=", timing.commit),
+    ];
+    let mut value = Vec::with_capacity(80);
+    for (name, span) in parts {
+        let micros = span.as_micros() as u64;
+        write!(value, "{name}{}.{:03}", micros / 1000, micros % 1000)
+            .expect("a vector takes any bytes");
+    }
+    HeaderValue::from_maybe_shared(Bytes::from(value)).expect("letters and digits")
+}

@@ -1,0 +1,64 @@
+//! Rate limits: each key may make so many requests a second, and a second's worth at once.
+
+use std::hash::Hash;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use roost_core::time::Instant;
+
+const BURST: Duration = Duration::from_secs(1);
+
+pub struct Rates<K> {
+    /// When each key will have paid for its requests so far. One in the past is as good as none.
+    paid_up_at: HashMap<K, Instant>,
+    prune_at_len: usize,
+}
+
+impl<K> Default for Rates<K> {
+    fn default() -> Self {
+        Self { paid_up_at: HashMap::default(), prune_at_len: 0 }
+    }
+}
+
+impl<K: Clone + Eq + Hash> Rates<K> {
+    pub fn admit(&mut self, key: &K, per_second: u32, now: Instant) -> bool {
+        let Some(cost) = Duration::from_secs(1).checked_div(per_second) else { return false };
+        if let Some(paid_up_at) = self.paid_up_at.get_mut(key) {
+            let then = now.max(*paid_up_at) + cost;
+            let admitted = then <= now + BURST;
+            if admitted {
+                *paid_up_at = then;
+            }
+            return admitted;
+        }
+        if self.paid_up_at.len() >= self.prune_at_len {
+            self.paid_up_at.retain(|_, paid_up_at| *paid_up_at > now);
+            self.prune_at_len = 1024.max(2 * self.paid_up_at.len());
+        }
+        self.paid_up_at.insert(key.clone(), now + cost);
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_greedy_caller_gets_its_rate_and_costs_others_nothing() {
+        let mut rates = Rates::default();
+        let at = |millis| Instant(0) + Duration::from_millis(millis);
+        assert_eq!((0..1000).filter(|_| rates.admit(&"greedy", 10, at(0))).count(), 10);
+        assert!(rates.admit(&"modest", 10, at(0)));
+        assert_eq!((1..=3000).filter(|&ms| rates.admit(&"greedy", 10, at(ms))).count(), 30);
+    }
+
+    #[test]
+    fn callers_who_have_gone_are_forgotten() {
+        let mut rates = Rates::default();
+        for caller in 0..100_000 {
+            assert!(rates.admit(&caller, 100, Instant(0) + Duration::from_millis(caller)));
+        }
+        assert!(rates.paid_up_at.len() <= 1024);
+    }
+}

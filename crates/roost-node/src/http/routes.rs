@@ -1,0 +1,152 @@
+//! Which request goes where, and what token it needs.
+
+use bytes::Bytes;
+use http::request::Parts;
+use http::{Method, Request};
+use hyper::body::Incoming;
+use serde_json::json as object;
+
+use super::connections::Place;
+use super::token::Grant;
+use super::upload::{MAX_BODY_BYTES, Upload};
+use super::{Problem, Response, access, call, cors, edge, json, objects, response, socket};
+use crate::driver::Event;
+use crate::link::Faults;
+use crate::{Handle, admin, clock, metrics};
+
+const MAX_ADMIN_BODY_BYTES: usize = 16 << 20;
+
+/// One request, and what is needed to answer it.
+pub struct Exchange {
+    pub node: Handle,
+    pub place: Place,
+    pub head: Parts,
+    upload: Upload,
+}
+
+impl Exchange {
+    pub async fn body(&mut self, max_bytes: usize) -> Result<Bytes, Problem> {
+        self.upload.read(max_bytes, &self.node.shared().clients.bytes).await
+    }
+
+    /// Takes the whole request, for a handler that knows nothing of connections.
+    pub async fn take_request(&mut self, max_bytes: usize) -> Result<Request<Bytes>, Problem> {
+        let body = self.body(max_bytes).await?;
+        let head = std::mem::replace(&mut self.head, Request::new(()).into_parts().0);
+        Ok(Request::from_parts(head, body))
+    }
+
+    /// Checks the token, and counts the request against its limits.
+    pub fn admit(&self) -> Result<Grant, Problem> {
+        let grant = access::require_token(&self.node, &self.head)?;
+        access::charge(&self.node, &grant.identity)?;
+        Ok(grant)
+    }
+
+    pub fn require(&self, method: Method) -> Result<(), Problem> {
+        let wrong = || Problem::new(405, "wrong_method", format!("this path takes {method}"));
+        let is_head_of_get = self.head.method == Method::HEAD && method == Method::GET;
+        (self.head.method == method || is_head_of_get).then_some(()).ok_or_else(wrong)
+    }
+}
+
+pub async fn respond(node: Handle, place: Place, request: Request<Incoming>) -> Response {
+    let (head, body) = request.into_parts();
+    let mut exchange = Exchange { node, place, head, upload: Upload::new(body) };
+    let response = match cors::check(&exchange.node, &exchange.head) {
+        Ok(origin) => {
+            let mut response = route(&mut exchange).await.unwrap_or_else(Response::from);
+            if let Some(origin) = origin {
+                cors::allow(origin, &mut response);
+            }
+            response
+        }
+        Err(refusal) => refusal.into(),
+    };
+    exchange.node.shared().metrics.count_response(response.status().as_u16());
+    response
+}
+
+async fn route(exchange: &mut Exchange) -> Result<Response, Problem> {
+    if let Some(answer) = cors::preflight(&exchange.head) {
+        Ok(answer)
+    } else if exchange.head.uri.path().starts_with(objects::CALLS) {
+        objects::call(exchange).await
+    } else {
+        // Boxed, so that the calls above do not carry the size of every rarer request.
+        Box::pin(route_others(exchange)).await
+    }
+}
+
+async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
+    let (node, uri) = (&exchange.node.clone(), exchange.head.uri.clone());
+    // A request without a body is whole, so the node owes it an answer.
+    let _busy = exchange.upload.is_over().then(|| exchange.place.busy());
+    match uri.path() {
+        "/healthz" if is_healthy(node) => Ok(response("text/plain", "ok\n")),
+        "/healthz" => Err(Problem::new(503, "not_confirmed", "not yet confirmed in every shard")),
+        "/metrics" => Ok(response("text/plain; version=0.0.4", metrics::render(node).await)),
+        "/v1/socket" => socket::open(exchange),
+        "/v1/ids" => {
+            exchange.admit().and_then(|_| exchange.require(Method::POST))?;
+            Ok(json(&object!({ "id": call::mint_id(node) })))
+        }
+        "/v1/openapi.json" => {
+            exchange.admit().and_then(|_| exchange.require(Method::GET))?;
+            Ok(json(&node.app().openapi()))
+        }
+        "/v1/cluster" => {
+            exchange.admit()?;
+            administer(exchange, 0).await
+        }
+        // The page holds no data, and a joining node shows a token of another kind.
+        "/v1/admin/join" => administer(exchange, MAX_BODY_BYTES).await,
+        path if path == "/console" || path.starts_with("/console/") => {
+            administer(exchange, 0).await
+        }
+        path if path.starts_with(objects::PLACEMENTS) => objects::place(exchange).await,
+        path if path.starts_with(objects::INSPECTIONS) => objects::inspect(exchange).await,
+        path if path.starts_with("/v1/admin/") => {
+            access::require_admin(&access::require_token(node, &exchange.head)?.identity)?;
+            match path {
+                "/v1/admin/faults" => set_faults(exchange).await,
+                _ => administer(exchange, MAX_ADMIN_BODY_BYTES).await,
+            }
+        }
+        path if path.starts_with("/v1/") => Err(Problem::not_found()),
+        _ => edge::serve(exchange).await,
+    }
+}
+
+pub fn is_healthy(node: &Handle) -> bool {
+    let core = node.shared().core.lock();
+    core.shards().readable().next().is_some()
+}
+
+async fn administer(exchange: &mut Exchange, max_bytes: usize) -> Result<Response, Problem> {
+    let request = exchange.take_request(max_bytes).await?;
+    let busy = exchange.place.busy();
+    let response = admin::serve(exchange.node.clone(), request).await?;
+    Ok(super::reply::keep_until_sent(response, busy))
+}
+
+/// The driver takes up the change before it next sends anything.
+async fn set_faults(exchange: &mut Exchange) -> Result<Response, Problem> {
+    let node = exchange.node.clone();
+    if !node.is_open() {
+        return Err(Problem::not_found());
+    }
+    exchange.require(Method::PUT)?;
+    let change: Faults = objects::parse(&exchange.body(MAX_BODY_BYTES).await?)?;
+    change.check(&node.map()).map_err(|why| Problem::new(422, "bad_faults", why))?;
+    let in_force = {
+        let mut in_force = node.shared().faults.lock();
+        in_force.change(change, clock::wall());
+        in_force.clone()
+    };
+    node.shared().inbox.push(Event::Faults);
+    in_force
+        .save(&node.folder().faults_path())
+        .map_err(|why| Problem::new(500, "not_saved", why))?;
+    Ok(json(&in_force.faults))
+}

@@ -1,0 +1,125 @@
+//! Accepts clients' connections and speaks HTTP/1.1 or HTTP/2 on each, with TLS or without.
+
+use std::convert::Infallible;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use hyper_util::server::conn::auto;
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use rustix::net::sockopt::set_tcp_user_timeout;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::budget::Budget;
+use super::connections::Place;
+use super::routes;
+use crate::{Handle, clock, net};
+
+const MAX_HEAD_BYTES: usize = 64 << 10;
+const STREAMS_PER_CONNECTION: u32 = 16_384;
+/// What one HTTP/2 connection may have sent and the node not yet read.
+const WINDOW_BYTES: u32 = 4 << 20;
+/// The kernel drops a client that takes none of what is sent to it for this long.
+const STALL_TIMEOUT_MS: u32 = 30_000;
+const SWEEP_EVERY: Duration = Duration::from_secs(5);
+/// How long a stopping node gives the requests that it has accepted.
+const FINISH_WITHIN: Duration = Duration::from_secs(2);
+
+/// Serves until `stop`, and then until its requests are answered.
+pub async fn serve(node: &Handle, listener: TcpListener, stop: impl Future<Output = ()>) {
+    let clients = &node.shared().clients;
+    let (protocols, graceful) = (Arc::new(protocols(&clients.streams)), GracefulShutdown::new());
+    let (mut stop, mut sweeps) = (pin!(stop), interval(SWEEP_EVERY));
+    sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            socket = net::accept(&listener) => {
+                if let Some(place) = clients.connections.admit() {
+                    let (node, protocols) = (node.clone(), Arc::clone(&protocols));
+                    let client = Client { node, protocols, place, stopping: graceful.watcher() };
+                    tokio::spawn(client.serve(socket));
+                }
+            }
+            _ = sweeps.tick() => clients.connections.close_expired(clock::instant()),
+            () = &mut stop => break,
+        }
+    }
+    drop(listener);
+    clients.stopping.send_replace(true);
+    let finished = async {
+        graceful.shutdown().await;
+        // WebSockets have left hyper's hands, and end by themselves.
+        clients.stopping.closed().await;
+    };
+    let _ = timeout(FINISH_WITHIN, finished).await;
+}
+
+fn protocols(streams: &Budget) -> auto::Builder<Streams> {
+    let mut protocols = auto::Builder::new(Streams(streams.clone()));
+    protocols.http1().max_buf_size(MAX_HEAD_BYTES).header_read_timeout(None).writev(false);
+    protocols
+        .http2()
+        .max_concurrent_streams(STREAMS_PER_CONNECTION)
+        .max_pending_accept_reset_streams(STREAMS_PER_CONNECTION as usize)
+        .max_header_list_size(MAX_HEAD_BYTES as u32)
+        .initial_connection_window_size(WINDOW_BYTES);
+    protocols
+}
+
+/// Runs each HTTP/2 stream as a task. Past the budget a stream is dropped, which resets it.
+#[derive(Clone)]
+struct Streams(Budget);
+
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Streams {
+    fn execute(&self, stream: F) {
+        if let Some(share) = self.0.take(1) {
+            tokio::spawn(stream.map(|()| drop(share)));
+        }
+    }
+}
+
+struct Client {
+    node: Handle,
+    protocols: Arc<auto::Builder<Streams>>,
+    place: Place,
+    stopping: Watcher,
+}
+
+impl Client {
+    async fn serve(self, socket: TcpStream) {
+        let place = self.place.clone();
+        let conversation = async {
+            socket.set_nodelay(true)?;
+            set_tcp_user_timeout(&socket, STALL_TIMEOUT_MS)?;
+            match self.node.folder().tls().https.clone() {
+                // Boxed, or every plain connection would carry the size of a TLS one.
+                Some(tls) => Box::pin(self.speak_securely(tls.into(), socket)).await?,
+                None => self.speak(socket).await,
+            }
+            std::io::Result::Ok(())
+        };
+        // A client's broken connection is its own affair.
+        tokio::select! { biased; _ = conversation => {}, () = place.lost() => {} }
+    }
+
+    async fn speak_securely(self, tls: TlsAcceptor, socket: TcpStream) -> std::io::Result<()> {
+        self.speak(tls.accept(socket).await?).await;
+        Ok(())
+    }
+
+    async fn speak(self, io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
+        let Self { node, protocols, place, stopping } = self;
+        let service = service_fn(move |request| {
+            routes::respond(node.clone(), place.clone(), request).map(Ok::<_, Infallible>)
+        });
+        let _ = stopping
+            .watch(protocols.serve_connection_with_upgrades(TokioIo::new(io), service))
+            .await;
+    }
+}

@@ -1,0 +1,306 @@
+//! One WebSocket that carries many calls and watches.
+//!
+//! Nothing is read while the client is not taking what was written, and a watch is asked for its
+//! next update only when that can be sent. So a slow client costs a bounded amount of memory.
+
+use std::io::Write;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use futures_util::future::BoxFuture;
+use futures_util::stream::{self, AbortHandle, BoxStream, FuturesUnordered, SelectAll};
+use futures_util::{FutureExt, SinkExt, StreamExt};
+use http::Request;
+use hyper::upgrade::{OnUpgrade, Upgraded};
+use hyper_util::rt::TokioIo;
+use roost_core::ids::{ObjectKey, Version};
+use roost_core::request;
+use roost_sdk::runtime::Call;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
+use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
+use tokio_tungstenite::tungstenite::{self, Message};
+
+use super::call::{self, Ended};
+use super::connections::Place;
+use super::routes::Exchange;
+use super::token::Grant;
+use super::upload::MAX_BODY_BYTES;
+use super::watching::{Update, Watching};
+use super::{Problem, Response, access, events, objects, response};
+use crate::{Handle, clock};
+
+const CALLS_AT_ONCE: usize = 16_384;
+/// How many frames are handled between two writes, at most.
+const FRAMES_PER_WRITE: usize = 128;
+
+pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
+    let grant = exchange.admit()?;
+    let request = Request::from_parts(exchange.head.clone(), ());
+    let accepted = create_response_with_body(&request, || response("text/plain", "").into_body());
+    let accepted = accepted.map_err(|why| Problem::new(400, "not_a_websocket", why))?;
+    let upgrade = exchange.head.extensions.remove::<OnUpgrade>();
+    let upgrade =
+        upgrade.ok_or_else(|| Problem::new(400, "not_a_websocket", "it needs HTTP/1.1"))?;
+    let (node, place) = (exchange.node.clone(), exchange.place.clone());
+    tokio::spawn(async move {
+        let config = WebSocketConfig::default()
+            .read_buffer_size(4 << 10)
+            .write_buffer_size(16 << 10)
+            .max_frame_size(Some(MAX_BODY_BYTES))
+            .max_message_size(Some(MAX_BODY_BYTES));
+        let io = TokioIo::new(upgrade.await.ok()?);
+        let socket = WebSocketStream::from_raw_socket(io, Role::Server, Some(config)).await;
+        let session = Session {
+            node,
+            grant,
+            place: place.clone(),
+            calls: FuturesUnordered::new(),
+            updates: SelectAll::new(),
+            watches: HashMap::default(),
+        };
+        tokio::select! { biased; ended = session.run(socket) => ended.ok(), () = place.lost() => None }
+    });
+    Ok(accepted)
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Command<'a> {
+    id: u64,
+    op: Op,
+    #[serde(default)]
+    class: String,
+    #[serde(default)]
+    object: String,
+    #[serde(default)]
+    method: String,
+    #[serde(borrow)]
+    args: Option<&'a RawValue>,
+    key: Option<String>,
+    sequence: Option<u64>,
+    read: Option<String>,
+    #[serde(default)]
+    min_version: Version,
+    after: Option<Version>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Op {
+    Call,
+    Watch,
+    Cancel,
+}
+
+struct Session {
+    node: Handle,
+    grant: Grant,
+    place: Place,
+    /// Each gives the frame that answers it.
+    calls: FuturesUnordered<BoxFuture<'static, Bytes>>,
+    updates: SelectAll<BoxStream<'static, WatchFrame>>,
+    watches: HashMap<u64, AbortHandle>,
+}
+
+enum WatchFrame {
+    Update(Bytes),
+    /// The watch with this id could not start.
+    Failed(u64, Problem),
+}
+
+type Socket = WebSocketStream<TokioIo<Upgraded>>;
+
+impl Session {
+    async fn run(mut self, mut socket: Socket) -> tungstenite::Result<()> {
+        let mut stopping = self.node.shared().clients.stopping.subscribe();
+        let mut keepalives = events::keepalives();
+        loop {
+            let first = tokio::select! {
+                biased;
+                _ = stopping.wait_for(|&stopping| stopping) => None,
+                _ = keepalives.tick() => self.check_token().ok().map(|()| Message::Ping(Bytes::new())),
+                next = self.next_to_send(&mut socket) => next,
+            };
+            if !self.send_batch(&mut socket, first).await? {
+                break;
+            }
+        }
+        while let Some(answer) = self.calls.next().await {
+            socket.send(text(answer)).await?;
+        }
+        socket.close(None).await
+    }
+
+    /// Sends `next` and whatever else is ready in one write. Returns whether the session goes on.
+    async fn send_batch(
+        &mut self,
+        socket: &mut Socket,
+        mut next: Option<Message>,
+    ) -> tungstenite::Result<bool> {
+        for sent in 1.. {
+            let Some(message) = next else { return Ok(false) };
+            socket.feed(message).await?;
+            let more = (sent < FRAMES_PER_WRITE).then(|| self.next_to_send(socket).now_or_never());
+            let Some(more) = more.flatten() else { break };
+            next = more;
+        }
+        socket.flush().await.map(|()| true)
+    }
+
+    /// Takes the client's commands until there is something to send. `None` ends the session.
+    async fn next_to_send(&mut self, socket: &mut Socket) -> Option<Message> {
+        loop {
+            tokio::select! {
+                biased;
+                Some(answer) = self.calls.next() => return Some(text(answer)),
+                message = socket.next() => match message?.ok()? {
+                    message @ (Message::Text(_) | Message::Binary(_)) => {
+                        if let Err((id, problem)) = self.on_frame(&message.into_data()) {
+                            return Some(self.error(id, &problem));
+                        }
+                    }
+                    Message::Close(_) => return None,
+                    Message::Ping(_) | Message::Pong(_) | Message::Frame(_) => {}
+                },
+                Some(frame) = self.updates.next() => return match frame {
+                    WatchFrame::Update(update) => self.check_token().ok().map(|()| text(update)),
+                    WatchFrame::Failed(id, problem) => {
+                        self.watches.remove(&id);
+                        Some(self.error(Some(id), &problem))
+                    }
+                },
+            }
+        }
+    }
+
+    fn check_token(&self) -> Result<(), Problem> {
+        self.grant.check(&self.node.folder().charter(), clock::wall())
+    }
+
+    fn error(&self, id: Option<u64>, problem: &Problem) -> Message {
+        self.node.shared().metrics.count_response(problem.status);
+        text(error_frame(id, problem))
+    }
+
+    fn on_frame(&mut self, frame: &[u8]) -> Result<(), (Option<u64>, Problem)> {
+        #[derive(Deserialize)]
+        struct OnlyId {
+            id: u64,
+        }
+
+        let command: Command<'_> = objects::parse(frame)
+            .map_err(|problem| (objects::parse(frame).ok().map(|OnlyId { id }| id), problem))?;
+        let id = command.id;
+        let done = match command.op {
+            Op::Call => self.call(command),
+            Op::Watch => self.watch(command),
+            Op::Cancel => {
+                self.watches.remove(&id).inspect(AbortHandle::abort);
+                Ok(())
+            }
+        };
+        done.map_err(|problem| (Some(id), problem))
+    }
+
+    /// Makes the checks of an HTTP request, and says whether the method is read-only.
+    fn admit(&self, command: &mut Command<'_>) -> Result<(ObjectKey, Call, bool), Problem> {
+        let (node, identity) = (&self.node, &self.grant.identity);
+        self.check_token()?;
+        access::charge(node, identity)?;
+        let object = call::object_key(node, &identity.tenant, &command.class, &command.object)?;
+        let read_only = call::is_read_only(node, &command.class, &command.method)?;
+        let args = match command.args {
+            Some(args) => call::hold(node, args.get().into(), false)?,
+            None => objects::NO_ARGUMENTS,
+        };
+        let call = Call { method: std::mem::take(&mut command.method), args };
+        call::authorize(node, &object, &call, &identity.caller)?;
+        Ok((object, call, read_only))
+    }
+
+    fn call(&mut self, mut command: Command<'_>) -> Result<(), Problem> {
+        let (object, call, read_only) = self.admit(&mut command)?;
+        if command.read.is_some() && !read_only {
+            return Err(call::not_read_only());
+        }
+        if self.calls.len() >= CALLS_AT_ONCE {
+            return Err(Problem::overloaded());
+        }
+        let snapshot =
+            call::wants_snapshot(command.read.as_deref())?.then_some(command.min_version);
+        let request = request::Request {
+            object,
+            operation: call::operation(call, read_only, snapshot),
+            caller: self.grant.identity.caller.clone(),
+            key: call::idempotency_key(command.key, command.sequence)?,
+            birth_site: None,
+        };
+        let (node, id, busy) = (self.node.clone(), command.id, self.place.busy());
+        self.calls.push(Box::pin(async move {
+            let _busy = busy;
+            let ended = call::send(&node, request).await;
+            let frame = ended.and_then(|ended| answer_frame(&node, id, ended, !read_only));
+            let status = frame.as_ref().map_or_else(|problem| problem.status, |_| 200);
+            node.shared().metrics.count_response(status);
+            frame.unwrap_or_else(|problem| error_frame(Some(id), &problem))
+        }));
+        Ok(())
+    }
+
+    fn watch(&mut self, mut command: Command<'_>) -> Result<(), Problem> {
+        let (object, call, read_only) = self.admit(&mut command)?;
+        if !read_only {
+            return Err(call::not_read_only());
+        }
+        let Command { id, after, .. } = command;
+        let (node, grant, busy) = (self.node.clone(), self.grant.clone(), self.place.busy());
+        let start = async move { Watching::start(&node, &grant, object, call, after).await };
+        let frames = start.map(move |started| match started {
+            Ok(watching) => {
+                stream::unfold((watching, busy), move |(mut watching, busy)| async move {
+                    let update = watching.next().await;
+                    Some((WatchFrame::Update(update_frame(id, &update)), (watching, busy)))
+                })
+                .boxed()
+            }
+            Err(problem) => stream::iter([WatchFrame::Failed(id, problem)]).boxed(),
+        });
+        let (frames, cancel) = stream::abortable(frames.flatten_stream());
+        // An id that is used again names the newer watch.
+        self.watches.insert(id, cancel).inspect(AbortHandle::abort);
+        self.updates.push(frames.boxed());
+        Ok(())
+    }
+}
+
+fn text(frame: Bytes) -> Message {
+    Message::Text(frame.try_into().expect("JSON is UTF-8"))
+}
+
+fn answer_frame(node: &Handle, id: u64, ended: Ended, wrote: bool) -> Result<Bytes, Problem> {
+    let (result, version) = ended.result?;
+    let mut frame = Vec::with_capacity(result.len() + 96);
+    write!(frame, "{{\"id\":{id},").expect("a vector takes any bytes");
+    call::write_success(&mut frame, &result, version);
+    if let Some(owner) = ended.owner {
+        frame.extend_from_slice(b",\"owner\":");
+        serde_json::to_writer(&mut frame, &node.map().site(owner).name).expect("it is a string");
+    }
+    frame.push(b'}');
+    call::hold(node, frame, wrote)
+}
+
+fn update_frame(id: u64, update: &Update) -> Bytes {
+    match &update.members {
+        Ok(members) => [format!("{{\"id\":{id},").as_bytes(), members, b"}"].concat().into(),
+        Err(problem) => error_frame(Some(id), problem),
+    }
+}
+
+fn error_frame(id: Option<u64>, problem: &Problem) -> Bytes {
+    let id = id.map_or("null".into(), |id| id.to_string());
+    format!("{{\"id\":{id},\"error\":{}}}", problem.to_json()).into()
+}

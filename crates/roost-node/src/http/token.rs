@@ -1,0 +1,160 @@
+//! Checks tokens: JWTs that name, by `kid`, one of the charter's public keys.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use jsonwebtoken::jwk::{AlgorithmParameters, EllipticCurve, Jwk};
+use jsonwebtoken::{Algorithm, DecodingKey, Validation};
+use roost_core::time::Timestamp;
+use roost_sdk::runtime::Caller;
+use serde::Deserialize;
+
+use super::Problem;
+use crate::config::{Charter, TokenKey};
+
+pub const DEFAULT_TENANT: &str = "default";
+const MAX_TOKEN_BYTES: usize = 8 << 10;
+const MAX_SUBJECT_BYTES: usize = 256;
+/// A signature costs more than the rest of a request, so this many bytes of tokens are remembered.
+const REMEMBERED_BYTES: usize = 16 << 20;
+
+/// Who a request comes from.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct Identity {
+    pub tenant: String,
+    pub caller: Caller,
+    pub is_admin: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Grant {
+    pub identity: Arc<Identity>,
+    pub expires: Timestamp,
+    /// The id of the key that vouches for it, unless tokens are off.
+    key: Option<Arc<str>>,
+}
+
+#[derive(Deserialize)]
+struct Claims {
+    sub: String,
+    exp: u64,
+    tenant: Option<String>,
+    #[serde(default)]
+    role: Role,
+}
+
+#[derive(Default, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Role {
+    Admin,
+    Server,
+    #[default]
+    User,
+}
+
+impl Grant {
+    /// Every caller's, where tokens are off.
+    pub fn open() -> Self {
+        let (tenant, caller) = (DEFAULT_TENANT.into(), Caller::Server(String::new()));
+        let identity = Arc::new(Identity { tenant, caller, is_admin: true });
+        Self { identity, expires: Timestamp(u64::MAX), key: None }
+    }
+
+    /// Whether the token is still good, which a long-lived connection asks again and again.
+    pub fn check(&self, charter: &Charter, now: Timestamp) -> Result<(), Problem> {
+        let Some(key) = &self.key else { return Ok(()) };
+        if now >= self.expires {
+            Err(Problem::new(401, "token_expired", "the token has expired"))
+        } else if !charter.token_keys.iter().any(|known| *known.id == **key) {
+            Err(bad_token("its key has been withdrawn"))
+        } else if !charter.tenants.contains_key(&self.identity.tenant) {
+            Err(Problem::new(403, "no_such_tenant", "the token's tenant does not exist"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Tokens {
+    /// Tokens whose signatures were good under the charter with this many amendments.
+    verified: HashMap<Box<str>, Grant>,
+    amendments: usize,
+    bytes: usize,
+}
+
+impl Tokens {
+    pub fn grant(
+        &mut self,
+        charter: &Charter,
+        token: &str,
+        now: Timestamp,
+    ) -> Result<Grant, Problem> {
+        let amendments = charter.edition().amendments;
+        if amendments != self.amendments || self.bytes > REMEMBERED_BYTES {
+            *self = Self { amendments, ..Self::default() };
+        }
+        let grant = match self.verified.get(token) {
+            Some(grant) => grant.clone(),
+            None => {
+                let grant = verify(charter, token)?;
+                self.verified.insert(token.into(), grant.clone());
+                self.bytes += token.len();
+                grant
+            }
+        };
+        grant.check(charter, now)?;
+        Ok(grant)
+    }
+}
+
+fn verify(charter: &Charter, token: &str) -> Result<Grant, Problem> {
+    if token.len() > MAX_TOKEN_BYTES {
+        return Err(bad_token("it is too long"));
+    }
+    let header = jsonwebtoken::decode_header(token).map_err(|_| bad_token("it is not a JWT"))?;
+    let key = charter.token_keys.iter().find(|key| Some(&key.id) == header.kid.as_ref());
+    let key = key.ok_or_else(|| bad_token("its `kid` names no key of this cluster"))?;
+    let (public_key, algorithm) = public_key(key).map_err(bad_token)?;
+    let mut validation = Validation::new(algorithm);
+    // Expiry is checked on every use. A key is registered for Roost alone, so any audience will do.
+    (validation.validate_exp, validation.validate_aud, validation.validate_nbf) =
+        (false, false, true);
+    let claims = jsonwebtoken::decode::<Claims>(token, &public_key, &validation);
+    let Claims { sub, exp, tenant, role } = claims.map_err(bad_token)?.claims;
+    if !(1..=MAX_SUBJECT_BYTES).contains(&sub.len()) {
+        return Err(bad_token(format!("`sub` has 1 to {MAX_SUBJECT_BYTES} bytes")));
+    }
+    let tenant = tenant.or(key.tenant.clone()).unwrap_or_else(|| DEFAULT_TENANT.into());
+    if key.tenant.as_ref().is_some_and(|own| *own != tenant || role == Role::Admin) {
+        return Err(Problem::new(
+            403,
+            "wrong_tenant",
+            "the token's key cannot grant what it claims",
+        ));
+    }
+    let caller = if role == Role::User { Caller::User(sub) } else { Caller::Server(sub) };
+    Ok(Grant {
+        identity: Arc::new(Identity { tenant, caller, is_admin: role == Role::Admin }),
+        expires: Timestamp(exp.saturating_mul(1000)),
+        key: Some(key.id.as_str().into()),
+    })
+}
+
+/// The key decides the algorithm. A token's own header never does.
+fn public_key(key: &TokenKey) -> anyhow::Result<(DecodingKey, Algorithm)> {
+    let jwk = Jwk::deserialize(&key.jwk)?;
+    let algorithm = match &jwk.algorithm {
+        AlgorithmParameters::OctetKeyPair(_) => Algorithm::EdDSA,
+        AlgorithmParameters::EllipticCurve(key) if key.curve == EllipticCurve::P256 => {
+            Algorithm::ES256
+        }
+        AlgorithmParameters::RSA(_) => Algorithm::RS256,
+        _ => anyhow::bail!("its key is not for EdDSA, ES256 or RS256"),
+    };
+    Ok((DecodingKey::from_jwk(&jwk)?, algorithm))
+}
+
+fn bad_token(why: impl std::fmt::Display) -> Problem {
+    Problem::new(401, "bad_token", format!("the token is refused: {why}"))
+}

@@ -1,0 +1,75 @@
+//! Reads a request's body, within limits of size, time and the node's memory.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::{Body, Incoming};
+use tokio::time::timeout;
+
+use super::Problem;
+use super::budget::{Budget, SMALL_BODY_BYTES};
+
+pub const MAX_BODY_BYTES: usize = 2 << 20;
+const ARRIVES_WITHIN: Duration = Duration::from_secs(30);
+const DISCARDED_WITHIN: Duration = Duration::from_secs(5);
+
+/// `None` once there is nothing more to read.
+pub struct Upload(Option<Incoming>);
+
+impl Upload {
+    pub fn new(body: Incoming) -> Self {
+        Self((!body.is_end_stream()).then_some(body))
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.0.is_none()
+    }
+
+    pub async fn read(&mut self, max_bytes: usize, memory: &Budget) -> Result<Bytes, Problem> {
+        let Some(body) = &mut self.0 else { return Ok(Bytes::new()) };
+        let read = timeout(ARRIVES_WITHIN, collect(body, max_bytes, memory)).await;
+        let bytes =
+            read.map_err(|_| Problem::new(408, "slow_body", "the body did not arrive"))??;
+        self.0 = None;
+        Ok(bytes)
+    }
+}
+
+async fn collect(body: &mut Incoming, max_bytes: usize, memory: &Budget) -> Result<Bytes, Problem> {
+    let too_large =
+        || Problem::new(413, "too_large", format!("a body has at most {max_bytes} bytes"));
+    if body.size_hint().lower() > max_bytes as u64 {
+        return Err(too_large());
+    }
+    // Memory is counted as it arrives, so promising a large body reserves nothing.
+    let (mut bytes, mut share) = (Vec::new(), None);
+    while !body.is_end_stream()
+        && let Some(frame) = body.frame().await
+    {
+        let frame = frame.map_err(|why| Problem::new(400, "bad_body", why))?;
+        let Some(chunk) = frame.data_ref() else { continue };
+        if bytes.len() + chunk.len() > max_bytes {
+            return Err(too_large());
+        }
+        if bytes.len() + chunk.len() > SMALL_BODY_BYTES {
+            let more = memory.take(chunk.len()).ok_or_else(Problem::overloaded)?;
+            share.get_or_insert_with(|| memory.overdraw(0)).merge(more);
+        }
+        bytes.extend_from_slice(chunk);
+    }
+    Ok(match share {
+        Some(share) => share.cover(bytes),
+        None => bytes.into(),
+    })
+}
+
+impl Drop for Upload {
+    /// Closing a socket with unread bytes resets it, and the client would never see its refusal.
+    fn drop(&mut self) {
+        if let Some(mut body) = self.0.take() {
+            let discard = async move { while let Some(Ok(_)) = body.frame().await {} };
+            tokio::spawn(timeout(DISCARDED_WITHIN, discard));
+        }
+    }
+}

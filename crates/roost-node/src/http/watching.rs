@@ -1,0 +1,75 @@
+//! One client's watch, whether it is sent as events or over a WebSocket.
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_core::ids::{ObjectKey, Version};
+use roost_core::io::Watch;
+use roost_core::request::{self, Answer};
+use roost_sdk::runtime::{Call, Caller};
+
+use super::access::WatchPermit;
+use super::token::Grant;
+use super::{Problem, call};
+use crate::Handle;
+use crate::watch::Watcher;
+
+const STARTS_WITHIN: Duration = Duration::from_millis(4500);
+
+/// What a watched method answered at one version, encoded once for all its watchers.
+pub struct Update {
+    pub version: Version,
+    /// The members of a success body, without its braces.
+    pub(super) members: Result<Vec<u8>, Problem>,
+    /// Made by the first watcher that needs it.
+    pub(super) event: OnceLock<Bytes>,
+}
+
+impl Update {
+    pub fn new(answer: Answer) -> Self {
+        let version = answer.version;
+        let members = Problem::check_answer(answer).map(|(result, version)| {
+            let mut members = Vec::with_capacity(result.len() + 48);
+            call::write_success(&mut members, &result, version);
+            members
+        });
+        Self { version, members, event: OnceLock::new() }
+    }
+}
+
+pub struct Watching {
+    watcher: Watcher,
+    /// The highest version that the client has.
+    seen: Option<Version>,
+    _permit: WatchPermit,
+}
+
+impl Watching {
+    /// Waits for the object's first answer, so that a watch which can never work fails as a call
+    /// would. A refusal is no such failure: a later version may be answered.
+    pub async fn start(
+        node: &Handle,
+        grant: &Grant,
+        object: ObjectKey,
+        call: Call,
+        seen: Option<Version>,
+    ) -> Result<Self, Problem> {
+        let permit = WatchPermit::take(node, &grant.identity)?;
+        // The caller has been authorised, and a read-only method never sees who it was.
+        let caller = Caller::Server(String::new());
+        let mut watcher = Watcher::new(node, Watch { object, call, caller });
+        let first = tokio::time::timeout(STARTS_WITHIN, watcher.next(None)).await;
+        match &first.map_err(|_| request::Problem::Unavailable)?.members {
+            Err(problem) if problem.status != 409 => Err(problem.clone()),
+            _ => Ok(Self { watcher, seen, _permit: permit }),
+        }
+    }
+
+    /// Loses nothing if it is cancelled.
+    pub async fn next(&mut self) -> Arc<Update> {
+        let update = self.watcher.next(self.seen).await;
+        self.seen = Some(update.version);
+        update
+    }
+}

@@ -1,0 +1,133 @@
+//! Emulated distance and faults. Outside `roost dev` and a test bed there is neither.
+
+use std::path::Path as FilePath;
+use std::time::{Duration, UNIX_EPOCH};
+use std::{fs, io};
+
+use anyhow::Context;
+use roost_core::cluster::ClusterMap;
+use roost_core::ids::NodeId;
+use roost_core::time::Timestamp;
+use serde::{Deserialize, Serialize};
+
+const MAX_SLOW_RTT_MS: f64 = 60_000.0;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Faults {
+    pub partition: Option<Partition>,
+    pub slow: Option<Slow>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Partition {
+    pub from: Vec<String>,
+    pub to: Vec<String>,
+    #[serde(default)]
+    pub one_way: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Slow {
+    pub links: Vec<(String, String)>,
+    #[serde(default = "Slow::default_rtt_ms")]
+    pub rtt_ms: f64,
+}
+
+impl Slow {
+    fn default_rtt_ms() -> f64 {
+        200.0
+    }
+}
+
+/// What is emulated between this node and one peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Path {
+    pub rtt: Duration,
+    pub loses_sent: bool,
+    pub loses_received: bool,
+}
+
+impl Faults {
+    pub fn check(&self, map: &ClusterMap) -> Result<(), String> {
+        let cut = self.partition.iter().flat_map(|cut| cut.from.iter().chain(&cut.to));
+        let slow = self.slow.iter().flat_map(|slow| &slow.links).flat_map(|(a, b)| [a, b]);
+        if let Some(name) = cut.chain(slow).find(|name| map.site_named(name).is_none()) {
+            return Err(format!("there is no site named {name:?}"));
+        }
+        if self.slow.as_ref().is_some_and(|slow| !(0.0..=MAX_SLOW_RTT_MS).contains(&slow.rtt_ms)) {
+            return Err(format!("rtt_ms must be from 0 to {MAX_SLOW_RTT_MS}"));
+        }
+        Ok(())
+    }
+
+    pub fn path(&self, map: &ClusterMap, me: NodeId, peer: NodeId) -> Path {
+        let Some(peer) = map.nodes.get(peer.0 as usize) else { return Path::default() };
+        let my_site = map.node(me).site;
+        let (here, there) = (&map.site(my_site).name, &map.site(peer.site).name);
+        let is_this =
+            |(a, b): &(String, String)| (a, b) == (here, there) || (b, a) == (here, there);
+        let slow = self.slow.as_ref().filter(|slow| slow.links.iter().any(is_this));
+        let slow_rtt = slow.and_then(|slow| Duration::try_from_secs_f64(slow.rtt_ms / 1e3).ok());
+        let cuts = |from, to| self.partition.as_ref().is_some_and(|cut| cut.cuts(from, to));
+        Path {
+            rtt: map.rtt(my_site, peer.site).max(slow_rtt.unwrap_or_default()),
+            loses_sent: cuts(here, there),
+            loses_received: cuts(there, here),
+        }
+    }
+}
+
+impl Partition {
+    fn cuts(&self, sender: &String, receiver: &String) -> bool {
+        let leads = |a, b| self.from.contains(a) && self.to.contains(b);
+        sender != receiver && (leads(sender, receiver) || !self.one_way && leads(receiver, sender))
+    }
+}
+
+/// The faults in force on one node. Peers exchange these as they connect, so that a node which was
+/// down for a change has it before its first message.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FaultsInForce {
+    pub faults: Faults,
+    set_at: Timestamp,
+    /// A node that has been told since its start missed nothing, whatever the clocks say.
+    #[serde(skip)]
+    told: bool,
+}
+
+impl FaultsInForce {
+    pub fn load(file: &FilePath) -> anyhow::Result<Self> {
+        let text = match fs::read(file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
+            text => text?,
+        };
+        let faults = serde_json::from_slice(&text).with_context(|| file.display().to_string())?;
+        let modified = fs::metadata(file)?.modified()?.duration_since(UNIX_EPOCH)?;
+        Ok(Self { faults, set_at: Timestamp(0) + modified, told: false })
+    }
+
+    /// A part that `change` leaves out stays as it is.
+    pub fn change(&mut self, change: Faults, now: Timestamp) {
+        self.faults.partition = change.partition.or(self.faults.partition.take());
+        self.faults.slow = change.slow.or(self.faults.slow.take());
+        (self.set_at, self.told) = (now, true);
+    }
+
+    pub fn save(&self, file: &FilePath) -> io::Result<()> {
+        let draft = file.with_extension("new");
+        fs::write(&draft, serde_json::to_vec(&self.faults)?)?;
+        fs::rename(draft, file)
+    }
+
+    /// Returns whether the peer's faults replaced ours.
+    pub fn hear(&mut self, peers: &Self) -> bool {
+        let missed = !self.told && peers.set_at > self.set_at;
+        if missed {
+            (self.faults, self.set_at) = (peers.faults.clone(), peers.set_at);
+        }
+        missed
+    }
+}

@@ -1,0 +1,132 @@
+//! Opening connections. A peer is who its certificate says, and is refused unless it belongs to
+//! this cluster and can work with this build.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use roost_core::codec::{self, WIRE_VERSION};
+use roost_core::ids::NodeId;
+use roost_sdk::runtime::Classes;
+use rustix::net::sockopt::set_tcp_user_timeout;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use super::Connection;
+use super::faults::FaultsInForce;
+use crate::config::Edition;
+use crate::driver::Event;
+use crate::{Handle, net};
+
+/// Short, since the kernel would wait ever longer to resend a lost SYN.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A connection is dropped when sent bytes go unacknowledged for this long. Left alone, TCP backs
+/// off for as long as a partition lasts, and sleeps that long again after it has healed.
+const SILENCE_TIMEOUT_MS: u32 = 2000;
+const HANDSHAKES_AT_ONCE: usize = 1024;
+const MAX_HELLO_BYTES: u32 = 1 << 20;
+
+/// Follows the wire version, which alone has the same encoding in every release.
+#[derive(Serialize, Deserialize)]
+pub struct Hello {
+    pub edition: Edition,
+    /// Each class's name and schema version.
+    schemas: Vec<(String, u32)>,
+    pub faults: FaultsInForce,
+}
+
+pub async fn dial(node: Handle, peer: NodeId) {
+    let outcome = async {
+        let charter = node.folder().charter();
+        let address = &charter.addresses.get(peer.0 as usize).context("it has no address")?.peer;
+        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        configure(&socket)?;
+        let connector = TlsConnector::from(node.folder().tls().peer_client.clone());
+        let handshake = async {
+            greet(&node, connector.connect(charter.server_name(peer), socket).await?.into()).await
+        };
+        timeout(HANDSHAKE_TIMEOUT, handshake).await?
+    };
+    let outcome = outcome.await;
+    node.shared().inbox.push(Event::Dialled(peer, outcome));
+}
+
+pub async fn accept(node: Handle, listener: TcpListener) {
+    let mut handshakes: VecDeque<JoinHandle<()>> = VecDeque::new();
+    loop {
+        let socket = net::accept(&listener).await;
+        handshakes.retain(|handshake| !handshake.is_finished());
+        // Strangers who connect and say nothing must not keep peers out.
+        if handshakes.len() >= HANDSHAKES_AT_ONCE {
+            handshakes.pop_front().inspect(|oldest| oldest.abort());
+        }
+        handshakes.push_back(tokio::spawn(answer(node.clone(), socket)));
+    }
+}
+
+async fn answer(node: Handle, socket: TcpStream) {
+    let from = socket.peer_addr().ok();
+    let handshake = async {
+        configure(&socket)?;
+        let acceptor = TlsAcceptor::from(node.folder().tls().peer_server.clone());
+        greet(&node, acceptor.accept(socket).await?.into()).await
+    };
+    match timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|late| Err(late.into())) {
+        Ok(connection) => node.shared().inbox.push(Event::Accepted(connection)),
+        Err(why) => {
+            // Ever rarer, so that a stranger cannot fill the log.
+            if node.shared().metrics.peers_refused.add(1).is_power_of_two() {
+                tracing::warn!(?from, %why, "refused a peer");
+            }
+        }
+    }
+}
+
+fn configure(socket: &TcpStream) -> anyhow::Result<()> {
+    socket.set_nodelay(true)?;
+    Ok(set_tcp_user_timeout(socket, SILENCE_TIMEOUT_MS)?)
+}
+
+async fn greet(node: &Handle, mut stream: TlsStream<TcpStream>) -> anyhow::Result<Box<Connection>> {
+    let charter = node.folder().charter();
+    let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    let peer = certificate.and_then(|certificate| charter.node_of(certificate));
+    let peer = peer.context("its certificate names no node of this cluster")?;
+    ensure!(charter.admits(peer) && peer != node.me(), "node {peer} is not admitted");
+
+    let schemas = node.app().classes().map(|class| (class.name.into(), class.schema)).collect();
+    let faults = node.shared().faults.lock().clone();
+    let hello = codec::encode(&Hello { edition: charter.edition(), schemas, faults });
+    let length = (hello.len() as u32).to_le_bytes();
+    stream.write_all(&[&WIRE_VERSION.to_le_bytes(), &length[..], &hello].concat()).await?;
+    stream.flush().await?;
+
+    let version = stream.read_u16_le().await?;
+    ensure!(version == WIRE_VERSION, "node {peer} has wire version {version}, not {WIRE_VERSION}");
+    let length = stream.read_u32_le().await?;
+    ensure!(length <= MAX_HELLO_BYTES, "node {peer} sent a hello of {length} bytes");
+    let mut hello = vec![0; length as usize];
+    stream.read_exact(&mut hello).await?;
+    let hello: Hello = codec::decode(&hello)?;
+    check_schemas(node.app(), peer, &hello.schemas)?;
+    Ok(Box::new(Connection::new(stream, node.me(), peer, hello)?))
+}
+
+/// A rolling upgrade needs neighbouring schema versions to run side by side. A wider gap is a node
+/// that missed an upgrade, and it could serve none of the objects that it came to own.
+fn check_schemas(app: &impl Classes, peer: NodeId, theirs: &[(String, u32)]) -> anyhow::Result<()> {
+    for (class, theirs) in theirs {
+        let Some(ours) = app.class(class).map(|class| class.schema) else { continue };
+        match ours.abs_diff(*theirs) {
+            0 => {}
+            1 => tracing::info!(%peer, class, ours, theirs, "a peer runs another schema version"),
+            _ => bail!("node {peer} has schema {theirs} of `{class}`, and this node has {ours}"),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,302 @@
+//! Links to other nodes: mutual TLS, opened on use, with one write to each peer for each batch.
+//!
+//! A message is delivered at most once and may be lost: when its queue is full, when the
+//! connection breaks, or to an emulated partition. Every queue is bounded.
+
+mod connection;
+mod faults;
+mod frame;
+mod handshake;
+mod outbox;
+mod peer;
+
+use std::sync::Arc;
+use std::task::{Context, Wake, Waker};
+use std::time::Duration;
+
+pub use connection::Connection;
+pub use faults::{Faults, FaultsInForce, Partition, Slow};
+use foldhash::{HashMap, HashSet};
+use frame::Frame;
+use futures_util::task::AtomicWaker;
+pub use handshake::accept;
+use outbox::Outbox;
+use parking_lot::Mutex;
+use peer::Link;
+use roost_core::ids::NodeId;
+use roost_core::io::{Input, PeerMessage, Priority};
+use roost_core::time::Instant;
+
+use crate::config::Charter;
+use crate::{Handle, clock};
+
+const READ_BYTES: usize = 256 << 10;
+/// Over all links. Past it only what keeps leases is queued.
+const MAX_QUEUED_BYTES: usize = 256 << 20;
+const CLOSE_AFTER_IDLE: Duration = Duration::from_secs(300);
+const SWEEP_EVERY: Duration = Duration::from_secs(60);
+
+/// An open link.
+#[derive(Clone, Debug)]
+pub struct LinkReport {
+    pub peer: NodeId,
+    /// As measured, without emulated delay. Zero within one machine, and before the first sample.
+    pub rtt: Duration,
+}
+
+pub struct Links {
+    node: Handle,
+    charter: Arc<Charter>,
+    links: HashMap<NodeId, Link>,
+    /// The links that may have something to write.
+    pending: HashSet<NodeId>,
+    /// The links whose sockets have stirred.
+    stirred: Arc<Stirred>,
+    /// Peers to report as down in the next batch.
+    down: Vec<NodeId>,
+    /// As of the last batch.
+    queued_bytes: usize,
+    next_sweep: Instant,
+    read_buffer: Vec<u8>,
+    write_buffer: Vec<u8>,
+    frames: Vec<Frame>,
+}
+
+#[derive(Default)]
+struct Stirred {
+    peers: Mutex<Vec<NodeId>>,
+    driver: AtomicWaker,
+}
+
+struct LinkWaker(NodeId, Arc<Stirred>);
+
+impl Wake for LinkWaker {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        self.1.peers.lock().push(self.0);
+        self.1.driver.wake();
+    }
+}
+
+impl Links {
+    pub fn new(node: Handle) -> Self {
+        Self {
+            charter: node.folder().charter(),
+            node,
+            links: HashMap::default(),
+            pending: HashSet::default(),
+            stirred: Arc::default(),
+            down: Vec::new(),
+            queued_bytes: 0,
+            next_sweep: clock::instant() + SWEEP_EVERY,
+            read_buffer: vec![0; READ_BYTES],
+            write_buffer: Vec::new(),
+            frames: Vec::new(),
+        }
+    }
+
+    /// Appends all that has arrived. A new map comes before any message that needs it.
+    pub fn receive(&mut self, cx: &mut Context<'_>, inputs: &mut Vec<Input>) {
+        self.stirred.driver.register(cx.waker());
+        self.follow_charter(inputs);
+        let mut stirred = std::mem::take(&mut *self.stirred.peers.lock());
+        stirred.sort_unstable();
+        stirred.dedup();
+        for peer in stirred {
+            self.read(peer);
+            let mut frames = std::mem::take(&mut self.frames);
+            frames.drain(..).for_each(|frame| self.on_frame(peer, frame, inputs));
+            self.frames = frames;
+        }
+        let known = |peer: &NodeId| (peer.0 as usize) < self.charter.map.nodes.len();
+        inputs.extend(self.down.drain(..).filter(known).map(Input::LinkDown));
+    }
+
+    /// Whether [`Self::receive`] has work.
+    pub fn has_news(&self) -> bool {
+        !self.down.is_empty() || !self.stirred.peers.lock().is_empty()
+    }
+
+    fn read(&mut self, peer: NodeId) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        let cx = &mut Context::from_waker(&link.waker);
+        let mut broke = None;
+        link.connections.retain_mut(|connection| {
+            let read = connection.read(cx, &mut self.read_buffer, &mut self.frames);
+            match read.and_then(|()| Ok(connection.flush(cx)?)) {
+                Ok(_) => return !connection.is_finished(),
+                Err(why) if connection.is_open() => broke = Some(why),
+                Err(_) => {}
+            }
+            false
+        });
+        self.pending.insert(peer);
+        if let Some(why) = broke {
+            self.on_broken(peer, &why);
+        }
+    }
+
+    fn on_frame(&mut self, peer: NodeId, frame: Frame, inputs: &mut Vec<Input>) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        match frame {
+            Frame::Message(message) => {
+                if !link.path.loses_received && (peer.0 as usize) < self.charter.map.nodes.len() {
+                    inputs.push(Input::Peer(peer, message));
+                }
+            }
+            Frame::News(news) => {
+                if let Err(why) = self.node.folder().learn(&news) {
+                    tracing::warn!(%peer, %why, "cannot take up a peer's charter");
+                }
+                self.follow_charter(inputs);
+            }
+            Frame::Ping(sent) => link.send_control(&Frame::Pong(sent)),
+            Frame::Pong(sent) => link.on_pong(clock::instant() - sent),
+        }
+    }
+
+    /// Takes up a changed charter: passes it on, and cuts off whoever it no longer admits.
+    fn follow_charter(&mut self, inputs: &mut Vec<Input>) {
+        let charter = self.node.folder().charter();
+        if Arc::ptr_eq(&charter, &self.charter) {
+            return;
+        }
+        inputs.push(Input::Map(Arc::clone(&charter.map)));
+        self.links.retain(|&peer, _| charter.admits(peer));
+        if self.charter.authorities.iter().any(|old| !charter.authorities.contains(old)) {
+            // Each peer must show again that an authority which is still trusted vouches for it.
+            self.links.values_mut().for_each(Link::close);
+        }
+        self.pending.extend(self.links.keys());
+        self.charter = charter;
+        self.on_faults();
+    }
+
+    /// The node's faults have changed.
+    pub fn on_faults(&mut self) {
+        for (&peer, link) in &mut self.links {
+            link.path = path(&self.node, &self.charter, peer);
+            if link.path.loses_sent {
+                link.outbox = Outbox::default();
+            }
+        }
+    }
+
+    fn link(&mut self, peer: NodeId, now: Instant) -> &mut Link {
+        self.links.entry(peer).or_insert_with(|| {
+            let waker = Waker::from(Arc::new(LinkWaker(peer, Arc::clone(&self.stirred))));
+            Link::new(path(&self.node, &self.charter, peer), waker, now)
+        })
+    }
+
+    pub fn on_connected(&mut self, connection: Connection) {
+        if !self.charter.admits(connection.peer) {
+            return;
+        }
+        if self.node.shared().faults.lock().hear(&connection.hello.faults) {
+            self.on_faults();
+        }
+        self.link(connection.peer, connection.opened).adopt(connection);
+    }
+
+    pub fn on_dialled(&mut self, peer: NodeId, outcome: anyhow::Result<Box<Connection>>) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        link.dial_at = Some(clock::instant());
+        match outcome {
+            Ok(connection) => self.on_connected(*connection),
+            Err(why) if link.open().is_none() => self.on_broken(peer, &why),
+            Err(_) => {}
+        }
+    }
+
+    fn on_broken(&mut self, peer: NodeId, why: &anyhow::Error) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        if link.failures == 0 {
+            let name = self.charter.map.nodes.get(peer.0 as usize).map(|node| node.name.as_str());
+            tracing::info!(peer = name, %why, "a link is down");
+        }
+        link.connections.retain(|connection| !connection.is_open());
+        link.back_off(clock::instant());
+        // A real partition would hide this too.
+        if !link.path.loses_received {
+            self.down.push(peer);
+        }
+    }
+
+    /// Queues a message for [`Self::transmit`].
+    pub fn send(&mut self, now: Instant, peer: NodeId, message: &PeerMessage) {
+        let priority = message.priority();
+        let has_room = priority == Priority::Lease || self.queued_bytes < MAX_QUEUED_BYTES;
+        if !self.charter.admits(peer) {
+            return;
+        }
+        let link = self.link(peer, now);
+        link.last_used = now;
+        if link.path.loses_sent {
+            return;
+        }
+        if has_room && link.outbox.push(now, priority, &Frame::Message(message)) {
+            self.pending.insert(peer);
+        } else {
+            self.node.shared().metrics.messages_dropped.add(1);
+        }
+    }
+
+    /// Writes all that is due, dials where there is no connection, and says when to call again.
+    pub fn transmit(&mut self) -> Instant {
+        let now = clock::instant();
+        if now >= self.next_sweep {
+            self.close_idle(now);
+        }
+        let (mut wake_at, mut broken) = (self.next_sweep, Vec::new());
+        self.queued_bytes = 0;
+        self.pending.retain(|&peer| {
+            let Some(link) = self.links.get_mut(&peer) else { return false };
+            match link.write(now, &self.charter, &mut self.write_buffer) {
+                Ok(writes) => drop(self.node.shared().metrics.packets_sent.add(writes)),
+                Err(why) => broken.push((peer, why.into())),
+            }
+            if link.outbox.oldest().is_none() {
+                return false;
+            }
+            let due = if link.open().is_some() { link.due() } else { link.dial_at };
+            if link.open().is_none() && link.dial_at.take_if(|at| *at <= now).is_some() {
+                tokio::spawn(handshake::dial(self.node.clone(), peer));
+            } else if let Some(due) = due {
+                wake_at = wake_at.min(due);
+            }
+            self.queued_bytes += link.outbox.bytes();
+            true
+        });
+        self.write_buffer.shrink_to(2 * READ_BYTES);
+        broken.iter().for_each(|(peer, why)| self.on_broken(*peer, why));
+        wake_at
+    }
+
+    fn close_idle(&mut self, now: Instant) {
+        self.next_sweep = now + SWEEP_EVERY;
+        self.links.retain(|_, link| {
+            let idle = now - link.last_used >= CLOSE_AFTER_IDLE;
+            if idle {
+                link.close();
+            }
+            !(idle && link.connections.is_empty())
+        });
+    }
+
+    pub fn report(&self) -> Vec<LinkReport> {
+        let open = self.links.iter().filter(|(_, link)| link.open().is_some());
+        open.map(|(&peer, link)| LinkReport { peer, rtt: link.real_rtt().unwrap_or_default() })
+            .collect()
+    }
+}
+
+fn path(node: &Handle, charter: &Charter, peer: NodeId) -> faults::Path {
+    if !charter.mode.is_open() {
+        return faults::Path::default();
+    }
+    node.shared().faults.lock().faults.path(&charter.map, node.me(), peer)
+}

@@ -1,0 +1,108 @@
+//! What waits to go to one peer: a bounded queue for each priority.
+//!
+//! The queues are also the emulator's delay line. They note when a message was sent, not when it
+//! is due, so a change of delay applies at once to all that is waiting.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use roost_core::io::Priority;
+use roost_core::time::Instant;
+use serde::Serialize;
+
+use super::frame;
+
+/// By priority. A queue under its bound takes one more message, of any size.
+const QUEUE_BYTES: [usize; 3] = [4 << 20, 32 << 20, 16 << 20];
+/// A higher priority can overtake between chunks.
+const CHUNK_BYTES: usize = 64 << 10;
+
+#[derive(Default)]
+pub struct Outbox([Queue; 3]);
+
+#[derive(Default)]
+struct Queue {
+    /// Whole frames, oldest first.
+    chunks: VecDeque<(Instant, Vec<u8>)>,
+    bytes: usize,
+}
+
+impl Outbox {
+    /// Returns false if the message was dropped.
+    pub fn push(&mut self, now: Instant, priority: Priority, message: &impl Serialize) -> bool {
+        let queue = &mut self.0[priority as usize];
+        if queue.bytes >= QUEUE_BYTES[priority as usize] {
+            return false;
+        }
+        let has_room =
+            |(sent, chunk): &(Instant, Vec<u8>)| *sent == now && chunk.len() < CHUNK_BYTES;
+        if !queue.chunks.back().is_some_and(has_room) {
+            queue.chunks.push_back((now, Vec::with_capacity(512)));
+        }
+        let (_, chunk) = queue.chunks.back_mut().expect("just ensured");
+        let before = chunk.len();
+        let fits = frame::encode(message, chunk);
+        queue.bytes += chunk.len() - before;
+        fits
+    }
+
+    /// The most urgent chunk that has waited for `delay`.
+    pub fn pop(&mut self, now: Instant, delay: Duration) -> Option<Vec<u8>> {
+        self.0.iter_mut().find_map(|queue| {
+            let (_, chunk) = queue.chunks.pop_front_if(|(sent, _)| *sent + delay <= now)?;
+            queue.bytes -= chunk.len();
+            Some(chunk)
+        })
+    }
+
+    /// When the oldest waiting message was sent.
+    pub fn oldest(&self) -> Option<Instant> {
+        self.0.iter().filter_map(|queue| Some(queue.chunks.front()?.0)).min()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.iter().map(|queue| queue.bytes).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Instant = Instant(0);
+
+    fn pop_text(outbox: &mut Outbox, now: Instant, delay: Duration) -> Vec<String> {
+        let mut texts = Vec::new();
+        while let Some(chunk) = outbox.pop(now, delay) {
+            frame::Decoder::default().feed(&chunk, &mut texts).unwrap();
+        }
+        texts
+    }
+
+    #[test]
+    fn a_heartbeat_overtakes_requests_and_bulk() {
+        let mut outbox = Outbox::default();
+        outbox.push(START, Priority::Bulk, &"bulk");
+        outbox.push(START, Priority::Request, &"request");
+        outbox.push(START, Priority::Lease, &"heartbeat");
+        assert_eq!(pop_text(&mut outbox, START, Duration::ZERO), ["heartbeat", "request", "bulk"]);
+        assert_eq!(outbox.bytes(), 0);
+    }
+
+    #[test]
+    fn a_full_bulk_queue_sheds_only_bulk() {
+        let (mut outbox, megabyte) = (Outbox::default(), "x".repeat(1 << 20));
+        let taken = (0..100).filter(|_| outbox.push(START, Priority::Bulk, &megabyte)).count();
+        assert_eq!(taken, 16);
+        assert!(outbox.push(START, Priority::Lease, &"heartbeat"));
+    }
+
+    #[test]
+    fn a_link_that_turns_fast_releases_what_it_held() {
+        let mut outbox = Outbox::default();
+        outbox.push(START, Priority::Request, &"held");
+        let now = START + Duration::from_millis(5);
+        assert!(pop_text(&mut outbox, now, Duration::from_millis(100)).is_empty());
+        assert_eq!(pop_text(&mut outbox, now, Duration::from_millis(1)), ["held"]);
+    }
+}

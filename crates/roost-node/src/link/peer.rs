@@ -1,0 +1,154 @@
+//! The link to one peer, across the connections that come and go under it.
+
+use std::collections::VecDeque;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use roost_core::time::Instant;
+
+use super::connection::Connection;
+use super::faults::Path;
+use super::frame::{self, Frame};
+use super::outbox::Outbox;
+use crate::config::Charter;
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(400);
+/// Two connections this close in time were dialled across each other.
+const CROSSED_WITHIN: Duration = Duration::from_secs(5);
+/// One write's worth, so that a heartbeat never has more than this ahead of it in the process.
+const WRITE_BYTES: usize = 256 << 10;
+/// Delayed messages may leave this early: it is less than the alarm and the socket then add.
+const EARLY: Duration = Duration::from_micros(50);
+
+const RTT_SAMPLES: usize = 8;
+const FIRST_PINGS_EVERY: Duration = Duration::from_millis(50);
+const PINGS_EVERY: Duration = Duration::from_secs(10);
+
+pub struct Link {
+    /// At most one is open. The others are only read, to their end.
+    pub connections: Vec<Connection>,
+    pub outbox: Outbox,
+    pub path: Path,
+    /// Puts this link on the driver's list of those to read.
+    pub waker: Waker,
+    pub last_used: Instant,
+    /// `None` while a dial is under way.
+    pub dial_at: Option<Instant>,
+    /// Dials that have failed in a row.
+    pub failures: u32,
+    /// Frames that skip the queues and the emulator.
+    control: Vec<u8>,
+    rtts: VecDeque<Duration>,
+    pinged: Instant,
+}
+
+impl Link {
+    pub fn new(path: Path, waker: Waker, now: Instant) -> Self {
+        Self {
+            connections: Vec::new(),
+            outbox: Outbox::default(),
+            path,
+            waker,
+            last_used: now,
+            dial_at: Some(now),
+            failures: 0,
+            control: Vec::new(),
+            rtts: VecDeque::new(),
+            pinged: Instant(0),
+        }
+    }
+
+    pub fn open(&self) -> Option<&Connection> {
+        self.connections.iter().find(|connection| connection.is_open())
+    }
+
+    /// The newer connection wins, since its dialler has given up on the older. If both ends dialled
+    /// at once, both keep the one from the lower id.
+    pub fn adopt(&mut self, mut new: Connection) {
+        if let Some(old) = self.connections.iter_mut().find(|old| old.is_open()) {
+            let crossed = new.opened - old.opened < CROSSED_WITHIN;
+            if crossed && old.dialled_by < new.dialled_by { new.close() } else { old.close() }
+        }
+        (self.failures, self.last_used) = (0, new.opened);
+        self.connections.push(new);
+        self.waker.wake_by_ref();
+    }
+
+    pub fn close(&mut self) {
+        self.connections.iter_mut().for_each(Connection::close);
+        self.waker.wake_by_ref();
+    }
+
+    /// Drops what was waiting: by the next connection it would be stale.
+    pub fn back_off(&mut self, now: Instant) {
+        let backoff = (FIRST_BACKOFF * (1 << self.failures.min(8))).min(MAX_BACKOFF);
+        self.dial_at = Some(now + backoff.mul_f64(0.5 + fastrand::f64() / 2.0));
+        self.failures = self.failures.saturating_add(1);
+        self.outbox = Outbox::default();
+    }
+
+    pub fn send_control(&mut self, frame: &Frame<()>) {
+        frame::encode(frame, &mut self.control);
+    }
+
+    pub fn on_pong(&mut self, rtt: Duration) {
+        self.rtts.truncate(RTT_SAMPLES - 1);
+        self.rtts.push_front(rtt);
+    }
+
+    /// The real link's round trip. The least sample is the one that waited in no queue.
+    pub fn real_rtt(&self) -> Option<Duration> {
+        self.rtts.iter().copied().min()
+    }
+
+    /// Half of what the real link lacks of the emulated round trip. Until it is well measured it
+    /// counts for nothing, so that emulation errs on the slow side.
+    fn delay(&self) -> Duration {
+        let real = self.real_rtt().filter(|_| self.rtts.len() == RTT_SAMPLES).unwrap_or_default();
+        self.path.rtt.saturating_sub(real) / 2
+    }
+
+    /// When the open connection next has something to write, if the socket is taking any.
+    pub fn due(&self) -> Option<Instant> {
+        self.open().filter(|connection| !connection.is_blocked())?;
+        Some(self.outbox.oldest()? + self.delay())
+    }
+
+    /// Writes what is due, in one piece if the socket takes it, and counts the writes.
+    pub fn write(
+        &mut self,
+        now: Instant,
+        charter: &Charter,
+        buffer: &mut Vec<u8>,
+    ) -> std::io::Result<u64> {
+        let delay = self.delay().saturating_sub(EARLY);
+        let Some(connection) = self.connections.iter_mut().find(|it| it.is_open()) else {
+            return Ok(0);
+        };
+        if connection.is_blocked() {
+            return Ok(0);
+        }
+        buffer.clear();
+        if let Some(news) = charter.news_since(connection.hello.edition) {
+            frame::encode(&Frame::<()>::News(news), buffer);
+            connection.hello.edition = charter.edition();
+        }
+        buffer.append(&mut self.control);
+        while buffer.len() < WRITE_BYTES
+            && let Some(chunk) = self.outbox.pop(now, delay)
+        {
+            buffer.extend(chunk);
+        }
+        if buffer.is_empty() {
+            return Ok(0);
+        }
+        let every = if self.rtts.len() < RTT_SAMPLES { FIRST_PINGS_EVERY } else { PINGS_EVERY };
+        if !connection.same_machine && now - self.pinged >= every {
+            frame::encode(&Frame::<()>::Ping(now), buffer);
+            self.pinged = now;
+        }
+        connection.write(buffer);
+        connection.flush(&mut Context::from_waker(&self.waker))
+    }
+}

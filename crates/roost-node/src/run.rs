@@ -1,0 +1,106 @@
+//! A node's life, from its folder to its last reply.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use roost_core::ids::Incarnation;
+use roost_core::io::Input;
+use roost_core::{Node, Start};
+use roost_sdk::App;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::rand::{GetRandomFlags, getrandom};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::config::NodeFolder;
+use crate::disk::{self, Disks};
+use crate::driver::{self, Driver, Event, Inbox};
+use crate::{Handle, admin, clock, http, link, net};
+
+/// How many client tasks run between two polls of the driver, at most.
+const TASKS_PER_BATCH: u32 = 256;
+
+/// Runs a node until SIGTERM or SIGINT. A panic in the core ends the process.
+pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
+    let most_files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files })?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .event_interval(TASKS_PER_BATCH)
+        .max_blocking_threads(2)
+        .build()?;
+    let driver = {
+        let _inside = runtime.enter();
+        start(folder, Arc::new(app))?
+    };
+    Ok(driver::drive(runtime, driver)?)
+}
+
+fn start(folder: NodeFolder, app: Arc<App>) -> anyhow::Result<Driver> {
+    let inbox = Arc::new(Inbox::default());
+    let (core, disks) = open_core(&folder, &app, &inbox)?;
+    // Until now peers and clients are refused, which sends them elsewhere faster than silence.
+    let clients = net::listen(folder.settings.listen)?;
+    let peers = net::listen(folder.settings.peer_listen)?;
+    tracing::info!(node = folder.settings.name, listen = %folder.settings.listen, "started");
+
+    let node = Handle::new(folder, app, core, inbox)?;
+    tokio::spawn(link::accept(node.clone(), peers));
+    tokio::spawn(wake_on_new_charters(node.clone()));
+    let (mut terminate, mut interrupt) =
+        (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let serving = node.clone();
+    tokio::spawn(async move {
+        let told_to_stop = async {
+            tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} }
+            tracing::info!("stopping");
+        };
+        http::serve(&serving, clients, told_to_stop).await;
+        serving.shared().inbox.push(Event::Stop);
+    });
+    admin::start(&node);
+    Driver::new(node, disks)
+}
+
+/// A damaged disk is set aside, and the node starts empty and catches up from its peers.
+fn open_core(
+    folder: &NodeFolder,
+    app: &Arc<App>,
+    inbox: &Arc<Inbox>,
+) -> anyhow::Result<(Node, Disks)> {
+    let attempt = || {
+        let inbox = Arc::clone(inbox);
+        let on_event = move |event| inbox.push(Event::Input(Input::Disk(event)));
+        let (disks, disk) = disk::open(&folder.settings.data_dir, on_event)?;
+        let core = Node::start(Start {
+            me: folder.me,
+            incarnation: Incarnation(random()),
+            map: Arc::clone(&folder.charter().map),
+            classes: app.clone(),
+            disk,
+            now: clock::now(),
+        });
+        anyhow::Ok((core, disks))
+    };
+    let (core, disks) = match attempt()? {
+        (Err(damage), disks) => {
+            disks.condemn(&damage.0);
+            attempt()?
+        }
+        opened => opened,
+    };
+    Ok((core.context("cannot start from an empty disk")?, disks))
+}
+
+/// Bits that nobody can guess, and that no other process will draw.
+pub(crate) fn random() -> u128 {
+    let mut bytes = [0; 16];
+    getrandom(&mut bytes, GetRandomFlags::empty()).expect("the kernel has a generator");
+    u128::from_le_bytes(bytes)
+}
+
+async fn wake_on_new_charters(node: Handle) {
+    let mut charters = node.folder().charters();
+    while charters.changed().await.is_ok() {
+        node.shared().inbox.push(Event::Wake);
+    }
+}

@@ -1,0 +1,60 @@
+//! Runs a tenant's async code, effects and edge handlers, on a thread of its own. Code that blocks
+//! there delays only its like, never a lease or a call of an object.
+
+use std::future::pending;
+use std::sync::OnceLock;
+use std::thread;
+use std::time::Duration;
+
+use roost_core::io::{EffectRun, Input};
+use tokio::runtime;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::Handle;
+
+const EFFECTS_AT_ONCE: usize = 1024;
+/// For one attempt, its wait for a place among [`EFFECTS_AT_ONCE`] included.
+const EFFECT_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Tenant {
+    /// Started on first use, since many nodes never need it.
+    runtime: OnceLock<runtime::Handle>,
+    effects: Semaphore,
+}
+
+impl Default for Tenant {
+    fn default() -> Self {
+        Self { runtime: OnceLock::new(), effects: Semaphore::new(EFFECTS_AT_ONCE) }
+    }
+}
+
+impl Tenant {
+    pub fn runtime(&self) -> &runtime::Handle {
+        self.runtime.get_or_init(|| {
+            let mut builder = runtime::Builder::new_current_thread();
+            let runtime = builder.enable_all().max_blocking_threads(16).build();
+            let runtime = runtime.expect("the process can open an epoll instance");
+            let handle = runtime.handle().clone();
+            let thread = thread::Builder::new().name("tenant".into());
+            thread.spawn(move || runtime.block_on(pending::<()>())).expect("a thread can start");
+            handle
+        })
+    }
+}
+
+/// Makes one attempt, and tells the core how it ended.
+pub fn run_effect(node: &Handle, effect: EffectRun) {
+    let EffectRun { ticket, name, key, args } = effect;
+    let runtime = node.shared().tenant.runtime().clone();
+    let node = node.clone();
+    runtime.spawn(async move {
+        let attempt = async {
+            let _place = node.shared().tenant.effects.acquire().await;
+            node.app().run_effect(&name, key, args).await
+        };
+        let result = timeout(EFFECT_TIMEOUT, attempt).await;
+        let result = result.unwrap_or_else(|_| Err(format!("no result in {EFFECT_TIMEOUT:?}")));
+        node.input(Input::EffectDone(ticket, result));
+    });
+}
