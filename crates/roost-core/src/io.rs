@@ -34,6 +34,8 @@ pub enum Input {
     EffectDone(EffectTicket, Result<Bytes, String>),
     /// Takes effect if it is newer than the node's.
     Map(Arc<ClusterMap>),
+    /// The node hands over all that it leads, and avoids leading until its next start.
+    Drain,
 }
 
 pub enum Output {

@@ -74,10 +74,7 @@ impl Node {
             Input::Peer(from, PeerMessage::Route(message)) => {
                 router.on_message(cx, shards, from, message);
             }
-            Input::LinkDown(peer) => {
-                shards.on_link_down(cx, peer);
-                router.on_link_down(cx, shards, peer);
-            }
+            Input::LinkDown(peer) => router.on_link_down(cx, shards, peer),
             Input::Disk(event) => shards.on_disk(cx, event),
             Input::EffectDone(ticket, result) => owners.on_effect_done(cx, shards, ticket, result),
             Input::Map(map) if map.version > cx.map.version => {
@@ -85,6 +82,7 @@ impl Node {
                 shards.on_map(cx);
             }
             Input::Map(_) => {}
+            Input::Drain => shards.drain(cx),
         }
         self.settle();
     }

@@ -147,7 +147,9 @@ impl Progress {
     /// Starts, advances or ends the follower's copy, by what it says that it has.
     pub fn follow_copy(&mut self, now: Instant, has: Has) {
         let Some(transfer) = &mut self.transfer else {
-            return if !matches!(has, Has::Log(_)) { self.needs_copy(now) };
+            return if !matches!(has, Has::Log(_)) {
+                self.needs_copy(now)
+            };
         };
         let Some(source) = &transfer.source else { return };
         let has_begun = transfer.chunks.front().is_none_or(|chunk| chunk.number > 0);
@@ -205,7 +207,6 @@ impl Replica {
             let reset = Record::Reset { base, holding: Holding::Partial };
             self.ledger.record(&mut host.storage, reset);
             (following.copy, following.verified) = (Some((copy, 0)), index);
-            self.fresh_as_of = None;
         }
         if following.copy == Some((copy, number)) {
             following.copy = Some((copy, number + 1));

@@ -133,7 +133,8 @@ impl Replica {
                 Round::Poll => self.weigh_poll(cx, host, from.node, &canvass),
                 Round::Vote => is_current && self.cast_vote(cx, from.node, &canvass),
             };
-        let ballot = Ballot { round, candidate: from.incarnation, granted, standing: self.standing() };
+        let ballot =
+            Ballot { round, candidate: from.incarnation, granted, standing: self.standing() };
         host.outbox.send_once_synced(self.term_record, from.node, self.note(Body::Ballot(ballot)));
     }
 

@@ -21,8 +21,8 @@ pub struct Following {
     pub verified: LogIndex,
     /// The highest that the leader has announced, which may be beyond `verified`.
     commit: LogIndex,
-    /// Nothing after this index was committed at this moment.
-    proof: Option<(LogIndex, Instant)>,
+    /// Whether the leader held its lease when it last spoke.
+    pub is_leased: bool,
     /// The latest copy that has begun, and how many of its chunks are in.
     pub copy: Option<(Instant, u32)>,
     /// `None` if an ack is due even with nothing new to report.
@@ -37,7 +37,7 @@ impl Following {
             promised: Instant::default(),
             verified: if last.term == ledger.term() { last.index } else { ledger.commit() },
             commit: LogIndex::default(),
-            proof: None,
+            is_leased: false,
             copy: None,
             reported: None,
         }
@@ -75,18 +75,14 @@ impl Replica {
         }
 
         let Role::Following(following) = &mut self.role else { return };
-        following.promised = following.promised.max(from.sent);
+        if from.sent >= following.promised {
+            (following.promised, following.is_leased) = (from.sent, lead.leased);
+        }
         following.commit = following.commit.max(lead.commit);
-        let proof = from.sent_after.filter(|_| lead.leased).map(|at| (lead.commit, at));
-        // The older proof is kept until it is met, or one that lags would never meet any.
-        let proofs = [following.proof, proof];
-        let commit = following.commit.min(following.verified);
-        following.proof = proofs.into_iter().flatten().find(|&(index, _)| index > commit);
         if self.ledger.is_whole() {
+            let commit = following.commit.min(following.verified);
             self.commit_through(cx, host, commit);
             self.ledger.trim(lead.floor, KEPT_BYTES);
-            let met = proofs.into_iter().flatten().filter(|&(index, _)| index <= commit);
-            self.fresh_as_of = self.fresh_as_of.max(met.map(|(_, at)| at).max());
         }
     }
 

@@ -196,7 +196,8 @@ impl Replica {
         let supported = match &leadership.pledges {
             None => granted,
             Some(pledges) => {
-                let pledged = leadership.followers.iter().filter(|it| pledges.contains_key(&it.node));
+                let pledged =
+                    leadership.followers.iter().filter(|it| pledges.contains_key(&it.node));
                 pledged.map(|follower| follower.heard).min()
             }
         };
@@ -230,7 +231,8 @@ impl Replica {
         }
         if leadership.is_serving {
             host.storage.discard_staged(shard);
-            let unseen = host.events.iter().position(|&it| it == ShardEvent::Leading { shard, term });
+            let unseen =
+                host.events.iter().position(|&it| it == ShardEvent::Leading { shard, term });
             match unseen {
                 Some(position) => drop(host.events.remove(position)),
                 None => {

@@ -35,11 +35,21 @@ pub enum Holding {
 pub enum Record {
     Term(Term),
     /// Replaces whatever follows `after`.
-    Entries { after: LogIndex, entries: Vec<Entry>, commit: LogIndex },
+    Entries {
+        after: LogIndex,
+        entries: Vec<Entry>,
+        commit: LogIndex,
+    },
     Commit(LogIndex),
     /// Drops the log and all rows.
-    Reset { base: Base, holding: Holding },
-    Chunk { rows: WriteSet, is_last: bool },
+    Reset {
+        base: Base,
+        holding: Holding,
+    },
+    Chunk {
+        rows: WriteSet,
+        is_last: bool,
+    },
 }
 
 /// What the shards put in the write-ahead log.

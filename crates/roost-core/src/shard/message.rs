@@ -57,11 +57,18 @@ pub enum Body {
     Ack(Ack),
     /// Refuses the append that was sent at `sent`, because the log lacks its `prev`. The logs may
     /// agree through `hint`.
-    Gap { prev: LogIndex, hint: LogIndex, sent: Instant },
+    Gap {
+        prev: LogIndex,
+        hint: LogIndex,
+        sent: Instant,
+    },
     /// Tells a leader that the note's term has replaced its own.
     Outdated,
     /// The leader of `term` has stepped down, and will never use its lease again.
-    Release { term: Term, successor: Option<NodeId> },
+    Release {
+        term: Term,
+        successor: Option<NodeId>,
+    },
     Canvass(Canvass),
     Ballot(Ballot),
     /// From a node that hears no leader and cannot stand: is it still a member?
@@ -86,7 +93,7 @@ pub struct Lead {
     pub commit: LogIndex,
     /// Every member has the log through here, so nobody need keep it in memory.
     pub floor: LogIndex,
-    /// Whether the leader held its lease, so that nothing after `commit` was committed.
+    /// Whether the leader holds its lease, and so serves.
     pub leased: bool,
     pub task: Task,
 }
@@ -98,7 +105,10 @@ pub enum Task {
     /// Only brings the new commit index, and is not acknowledged.
     Notice,
     /// Acknowledged once synced. With no entries it asks whether the earlier ones arrived.
-    Append { prev: Position, entries: Vec<Entry> },
+    Append {
+        prev: Position,
+        entries: Vec<Entry>,
+    },
     Copy(Chunk),
 }
 
@@ -127,7 +137,10 @@ pub struct Ack {
 pub enum Has {
     /// The leader's log, synced through here.
     Log(LogIndex),
-    Chunks { copy: Instant, count: u32 },
+    Chunks {
+        copy: Instant,
+        count: u32,
+    },
     Nothing,
 }
 

@@ -200,7 +200,11 @@ impl Shards {
     pub fn leader(&mut self, shard: ShardId) -> Option<Leader<'_>> {
         let Replica { ledger, role, .. } = self.replicas.get_mut(&shard)?;
         let Role::Leading(leadership) = role else { return None };
-        leadership.is_serving.then(|| Leader { ledger, leadership, storage: &mut self.host.storage })
+        leadership.is_serving.then_some(Leader {
+            ledger,
+            leadership,
+            storage: &mut self.host.storage,
+        })
     }
 
     /// Whether [`Self::leader`] would be `Some`.
@@ -226,11 +230,10 @@ impl Shards {
         readable.map(|replica| replica.ledger.shard)
     }
 
-    /// The latest moment at which the committed rows here are known to have lacked nothing that was
-    /// committed anywhere. It rests on the lease, and on no clock but this node's.
-    pub fn fresh_as_of(&self, shard: ShardId, now: Instant) -> Option<Instant> {
+    /// The entry as of which the committed rows stand, if the shard is readable here.
+    pub fn applied(&self, shard: ShardId) -> Option<LogIndex> {
         let replica = self.replicas.get(&shard).filter(|replica| replica.is_readable())?;
-        if self.holds_lease(shard, now) { Some(now) } else { replica.fresh_as_of }
+        Some(replica.ledger.commit())
     }
 
     pub fn storage(&self) -> &Storage {

@@ -53,7 +53,8 @@ impl Spell {
     }
 
     fn extend(spell: &mut Option<Self>, at: Instant) {
-        let Self { first, last } = Self::ongoing(*spell, at).unwrap_or(Self { first: at, last: at });
+        let Self { first, last } =
+            Self::ongoing(*spell, at).unwrap_or(Self { first: at, last: at });
         *spell = Some(Self { first, last: last.max(at) });
     }
 }

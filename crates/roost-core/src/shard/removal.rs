@@ -60,7 +60,7 @@ impl Replica {
     fn retire(&mut self, host: &mut Host, base: Base) {
         tracing::info!(shard = %self.ledger.shard, "no longer a member");
         self.ledger.record(&mut host.storage, Record::Reset { base, holding: Holding::Tombstone });
-        (self.confirmed, self.fresh_as_of) = (false, None);
+        self.confirmed = false;
         self.role = Role::Waiting { heir: None };
     }
 }

@@ -19,7 +19,10 @@ enum Plan {
     Keep,
     /// It is not yet known whether a wanted node answers.
     Wait,
-    Swap { incoming: NodeId, outgoing: NodeId },
+    Swap {
+        incoming: NodeId,
+        outgoing: NodeId,
+    },
 }
 
 impl Replica {

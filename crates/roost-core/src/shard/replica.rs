@@ -35,14 +35,14 @@ pub struct Replica {
     pub attempts: u32,
     /// The members whose last ballot said that their disk was lost.
     pub blank_members: Vec<NodeId>,
-    /// The committed rows held everything that was committed at this moment.
-    pub fresh_as_of: Option<Instant>,
     pub handover_backoff: Backoff,
 }
 
 pub enum Role {
     /// Knows of no leader, but may know who is about to be one.
-    Waiting { heir: Option<NodeId> },
+    Waiting {
+        heir: Option<NodeId>,
+    },
     Following(Following),
     Campaigning(Campaign),
     Leading(Box<Leadership>),
@@ -69,7 +69,7 @@ impl Replica {
             timeout: Instant::default(),
             attempts: 0,
             blank_members: Vec::new(),
-            fresh_as_of: None,
+
             handover_backoff: Backoff::default(),
         };
         replica.await_turn(cx, cx.now.instant.max(host.started + PROMISE), None);

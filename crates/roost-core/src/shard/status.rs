@@ -8,7 +8,7 @@ use super::host::Host;
 use super::ledger::Holding;
 use super::replica::{Replica, Role};
 use super::roster;
-use super::timing::{REPAIR_GRACE, SILENCE};
+use super::timing::REPAIR_GRACE;
 use crate::context::Context;
 use crate::ids::{LogIndex, NodeId, ShardId, Term};
 
@@ -83,7 +83,7 @@ impl Replica {
     pub fn is_served(&self, cx: &Context) -> bool {
         match &self.role {
             Role::Leading(leadership) => leadership.holds_lease(cx.now.instant),
-            Role::Following(_) => self.fresh_as_of.is_some_and(|at| cx.now.instant - at < SILENCE),
+            Role::Following(following) => following.is_leased,
             Role::Waiting { .. } | Role::Campaigning(_) => false,
         }
     }
@@ -99,7 +99,8 @@ impl Replica {
             Role::Waiting { .. } | Role::Campaigning(_) => {
                 let mut nodes = self.ledger.electorate();
                 nodes.retain(|&node| {
-                    let is_heard = host.peers.last_heard(node).is_some_and(|at| now - at < MISSING_AFTER);
+                    let is_heard =
+                        host.peers.last_heard(node).is_some_and(|at| now - at < MISSING_AFTER);
                     node != cx.me && !is_heard && !roster::is_lost(&cx.map, node)
                 });
                 nodes
@@ -127,7 +128,8 @@ impl Replica {
                 "has no data here, and waits for a leader to send a copy".into()
             }
             ShardRole::Waiting if self.has_lost_too_much(is_gone) => {
-                let gone: Vec<_> = self.ledger.electorate().into_iter().filter(|&it| is_gone(it)).collect();
+                let gone: Vec<_> =
+                    self.ledger.electorate().into_iter().filter(|&it| is_gone(it)).collect();
                 format!(
                     "cannot recover, because the disks of {} are empty, damaged or lost, and \
                      acknowledged writes may be on no other: put one of those disks back",
@@ -135,8 +137,12 @@ impl Replica {
                 )
             }
             ShardRole::Waiting if missing.is_empty() => "choosing a leader".into(),
-            ShardRole::Waiting if self.has_lost_too_much(|it| is_gone(it) || missing.contains(&it)) => {
-                format!("waits for {absent}: start or reconnect them; too few copies remain without them")
+            ShardRole::Waiting
+                if self.has_lost_too_much(|it| is_gone(it) || missing.contains(&it)) =>
+            {
+                format!(
+                    "waits for {absent}: start or reconnect them; too few copies remain without them"
+                )
             }
             ShardRole::Waiting => format!(
                 "waits for {absent}: start or reconnect them, or if they will never return, run \
