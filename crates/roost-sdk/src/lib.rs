@@ -35,3 +35,8 @@ pub mod glue {
     };
     pub use crate::state::{Draft, Field};
 }
+
+/// Runs the manual's examples as tests.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/classes.md")]
+struct Manual;

@@ -1,0 +1,79 @@
+// The client as installed from its archive, against Larkspur's classes on a real cluster.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
+import { test } from "node:test";
+import { cluster, through, urlOf } from "./cluster.js";
+
+function run(command: string, ...args: string[]): string {
+  const env = { ...process.env, ROOST_URL: urlOf(0) };
+  return execFileSync(command, args, { encoding: "utf8", env });
+}
+
+test("the page's types are what the cluster's classes generate", () => {
+  assert.equal(run("roost-types", urlOf(0)), readFileSync("src/api.ts", "utf8"));
+});
+
+test("the manual's example compiles and runs", () => {
+  const manual = readFileSync("../../../docs/typescript.md", "utf8");
+  writeFileSync("build/example.ts", /```ts\n(.*?)```/s.exec(manual)?.[1] ?? "");
+  copyFileSync("src/api.ts", "build/api.ts");
+  run(
+    "tsc",
+    ..."--ignoreConfig --strict --module nodenext --types node build/example.ts".split(" "),
+  );
+  assert.match(run("node", "build/example.js"), /seats are free.*\nThe hold has lapsed/);
+});
+
+test("wrong calls fail to compile, and at the cluster too", async () => {
+  const hall = through(0).object("seatmap", "typed");
+  // @ts-expect-error: seats is a number.
+  await assert.rejects(hall.call("create", { seats: "many" }), { status: 422 });
+  // @ts-expect-error: there is no such method.
+  await assert.rejects(hall.call("demolish"), { status: 404 });
+  // @ts-expect-error: only read-only methods can be watched.
+  hall.watch("create", { seats: 1 });
+  const hold = await hall.attempt("hold", { buyer: "ann", seats: [0], ttl_ms: 1 });
+  assert.equal(!hold.ok && hold.code, "no_such_seat");
+});
+
+test("one key applies once through any site, whatever the id holds", async () => {
+  const id = "a/b?c é%#";
+  const appends = [0, 4, 9].map((node) =>
+    through(node).object("log", id).call("append", { value: 1 }, { key: "once" }),
+  );
+  assert.deepEqual(
+    (await Promise.all(appends)).map(({ result }) => result),
+    [0, 0, 0],
+  );
+  const log = through(2).object("log", id);
+  assert.deepEqual((await log.read("read")).result, [1]);
+  await log.delete();
+  assert.deepEqual((await log.read("read", {}, { snapshot: true })).result, []);
+});
+
+test("writes and a watch carry on when their gateway, which owns the object, dies", async () => {
+  const roost = through(0, 1);
+  const log = roost.object("log", await roost.mintId());
+  const values = Array.from({ length: 60 }, (_, value) => value);
+  const lengths: number[] = [];
+  const watch = async () => {
+    for await (const { result } of log.watch("length")) {
+      if (lengths.push(result) && result === values.length) return;
+    }
+  };
+  const write = async () => {
+    for (const value of values) {
+      const append = log.call("append", { value });
+      if (value === 30) process.kill(cluster.nodes[0]?.pid as number, "SIGKILL");
+      assert.equal((await append).result, value);
+    }
+  };
+  await Promise.all([watch(), write()]);
+  assert.deepEqual((await log.read("read")).result, values);
+  assert.deepEqual(
+    lengths,
+    lengths.toSorted((a, b) => a - b),
+  );
+});

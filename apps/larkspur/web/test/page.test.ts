@@ -1,0 +1,58 @@
+// The page in a real browser. Set CHROMIUM if the browser is not `chromium` on the PATH.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { after, test } from "node:test";
+import { chromium, type Page } from "playwright-core";
+import { through, urlOf } from "./cluster.js";
+
+const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM ?? String(execFileSync("which", ["chromium"])).trim(),
+});
+after(() => browser.close());
+
+async function enter(sale: string, buyer: string, node: number): Promise<Page> {
+  const page = await browser.newPage();
+  page.on("pageerror", assert.fail);
+  await page.goto(`${urlOf(node)}/?${new URLSearchParams({ sale, buyer })}`);
+  await page.getByText("You’re in").waitFor();
+  return page;
+}
+
+function seat(page: Page, name: string, look: string) {
+  return page.getByRole("button", { name: `${name}, ${look}`, exact: true });
+}
+
+test("buyers on two continents see each other's holds and purchases", async () => {
+  const [ann, bob] = await Promise.all([enter("gig", "ann", 0), enter("gig", "bob", -1)]);
+  await seat(ann, "A1", "free").click();
+  await seat(bob, "A2", "free").click();
+  await seat(ann, "A2", "held").waitFor();
+  await seat(bob, "A1", "held").click();
+  await bob.getByText("A1 is taken.").waitFor();
+
+  await seat(bob, "A2", "mine").click();
+  await seat(ann, "A2", "free").waitFor();
+
+  await ann.getByRole("button", { name: "Buy 1 for $45.00" }).click();
+  await seat(ann, "A1", "bought").waitFor();
+  await seat(bob, "A1", "sold").waitFor();
+  const { result } = await through(3).object("seatmap", "gig").read("sold");
+  assert.deepEqual(result, [{ seat: 0, buyer: "ann" }]);
+});
+
+test("a buyer's holds are still theirs after a reload", async () => {
+  const ann = await enter("reload", "ann", 1);
+  await seat(ann, "B3", "free").click();
+  await seat(ann, "B3", "mine").waitFor();
+  await ann.reload();
+  await ann.getByRole("button", { name: "Buy 1 for $45.00" }).click();
+  await seat(ann, "B3", "bought").waitFor();
+});
+
+test("chat reaches the other browser as text", async () => {
+  const [ann, bob] = await Promise.all([enter("talk", "<i>ann", 0), enter("talk", "bob", -1)]);
+  await ann.getByLabel("Message").fill("<b>hi</b> & bye");
+  await ann.getByRole("button", { name: "Send" }).click();
+  assert.equal(await bob.locator("#posts li").textContent(), "<i>ann<b>hi</b> & bye");
+});
