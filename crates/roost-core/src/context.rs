@@ -73,6 +73,8 @@ pub struct Counters {
     pub births: u64,
     pub moves: u64,
     pub moves_aborted: u64,
+    /// Directory slots sent or received.
+    pub slot_moves: u64,
     /// Requests declined for overload.
     pub shed: u64,
     pub elections: u64,

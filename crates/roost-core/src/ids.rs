@@ -3,6 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
+use roost_sdk::runtime::Address;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -85,6 +86,11 @@ impl ObjectKey {
 
     pub fn id(&self) -> &str {
         self.part(2)
+    }
+
+    /// How the tenant's other objects know it.
+    pub fn address(&self) -> Address {
+        Address { class: self.class().to_owned(), id: self.id().to_owned() }
     }
 
     /// The same on every node and in every release.

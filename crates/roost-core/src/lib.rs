@@ -6,6 +6,7 @@
 //! - [`storage`]: rows in layers, the write-ahead log and checkpoints.
 //! - [`shard`]: one replicated log and one lease for each shard.
 //! - [`owner`]: what a shard's leader does with it: objects, the directory and moves.
+//! - [`placement`]: when an object should move, and where.
 //! - [`snapshot`]: copies that answer reads away from the owner.
 //! - [`route`]: getting a request to its object and the answer back.
 
@@ -18,6 +19,7 @@ pub mod ids;
 pub mod io;
 mod node;
 pub mod owner;
+pub mod placement;
 pub mod request;
 pub mod route;
 pub mod shard;

@@ -117,7 +117,7 @@ impl Node {
         self.owners.flush(&mut self.cx, &mut self.shards);
         self.snapshots.flush(&mut self.cx, &mut self.shards, &mut self.router);
         self.settle();
-        self.owners.seal(&mut self.shards);
+        self.owners.seal(&mut self.cx, &mut self.shards);
         self.shards.flush(&mut self.cx);
         self.settle();
         self.router.flush(&mut self.cx);

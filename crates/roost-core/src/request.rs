@@ -7,6 +7,7 @@ use roost_sdk::runtime::{Call, Caller, Failure};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{ChannelSeq, MoveNumber, NodeId, ObjectKey, ShardId, SiteId, Version};
+use crate::owner::backup::{Cursor, Page};
 use crate::time::Timestamp;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,12 +35,30 @@ pub enum Operation {
     Place(Placement),
     /// Answered with the JSON of an [`Inspection`](crate::owner::Inspection).
     Inspect,
+    /// Answered with an [`Exported`](crate::owner::backup::Exported). `None` asks for the first page.
+    Export(Option<Cursor>),
+    Import(Box<Page>),
 }
 
 impl Operation {
     /// Whether running it twice could differ from running it once.
     pub fn writes(&self) -> bool {
-        matches!(self, Self::Write(_) | Self::Delete)
+        matches!(self, Self::Write(_) | Self::Delete | Self::Import(_))
+    }
+
+    pub fn payload_bytes(&self) -> usize {
+        match self {
+            Self::Import(page) => page.bytes(),
+            _ => self.call().map_or(0, |call| call.args.len()),
+        }
+    }
+
+    /// The method that it runs, if any.
+    pub fn call(&self) -> Option<&Call> {
+        match self {
+            Self::Read(call) | Self::SnapshotRead { call, .. } | Self::Write(call) => Some(call),
+            _ => None,
+        }
     }
 }
 

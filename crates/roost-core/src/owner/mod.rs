@@ -1,103 +1,202 @@
-//! What a shard's leader does with it.
+//! What a shard's leader does with it: objects, the directory, and moves between shards.
+//!
+//! Everything lasting is a row of the shard (see `layout`), so followers need to understand none
+//! of this, and a new leader starts by reading a few short ranges. Whatever else a leader holds is
+//! its `Tenure`, which is dropped whole when it loses its place.
+//!
+//! A request passes `input_gate`, `turns` and `output_gate`. Between shards there is one
+//! primitive, the `channel`, which carries `moves`, the `directory`'s updates and `mail`.
+
+mod agenda;
+mod alarms;
+mod attempts;
+pub mod backup;
+mod capacity;
+mod channel;
+mod confinement;
+mod directory;
+mod effects;
+mod header;
+mod input_gate;
+mod inspect;
+mod keys;
+mod layout;
+mod letters;
+mod lifetime;
+mod mail;
+mod moves;
+mod object;
+mod output_gate;
+mod place;
+mod precopy;
+mod staging;
+mod tenure;
+mod turns;
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Completion, Failure, Rows};
-use serde::{Deserialize, Serialize};
+use roost_sdk::runtime::{Completion, Failure};
+
+use capacity::Capacity;
+pub use directory::{Floor, Standing};
+pub use effects::{EFFECT_TIMEOUT, EffectTicket};
+pub use header::{Header, Presence, TenantRows};
+pub use inspect::{HotObject, Inspection};
+pub use layout::{DATA_PREFIX, HEADER_ROW};
+pub use letters::ShardLetter;
+use tenure::{Owner, Tenure};
+pub(crate) use turns::OwnerTicket;
 
 use crate::context::Context;
-use crate::ids::{MoveNumber, ShardId, SiteId, Version};
-use crate::io::Priority;
-use crate::request::{Delivery, Location};
+use crate::ids::ShardId;
+use crate::request::Delivery;
 use crate::shard::{ShardEvent, Shards};
-use crate::storage::SpaceView;
 use crate::time::Instant;
 use crate::turn::Turn;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ShardLetter {}
-
-impl ShardLetter {
-    pub fn priority(&self) -> Priority {
-        todo!()
-    }
-}
-
-pub struct EffectTicket;
-pub(crate) struct OwnerTicket;
-pub struct Inspection;
-
-/// The tenant's rows of an object have this prefix within its space.
-pub const DATA_PREFIX: &[u8] = b"d";
-/// The row of an object's space that [`Presence::of`] reads.
-pub const HEADER_ROW: &[u8] = b"h";
-
-/// What an object's space in one shard says of the object.
-pub enum Presence {
-    Here(Header),
-    Left(Location),
-    Unknown,
-}
-
-pub struct Header {
-    pub version: Version,
-    pub move_number: MoveNumber,
-    pub schema: Option<u32>,
-    /// The only sites that may hold a copy, unless empty.
-    pub confined_to: Vec<SiteId>,
-}
-
-impl Presence {
-    pub fn of(_space: &impl Rows) -> Self {
-        todo!()
-    }
-}
-
-/// The tenant's rows of an object's space, without their prefix.
-pub struct TenantRows<R = SpaceView>(pub R);
-
+/// The shards that a node leads.
 #[derive(Default)]
-pub struct Owners;
+pub struct Owners {
+    tenures: BTreeMap<ShardId, Tenure>,
+    capacity: Capacity,
+    /// The shard that had the last turn. The next goes to the one after it.
+    last_served: ShardId,
+}
 
 impl Owners {
-    pub fn on_shard_event(&mut self, _cx: &mut Context, _shards: &mut Shards, _event: ShardEvent) {}
+    pub fn on_shard_event(&mut self, cx: &mut Context, shards: &mut Shards, event: ShardEvent) {
+        match event {
+            ShardEvent::Leading { shard, term } => {
+                self.tenures.insert(shard, Tenure::new(term, cx.now));
+                if let Some(mut owner) = self.owner(cx, shards, shard) {
+                    owner.begin_tenure();
+                }
+            }
+            ShardEvent::SteppedDown { shard, committed } => {
+                if let Some(tenure) = self.tenures.remove(&shard) {
+                    tenure.end(cx, shard, committed, shards.leader_hint(shard));
+                }
+            }
+        }
+    }
+
     pub fn on_delivery(
         &mut self,
-        _cx: &mut Context,
-        _shards: &mut Shards,
-        _shard: ShardId,
-        _delivery: Delivery,
+        cx: &mut Context,
+        shards: &mut Shards,
+        shard: ShardId,
+        delivery: Delivery,
     ) {
+        match self.owner(cx, shards, shard) {
+            Some(mut owner) => owner.admit(delivery),
+            None => output_gate::disown(cx, shard, shards.leader_hint(shard), delivery.reply_to),
+        }
     }
+
     pub fn on_letter(
         &mut self,
-        _cx: &mut Context,
-        _shards: &mut Shards,
-        _shard: ShardId,
-        _letter: ShardLetter,
+        cx: &mut Context,
+        shards: &mut Shards,
+        shard: ShardId,
+        letter: ShardLetter,
     ) {
+        if let Some(mut owner) = self.owner(cx, shards, shard) {
+            owner.on_letter(letter);
+        }
     }
+
+    /// A result that finds no leader here is dropped, and the next leader runs the effect again.
     pub fn on_effect_done(
         &mut self,
-        _cx: &mut Context,
-        _shards: &mut Shards,
-        _ticket: EffectTicket,
-        _result: Result<Bytes, String>,
+        cx: &mut Context,
+        shards: &mut Shards,
+        ticket: EffectTicket,
+        result: Result<Bytes, String>,
     ) {
+        if let Some(mut owner) = self.owner(cx, shards, ticket.shard) {
+            owner.on_effect_done(ticket, result);
+        }
     }
-    pub fn next_turn(&mut self, _cx: &mut Context, _shards: &mut Shards) -> Option<Turn> {
-        todo!()
+
+    pub fn next_turn(&mut self, cx: &mut Context, shards: &mut Shards) -> Option<Turn> {
+        for _ in 0..self.tenures.len() {
+            let after = self.tenures.range((Bound::Excluded(self.last_served), Bound::Unbounded));
+            let (&shard, _) = after.chain(&self.tenures).find(|(_, tenure)| tenure.has_turns())?;
+            self.last_served = shard;
+            if let Some(turn) =
+                self.owner(cx, shards, shard).and_then(|mut owner| owner.next_turn())
+            {
+                return Some(turn);
+            }
+        }
+        None
     }
+
     pub(crate) fn finish_turn(
         &mut self,
-        _cx: &mut Context,
-        _shards: &mut Shards,
-        _ticket: OwnerTicket,
-        _result: Result<Completion, Failure>,
+        cx: &mut Context,
+        shards: &mut Shards,
+        ticket: OwnerTicket,
+        result: Result<Completion, Failure>,
     ) {
+        let shard = ticket.shard;
+        match self.owner(cx, shards, shard) {
+            Some(mut owner) => owner.finish_turn(ticket, result),
+            None => {
+                if let Some(delivery) = ticket.into_delivery() {
+                    output_gate::disown(cx, shard, shards.leader_hint(shard), delivery.reply_to);
+                }
+            }
+        }
     }
-    pub fn flush(&mut self, _cx: &mut Context, _shards: &mut Shards) {}
-    pub fn seal(&mut self, _shards: &mut Shards) {}
-    pub fn wake_at(&self, _cx: &Context) -> Option<Instant> {
-        None
+
+    /// Opens the output gates as far as is safe, and does whatever is due.
+    pub fn flush(&mut self, cx: &mut Context, shards: &mut Shards) {
+        if let Some(hottest) = self.capacity.review(cx, &self.tenures) {
+            self.for_each(cx, shards, |owner| owner.shed_to_siblings(&hottest));
+        }
+        self.for_each(cx, shards, |owner| owner.flush());
+    }
+
+    /// Completes each open entry. Nothing may run between this and the sealing of the entries.
+    pub fn seal(&mut self, cx: &mut Context, shards: &mut Shards) {
+        for (&shard, tenure) in &mut self.tenures {
+            if let Some(mut log) = shards.leader(shard) {
+                tenure.attempts.seal(&mut log, cx.now.wall);
+            }
+        }
+    }
+
+    pub fn wake_at(&self, cx: &Context) -> Option<Instant> {
+        self.tenures.values().filter_map(|tenure| tenure.wake_at(cx.now)).min()
+    }
+
+    /// The objects with the most turns in the last second, busiest first.
+    pub fn hot_objects(&self, now: Instant, limit: usize) -> Vec<HotObject> {
+        inspect::hottest(&self.tenures, now, limit)
+    }
+
+    /// How many objects are in memory.
+    pub fn live_objects(&self) -> usize {
+        self.tenures.values().map(|tenure| tenure.objects.len()).sum()
+    }
+
+    fn owner<'a>(
+        &'a mut self,
+        cx: &'a mut Context,
+        shards: &'a mut Shards,
+        shard: ShardId,
+    ) -> Option<Owner<'a>> {
+        Owner::new(cx, shards, shard, self.tenures.get_mut(&shard)?, &mut self.capacity)
+    }
+
+    fn for_each(&mut self, cx: &mut Context, shards: &mut Shards, act: impl Fn(&mut Owner<'_>)) {
+        for (&shard, tenure) in &mut self.tenures {
+            if let Some(mut owner) = Owner::new(cx, shards, shard, tenure, &mut self.capacity) {
+                act(&mut owner);
+            }
+        }
     }
 }

@@ -145,12 +145,7 @@ impl Errand {
 
     /// The memory that it pins, roughly.
     pub fn bytes(&self) -> usize {
-        let args = match &self.request.operation {
-            Operation::Read(call) | Operation::Write(call) => call.args.len(),
-            Operation::SnapshotRead { call, .. } => call.args.len(),
-            Operation::Delete | Operation::Place(_) | Operation::Inspect => 0,
-        };
-        args + 1024
+        self.request.operation.payload_bytes() + 1024
     }
 }
 

@@ -111,7 +111,7 @@ pub async fn send(node: &Handle, mut request: Request) -> Result<Ended, Problem>
         Operation::Read(_) => Some(Kind::Read),
         Operation::SnapshotRead { .. } => Some(Kind::SnapshotRead),
         Operation::Write(_) | Operation::Delete => Some(Kind::Write),
-        Operation::Place(_) | Operation::Inspect => None,
+        _ => None,
     };
     if !request.operation.writes() {
         request.key = None;

@@ -1,0 +1,183 @@
+//! An object's own work, in order of time: timers, messages received, results and effects to run.
+//!
+//! A task leaves the agenda in the same log entry as its turn's changes, so it takes effect once.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_sdk::runtime::{Call, Caller, Completion, Failure, Message, Timer};
+use serde::{Deserialize, Serialize};
+
+use super::layout::{Edit, TASK, TIMER, Typed, number, row};
+use super::object::Object;
+use super::tenure::Owner;
+use super::turns::Cause;
+use crate::ids::ObjectKey;
+use crate::storage::Patch;
+use crate::time::Timestamp;
+use crate::turn::Turn;
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(250);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct TaskId {
+    pub due: Timestamp,
+    serial: u64,
+}
+
+impl TaskId {
+    fn row(self) -> Bytes {
+        row(&[TASK, &self.due.0.to_be_bytes(), &self.serial.to_be_bytes()])
+    }
+
+    pub const ROW_BYTES: usize = TASK.len() + 16;
+
+    pub fn of_row(row: &[u8]) -> Self {
+        let numbers = &row[TASK.len()..];
+        Self { due: Timestamp(number(numbers)), serial: number(&numbers[8..]) }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Task {
+    /// A timer, or the delivery of a reply or an effect's result. Tried until it succeeds.
+    Own {
+        timer: Option<String>,
+        call: Call,
+        failures: u32,
+        last_failure: Option<Failure>,
+    },
+    /// Tried once, since later messages may not pass it. A failure is its reply.
+    Message {
+        from: ObjectKey,
+        message: Message,
+    },
+    /// Asks the sender for more, now that its batch has been handled.
+    Acknowledge {
+        to: ObjectKey,
+    },
+    Effect {
+        id: u64,
+    },
+}
+
+impl Task {
+    pub fn callback(call: Call) -> Self {
+        Self::Own { timer: None, call, failures: 0, last_failure: None }
+    }
+}
+
+/// How long to wait after the given number of failures in a row.
+pub(super) fn backoff(failures: u32) -> Duration {
+    (FIRST_BACKOFF * (1 << failures.saturating_sub(1).min(16))).min(LONGEST_BACKOFF)
+}
+
+fn timer_row(name: &str) -> Bytes {
+    row(&[TIMER, name.as_bytes()])
+}
+
+impl Owner<'_> {
+    pub fn schedule(&mut self, object: &mut Object, due: Timestamp, task: &Task) -> TaskId {
+        let id = TaskId { due, serial: object.header.next_serial() };
+        let mut patch = Patch::default().with(id.row(), task);
+        if let Task::Own { timer: Some(name), .. } = task {
+            patch = patch.with(timer_row(name), &id);
+        }
+        self.write(object, patch);
+        object.header.next_task = Some(object.header.next_task.map_or(id, |next| next.min(id)));
+        id
+    }
+
+    /// Behind everything that is due already, whatever the clocks of earlier owners said.
+    pub fn schedule_now(&mut self, object: &mut Object, task: &Task) -> TaskId {
+        object.header.time = object.time(self.cx.now.wall);
+        self.schedule(object, object.header.time, task)
+    }
+
+    pub fn unschedule(&mut self, object: &mut Object, id: TaskId) {
+        self.write(object, Patch::default().without(id.row()));
+        if object.header.next_task == Some(id) {
+            let next = self.log.space(&object.space).under(TASK, Some(&id.row()), 1);
+            object.header.next_task = next.first().map(|(row, _)| TaskId::of_row(row));
+        }
+    }
+
+    /// Replaces or cancels the timer of that name.
+    pub fn set_timer(&mut self, object: &mut Object, name: String, timer: Option<Timer>) {
+        if let Some(id) = self.read(&object.space, &timer_row(&name)) {
+            self.write(object, Patch::default().without(timer_row(&name)));
+            self.unschedule(object, id);
+        }
+        if let Some(Timer { at, call }) = timer {
+            self.schedule(
+                object,
+                at,
+                &Task::Own { timer: Some(name), call, failures: 0, last_failure: None },
+            );
+        }
+    }
+
+    pub fn cancel_all_timers(&mut self, object: &mut Object) {
+        for (row, _) in self.log.space(&object.space).under(TIMER, None, usize::MAX) {
+            self.set_timer(object, String::from_utf8_lossy(&row[TIMER.len()..]).into_owned(), None);
+        }
+    }
+
+    pub fn start_task(&mut self, object: &mut Object) -> Option<Turn> {
+        let id = object.header.next_task?;
+        let task: Task =
+            self.read(&object.space, &id.row()).expect("the header names a task that exists");
+        let (call, caller) = match &task {
+            Task::Own { call, .. } => (call.clone(), Caller::Itself),
+            Task::Message { from, message } => {
+                (message.call.clone(), Caller::Object(from.address()))
+            }
+            Task::Acknowledge { to } => {
+                self.unschedule(object, id);
+                self.acknowledge_mail(object, to);
+                self.save(object, Patch::default());
+                return None;
+            }
+            Task::Effect { id: effect } => {
+                self.unschedule(object, id);
+                self.run_effect(object, *effect);
+                return None;
+            }
+        };
+        Some(self.start_turn(object, call, caller, Cause::Task(id, Box::new(task))))
+    }
+
+    pub fn finish_task(
+        &mut self,
+        object: &mut Object,
+        id: TaskId,
+        task: Task,
+        time: Timestamp,
+        result: Result<Completion, Failure>,
+    ) {
+        self.unschedule(object, id);
+        if let Task::Own { timer: Some(name), .. } = &task {
+            self.write(object, Patch::default().without(timer_row(name)));
+        }
+        object.header.time = object.header.time.max(time);
+        let (outcome, applied) = match result {
+            Ok(Completion { result, changes }) => (Ok(result), self.apply(object, changes, time)),
+            Err(failure) => (Err(failure), None),
+        };
+        match (task, outcome) {
+            (Task::Own { timer, call, failures, .. }, Err(failure)) => {
+                self.cx.counters.timer_failures += 1;
+                let failures = failures.saturating_add(1);
+                tracing::warn!(object = ?object.key, method = call.method, failures, ?failure, "a timer or callback failed");
+                let retry = Task::Own { timer, call, failures, last_failure: Some(failure) };
+                self.schedule(object, time + backoff(failures), &retry);
+            }
+            (Task::Message { from, message }, outcome) => {
+                self.answer_message(object, &from, message, &outcome)
+            }
+            _ => {}
+        }
+        self.save(object, applied.unwrap_or_default().patch);
+    }
+}

@@ -1,0 +1,110 @@
+//! The shard's index of which object has work when, so that a sleeping object's timers cost nothing.
+//!
+//! An alarm's row stays until its object's work is in the log, so a failover loses none.
+
+use bytes::Bytes;
+
+use super::layout::{ALARMS, Typed, number, row};
+use super::object::Object;
+use super::tenure::Owner;
+use crate::ids::ObjectKey;
+use crate::time::Timestamp;
+
+/// Alarms ring only while fewer objects than this wait, so a backlog cannot delay requests much.
+const MOST_RINGING: usize = 64;
+
+pub(super) struct Alarms {
+    /// Every alarm up to this row has rung in this tenure.
+    rung_through: Option<Bytes>,
+    /// No alarm that has yet to ring is earlier.
+    next: Option<Timestamp>,
+}
+
+impl Default for Alarms {
+    fn default() -> Self {
+        Self { rung_through: None, next: Some(Timestamp(0)) }
+    }
+}
+
+impl Alarms {
+    pub fn next(&self) -> Option<Timestamp> {
+        self.next
+    }
+
+    /// After the wall clock went back, what has rung may be in the future again.
+    pub fn rewind(&mut self) {
+        *self = Self::default();
+    }
+}
+
+fn alarm_row(at: Timestamp, object: &ObjectKey) -> Bytes {
+    row(&[&at.0.to_be_bytes(), object.as_bytes()])
+}
+
+impl Owner<'_> {
+    /// Keeps the object's alarm no later than its next work. One that is too early is left alone,
+    /// so that pushing an expiry back on every write costs nothing.
+    pub fn arm(&mut self, object: &mut Object) {
+        let task = object.header.next_task.map(|task| task.due);
+        let wanted = task.into_iter().chain(object.next_chore()).min();
+        let armed = object.header.alarm;
+        let too_late = wanted.is_some_and(|wanted| armed.is_none_or(|armed| wanted < armed));
+        let wall = self.cx.now.wall;
+        let spent = object.alarm_has_rung(wall) && wanted.is_none_or(|wanted| wanted > wall);
+        if too_late || spent {
+            self.disarm(object);
+            object.header.alarm = wanted;
+            wanted.into_iter().for_each(|at| self.set_alarm(at, &object.key));
+        }
+    }
+
+    pub fn disarm(&mut self, object: &mut Object) {
+        if let Some(at) = object.header.alarm.take() {
+            self.remove(&ALARMS, alarm_row(at, &object.key));
+        }
+    }
+
+    pub fn set_alarm(&mut self, at: Timestamp, object: &ObjectKey) {
+        let row = alarm_row(at, object);
+        let alarms = &mut self.tenure.alarms;
+        // One that is due already needs no ringing: its object is in hand, and will be queued.
+        if at > self.cx.now.wall {
+            alarms.rung_through.take_if(|rung| *rung >= row);
+            alarms.next = Some(alarms.next.map_or(at, |next| next.min(at)));
+        }
+        self.put(&ALARMS, row, &());
+    }
+
+    pub fn ring_alarms(&mut self) {
+        let wall = self.cx.now.wall;
+        let room = MOST_RINGING.saturating_sub(self.tenure.objects.ready());
+        if room == 0 || self.tenure.alarms.next.is_none_or(|next| next > wall) {
+            return;
+        }
+        let after = self.tenure.alarms.rung_through.clone();
+        let rows = self.log.space(&ALARMS).under(b"", after.as_deref(), room + 1);
+        self.tenure.alarms.next = None;
+        for (position, (row, _)) in rows.into_iter().enumerate() {
+            let at = Timestamp(number(&row));
+            if at > wall || position == room {
+                let next = &mut self.tenure.alarms.next;
+                *next = Some(next.map_or(at, |next| next.min(at)));
+                break;
+            }
+            self.tenure.alarms.rung_through = Some(row.clone());
+            self.ring(at, row);
+        }
+    }
+
+    fn ring(&mut self, at: Timestamp, row: Bytes) {
+        let key = ObjectKey::try_from(row.slice(8..)).expect("an alarm's row ends with a key");
+        let Some(object) = self.wake(&key) else {
+            self.remove(&ALARMS, row);
+            return self.drop_pointer(&key);
+        };
+        if object.header.alarm != Some(at) {
+            self.remove(&ALARMS, row);
+        }
+        self.put_back(object);
+    }
+}

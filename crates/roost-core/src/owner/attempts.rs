@@ -1,0 +1,177 @@
+//! Applies a write once, however many copies of it a gateway sent.
+//!
+//! The shard keeps each answer under its attempt id for a few seconds. What it forgets raises its
+//! horizon, and a stamp at or below the horizon is never run. So no clock can cause a second run.
+//! A whole entry's attempts share one row, which keeps the cost of a hot object's writes down.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::layout::{ATTEMPTS, Edit, Typed, decode, number, row};
+use super::object::Object;
+use super::tenure::Owner;
+use crate::codec;
+use crate::ids::ObjectKey;
+use crate::request::{Answer, AttemptId, Verdict};
+use crate::shard::Leader;
+use crate::storage::Patch;
+use crate::time::Timestamp;
+
+/// A gateway's five seconds, and some for its clock to be behind.
+const RETENTION: Duration = Duration::from_secs(7);
+
+/// A stamp further ahead would, once forgotten, put the horizon ahead of honest gateways.
+const MOST_AHEAD: Duration = Duration::from_secs(5);
+
+/// Beyond this many encoded bytes in a shard, the oldest attempts are forgotten early.
+const MOST_BYTES: usize = 32 << 20;
+
+const HORIZON_ROW: Bytes = Bytes::new();
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Attempt {
+    /// The hash of the object's key. It only groups attempts, whose ids are unique anyway.
+    object: u64,
+    pub id: AttemptId,
+    answer: Answer,
+}
+
+impl Attempt {
+    pub fn bytes(&self) -> usize {
+        48 + self.answer.result.as_ref().map_or(0, Bytes::len)
+    }
+}
+
+struct Batch {
+    number: u64,
+    newest: Timestamp,
+    encoded: Bytes,
+}
+
+#[derive(Default)]
+pub(super) struct Attempts {
+    /// By object, so that an object's attempts can leave with it.
+    answers: BTreeMap<(u64, AttemptId), Answer>,
+    /// No attempt stamped later than this has been forgotten, here or where an object came from.
+    horizon: Timestamp,
+    horizon_unsaved: bool,
+    /// Of the open entry.
+    open: Vec<Attempt>,
+    sealed: VecDeque<Batch>,
+    sealed_bytes: usize,
+}
+
+impl Attempts {
+    pub fn load(log: &Leader<'_>) -> Self {
+        let rows = log.space(&ATTEMPTS);
+        let mut attempts =
+            Self { horizon: rows.read(&HORIZON_ROW).unwrap_or_default(), ..Self::default() };
+        for (key, encoded) in rows.under(b"", Some(&HORIZON_ROW), usize::MAX) {
+            let batch: Vec<Attempt> = decode(&encoded);
+            attempts.push_batch(number(&key), &batch, encoded);
+            attempts.answers.extend(
+                batch.into_iter().map(|attempt| ((attempt.object, attempt.id), attempt.answer)),
+            );
+        }
+        attempts
+    }
+
+    /// The earlier answer, `None` if the attempt is surely new, or a verdict if there is no telling.
+    pub fn recall(
+        &self,
+        object: &ObjectKey,
+        id: AttemptId,
+        wall: Timestamp,
+    ) -> Result<Option<Answer>, Verdict> {
+        if let Some(answer) = self.answers.get(&(object.stable_hash(), id)) {
+            return Ok(Some(answer.clone()));
+        }
+        let shard_time = wall.max(self.horizon + Duration::from_secs(1));
+        if id.stamp <= self.horizon || id.stamp > shard_time + MOST_AHEAD {
+            return Err(Verdict::BadStamp { shard_time });
+        }
+        Ok(None)
+    }
+
+    pub fn remember(&mut self, attempt: Attempt) {
+        self.answers.insert((attempt.object, attempt.id), attempt.answer.clone());
+        self.open.push(attempt);
+    }
+
+    pub fn horizon(&self) -> Timestamp {
+        self.horizon
+    }
+
+    /// For an object that comes from a shard which has forgotten attempts up to `horizon`.
+    pub fn raise_horizon(&mut self, horizon: Timestamp) {
+        self.horizon_unsaved |= horizon > self.horizon;
+        self.horizon = self.horizon.max(horizon);
+    }
+
+    /// The object's attempts, oldest first, from after `after`.
+    pub fn of(
+        &self,
+        object: &ObjectKey,
+        after: Option<AttemptId>,
+    ) -> impl Iterator<Item = Attempt> {
+        let object = object.stable_hash();
+        let first = after.unwrap_or(AttemptId { stamp: Timestamp(0), nonce: 0 });
+        let answers = self.answers.range((object, first)..);
+        let answers = answers.take_while(move |((hash, _), _)| *hash == object);
+        let attempts =
+            answers.map(move |(&(_, id), answer)| Attempt { object, id, answer: answer.clone() });
+        attempts.filter(move |attempt| Some(attempt.id) != after)
+    }
+
+    /// Adds what has changed to the open entry, which holds the writes that it vouches for.
+    pub fn seal(&mut self, log: &mut Leader<'_>, wall: Timestamp) {
+        if self.open.is_empty() && !self.horizon_unsaved {
+            return;
+        }
+        let mut patch = Patch::default();
+        if !self.open.is_empty() {
+            let open = std::mem::take(&mut self.open);
+            let number = self.sealed.back().map_or(0, |batch| batch.number + 1);
+            let encoded = codec::encode(&open);
+            patch.rows.insert(row(&[&number.to_be_bytes()]), Some(encoded.clone()));
+            self.push_batch(number, &open, encoded);
+        }
+        while let Some(number) = self.forget_oldest(wall) {
+            patch = patch.without(row(&[&number.to_be_bytes()]));
+        }
+        if std::mem::take(&mut self.horizon_unsaved) {
+            patch = patch.with(HORIZON_ROW, &self.horizon);
+        }
+        log.write(&ATTEMPTS, patch);
+    }
+
+    fn push_batch(&mut self, number: u64, batch: &[Attempt], encoded: Bytes) {
+        let newest = batch.iter().map(|attempt| attempt.id.stamp).max().unwrap_or_default();
+        self.sealed_bytes += encoded.len();
+        self.sealed.push_back(Batch { number, newest, encoded });
+    }
+
+    fn forget_oldest(&mut self, wall: Timestamp) -> Option<u64> {
+        let crowded = self.sealed_bytes > MOST_BYTES;
+        let batch = self.sealed.pop_front_if(|batch| crowded || batch.newest + RETENTION < wall)?;
+        self.sealed_bytes -= batch.encoded.len();
+        self.raise_horizon(batch.newest);
+        for attempt in decode::<Vec<Attempt>>(&batch.encoded) {
+            self.answers.remove(&(attempt.object, attempt.id));
+        }
+        Some(batch.number)
+    }
+}
+
+impl Owner<'_> {
+    pub fn record_attempt(&mut self, object: &Object, id: AttemptId, answer: &Answer) {
+        let attempt = Attempt { object: object.key.stable_hash(), id, answer: answer.clone() };
+        if let Some(transfer) = self.tenure.transfers.get_mut(&object.key) {
+            transfer.note_attempt(attempt.clone());
+        }
+        self.tenure.attempts.remember(attempt);
+    }
+}

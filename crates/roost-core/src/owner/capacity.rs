@@ -1,0 +1,89 @@
+//! What the shards that one node leads have to share: time for turns, and room for moves.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::inspect::{HotObject, hottest};
+use super::tenure::Tenure;
+use crate::context::Context;
+use crate::ids::ShardId;
+use crate::time::Instant;
+
+/// Moves in flight from one node, not counting those that a person asked for.
+const MOST_TRANSFERS: usize = 32;
+
+/// The pace of all copies from one node together.
+const COPY_BYTES_PER_SECOND: u64 = 24 << 20;
+
+/// Turns a second from which a node sheds objects to its siblings. One that has less than half as
+/// many takes them.
+const BUSY: u32 = 20_000;
+
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Capacity {
+    transfers: usize,
+    /// The pace allows nothing more to be copied until then.
+    copied_until: Instant,
+    turns: u32,
+    /// Turns a second, as of the last review.
+    load: u32,
+    reviewed_at: Instant,
+}
+
+impl Capacity {
+    pub fn count_turn(&mut self) {
+        self.turns += 1;
+    }
+
+    pub fn count_transfer(&mut self) {
+        self.transfers += 1;
+    }
+
+    pub fn has_room_for_transfer(&self) -> bool {
+        self.transfers < MOST_TRANSFERS
+    }
+
+    pub fn welcomes_load(&self) -> bool {
+        self.load < BUSY / 2
+    }
+
+    pub fn copying_resumes_at(&self, now: Instant) -> Option<Instant> {
+        Some(self.copied_until).filter(|&until| until > now)
+    }
+
+    pub fn count_copied(&mut self, now: Instant, bytes: usize) {
+        let nanos = bytes as u64 * 1_000_000_000 / COPY_BYTES_PER_SECOND;
+        self.copied_until = now + Duration::from_nanos(nanos);
+    }
+
+    /// Now and then, if the node is too busy, the objects that should leave it.
+    ///
+    /// The busiest always stays, since it would only overload its next node. So an object that
+    /// makes a node busy by itself ends up having the node to itself.
+    pub fn review(
+        &mut self,
+        cx: &Context,
+        tenures: &BTreeMap<ShardId, Tenure>,
+    ) -> Option<Vec<HotObject>> {
+        self.transfers = tenures.values().map(|tenure| tenure.transfers.len()).sum();
+        let elapsed = cx.now.instant - self.reviewed_at;
+        if elapsed < REVIEW_EVERY {
+            return None;
+        }
+        self.reviewed_at = cx.now.instant;
+        self.load = (f64::from(std::mem::take(&mut self.turns)) / elapsed.as_secs_f64()) as u32;
+        if self.load < BUSY || cx.map.site(cx.site()).nodes.len() < 2 {
+            return None;
+        }
+        let mut excess = i64::from(self.load - BUSY / 2);
+        let leaving = hottest(tenures, cx.now.instant, MOST_TRANSFERS).into_iter().skip(1);
+        let leaving = leaving.take_while(|hot| {
+            let is_needed = excess > 0;
+            excess -= i64::from(hot.turns_per_second);
+            is_needed
+        });
+        Some(leaving.collect())
+    }
+}

@@ -1,0 +1,93 @@
+//! The row that says whether an object is in a shard, and what the runtime knows of it.
+
+use std::ops::Bound;
+
+use bytes::Bytes;
+use roost_sdk::runtime::{Direction, KeyRange, Rows};
+use serde::{Deserialize, Serialize};
+
+use super::agenda::TaskId;
+use super::layout::{DATA_PREFIX, HEADER_ROW, Typed, end_of};
+use crate::ids::{MoveNumber, SiteId, Version};
+use crate::placement::Patience;
+use crate::request::Location;
+use crate::storage::SpaceView;
+use crate::time::Timestamp;
+
+/// What an object's space in one shard says of the object. At most one shard says `Here`.
+#[derive(Serialize, Deserialize)]
+pub enum Presence<H = Header> {
+    Here(H),
+    Left(Location),
+    Unknown,
+}
+
+impl Presence {
+    pub fn of(space: &impl Rows) -> Self {
+        space.read(HEADER_ROW).unwrap_or(Self::Unknown)
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Header {
+    pub version: Version,
+    pub move_number: MoveNumber,
+    /// Of the tenant's rows. `None` while the object is empty: deleted, or never yet written.
+    pub schema: Option<u32>,
+    /// The only sites that may hold a copy, unless empty. Sorted.
+    pub confined_to: Vec<SiteId>,
+    pub(super) pinned: bool,
+    /// Someone chose the object's site, so its first write does not.
+    pub(super) placed: bool,
+    /// Until then, requests from the site that set the object up for others do not draw it.
+    pub(super) set_up_from: Option<(SiteId, Timestamp)>,
+    pub(super) patience: Patience,
+    /// The time of the last write. No turn sees an earlier one.
+    pub(super) time: Timestamp,
+    /// The first task of the agenda.
+    pub(super) next_task: Option<TaskId>,
+    /// The last number given to a task, an effect or a message.
+    pub(super) serial: u64,
+    /// Messages that wait behind others, and receivers that have yet to acknowledge some.
+    pub(super) unsent: u32,
+    pub(super) awaited: u32,
+    /// When to look for expired idempotency keys. `None` if there are no keys.
+    pub(super) sweep_at: Option<Timestamp>,
+    /// The object's row among the shard's alarms. Never later than its next work.
+    pub(super) alarm: Option<Timestamp>,
+    /// An import has begun and not ended, so the rows are not whole.
+    pub importing: bool,
+}
+
+impl Header {
+    pub(super) fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+}
+
+/// The tenant's rows of an object's space, without their prefix.
+pub struct TenantRows<R = SpaceView>(pub R);
+
+impl<R: Rows> Rows for TenantRows<R> {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        self.0.get(&[DATA_PREFIX, key].concat())
+    }
+
+    fn scan(
+        &self,
+        (start, end): KeyRange<'_>,
+        direction: Direction,
+        limit: usize,
+    ) -> Vec<(Bytes, Bytes)> {
+        let prefixed = |bound: Bound<&[u8]>, otherwise| match bound {
+            Bound::Unbounded => otherwise,
+            bound => bound.map(|key| [DATA_PREFIX, key].concat()),
+        };
+        let start = prefixed(start, Bound::Included(DATA_PREFIX.to_vec()));
+        let end = prefixed(end, end_of(DATA_PREFIX).map_or(Bound::Unbounded, Bound::Excluded));
+        let range = (start.as_ref().map(Vec::as_slice), end.as_ref().map(Vec::as_slice));
+        let rows = self.0.scan(range, direction, limit).into_iter();
+        rows.map(|(key, value)| (key.slice(DATA_PREFIX.len()..), value)).collect()
+    }
+}

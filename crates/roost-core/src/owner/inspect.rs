@@ -1,0 +1,204 @@
+//! What an operator can see of objects.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::agenda::{Task, TaskId};
+use super::effects::EffectRecord;
+use super::layout::{DATA_PREFIX, EFFECT, FAILED_EFFECTS_ROW, JOURNEY_ROW, TASK, Typed, decode};
+use super::moves::{Leg, Reason};
+use super::object::Object;
+use super::tenure::{Owner, Tenure};
+use super::turns::Serving;
+use crate::ids::{ObjectKey, ShardId, SiteId, Version};
+use crate::time::{Instant, Timestamp};
+
+/// Counting a larger object's rows would hold up the node.
+const MOST_BYTES_COUNTED: usize = 1 << 20;
+
+const MOST_LISTED: usize = 100;
+
+#[derive(Clone, Debug)]
+pub struct HotObject {
+    pub object: ObjectKey,
+    pub shard: ShardId,
+    pub turns_per_second: u32,
+}
+
+pub(super) fn hottest(
+    tenures: &BTreeMap<ShardId, Tenure>,
+    now: Instant,
+    limit: usize,
+) -> Vec<HotObject> {
+    let live = tenures
+        .iter()
+        .flat_map(|(&shard, tenure)| tenure.objects.iter().map(move |object| (shard, object)));
+    let rated =
+        live.map(|(shard, object)| (Reverse(object.rate.per_second(now)), shard, &object.key));
+    let mut busy: Vec<_> = rated.filter(|(rate, ..)| rate.0 > 0).collect();
+    if busy.len() > limit {
+        busy.select_nth_unstable(limit);
+        busy.truncate(limit);
+    }
+    busy.sort_unstable();
+    let describe = |(rate, shard, key): (Reverse<u32>, _, &ObjectKey)| HotObject {
+        object: key.clone(),
+        shard,
+        turns_per_second: rate.0,
+    };
+    busy.into_iter().map(describe).collect()
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Inspection {
+    /// False for an id that was never written, or was deleted.
+    pub exists: bool,
+    pub version: Version,
+    pub schema: Option<u32>,
+    pub shard: ShardId,
+    /// The node that serves it now.
+    pub owner: String,
+    /// The site of its shard's anchor, which serves it when it can.
+    pub site: String,
+    pub copies: Vec<String>,
+    pub pinned: bool,
+    pub confined_to: Vec<String>,
+    pub rows: usize,
+    pub bytes: usize,
+    /// False if the object is larger than `rows` and `bytes` say.
+    pub size_is_exact: bool,
+    pub turns_per_second: u32,
+    /// The latest requests, by site.
+    pub demand: BTreeMap<String, u32>,
+    /// The earliest timers, and callbacks that wait or fail.
+    pub timers: Vec<TimerReport>,
+    pub effects: Vec<EffectReport>,
+    pub unsent_messages: u32,
+    pub moving_to: Option<String>,
+    /// The last few, oldest first.
+    pub moves: Vec<MoveReport>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TimerReport {
+    pub name: Option<String>,
+    pub method: String,
+    pub due: Timestamp,
+    pub failures: u32,
+    pub last_failure: Option<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct EffectReport {
+    pub name: String,
+    pub key: String,
+    pub runs: u32,
+    /// It has used up its attempts, and will not run again.
+    pub failed: bool,
+    pub last_error: Option<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct MoveReport {
+    pub at: Timestamp,
+    pub from: String,
+    pub to: String,
+    pub reason: String,
+}
+
+impl Owner<'_> {
+    pub fn inspect(&mut self, object: &mut Object, serving: Serving) {
+        let json = serde_json::to_vec(&self.inspection(object)).expect("it is plain data");
+        self.conclude(object, serving, Ok(json.into()), None);
+    }
+
+    fn inspection(&self, object: &Object) -> Inspection {
+        let (header, space) = (&object.header, self.log.space(&object.space));
+        let data = space.page(DATA_PREFIX, None, MOST_BYTES_COUNTED);
+        let last = data.last().map(|(row, _)| &row[..]);
+        let names = |sites: &[SiteId]| sites.iter().map(|&site| self.site_name(site)).collect();
+        let pending = space
+            .under(EFFECT, None, MOST_LISTED)
+            .into_iter()
+            .map(|(_, record)| (decode(&record), false));
+        let failed = space
+            .read::<Vec<EffectRecord>>(FAILED_EFFECTS_ROW)
+            .into_iter()
+            .flatten()
+            .map(|record| (record, true));
+        let tasks = space.under(TASK, None, MOST_LISTED).into_iter();
+        let journey: Vec<Leg> = space.read(JOURNEY_ROW).unwrap_or_default();
+        Inspection {
+            exists: header.schema.is_some(),
+            version: header.version,
+            schema: header.schema,
+            shard: self.shard,
+            owner: self.cx.map.node(self.cx.me).name.clone(),
+            site: self.site_name(self.site()),
+            copies: names(&self.log.member_sites(self.cx)),
+            pinned: header.pinned,
+            confined_to: names(&header.confined_to),
+            rows: data.len(),
+            bytes: data
+                .iter()
+                .map(|(row, value)| row.len() - DATA_PREFIX.len() + value.len())
+                .sum(),
+            size_is_exact: space.under(DATA_PREFIX, last, 1).is_empty(),
+            turns_per_second: object.rate.per_second(self.cx.now.instant),
+            demand: object
+                .demand
+                .sources()
+                .map(|(site, count)| (self.site_name(site), count))
+                .collect(),
+            timers: tasks
+                .filter_map(|(row, task)| timer_report(TaskId::of_row(&row), decode(&task)))
+                .collect(),
+            effects: pending.chain(failed).map(effect_report).collect(),
+            unsent_messages: header.unsent,
+            moving_to: self
+                .tenure
+                .transfers
+                .get(&object.key)
+                .map(|transfer| self.shard_site_name(transfer.destination.shard)),
+            moves: journey.into_iter().map(|leg| self.move_report(leg)).collect(),
+        }
+    }
+
+    fn move_report(&self, Leg { at, from, to, reason }: Leg) -> MoveReport {
+        let reason = match reason {
+            Reason::Birth => "birth".to_owned(),
+            Reason::Order => "requested".to_owned(),
+            Reason::Overload => "overload: its node was too busy".to_owned(),
+            Reason::Demand { since, saving } => {
+                format!("demand: {saving:.1?} less for each request, over {:.1?}", at.since(since))
+            }
+        };
+        MoveReport { at, from: self.shard_site_name(from), to: self.shard_site_name(to), reason }
+    }
+
+    fn site_name(&self, site: SiteId) -> String {
+        let known = self.cx.map.sites.get(usize::from(site.0));
+        known.map_or_else(|| format!("site {site}"), |site| site.name.clone())
+    }
+
+    fn shard_site_name(&self, shard: ShardId) -> String {
+        if self.knows(shard) {
+            self.site_name(self.cx.map.shard_site(shard))
+        } else {
+            format!("shard {shard}")
+        }
+    }
+}
+
+fn timer_report(id: TaskId, task: Task) -> Option<TimerReport> {
+    let Task::Own { timer, call, failures, last_failure } = task else { return None };
+    let last_failure = last_failure.map(|failure| format!("{failure:?}"));
+    Some(TimerReport { name: timer, method: call.method, due: id.due, failures, last_failure })
+}
+
+fn effect_report((record, failed): (EffectRecord, bool)) -> EffectReport {
+    let EffectRecord { effect, key, runs, last_error, .. } = record;
+    EffectReport { name: effect.name, key, runs, failed, last_error }
+}

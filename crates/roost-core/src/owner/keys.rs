@@ -1,0 +1,126 @@
+//! Clients' idempotency keys. Each is a row of its object, so it travels, and costs no memory.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::layout::{Edit, KEY, Typed, decode};
+use super::object::Object;
+use super::tenure::Owner;
+use crate::codec;
+use crate::request::{Answer, IdempotencyKey, Problem, Request};
+use crate::storage::Patch;
+use crate::time::Timestamp;
+
+/// Whatever a method says and whatever the wall clocks do, a key is kept at least this long.
+pub(super) const LEAST_LIFETIME: Duration = Duration::from_secs(15 * 60);
+
+/// Covers the difference between two owners' clocks.
+const MARGIN: Duration = Duration::from_secs(60);
+
+const KEYS_PER_STEP: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct KeyRecord {
+    sequence: u64,
+    fingerprint: u64,
+    expires: Timestamp,
+    answer: Answer,
+}
+
+/// A key belongs to its caller, so nobody can guess their way to another's answer.
+fn key_row(request: &Request, key: &IdempotencyKey) -> Bytes {
+    let mut row = KEY.to_vec();
+    codec::encode_into(&(&request.caller, &key.text), &mut row);
+    row.into()
+}
+
+fn fingerprint(request: &Request) -> u64 {
+    let call = request.operation.call();
+    call.map_or(0, |call| xxh3_64(call.method.as_bytes()).rotate_left(1) ^ xxh3_64(&call.args))
+}
+
+impl Owner<'_> {
+    /// The first answer under this key, or `None` if the write is new.
+    pub fn recall_key(
+        &self,
+        object: &Object,
+        request: &Request,
+        key: &IdempotencyKey,
+    ) -> Result<Option<Answer>, Problem> {
+        let has_keys = object.header.sweep_at.is_some();
+        match has_keys
+            .then(|| self.read::<KeyRecord>(&object.space, &key_row(request, key)))
+            .flatten()
+        {
+            Some(record) if record.sequence > key.sequence => Err(Problem::KeySuperseded),
+            Some(record) if record.sequence < key.sequence => Ok(None),
+            Some(record) if record.fingerprint != fingerprint(request) => Err(Problem::KeyReused),
+            record => Ok(record.map(|record| record.answer)),
+        }
+    }
+
+    pub fn record_key(
+        &self,
+        object: &mut Object,
+        request: &Request,
+        key: &IdempotencyKey,
+        answer: &Answer,
+        patch: Patch,
+    ) -> Patch {
+        let class = self.cx.classes.class(object.key.class());
+        let method = class
+            .zip(request.operation.call())
+            .and_then(|(class, call)| class.method(&call.method));
+        let lifetime =
+            method.map_or(LEAST_LIFETIME, |method| method.key_lifetime.max(LEAST_LIFETIME));
+        let expires = object.header.time + lifetime + MARGIN;
+        object.header.sweep_at = earliest(object.header.sweep_at, expires);
+        if let Some((_, kept)) = &mut object.sweep {
+            *kept = earliest(*kept, expires);
+        }
+        let record = KeyRecord {
+            sequence: key.sequence,
+            fingerprint: fingerprint(request),
+            expires,
+            answer: answer.clone(),
+        };
+        patch.with(key_row(request, key), &record)
+    }
+
+    /// Removes some expired keys. The sweep is over when `object.sweep` is `None` again.
+    pub fn sweep_keys(&mut self, object: &mut Object) {
+        let now = self.cx.now;
+        // A new leader's clock, or one that was just set, may be far ahead of the one that
+        // stamped the keys. Only time that this leader has seen pass is sure.
+        let unsure = LEAST_LIFETIME.saturating_sub(now.instant - self.tenure.clock_steady_since);
+        if !unsure.is_zero() {
+            (object.sweep, object.header.sweep_at) = (None, Some(now.wall + unsure + MARGIN));
+            return;
+        }
+        let (after, mut kept) =
+            object.sweep.take().map_or((None, None), |(after, kept)| (Some(after), kept));
+        let rows = self.log.space(&object.space).under(KEY, after.as_deref(), KEYS_PER_STEP);
+        let mut patch = Patch::default();
+        for (row, value) in &rows {
+            match decode::<KeyRecord>(value).expires {
+                expires if expires <= now.wall => patch = patch.without(row.clone()),
+                expires => kept = earliest(kept, expires),
+            }
+        }
+        self.write(object, patch);
+        match rows.get(KEYS_PER_STEP - 1) {
+            Some((last, _)) => object.sweep = Some((last.clone(), kept)),
+            // Each sweep reads every key, so they are spaced to read each only a few times.
+            None => {
+                object.header.sweep_at = kept.map(|kept| kept.max(now.wall + LEAST_LIFETIME / 2))
+            }
+        }
+    }
+}
+
+fn earliest(known: Option<Timestamp>, other: Timestamp) -> Option<Timestamp> {
+    Some(known.map_or(other, |known| known.min(other)))
+}

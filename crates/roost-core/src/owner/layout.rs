@@ -1,0 +1,158 @@
+//! Where everything lies among a shard's rows. This is part of the disk format.
+//!
+//! Numbers in row keys are big-endian, so that rows sort by them.
+
+use std::ops::Bound;
+
+use bytes::Bytes;
+use roost_sdk::runtime::{Direction, Rows};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::cluster::Slot;
+use crate::codec;
+use crate::storage::{Patch, Space};
+
+// An object's space is named by its key. These are its rows, by prefix.
+
+/// The tenant's own rows.
+pub const DATA_PREFIX: &[u8] = b"d";
+/// The object's header, or a pointer to where it went. A slot's space has one too.
+pub const HEADER_ROW: &[u8] = b"h";
+/// Due time and number: a task.
+pub(super) const TASK: &[u8] = b"a";
+/// Name: the task of that timer.
+pub(super) const TIMER: &[u8] = b"t";
+/// Id: an effect that has no result yet.
+pub(super) const EFFECT: &[u8] = b"e";
+/// The last few effects that failed for good.
+pub(super) const FAILED_EFFECTS_ROW: &[u8] = b"f";
+/// Caller and text: the answer under an idempotency key.
+pub(super) const KEY: &[u8] = b"k";
+/// Receiver, a zero and a number: a message that waits its turn.
+pub(super) const UNSENT: &[u8] = b"m";
+/// Receiver: messages to it are under way.
+pub(super) const AWAITED: &[u8] = b"w";
+/// The object's last few moves.
+pub(super) const JOURNEY_ROW: &[u8] = b"j";
+/// The other rows are a copy that is still arriving.
+pub(super) const STAGING_ROW: &[u8] = b"s";
+
+// The shard's own spaces.
+
+/// Due time and object key: the object has work then.
+pub(super) static ALARMS: Space = space(b"A");
+/// A number: the attempts of one log entry. The empty key: the horizon.
+pub(super) static ATTEMPTS: Space = space(b"B");
+/// `s` or `r` and a shard: the last record sent to it, or received from it.
+pub(super) static CHANNELS: Space = space(b"C");
+/// A shard and a number: a record that it has not acknowledged.
+pub(super) static OUTBOX: Space = space(b"D");
+/// Object key: a copy of it is going out.
+pub(super) static TRANSFERS: Space = space(b"E");
+/// A set of sites: how many objects here are confined to it.
+pub(super) static CONFINEMENTS: Space = space(b"F");
+/// The first slot's space sorts after this, and nothing else does.
+pub(super) static BEFORE_SLOTS: Space = space(b"s");
+
+const fn space(name: &'static [u8]) -> Space {
+    Space(Bytes::from_static(name))
+}
+
+/// Besides its header, it has the location of each object, under the object's key.
+pub(super) fn slot_space(slot: Slot) -> Space {
+    Space(format!("s{:x}.{:x}", slot.group, slot.spread).into())
+}
+
+pub(super) fn row(parts: &[&[u8]]) -> Bytes {
+    parts.concat().into()
+}
+
+/// The number that `bytes` start with.
+pub(super) fn number(bytes: &[u8]) -> u64 {
+    u64::from_be_bytes(*bytes.first_chunk().expect("the row's key holds a number"))
+}
+
+/// Rows are checksummed on every path, so only our own bug can make one undecodable.
+pub(super) fn decode<T: DeserializeOwned>(value: &[u8]) -> T {
+    codec::decode(value).expect("a row holds what its key says")
+}
+
+/// The least key above all that start with `prefix`, if there is one.
+pub(super) fn end_of(prefix: &[u8]) -> Option<Vec<u8>> {
+    let last = prefix.iter().rposition(|&byte| byte < u8::MAX)?;
+    Some([&prefix[..last], &[prefix[last] + 1]].concat())
+}
+
+pub(super) trait Typed: Rows {
+    fn read<T: DeserializeOwned>(&self, row: &[u8]) -> Option<T> {
+        self.get(row).map(|value| decode(&value))
+    }
+
+    /// Up to `limit` rows with this prefix, starting after the row `after` if there is one.
+    fn under(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Vec<(Bytes, Bytes)> {
+        let start = after.map_or(Bound::Included(prefix), Bound::Excluded);
+        let end = end_of(prefix);
+        let end = end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
+        self.scan((start, end), Direction::Ascending, limit)
+    }
+
+    /// Like [`Self::under`], but stops with the row that reaches `budget` bytes.
+    fn page(&self, prefix: &[u8], after: Option<&[u8]>, budget: usize) -> Vec<(Bytes, Bytes)> {
+        let (mut page, mut bytes): (Vec<(Bytes, Bytes)>, _) = (Vec::new(), 0);
+        while bytes < budget {
+            // Each step doubles the page, so a few huge rows are not read by the hundred.
+            let step = page.len().clamp(2, 256);
+            let rows = self.under(prefix, page.last().map(|(key, _)| &key[..]).or(after), step);
+            let exhausted = rows.len() < step;
+            for (key, value) in rows {
+                if bytes < budget {
+                    bytes += row_bytes(&key, Some(&value));
+                    page.push((key, value));
+                }
+            }
+            if exhausted {
+                break;
+            }
+        }
+        page
+    }
+}
+
+impl<R: Rows + ?Sized> Typed for R {}
+
+/// A row's weight in a budget. Tiny rows cost more to handle than their bytes suggest.
+pub(super) fn row_bytes(key: &[u8], value: Option<&Bytes>) -> usize {
+    key.len() + value.map_or(0, Bytes::len) + 32
+}
+
+pub(super) trait Edit {
+    #[must_use]
+    fn with(self, row: Bytes, value: &impl Serialize) -> Self;
+    #[must_use]
+    fn without(self, row: Bytes) -> Self;
+    /// Starts by dropping every row with this prefix.
+    fn clearing(prefix: &'static [u8]) -> Self;
+    fn of_rows(rows: Vec<(Bytes, Bytes)>) -> Self;
+}
+
+impl Edit for Patch {
+    fn with(mut self, row: Bytes, value: &impl Serialize) -> Self {
+        self.rows.insert(row, Some(codec::encode(value)));
+        self
+    }
+
+    fn without(mut self, row: Bytes) -> Self {
+        self.rows.insert(row, None);
+        self
+    }
+
+    fn clearing(prefix: &'static [u8]) -> Self {
+        Self { cleared: vec![prefix.into()], ..Self::default() }
+    }
+
+    fn of_rows(rows: Vec<(Bytes, Bytes)>) -> Self {
+        let rows = rows.into_iter().map(|(key, value)| (key, Some(value))).collect();
+        Self { rows, ..Self::default() }
+    }
+}

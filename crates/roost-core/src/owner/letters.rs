@@ -1,0 +1,114 @@
+//! What one shard's leader says to another's.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::directory::{Floor, SlotTransfer};
+use super::mail::Parcel;
+use super::moves::{Arrival, Cargo};
+use super::staging::{Invitation, Progress, TransferId};
+use super::tenure::Owner;
+use crate::ids::{ChannelSeq, ObjectKey, ShardId};
+use crate::io::Priority;
+use crate::request::{Location, Via};
+use crate::time::Timestamp;
+
+/// May be lost, repeated or reordered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardLetter {
+    pub(super) from: ShardId,
+    pub(super) body: Body,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Body {
+    /// Encoded [`Record`]s with consecutive numbers.
+    Records {
+        first: ChannelSeq,
+        records: Vec<Bytes>,
+    },
+    /// Every record up to this one is committed at the receiver.
+    Received(ChannelSeq),
+    /// Bulk data goes beside the channel, so that it holds no record up.
+    Chunk {
+        object: ObjectKey,
+        transfer: TransferId,
+        number: u32,
+        cargo: Cargo,
+    },
+    Progress {
+        object: ObjectKey,
+        transfer: TransferId,
+        progress: Progress,
+    },
+}
+
+impl ShardLetter {
+    pub fn priority(&self) -> Priority {
+        match self.body {
+            Body::Chunk { .. } => Priority::Bulk,
+            Body::Records { .. } | Body::Received(_) | Body::Progress { .. } => Priority::Request,
+        }
+    }
+}
+
+/// What the channel carries: acted on exactly once, in the order sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Record {
+    /// Chunks of an object will follow.
+    Invite(Invitation),
+    /// The object will not come after all.
+    Abort {
+        object: ObjectKey,
+        transfer: TransferId,
+    },
+    /// The object itself: whoever has this record has the object.
+    Arrive(Box<Arrival>),
+    /// For the registrar: the object has moved.
+    Located {
+        object: ObjectKey,
+        location: Location,
+    },
+    /// For the registrar: the object is no more.
+    Retire {
+        object: ObjectKey,
+        floor: Floor,
+        horizon: Timestamp,
+    },
+    Slot(SlotTransfer),
+    Parcel(Parcel),
+    /// Its acknowledgement shows that the shard can commit.
+    Probe,
+}
+
+impl Owner<'_> {
+    pub fn letter(&self, body: Body) -> ShardLetter {
+        ShardLetter { from: self.shard, body }
+    }
+
+    pub fn on_letter(&mut self, ShardLetter { from, body }: ShardLetter) {
+        match body {
+            Body::Records { first, records } => self.on_records(from, first, records),
+            Body::Received(seq) => self.on_received(from, seq),
+            Body::Chunk { object, transfer, number, cargo } => {
+                self.on_chunk(from, object, transfer, number, cargo)
+            }
+            Body::Progress { object, transfer, progress } => {
+                self.on_progress(from, &object, transfer, progress)
+            }
+        }
+    }
+
+    pub fn on_record(&mut self, via: Via, record: Record) {
+        match record {
+            Record::Invite(invitation) => self.on_invitation(via, invitation),
+            Record::Abort { object, transfer } => self.on_abort(&object, transfer),
+            Record::Arrive(arrival) => self.on_arrival(via.from, *arrival),
+            Record::Located { object, location } => self.on_located(object, location),
+            Record::Retire { object, floor, horizon } => self.on_retire(object, floor, horizon),
+            Record::Slot(slot) => self.on_slot(slot),
+            Record::Parcel(parcel) => self.on_parcel(parcel),
+            Record::Probe => {}
+        }
+    }
+}

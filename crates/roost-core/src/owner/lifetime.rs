@@ -1,0 +1,70 @@
+//! The end of an object: deletion, expiry, and folding what is left into its slot's floor.
+//!
+//! A deleted object stays as an empty shell while it has idempotency keys, messages or effects to
+//! see through. Only then does it retire, and nothing of it is left.
+
+use std::time::Duration;
+
+use roost_sdk::runtime::Changes;
+
+use super::header::Header;
+use super::layout::{DATA_PREFIX, Edit, FAILED_EFFECTS_ROW};
+use super::object::Object;
+use super::tenure::Owner;
+use crate::storage::Patch;
+use crate::time::Timestamp;
+
+/// Outlasts the shell's attempts, so that they need not go with it.
+const RETIRE_AFTER: Duration = Duration::from_secs(15);
+
+impl Object {
+    /// Whether even an empty object holds something that only a delete removes.
+    pub fn is_reserved(&self) -> bool {
+        self.header.placed || self.header.importing
+    }
+
+    fn expires_at(&self) -> Option<Timestamp> {
+        let idle = self.expire_after.filter(|_| self.header.schema.is_some())?;
+        Some(self.header.time + idle)
+    }
+
+    fn retires_at(&self) -> Option<Timestamp> {
+        let Header { schema, next_task, awaited, sweep_at, time, .. } = self.header;
+        let is_spent =
+            schema.is_none() && next_task.is_none() && awaited == 0 && sweep_at.is_none();
+        (is_spent && !self.is_reserved()).then(|| time + RETIRE_AFTER)
+    }
+
+    pub fn next_chore(&self) -> Option<Timestamp> {
+        [self.header.sweep_at, self.expires_at(), self.retires_at()].into_iter().flatten().min()
+    }
+}
+
+impl Owner<'_> {
+    pub fn do_chores(&mut self, object: &mut Object) {
+        let wall = self.cx.now.wall;
+        let is_due = |at: Option<Timestamp>| at.is_some_and(|at| at <= wall);
+        if is_due(object.retires_at()) {
+            return self.retire(object);
+        }
+        if is_due(object.expires_at()) {
+            self.apply(object, Changes { delete: true, ..Changes::default() }, wall);
+        } else if is_due(object.header.sweep_at) {
+            self.sweep_keys(object);
+        }
+        self.save(object, Patch::default());
+    }
+
+    /// Removes the tenant's rows, the timers and the wishes about placement.
+    pub fn erase(&mut self, object: &mut Object) {
+        if object.header.importing {
+            self.discard_import(object);
+        }
+        self.cancel_all_timers(object);
+        self.write(object, Patch::clearing(DATA_PREFIX).without(FAILED_EFFECTS_ROW.into()));
+        self.set_confinement(object, Vec::new());
+        let header = &mut object.header;
+        (header.schema, header.pinned, header.placed, header.set_up_from) =
+            (None, false, false, None);
+    }
+}

@@ -1,0 +1,208 @@
+//! Messages between objects: each delivered once, and in order for each pair of objects.
+//!
+//! The channel makes each hop happen once. Order comes from having one batch under way for each
+//! pair: the next leaves when the receiver has handled the last. That needs no counters, so it
+//! survives the deletion of either end, and a slow receiver holds its senders back.
+
+use bytes::Bytes;
+use roost_sdk::runtime::{Call, Failure, Message};
+use serde::{Deserialize, Serialize};
+
+use super::agenda::Task;
+use super::directory::Found;
+use super::effects::EffectTicket;
+use super::layout::{AWAITED, Edit, Typed, UNSENT, decode, row};
+use super::letters::Record;
+use super::object::{Life, Object};
+use super::tenure::Owner;
+use crate::cluster::Slot;
+use crate::collections::Map;
+use crate::ids::{ObjectKey, ShardId};
+use crate::storage::Patch;
+
+const BATCH_BYTES: usize = 64 << 10;
+
+/// While an object has this many messages waiting, requests that would add more are shed.
+const MOST_UNSENT: u32 = 100_000;
+
+const WHEREABOUTS_KEPT: usize = 16_384;
+
+/// What the channel carries from shard to shard until it finds its object.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Parcel {
+    to: ObjectKey,
+    contents: Contents,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Contents {
+    Batch(Sender, Vec<Item>),
+    /// The receiver has handled the last batch.
+    Acknowledgement(Sender),
+    EffectResult(EffectTicket, Result<Bytes, String>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Sender {
+    object: ObjectKey,
+    shard: ShardId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Item {
+    Message(Message),
+    Reply(Call),
+}
+
+/// Where correspondents last wrote from, which saves mail the way by their registrars.
+#[derive(Default)]
+pub(super) struct Whereabouts(Map<ObjectKey, ShardId>);
+
+impl Whereabouts {
+    fn learn(&mut self, sender: &Sender) {
+        if self.0.len() >= WHEREABOUTS_KEPT {
+            self.0.clear();
+        }
+        self.0.insert(sender.object.clone(), sender.shard);
+    }
+}
+
+fn awaited_row(receiver: &ObjectKey) -> Bytes {
+    row(&[AWAITED, receiver.as_bytes()])
+}
+
+fn unsent_prefix(receiver: &ObjectKey) -> Bytes {
+    row(&[UNSENT, receiver.as_bytes(), &[0]])
+}
+
+impl Owner<'_> {
+    pub fn has_room_for_mail(&self, object: &Object) -> bool {
+        object.header.unsent < MOST_UNSENT && !self.tenure.channels.is_full()
+    }
+
+    pub fn send_message(&mut self, object: &mut Object, message: Message) {
+        match ObjectKey::new(object.key.tenant(), &message.to.class, &message.to.id) {
+            Ok(to) => self.send_item(object, &to, Item::Message(message)),
+            Err(invalid) => {
+                let failure = Failure::BadArguments(invalid.to_string());
+                tracing::warn!(object = ?object.key, ?failure, "a message had no valid receiver");
+                if let Some(callback) = message.reply {
+                    self.schedule_now(object, &Task::callback(callback.call(Err(&failure))));
+                }
+            }
+        }
+    }
+
+    pub fn answer_message(
+        &mut self,
+        object: &mut Object,
+        from: &ObjectKey,
+        message: Message,
+        outcome: &Result<Bytes, Failure>,
+    ) {
+        match (message.reply, outcome) {
+            (Some(callback), _) => {
+                self.send_item(object, from, Item::Reply(callback.call(outcome.as_deref())))
+            }
+            (None, Ok(_) | Err(Failure::Refused { .. })) => {}
+            (None, Err(failure)) => {
+                tracing::warn!(object = ?object.key, ?from, method = message.call.method, ?failure, "a message failed");
+            }
+        }
+    }
+
+    fn send_item(&mut self, object: &mut Object, to: &ObjectKey, item: Item) {
+        if self.read::<()>(&object.space, &awaited_row(to)).is_some() {
+            let row = row(&[&unsent_prefix(to), &object.header.next_serial().to_be_bytes()]);
+            object.header.unsent += 1;
+            self.write(object, Patch::default().with(row, &item));
+        } else {
+            object.header.awaited += 1;
+            self.write(object, Patch::default().with(awaited_row(to), &()));
+            self.dispatch(to, Contents::Batch(self.sender(object), vec![item]));
+        }
+    }
+
+    pub fn acknowledge_mail(&mut self, object: &Object, to: &ObjectKey) {
+        self.dispatch(to, Contents::Acknowledgement(self.sender(object)));
+    }
+
+    /// Nothing is under way to `to` any more.
+    pub fn send_next_batch(&mut self, object: &mut Object, to: &ObjectKey) {
+        if self.read::<()>(&object.space, &awaited_row(to)).is_none() {
+            return; // Only an imported object can be acknowledged for what it never sent.
+        }
+        let rows = self.log.space(&object.space).page(&unsent_prefix(to), None, BATCH_BYTES);
+        let mut patch = Patch::default();
+        if rows.is_empty() {
+            object.header.awaited -= 1;
+            patch = patch.without(awaited_row(to));
+        } else {
+            object.header.unsent -= rows.len() as u32;
+            let items = rows.iter().map(|(_, item)| decode(item)).collect();
+            self.dispatch(to, Contents::Batch(self.sender(object), items));
+            patch.rows.extend(rows.into_iter().map(|(row, _)| (row, None)));
+        }
+        self.save(object, patch);
+    }
+
+    fn sender(&self, object: &Object) -> Sender {
+        Sender { object: object.key.clone(), shard: self.shard }
+    }
+
+    fn dispatch(&mut self, to: &ObjectKey, contents: Contents) {
+        let known = self.tenure.whereabouts.0.get(to).copied();
+        let shard = known.unwrap_or_else(|| self.cx.map.registrar(Slot::of(to)));
+        self.send_record(shard, &Record::Parcel(Parcel { to: to.clone(), contents }));
+    }
+
+    pub fn deliver_locally(&mut self, to: ObjectKey, contents: Contents) {
+        self.on_parcel(Parcel { to, contents });
+    }
+
+    pub fn on_parcel(&mut self, parcel: Parcel) {
+        let next = match self.find(&parcel.to) {
+            // An import's rows are not whole yet, so its mail goes round again.
+            Found::Object(object) if object.header.importing => {
+                self.put_back(object);
+                self.shard
+            }
+            Found::Object(mut object) => {
+                self.open_parcel(&mut object, parcel.contents);
+                return self.put_back(object);
+            }
+            Found::Elsewhere(location) => location.shard,
+            Found::Unknown => self.cx.map.registrar(Slot::of(&parcel.to)),
+        };
+        self.send_record(next, &Record::Parcel(parcel));
+    }
+
+    fn open_parcel(&mut self, object: &mut Object, contents: Contents) {
+        match contents {
+            Contents::Batch(sender, items) => self.receive_batch(object, sender, items),
+            Contents::Acknowledgement(sender) => {
+                self.tenure.whereabouts.learn(&sender);
+                self.send_next_batch(object, &sender.object);
+            }
+            Contents::EffectResult(ticket, result) => self.on_effect_result(object, ticket, result),
+        }
+    }
+
+    fn receive_batch(&mut self, object: &mut Object, sender: Sender, items: Vec<Item>) {
+        self.tenure.whereabouts.learn(&sender);
+        for item in items {
+            let task = match item {
+                Item::Message(message) => Task::Message { from: sender.object.clone(), message },
+                Item::Reply(call) => Task::callback(call),
+            };
+            self.schedule_now(object, &task);
+        }
+        self.schedule_now(object, &Task::Acknowledge { to: sender.object });
+        let was_unborn = object.life == Life::Unborn;
+        self.save(object, Patch::default());
+        if was_unborn {
+            let origin = self.knows(sender.shard).then(|| self.cx.map.shard_site(sender.shard));
+            self.go_to_birth_site(object, origin, None, true);
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! The moment of a move. One log entry takes the object out of its shard and puts it into a
+//! channel record, so a crash at any step leaves exactly one holder.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::attempts::Attempt;
+use super::directory::Floor;
+use super::header::{Header, Presence};
+use super::keys::LEAST_LIFETIME;
+use super::layout::{Edit, HEADER_ROW, JOURNEY_ROW, Typed, row_bytes};
+use super::letters::Record;
+use super::object::{Life, Object};
+use super::staging::TransferId;
+use super::tenure::Owner;
+use crate::cluster::Slot;
+use crate::ids::{ObjectKey, ShardId, SiteId};
+use crate::placement::Patience;
+use crate::request::Location;
+use crate::storage::Patch;
+use crate::time::Timestamp;
+
+/// How long a pointer spares gateways with stale caches the way to the registrar.
+const POINTER_LIFETIME: Duration = Duration::from_secs(60);
+
+const JOURNEY_KEPT: usize = 16;
+
+/// Part of an object on its way to another shard. Never the header, which would make it live.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Cargo {
+    pub patch: Patch,
+    pub attempts: Vec<Attempt>,
+}
+
+impl Cargo {
+    pub fn bytes(&self) -> usize {
+        let rows = self.patch.rows.iter().map(|(key, value)| row_bytes(key, value.as_ref()));
+        rows.chain(self.attempts.iter().map(Attempt::bytes)).sum()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Reason {
+    Birth,
+    Demand {
+        since: Timestamp,
+        saving: Duration,
+    },
+    /// A person asked for it.
+    Order,
+    /// Its node had too much to do.
+    Overload,
+}
+
+/// Where an object is to go and why, with the wishes that hold once it is there.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Destination {
+    pub shard: ShardId,
+    pub reason: Reason,
+    pub pinned: bool,
+    pub confined_to: Vec<SiteId>,
+}
+
+impl Destination {
+    /// Leaves the object's wishes as they are.
+    pub fn new(shard: ShardId, reason: Reason, header: &Header) -> Self {
+        Self { shard, reason, pinned: header.pinned, confined_to: header.confined_to.clone() }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Arrival {
+    object: ObjectKey,
+    header: Header,
+    /// The staged copy that `cargo` completes. Without one, `cargo` is the whole object.
+    transfer: Option<TransferId>,
+    cargo: Cargo,
+    horizon: Timestamp,
+    reason: Reason,
+}
+
+/// One move, as `roost inspect` shows it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Leg {
+    pub at: Timestamp,
+    pub from: ShardId,
+    pub to: ShardId,
+    pub reason: Reason,
+}
+
+impl Owner<'_> {
+    /// Moves an object that was born in this entry, and so is small, with no copy beforehand.
+    pub fn depart_newborn(&mut self, object: &mut Object, destination: Destination) {
+        let mut patch = Patch::of_rows(self.log.space(&object.space).under(b"", None, usize::MAX));
+        patch.rows.remove(HEADER_ROW);
+        let attempts = self.tenure.attempts.of(&object.key, None).collect();
+        self.depart(object, destination, None, Cargo { patch, attempts });
+    }
+
+    pub fn depart(
+        &mut self,
+        object: &mut Object,
+        destination: Destination,
+        transfer: Option<TransferId>,
+        cargo: Cargo,
+    ) {
+        let Destination { shard, reason, pinned, confined_to } = destination;
+        self.cx.counters.moves += u64::from(reason != Reason::Birth);
+        self.disarm(object);
+        let move_number = object.header.move_number.next();
+        let header = Header { move_number, pinned, confined_to, ..object.header.clone() };
+        let horizon = self.tenure.attempts.horizon();
+        let arrival =
+            Arrival { object: object.key.clone(), header, transfer, cargo, horizon, reason };
+        let via = self.send_record(shard, &Record::Arrive(Box::new(arrival)));
+        let location = Location { shard, move_number, via: Some(via) };
+        self.announce(object.key.clone(), location);
+        // A newborn leaves from its registrar, whose entry is all the pointer that it needs.
+        self.vacate(object, location, transfer.is_some());
+    }
+
+    /// Sends what is left of an empty object, its numbers, to its registrar.
+    pub fn retire(&mut self, object: &mut Object) {
+        self.abort_transfer(&object.key);
+        self.disarm(object);
+        let registrar = self.cx.map.registrar(Slot::of(&object.key));
+        let move_number = object.header.move_number.next();
+        let floor = Floor { version: object.header.version, move_number };
+        let newest =
+            self.tenure.attempts.of(&object.key, None).last().map(|attempt| attempt.id.stamp);
+        let horizon = self.tenure.attempts.horizon().max(newest.unwrap_or_default());
+        let via = self
+            .send_record(registrar, &Record::Retire { object: object.key.clone(), floor, horizon });
+        self.vacate(object, Location { shard: registrar, move_number, via: Some(via) }, true);
+    }
+
+    fn vacate(&mut self, object: &mut Object, location: Location, leaves_pointer: bool) {
+        self.set_confinement(object, Vec::new());
+        object.life = Life::Left(location);
+        let mut patch = Patch::clearing(b"");
+        if leaves_pointer {
+            patch = patch.with(HEADER_ROW.into(), &Presence::<Header>::Left(location));
+            self.set_alarm(self.cx.now.wall + POINTER_LIFETIME, &object.key);
+        }
+        self.log.write(&object.space, patch);
+    }
+
+    /// The pointer has had its time. It stays only while the registrar may not know better.
+    pub fn drop_pointer(&mut self, key: &ObjectKey) {
+        if self.tenure.channels.is_stalled(self.cx.map.registrar(Slot::of(key))) {
+            self.set_alarm(self.cx.now.wall + POINTER_LIFETIME, key);
+        } else {
+            self.remove(&key.into(), HEADER_ROW.into());
+        }
+    }
+
+    pub fn on_arrival(&mut self, from: ShardId, arrival: Arrival) {
+        let Arrival { object: key, mut header, transfer, cargo, horizon, reason } = arrival;
+        assert!(self.wake(&key).is_none(), "{key:?} arrived at a shard that has it");
+        match transfer {
+            Some(transfer) => self.accept_staged_copy(&key, transfer),
+            None => self.discard_staged_copy(&key),
+        }
+        self.unload(&key, cargo);
+        self.tenure.attempts.raise_horizon(horizon);
+        let now = self.cx.now.wall;
+        // This node's clock may be ahead of the one that stamped the keys.
+        header.sweep_at = header.sweep_at.map(|at| at.max(now + LEAST_LIFETIME));
+        header.patience = match reason {
+            Reason::Demand { since, .. } => header.patience.after_following(since, now),
+            Reason::Order => Patience::after_order(now),
+            Reason::Birth | Reason::Overload => header.patience,
+        };
+        let confined_to = std::mem::take(&mut header.confined_to);
+        let mut object = self.instantiate(&key, header, Life::Here);
+        self.set_confinement(&mut object, confined_to);
+        let mut patch = Patch::default();
+        if reason != Reason::Birth {
+            let mut journey: Vec<Leg> = self.read(&object.space, JOURNEY_ROW).unwrap_or_default();
+            journey.push(Leg { at: now, from, to: self.shard, reason });
+            patch = patch
+                .with(JOURNEY_ROW.into(), &&journey[journey.len().saturating_sub(JOURNEY_KEPT)..]);
+        }
+        self.save(&mut object, patch);
+        self.put_back(object);
+    }
+
+    pub fn unload(&mut self, key: &ObjectKey, Cargo { patch, attempts }: Cargo) {
+        self.log.write(&key.into(), patch);
+        for attempt in attempts {
+            self.tenure.attempts.remember(attempt);
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! Every reason for an object to move: its birth, its demand, a person's order or a busy node.
+
+use std::time::Duration;
+
+use roost_sdk::runtime::Failure;
+
+use super::confinement::would_lie_within;
+use super::inspect::HotObject;
+use super::moves::{Destination, Reason};
+use super::object::{Life, Object};
+use super::tenure::Owner;
+use super::turns::{Applied, NULL, Serving};
+use crate::cluster::ClusterMap;
+use crate::ids::{ObjectKey, ShardId, SiteId};
+use crate::placement::{Advice, Situation};
+use crate::request::{Delivery, Operation, Placement, Problem, Verdict};
+use crate::storage::Patch;
+
+/// How long the site that created an object elsewhere may work on it without drawing it back.
+const SET_UP_TIME: Duration = Duration::from_secs(3600);
+
+const MOST_ORDERS: usize = 16;
+
+/// The object's shard in `site`, if the site exists and the shard lies within `confined_to`.
+fn shard_in(
+    map: &ClusterMap,
+    site: SiteId,
+    key: &ObjectKey,
+    confined_to: &[SiteId],
+) -> Option<ShardId> {
+    map.sites.get(usize::from(site.0))?;
+    map.home_shard(site, key).filter(|&shard| would_lie_within(map, shard, confined_to))
+}
+
+impl Owner<'_> {
+    /// The site where a request came in, unless this node's map is too old to know it.
+    pub fn origin(&self, delivery: &Delivery) -> Option<SiteId> {
+        self.cx.map.nodes.get(delivery.reply_to.gateway.0 as usize).map(|node| node.site)
+    }
+
+    /// An empty object has just been written. It belongs in the hinted site, or else in the one
+    /// that its id names, or else in its caller's.
+    pub fn go_to_birth_site(
+        &mut self,
+        object: &mut Object,
+        origin: Option<SiteId>,
+        hint: Option<SiteId>,
+        is_newborn: bool,
+    ) {
+        if object.header.placed {
+            return;
+        }
+        let map = &self.cx.map;
+        let named = object.key.id().rsplit_once('@').and_then(|(_, name)| map.site_named(name));
+        let mut choices = [hint, named, origin].into_iter().flatten();
+        let Some((site, shard)) =
+            choices.find_map(|site| Some((site, shard_in(map, site, &object.key, &[])?)))
+        else {
+            return;
+        };
+        if let Some(office) = origin.filter(|&origin| hint.is_some() && origin != site) {
+            object.header.set_up_from = Some((office, self.cx.now.wall + SET_UP_TIME));
+            self.save(object, Patch::default());
+        }
+        // Better to be born far away than to wait in the channel to a shard that is down.
+        if site == self.site() || self.tenure.channels.is_stalled(shard) {
+            return;
+        }
+        let destination = Destination::new(shard, Reason::Birth, &object.header);
+        if is_newborn {
+            self.depart_newborn(object, destination);
+        } else if self.may_move(object) {
+            self.begin_transfer(object, destination);
+        }
+    }
+
+    pub fn follow_demand(&mut self, object: &mut Object, origin: SiteId, writes: bool) {
+        let (now, header) = (self.cx.now.wall, &object.header);
+        let is_set_up =
+            header.set_up_from.is_some_and(|(office, until)| office == origin && now < until);
+        if object.life != Life::Here || header.pinned || is_set_up {
+            return;
+        }
+        let map = &*self.cx.map;
+        let shard_for = |site| shard_in(map, site, &object.key, &header.confined_to);
+        let allows = |site| shard_for(site).is_some();
+        let situation =
+            Situation { map, site: self.site(), patience: header.patience, allows: &allows };
+        object.demand.record(origin, writes, now);
+        match object.demand.advise(&situation, now) {
+            Advice::Move(proposal) if self.may_move(object) => {
+                let reason = Reason::Demand { since: proposal.since, saving: proposal.saving };
+                let shard =
+                    shard_for(proposal.to).filter(|&shard| !self.tenure.channels.is_stalled(shard));
+                if let Some(shard) = shard {
+                    self.begin_transfer(object, Destination::new(shard, reason, &object.header));
+                }
+            }
+            Advice::Stay => {
+                let reason = self
+                    .tenure
+                    .transfers
+                    .get(&object.key)
+                    .map(|transfer| transfer.destination.reason);
+                if let Some(Reason::Demand { .. }) = reason {
+                    self.abort_transfer(&object.key);
+                }
+            }
+            Advice::Move(_) | Advice::Wait => {}
+        }
+    }
+
+    fn may_move(&self, object: &Object) -> bool {
+        self.capacity.has_room_for_transfer() && !self.tenure.transfers.contains_key(&object.key)
+    }
+
+    /// A pin is to a site, so pinned objects go to siblings too.
+    pub fn shed_to_siblings(&mut self, leaving: &[HotObject]) {
+        let map = self.cx.map.clone();
+        let anchor = map.shard(self.shard).anchor;
+        if anchor != self.cx.me {
+            return; // The shard is only a guest here, and takes its load home with it.
+        }
+        let siblings = || {
+            map.site(map.node(anchor).site)
+                .shards
+                .iter()
+                .filter(|&&shard| map.shard(shard).anchor != anchor)
+        };
+        for hot in leaving {
+            let Some(object) = self.tenure.objects.take(&hot.object) else { continue };
+            let sibling = self.cx.random.choice(siblings().copied().collect::<Vec<_>>());
+            if let Some(shard) =
+                sibling.filter(|_| object.life == Life::Here && self.may_move(&object))
+            {
+                self.begin_transfer(
+                    &object,
+                    Destination::new(shard, Reason::Overload, &object.header),
+                );
+            }
+            self.put_back(object);
+        }
+    }
+
+    /// An order waits for the move, follows the object, and is answered where it finds it in place.
+    pub fn place(&mut self, object: &mut Object, serving: Serving) {
+        let Operation::Place(placement) = &serving.delivery.request.operation else {
+            unreachable!("the caller matched on it")
+        };
+        let destination = match self.destination(object, placement) {
+            Ok(destination) => destination,
+            Err(failure) => return self.conclude(object, serving, Err(failure), None),
+        };
+        object.header.placed = true;
+        if destination.shard == self.shard {
+            self.abort_transfer(&object.key);
+            object.header.pinned = destination.pinned;
+            self.set_confinement(object, destination.confined_to);
+            return self.conclude(object, serving, Ok(NULL), Some(Applied::default()));
+        }
+        self.save(object, Patch::default());
+        if self
+            .tenure
+            .transfers
+            .get(&object.key)
+            .is_none_or(|transfer| transfer.destination != destination)
+        {
+            self.begin_transfer(object, destination);
+        }
+        let orders = &mut self.tenure.transfers.get_mut(&object.key).expect("it has begun").orders;
+        orders.push(serving.delivery);
+        let oldest = orders.drain(..orders.len().saturating_sub(MOST_ORDERS)).collect();
+        self.fail_orders(oldest);
+    }
+
+    fn destination(&self, object: &Object, placement: &Placement) -> Result<Destination, Failure> {
+        let mut confined_to =
+            placement.confine.clone().unwrap_or_else(|| object.header.confined_to.clone());
+        confined_to.sort_unstable();
+        confined_to.dedup();
+        let (map, here) = (&self.cx.map, self.site());
+        let shard_for = |site| shard_in(map, site, &object.key, &confined_to);
+        let shard = match placement.site {
+            site if site.is_none_or(|site| site == here) && self.lies_within(&confined_to) => {
+                Some(self.shard)
+            }
+            Some(site) => shard_for(site).filter(|&shard| shard != self.shard),
+            None => map.site(here).nearest.iter().find_map(|&site| shard_for(site)),
+        };
+        let shard = shard.ok_or_else(|| Failure::Refused {
+            code: "no_place".to_owned(),
+            detail: "an object's five copies lie in its site and the four nearest, which must exist and be within its confinement".to_owned(),
+        })?;
+        let pinned = placement.pin.unwrap_or(object.header.pinned);
+        Ok(Destination { shard, reason: Reason::Order, pinned, confined_to })
+    }
+
+    pub fn fail_orders(&mut self, orders: Vec<Delivery>) {
+        for order in orders {
+            self.decline(order.reply_to, Verdict::Declined(Problem::Unavailable));
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! One node's time as one shard's leader.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::alarms::Alarms;
+use super::attempts::Attempts;
+use super::backup::Exports;
+use super::capacity::Capacity;
+use super::channel::Channels;
+use super::directory::StraySlots;
+use super::input_gate::InputGate;
+use super::layout::{Edit, Typed};
+use super::mail::Whereabouts;
+use super::object::Objects;
+use super::output_gate::{OutputGate, disown};
+use super::precopy::Transfer;
+use crate::context::Context;
+use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId, Term};
+use crate::shard::{Leader, Shards};
+use crate::storage::{Patch, Space};
+use crate::time::{Instant, Now};
+
+/// A wall clock that parts from the monotonic one by this much has been set.
+const CLOCK_STEP: Duration = Duration::from_secs(5);
+
+/// All that a leader holds beyond the shard's rows. None of it is needed to take over.
+pub(super) struct Tenure {
+    pub term: Term,
+    pub objects: Objects,
+    pub input: InputGate,
+    pub output: OutputGate,
+    pub attempts: Attempts,
+    pub alarms: Alarms,
+    pub channels: Channels,
+    pub transfers: BTreeMap<ObjectKey, Transfer>,
+    pub whereabouts: Whereabouts,
+    pub stray_slots: StraySlots,
+    pub exports: Exports,
+    /// Since when the wall clock has kept pace with the monotonic one, as seen by this leader.
+    pub clock_steady_since: Instant,
+    last_flush: Now,
+    /// Something may have happened that the last flush did not see.
+    unflushed: bool,
+    /// No turn starts until the log has room again.
+    pub log_full: bool,
+}
+
+impl Tenure {
+    pub fn new(term: Term, now: Now) -> Self {
+        Self {
+            term,
+            objects: Objects::default(),
+            input: InputGate::default(),
+            output: OutputGate::default(),
+            attempts: Attempts::default(),
+            alarms: Alarms::default(),
+            channels: Channels::default(),
+            transfers: BTreeMap::new(),
+            whereabouts: Whereabouts::default(),
+            stray_slots: StraySlots::default(),
+            exports: Exports::default(),
+            clock_steady_since: now.instant,
+            last_flush: now,
+            unflushed: true,
+            log_full: false,
+        }
+    }
+
+    pub fn has_turns(&self) -> bool {
+        !self.log_full && self.objects.ready() > 0
+    }
+
+    pub fn wake_at(&self, now: Now) -> Option<Instant> {
+        if self.unflushed || self.has_turns() {
+            return Some(now.instant);
+        }
+        // While the log is full, the commit that makes room is itself an input.
+        let alarm = self.alarms.next().filter(|_| !self.log_full);
+        let alarm = alarm.map(|at| now.instant + at.since(now.wall));
+        let transfers = self.transfers.values().map(Transfer::wake_at);
+        transfers.chain(alarm).chain(self.channels.wake_at()).min()
+    }
+
+    /// Tells every waiting request what is known of it.
+    pub fn end(
+        self,
+        cx: &mut Context,
+        shard: ShardId,
+        committed: LogIndex,
+        leader: Option<NodeId>,
+    ) {
+        self.output.close(cx, shard, committed, leader);
+        let orders = self.transfers.into_values().flat_map(|transfer| transfer.orders);
+        for delivery in self.objects.into_waiting().chain(self.input.into_early()).chain(orders) {
+            disown(cx, shard, leader, delivery.reply_to);
+        }
+    }
+}
+
+/// A leader at work on its shard. The modules beside this one each add their part.
+pub(super) struct Owner<'a> {
+    pub cx: &'a mut Context,
+    pub log: Leader<'a>,
+    pub shard: ShardId,
+    pub tenure: &'a mut Tenure,
+    pub capacity: &'a mut Capacity,
+}
+
+impl<'a> Owner<'a> {
+    pub fn new(
+        cx: &'a mut Context,
+        shards: &'a mut Shards,
+        shard: ShardId,
+        tenure: &'a mut Tenure,
+        capacity: &'a mut Capacity,
+    ) -> Option<Self> {
+        let log = shards.leader(shard).filter(|log| log.term() == tenure.term)?;
+        tenure.unflushed = true;
+        Some(Self { cx, log, shard, tenure, capacity })
+    }
+
+    pub fn begin_tenure(&mut self) {
+        self.tenure.attempts = Attempts::load(&self.log);
+        self.load_channels();
+        self.abort_inherited_transfers();
+        self.publish_confinement();
+    }
+
+    pub fn flush(&mut self) {
+        self.watch_clock();
+        self.tenure.log_full = !self.log.has_room();
+        if !self.tenure.log_full {
+            self.ring_alarms();
+            self.advance_transfers();
+            self.send_stray_slot();
+        }
+        self.expire_early_requests();
+        self.flush_channels();
+        self.evict_idle_objects();
+        self.tenure.exports.expire(self.cx.now.instant);
+        let leased = self.log.holds_lease(self.cx.now.instant);
+        self.tenure.output.release(self.cx, self.log.committed(), leased);
+        self.tenure.unflushed = false;
+    }
+
+    fn watch_clock(&mut self) {
+        let (then, now) = (self.tenure.last_flush, self.cx.now);
+        let stepped = now.wall.since(then.wall) > now.instant - then.instant + CLOCK_STEP;
+        if stepped {
+            self.tenure.clock_steady_since = now.instant;
+        }
+        if now.wall < then.wall {
+            self.tenure.alarms.rewind();
+        }
+        self.tenure.last_flush = now;
+    }
+
+    pub fn site(&self) -> SiteId {
+        self.cx.map.shard_site(self.shard)
+    }
+
+    /// Whether this node's map is new enough to know the shard.
+    pub fn knows(&self, shard: ShardId) -> bool {
+        (shard.0 as usize) < self.cx.map.shards.len()
+    }
+
+    /// How long to wait for another shard to commit and answer before sending again.
+    pub fn resend_timeout(&self, peer: ShardId) -> Duration {
+        let map = &self.cx.map;
+        let round_trip = self.knows(peer).then(|| map.rtt(self.site(), map.shard_site(peer)));
+        round_trip.unwrap_or_default().mul_f32(1.5) + Duration::from_millis(100)
+    }
+
+    pub fn read<T: DeserializeOwned>(&self, space: &Space, row: &[u8]) -> Option<T> {
+        self.log.space(space).read(row)
+    }
+
+    pub fn put(&mut self, space: &Space, row: bytes::Bytes, value: &impl Serialize) -> LogIndex {
+        self.log.write(space, Patch::default().with(row, value))
+    }
+
+    pub fn remove(&mut self, space: &Space, row: bytes::Bytes) -> LogIndex {
+        self.log.write(space, Patch::default().without(row))
+    }
+}

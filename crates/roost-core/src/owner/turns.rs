@@ -1,0 +1,332 @@
+//! Starts turns and makes their results final: all of a turn's changes join one log entry, or none.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roost_sdk::runtime::{Call, Caller, Changes, Completion, Failure};
+
+use super::agenda::{Task, TaskId};
+use super::header::TenantRows;
+use super::layout::{DATA_PREFIX, row};
+use super::object::{Life, Object};
+use super::output_gate::{Held, HeldReply};
+use super::tenure::Owner;
+use crate::bugs::Bug;
+use crate::ids::{ObjectKey, ShardId, Term};
+use crate::request::{Answer, Delivery, Operation, Problem, Timing, Verdict};
+use crate::storage::Patch;
+use crate::time::{Instant, Timestamp};
+use crate::turn::{Ticket, Turn};
+
+/// Steps that need no handler still take time, so the driver gets a look in after this many.
+const STEPS_PER_CALL: usize = 64;
+
+pub(super) const NULL: Bytes = Bytes::from_static(b"null");
+
+/// What it takes to finish a turn.
+pub(crate) struct OwnerTicket {
+    pub(super) shard: ShardId,
+    term: Term,
+    object: ObjectKey,
+    instance: u64,
+    time: Timestamp,
+    cause: Cause,
+}
+
+pub(super) enum Cause {
+    Request(Box<Serving>),
+    Task(TaskId, Box<Task>),
+}
+
+/// A request that has passed the input gate.
+pub(super) struct Serving {
+    pub delivery: Delivery,
+    arrived: Instant,
+    began: Instant,
+}
+
+impl OwnerTicket {
+    pub(super) fn into_delivery(self) -> Option<Delivery> {
+        match self.cause {
+            Cause::Request(serving) => Some(serving.delivery),
+            Cause::Task(..) => None,
+        }
+    }
+}
+
+impl Owner<'_> {
+    pub fn next_turn(&mut self) -> Option<Turn> {
+        for _ in 0..STEPS_PER_CALL {
+            if !self.log.has_room() {
+                self.tenure.log_full = true;
+                break;
+            }
+            let mut object = self.tenure.objects.take_ready()?;
+            let turn = if object.running { None } else { self.step(&mut object) };
+            self.put_back(object);
+            if turn.is_some() {
+                return turn;
+            }
+        }
+        None
+    }
+
+    /// Does the object's next piece of work, unless that takes a handler.
+    fn step(&mut self, object: &mut Object) -> Option<Turn> {
+        let wall = self.cx.now.wall;
+        // Due tasks come before any call, but a runaway timer must not lock operators out.
+        let next_request =
+            object.waiting.front().map(|waiting| &waiting.delivery.request.operation);
+        let is_order = next_request.is_some_and(|operation| operation.call().is_none());
+        if !is_order && object.has_due_task(wall) {
+            return self.start_task(object);
+        }
+        if !is_order && object.alarm_has_rung(wall) {
+            self.do_chores(object);
+            // A sweep of many keys takes many steps, and requests pass between them.
+            if object.life != Life::Here || object.sweep.is_none() {
+                return None;
+            }
+        }
+        let (delivery, arrived) = self.next_request(object)?;
+        let is_late_call = is_order && delivery.request.operation.call().is_some();
+        if is_late_call {
+            // The order in front of it had waited too long, and tasks may be due.
+            self.shed(delivery.reply_to);
+            return None;
+        }
+        self.start_request(object, Serving { delivery, arrived, began: self.cx.now.instant })
+    }
+
+    fn start_request(&mut self, object: &mut Object, serving: Serving) -> Option<Turn> {
+        let request = &serving.delivery.request;
+        if let Some(verdict) = self.verdict_on_repeat(object, &serving.delivery) {
+            self.reply(object, &serving, verdict, false);
+            return None;
+        }
+        match &request.operation {
+            Operation::Inspect => self.inspect(object, serving),
+            Operation::Import(_) => self.import(object, serving),
+            Operation::Delete => {
+                let changes = Changes { delete: true, ..Changes::default() };
+                let time = object.time(self.cx.now.wall);
+                self.finish_request(
+                    object,
+                    serving,
+                    time,
+                    Ok(Completion { result: NULL, changes }),
+                );
+            }
+            _ if object.header.importing => {
+                self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable));
+            }
+            Operation::Export(_) => self.export(object, serving),
+            Operation::Place(_) => self.place(object, serving),
+            Operation::Read(call)
+            | Operation::Write(call)
+            | Operation::SnapshotRead { call, .. } => {
+                let (call, caller) = (call.clone(), request.caller.clone());
+                return Some(self.start_turn(
+                    object,
+                    call,
+                    caller,
+                    Cause::Request(Box::new(serving)),
+                ));
+            }
+        }
+        None
+    }
+
+    /// What to say, without running it, to a write that may have been here before.
+    fn verdict_on_repeat(&self, object: &Object, delivery: &Delivery) -> Option<Verdict> {
+        let request = &delivery.request;
+        let earlier = match (&request.key, delivery.attempt) {
+            _ if !request.operation.writes() => return None,
+            (Some(_), _) if Bug::ForgottenKeys.is_planted() => return None,
+            (None, _) if Bug::ForgottenAttempts.is_planted() => return None,
+            (Some(key), _) => self.recall_key(object, request, key).map_err(Verdict::Declined),
+            (None, Some(attempt)) => {
+                self.tenure.attempts.recall(&object.key, attempt, self.cx.now.wall)
+            }
+            (None, None) => return None,
+        };
+        let location = object.location(self.shard);
+        let repeat = |answer| Verdict::Answered { answer, recorded: true, location };
+        earlier.map_or_else(Some, |answer| answer.map(repeat))
+    }
+
+    pub fn start_turn(
+        &mut self,
+        object: &mut Object,
+        call: Call,
+        caller: Caller,
+        cause: Cause,
+    ) -> Turn {
+        object.running = true;
+        object.rate.count(self.cx.now.instant);
+        self.capacity.count_turn();
+        let time = object.time(self.cx.now.wall);
+        let ticket = OwnerTicket {
+            shard: self.shard,
+            term: self.tenure.term,
+            object: object.key.clone(),
+            instance: object.instance,
+            time,
+            cause,
+        };
+        Turn {
+            object: object.key.clone(),
+            call,
+            caller,
+            time,
+            schema: object.header.schema,
+            rows: Arc::new(TenantRows(self.log.space(&object.space))),
+            ticket: Ticket::Owner(ticket),
+        }
+    }
+
+    pub fn finish_turn(&mut self, ticket: OwnerTicket, result: Result<Completion, Failure>) {
+        let same_instance = |object: &Object| object.instance == ticket.instance;
+        let objects = &mut self.tenure.objects;
+        if ticket.term != self.tenure.term
+            || !objects.get(&ticket.object).is_some_and(same_instance)
+        {
+            // The object left while the turn ran. The turn touched nothing, so it can run again.
+            return ticket.into_delivery().into_iter().for_each(|delivery| self.admit(delivery));
+        }
+        let mut object = objects.take(&ticket.object).expect("it was just found");
+        object.running = false;
+        if let Err(Failure::Panicked(_)) = result {
+            self.cx.counters.handler_panics += 1;
+        }
+        match ticket.cause {
+            Cause::Request(serving) => {
+                self.finish_request(&mut object, *serving, ticket.time, result)
+            }
+            Cause::Task(id, task) => self.finish_task(&mut object, id, *task, ticket.time, result),
+        }
+        self.put_back(object);
+    }
+
+    fn finish_request(
+        &mut self,
+        object: &mut Object,
+        serving: Serving,
+        time: Timestamp,
+        result: Result<Completion, Failure>,
+    ) {
+        let (result, changes) = match result {
+            Ok(Completion { result, changes }) => (Ok(result), changes),
+            Err(failure) => (Err(failure), Changes::default()),
+        };
+        if !changes.messages.is_empty() && !self.has_room_for_mail(object) {
+            return self.shed(serving.delivery.reply_to);
+        }
+        let patch = self.apply(object, changes, time);
+        self.conclude(object, serving, result, patch);
+    }
+
+    /// Records the answer if it must hold for other copies, saves `patch`, and replies.
+    pub fn conclude(
+        &mut self,
+        object: &mut Object,
+        serving: Serving,
+        result: Result<Bytes, Failure>,
+        patch: Option<Applied>,
+    ) {
+        let delivery = &serving.delivery;
+        let request = &delivery.request;
+        let answer = Answer { result, version: object.header.version };
+        let may_repeat = request.key.is_some() || delivery.has_twin;
+        let recorded = request.operation.writes() && (patch.is_some() || may_repeat);
+        let logged = recorded || patch.is_some();
+        let was_unborn = object.life == Life::Unborn;
+        let Applied { mut patch, filled } = patch.unwrap_or_default();
+        if recorded {
+            object.header.time = object.time(self.cx.now.wall);
+            if let Some(key) = &request.key {
+                patch = self.record_key(object, request, key, &answer, patch);
+            } else if let Some(attempt) = delivery.attempt {
+                self.record_attempt(object, attempt, &answer);
+            }
+        }
+        if logged {
+            self.save(object, patch);
+        }
+        let origin = self.origin(delivery);
+        if filled {
+            self.go_to_birth_site(object, origin, request.birth_site, was_unborn);
+        } else if let (Some(origin), Operation::Read(_) | Operation::Write(_)) =
+            (origin, &request.operation)
+        {
+            self.follow_demand(object, origin, request.operation.writes());
+        }
+        let verdict = Verdict::Answered { answer, recorded, location: object.location(self.shard) };
+        self.reply(object, &serving, verdict, logged);
+    }
+
+    fn reply(&mut self, object: &Object, serving: &Serving, verdict: Verdict, logged: bool) {
+        let now = self.cx.now.instant;
+        let index = match object.life {
+            Life::Unborn => self.last_write_about(&object.key),
+            Life::Here | Life::Left(_) => self.log.last_write(&object.space),
+        };
+        let timing = Timing {
+            queue: serving.began - serving.arrived,
+            turn: now - serving.began,
+            ..Timing::default()
+        };
+        let to = serving.delivery.reply_to;
+        self.tenure
+            .output
+            .hold(index, Held::Reply(HeldReply { to, verdict, logged, timing, since: Some(now) }));
+    }
+
+    /// Puts a turn's changes into effect, but for the returned patch, which the caller saves.
+    pub fn apply(
+        &mut self,
+        object: &mut Object,
+        changes: Changes,
+        time: Timestamp,
+    ) -> Option<Applied> {
+        let Changes { delete, rows, timers, messages, effects } = changes;
+        let was_empty = object.header.schema.is_none();
+        let fills = rows.values().any(Option::is_some) || timers.values().any(Option::is_some);
+        let edits = !was_empty && (delete || !rows.is_empty() || !timers.is_empty());
+        let sends = !messages.is_empty() || !effects.is_empty();
+        self.rise_to_floor(object);
+        if !(fills || edits || sends || delete && object.is_reserved()) {
+            return None;
+        }
+        self.cx.counters.writes += 1;
+        object.header.version = object.header.version.next();
+        object.header.time = object.header.time.max(time);
+        if delete {
+            self.erase(object);
+        }
+        if fills || object.header.schema.is_some() {
+            object.header.schema =
+                self.cx.classes.class(object.key.class()).map(|class| class.schema);
+        }
+        for (name, timer) in timers {
+            self.set_timer(object, name, timer);
+        }
+        for effect in effects {
+            self.record_effect(object, effect);
+        }
+        for message in messages {
+            self.send_message(object, message);
+        }
+        let rows =
+            rows.into_iter().map(|(key, value)| (row(&[DATA_PREFIX, &key]), value)).collect();
+        Some(Applied { patch: Patch { rows, ..Patch::default() }, filled: fills && was_empty })
+    }
+}
+
+/// What is left to do for a turn that changed its object.
+#[derive(Default)]
+pub(super) struct Applied {
+    pub patch: Patch,
+    /// The object was empty before, so to its users it is born now.
+    pub filled: bool,
+}
