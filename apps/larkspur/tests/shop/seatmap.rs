@@ -89,6 +89,18 @@ fn extreme_sizes_and_times_do_not_overflow() {
 }
 
 #[test]
+fn chart_shows_any_stretch_of_the_hall() {
+    let world = hall_of(200);
+    hold(&world, "ann", [63, 64, 199], 1000).unwrap();
+    buy(&world, "ann", [64]).unwrap();
+    let stretch = |from, limit| world.call(HALL, SeatMap::CALL.chart(Some(from), Some(limit)));
+    for (from, limit, expected) in [(62, 4, ".hs."), (198, 9, ".h"), (65, 0, ""), (u64::MAX, 9, "")]
+    {
+        assert_eq!(stretch(from, limit).unwrap(), expected);
+    }
+}
+
+#[test]
 fn unborn_hall_is_empty_and_a_hall_is_created_once() {
     let world = World::new(larkspur::app());
     assert_eq!((counts(&world), chart(&world)), ((0, 0, 0), String::new()));
@@ -169,6 +181,6 @@ fn hold_writes_the_same_rows_in_a_hall_of_any_size() {
     for seats in [10, 100_000, u64::MAX] {
         let created = turn(SeatMap::CALL.create(seats).into(), BTreeMap::new());
         assert_eq!(created.len(), 1);
-        assert_eq!(turn(SeatMap::CALL.hold("ann", [9].into(), 1000).into(), created).len(), 3);
+        assert_eq!(turn(SeatMap::CALL.hold("ann", [9].into(), 1000).into(), created).len(), 4);
     }
 }

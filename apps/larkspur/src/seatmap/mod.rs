@@ -2,17 +2,21 @@
 //!
 //! A free seat has no row, so no method's cost depends on the size of the hall.
 
+mod chart;
+mod claim;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use roost_sdk::{Caller, Cell, Class, Refusal, State, Table, Timestamp, Turn, class, data};
 
+use self::claim::{Claim, held_by, locked_by};
 use crate::DEFAULT_PAGE;
 
 /// Servers choose freely, but a user must not keep a hall to themselves.
 const LONGEST_USER_HOLD: Duration = Duration::from_mins(10);
 /// Keeps a turn short when a whole hall lapses at once.
-const LAPSES_PER_TURN: usize = 1_000;
+const LAPSES_PER_TURN: usize = 256;
 
 #[derive(State)]
 pub struct SeatMap {
@@ -20,6 +24,7 @@ pub struct SeatMap {
     seats: Table<u64, Claim>,
     /// Every held seat, in the order in which the holds end.
     lapses: Table<(Timestamp, u64), ()>,
+    chart: chart::Pages,
 }
 
 #[data]
@@ -30,24 +35,6 @@ struct Hall {
     sold: u64,
     /// When the timer is due. Never later than the first of `lapses`.
     next_lapse: Option<Timestamp>,
-}
-
-#[data]
-#[serde(rename_all = "snake_case")]
-enum Claim {
-    Held {
-        buyer: String,
-        until: Timestamp,
-    },
-    /// Held while `order` is paid for. Only that order can sell or release it.
-    Locked {
-        buyer: String,
-        until: Timestamp,
-        order: String,
-    },
-    Sold {
-        buyer: String,
-    },
 }
 
 /// Seat numbers. One that is named twice counts once.
@@ -164,11 +151,7 @@ impl SeatMap {
         let from = from.unwrap_or(0);
         let limit = limit.unwrap_or(DEFAULT_PAGE).min(DEFAULT_PAGE) as u64;
         let length = self.hall.get().map_or(0, |hall| hall.seats.saturating_sub(from).min(limit));
-        let mut chart = vec!['.'; length as usize];
-        for (seat, claim) in self.seats.range(from..from + length) {
-            chart[(seat - from) as usize] = if claim.until().is_some() { 'h' } else { 's' };
-        }
-        chart.into_iter().collect()
+        chart::draw(&self.chart, from..from + length)
     }
 
     /// The sold seats numbered `from` and up, in order: 10,000 unless `limit` says otherwise.
@@ -216,9 +199,8 @@ impl SeatMap {
         let Some(mut hall) = self.hall.get() else { return };
         let due = self.lapses.range(..=(turn.now(), u64::MAX)).take(LAPSES_PER_TURN);
         for ((until, seat), ()) in due.collect::<Vec<_>>() {
-            self.lapses.remove(&(until, seat));
-            self.seats.remove(&seat);
-            hall.held -= 1;
+            self.end_hold(&mut hall, seat, until);
+            self.set_claim(seat, None);
         }
         hall.next_lapse = None;
         if let Some(((until, _), ())) = self.lapses.iter().next() {
@@ -242,24 +224,37 @@ impl SeatMap {
             let old = self.seats.get(&seat);
             allow(seat, old.as_ref())?;
             if let Some(until) = old.as_ref().and_then(Claim::until) {
-                self.lapses.remove(&(until, seat));
-                hall.held -= 1;
+                self.end_hold(&mut hall, seat, until);
             }
-            let Some(claim) = &new else {
-                self.seats.remove(&seat);
-                continue;
-            };
-            self.seats.insert(&seat, claim);
-            if let Some(until) = claim.until() {
+            self.set_claim(seat, new.as_ref());
+            if let Some(until) = new.as_ref().and_then(Claim::until) {
                 self.lapses.insert(&(until, seat), &());
                 hall.held += 1;
                 hall.wake_by(turn, until);
-            } else {
+            } else if new.is_some() {
                 hall.sold += 1;
             }
         }
         self.hall.set(&Some(hall));
         Ok(())
+    }
+
+    fn end_hold(&mut self, hall: &mut Hall, seat: u64, until: Timestamp) {
+        self.lapses.remove(&(until, seat));
+        hall.held -= 1;
+    }
+
+    fn set_claim(&mut self, seat: u64, claim: Option<&Claim>) {
+        let letter = match claim {
+            None => chart::FREE,
+            Some(Claim::Held { .. } | Claim::Locked { .. }) => chart::HELD,
+            Some(Claim::Sold { .. }) => chart::SOLD,
+        };
+        chart::mark(&mut self.chart, seat, letter);
+        match claim {
+            Some(claim) => self.seats.insert(&seat, claim),
+            None => self.seats.remove(&seat),
+        }
     }
 
     fn hall_with(&self, seat: u64) -> Result<Hall> {
@@ -273,29 +268,5 @@ impl Hall {
             self.next_lapse = Some(deadline);
             turn.set_timer("lapse", deadline, SeatMap::CALL.lapse());
         }
-    }
-}
-
-impl Claim {
-    /// `None` for a purchase.
-    fn until(&self) -> Option<Timestamp> {
-        match self {
-            Self::Held { until, .. } | Self::Locked { until, .. } => Some(*until),
-            Self::Sold { .. } => None,
-        }
-    }
-}
-
-fn held_by(holder: &str, now: Timestamp) -> impl Fn(u64, Option<&Claim>) -> Result<()> {
-    move |seat, claim| match claim {
-        Some(Claim::Held { buyer, until }) if buyer == holder && now < *until => Ok(()),
-        _ => Err(SeatRefusal::NotHeld(seat)),
-    }
-}
-
-fn locked_by(locker: &str) -> impl Fn(u64, Option<&Claim>) -> Result<()> {
-    move |seat, claim| match claim {
-        Some(Claim::Locked { order, .. }) if order == locker => Ok(()),
-        _ => Err(SeatRefusal::NotHeld(seat)),
     }
 }
