@@ -1,0 +1,56 @@
+# Prometheus alert rules for nodes scraped as the job `roost`. docs/runbook.md says what to do.
+groups:
+  - name: roost
+    rules:
+      - alert: RoostNodeDown
+        expr: up{job="roost"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} does not answer" }
+
+      - alert: RoostNodeUnconfirmed
+        expr: roost_healthy == 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} has not caught up; run `roost status`" }
+
+      - alert: RoostObjectsUnavailable
+        expr: sum(rate(roost_responses_total{status="503"}[1m])) / sum(rate(roost_responses_total[1m])) > 0.001
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Requests find no owner; run `roost status`" }
+
+      - alert: RoostRefusingLoad
+        expr: rate(roost_responses_total{status="429"}[1m]) > 10
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} refuses requests; run `roost top`" }
+
+      - alert: RoostNodeNearlyFull
+        expr: rate(process_cpu_seconds_total{job="roost"}[5m]) > 0.8
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is near one core; add a node to its site" }
+
+      - alert: RoostElectionsRepeat
+        expr: increase(roost_elections_total[5m]) > 10
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "Shards near {{ $labels.instance }} keep changing leader" }
+
+      - alert: RoostHandlerHangs
+        expr: roost_slow_threads > 0
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.class }}.{{ $labels.method }} is stuck on {{ $labels.instance }}" }
+
+      - alert: RoostTenantCodeFails
+        expr: rate(roost_handler_panics_total[5m]) + rate(roost_timer_failures_total[5m]) + rate(roost_effect_failures_total[5m]) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "Handlers, timers or effects keep failing on {{ $labels.instance }}" }
+
+      - alert: RoostCertificateEndsSoon
+        expr: roost_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "The certificate of {{ $labels.instance }} ends within 30 days" }
