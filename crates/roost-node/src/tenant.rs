@@ -4,9 +4,9 @@
 use std::future::pending;
 use std::sync::OnceLock;
 use std::thread;
-use std::time::Duration;
 
 use roost_core::io::{EffectRun, Input};
+use roost_core::owner::EFFECT_TIMEOUT;
 use tokio::runtime;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -14,8 +14,6 @@ use tokio::time::timeout;
 use crate::Handle;
 
 const EFFECTS_AT_ONCE: usize = 1024;
-/// For one attempt, its wait for a place among [`EFFECTS_AT_ONCE`] included.
-const EFFECT_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Tenant {
     /// Started on first use, since many nodes never need it.

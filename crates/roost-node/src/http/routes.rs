@@ -120,7 +120,7 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
 
 pub fn is_healthy(node: &Handle) -> bool {
     let core = node.shared().core.lock();
-    core.shards().readable().next().is_some()
+    core.shards().healthy(core.context())
 }
 
 async fn administer(exchange: &mut Exchange, max_bytes: usize) -> Result<Response, Problem> {
