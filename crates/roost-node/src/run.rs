@@ -7,7 +7,6 @@ use roost_core::ids::Incarnation;
 use roost_core::io::Input;
 use roost_core::{Node, Start};
 use roost_sdk::App;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::rand::{GetRandomFlags, getrandom};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -21,8 +20,6 @@ const TASKS_PER_BATCH: u32 = 256;
 
 /// Runs a node until SIGTERM or SIGINT. A panic in the core ends the process.
 pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
-    let most_files = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: most_files, maximum: most_files })?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .event_interval(TASKS_PER_BATCH)

@@ -45,6 +45,7 @@ pub struct Driver {
 }
 
 /// Why the driver has left the runtime.
+#[expect(clippy::large_enum_variant, reason = "nearly every one is the large variant")]
 enum Pause {
     Turn(Turn),
     Stop,

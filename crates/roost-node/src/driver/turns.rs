@@ -29,6 +29,7 @@ const LOG_EVERY: Duration = Duration::from_secs(10);
 /// A class and one of its methods.
 pub type Method = (&'static str, &'static str);
 
+#[expect(clippy::large_enum_variant, reason = "nearly every one is the large variant")]
 pub enum Ran {
     Here(FinishedTurn),
     /// It will reach the driver through its inbox.
