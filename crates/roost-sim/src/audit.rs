@@ -1,0 +1,175 @@
+//! Checks timers, messages and effects against the [`Diarist`]s' diaries.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use roost_core::ids::{NodeId, ObjectKey};
+use roost_core::io::{ClientId, EffectRun, Input};
+use roost_core::request::{Operation, Outcome, Response};
+use roost_sdk::runtime::Call;
+use roost_sdk::{Class, runtime};
+
+use crate::Sim;
+use crate::clients::{object_key, plain_request};
+use crate::diarist::{Charge, Diarist, Note};
+use crate::dice::{ms, secs};
+
+#[derive(Default)]
+pub struct Audit {
+    diarists: BTreeSet<String>,
+    /// Requests in flight, by the token that each carries.
+    asked: BTreeMap<ClientId, u64>,
+    acknowledged: BTreeSet<u64>,
+    not_applied: BTreeSet<u64>,
+    /// What the outside world was asked to do: the token under each key.
+    effects: BTreeMap<String, u64>,
+}
+
+/// Something for a diarist to start.
+#[derive(Clone, Debug)]
+pub enum Errand {
+    Alarm { after_ms: u64, to: String },
+    Send { to: String },
+    Charge,
+}
+
+pub fn diarist_key(id: &str) -> ObjectKey {
+    object_key(Diarist::NAME, id)
+}
+
+impl Audit {
+    pub fn on_response(&mut self, client: ClientId, response: &Response) {
+        let Some(token) = self.asked.remove(&client) else { return };
+        match &response.answer {
+            Ok(answer) => {
+                assert!(answer.result.is_ok(), "errand {token} failed: {answer:?}");
+                self.acknowledged.insert(token);
+            }
+            Err((_, Outcome::NotApplied)) => drop(self.not_applied.insert(token)),
+            Err((_, Outcome::Unknown)) => {}
+        }
+    }
+}
+
+impl Sim {
+    pub fn begin_errand(&mut self, gateway: NodeId, diarist: &str, errand: Errand) -> ClientId {
+        let client = self.clients.peek_id();
+        let token = client.0;
+        tracing::debug!("errand {token} of {diarist}: {errand:?}");
+        self.audit.asked.insert(client, token);
+        self.audit.diarists.insert(diarist.to_owned());
+        if let Errand::Alarm { to, .. } | Errand::Send { to } = &errand {
+            self.audit.diarists.insert(to.clone());
+        }
+        let call: Call = match errand {
+            Errand::Alarm { after_ms, to } => Diarist::CALL.alarm(token, after_ms, &to).into(),
+            Errand::Send { to } => Diarist::CALL.send(token, &to).into(),
+            Errand::Charge => Diarist::CALL.charge(token).into(),
+        };
+        self.begin_request(gateway, plain_request(&diarist_key(diarist), Operation::Write(call)))
+    }
+
+    pub fn diary(&mut self, gateway: NodeId, diarist: &str) -> Option<Vec<Note>> {
+        let read = Operation::Read(runtime::Call { method: "diary".into(), args: "{}".into() });
+        let answer =
+            self.request(gateway, plain_request(&diarist_key(diarist), read))?.answer.ok()?;
+        serde_json::from_slice(&answer.result.ok()?).ok()
+    }
+
+    /// Plays the outside world.
+    pub(crate) fn run_effect(&mut self, id: NodeId, run: EffectRun) {
+        let Charge { token } = serde_json::from_slice(&run.args).expect("the only effect");
+        let first = *self.audit.effects.entry(run.key.clone()).or_insert(token);
+        assert_eq!(first, token, "two effects ran under the key {}", run.key);
+        self.tally.note("effect runs");
+        let result = if self.dice.chance(self.hazards.failed_effect) {
+            self.tally.note("fault: effect failed");
+            Err("the payment server failed".to_owned())
+        } else {
+            Ok("null".into())
+        };
+        let delay = self.dice.span(ms(1)..secs(1));
+        self.deliver_after(delay, id, Input::EffectDone(run.ticket, result).into());
+    }
+
+    /// Says what is unfinished, and panics at what can never come right.
+    pub(crate) fn audit_diaries(&mut self) -> Result<(), String> {
+        let mut ledger = Ledger::default();
+        for diarist in self.audit.diarists.clone() {
+            let gateway = self.any_gateway();
+            let diary =
+                self.diary(gateway, &diarist).ok_or(format!("{diarist} does not answer"))?;
+            diary.into_iter().for_each(|note| ledger.enter(&diarist, note));
+        }
+        ledger.balance(&self.audit)?;
+        self.tally.add("timers rung", ledger.rang.len() as u64);
+        self.tally.add("messages delivered", ledger.sent.len() as u64);
+        Ok(())
+    }
+}
+
+/// The tokens of each kind of note, from all diaries.
+#[derive(Default)]
+struct Ledger {
+    set: BTreeSet<u64>,
+    rang: BTreeSet<u64>,
+    sent: BTreeSet<u64>,
+    received: BTreeSet<u64>,
+    replied: BTreeSet<u64>,
+    charged: BTreeSet<u64>,
+    settled: BTreeSet<u64>,
+    /// For each sender and receiver, the order of sending and that of receiving.
+    pairs: BTreeMap<(String, String), (Vec<u64>, Vec<u64>)>,
+}
+
+impl Ledger {
+    fn enter(&mut self, diarist: &str, note: Note) {
+        let is_first = match note.clone() {
+            Note::AlarmSet { token } => self.set.insert(token),
+            Note::Rang { token, early } => {
+                assert!(!early, "alarm {token} rang early");
+                self.rang.insert(token)
+            }
+            Note::Sent { token, to } => {
+                self.pairs.entry((diarist.to_owned(), to)).or_default().0.push(token);
+                self.sent.insert(token)
+            }
+            Note::Received { token, from } => {
+                self.pairs.entry((from, diarist.to_owned())).or_default().1.push(token);
+                self.received.insert(token)
+            }
+            Note::Replied { token } => self.replied.insert(token),
+            Note::Charged { token } => self.charged.insert(token),
+            Note::Settled { token } => self.settled.insert(token),
+        };
+        assert!(is_first, "{note:?} happened twice at {diarist}");
+    }
+
+    fn balance(&self, audit: &Audit) -> Result<(), String> {
+        let started: BTreeSet<_> =
+            self.set.iter().chain(&self.sent).chain(&self.charged).copied().collect();
+        assert_eq!(audit.acknowledged.difference(&started).next(), None, "an errand was lost");
+        assert_eq!(
+            audit.not_applied.intersection(&started).next(),
+            None,
+            "`not_applied` was false"
+        );
+        let effects: BTreeSet<_> = audit.effects.values().copied().collect();
+        assert_eq!(effects.len(), audit.effects.len(), "an effect ran under two keys");
+        for (what, begun, ended) in [
+            ("alarms set and rung", &self.set, &self.rang),
+            ("messages sent and received", &self.sent, &self.received),
+            ("messages sent and answered", &self.sent, &self.replied),
+            ("effects recorded and run", &self.charged, &effects),
+            ("effects recorded and settled", &self.charged, &self.settled),
+        ] {
+            if let Some(token) = begun.symmetric_difference(ended).next() {
+                let side = if begun.contains(token) { "never ended" } else { "never began" };
+                return Err(format!("{what} differ: errand {token} {side}"));
+            }
+        }
+        for (pair, (sent, received)) in &self.pairs {
+            assert_eq!(sent, received, "messages of {pair:?} came out of order");
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,102 @@
+//! A class that writes down each timer, message and effect that it starts and that reaches it.
+//!
+//! At the end of a run the diaries must match: see [`crate::audit`].
+
+use std::time::Duration;
+
+use roost_sdk::{Class, Effect, List, Outcome, State, Timestamp, Turn, class, data};
+
+#[derive(State)]
+pub struct Diarist {
+    diary: List<Note>,
+}
+
+/// Each token is used by one request only.
+#[data]
+pub enum Note {
+    AlarmSet { token: u64 },
+    Rang { token: u64, early: bool },
+    Sent { token: u64, to: String },
+    Received { token: u64, from: String },
+    Replied { token: u64 },
+    Charged { token: u64 },
+    Settled { token: u64 },
+}
+
+#[data]
+pub struct Charge {
+    pub token: u64,
+}
+
+impl Effect for Charge {
+    const NAME: &'static str = "charge";
+    type Output = ();
+}
+
+#[class]
+impl Diarist {
+    /// Sets an alarm that, when it rings, sends a message.
+    pub fn alarm(&mut self, turn: &mut Turn<Self>, token: u64, after_ms: u64, to: String) {
+        let due = turn.now() + Duration::from_millis(after_ms);
+        self.diary.push(&Note::AlarmSet { token });
+        turn.set_timer(&token.to_string(), due, Self::CALL.ring(token, due, &to));
+    }
+
+    pub fn send(&mut self, turn: &mut Turn<Self>, token: u64, to: String) {
+        turn.ask(&to, Self::CALL.receive(token, turn.id()), Self::CALL.replied(token));
+        self.diary.push(&Note::Sent { token, to });
+    }
+
+    pub fn charge(&mut self, turn: &mut Turn<Self>, token: u64) {
+        self.diary.push(&Note::Charged { token });
+        turn.run_then(Charge { token }, Self::CALL.settled(token));
+    }
+
+    /// Rings `times` times, setting the same timer for "now" each time.
+    pub fn chime(&mut self, turn: &mut Turn<Self>, times: u64) {
+        if let Some(token) = times.checked_sub(1) {
+            self.diary.push(&Note::AlarmSet { token });
+            self.diary.push(&Note::Rang { token, early: false });
+            turn.set_timer("chime", turn.now(), Self::CALL.chime(token));
+        }
+    }
+
+    pub fn vanish_after(&mut self, turn: &mut Turn<Self>, after_ms: u64) {
+        self.diary.push(&Note::AlarmSet { token: 0 });
+        turn.set_timer("vanish", turn.now() + Duration::from_millis(after_ms), Self::CALL.vanish());
+    }
+
+    pub fn diary(&self) -> Vec<Note> {
+        self.diary.iter_from(0).collect()
+    }
+
+    #[roost(internal)]
+    fn ring(&mut self, turn: &mut Turn<Self>, token: u64, due: Timestamp, to: String) {
+        self.diary.push(&Note::Rang { token, early: turn.now() < due });
+        self.send(turn, token, to);
+    }
+
+    #[roost(internal)]
+    fn receive(&mut self, token: u64, from: String) -> u64 {
+        self.diary.push(&Note::Received { token, from });
+        token
+    }
+
+    #[roost(internal)]
+    fn replied(&mut self, token: u64, outcome: Outcome<u64>) {
+        if outcome == Ok(token) {
+            self.diary.push(&Note::Replied { token });
+        }
+    }
+
+    #[roost(internal)]
+    fn settled(&mut self, token: u64, outcome: Outcome<()>) {
+        _ = outcome;
+        self.diary.push(&Note::Settled { token });
+    }
+
+    #[roost(internal)]
+    fn vanish(&mut self, turn: &mut Turn<Self>) {
+        turn.delete();
+    }
+}

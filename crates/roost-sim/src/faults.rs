@@ -1,0 +1,193 @@
+//! What a story can do to the cluster.
+
+use std::time::Duration;
+
+use roost_core::cluster::NodeState;
+use roost_core::ids::{NodeId, SiteId};
+use roost_core::storage::MemoryDisk;
+
+use crate::network::Weather;
+use crate::{Sim, trace};
+
+/// The chances of mishaps inside a machine.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Hazards {
+    /// A turn takes up to 2.5 s, while its node carries on.
+    pub slow_turn: f64,
+    /// A write takes up to 0.6 s to reach the disk.
+    pub slow_write: f64,
+    /// The outside world fails an effect, before or after acting on it.
+    pub failed_effect: f64,
+}
+
+impl Sim {
+    /// Cuts the machine's power: it falls silent, and writes in flight are torn or lost.
+    pub fn crash(&mut self, id: NodeId) {
+        let machine = &mut self.machines[id.0 as usize];
+        let Some(process) = machine.process.take() else { return };
+        (machine.refuses, machine.disk_hung) = (false, false);
+        for (_, task) in process.writing {
+            self.tally.note("fault: torn or unsynced write");
+            machine.disk.tear(task, &mut self.dice);
+        }
+        self.retire_counters(&process.node);
+        self.drop_clients_of(id);
+        self.fault(id, "fault: crash");
+    }
+
+    /// Like [`crash`](Self::crash), but its peers see their connections break.
+    pub fn kill(&mut self, id: NodeId) {
+        self.crash(id);
+        self.machines[id.0 as usize].refuses = true;
+        self.nodes().filter(|peer| *peer != id).for_each(|peer| self.refuse_connection(id, peer));
+    }
+
+    /// Crashes the node in the middle of a step, after `steps` whole ones.
+    pub fn crash_after_steps(&mut self, id: NodeId, steps: u32) {
+        if let Some(process) = self.process(id) {
+            process.doomed_in = Some(steps);
+        }
+    }
+
+    pub fn crash_site(&mut self, site: SiteId) {
+        self.map.site(site).nodes.clone().into_iter().for_each(|id| self.crash(id));
+    }
+
+    pub fn restart(&mut self, id: NodeId) {
+        self.crash(id);
+        self.start(id);
+    }
+
+    /// Freezes the process. Its sockets stay open and its clocks run on.
+    pub fn pause(&mut self, id: NodeId) {
+        let Some(process) = self.process(id) else { return };
+        process.paused = true;
+        self.excuse_delays_at(id);
+        self.fault(id, "fault: pause");
+    }
+
+    pub fn resume(&mut self, id: NodeId) {
+        let Some(process) = self.process(id) else { return };
+        process.paused = false;
+        self.wake(id);
+    }
+
+    pub fn hang_disk(&mut self, id: NodeId) {
+        self.machines[id.0 as usize].disk_hung = true;
+        self.fault(id, "fault: disk hung");
+    }
+
+    pub fn free_disk(&mut self, id: NodeId) {
+        self.machines[id.0 as usize].disk_hung = false;
+        self.finish_writing(id);
+    }
+
+    pub fn copy_disk(&self, id: NodeId) -> MemoryDisk {
+        self.machines[id.0 as usize].disk.clone()
+    }
+
+    /// Crashes the node and gives it an earlier copy of its disk.
+    pub fn roll_back_disk(&mut self, id: NodeId, copy: MemoryDisk) {
+        *self.spoil_disk(id, "fault: disk rolled back") = copy;
+    }
+
+    /// Crashes the node and empties its disk.
+    pub fn destroy(&mut self, id: NodeId) {
+        *self.spoil_disk(id, "fault: disk emptied") = MemoryDisk::default();
+    }
+
+    /// Crashes the node and flips one bit of its log.
+    pub fn flip_bit(&mut self, id: NodeId) {
+        let mut random = self.dice.fork();
+        self.spoil_disk(id, "fault: bit flipped").flip_bit(&mut random);
+    }
+
+    fn spoil_disk(&mut self, id: NodeId, name: &'static str) -> &mut MemoryDisk {
+        self.crash(id);
+        self.invariants.doubt(id);
+        self.fault(id, name);
+        &mut self.machines[id.0 as usize].disk
+    }
+
+    /// Sets the wall clock this far from true time.
+    pub fn step_clock(&mut self, id: NodeId, offset_ms: i64) {
+        self.machines[id.0 as usize].clock.wall_offset_ms = offset_ms;
+        self.wall_offsets_ms =
+            (self.wall_offsets_ms.0.min(offset_ms), self.wall_offsets_ms.1.max(offset_ms));
+        self.fault(id, "fault: clock stepped");
+    }
+
+    /// Makes the monotonic clock run fast or slow.
+    pub fn drift_clock(&mut self, id: NodeId, ppm: i32) {
+        self.machines[id.0 as usize].clock.set_drift(self.now, ppm);
+        self.fault(id, "fault: clock drifts");
+        self.wake(id);
+    }
+
+    /// Loses all that `from` send to `to`.
+    pub fn cut_one_way(&mut self, from: &[NodeId], to: &[NodeId]) {
+        self.network.cuts.extend(links(from, to));
+        self.tally.note("fault: one-way cut");
+        tracing::debug!("fault: {from:?} cannot reach {to:?}");
+    }
+
+    pub fn partition(&mut self, these: &[NodeId], those: &[NodeId]) {
+        self.network.cuts.extend(links(these, those).chain(links(those, these)));
+        self.tally.note("fault: partition");
+        tracing::debug!("fault: {these:?} are cut from {those:?}");
+    }
+
+    /// Cuts the nodes from all others.
+    pub fn isolate(&mut self, ids: &[NodeId]) {
+        self.partition(ids, &self.others(ids));
+    }
+
+    pub fn slow_link(&mut self, a: NodeId, b: NodeId, round_trip: Duration) {
+        self.network.slow.extend([((a, b), round_trip / 2), ((b, a), round_trip / 2)]);
+        self.fault(a, "fault: slow link");
+    }
+
+    pub fn set_weather(&mut self, weather: Weather) {
+        self.network.weather = weather;
+    }
+
+    pub fn set_hazards(&mut self, hazards: Hazards) {
+        self.hazards = hazards;
+    }
+
+    /// Ends every cut and slow link.
+    pub fn mend_links(&mut self) {
+        tracing::debug!("links are mended");
+        self.network.cuts.clear();
+        self.network.slow.clear();
+    }
+
+    /// Ends every fault but those of the clocks, and starts every node that may return.
+    pub fn heal(&mut self) {
+        self.mend_links();
+        (self.network.weather, self.hazards) = Default::default();
+        self.nodes().for_each(|id| self.revive(id));
+    }
+
+    /// Gets a node going, whatever stopped it.
+    pub fn revive(&mut self, id: NodeId) {
+        let is_gone = self.map.node(id).state == NodeState::Gone;
+        match self.process(id) {
+            _ if is_gone => return,
+            Some(process) => process.doomed_in = None,
+            None => self.start(id),
+        }
+        self.free_disk(id);
+        self.resume(id);
+    }
+
+    fn fault(&mut self, id: NodeId, name: &'static str) {
+        trace::enter(self.now, Some(id));
+        tracing::debug!("{name}");
+        self.tally.note(name);
+    }
+}
+
+fn links<'a>(from: &'a [NodeId], to: &'a [NodeId]) -> impl Iterator<Item = (NodeId, NodeId)> + 'a {
+    from.iter().flat_map(move |from| to.iter().map(move |to| (*from, *to)))
+}

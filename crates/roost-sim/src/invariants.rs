@@ -1,0 +1,127 @@
+//! What must hold inside the cluster at every moment, even where no client happens to look.
+
+use std::collections::BTreeSet;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use roost_core::collections::Map;
+use roost_core::ids::{MoveNumber, NodeId, ObjectKey, ShardId, Version};
+use roost_sdk::runtime::{Direction, Rows};
+
+use crate::Sim;
+
+/// Following an object costs a read in every shard, so large stories follow only their first few.
+const MAX_FOLLOWED: usize = 10;
+
+/// The promises hold with this many old, empty or damaged disks in a shard.
+const MAX_BAD_DISKS: usize = 2;
+
+#[derive(Default)]
+pub struct Invariants {
+    followed: Vec<Followed>,
+    /// The one shard that had each followed object, by its place in `followed`, after each move.
+    holders: Map<(usize, MoveNumber), ShardId>,
+    /// Nodes that have had a bad disk, and those of them not yet known to have caught up.
+    spoiled: BTreeSet<NodeId>,
+    behind: BTreeSet<NodeId>,
+}
+
+struct Followed {
+    object: ObjectKey,
+    /// The highest that a leaseholder has had committed.
+    version: Version,
+}
+
+impl Invariants {
+    pub fn follow(&mut self, object: &ObjectKey) {
+        let is_new = self.followed.iter().all(|followed| followed.object != *object);
+        if is_new && self.followed.len() < MAX_FOLLOWED {
+            self.followed.push(Followed { object: object.clone(), version: Version(0) });
+        }
+    }
+
+    pub fn doubt(&mut self, id: NodeId) {
+        self.spoiled.insert(id);
+        self.behind.insert(id);
+    }
+
+    pub fn doubts(&self, id: NodeId) -> bool {
+        self.spoiled.contains(&id)
+    }
+}
+
+impl Sim {
+    pub(crate) fn assert_invariants(&mut self) {
+        self.assert_gateways_answer_in_time();
+        let mut leases: Vec<_> = self.leases().collect();
+        leases.sort_unstable();
+        for pair in leases.windows(2) {
+            assert_ne!(pair[0].0, pair[1].0, "a shard has two leases: {pair:?}");
+        }
+        (0..self.invariants.followed.len()).for_each(|at| self.assert_one_holder(at, &leases));
+    }
+
+    fn assert_one_holder(&mut self, at: usize, leases: &[(ShardId, NodeId)]) {
+        let object = self.invariants.followed[at].object.clone();
+        let held = |&(shard, id): &_| Some((shard, self.header(id, shard, &object)?));
+        let mut holders = leases.iter().filter_map(held);
+        let Some((shard, header)) = holders.next() else { return };
+        if let Some((rival, _)) = holders.next() {
+            panic!("{object:?} is in shards {shard} and {rival} at once");
+        }
+        let first = *self.invariants.holders.entry((at, header.move_number)).or_insert(shard);
+        assert_eq!(first, shard, "move {} took {object:?} to two shards", header.move_number);
+        let before = std::mem::replace(&mut self.invariants.followed[at].version, header.version);
+        assert!(
+            before <= header.version,
+            "{object:?} fell from version {before} to {}",
+            header.version
+        );
+    }
+
+    /// Whether members that have applied the same entries have the same rows.
+    pub(crate) fn assert_replicas_agree(&self) {
+        let mut first_seen = Map::default();
+        for (id, node) in self.nodes().filter_map(|id| Some((id, self.core(id)?))) {
+            for shard in node.shards().readable() {
+                let rows = digest(node, shard);
+                let place = (shard, node.shards().applied(shard));
+                let (other, theirs) = *first_seen.entry(place).or_insert((id, rows));
+                assert_eq!(rows, theirs, "nodes {id} and {other} differ at {place:?}");
+            }
+        }
+    }
+
+    /// Whether one more bad disk keeps within what Roost promises to survive.
+    pub fn may_spoil_disk(&mut self, id: NodeId) -> bool {
+        if !self.invariants.behind.is_empty() && self.every_member_counts() {
+            self.invariants.behind.clear();
+        }
+        self.invariants.behind.iter().filter(|other| **other != id).count() < MAX_BAD_DISKS
+    }
+
+    /// A node with an old disk may not know all its shards, so their leaders are asked.
+    fn every_member_counts(&self) -> bool {
+        let counts =
+            |shard, id| self.core(id).is_some_and(|it| it.shards().applied(shard).is_some());
+        let is_whole = |leader| {
+            let mut led = self.statuses(leader).into_iter().filter(|it| it.leader == Some(leader));
+            led.all(|status| status.members.iter().all(|id| counts(status.shard, *id)))
+        };
+        self.health().is_ok() && self.nodes().all(is_whole)
+    }
+}
+
+fn digest(node: &roost_core::Node, shard: ShardId) -> u64 {
+    use std::hash::{DefaultHasher, Hash, Hasher};
+
+    let (view, mut hasher) = (node.shards().storage().shard_view(shard), DefaultHasher::new());
+    let first = view.next_space(Bound::Unbounded);
+    for space in std::iter::successors(first, |space| view.next_space(Bound::Excluded(space))) {
+        let everything = (Bound::Unbounded, Bound::Unbounded);
+        let rows: Vec<(Bytes, Bytes)> =
+            view.space(&space).scan(everything, Direction::Ascending, usize::MAX);
+        (space, rows).hash(&mut hasher);
+    }
+    hasher.finish()
+}

@@ -1,0 +1,201 @@
+//! Whole clusters of the real [`roost_core::Node`] on one thread, in simulated time.
+//!
+//! Messages pass through the wire encoding and records through the log format. Only the network,
+//! the disks and the clocks are made up, and a [`Seed`] decides all that they do. A broken promise
+//! is a panic, whether a node, an invariant or the history check notices it.
+//!
+//! ```
+//! use roost_sim::{Call, Class, Object, Reply, Seed, Sim, secs};
+//!
+//! let mut sim = Sim::new(Seed(7));
+//! let price = Object::new(Class::Register, "price");
+//! sim.call(sim.node("nyc1"), &price, Call::Put { value: 40 });
+//! sim.crash_site(sim.site("nyc1"));
+//! sim.run_for(secs(2));
+//! assert_eq!(sim.call(sim.node("lon1"), &price, Call::Get), Some(Reply::Number(40)));
+//! sim.finish();
+//! ```
+
+mod agenda;
+mod audit;
+mod clients;
+mod clock;
+pub mod decoders;
+pub mod diarist;
+mod dice;
+mod faults;
+mod finish;
+mod inspect;
+mod invariants;
+mod machine;
+mod membership;
+mod nemesis;
+mod network;
+mod run;
+mod tally;
+mod trace;
+mod traffic;
+mod world;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use audit::{Errand, diarist_key};
+pub use clients::{Ask, Object, plain_request};
+pub use dice::{Seed, ms, secs, us};
+pub use faults::Hazards;
+pub use nemesis::Nemesis;
+pub use network::Weather;
+pub use roost_check::{Call, Class, Reply, Seat};
+use roost_core::cluster::{ClusterMap, Topology};
+use roost_core::ids::NodeId;
+use roost_core::storage::MemoryDisk;
+use roost_sdk::runtime::Classes;
+pub use run::{Summary, run_seed, run_seeds};
+pub use tally::Tally;
+pub use traffic::Traffic;
+pub use world::metros;
+
+use crate::machine::{Arrival, Machine};
+
+/// How often the invariants are checked.
+const PATROL_PERIOD: Duration = ms(200);
+
+pub struct Sim {
+    seed: Seed,
+    dice: dice::Dice,
+    /// True time since the start, which no node can see.
+    now: Duration,
+    agenda: agenda::Agenda<Event>,
+    /// The newest. Each machine has its own copy.
+    map: Arc<ClusterMap>,
+    classes: Arc<dyn Classes>,
+    /// By node id.
+    machines: Vec<Machine>,
+    network: network::Network,
+    hazards: Hazards,
+    /// The furthest behind and ahead that any wall clock has been.
+    wall_offsets_ms: (i64, i64),
+    clients: clients::Clients,
+    audit: audit::Audit,
+    invariants: invariants::Invariants,
+    tally: Tally,
+    steps: u64,
+    packets: u64,
+    bytes_sent: u64,
+    /// Every packet sent since [`Sim::tap`].
+    tapped: Option<Vec<bytes::Bytes>>,
+    /// How much log makes a checkpoint due.
+    checkpoint_bytes: usize,
+}
+
+enum Event {
+    /// With a `life`, it is for that start of the node only.
+    Arrive {
+        to: NodeId,
+        life: Option<u32>,
+        arrival: Arrival,
+    },
+    Wake(NodeId),
+    Written(NodeId),
+    /// The node fetches the newest map.
+    MapNews(NodeId),
+    Patrol,
+}
+
+impl Sim {
+    /// A healthy cluster with one node in each of `nyc1` to `nyc5` and `lon1` to `lon5`.
+    pub fn new(seed: Seed) -> Self {
+        Self::in_world(seed, &metros(&[5, 5]), 1)
+    }
+
+    pub fn in_world(seed: Seed, topology: &Topology, nodes_per_site: u16) -> Self {
+        let mut sim = Self::cold(seed, topology, nodes_per_site);
+        sim.wait_until_healthy();
+        sim
+    }
+
+    /// A cluster whose nodes have only just started, for the first time.
+    pub fn cold(seed: Seed, topology: &Topology, nodes_per_site: u16) -> Self {
+        trace::init();
+        let map = Arc::new(ClusterMap::found(topology, nodes_per_site));
+        let machine = |_| Machine::new(map.clone(), founding_disk());
+        let mut sim = Self {
+            seed,
+            dice: dice::Dice::new(seed),
+            now: Duration::ZERO,
+            agenda: agenda::Agenda::new(),
+            classes: Arc::new(larkspur::app().with_class::<diarist::Diarist>()),
+            machines: map.nodes.iter().map(machine).collect(),
+            map,
+            network: Default::default(),
+            hazards: Default::default(),
+            wall_offsets_ms: (0, 0),
+            clients: Default::default(),
+            audit: Default::default(),
+            invariants: Default::default(),
+            tally: Default::default(),
+            steps: 0,
+            packets: 0,
+            bytes_sent: 0,
+            tapped: None,
+            checkpoint_bytes: 1 << (11 + seed.0 % 8),
+        };
+        sim.nodes().for_each(|id| sim.start(id));
+        sim.agenda.plan(PATROL_PERIOD, Event::Patrol);
+        sim
+    }
+
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        self.run_until(span, |_| false);
+    }
+
+    /// Runs until `done`, which is asked after every event, or for `limit`. Says whether it is.
+    pub fn run_until(&mut self, limit: Duration, mut done: impl FnMut(&Self) -> bool) -> bool {
+        let end = self.now + limit;
+        while !done(self) {
+            let next = self.agenda.next_until(end);
+            self.now = next.as_ref().map_or(end, |(at, _)| *at);
+            trace::enter(self.now, None);
+            match next {
+                Some((_, event)) => self.happen(event),
+                None => return false,
+            }
+        }
+        true
+    }
+
+    fn happen(&mut self, event: Event) {
+        match event {
+            Event::Arrive { to, life, arrival } => {
+                if life.is_none_or(|life| life == self.machines[to.0 as usize].life) {
+                    self.deliver(to, arrival);
+                }
+            }
+            Event::Wake(id) => self.on_wake(id),
+            Event::Written(id) => self.finish_writing(id),
+            Event::MapNews(id) => self.fetch_map(id),
+            Event::Patrol => {
+                self.assert_invariants();
+                self.agenda.plan(self.now + PATROL_PERIOD, Event::Patrol);
+            }
+        }
+    }
+}
+
+impl Drop for Sim {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            tracing::error!("{}", self.describe_shards());
+            eprintln!("{:?} failed at {}", self.seed, trace::place().trim());
+        }
+    }
+}
+
+fn founding_disk() -> MemoryDisk {
+    MemoryDisk::founded(roost_core::shard::founding_preamble())
+}

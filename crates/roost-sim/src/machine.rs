@@ -1,0 +1,286 @@
+//! One machine, and the driver of the node on it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_core::cluster::{ClusterMap, NodeState};
+use roost_core::ids::{Incarnation, NodeId};
+use roost_core::io::{Input, Output, PeerMessage};
+use roost_core::storage::{Disk, DiskTask, MemoryDisk};
+use roost_core::time::Instant;
+use roost_core::turn::FinishedTurn;
+use roost_core::{Node, Start, codec};
+
+use crate::clock::Clock;
+use crate::dice::{ms, us};
+use crate::{Event, Sim, trace};
+
+/// A real driver flushes after a bounded number of turns too.
+const TURNS_PER_STEP: usize = 64;
+
+/// A node that asks this often to be woken at once, and does nothing, would burn a core.
+const MAX_IDLE_STEPS: u32 = 5_000;
+
+pub struct Machine {
+    pub process: Option<Process>,
+    pub disk: MemoryDisk,
+    pub disk_hung: bool,
+    pub clock: Clock,
+    /// Kept outside the disk, so it outlives it.
+    pub map: Arc<ClusterMap>,
+    /// Counts starts, so that nothing meant for one process reaches the next.
+    pub life: u32,
+    /// While there is no process, whether the machine is on and refuses connections.
+    pub refuses: bool,
+}
+
+pub struct Process {
+    pub node: Node,
+    pub paused: bool,
+    /// Steps left until it dies in the middle of one.
+    pub doomed_in: Option<u32>,
+    /// Disk tasks in flight, each with the time from which it may finish.
+    pub writing: Vec<(Duration, DiskTask)>,
+    inbox: VecDeque<Arrival>,
+    /// Whatever arrives before this joins the next batch.
+    busy_until: Duration,
+    /// The earliest [`Event::Wake`] on the agenda.
+    wake_planned: Duration,
+    idle_steps: u32,
+}
+
+pub enum Arrival {
+    Input(Box<Input>),
+    Packet(NodeId, Bytes),
+    SlowTurn(Box<FinishedTurn>),
+}
+
+impl From<Input> for Arrival {
+    fn from(input: Input) -> Self {
+        Self::Input(Box::new(input))
+    }
+}
+
+impl Machine {
+    pub fn new(map: Arc<ClusterMap>, disk: MemoryDisk) -> Self {
+        let clock = Clock::default();
+        Self { process: None, disk, disk_hung: false, clock, map, life: 0, refuses: false }
+    }
+}
+
+impl Sim {
+    /// Starts a node that is down. A damaged disk is set aside for an empty one.
+    pub fn start(&mut self, id: NodeId) {
+        trace::enter(self.now, Some(id));
+        tracing::debug!("starts");
+        let machine = &mut self.machines[id.0 as usize];
+        assert!(machine.process.is_none(), "node {id} is already running");
+        machine.life += 1;
+        machine.clock.reset(self.now, Instant(self.dice.u64(..1 << 40) * self.dice.u64(..2)));
+        let incarnation = Incarnation(self.dice.u128(..));
+        let start = |machine: &Machine| {
+            Node::start(Start {
+                me: id,
+                incarnation,
+                map: machine.map.clone(),
+                classes: self.classes.clone(),
+                disk: Disk { checkpoint_bytes: self.checkpoint_bytes, ..machine.disk.open() },
+                now: machine.clock.read(self.now),
+            })
+        };
+        let node = start(machine).unwrap_or_else(|damage| {
+            assert!(self.invariants.doubts(id), "a crash alone damaged the disk: {damage}");
+            self.tally.note("damaged disks noticed");
+            machine.disk = MemoryDisk::default();
+            start(machine).expect("an empty disk is not damaged")
+        });
+        machine.process = Some(Process {
+            node,
+            paused: false,
+            doomed_in: None,
+            writing: Vec::new(),
+            inbox: VecDeque::new(),
+            busy_until: self.now,
+            wake_planned: Duration::MAX,
+            idle_steps: 0,
+        });
+        self.plan_wake(id);
+    }
+
+    pub(crate) fn process(&mut self, id: NodeId) -> Option<&mut Process> {
+        self.machines[id.0 as usize].process.as_mut()
+    }
+
+    /// Hands something to the node's present process after `delay`.
+    pub(crate) fn deliver_after(&mut self, delay: Duration, id: NodeId, arrival: Arrival) {
+        let life = Some(self.machines[id.0 as usize].life);
+        self.agenda.plan(self.now + delay, Event::Arrive { to: id, life, arrival });
+    }
+
+    pub(crate) fn deliver(&mut self, id: NodeId, arrival: Arrival) {
+        let machine = &mut self.machines[id.0 as usize];
+        match (&mut machine.process, arrival) {
+            // A node admits no link from one that its map lacks or has fenced.
+            (_, Arrival::Packet(from, _)) if !admits(&machine.map, from) => return,
+            (Some(process), arrival) => process.inbox.push_back(arrival),
+            (None, Arrival::Packet(from, _)) => return self.refuse_connection(id, from),
+            (None, _) => return,
+        }
+        self.wake(id);
+    }
+
+    pub(crate) fn on_wake(&mut self, id: NodeId) {
+        let now = self.now;
+        if let Some(process) = self.process(id).filter(|process| process.wake_planned == now) {
+            process.wake_planned = Duration::MAX;
+            self.wake(id);
+        }
+    }
+
+    /// Steps the node only if it has asked for that, so a wrong `wake_at` shows as a stall.
+    pub(crate) fn wake(&mut self, id: NodeId) {
+        if self.next_step(id).is_some_and(|at| at <= self.now) {
+            self.step(id);
+        }
+        self.plan_wake(id);
+    }
+
+    fn next_step(&self, id: NodeId) -> Option<Duration> {
+        let machine = &self.machines[id.0 as usize];
+        let process = machine.process.as_ref().filter(|process| !process.paused)?;
+        let wanted = match process.inbox.is_empty() {
+            true => machine.clock.time_of(process.node.wake_at()),
+            false => self.now,
+        };
+        Some(wanted.max(process.busy_until).max(self.now))
+    }
+
+    fn plan_wake(&mut self, id: NodeId) {
+        let Some(at) = self.next_step(id) else { return };
+        if let Some(process) = self.process(id).filter(|process| at < process.wake_planned) {
+            process.wake_planned = at;
+            self.agenda.plan(at, Event::Wake(id));
+        }
+    }
+
+    fn step(&mut self, id: NodeId) {
+        trace::enter(self.now, Some(id));
+        let machine = &mut self.machines[id.0 as usize];
+        let (now, life) = (machine.clock.read(self.now), Some(machine.life));
+        let Some(process) = &mut machine.process else { return };
+        let mut worked = !process.inbox.is_empty();
+        while let Some(arrival) = process.inbox.pop_front() {
+            match arrival {
+                Arrival::Input(input) => process.node.handle(now, *input),
+                Arrival::SlowTurn(turn) => process.node.finish_turn(now, *turn),
+                Arrival::Packet(from, packet) => {
+                    let messages: Vec<PeerMessage> = codec::decode(&packet).expect("as encoded");
+                    for message in messages {
+                        tracing::trace!("from n{from}: {message:?}");
+                        process.node.handle(now, Input::Peer(from, message));
+                    }
+                }
+            }
+        }
+        for _ in 0..TURNS_PER_STEP {
+            let Some(turn) = process.node.next_turn(now) else { break };
+            let turn = turn.run(&*self.classes);
+            worked = true;
+            if self.dice.chance(self.hazards.slow_turn) {
+                self.tally.note("fault: slow turn");
+                let arrival = Arrival::SlowTurn(Box::new(turn));
+                let end = self.now + self.dice.span(us(100)..ms(2500));
+                self.agenda.plan(end, Event::Arrive { to: id, life, arrival });
+            } else {
+                process.node.finish_turn(now, turn);
+            }
+        }
+        let mut outputs = Vec::new();
+        process.node.flush(now, &mut outputs);
+        process.busy_until = self.now + us(self.dice.u64(10..100));
+        let idle = !worked && outputs.is_empty() && process.node.wake_at() <= now.instant;
+        process.idle_steps = if idle { process.idle_steps + 1 } else { 0 };
+        assert!(process.idle_steps < MAX_IDLE_STEPS, "node {id} spins");
+        self.steps += 1;
+
+        if process.doomed_in == Some(0) {
+            outputs.retain(|_| self.dice.bool());
+            self.act_on(id, outputs);
+            self.tally.note("fault: crash in mid-step");
+            return self.crash(id);
+        }
+        process.doomed_in = process.doomed_in.map(|steps| steps - 1);
+        self.act_on(id, outputs);
+    }
+
+    fn act_on(&mut self, id: NodeId, outputs: Vec<Output>) {
+        let mut messages = Vec::new();
+        for output in outputs {
+            match output {
+                Output::Respond(client, response) => self.on_response(client, response),
+                Output::Update(client, answer) => self.on_update(client, &answer),
+                Output::Send(to, message) => messages.push((to, message)),
+                Output::Disk(task) => self.start_writing(id, task),
+                Output::RunEffect(run) => self.run_effect(id, run),
+            }
+        }
+        messages.sort_by_key(|(to, message)| (*to, message.priority()));
+        for batch in messages.chunk_by(|a, b| a.0 == b.0) {
+            let packet: Vec<_> = batch.iter().map(|(_, message)| message).collect();
+            self.send(id, batch[0].0, codec::encode(&packet));
+        }
+    }
+
+    fn send(&mut self, from: NodeId, to: NodeId, packet: Bytes) {
+        assert_ne!(from, to, "a node has no link to itself");
+        self.packets += 1;
+        self.bytes_sent += packet.len() as u64;
+        self.tapped.iter_mut().for_each(|tapped| tapped.push(packet.clone()));
+        let Self { network, now, map, dice, tally, .. } = self;
+        let arrivals = network.arrivals((from, to), *now, map, dice, tally);
+        // As on TCP, all copies of a packet reach the same process.
+        let life = arrivals[1].map(|_| self.machines[to.0 as usize].life);
+        for at in arrivals.into_iter().flatten() {
+            let arrival = Arrival::Packet(from, packet.clone());
+            self.agenda.plan(at, Event::Arrive { to, life, arrival });
+        }
+    }
+
+    /// Tells `peer` that its connection to a dead process broke, if there is a machine to say so.
+    pub(crate) fn refuse_connection(&mut self, dead: NodeId, peer: NodeId) {
+        if self.machines[dead.0 as usize].refuses && !self.network.cuts.contains(&(dead, peer)) {
+            let delay = self.map.rtt(self.site_of(dead), self.site_of(peer)) / 2;
+            self.deliver_after(delay, peer, Input::LinkDown(dead).into());
+        }
+    }
+
+    fn start_writing(&mut self, id: NodeId, task: DiskTask) {
+        let latency = if self.dice.chance(self.hazards.slow_write) {
+            self.tally.note("fault: slow disk write");
+            self.dice.span(ms(2)..ms(600))
+        } else if matches!(task, DiskTask::Append(..)) {
+            us(self.dice.u64(100..600))
+        } else {
+            self.dice.span(ms(1)..ms(60))
+        };
+        let done = self.now + latency;
+        self.process(id).expect("it has just stepped").writing.push((done, task));
+        self.agenda.plan(done, Event::Written(id));
+    }
+
+    pub(crate) fn finish_writing(&mut self, id: NodeId) {
+        let machine = &mut self.machines[id.0 as usize];
+        let Some(process) = machine.process.as_mut().filter(|_| !machine.disk_hung) else { return };
+        for (_, task) in process.writing.extract_if(.., |(done, _)| *done <= self.now) {
+            let event = machine.disk.finish(task);
+            process.inbox.extend(event.map(|event| Input::Disk(event).into()));
+        }
+        self.wake(id);
+    }
+}
+
+fn admits(map: &ClusterMap, peer: NodeId) -> bool {
+    map.nodes.get(peer.0 as usize).is_some_and(|node| node.state != NodeState::Gone)
+}

@@ -1,0 +1,214 @@
+//! Random faults, aimed mostly at the nodes that hold the traffic's objects.
+
+use std::time::Duration;
+
+use roost_core::ids::NodeId;
+use roost_core::storage::MemoryDisk;
+
+use crate::clock::MAX_DRIFT_PPM;
+use crate::dice::{ms, secs};
+use crate::faults::Hazards;
+use crate::network::Weather;
+use crate::{Sim, Traffic};
+
+/// Well inside the 15 minutes for which a key is remembered.
+const MAX_CLOCK_STEP: Duration = secs(120);
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Crash,
+    CrashInMidStep,
+    CrashInMidMove,
+    SiteLoss,
+    PowerCut,
+    Pause,
+    HungDisk,
+    SpoiledDisk,
+    Partition,
+    OneWayCut,
+    SlowLink,
+    ClockStep,
+    ClockDrift,
+    Crowd,
+}
+
+const FAULTS: [Fault; 14] = [
+    Fault::Crash,
+    Fault::CrashInMidStep,
+    Fault::CrashInMidMove,
+    Fault::SiteLoss,
+    Fault::PowerCut,
+    Fault::Pause,
+    Fault::HungDisk,
+    Fault::SpoiledDisk,
+    Fault::Partition,
+    Fault::OneWayCut,
+    Fault::SlowLink,
+    Fault::ClockStep,
+    Fault::ClockDrift,
+    Fault::Crowd,
+];
+
+enum Repair {
+    Revive(NodeId),
+    MendLinks,
+}
+
+pub struct Nemesis {
+    /// A different few for each seed: with all at once, little would ever commit.
+    faults: Vec<Fault>,
+    max_gap: Duration,
+    max_outage: Duration,
+    repairs: Vec<(Duration, Repair)>,
+    old_disks: Vec<(NodeId, MemoryDisk)>,
+}
+
+impl Nemesis {
+    pub fn random(sim: &mut Sim) -> Self {
+        let dice = &mut sim.dice;
+        let mut rate = |rates: &[f64]| if dice.chance(0.35) { dice.pick(rates) } else { 0.0 };
+        let weather = Weather {
+            loss: rate(&[0.002, 0.02, 0.15]),
+            duplication: rate(&[0.01, 0.1]),
+            reordering: rate(&[0.01, 0.2]),
+        };
+        let hazards = Hazards {
+            slow_turn: rate(&[0.01, 0.1]),
+            slow_write: rate(&[0.01, 0.3]),
+            failed_effect: rate(&[0.3]),
+        };
+        let nemesis = Self {
+            faults: (0..dice.usize(1..=6)).map(|_| dice.pick(&FAULTS)).collect(),
+            max_gap: dice.pick(&[secs(1), secs(3)]),
+            max_outage: dice.pick(&[ms(500), secs(3), secs(8)]),
+            repairs: Vec::new(),
+            old_disks: sim.nodes().map(|id| (id, sim.copy_disk(id))).collect(),
+        };
+        tracing::debug!("{weather:?} {hazards:?} {:?}", nemesis.faults);
+        sim.set_weather(weather);
+        sim.set_hazards(hazards);
+        nemesis
+    }
+
+    /// Runs the traffic under faults. Some are still in force at the end.
+    pub fn run_for(&mut self, sim: &mut Sim, traffic: &mut Traffic, span: Duration) {
+        let end = sim.now() + span;
+        let mut next_fault = sim.now() + sim.dice.span(ms(20)..self.max_gap);
+        while sim.now() < end {
+            let next =
+                self.repairs.iter().map(|(at, _)| *at).fold(next_fault.min(end), Duration::min);
+            traffic.run_for(sim, next - sim.now());
+            for (_, repair) in self.repairs.extract_if(.., |(at, _)| *at <= next) {
+                match repair {
+                    Repair::Revive(id) => sim.revive(id),
+                    Repair::MendLinks => sim.mend_links(),
+                }
+            }
+            if next == next_fault {
+                self.strike(sim, traffic);
+                next_fault = next + sim.dice.span(ms(20)..self.max_gap);
+            }
+        }
+    }
+
+    fn strike(&mut self, sim: &mut Sim, traffic: &mut Traffic) {
+        let object = sim.dice.pick(traffic.objects()).key;
+        let anyone = sim.any_node();
+        let victim = sim.owner(&object).filter(|_| sim.dice.chance(0.6)).unwrap_or(anyone);
+        let copied = sim.any_node();
+        self.old_disks.push((copied, sim.copy_disk(copied)));
+        match sim.dice.pick(&self.faults) {
+            Fault::Crash if sim.dice.bool() => self.stop(sim, victim, Sim::kill),
+            Fault::Crash => self.stop(sim, victim, Sim::crash),
+            Fault::CrashInMidStep => self.doom(sim, victim),
+            Fault::CrashInMidMove => {
+                let (gateway, site) = (sim.any_gateway(), sim.site_of(anyone));
+                sim.begin_move(gateway, &object, site);
+                let ends = [Some(victim), sim.map.lane_node(site, &object), sim.registrar(&object)];
+                let end = sim.dice.pick(&ends).unwrap_or(victim);
+                self.doom(sim, end);
+            }
+            Fault::SiteLoss => {
+                let site = sim.map.site(sim.site_of(victim)).nodes.clone();
+                site.into_iter().chain([anyone]).for_each(|id| self.stop(sim, id, Sim::crash));
+            }
+            Fault::PowerCut => self.cut_power(sim),
+            Fault::Pause => self.stop(sim, victim, Sim::pause),
+            Fault::HungDisk => self.stop(sim, victim, Sim::hang_disk),
+            Fault::SpoiledDisk => self.spoil_disk(sim, victim),
+            Fault::Partition => self.cut(sim, victim, Sim::partition),
+            Fault::OneWayCut if sim.dice.bool() => self.cut(sim, victim, Sim::cut_one_way),
+            Fault::OneWayCut => self.cut(sim, victim, |sim, to, from| sim.cut_one_way(from, to)),
+            Fault::SlowLink => {
+                let round_trip = sim.dice.span(ms(50)..secs(1));
+                sim.slow_link(victim, copied, round_trip);
+                self.repair_later(sim, Repair::MendLinks);
+            }
+            Fault::ClockStep => {
+                let step = sim.dice.span(ms(10)..MAX_CLOCK_STEP).as_millis() as i64;
+                let sign = sim.dice.pick(&[-1, 0, 1]);
+                sim.step_clock(victim, sign * step);
+            }
+            Fault::ClockDrift => {
+                for id in sim.nodes() {
+                    let ppm = sim.dice.pick(&[-MAX_DRIFT_PPM, MAX_DRIFT_PPM]);
+                    sim.drift_clock(id, ppm);
+                }
+            }
+            Fault::Crowd => traffic.crowd = Some(anyone),
+        }
+    }
+
+    fn repair_later(&mut self, sim: &mut Sim, repair: Repair) {
+        self.repairs.push((sim.now() + sim.dice.span(ms(20)..self.max_outage), repair));
+    }
+
+    fn stop(&mut self, sim: &mut Sim, id: NodeId, how: impl FnOnce(&mut Sim, NodeId)) {
+        how(sim, id);
+        self.repair_later(sim, Repair::Revive(id));
+    }
+
+    fn doom(&mut self, sim: &mut Sim, id: NodeId) {
+        let steps = sim.dice.u32(..40);
+        self.stop(sim, id, |sim, id| sim.crash_after_steps(id, steps));
+    }
+
+    /// Stops every node, or most, at once. Some disks may not come back as they were.
+    fn cut_power(&mut self, sim: &mut Sim) {
+        let share = sim.dice.pick(&[0.6, 1.0]);
+        for id in sim.nodes() {
+            if sim.dice.chance(share) {
+                self.stop(sim, id, Sim::crash);
+            }
+        }
+        for _ in 0..sim.dice.pick(&[0, 0, 1, 2]) {
+            let id = sim.any_node();
+            self.spoil_disk(sim, id);
+        }
+    }
+
+    fn spoil_disk(&mut self, sim: &mut Sim, id: NodeId) {
+        if !sim.may_spoil_disk(id) {
+            return;
+        }
+        let copies = self.old_disks.iter().filter(|(owner, _)| *owner == id).map(|(_, disk)| disk);
+        let old = sim.dice.choice(copies.collect::<Vec<_>>()).cloned().unwrap_or_default();
+        match sim.dice.u32(..4) {
+            0 => self.stop(sim, id, Sim::destroy),
+            1 => self.stop(sim, id, Sim::flip_bit),
+            _ => self.stop(sim, id, |sim, id| sim.roll_back_disk(id, old)),
+        }
+    }
+
+    /// Cuts a few nodes, with the victim among them, from all the others or from some.
+    fn cut(&mut self, sim: &mut Sim, victim: NodeId, how: fn(&mut Sim, &[NodeId], &[NodeId])) {
+        let mut few = vec![victim];
+        few.extend((0..sim.dice.usize(..3)).map(|_| sim.any_node()));
+        let mut others = sim.others(&few);
+        if sim.dice.chance(0.4) {
+            others.retain(|_| sim.dice.bool());
+        }
+        how(sim, &few, &others);
+        self.repair_later(sim, Repair::MendLinks);
+    }
+}

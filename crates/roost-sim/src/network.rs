@@ -1,0 +1,69 @@
+//! Decides whether, when and how often each packet arrives.
+
+use std::time::Duration;
+
+use roost_core::cluster::ClusterMap;
+use roost_core::collections::{Map, Set};
+use roost_core::ids::NodeId;
+
+use crate::dice::{Dice, ms, secs, us};
+use crate::tally::Tally;
+
+/// The chances of each mishap, for every packet.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Weather {
+    pub loss: f64,
+    /// The second copy may come seconds later.
+    pub duplication: f64,
+    /// A packet that is held back lets later ones pass.
+    pub reordering: f64,
+}
+
+type Link = (NodeId, NodeId);
+
+#[derive(Default)]
+pub struct Network {
+    pub weather: Weather,
+    /// Each in one direction.
+    pub cuts: Set<Link>,
+    /// The one-way delay of each link that is slow.
+    pub slow: Map<Link, Duration>,
+    /// Keeps the packets of a link in order, as TCP does.
+    last_arrivals: Map<Link, Duration>,
+}
+
+impl Network {
+    /// When each copy of a packet that is sent `now` arrives.
+    pub fn arrivals(
+        &mut self,
+        (from, to): Link,
+        now: Duration,
+        map: &ClusterMap,
+        dice: &mut Dice,
+        tally: &mut Tally,
+    ) -> [Option<Duration>; 2] {
+        if self.cuts.contains(&(from, to)) {
+            return [None; 2];
+        }
+        if dice.chance(self.weather.loss) {
+            tally.note("fault: packet lost");
+            return [None; 2];
+        }
+        let usual = || map.rtt(map.node(from).site, map.node(to).site) / 2;
+        let delay = self.slow.get(&(from, to)).copied().unwrap_or_else(usual);
+        let mut arrival = now + delay + us(dice.u64(20..120));
+        if dice.chance(self.weather.reordering) {
+            tally.note("fault: packet reordered");
+            arrival += dice.span(us(200)..secs(2));
+        } else {
+            let last = self.last_arrivals.entry((from, to)).or_default();
+            arrival = arrival.max(*last);
+            *last = arrival;
+        }
+        let echo = dice.chance(self.weather.duplication).then(|| {
+            tally.note("fault: packet duplicated");
+            arrival + dice.span(ms(1)..secs(16))
+        });
+        [Some(arrival), echo]
+    }
+}

@@ -1,0 +1,242 @@
+//! Random clients: calls of every class through every node, with retries, moves and watches.
+
+use std::time::Duration;
+
+use roost_check::{Call, Class, Mode};
+use roost_core::ids::{NodeId, ObjectKey};
+use roost_core::io::ClientId;
+
+use crate::Sim;
+use crate::audit::{Errand, diarist_key};
+use crate::clients::{Ask, Object};
+use crate::dice::{Dice, ms, us};
+
+const DIARISTS: [&str; 3] = ["ann", "bob@nyc2", "cy"];
+const SEATS: u32 = 6;
+const SESSIONS: u32 = 3;
+const MAX_WATCHES: usize = 3;
+
+/// What share of the clients' acts is of each kind. The rest are plain calls.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Mix {
+    pub moves: f64,
+    pub deletes: f64,
+    pub errands: f64,
+    pub watches: f64,
+    /// Of the reads.
+    pub snapshots: f64,
+    /// Of the writes.
+    pub keyed: f64,
+}
+
+pub struct Traffic {
+    objects: Vec<Object>,
+    pub mix: Mix,
+    /// The longest pause between two acts.
+    pub max_gap: Duration,
+    /// If set, most calls enter here, which draws the objects to it.
+    pub crowd: Option<NodeId>,
+    /// Every value is new, so that a read shows which write it saw.
+    last_value: u64,
+    in_flight: Vec<(ClientId, Option<Ask>)>,
+    /// Keys whose last write was answered, which may take the next sequence number.
+    free_keys: Vec<(u32, u32)>,
+    last_key: u32,
+    watches: Vec<ClientId>,
+}
+
+impl Traffic {
+    pub fn to(objects: &[Object]) -> Self {
+        Self {
+            objects: objects.to_vec(),
+            mix: Mix { keyed: 0.5, ..Mix::default() },
+            max_gap: ms(60),
+            crowd: None,
+            last_value: 1 << 20,
+            in_flight: Vec::new(),
+            free_keys: Vec::new(),
+            last_key: 1 << 20,
+            watches: Vec::new(),
+        }
+    }
+
+    /// A few objects and a mix of its own for each seed, since one feature's noise can hide
+    /// another's bug.
+    pub fn random(sim: &mut Sim) -> Self {
+        let objects: Vec<_> = (0..sim.dice.usize(1..=5))
+            .map(|number| {
+                let site = sim.dice.choice(&sim.map.sites).expect("a site");
+                let id = if sim.dice.bool() {
+                    format!("o{number}")
+                } else {
+                    format!("o{number}@{}", site.name)
+                };
+                Object::new(sim.dice.pick(&Class::ALL), &id)
+            })
+            .collect();
+        let dice = &mut sim.dice;
+        let mix = Mix {
+            moves: dice.pick(&[0.0, 0.02, 0.1]),
+            deletes: dice.pick(&[0.0, 0.0, 0.01, 0.1]),
+            errands: dice.pick(&[0.0, 0.0, 0.2]),
+            watches: dice.pick(&[0.0, 0.0, 0.0]),
+            snapshots: dice.pick(&[0.0, 0.0, 0.7]),
+            keyed: dice.pick(&[0.0, 0.5, 1.0]),
+        };
+        Self { mix, max_gap: dice.pick(&[ms(100), ms(200), ms(400)]), ..Self::to(&objects) }
+    }
+
+    pub fn objects(&self) -> &[Object] {
+        &self.objects
+    }
+
+    pub fn run_for(&mut self, sim: &mut Sim, span: Duration) {
+        let end = sim.now() + span;
+        while sim.now() < end {
+            self.act(sim);
+            let gap = sim.dice.span(us(100)..self.max_gap);
+            sim.run_for(gap.min(end - sim.now()));
+            self.retry(sim);
+        }
+    }
+
+    fn act(&mut self, sim: &mut Sim) {
+        let anywhere = sim.any_gateway();
+        let gateway = self.crowd.filter(|_| sim.dice.chance(0.9)).unwrap_or(anywhere);
+        let object = sim.dice.pick(&self.objects);
+        if sim.dice.chance(self.mix.moves) {
+            let (key, site) = (self.movable(&mut sim.dice), sim.site_of(anywhere));
+            let gateway = sim.any_gateway();
+            self.in_flight.push((sim.begin_move(gateway, &key, site), None));
+        } else if sim.dice.chance(self.mix.errands) {
+            let (diarist, errand) = (sim.dice.pick(&DIARISTS), errand(&mut sim.dice));
+            self.in_flight.push((sim.begin_errand(gateway, diarist, errand), None));
+        } else if sim.dice.chance(self.mix.watches) {
+            if self.watches.len() == MAX_WATCHES {
+                sim.unwatch(self.watches.remove(0));
+            }
+            let call = read(object.class, &mut sim.dice);
+            self.watches.push(sim.watch(anywhere, &object, call));
+        } else {
+            let ask = self.ask(&object, &mut sim.dice);
+            self.send(sim, gateway, ask);
+        }
+    }
+
+    fn movable(&self, dice: &mut Dice) -> ObjectKey {
+        match dice.chance(self.mix.errands * 2.0) {
+            true => diarist_key(dice.pick(&DIARISTS)),
+            false => dice.pick(&self.objects).key,
+        }
+    }
+
+    fn ask(&mut self, object: &Object, dice: &mut Dice) -> Ask {
+        let session = Some(dice.u32(..SESSIONS));
+        if dice.chance(0.45) {
+            let snapshot = dice.chance(self.mix.snapshots);
+            let mode = if snapshot { Mode::Snapshot } else { Mode::Linearizable };
+            let session = session.filter(|_| dice.bool());
+            return Ask { mode, session, ..Ask::new(object, read(object.class, dice)) };
+        }
+        self.last_value += 1;
+        let call = match dice.chance(self.mix.deletes) {
+            true => Call::Delete,
+            false => write(object.class, self.last_value, dice),
+        };
+        let key = dice.chance(self.mix.keyed).then(|| self.next_key());
+        Ask { session, key, ..Ask::new(object, call) }
+    }
+
+    fn next_key(&mut self) -> (u32, u32) {
+        let reused = self.free_keys.pop().map(|(name, sequence)| (name, sequence + 1));
+        reused.unwrap_or_else(|| {
+            self.last_key += 1;
+            (self.last_key, 0)
+        })
+    }
+
+    fn send(&mut self, sim: &mut Sim, gateway: NodeId, ask: Ask) {
+        let keyed = ask.key.is_some().then(|| ask.clone());
+        self.in_flight.push((sim.begin(gateway, ask.clone()), keyed));
+        if ask.key.is_some() && sim.dice.chance(0.1) {
+            let elsewhere = sim.any_gateway();
+            self.in_flight.push((sim.begin(elsewhere, ask), None));
+        }
+    }
+
+    /// Sends most keyed writes that failed again, and some that did not.
+    fn retry(&mut self, sim: &mut Sim) {
+        for (client, ask) in std::mem::take(&mut self.in_flight) {
+            let Some(end) = sim.poll(client) else {
+                self.in_flight.push((client, ask));
+                continue;
+            };
+            let Some(ask) = ask else { continue };
+            let answered = end.is_some_and(|response| response.answer.is_ok());
+            if sim.dice.chance(if answered { 0.1 } else { 0.8 }) {
+                let gateway = sim.any_gateway();
+                self.send(sim, gateway, ask);
+            } else if answered {
+                self.free_keys.extend(ask.key);
+            }
+        }
+    }
+}
+
+/// A read that shows as much of the object as one can.
+pub fn read_all(class: Class) -> Call {
+    match class {
+        Class::Register => Call::Get,
+        Class::Log => Call::Read { from: 0, limit: 10_000 },
+        Class::Queue => Call::Position { buyer: 0 },
+        Class::Chat => Call::Recent { limit: 10_000 },
+        Class::Cart => Call::Items,
+        Class::SeatMap => Call::Counts,
+    }
+}
+
+fn read(class: Class, dice: &mut Dice) -> Call {
+    match class {
+        Class::Log if dice.bool() => Call::Read { from: dice.u64(..20), limit: dice.u64(1..20) },
+        Class::Queue => Call::Position { buyer: dice.u64(..40) },
+        Class::Chat => Call::Recent { limit: dice.u64(1..8) },
+        Class::SeatMap if dice.bool() => Call::Seat { seat: dice.u32(..SEATS) },
+        _ => read_all(class),
+    }
+}
+
+fn write(class: Class, value: u64, dice: &mut Dice) -> Call {
+    match class {
+        Class::Register if dice.bool() => Call::Put { value },
+        Class::Register => {
+            Call::Cas { expect: dice.chance(0.9).then(|| value - dice.u64(1..4)), value }
+        }
+        Class::Log => Call::Append { value },
+        Class::Queue if dice.chance(0.2) => Call::Admit { count: dice.u64(..3) },
+        Class::Queue => Call::Join { buyer: if dice.bool() { dice.u64(..40) } else { value } },
+        Class::Chat => Call::Post { user: dice.u64(..3), text: value },
+        Class::Cart if dice.chance(0.2) => Call::Remove { item: dice.u64(..3) },
+        Class::Cart => Call::Add { item: dice.u64(..3), qty: dice.u64(1..1000) },
+        Class::SeatMap => seat_write(dice),
+    }
+}
+
+fn seat_write(dice: &mut Dice) -> Call {
+    let (buyer, first) = (dice.u64(..2), dice.u32(..SEATS));
+    let seats = (first..=first + u32::from(dice.chance(0.2))).collect();
+    match dice.u32(..10) {
+        0..2 => Call::Create { seats: SEATS },
+        2..7 => Call::Hold { buyer, seats, ttl_ms: dice.pick(&[5, 100, 600, 3000]) },
+        7..9 => Call::Release { buyer, seats },
+        _ => Call::Buy { buyer, seats },
+    }
+}
+
+fn errand(dice: &mut Dice) -> Errand {
+    let to = dice.pick(&DIARISTS).to_owned();
+    match dice.u32(..4) {
+        0 => Errand::Alarm { after_ms: dice.pick(&[0, 20, 500, 2000]), to },
+        1 => Errand::Charge,
+        _ => Errand::Send { to },
+    }
+}

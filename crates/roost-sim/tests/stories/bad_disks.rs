@@ -1,0 +1,87 @@
+//! A node with an old, empty or damaged disk neither votes nor answers from it.
+
+use roost_sim::{Call, Reply, secs};
+
+use crate::{cluster_with_register, get, holds, put};
+
+#[test]
+fn two_followers_with_bad_disks_make_requests_wait_for_the_owner() {
+    let (mut sim, register, owner) = cluster_with_register();
+    let [old, empty, behind, far_behind] =
+        ["nyc2", "nyc3", "nyc4", "nyc5"].map(|site| sim.node(site));
+    let old_disk = sim.copy_disk(old);
+    sim.isolate(&[behind, far_behind]);
+    put(&mut sim, owner, &register, 2);
+
+    sim.crash(owner);
+    sim.roll_back_disk(old, old_disk);
+    sim.destroy(empty);
+    sim.mend_links();
+    [old, empty].into_iter().for_each(|id| sim.start(id));
+    for gateway in [old, empty, behind] {
+        assert_eq!(get(&mut sim, gateway, &register), None);
+    }
+
+    sim.start(owner);
+    sim.wait_until_healthy();
+    assert_eq!(get(&mut sim, behind, &register), holds(2));
+    sim.finish();
+}
+
+#[test]
+fn a_flipped_bit_in_a_candidates_log_loses_nothing() {
+    for writes in 2..14 {
+        let (mut sim, register, owner) = cluster_with_register();
+        (2..=writes).for_each(|value| put(&mut sim, owner, &register, value));
+        let successor = sim.node("nyc2");
+        sim.flip_bit(successor);
+        sim.crash(owner);
+        sim.start(successor);
+        assert_eq!(get(&mut sim, successor, &register), holds(writes));
+        sim.finish();
+    }
+}
+
+#[test]
+fn a_replica_that_missed_a_delete_never_brings_the_old_data_back() {
+    let mut sim = roost_sim::Sim::new(roost_sim::Seed(7));
+    let log = roost_sim::Object::new(roost_sim::Class::Log, "sales@nyc1");
+    let [anchor, neighbour] = ["nyc1", "nyc2"].map(|site| sim.node(site));
+    for value in [1, 2] {
+        sim.call(anchor, &log, Call::Append { value });
+    }
+    sim.crash(anchor);
+    assert_eq!(sim.call(neighbour, &log, Call::Delete), Some(Reply::Null));
+    assert_eq!(sim.call(neighbour, &log, Call::Append { value: 3 }), Some(Reply::Number(0)));
+
+    sim.start(anchor);
+    sim.begin_move(neighbour, &log.key, sim.site("nyc1"));
+    assert!(sim.run_until(secs(30), |sim| sim.owner(&log.key) == Some(anchor)));
+    let values = sim.call(anchor, &log, Call::Read { from: 0, limit: 10 });
+    assert_eq!(values, Some(Reply::Values(vec![3])));
+    sim.finish();
+}
+
+#[test]
+fn recovery_waits_for_a_missing_member_until_it_is_declared_lost() {
+    let (mut sim, register, owner) = cluster_with_register();
+    let gateway = sim.node("nyc2");
+    sim.nodes().for_each(|id| sim.restart(id));
+    sim.destroy(owner);
+    sim.run_for(secs(10));
+    assert_eq!(get(&mut sim, gateway, &register), None);
+
+    sim.declare_lost(owner);
+    assert_eq!(get(&mut sim, gateway, &register), holds(1));
+    sim.finish();
+}
+
+#[test]
+fn three_empty_disks_never_give_an_answer() {
+    let (mut sim, register, owner) = cluster_with_register();
+    sim.nodes().for_each(|id| sim.crash(id));
+    ["nyc1", "nyc2", "nyc3"].into_iter().for_each(|site| sim.destroy(sim.node(site)));
+    sim.heal();
+    sim.run_for(secs(20));
+    assert_eq!(get(&mut sim, owner, &register), None);
+}

@@ -1,0 +1,55 @@
+//! An id names one object, wherever it is asked for.
+
+use roost_sim::{Ask, Call, Class, Object, Reply, Seed, Sim, Traffic, metros, secs};
+
+use crate::{get, holds, put};
+
+#[test]
+fn first_writes_from_three_continents_as_the_nodes_start_make_one_object() {
+    let mut sim = Sim::cold(Seed(7), &metros(&[5, 5, 5]), 1);
+    let log = Object::new(Class::Log, "sales");
+    let append = |id| sim.begin(id, Ask::new(&log, Call::Append { value: id.0.into() }));
+    for write in (0..15).map(roost_core::ids::NodeId).map(append).collect::<Vec<_>>() {
+        assert!(sim.wait_for(write).unwrap().answer.is_ok());
+    }
+    let read = sim.call(sim.node("sin1"), &log, Call::Read { from: 0, limit: 100 });
+    assert!(matches!(read, Some(Reply::Values(values)) if values.len() == 15));
+    sim.finish();
+}
+
+#[test]
+fn one_key_sent_through_every_site_applies_once() {
+    let mut sim = Sim::new(Seed(7));
+    let cart = Object::new(Class::Cart, "ann");
+    let add = Ask::new(&cart, Call::Add { item: 1, qty: 1 }).keyed(1);
+    for write in sim.nodes().map(|id| sim.begin(id, add.clone())).collect::<Vec<_>>() {
+        assert!(sim.wait_for(write).unwrap().answer.is_ok());
+    }
+    let items = sim.call(sim.node("lon1"), &cart, Call::Items);
+    assert_eq!(items, Some(Reply::Items([(1, 1)].into())));
+    sim.finish();
+}
+
+#[test]
+fn buyers_in_every_site_race_for_one_hall_and_no_seat_is_sold_twice() {
+    let mut sim = Sim::new(Seed(7));
+    let hall = Object::new(Class::SeatMap, "hall");
+    Traffic::to(std::slice::from_ref(&hall)).run_for(&mut sim, secs(20));
+    let counts = sim.call(sim.node("lon1"), &hall, Call::Counts);
+    assert!(matches!(counts, Some(Reply::Counts(counts)) if counts.sold > 0));
+    sim.finish();
+}
+
+#[test]
+fn a_lagging_node_never_says_that_a_new_object_is_absent() {
+    let mut sim = Sim::new(Seed(7));
+    let register = Object::new(Class::Register, "new@nyc1");
+    let [registrar, neighbour] = ["nyc1", "nyc2"].map(|site| sim.node(site));
+    assert_eq!(get(&mut sim, registrar, &register), Some(Reply::Null));
+    sim.isolate(&[registrar]);
+    put(&mut sim, neighbour, &register, 1);
+    assert_eq!(get(&mut sim, registrar, &register), None);
+    sim.mend_links();
+    assert_eq!(get(&mut sim, registrar, &register), holds(1));
+    sim.finish();
+}

@@ -1,0 +1,36 @@
+//! Short stories on a simulated cluster. Each ends with [`Sim::finish`], which checks its history.
+
+mod bad_disks;
+mod decoders;
+mod directory;
+mod errands;
+mod failover;
+mod leases;
+mod moves;
+mod seeds;
+
+use roost_core::ids::NodeId;
+use roost_sim::{Call, Class, Object, Reply, Seed, Sim};
+
+/// A cluster with a register, owned in `nyc1`, that holds 1.
+fn cluster_with_register() -> (Sim, Object, NodeId) {
+    let mut sim = Sim::new(Seed(7));
+    let (register, owner) = (Object::new(Class::Register, "price@nyc1"), sim.node("nyc1"));
+    put(&mut sim, owner, &register, 1);
+    assert_eq!(sim.owner(&register.key), Some(owner));
+    (sim, register, owner)
+}
+
+#[track_caller]
+fn put(sim: &mut Sim, gateway: NodeId, register: &Object, value: u64) {
+    assert_eq!(sim.call(gateway, register, Call::Put { value }), Some(Reply::Null));
+}
+
+/// `None` if the register did not answer.
+fn get(sim: &mut Sim, gateway: NodeId, register: &Object) -> Option<Reply> {
+    sim.call(gateway, register, Call::Get)
+}
+
+const fn holds(value: u64) -> Option<Reply> {
+    Some(Reply::Number(value))
+}

@@ -1,0 +1,15 @@
+//! Random stories. `roost-sim SEED` repeats one that fails.
+
+use roost_sim::{Seed, run_seed, run_seeds};
+
+#[test]
+fn three_hundred_random_stories_keep_every_promise() {
+    assert_eq!(run_seeds(0..300, 2, 1, run_seed).failures, []);
+}
+
+#[test]
+fn a_seed_repeats_exactly() {
+    for seed in (0..8).map(Seed) {
+        assert_eq!(run_seed(seed), run_seed(seed));
+    }
+}
