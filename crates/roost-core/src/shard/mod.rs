@@ -34,6 +34,8 @@ mod replica;
 mod replication;
 mod roster;
 mod status;
+#[cfg(test)]
+mod tests;
 mod timing;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,98 @@
+//! Random faults, aimed at one shard. The simulator does the same to whole nodes.
+
+use std::collections::BTreeSet;
+
+use super::rig::{Rig, ms};
+use crate::storage::MemoryDisk;
+
+const NODES: u32 = 7;
+
+struct Chaos {
+    rig: Rig,
+    backups: Vec<MemoryDisk>,
+    /// Nodes that got an old or empty disk, and have not been healthy since.
+    forgetful: BTreeSet<u32>,
+}
+
+impl Chaos {
+    fn strike(&mut self) {
+        let rig = &mut self.rig;
+        self.forgetful.retain(|&node| !rig.is_healthy(node));
+        let any = rig.random.u32(..NODES);
+        let node = rig.leader().filter(|_| rig.random.u8(..3) == 0).unwrap_or(any);
+        match rig.random.u8(..16) {
+            0 | 1 => rig.crash(node),
+            2 => rig.isolate(node),
+            3 => rig.cuts.extend((0..NODES).filter(|_| rig.random.bool()).map(|to| (node, to))),
+            4 => rig.cuts.extend((0..NODES).filter(|_| rig.random.bool()).map(|from| (from, node))),
+            5 => rig.machine(node).is_paused = true,
+            6 => rig.machine(node).is_disk_hung = true,
+            7 => rig.drive(node, |process| process.shards.drain(&process.cx)),
+            8 => self.backups[node as usize] = rig.machine(node).disk.clone(),
+            9 | 10 if self.forgetful.len() < 2 => {
+                let old = rig.random.bool().then(|| self.backups[node as usize].clone());
+                rig.restart_with(node, old.unwrap_or_default());
+                self.forgetful.insert(node);
+            }
+            11 => rig.mishaps = rig.random.f32() / 8.0,
+            12 if rig.random.u8(..3) == 0 => rig.nodes().for_each(|node| rig.crash(node)),
+            _ => self.heal(),
+        }
+    }
+
+    fn heal(&mut self) {
+        let rig = &mut self.rig;
+        rig.cuts.clear();
+        for node in rig.nodes() {
+            (rig.machine(node).is_paused, rig.machine(node).is_disk_hung) = (false, false);
+            if rig.process(node).is_none() {
+                rig.machine(node).slowness = rig.random.u64(..=10);
+                rig.start(node);
+            }
+        }
+    }
+
+    fn pass_time(&mut self) {
+        let rig = &mut self.rig;
+        let longest = rig.random.choice([10, 300, 1500, 1500, 3000, 20_000]).unwrap();
+        for _ in 0..10 {
+            rig.write();
+            let pause = ms(rig.random.u64(..longest)) / 10;
+            rig.run_for(pause);
+        }
+        rig.write_for(ms(10));
+    }
+}
+
+fn run(seed: u64) {
+    let rig = Rig::serving(NODES as usize, 1, seed);
+    let backups = rig.machines.iter().map(|machine| machine.disk.clone()).collect();
+    let mut chaos = Chaos { rig, backups, forgetful: BTreeSet::new() };
+    chaos.rig.row_bytes = chaos.rig.random.choice([8, 2000]).unwrap();
+    for _ in 0..40 {
+        chaos.strike();
+        chaos.pass_time();
+    }
+    chaos.heal();
+
+    let rig = &mut chaos.rig;
+    rig.mishaps = 0.0;
+    rig.run_until(ms(10_000), |rig| rig.map.shard_ids().all(|it| rig.leader_of(it).is_some()));
+    for node in rig.nodes() {
+        rig.run_until(ms(10_000), |rig| rig.nodes().all(|node| rig.is_healthy(node)));
+        rig.crash(node); // To end any drain.
+        rig.start(node);
+    }
+    rig.run_until(ms(90_000), |rig| rig.is_well() && rig.members() == (0..5).collect());
+    rig.run_until(ms(1000), |rig| (0..5).all(|node| rig.has_everything(node)));
+}
+
+#[test]
+#[expect(clippy::disallowed_methods, reason = "a longer run is asked for by `SEEDS=first..end`")]
+fn every_acknowledged_write_survives_random_faults() {
+    let seeds = std::env::var("SEEDS").unwrap_or("0..12".into());
+    let (first, end) = seeds.split_once("..").expect("SEEDS is first..end");
+    for seed in first.parse().unwrap()..end.parse().unwrap() {
+        assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed} failed");
+    }
+}

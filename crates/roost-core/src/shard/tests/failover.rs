@@ -1,0 +1,136 @@
+use std::collections::BTreeSet;
+
+use super::rig::{Rig, SHARD, ms};
+use crate::ids::ShardId;
+
+fn has_new_leader(rig: &Rig) -> bool {
+    rig.leader().is_some_and(|leader| leader != 0)
+}
+
+#[test]
+fn a_dead_nodes_shards_go_to_four_different_successors() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.write_for(ms(100));
+    rig.crash(0);
+
+    let leaders = |rig: &Rig| (0..4).map(|n| rig.leader_of(ShardId(n))).collect::<BTreeSet<_>>();
+    rig.run_until(ms(1100), |rig| !leaders(rig).contains(&None));
+    rig.run_until(ms(1000), |rig| leaders(rig) == (1..5).map(Some).collect());
+}
+
+#[test]
+fn losing_the_leader_and_any_other_member_costs_about_a_second_and_no_write() {
+    for other in 1..5 {
+        let mut rig = Rig::serving(5, 1, other.into());
+        rig.write_for(ms(110));
+        rig.crash(0);
+        rig.crash(other);
+
+        let all_serve = |rig: &Rig| rig.map.shard_ids().all(|it| rig.leader_of(it).is_some());
+        rig.run_until(ms(1100), all_serve);
+        assert!(rig.has_everything(rig.leader().unwrap()));
+    }
+}
+
+#[test]
+fn a_lease_outlasts_two_lost_renewals() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.isolate(0);
+    for _ in 0..590 {
+        rig.run_for(ms(1));
+        assert!(rig.holds_lease(0, SHARD));
+    }
+    rig.cuts.clear();
+    for _ in 0..1000 {
+        rig.run_for(ms(1));
+        assert!(rig.holds_lease(0, SHARD));
+    }
+    assert_eq!(rig.elections(), 20);
+}
+
+#[test]
+fn a_paused_leader_with_a_slow_clock_loses_its_lease_before_another_gains_one() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.crash(0);
+    rig.machine(0).slowness = 10;
+    rig.start(0);
+    rig.run_until(ms(5000), Rig::is_well);
+
+    rig.write_for(ms(100));
+    rig.machine(0).is_paused = true;
+    rig.run_until(ms(1100), |rig| (1..5).any(|it| rig.holds_lease(it, SHARD)));
+    assert!(!rig.holds_lease(0, SHARD));
+}
+
+#[test]
+fn a_leader_that_is_cut_off_one_way_is_replaced() {
+    for is_deaf in [true, false] {
+        let mut rig = Rig::serving(5, 1, 1);
+        rig.cuts.extend((1..5).map(|node| if is_deaf { (node, 0) } else { (0, node) }));
+        rig.write_for(ms(1300));
+        assert!(has_new_leader(&rig));
+    }
+}
+
+#[test]
+fn a_follower_that_was_cut_off_returns_without_an_election() {
+    let mut rig = Rig::serving(5, 1, 1);
+    let term = rig.status(0).unwrap().term;
+    rig.isolate(2);
+    rig.write_for(ms(5000));
+    rig.cuts.clear();
+    rig.run_until(ms(3000), Rig::is_well);
+
+    assert_eq!(rig.status(0).unwrap().term, term);
+}
+
+#[test]
+fn a_leader_with_a_hung_disk_stands_aside_and_says_why() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.machine(0).is_disk_hung = true;
+    rig.write_for(ms(2200));
+
+    assert!(has_new_leader(&rig) && !rig.is_healthy(0));
+    let process = rig.process(0).unwrap();
+    assert!(process.shards.status(&process.cx).fault.unwrap().contains("disk"));
+
+    rig.machine(0).is_disk_hung = false;
+    rig.run_until(ms(3000), Rig::is_well);
+}
+
+#[test]
+fn draining_and_restarting_every_node_leaves_no_write_in_doubt() {
+    let mut rig = Rig::serving(5, 1, 1);
+    for node in rig.nodes() {
+        rig.drive(node, |process| process.shards.drain(&process.cx));
+        rig.write_for(ms(20));
+        assert!(rig.process(node).unwrap().shards.leads_nothing());
+        assert!(rig.map.shard_ids().all(|shard| rig.leader_of(shard).is_some()));
+
+        rig.crash(node);
+        rig.write_for(ms(300));
+        rig.start(node);
+        while !rig.is_healthy(node) {
+            rig.write_for(ms(10));
+        }
+    }
+    rig.write_for(ms(3000));
+    rig.run_for(ms(10));
+    assert_eq!(rig.unanswered(), 0);
+    assert!(rig.latencies.iter().all(|&latency| latency < ms(10)));
+    rig.run_until(ms(30_000), Rig::is_well);
+}
+
+#[test]
+fn an_anchor_that_keeps_failing_waits_longer_for_its_shards_each_time() {
+    let mut rig = Rig::serving(5, 1, 1);
+    let waits = [(); 4].map(|()| {
+        rig.crash(0);
+        rig.run_until(ms(1100), has_new_leader);
+        rig.start(0);
+        let started = rig.now;
+        rig.run_until(ms(10_000), |rig| rig.leader() == Some(0));
+        rig.now - started
+    });
+    assert!(waits.is_sorted() && waits[3] > waits[0] * 3, "{waits:?}");
+}

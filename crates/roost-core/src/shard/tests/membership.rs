@@ -1,0 +1,96 @@
+use std::collections::BTreeSet;
+
+use super::rig::{Rig, SHARD, ms};
+use crate::cluster::MapChange;
+use crate::ids::{NodeId, SiteId};
+
+fn await_members(rig: &mut Rig, members: [u32; 5]) {
+    rig.run_until(ms(30_000), |rig| rig.members() == BTreeSet::from(members));
+}
+
+#[test]
+fn after_repair_two_more_sites_can_be_lost() {
+    let mut rig = Rig::serving(7, 1, 1);
+    rig.write_for(ms(500));
+    [0, 1].into_iter().for_each(|node| rig.crash(node));
+    await_members(&mut rig, [2, 3, 4, 5, 6]);
+
+    [2, 3].into_iter().for_each(|node| rig.crash(node));
+    rig.run_until(ms(1100), |rig| rig.leader().is_some());
+    assert!(rig.has_everything(rig.leader().unwrap()));
+}
+
+#[test]
+fn a_dead_node_is_replaced_by_its_sibling_until_it_returns() {
+    let mut rig = Rig::serving(6, 2, 1);
+    rig.write_for(ms(100));
+    rig.crash(0);
+    await_members(&mut rig, [1, 2, 4, 6, 8]);
+    rig.run_until(ms(3000), |rig| rig.leader() == Some(1));
+
+    rig.start(0);
+    await_members(&mut rig, [0, 2, 4, 6, 8]);
+    rig.run_until(ms(10_000), |rig| rig.is_well() && rig.status(1).is_none());
+    assert!(rig.has_everything(0) && !rig.has_written(1, 1));
+}
+
+#[test]
+fn a_slow_member_stays() {
+    let mut rig = Rig::serving(6, 1, 1);
+    rig.slow.extend([(0, 1), (1, 0)]);
+    rig.run_for(ms(30_000));
+    assert_eq!(rig.members(), (0..5).collect());
+}
+
+#[test]
+fn repair_adds_no_member_outside_a_confinement() {
+    let mut rig = Rig::serving(7, 1, 1);
+    let sites = [0, 1, 2, 3, 4, 6].map(SiteId).to_vec();
+    rig.drive(0, |process| process.shards.leader(SHARD).unwrap().confine(Some(sites)));
+    rig.crash(4);
+    await_members(&mut rig, [0, 1, 2, 3, 6]);
+}
+
+#[test]
+fn tombstones_veto_the_recovery_of_a_membership_that_has_passed() {
+    let mut rig = Rig::serving(7, 1, 1);
+    let backups = [0, 1].map(|node| rig.machine(node).disk.clone());
+    rig.crash(2);
+    rig.change_map(|map| map.apply(&MapChange::Retire(vec![NodeId(3), NodeId(4)])).unwrap());
+    await_members(&mut rig, [0, 1, 2, 5, 6]);
+    rig.run_until(ms(3000), |rig| rig.status(3).is_none() && rig.status(4).is_none());
+    rig.write_for(ms(100));
+
+    // The first five members are all there, and none of them has the writes.
+    [5, 6].into_iter().for_each(|node| rig.crash(node));
+    (0..).zip(backups).for_each(|(node, disk)| rig.restart_with(node, disk));
+    rig.start(2);
+    rig.run_for(ms(5000));
+    assert_eq!(rig.leader(), None);
+
+    [5, 6].into_iter().for_each(|node| rig.start(node));
+    rig.run_until(ms(5000), |rig| rig.leader().is_some());
+    assert!(rig.has_everything(rig.leader().unwrap()));
+}
+
+#[test]
+fn a_node_that_joins_gets_its_shards_founded() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.change_map(|map| map.apply(&MapChange::AddNode(SiteId(2))).unwrap());
+    rig.add_machines();
+    rig.run_until(ms(3000), Rig::is_well);
+    assert_eq!(rig.map.shards.len(), 24);
+}
+
+#[test]
+fn a_retired_anchor_is_emptied_with_no_write_in_doubt() {
+    let mut rig = Rig::serving(6, 1, 1);
+    rig.change_map(|map| map.apply(&MapChange::Retire(vec![NodeId(0)])).unwrap());
+    rig.write_for(ms(8000));
+    rig.run_for(ms(10));
+
+    assert_eq!((rig.leader(), rig.members()), (Some(1), (1..6).collect()));
+    let process = rig.process(0).unwrap();
+    assert!(process.shards.status(&process.cx).shards.is_empty());
+    assert_eq!(rig.unanswered(), 0);
+}

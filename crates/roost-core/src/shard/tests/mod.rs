@@ -1,0 +1,6 @@
+mod chaos;
+mod failover;
+mod membership;
+mod recovery;
+mod replication;
+mod rig;

@@ -1,0 +1,78 @@
+use super::rig::{Rig, SHARD, ms};
+use crate::storage::MemoryDisk;
+
+#[test]
+fn a_new_cluster_elects_each_anchor_once_and_then_stays_quiet() {
+    let mut rig = Rig::serving(7, 2, 1);
+    let messages = rig.messages;
+    rig.run_for(ms(10_000));
+
+    assert_eq!(rig.elections(), rig.map.shards.len() as u64);
+    let per_node_second = (rig.messages - messages) / 14 / 10;
+    assert!(per_node_second <= 40, "five heartbeats to each of four peers, and their acks");
+}
+
+#[test]
+fn a_write_waits_for_three_disks() {
+    let mut rig = Rig::serving(5, 1, 1);
+    (2..5).for_each(|node| rig.machine(node).is_disk_hung = true);
+    rig.write();
+    rig.run_for(ms(500));
+    assert!(rig.acknowledged.is_empty());
+
+    rig.machine(4).is_disk_hung = false;
+    rig.run_until(ms(100), |rig| rig.acknowledged.len() == 1);
+}
+
+#[test]
+fn a_write_costs_little_more_than_two_round_trips_and_three_syncs() {
+    let mut rig = Rig::serving(5, 1, 1);
+    let (messages, syncs) = (rig.messages, rig.syncs);
+    rig.write_for(ms(2000));
+    rig.run_for(ms(50));
+
+    assert_eq!(rig.acknowledged.len(), 1000);
+    assert!(rig.messages - messages < 5200 && rig.syncs - syncs < 3300);
+    assert!(rig.nodes().all(|node| rig.has_everything(node)));
+}
+
+#[test]
+fn two_links_that_turn_slow_cost_a_few_writes_three_milliseconds() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.write_for(ms(200));
+    rig.slow.extend([(0, 1), (1, 0), (0, 2), (2, 0)]);
+    rig.write_for(ms(2000));
+
+    // The best that is left is the furthest site, at 2.2 ms, and a sync.
+    assert!(rig.latencies.iter().all(|&latency| latency < ms(6)));
+    assert!(rig.latencies.iter().filter(|&&latency| latency > ms(3)).count() <= 4);
+    assert_eq!(rig.elections(), 20);
+}
+
+#[test]
+fn a_follower_far_behind_catches_up_from_a_copy_while_writes_go_on() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.isolate(3);
+    rig.row_bytes = 20_000;
+    rig.write_for(ms(1200));
+    rig.cuts.clear();
+    rig.row_bytes = 8;
+    rig.write_for(ms(500));
+    assert!(!rig.has_everything(3), "12 MB are still being paced");
+
+    rig.write_for(ms(1000));
+    rig.run_until(ms(1000), |rig| rig.has_everything(3));
+    assert!(rig.latencies.iter().all(|&latency| latency < ms(6)));
+}
+
+#[test]
+fn a_node_with_an_empty_disk_counts_only_once_it_has_everything() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.write_for(ms(1000));
+    rig.restart_with(1, MemoryDisk::default());
+    assert!(!rig.is_healthy(1));
+
+    rig.run_until(ms(1000), |rig| rig.process(1).unwrap().shards.applied(SHARD).is_some());
+    assert!(rig.has_everything(1));
+    rig.run_until(ms(3000), Rig::is_well);
+}
