@@ -8,6 +8,7 @@
 mod course;
 mod packet;
 mod peer;
+mod tactic;
 #[cfg(test)]
 mod tests;
 mod window;
