@@ -1,0 +1,111 @@
+//! One object's samples, with what follows from reading them together.
+
+use roost_check::Micros;
+
+use super::Analysis;
+use super::near::Reach;
+use crate::engine::Window;
+use crate::faults::SlowLinks;
+use crate::job::{Object, Sample};
+use crate::world::{Geography, Site};
+
+pub struct History<'a> {
+    pub map: &'a Geography,
+    pub window: Window,
+    /// Never empty, and in the order in which they were due.
+    pub samples: &'a [Sample],
+    /// One for each sample.
+    pub reaches: Vec<Reach>,
+    /// Every change of owner, by a move or a failover, in order.
+    pub handovers: Vec<Handover>,
+    slow_links: &'a SlowLinks,
+}
+
+/// A change of the owner's site, as the answers show it.
+#[derive(Clone, Copy)]
+pub struct Handover {
+    pub from: Site,
+    pub to: Site,
+    /// The first version that the new owner answered with, and when that answer arrived.
+    version: u64,
+    pub seen: Micros,
+}
+
+impl<'a> History<'a> {
+    pub(super) fn new(analysis: &Analysis<'a>, samples: &'a [Sample], reaches: Vec<Reach>) -> Self {
+        let Analysis { map, window, slow_links, .. } = *analysis;
+        Self { map, window, samples, reaches, handovers: handovers(samples), slow_links }
+    }
+
+    pub fn object(&self) -> Object {
+        self.samples[0].object
+    }
+
+    /// The samples that were due while the run was measured.
+    pub fn measured(&self) -> impl Iterator<Item = (&'a Sample, Reach)> {
+        let all = self.samples.iter().zip(self.reaches.iter().copied());
+        all.filter(|(sample, _)| self.window.contains(sample.due))
+    }
+
+    /// The writes that were seen to succeed, by version.
+    pub fn acknowledged_writes(&self) -> Vec<&'a Sample> {
+        let succeeded = |it: &&Sample| it.is_write() && it.version().is_some() && !it.was_refused();
+        let mut writes: Vec<_> = self.samples.iter().filter(succeeded).collect();
+        writes.sort_by_key(|write| write.version());
+        writes
+    }
+
+    /// The time that a request took beyond what the network demands, given the slow links.
+    pub fn beyond_path_ms(&self, sample: &Sample) -> f64 {
+        let second = self.window.second_of(sample.due);
+        let path = |client, owner| self.slow_links.best_path_ms(self.map, second, client, owner);
+        let least = match self.crossed_by(sample) {
+            Some(Handover { from, to, .. }) => path(sample.site, from) + path(from, to),
+            None => path(sample.site, sample.owner.unwrap_or_else(|| self.owner_at(sample.due))),
+        };
+        sample.latency_ms() - least
+    }
+
+    /// The handover that a request ran into: the new owner answered it, but it was sent before its
+    /// gateway could have heard of that owner.
+    pub fn crossed_by(&self, sample: &Sample) -> Option<Handover> {
+        let version = sample.version()?;
+        let passed = self.handovers.partition_point(|handover| handover.version <= version);
+        let handover = *self.handovers[..passed].last()?;
+        let news_ms = self
+            .map
+            .rtt_ms(sample.site, handover.from)
+            .max(self.map.rtt_ms(sample.site, handover.to));
+        let unaware = sample.due < handover.seen + (news_ms * 1e3) as Micros;
+        (unaware && sample.owner == Some(handover.to)).then_some(handover)
+    }
+
+    /// The owner's site as last seen before `time`.
+    pub fn owner_at(&self, time: Micros) -> Site {
+        let passed = self.handovers.partition_point(|handover| handover.seen <= time);
+        match (self.handovers[..passed].last(), self.handovers.first()) {
+            (Some(last), _) => last.to,
+            (None, Some(first)) => first.from,
+            (None, None) => {
+                self.samples.iter().find_map(owner_seen).map_or(self.object().home, |seen| seen.2)
+            }
+        }
+    }
+}
+
+fn owner_seen(sample: &Sample) -> Option<(u64, Micros, Site)> {
+    // An object answers with version 0, from its registrar, until it is born.
+    let version = sample.version().filter(|version| *version > 0 && sample.needs_owner())?;
+    Some((version, sample.operation.ended, sample.owner?))
+}
+
+fn handovers(samples: &[Sample]) -> Vec<Handover> {
+    let mut owners: Vec<_> = samples.iter().filter_map(owner_seen).collect();
+    owners.sort_unstable();
+    owners.dedup_by_key(|(_, _, owner)| *owner);
+    let handover = |pair: &[(u64, Micros, Site)]| {
+        let [(_, _, from), (version, seen, to)] = [pair[0], pair[1]];
+        Handover { from, to, version, seen }
+    };
+    owners.windows(2).map(handover).collect()
+}

@@ -1,0 +1,134 @@
+//! Checks a run's samples and works out its figures, one object at a time.
+//!
+//! Memory follows the size of one part of the tape for each thread, not the length of the run.
+
+mod figures;
+mod history;
+mod latencies;
+mod near;
+
+use std::fs::File;
+use std::io::{BufWriter, Write};
+use std::path::Path;
+use std::sync::Mutex;
+
+use anyhow::{Context, Result};
+use foldhash::HashMap;
+use roost_check::{Limits, Micros, Operation};
+
+use self::figures::Tally;
+pub use self::figures::{Figures, Kind};
+pub use self::history::History;
+pub use self::latencies::{Latencies, Summary};
+use self::near::Nearness;
+use crate::costs::Usage;
+use crate::engine::{Part, Window};
+use crate::faults::SlowLinks;
+use crate::job::{Object, Sample};
+use crate::plan::{Evidence, Findings, Study};
+use crate::world::Geography;
+
+const MOST_THREADS: usize = 8;
+
+#[derive(Clone, Copy)]
+pub struct Analysis<'a> {
+    pub map: &'a Geography,
+    pub run: &'a str,
+    pub window: Window,
+    pub slow_links: &'a SlowLinks,
+    /// How far the generators' clocks may have been from the leader's.
+    pub clock_error: Micros,
+    pub usage: Option<&'a Usage>,
+}
+
+pub struct Outcome {
+    pub figures: Figures,
+    pub findings: Findings,
+    pub check: roost_check::Report,
+}
+
+/// What the threads add to, one object at a time.
+struct Totals {
+    tally: Tally,
+    study: Option<Box<dyn Study>>,
+    history_file: Option<BufWriter<File>>,
+}
+
+impl Analysis<'_> {
+    pub fn of(
+        &self,
+        parts: Vec<Part>,
+        study: Option<Box<dyn Study>>,
+        history_path: Option<&Path>,
+    ) -> Result<Outcome> {
+        let create = |path: &Path| {
+            File::create(path).with_context(|| format!("cannot write {}", path.display()))
+        };
+        let history_file = history_path.map(create).transpose()?.map(BufWriter::new);
+        let totals = Mutex::new(Totals { tally: Tally::new(self.window), study, history_file });
+        let parts = Mutex::new(parts);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let checks: Vec<_> = std::thread::scope(|scope| {
+            let start = |_| scope.spawn(|| self.work(&parts, &totals));
+            let threads: Vec<_> = (0..cores.min(MOST_THREADS)).map(start).collect();
+            threads.into_iter().map(|it| it.join().expect("the analysis does not panic")).collect()
+        });
+        let mut check = roost_check::Report::default();
+        for part in checks {
+            let part = part?;
+            check.objects += part.objects;
+            check.operations += part.operations;
+            check.unconfirmed_writes += part.unconfirmed_writes;
+            check.violations.extend(part.violations);
+        }
+        let Totals { tally, study, history_file } = totals.into_inner().expect("nothing panicked");
+        history_file.map(|mut file| file.flush()).transpose()?;
+        let figures = tally.figures();
+        let evidence = Evidence { figures: &figures, usage: self.usage };
+        let findings = study.map(|study| study.conclude(&evidence)).unwrap_or_default();
+        Ok(Outcome { figures, findings, check })
+    }
+
+    fn work(
+        &self,
+        parts: &Mutex<Vec<Part>>,
+        totals: &Mutex<Totals>,
+    ) -> Result<roost_check::Report> {
+        let (mut check, mut nearness) = (roost_check::Report::default(), Nearness::new(self.map));
+        let next_part = || parts.lock().expect("nothing panicked").pop();
+        while let Some(part) = next_part() {
+            let mut objects = HashMap::<Object, Vec<Sample>>::default();
+            part.replay(|sample| objects.entry(sample.object).or_default().push(sample))?;
+            for (object, mut samples) in objects {
+                samples.sort_by_key(|sample| sample.due);
+                let history = History::new(self, &samples, nearness.of(&samples));
+                let id = object.id(self.run, self.map);
+                totals.lock().expect("nothing panicked").add(&history, &id)?;
+                let operations: Vec<_> = samples.into_iter().map(|it| self.widened(it)).collect();
+                check.check_object(object.class, &id, &operations, Limits::default());
+            }
+        }
+        Ok(check)
+    }
+
+    /// Gives an operation the benefit of the doubt between the generators' clocks.
+    fn widened(&self, Sample { operation, .. }: Sample) -> Operation {
+        let sent = operation.sent.saturating_sub(self.clock_error);
+        Operation { sent, ended: operation.ended + self.clock_error, ..operation }
+    }
+}
+
+impl Totals {
+    fn add(&mut self, history: &History<'_>, id: &str) -> Result<()> {
+        let group = self.study.as_mut().and_then(|study| study.observe(history));
+        self.tally.add(history, group);
+        let Some(file) = &mut self.history_file else { return Ok(()) };
+        for Sample { object, site, operation, .. } in history.samples {
+            let (class, site) = (object.class, history.map.name(*site));
+            let line =
+                serde_json::json!({"class": class, "id": id, "site": site, "operation": operation});
+            writeln!(file, "{line}").context("cannot write the history")?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,125 @@
+//! What a run cost the cluster, from each node's `/metrics` as measuring starts and ends.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::{StreamExt, stream};
+use roost_client::{Client, Method};
+use rustix::time::{ClockId, clock_gettime};
+use serde::Serialize;
+
+use crate::engine::Stage;
+
+const SCRAPES_AT_ONCE: usize = 64;
+const SCRAPE_PATIENCE: Duration = Duration::from_secs(2);
+/// The longest gap between two readings of a node's memory.
+const MEMORY_PERIOD_SECONDS: f64 = 10.0;
+
+/// Sums over the nodes that ran from start to end, replicas included.
+#[derive(Debug, Default, Serialize)]
+pub struct Usage {
+    pub nodes: usize,
+    pub cpu_seconds: f64,
+    pub busiest_node_cpu_seconds: f64,
+    pub packets: f64,
+    pub fsyncs: f64,
+    pub elections: f64,
+    pub moves: f64,
+    pub links: f64,
+    pub threads: f64,
+    /// One reading at the start, every ten seconds, and at the end.
+    pub resident_mib: Vec<f64>,
+    pub cpu_seconds_by_node: BTreeMap<String, f64>,
+}
+
+/// Each metric, summed over its labels.
+struct Metrics(BTreeMap<String, f64>);
+
+impl Metrics {
+    fn parse(text: &str) -> Self {
+        let mut sums = BTreeMap::new();
+        for line in text.lines().filter(|line| !line.starts_with('#')) {
+            let name = line.split(['{', ' ']).next().unwrap_or_default();
+            if let Some(Ok(value)) = line.rsplit(' ').next().map(str::parse::<f64>) {
+                *sums.entry(name.to_owned()).or_default() += value;
+            }
+        }
+        Self(sums)
+    }
+
+    fn get(&self, name: &str) -> f64 {
+        self.0.get(name).copied().unwrap_or_default()
+    }
+}
+
+/// `None` if no node could be measured.
+pub async fn of_cluster(stage: &Stage<'_>) -> Option<Usage> {
+    let cluster = &stage.world().cluster;
+    let client =
+        |node| cluster.client_of([node]).patience(SCRAPE_PATIENCE).without_retries().build();
+    let clients = cluster.nodes.iter().map(client).collect::<Result<Vec<_>, _>>().ok()?;
+    // This opens the connections, so that doing so is not measured.
+    scrape(&clients).await;
+    stage.reach(0.0).await;
+    let first = scrape(&clients).await;
+    let mut usage = Usage { resident_mib: vec![resident_mib(&first)], ..Usage::default() };
+    let mut second = 0.0;
+    let last = loop {
+        second = stage.window.seconds().min(second + MEMORY_PERIOD_SECONDS);
+        stage.reach(second).await.then_some(())?;
+        let latest = scrape(&clients).await;
+        usage.resident_mib.push(resident_mib(&latest));
+        if second >= stage.window.seconds() {
+            break latest;
+        }
+    };
+    for (node, readings) in cluster.nodes.iter().zip(first.iter().zip(&last)) {
+        if let (Some(first), Some(last)) = readings {
+            usage.add(&node.name, first, last);
+        }
+    }
+    (usage.nodes > 0).then_some(usage)
+}
+
+impl Usage {
+    fn add(&mut self, node: &str, first: &Metrics, last: &Metrics) {
+        let rise = |name| last.get(name) - first.get(name);
+        let cpu_seconds = rise("process_cpu_seconds_total");
+        let restarted = cpu_seconds < 0.0 || rise("process_start_time_seconds") > 0.0;
+        if restarted {
+            return;
+        }
+        self.nodes += 1;
+        self.cpu_seconds += cpu_seconds;
+        self.busiest_node_cpu_seconds = self.busiest_node_cpu_seconds.max(cpu_seconds);
+        self.cpu_seconds_by_node.insert(node.to_owned(), cpu_seconds);
+        self.packets += rise("roost_packets_sent_total");
+        self.fsyncs += rise("roost_fsyncs_total");
+        self.elections += rise("roost_elections_total");
+        self.moves += rise("roost_moves_total");
+        self.links += last.get("roost_links");
+        self.threads += last.get("process_threads");
+    }
+}
+
+fn resident_mib(readings: &[Option<Metrics>]) -> f64 {
+    let bytes = readings.iter().flatten().map(|it| it.get("process_resident_memory_bytes"));
+    (bytes.sum::<f64>() / f64::from(1 << 20)).round()
+}
+
+async fn scrape(clients: &[Client]) -> Vec<Option<Metrics>> {
+    let read = async |client: &Client| {
+        let text = client.request_bytes(Method::GET, "/metrics", &()).await.ok()?;
+        Some(Metrics::parse(&String::from_utf8_lossy(&text)))
+    };
+    stream::iter(clients).map(read).buffered(SCRAPES_AT_ONCE).collect().await
+}
+
+/// The CPU seconds that this process takes while the run is measured.
+pub async fn of_generator(stage: &Stage<'_>) -> f64 {
+    let spent = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+    stage.reach(0.0).await;
+    let before = spent();
+    stage.reach(stage.window.seconds()).await;
+    (spent() - before).as_secs_f64()
+}

@@ -1,0 +1,130 @@
+//! Turns a job into calls of the client library, and their answers into samples.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_check::{Call, Micros, Mode, Operation, Outcome, Reply};
+use roost_client::{Client, Error};
+use serde_json::value::RawValue;
+
+use super::tape::Recorder;
+use super::{Run, padding};
+use crate::job::{Job, Sample};
+use crate::world::Site;
+
+/// Between a user's call and the one that follows from it.
+const THOUGHT: Duration = Duration::from_millis(200);
+
+type Answer = Result<roost_client::Reply<Box<RawValue>>, Error>;
+
+/// One client of one site.
+pub struct Caller {
+    pub run: Arc<Run>,
+    pub client: Client,
+    pub session: u32,
+    pub recorder: Rc<RefCell<Recorder>>,
+}
+
+impl Caller {
+    pub async fn perform(&self, mut job: Job, mut due: Micros) {
+        let id = job.object.id(&self.run.name, &self.run.world.map);
+        let object = self.client.object(job.object.class.name(), &id);
+        loop {
+            let (method, args) = spell(&job);
+            let sent = self.run.clock.now();
+            let answer = match job.mode {
+                Mode::Snapshot => object.snapshot(method, &args).await,
+                _ if job.call.is_read_only() => object.read(method, &args).await,
+                _ => object.call(method, &args).await,
+            };
+            let next = job.then.take().filter(|_| answer.is_ok());
+            let sample = self.sample(&job, self.session, [due, sent], answer);
+            self.run.live.count(&sample);
+            self.recorder.borrow_mut().record(&sample);
+            let Some(next) = next else { return };
+            tokio::time::sleep(THOUGHT).await;
+            (job.call, due) = (next, self.run.clock.now());
+        }
+    }
+
+    /// Records each event of a watch, as a session of its own, until the future is dropped.
+    pub async fn watch(&self, job: Job) {
+        let id = job.object.id(&self.run.name, &self.run.world.map);
+        let (method, args) = spell(&job);
+        let watch = self.client.object(job.object.class.name(), &id).watch(method, &args);
+        let mut watch = watch.expect("the arguments are JSON already");
+        let (session, mut reconnects) = (self.run.new_session(), 0);
+        loop {
+            let asked = self.run.clock.now();
+            let answer = watch.next().await;
+            let failed = answer.is_err();
+            self.recorder.borrow_mut().record(&self.sample(&job, session, [asked; 2], answer));
+            if std::mem::replace(&mut reconnects, watch.reconnects()) < reconnects {
+                self.run.live.note_trouble(&self.resumed_in(job.site), None);
+            }
+            if failed {
+                return;
+            }
+        }
+    }
+
+    fn resumed_in(&self, site: Site) -> String {
+        format!("watch resumed in {}", self.run.world.map.name(site))
+    }
+
+    fn sample(&self, job: &Job, session: u32, [due, sent]: [Micros; 2], answer: Answer) -> Sample {
+        let ended = self.run.clock.now();
+        let owner = answer.as_ref().ok().and_then(|reply| reply.owner.as_deref());
+        let owner = owner.and_then(|name| self.run.world.map.site(name));
+        let outcome = match answer.and_then(|reply| parse(job, &reply)) {
+            Ok(outcome) => outcome,
+            Err(error) => self.outcome_of(&error),
+        };
+        let (call, mode, session) = (job.call.clone(), job.mode, Some(session));
+        let operation = Operation { call, mode, session, key: None, sent, ended, outcome };
+        Sample { object: job.object, site: job.site, due, owner, operation }
+    }
+
+    fn outcome_of(&self, error: &Error) -> Outcome {
+        let (problem, live) = (error.problem(), &self.run.live);
+        if let (Some(code), Some(version)) = (error.refusal(), problem.and_then(|it| it.version)) {
+            return Outcome::Answered { reply: Reply::Refused(code.to_owned()), version };
+        }
+        match error {
+            Error::Unreachable { .. } => live.note_trouble("unreachable", None),
+            Error::Problem(problem) if problem.retryable => live.note_trouble(&problem.code, None),
+            _ => live.note_trouble("unexpected error", Some(error.to_string())),
+        }
+        match error.outcome() {
+            roost_client::Outcome::NotApplied => Outcome::NotApplied,
+            roost_client::Outcome::Unknown => Outcome::Unknown,
+        }
+    }
+
+    /// Records a job that was never sent, as one that got no answer.
+    pub fn give_up(&self, job: &Job, due: Micros) {
+        let (gateway, cause) = (String::new(), "too many requests in flight".to_owned());
+        let error =
+            Error::Unreachable { gateway, cause, outcome: roost_client::Outcome::NotApplied };
+        self.run.live.note_unsent();
+        self.recorder.borrow_mut().record(&self.sample(job, self.session, [due; 2], Err(error)));
+    }
+}
+
+fn spell(job: &Job) -> (&'static str, Option<Box<RawValue>>) {
+    let method = job.call.method().expect("no workload deletes");
+    let args = match job.call {
+        Call::Get | Call::Items | Call::Counts => None,
+        _ => Some(padding::args(&job.call, job.value_bytes)),
+    };
+    (method, args.map(|args| RawValue::from_string(args).expect("arguments are JSON")))
+}
+
+fn parse(job: &Job, reply: &roost_client::Reply<Box<RawValue>>) -> Result<Outcome, Error> {
+    match padding::parse_result(&job.call, &reply.result) {
+        Ok(result) => Ok(Outcome::Answered { reply: result, version: reply.version }),
+        Err(error) => Err(Error::BadReply(format!("{:?}: {error}", job.call))),
+    }
+}

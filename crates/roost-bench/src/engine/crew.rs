@@ -1,0 +1,188 @@
+//! The threads that send one phase's requests. Each has its own runtime and its own clients, so
+//! they share nothing on the way to the cluster.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use foldhash::HashMap;
+use roost_check::{Micros, Mode};
+use roost_client::Protocol;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use super::Run;
+use super::caller::Caller;
+use super::clock::Timer;
+use super::tape::{Recorder, Tape};
+use crate::job::Job;
+use crate::world::Site;
+
+/// Requests that one thread keeps in flight at most. Beyond it they are recorded as unanswered.
+const MOST_IN_FLIGHT: usize = 50_000;
+/// Requests in flight for each client while objects are set up or read back.
+const BULK_IN_FLIGHT: usize = 64;
+const BATCH_JOBS: usize = 256;
+const BATCH_SPAN: Micros = 20_000;
+const BATCHES_AHEAD: usize = 32;
+/// How long watches stay open after the last request, so that its change can reach them.
+const WATCH_GRACE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Pace {
+    /// Each request at its time, whatever became of earlier ones.
+    OpenLoop,
+    /// As fast as the cluster answers.
+    Bulk,
+}
+
+#[derive(Clone, Copy)]
+pub struct Crew<'a> {
+    pub run: &'a Arc<Run>,
+    pub tape: &'a Tape,
+    pub threads: usize,
+    pub clients_per_site: usize,
+    pub protocol: Protocol,
+    pub patience: Duration,
+    pub retries: bool,
+}
+
+struct Order {
+    due: Micros,
+    /// Which of the site's clients.
+    nth: usize,
+    job: Job,
+}
+
+impl Crew<'_> {
+    /// Sends the jobs that belong to this generator's sites, and waits for their outcomes.
+    pub fn send(&self, pace: Pace, jobs: impl Iterator<Item = (Micros, Job)>) -> Result<()> {
+        std::thread::scope(|scope| {
+            let start = |_| {
+                let (orders, inbox) = mpsc::channel(BATCHES_AHEAD);
+                let recorder = self.tape.recorder();
+                (orders, scope.spawn(move || self.work(pace, inbox, recorder)))
+            };
+            let (outboxes, workers): (Vec<_>, Vec<_>) = (0..self.threads).map(start).unzip();
+            self.deal(jobs, outboxes);
+            workers.into_iter().try_for_each(|it| it.join().expect("a worker does not panic"))
+        })
+    }
+
+    /// Stops early only if a worker has.
+    fn deal(
+        &self,
+        jobs: impl Iterator<Item = (Micros, Job)>,
+        outboxes: Vec<mpsc::Sender<Vec<Order>>>,
+    ) -> Option<()> {
+        let mut batches: Vec<Vec<Order>> = outboxes.iter().map(|_| Vec::new()).collect();
+        let flush = |batches: &mut [Vec<Order>]| {
+            let mut pairs = outboxes.iter().zip(batches);
+            pairs.try_for_each(|(to, batch)| to.blocking_send(std::mem::take(batch)).ok())
+        };
+        let mut dealt = vec![0; self.run.share.len()];
+        let mut batch_ends = 0;
+        for (due, job) in jobs {
+            let Some(rank) = self.run.share[job.site] else { continue };
+            dealt[job.site] += 1;
+            let nth = dealt[job.site] % self.clients_per_site;
+            let worker = (rank * self.clients_per_site + nth) % self.threads;
+            if due > batch_ends || batches[worker].len() >= BATCH_JOBS {
+                flush(&mut batches)?;
+                batch_ends = due + BATCH_SPAN;
+            }
+            batches[worker].push(Order { due, nth, job });
+        }
+        flush(&mut batches)
+    }
+
+    fn work(
+        &self,
+        pace: Pace,
+        inbox: mpsc::Receiver<Vec<Order>>,
+        recorder: Recorder,
+    ) -> Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let tasks = tokio::task::LocalSet::new();
+        tasks.block_on(&runtime, async {
+            let worker = Worker {
+                crew: self,
+                timer: Timer::new()?,
+                recorder: Rc::new(RefCell::new(recorder)),
+                callers: HashMap::default(),
+                calls: JoinSet::new(),
+                watches: JoinSet::new(),
+            };
+            tokio::select! {
+                finished = worker.work(pace, inbox) => finished,
+                () = self.run.live.interrupted() => Ok(()),
+            }
+        })
+    }
+}
+
+struct Worker<'a> {
+    crew: &'a Crew<'a>,
+    timer: Timer,
+    recorder: Rc<RefCell<Recorder>>,
+    callers: HashMap<(Site, usize), Rc<Caller>>,
+    calls: JoinSet<()>,
+    watches: JoinSet<()>,
+}
+
+impl Worker<'_> {
+    async fn work(mut self, pace: Pace, mut inbox: mpsc::Receiver<Vec<Order>>) -> Result<()> {
+        while let Some(batch) = inbox.recv().await {
+            for order in batch {
+                self.start(pace, order).await?;
+            }
+        }
+        self.calls.join_all().await;
+        if !self.watches.is_empty() {
+            tokio::time::sleep(WATCH_GRACE).await;
+        }
+        self.watches.shutdown().await;
+        Ok(())
+    }
+
+    async fn start(&mut self, pace: Pace, Order { mut due, nth, job }: Order) -> Result<()> {
+        let (caller, clock) = (self.caller(job.site, nth)?, &self.crew.run.clock);
+        while self.calls.try_join_next().transpose()?.is_some() {}
+        if pace == Pace::OpenLoop {
+            self.timer.wait_until(clock, due).await?;
+        } else {
+            if self.calls.len() >= BULK_IN_FLIGHT * self.callers.len() {
+                self.calls.join_next().await.transpose()?;
+            }
+            due = clock.now();
+        }
+        if job.mode == Mode::Watch {
+            self.watches.spawn_local(async move { caller.watch(job).await });
+        } else if self.calls.len() < MOST_IN_FLIGHT {
+            self.calls.spawn_local(async move { caller.perform(job, due).await });
+        } else {
+            caller.give_up(&job, due);
+        }
+        // A worker that has fallen behind never waits for its timer, and must still read answers.
+        tokio::task::coop::consume_budget().await;
+        Ok(())
+    }
+
+    fn caller(&mut self, site: Site, nth: usize) -> Result<Rc<Caller>> {
+        if let Some(caller) = self.callers.get(&(site, nth)) {
+            return Ok(caller.clone());
+        }
+        let Crew { run, protocol, patience, retries, .. } = *self.crew;
+        let client = run.world.client_in(site, nth).protocol(protocol).patience(patience);
+        let caller = Rc::new(Caller {
+            run: run.clone(),
+            client: if retries { client } else { client.without_retries() }.build()?,
+            session: run.new_session(),
+            recorder: self.recorder.clone(),
+        });
+        self.callers.insert((site, nth), caller.clone());
+        Ok(caller)
+    }
+}

@@ -1,0 +1,204 @@
+//! Lets generators on several machines make one run.
+//!
+//! Followers connect to the leader, set their clocks by its, move through the phases in step with
+//! it, and at the end send it their samples. Only times and samples cross, never requests. The
+//! connection is plain TCP, for a private network. If any generator fails, the run fails.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use roost_check::Micros;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::clock::Clock;
+use super::live::Troubles;
+use super::tape::Part;
+use crate::args::FleetOptions;
+use crate::world::{Geography, Site};
+
+const MOST_MESSAGE_BYTES: u32 = 1 << 20;
+const CLOCK_PROBES: usize = 20;
+const JOIN_PATIENCE: Duration = Duration::from_secs(120);
+const HELLO_PATIENCE: Duration = Duration::from_secs(10);
+
+pub enum Fleet {
+    Leader(Vec<Peer>),
+    Follower(Peer),
+}
+
+/// What all generators of a run share.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Terms {
+    pub run: String,
+    pub seed: u64,
+    /// The workload and its options, which every generator must have been given alike.
+    pub settings: String,
+}
+
+/// One generator's place in a run.
+pub struct Post {
+    pub terms: Terms,
+    pub index: u32,
+    pub sites: Vec<Site>,
+    pub clock: Clock,
+}
+
+/// What a generator adds to the report besides its samples.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Account {
+    pub troubles: Troubles,
+    pub cpu_seconds: f64,
+    pub threads: usize,
+    /// How far any generator's clock may have been from the leader's.
+    pub clock_error: Micros,
+}
+
+impl Fleet {
+    /// Gathers the generators. A generator on its own leads a fleet of none.
+    pub fn form(options: &FleetOptions, map: &Geography, terms: Terms) -> Result<(Self, Post)> {
+        if let Some(address) = &options.follow {
+            let sites = options.sites.iter().map(|name| map.named(name)).collect::<Result<_>>()?;
+            return Self::follow(address, sites, &terms.settings);
+        }
+        let clock = Clock::showing(0, Instant::now());
+        let mut post = Post { terms, index: 0, sites: map.sites().collect(), clock };
+        let mut followers = Vec::new();
+        if let (Some(address), Some(count)) = (&options.lead, options.followers) {
+            let listener = TcpListener::bind(address)
+                .with_context(|| format!("cannot listen on {address}"))?;
+            eprintln!("waiting on {} for {count} more generators", listener.local_addr()?);
+            for index in 1..=count {
+                let peer = Peer::new(listener.accept()?.0)?;
+                followers.push(Self::admit(peer, index.into(), &mut post, map)?);
+            }
+        }
+        Ok((Self::Leader(followers), post))
+    }
+
+    fn admit(mut peer: Peer, index: u32, post: &mut Post, map: &Geography) -> Result<Peer> {
+        peer.0.set_read_timeout(Some(HELLO_PATIENCE))?;
+        let sites: Vec<Site> = peer.receive()?;
+        peer.0.set_read_timeout(None)?;
+        for site in sites {
+            ensure!(map.sites().contains(&site), "a follower is loading another cluster");
+            ensure!(post.sites.contains(&site), "{} has two generators", map.name(site));
+            post.sites.retain(|own| *own != site);
+        }
+        peer.send(&(&post.terms, index))?;
+        peer.tell_time(&post.clock)?;
+        Ok(peer)
+    }
+
+    fn follow(address: &str, sites: Vec<Site>, settings: &str) -> Result<(Self, Post)> {
+        let began = Instant::now();
+        let mut leader = loop {
+            match TcpStream::connect(address) {
+                Ok(stream) => break Peer::new(stream)?,
+                Err(error) if began.elapsed() > JOIN_PATIENCE => {
+                    bail!("no generator leads at {address}: {error}")
+                }
+                Err(_) => std::thread::sleep(Duration::from_millis(200)),
+            }
+        };
+        leader.send(&sites)?;
+        let (terms, index): (Terms, u32) = leader.receive()?;
+        ensure!(terms.settings == settings, "the leader runs {}, not {settings}", terms.settings);
+        let (clock, _) = leader.ask_time()?;
+        Ok((Self::Follower(leader), Post { terms, index, sites, clock }))
+    }
+
+    pub fn leads(&self) -> bool {
+        matches!(self, Self::Leader(_))
+    }
+
+    /// Waits until every generator is here, and returns the leader's time at that moment.
+    pub fn meet(&mut self, clock: &Clock) -> Result<Micros> {
+        match self {
+            Self::Leader(followers) => {
+                followers.iter_mut().try_for_each(Peer::receive::<()>)?;
+                let now = clock.now();
+                followers.iter_mut().try_for_each(|peer| peer.send(&now))?;
+                Ok(now)
+            }
+            Self::Follower(leader) => leader.send(&()).and_then(|()| leader.receive()),
+        }
+    }
+
+    /// Brings all samples and accounts to the leader. A follower is left with nothing.
+    pub fn gather(
+        self,
+        clock: &Clock,
+        mut account: Account,
+        mut parts: Vec<Part>,
+    ) -> Result<Option<(Account, Vec<Part>)>> {
+        match self {
+            Self::Leader(followers) => {
+                for mut peer in followers {
+                    peer.send(&())?;
+                    peer.tell_time(clock)?;
+                    let other: Account = peer.receive()?;
+                    account.troubles.merge(other.troubles);
+                    account.cpu_seconds += other.cpu_seconds;
+                    account.threads += other.threads;
+                    account.clock_error = account.clock_error.max(other.clock_error);
+                    parts.iter_mut().try_for_each(|part| part.receive(&mut peer.0))?;
+                }
+                Ok(Some((account, parts)))
+            }
+            Self::Follower(mut leader) => {
+                leader.receive::<()>()?;
+                let (fresh, round_trip) = leader.ask_time()?;
+                // Half a round trip for each of the two readings, and the drift between them.
+                account.clock_error = round_trip + fresh.now().abs_diff(clock.now());
+                leader.send(&account)?;
+                parts.into_iter().try_for_each(|part| part.send(&mut leader.0))?;
+                Ok(None)
+            }
+        }
+    }
+}
+
+pub struct Peer(TcpStream);
+
+impl Peer {
+    fn new(stream: TcpStream) -> Result<Self> {
+        stream.set_nodelay(true)?;
+        Ok(Self(stream))
+    }
+
+    fn send(&mut self, message: &impl Serialize) -> Result<()> {
+        let body = postcard::to_stdvec(message)?;
+        let frame = [&u32::try_from(body.len())?.to_be_bytes(), &body[..]].concat();
+        self.0.write_all(&frame).context("lost another generator")
+    }
+
+    fn receive<T: DeserializeOwned>(&mut self) -> Result<T> {
+        let mut length = [0; 4];
+        self.0.read_exact(&mut length).context("lost another generator")?;
+        let length = u32::from_be_bytes(length);
+        ensure!(length <= MOST_MESSAGE_BYTES, "the other end is not a generator");
+        let mut body = vec![0; length as usize];
+        self.0.read_exact(&mut body).context("lost another generator")?;
+        Ok(postcard::from_bytes(&body)?)
+    }
+
+    fn tell_time(&mut self, clock: &Clock) -> Result<()> {
+        (0..CLOCK_PROBES).try_for_each(|_| self.receive().and_then(|()| self.send(&clock.now())))
+    }
+
+    /// The leader's clock, by the quickest of several round trips, and that round trip.
+    fn ask_time(&mut self) -> Result<(Clock, Micros)> {
+        let mut probe = |_| {
+            let asked = Instant::now();
+            self.send(&())?;
+            let time = self.receive()?;
+            let round_trip = asked.elapsed();
+            Ok((Clock::showing(time, asked + round_trip / 2), round_trip.as_micros() as Micros))
+        };
+        let probes = (0..CLOCK_PROBES).map(&mut probe).collect::<Result<Vec<_>>>()?;
+        Ok(probes.into_iter().min_by_key(|(_, round_trip)| *round_trip).expect("there were probes"))
+    }
+}

@@ -1,0 +1,77 @@
+//! What a generator knows while it runs, before any analysis.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Mutex, MutexGuard};
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::job::Sample;
+
+#[derive(Default)]
+pub struct Live {
+    answered: AtomicU64,
+    slowest_micros: AtomicU64,
+    troubles: Mutex<Troubles>,
+    interrupted: watch::Sender<bool>,
+}
+
+/// What went wrong short of a wrong answer.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Troubles {
+    /// By error code, after every retry.
+    pub counts: BTreeMap<String, u64>,
+    /// Requests that the generator had no room to send.
+    pub unsent: u64,
+    /// The first error that no fault or overload can excuse.
+    pub unexpected: Option<String>,
+}
+
+impl Troubles {
+    pub fn merge(&mut self, other: Self) {
+        for (code, count) in other.counts {
+            *self.counts.entry(code).or_default() += count;
+        }
+        self.unsent += other.unsent;
+        self.unexpected = self.unexpected.take().or(other.unexpected);
+    }
+}
+
+impl Live {
+    pub fn count(&self, sample: &Sample) {
+        self.answered.fetch_add(sample.version().is_some().into(), Relaxed);
+        self.slowest_micros.fetch_max(sample.operation.ended.saturating_sub(sample.due), Relaxed);
+    }
+
+    /// The answers since the last call, and the longest wait among them in milliseconds.
+    pub fn take_progress(&self) -> (u64, f64) {
+        (self.answered.swap(0, Relaxed), self.slowest_micros.swap(0, Relaxed) as f64 / 1e3)
+    }
+
+    pub fn note_trouble(&self, code: &str, unexpected: Option<String>) {
+        let counts = BTreeMap::from([(code.to_owned(), 1)]);
+        self.troubles().merge(Troubles { counts, unsent: 0, unexpected });
+    }
+
+    pub fn note_unsent(&self) {
+        self.troubles().unsent += 1;
+    }
+
+    pub fn troubles(&self) -> MutexGuard<'_, Troubles> {
+        self.troubles.lock().expect("nothing panics under this lock")
+    }
+
+    /// Ends the load and the scripts early.
+    pub fn interrupt(&self) {
+        self.interrupted.send_replace(true);
+    }
+
+    pub fn is_interrupted(&self) -> bool {
+        *self.interrupted.borrow()
+    }
+
+    pub async fn interrupted(&self) {
+        let _ = self.interrupted.subscribe().wait_for(|interrupted| *interrupted).await;
+    }
+}

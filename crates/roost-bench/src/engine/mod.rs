@@ -1,0 +1,275 @@
+//! Carries out a plan in three phases: set the objects up, load them, and read them back.
+
+mod caller;
+mod clock;
+mod crew;
+mod fleet;
+mod live;
+mod padding;
+mod schedule;
+mod stage;
+mod tape;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use fastrand::Rng;
+use futures_util::future::join_all;
+use roost_check::Micros;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+
+use self::clock::Clock;
+pub use self::clock::Window;
+use self::crew::{Crew, Pace};
+pub use self::fleet::Account;
+use self::fleet::{Fleet, Post, Terms};
+pub use self::live::{Live, Troubles};
+use self::schedule::ReadBack;
+pub use self::schedule::Schedule;
+pub use self::stage::{Event, Stage};
+pub use self::tape::Part;
+use self::tape::Tape;
+use crate::analysis::Analysis;
+use crate::args::Options;
+use crate::costs::{self, Usage};
+use crate::job::Job;
+use crate::plan::{Brief, Plan, Workload};
+use crate::report::{Report, Setting};
+use crate::world::World;
+
+/// A rate at which a thread is mostly idle, and so sends on time.
+const RATE_PER_THREAD: f64 = 5_000.0;
+/// Time for every generator to hear when the load starts.
+const HEAD_START: Micros = 200_000;
+const BULK_PATIENCE: Duration = Duration::from_secs(60);
+const SESSIONS_PER_GENERATOR: u32 = 1 << 20;
+
+/// What the threads of one generator share.
+pub struct Run {
+    /// Begins every id, so that runs on one cluster do not meet.
+    name: String,
+    world: World,
+    clock: Clock,
+    /// For each site that this generator speaks for, its rank among those.
+    share: Vec<Option<usize>>,
+    live: Live,
+    next_session: AtomicU32,
+}
+
+impl Run {
+    fn new(world: World, post: &Post) -> Self {
+        let rank = |site| post.sites.iter().position(|own| *own == site);
+        Self {
+            name: post.terms.run.clone(),
+            clock: post.clock,
+            share: world.map.sites().map(rank).collect(),
+            world,
+            live: Live::default(),
+            next_session: AtomicU32::new(post.index * SESSIONS_PER_GENERATOR),
+        }
+    }
+
+    fn new_session(&self) -> u32 {
+        self.next_session.fetch_add(1, Relaxed)
+    }
+}
+
+/// Runs a workload. A generator that follows another has no report of its own.
+pub fn run(
+    name: &'static str,
+    workload: &dyn Workload,
+    options: &Options,
+) -> Result<Option<Report>> {
+    let files = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let world = runtime.block_on(World::discover(&options.target))?;
+    let (fleet, post) = Fleet::form(&options.fleet, &world.map, terms(workload, options))?;
+    let mut brief = Brief {
+        world: &world,
+        rng: Rng::with_seed(post.terms.seed),
+        asked_rate: options.rate.map(f64::from),
+        seconds: options.seconds.into(),
+        warmup: options.warmup.into(),
+    };
+    let mut plan = workload.plan(&mut brief)?;
+    if !fleet.leads() {
+        plan.scripts.clear();
+    }
+    let (rng, run) = (brief.rng, Arc::new(Run::new(world, &post)));
+    let setting = Setting::new(name, post.terms.seed, &run.world, &plan, options);
+    let generator = Generator { runtime, run, fleet, options, read_back: ReadBack::default() };
+    generator.carry_out(plan, rng, setting)
+}
+
+fn terms(workload: &dyn Workload, options: &Options) -> Terms {
+    let Options { rate, seconds, warmup, protocol, seed, .. } = options;
+    Terms {
+        run: std::iter::repeat_with(fastrand::lowercase).take(6).collect(),
+        seed: seed.unwrap_or_else(|| fastrand::u32(..).into()),
+        settings: format!("{workload:?} at {rate:?} for {warmup}+{seconds} s over {protocol:?}"),
+    }
+}
+
+struct Generator<'a> {
+    runtime: Runtime,
+    run: Arc<Run>,
+    fleet: Fleet,
+    options: &'a Options,
+    read_back: ReadBack,
+}
+
+/// What the load phase leaves behind besides its samples.
+pub struct Observed {
+    pub window: Window,
+    pub usage: Option<Usage>,
+    pub events: Vec<Event>,
+}
+
+impl Generator<'_> {
+    fn carry_out(mut self, mut plan: Plan, rng: Rng, setting: Setting) -> Result<Option<Report>> {
+        let (run, tape) = (self.run.clone(), Tape::new()?);
+        let crew = self.crew(&run, &tape, &plan);
+        let (bulk, threads) =
+            (Crew { patience: BULK_PATIENCE, retries: true, ..crew }, crew.threads);
+
+        self.set_up(bulk, &plan)?;
+        let (observed, cpu_seconds) = self.load(crew, &mut plan, rng)?;
+        self.fleet.meet(&run.clock)?;
+        let jobs = std::mem::take(&mut self.read_back).into_jobs();
+        self.interruptible(|| bulk.send(Pace::Bulk, jobs.map(|job| (0, job))), async { Ok(()) })?;
+        plan.scripts.clear();
+
+        let troubles = run.live.troubles().clone();
+        let own = Account { troubles, cpu_seconds, threads, clock_error: 0 };
+        let Some((account, parts)) = self.fleet.gather(&run.clock, own, tape.finish()?)? else {
+            return Ok(None);
+        };
+        let analysis = Analysis {
+            map: &run.world.map,
+            run: &run.name,
+            window: observed.window,
+            slow_links: &plan.slow_links,
+            clock_error: account.clock_error,
+            usage: observed.usage.as_ref(),
+        };
+        let outcome = analysis.of(parts, plan.study, self.options.history.as_deref())?;
+        Ok(Some(Report::new(setting, observed, account, outcome)))
+    }
+
+    fn crew<'a>(&self, run: &'a Arc<Run>, tape: &'a Tape, plan: &Plan) -> Crew<'a> {
+        let (world, own_sites) = (&run.world, run.share.iter().flatten().count().max(1));
+        let rate_at = |second| plan.streams.iter().map(|it| it.rate(f64::from(second))).sum();
+        let highest = (0..self.options.seconds).map(rate_at).fold(0.0, f64::max) + plan.hidden_rate;
+        let own_rate = highest * own_sites as f64 / run.share.len() as f64;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let enough = ((own_rate / RATE_PER_THREAD).ceil() as usize).clamp(1, cores.div_ceil(2));
+        let threads = self.options.threads.map_or(enough, usize::from);
+        let nodes_per_site = world.map.sites().map(|site| world.nodes_in(site).len()).max();
+        let nodes_per_site = nodes_per_site.unwrap_or(1);
+        let clients = plan.clients_per_site.max(threads.div_ceil(own_sites));
+        Crew {
+            run,
+            tape,
+            threads,
+            clients_per_site: clients.next_multiple_of(nodes_per_site),
+            protocol: self.options.protocol,
+            patience: plan.patience,
+            retries: plan.retries,
+        }
+    }
+
+    fn set_up(&mut self, crew: Crew<'_>, plan: &Plan) -> Result<()> {
+        let (mut read_back, streams) = (ReadBack::default(), &plan.streams);
+        let jobs = streams.iter().flat_map(|stream| stream.setup()).map(|job| (0, job));
+        let failed = |_: &(Micros, Job)| !crew.run.live.troubles().counts.is_empty();
+        crew.send(
+            Pace::Bulk,
+            noting(jobs.take_while(|job| !failed(job)), crew.run, &mut read_back),
+        )?;
+        self.read_back = read_back;
+        match &*self.run.live.troubles() {
+            Troubles { unexpected: Some(error), .. } => bail!("cannot set the objects up: {error}"),
+            Troubles { counts, .. } if counts.is_empty() => Ok(()),
+            Troubles { counts, .. } => bail!("cannot set the objects up: {counts:?}"),
+        }
+    }
+
+    /// Also returns the CPU time that this process took.
+    fn load(&mut self, crew: Crew<'_>, plan: &mut Plan, rng: Rng) -> Result<(Observed, f64)> {
+        let (warmup, seconds) = (f64::from(self.options.warmup), f64::from(self.options.seconds));
+        let start = self.fleet.meet(&self.run.clock)? + HEAD_START + (warmup * 1e6) as Micros;
+        let window = Window { start, end: start + (seconds * 1e6) as Micros };
+        let mut read_back = std::mem::take(&mut self.read_back);
+        let jobs = Schedule::new(&mut plan.streams, -warmup, seconds, rng);
+        let jobs = noting(jobs.map(|(at, job)| (window.at(at), job)), crew.run, &mut read_back);
+
+        let (stage, leads) = (&Stage::new(crew.run, window), self.fleet.leads());
+        let mut scripts: Vec<_> = plan.scripts.iter_mut().map(|script| script.run(stage)).collect();
+        if leads {
+            scripts.push(Box::pin(plan.slow_links.impose(stage)));
+        }
+        let scripts =
+            join_all(scripts.into_iter().map(|script| async move {
+                script.await.inspect_err(|_| stage.live().interrupt())
+            }));
+        let beside = async {
+            let usage = async { if leads { costs::of_cluster(stage).await } else { None } };
+            let (scripts, usage, cpu) = tokio::join!(scripts, usage, costs::of_generator(stage));
+            scripts.into_iter().collect::<Result<()>>().map(|()| (usage, cpu))
+        };
+        let (usage, cpu_seconds) =
+            self.interruptible(|| crew.send(Pace::OpenLoop, jobs), beside)?;
+        self.read_back = read_back;
+        Ok((Observed { window, usage, events: stage.take_events() }, cpu_seconds))
+    }
+
+    /// Runs `send` on another thread and `beside` on this one. A signal to stop asks both to
+    /// finish early, so that scripts can undo their faults.
+    fn interruptible<T>(
+        &self,
+        send: impl FnOnce() -> Result<()> + Send,
+        beside: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (done, sent) = tokio::sync::oneshot::channel();
+        let live = &self.run.live;
+        let result = std::thread::scope(|scope| {
+            scope.spawn(|| done.send(send().inspect_err(|_| live.interrupt())));
+            self.runtime.block_on(async {
+                tokio::select! {
+                    Err(error) = interrupt_on_signal(live) => Err(error),
+                    (sent, result) = async { tokio::join!(sent, beside) } => sent?.and(result),
+                }
+            })
+        })?;
+        ensure!(!live.is_interrupted(), "interrupted");
+        Ok(result)
+    }
+}
+
+async fn interrupt_on_signal(live: &Live) -> Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        _ = terminate.recv() => {}
+        interrupt = tokio::signal::ctrl_c() => interrupt?,
+    }
+    live.interrupt();
+    Ok(())
+}
+
+/// Passes the whole world's jobs on, noting those whose objects this generator must read back.
+fn noting<'a>(
+    jobs: impl Iterator<Item = (Micros, Job)> + 'a,
+    run: &'a Run,
+    read_back: &'a mut ReadBack,
+) -> impl Iterator<Item = (Micros, Job)> + 'a {
+    jobs.inspect(|(_, job)| {
+        if run.share[job.object.home].is_some() {
+            read_back.note(job);
+        }
+    })
+}

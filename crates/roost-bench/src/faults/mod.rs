@@ -1,0 +1,15 @@
+//! The harm that a run can do to its cluster.
+
+mod chaos;
+mod losses;
+mod moves;
+mod network;
+mod processes;
+mod slow_links;
+
+pub use chaos::{Chaos, Fault};
+pub use losses::Losses;
+pub use moves::{Move, Moves};
+pub use network::Network;
+pub use processes::Processes;
+pub use slow_links::{SPELL_SECONDS, SlowLinks};

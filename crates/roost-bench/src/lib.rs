@@ -1,0 +1,39 @@
+//! Loads a Roost cluster through its public interface, and checks every answer.
+//!
+//! A *workload* makes a *plan*: streams of requests, and scripts of faults to run beside them. The
+//! *engine* sends each request at its scheduled time, whatever became of earlier ones, and records
+//! a *sample* of it. The *analysis* then takes the samples one object at a time, to check them and
+//! to work out the figures.
+
+mod analysis;
+mod args;
+mod costs;
+mod demo;
+mod engine;
+mod faults;
+mod job;
+mod plan;
+mod report;
+mod workloads;
+mod world;
+
+use std::process::ExitCode;
+
+pub use args::BenchArgs;
+pub use demo::demo;
+
+/// Runs `roost bench` and prints its report. Fails unless every answer was right.
+///
+/// Blocks, on runtimes of its own.
+pub fn run(args: BenchArgs) -> anyhow::Result<ExitCode> {
+    let (name, workload, options) = args.parts();
+    let Some(report) = engine::run(name, workload, options)? else {
+        return Ok(ExitCode::SUCCESS);
+    };
+    if options.json {
+        println!("{}", serde_json::to_string(&report)?);
+    } else {
+        print!("{report}");
+    }
+    Ok(if report.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}

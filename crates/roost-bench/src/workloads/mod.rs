@@ -1,0 +1,104 @@
+//! The workloads, each a plan for the one engine, and the pieces that they share.
+
+mod aimed;
+mod audience;
+mod buyers;
+mod chaos;
+mod demand;
+mod drift;
+mod far_reads;
+mod hot_object;
+mod idle;
+mod large_object;
+mod on_sale;
+mod register;
+mod site_loss;
+mod surge;
+mod watchers;
+
+use fastrand::Rng;
+use roost_check::{Call, Class};
+
+pub use self::aimed::Aimed;
+pub use self::audience::Audience;
+pub use self::chaos::Chaos;
+pub use self::demand::Demand;
+pub use self::drift::Drift;
+pub use self::far_reads::FarReads;
+pub use self::hot_object::HotObject;
+pub use self::idle::Idle;
+pub use self::large_object::LargeObject;
+pub use self::on_sale::OnSale;
+pub use self::register::Register;
+pub use self::site_loss::SiteLoss;
+pub use self::surge::Surge;
+pub use self::watchers::Watchers;
+use crate::analysis::History;
+use crate::job::{Job, Object};
+use crate::plan::Study;
+use crate::world::{Geography, Site};
+
+const OVERSEAS_SHARE: f64 = 0.1;
+const WRITE_SHARE: f64 = 0.25;
+const MOST_CONTINENTS: usize = 5;
+
+/// Where a sale's buyers enter: in its home metro, except for a tenth who are overseas.
+struct Crowd {
+    metro: Vec<Site>,
+    overseas: Vec<Site>,
+}
+
+impl Crowd {
+    fn around(map: &Geography, home: Site) -> Self {
+        Self { metro: map.metro(home), overseas: map.overseas(home).to_vec() }
+    }
+
+    fn site(&self, rng: &mut Rng) -> Site {
+        pick(if rng.f64() < OVERSEAS_SHARE { &self.overseas } else { &self.metro }, rng)
+    }
+}
+
+/// Reports one family of objects under the first name, and all others under the second.
+struct ByFamily {
+    family: char,
+    names: [&'static str; 2],
+}
+
+impl Study for ByFamily {
+    fn observe(&mut self, history: &History<'_>) -> Option<String> {
+        Some(self.names[usize::from(history.object().family != self.family)].to_owned())
+    }
+}
+
+/// The sites of one metro on each of up to five continents.
+fn continents(map: &Geography, rng: &mut Rng) -> Vec<Vec<Site>> {
+    let mut centres = Vec::new();
+    for site in map.homes(rng) {
+        if centres.iter().all(|&centre| map.is_overseas(site, centre)) {
+            centres.push(site);
+        }
+    }
+    centres.into_iter().take(MOST_CONTINENTS).map(|centre| map.metro(centre)).collect()
+}
+
+/// A register with a minted id, and the put that makes it.
+fn register(family: char, number: u32, home: Site) -> (Object, Job) {
+    let object = Object::new(Class::Register, family, number, home).minted();
+    (object, Job::new(home, object, Call::Put { value: 0 }))
+}
+
+/// A put of `value`, which must be new to its register, or else a get.
+fn put_or_get(value: u64, rng: &mut Rng) -> Call {
+    if rng.f64() < WRITE_SHARE { Call::Put { value } } else { Call::Get }
+}
+
+/// One of `items`, which must not be empty.
+pub fn pick<T: Copy>(items: &[T], rng: &mut Rng) -> T {
+    items[rng.usize(..items.len())]
+}
+
+/// A rank in `first..end`, the chance of each about proportional to `1 / (rank + 1)`.
+fn zipf(first: u32, end: u32, rng: &mut Rng) -> u32 {
+    let (low, high) = (f64::from(first) + 0.5, f64::from(end) + 0.5);
+    ((low * (high / low).powf(rng.f64()) - 0.5) as u32).clamp(first, end - 1)
+}

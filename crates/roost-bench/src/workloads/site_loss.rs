@@ -1,0 +1,137 @@
+//! The on-sale, during which a site full of objects and one more machine are lost with their disks.
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use roost_check::{Call, Class};
+
+use super::{OnSale, pick};
+use crate::analysis::History;
+use crate::args::within;
+use crate::faults::Losses;
+use crate::job::{Job, Object};
+use crate::plan::{Brief, Evidence, Findings, Plan, Stream, Study, Workload};
+use crate::world::Site;
+
+const ORPHANS: char = 'o';
+const IDLE_RATE: f64 = 100.0;
+
+#[derive(Debug, clap::Args)]
+pub struct SiteLoss {
+    #[command(flatten)]
+    on_sale: OnSale,
+    /// Carts in the doomed site, besides its part of the on-sale
+    #[arg(long, default_value_t = 35_000, value_parser = clap::value_parser!(u32).range(1..))]
+    orphans: u32,
+    /// The second at which the site and one machine of its nearest neighbour are lost
+    #[arg(long, value_name = "SECOND", default_value_t = 5.0, value_parser = within(0.0..=86_400.0))]
+    lose_at: f64,
+    /// Write to every one of those carts within about this long of the loss
+    #[arg(long, value_name = "SECONDS", default_value_t = 1.0, value_parser = within(0.1..=3_600.0))]
+    sweep: f64,
+    /// Also lose the second-nearest neighbour at this second, which must leave time for repair
+    #[arg(long, value_name = "SECOND", value_parser = within(0.0..=86_400.0))]
+    lose_another_at: Option<f64>,
+    /// Touch no process: something else destroys this site, at `--lose-at` if it can
+    #[arg(long, value_name = "SITE", conflicts_with = "lose_another_at")]
+    outside: Option<String>,
+}
+
+impl Workload for SiteLoss {
+    fn plan(&self, brief: &mut Brief<'_>) -> Result<Plan> {
+        let last = self.lose_another_at.unwrap_or(0.0).max(self.lose_at + self.sweep);
+        ensure!(last + 1.0 < brief.seconds, "--seconds must run well past second {last}");
+        let (world, (mut plan, busy)) = (brief.world, self.on_sale.plan_with_busy_sites(brief));
+        let site = self.outside.as_ref().map_or(Ok(busy[0]), |name| world.map.named(name))?;
+        let neighbours = world.map.neighbours(site);
+        if self.outside.is_none() {
+            let mut nodes = world.node_numbers_in(site);
+            nodes.push(world.node_numbers_in(neighbours[0])[0]);
+            let another = self.lose_another_at.map(|at| (at, world.node_numbers_in(neighbours[1])));
+            let schedule = std::iter::once((self.lose_at, nodes)).chain(another).collect();
+            plan = plan.with_script(Losses::new(world, schedule)?);
+        }
+        let orphans = Orphans {
+            site,
+            callers: neighbours.iter().copied().skip(1).take(3).collect(),
+            count: self.orphans,
+            swept: 0,
+            lose_at: self.lose_at,
+            sweep_rate: f64::from(self.orphans) / self.sweep,
+        };
+        let study =
+            Recovery { site, lose_at: self.lose_at, all_answered: 0.0, longest_wait_ms: 0.0 };
+        Ok(plan.with_stream(orphans).with_study(study))
+    }
+}
+
+/// The doomed site's carts, each written once more as soon as the site is lost.
+struct Orphans {
+    site: Site,
+    callers: Vec<Site>,
+    count: u32,
+    swept: u32,
+    lose_at: f64,
+    sweep_rate: f64,
+}
+
+impl Orphans {
+    fn add(&self, site: Site, number: u32) -> Job {
+        let cart = Object::new(Class::Cart, ORPHANS, number, self.site).minted();
+        Job::new(site, cart, Call::Add { item: 0, qty: 1 })
+    }
+
+    fn sweeping(&self, at: f64) -> bool {
+        at >= self.lose_at && self.swept < self.count
+    }
+}
+
+impl Stream for Orphans {
+    fn setup(&self) -> Box<dyn Iterator<Item = Job> + '_> {
+        Box::new((0..self.count).map(|number| self.add(self.site, number)))
+    }
+
+    fn rate(&self, at: f64) -> f64 {
+        if self.sweeping(at) { self.sweep_rate } else { IDLE_RATE }
+    }
+
+    fn next(&mut self, at: f64, rng: &mut Rng) -> Option<Job> {
+        let sweeping = self.sweeping(at);
+        self.swept += u32::from(sweeping);
+        sweeping.then(|| self.add(pick(&self.callers, rng), self.swept - 1))
+    }
+}
+
+struct Recovery {
+    site: Site,
+    lose_at: f64,
+    all_answered: f64,
+    longest_wait_ms: f64,
+}
+
+impl Study for Recovery {
+    fn observe(&mut self, history: &History<'_>) -> Option<String> {
+        let (map, window) = (history.map, history.window);
+        let owner = history.owner_at(window.at(self.lose_at));
+        if history.object().family == ORPHANS {
+            for (sample, _) in history.measured() {
+                let answered = window.second_of(sample.due) + sample.latency_ms() / 1e3;
+                self.all_answered = self.all_answered.max(answered - self.lose_at);
+                self.longest_wait_ms = self.longest_wait_ms.max(sample.latency_ms());
+            }
+        }
+        let group = match map.neighbours(self.site).iter().position(|site| *site == owner) {
+            None => "the lost site's objects",
+            Some(0) => "objects beside the lost machine",
+            Some(nth) if nth < 4 || map.is_near(owner, self.site) => "the neighbours' objects",
+            Some(_) => "other regions' objects",
+        };
+        Some(group.to_owned())
+    }
+
+    fn conclude(&self, _: &Evidence<'_>) -> Findings {
+        Findings::from([
+            ("seconds until every orphan had answered".to_owned(), self.all_answered),
+            ("longest wait for an orphan, ms".to_owned(), self.longest_wait_ms),
+        ])
+    }
+}
