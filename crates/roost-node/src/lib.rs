@@ -3,7 +3,7 @@
 //! One thread runs the core, its links and its clients, in batches. Others only sync the disk,
 //! write checkpoints, run the tenant's async code and watch for a handler that hangs.
 
-mod admin;
+pub mod admin;
 mod clock;
 pub mod config;
 pub mod disk;

@@ -27,7 +27,7 @@ pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
         .build()?;
     let driver = {
         let _inside = runtime.enter();
-        start(folder, Arc::new(app))?
+        start(folder, Arc::new(admin::with_system_classes(app)))?
     };
     Ok(driver::drive(runtime, driver)?)
 }

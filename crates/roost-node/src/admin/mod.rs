@@ -1,12 +1,118 @@
-//! Administering the cluster.
+//! What operators may ask of a node, under `/v1/admin/`, and the console page.
+//!
+//! The HTTP layer has checked the admin token before anything here runs. The exceptions are the
+//! console's static files, the description of the cluster, and joining, which has its own token.
+
+mod ledger;
+mod report;
+mod upkeep;
 
 use bytes::Bytes;
+use roost_core::ids::NodeId;
+use roost_core::io::Input;
+use roost_sdk::App;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
+pub use self::ledger::{INVITATION_LIFE, SYSTEM_TENANT};
+pub use self::report::NodeReport;
 use crate::Handle;
-use crate::http::{Problem, Response};
+use crate::config::{Amendment, Charter};
+use crate::http::{Problem, Response, json};
 
-pub fn start(_node: &Handle) {}
+/// An amendment to the charter that has `after` of them.
+#[derive(Serialize, Deserialize)]
+pub struct Proposal {
+    pub after: usize,
+    pub amendment: Amendment,
+}
 
-pub async fn serve(_node: Handle, _request: http::Request<Bytes>) -> Result<Response, Problem> {
-    Err(Problem::not_found())
+/// A joining node's identity, which only its join token unseals.
+#[derive(Serialize, Deserialize)]
+pub struct Invitation {
+    pub id: String,
+    pub sealed: String,
+}
+
+/// What a join token is exchanged for.
+#[derive(Serialize, Deserialize)]
+pub struct Welcome {
+    pub sealed: String,
+    pub charter: Charter,
+}
+
+pub(crate) fn with_system_classes(app: App) -> App {
+    app.with_class::<ledger::Ledger>()
+}
+
+/// Starts the background tasks.
+pub(crate) fn start(node: &Handle) {
+    tokio::spawn(upkeep::enlist(node.clone()));
+    if !node.folder().charter().mode.is_open() {
+        tokio::spawn(upkeep::measure_round_trips(node.clone()));
+    }
+}
+
+pub(crate) async fn serve(
+    node: Handle,
+    request: http::Request<Bytes>,
+) -> Result<Response, Problem> {
+    let (node, folder) = (&node, node.folder());
+    Ok(match (request.method().as_str(), request.uri().path()) {
+        ("GET", "/v1/cluster") => json(&report::describe(&folder.charter())),
+        ("GET", "/v1/admin/node") => json(&NodeReport::of(node)),
+        ("GET", "/v1/admin/charter") => json(&*folder.charter()),
+        ("GET", "/v1/admin/charter/agreed") => {
+            ledger::refresh(node).await?;
+            json(&*folder.charter())
+        }
+        ("PUT", "/v1/admin/amendments") => {
+            let Proposal { after, amendment } = body(&request)?;
+            json(&ledger::amend(node, after, amendment).await?)
+        }
+        ("PUT", "/v1/admin/refresh") => json(&ledger::refresh(node).await?),
+        ("PUT", "/v1/admin/lost") => json(&declare_lost(node, body(&request)?)?),
+        ("PUT", "/v1/admin/drain") => {
+            node.input(Input::Drain);
+            json(&NodeReport::of(node))
+        }
+        ("GET", "/v1/admin/certificate") => json(&folder.certificate()),
+        ("PUT", "/v1/admin/certificate") => json(
+            &folder
+                .replace_certificate(body(&request)?)
+                .map_err(|error| Problem::new(422, "bad_certificate", format!("{error:#}")))?,
+        ),
+        ("PUT", "/v1/admin/invitations") => {
+            let Invitation { id, sealed } = body(&request)?;
+            json(&ledger::invite(node, &id, &sealed).await?)
+        }
+        ("POST", "/v1/admin/join") => json(&welcome(node, body(&request)?).await?),
+        _ => return Err(Problem::not_found()),
+    })
+}
+
+fn declare_lost(node: &Handle, lost: Vec<NodeId>) -> Result<(), Problem> {
+    let known = node.folder().charter().map.nodes.len();
+    if let Some(unknown) = lost.iter().find(|node| node.0 as usize >= known) {
+        return Err(Problem::new(422, "no_such_node", format!("there is no node {unknown}")));
+    }
+    ledger::revise(node, |charter| lost.into_iter().try_for_each(|it| charter.declare_lost(it)))
+}
+
+async fn welcome(node: &Handle, id: String) -> Result<Welcome, Problem> {
+    // Anyone may call this, so what reaches the ledger is kept small.
+    if id.len() > 64 {
+        return Err(Problem::new(422, "bad_arguments", "that is not a join token"));
+    }
+    // First, since nothing may fail once the token is spent.
+    ledger::refresh(node).await?;
+    let sealed = ledger::redeem(node, &id).await?;
+    Ok(Welcome { sealed, charter: Charter::clone(&node.folder().charter()) })
+}
+
+fn body<T: DeserializeOwned>(request: &http::Request<Bytes>) -> Result<T, Problem> {
+    serde_json::from_slice(request.body()).map_err(|error| match error.is_data() {
+        true => Problem::new(422, "bad_arguments", error),
+        false => Problem::new(400, "not_json", error),
+    })
 }

@@ -18,6 +18,9 @@ use super::files;
 
 const FORMAT: u16 = 1;
 
+/// Always exists. It is the only tenant where tokens are off.
+pub const DEFAULT_TENANT: &str = "default";
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Charter {
     format: u16,
@@ -114,7 +117,7 @@ impl Charter {
             addresses,
             authorities: Vec::new(),
             token_keys: Vec::new(),
-            tenants: BTreeMap::from([("default".to_owned(), Quota::default())]),
+            tenants: BTreeMap::from([(DEFAULT_TENANT.to_owned(), Quota::default())]),
             amendments: Vec::new(),
             lost: BTreeSet::new(),
         }
@@ -224,6 +227,7 @@ impl Charter {
             }
             Amendment::RemoveTenant(name) => {
                 self.require_tenant(name)?;
+                ensure!(name != DEFAULT_TENANT, "admins' tokens name the {name} tenant");
                 self.tenants.remove(name);
                 self.token_keys.retain(|key| key.tenant.as_ref() != Some(name));
             }

@@ -11,7 +11,7 @@ mod settings;
 mod tls;
 
 pub use authority::{Authority, Identity, expiry_of};
-pub use charter::{Addresses, Amendment, Charter, Edition, Mode, Quota, TokenKey};
+pub use charter::{Addresses, Amendment, Charter, DEFAULT_TENANT, Edition, Mode, Quota, TokenKey};
 pub use folder::{CHARTER_FILE, FAULTS_FILE, NodeFolder};
 pub use settings::{Https, Settings};
 pub use tls::Tls;

@@ -13,10 +13,10 @@ use roost_sdk::edge::{self, ObjectCall, Objects};
 use tokio::time::timeout;
 
 use super::routes::Exchange;
-use super::token::DEFAULT_TENANT;
 use super::upload::MAX_BODY_BYTES;
 use super::{Problem, Response, access, call};
 use crate::Handle;
+use crate::config::DEFAULT_TENANT;
 
 const ANSWERS_WITHIN: Duration = Duration::from_secs(30);
 

@@ -10,9 +10,8 @@ use roost_sdk::runtime::Caller;
 use serde::Deserialize;
 
 use super::Problem;
-use crate::config::{Charter, TokenKey};
+use crate::config::{Charter, DEFAULT_TENANT, TokenKey};
 
-pub const DEFAULT_TENANT: &str = "default";
 const MAX_TOKEN_BYTES: usize = 8 << 10;
 const MAX_SUBJECT_BYTES: usize = 256;
 /// A signature costs more than the rest of a request, so this many bytes of tokens are remembered.

@@ -1,0 +1,99 @@
+//! A dev cluster's folder: founded on the first run, and resumed with its data on later ones.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use roost_core::cluster::{ClusterMap, Topology};
+use roost_node::config::{CHARTER_FILE, Charter, FAULTS_FILE, Mode, Settings, files};
+use serde::{Deserialize, Serialize};
+
+use super::Args;
+use super::ports::Ports;
+use crate::founding;
+
+/// Written last, so a folder that has it was founded whole.
+const SHAPE_FILE: &str = "dev.json";
+
+#[derive(Serialize, Deserialize)]
+struct Shape {
+    topology: Topology,
+    nodes_per_site: u16,
+}
+
+/// Leaves every node's folder ready to start on `ports`, and no `cluster.json`.
+pub fn prepare(
+    dir: &Path,
+    args: &Args,
+    topology: Option<Topology>,
+    ports: &mut Ports,
+) -> Result<Charter> {
+    let shape_file = dir.join(SHAPE_FILE);
+    if !shape_file.exists() {
+        let default = || Topology::parse(include_str!("world-10.json"));
+        let topology = topology.map_or_else(default, Ok)?;
+        let shape = Shape { topology, nodes_per_site: args.nodes_per_site.unwrap_or(1) };
+        let map = ClusterMap::found(&shape.topology, shape.nodes_per_site);
+        let addresses = ports.fresh(args.port, map.nodes.len())?;
+        let charter = founding::found(dir, Mode::Dev, map, addresses)?;
+        remove_if_present(&dir.join(founding::LISTING_FILE))?;
+        files::write(&shape_file, serde_json::to_vec(&shape)?)?;
+        return Ok(charter);
+    }
+    remove_if_present(&dir.join(founding::LISTING_FILE))?;
+    let shape: Shape = serde_json::from_str(&files::read_text(&shape_file)?)?;
+    let (dir_name, founded) = (dir.display(), shape.nodes_per_site);
+    ensure!(
+        topology.is_none_or(|topology| topology == shape.topology),
+        "{dir_name} holds a cluster with another topology; name another --dir, or delete it"
+    );
+    ensure!(
+        args.nodes_per_site.is_none_or(|asked| asked == founded),
+        "{dir_name} holds a cluster with --nodes-per-site {founded}; name another --dir, or delete it"
+    );
+    resume(dir, args.port, ports)
+}
+
+fn resume(dir: &Path, first_port: Option<u16>, ports: &mut Ports) -> Result<Charter> {
+    let mut charter = merged_charter(dir)?;
+    charter.addresses = ports.again(first_port, &charter.addresses)?;
+    founding::in_parallel(&charter, |node| {
+        let folder = dir.join(&charter.map.node(node).name);
+        let _no_node_runs = files::lock_folder(&folder)?;
+        remove_if_present(&folder.join(FAULTS_FILE))?;
+        let old = Settings::load(&folder)?;
+        let (listen, peer_listen) = founding::listeners(charter.addresses_of(node))?;
+        let new = Settings { listen, peer_listen, ..old.clone() };
+        if new == old { Ok(()) } else { new.save(&folder) }
+    })?;
+    founding::share_charter(dir, &charter)?;
+    Ok(charter)
+}
+
+/// All that any node in `dir` had heard when it stopped.
+fn merged_charter(dir: &Path) -> Result<Charter> {
+    let mut merged: Option<(Charter, Vec<u8>)> = None;
+    for entry in fs::read_dir(dir)? {
+        let path = entry?.path().join(CHARTER_FILE);
+        // Most are the same, and comparing is far cheaper than parsing.
+        let Ok(bytes) = fs::read(&path) else { continue };
+        match &mut merged {
+            Some((_, last)) if *last == bytes => {}
+            Some((charter, last)) => {
+                let news = Charter::load(&path)?.news_since(charter.edition());
+                news.iter().try_for_each(|news| charter.learn(news))?;
+                *last = bytes;
+            }
+            None => merged = Some((Charter::load(&path)?, bytes)),
+        }
+    }
+    Ok(merged.with_context(|| format!("{} has no node folders", dir.display()))?.0)
+}
+
+fn remove_if_present(path: &Path) -> Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        removed => removed.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}

@@ -1,0 +1,192 @@
+//! `roost dev`: a whole cluster on this machine, one process for each node.
+//!
+//! It restarts nothing, so that whatever is killed stays dead until its `command` is run, and it
+//! leaves no process behind.
+
+mod folder;
+mod ports;
+mod processes;
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use roost_client::Target;
+use roost_core::cluster::Topology;
+use roost_node::config::{Charter, files};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use self::ports::Ports;
+use self::processes::{Ended, Processes};
+use crate::founding;
+use crate::remote::Remote;
+
+pub const DEFAULT_DIR: &str = ".roost";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The sites and their round trips [default: ten sites around New York and London]
+    #[arg(long, value_name = "FILE")]
+    topology: Option<PathBuf>,
+    /// [default: 1]
+    #[arg(long, value_name = "N", value_parser = crate::nodes_per_site())]
+    nodes_per_site: Option<u16>,
+    /// Where the cluster keeps its data. The same folder resumes
+    #[arg(long, default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+    /// The first node's port, or 0 for free ports [default: 7100, or those of the last run]
+    #[arg(long, value_name = "FIRST")]
+    port: Option<u16>,
+}
+
+impl Args {
+    /// The default cluster, on free ports.
+    pub fn scratch(dir: &Path) -> Self {
+        Self { topology: None, nodes_per_site: None, dir: dir.to_owned(), port: Some(0) }
+    }
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let mut stop = StopSignals::listen()?;
+    let mut cluster = LocalCluster::start(&args)?;
+    tokio::select! {
+        () = stop.arrive() => Ok(()),
+        ended = async {
+            cluster.publish_once_serving().await?;
+            cluster.greet();
+            loop {
+                let Ended { log, status } = cluster.next_end().await;
+                say(format!("A node has ended ({status}). Its log: {}", log.display()));
+            }
+        } => ended,
+    }
+}
+
+/// Prints a line, if anyone still reads: a closed pipe must not end the cluster.
+fn say(line: String) {
+    let _ = writeln!(std::io::stdout(), "{line}");
+}
+
+/// While this lives, these signals do not end the process, so it can clean up.
+pub struct StopSignals([Signal; 2]);
+
+impl StopSignals {
+    pub fn listen() -> Result<Self> {
+        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
+    }
+
+    pub async fn arrive(&mut self) {
+        let [interrupt, terminate] = &mut self.0;
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    }
+}
+
+/// Dropping it stops the nodes, and only then lets go of their ports and folder.
+pub struct LocalCluster {
+    processes: Processes,
+    child_ended: Signal,
+    ended: Vec<Ended>,
+    dir: PathBuf,
+    charter: Charter,
+    nodes: Vec<roost_client::Node>,
+    began: Instant,
+    _ports: Ports,
+    _lock: File,
+}
+
+impl LocalCluster {
+    pub fn start(args: &Args) -> Result<Self> {
+        let began = Instant::now();
+        let topology =
+            args.topology.as_ref().map(|path| founding::read_topology(path, Topology::parse));
+        let topology = topology.transpose()?;
+        let created = fs::create_dir_all(&args.dir).and_then(|()| args.dir.canonicalize());
+        let dir = created.with_context(|| format!("cannot create {}", args.dir.display()))?;
+        let lock = files::lock_folder(&dir)?;
+        let mut ports = Ports::default();
+        let charter = folder::prepare(&dir, args, topology, &mut ports)?;
+
+        let child_ended = signal(SignalKind::child())?;
+        let (mut processes, mut nodes) = (Processes::default(), founding::listing(&charter));
+        for node in &mut nodes {
+            node.process = Some(processes.start(&dir.join(&node.name))?);
+        }
+        let ended = Vec::new();
+        Ok(Self {
+            processes,
+            child_ended,
+            ended,
+            dir,
+            charter,
+            nodes,
+            began,
+            _ports: ports,
+            _lock: lock,
+        })
+    }
+
+    /// Waits until every shard serves, and writes `cluster.json`.
+    pub async fn publish_once_serving(&mut self) -> Result<()> {
+        let remote = Remote::new(Target::default(), self.charter.clone());
+        tokio::select! {
+            () = until_serving(&remote) => founding::write_listing(&self.dir, &self.nodes),
+            Ended { log, status } = self.next_end() => {
+                let text = String::from_utf8_lossy(&fs::read(&log)?).into_owned();
+                let last_lines: Vec<_> = text.lines().rev().take(8).collect();
+                let tail: Vec<_> = last_lines.into_iter().rev().collect();
+                bail!("a node ended as it started ({status}). {}:\n{}", log.display(), tail.join("\n"))
+            }
+        }
+    }
+
+    pub async fn next_end(&mut self) -> Ended {
+        loop {
+            if let Some(ended) = self.ended.pop() {
+                return ended;
+            }
+            self.child_ended.recv().await;
+            self.ended = self.processes.reap();
+        }
+    }
+
+    fn greet(&self) {
+        const SHOWN: usize = 12;
+
+        let (nodes, seconds) = (self.nodes.len(), self.began.elapsed().as_secs_f64());
+        say(format!("{nodes} nodes are serving, after {seconds:.1} s.\n"));
+        for node in self.nodes.iter().take(SHOWN) {
+            say(format!("  {:<12} {}", node.name, node.url));
+        }
+        say(format!(
+            "\nEvery node is listed in {}.",
+            self.dir.join(founding::LISTING_FILE).display()
+        ));
+        say(format!("The console is at {}/console. Ctrl-C stops the cluster.", self.nodes[0].url));
+    }
+}
+
+async fn until_serving(remote: &Remote) {
+    const POLL: Duration = Duration::from_millis(100);
+    const REMINDER: Duration = Duration::from_secs(15);
+
+    let mut waiting: Vec<_> = remote.charter.nodes().collect();
+    let mut reminded = Instant::now();
+    while !waiting.is_empty() {
+        tokio::time::sleep(POLL).await;
+        let reports = remote.reports_of(waiting).await.into_iter();
+        let unready = reports.filter(|(_, report)| !report.as_ref().is_ok_and(|it| it.is_ready()));
+        waiting = unready.map(|(node, _)| node).collect();
+        if reminded.elapsed() > REMINDER
+            && let Some(&node) = waiting.first()
+        {
+            let (count, url) = (waiting.len(), &remote.charter.addresses_of(node).url);
+            say(format!("Still waiting for {count} nodes. For why: roost status --url {url}"));
+            reminded = Instant::now();
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Writes the folders of a new cluster. This is the only source of disks that may found a shard,
+//! and it never writes over a folder that exists.
+
+pub mod init;
+mod machines;
+
+use std::fs;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+pub use machines::{Host, assign_ports};
+use roost_core::cluster::{ClusterMap, Topology, TopologyError};
+use roost_core::ids::NodeId;
+use roost_node::config::{Addresses, Authority, CHARTER_FILE, Charter, Identity, Mode};
+use roost_node::config::{NodeFolder, Settings, files};
+
+use crate::operator::{Operator, TokenSigner, hex, random_bytes};
+
+/// Lists the nodes, for `--dir`.
+pub const LISTING_FILE: &str = "cluster.json";
+
+/// Founding mostly waits for syncs, so it pays to overlap more of them than there are cores.
+const WRITERS: usize = 32;
+
+pub fn read_topology(
+    path: &Path,
+    parse: fn(&str) -> Result<Topology, TopologyError>,
+) -> Result<Topology> {
+    parse(&files::read_text(path)?).with_context(|| format!("in {}", path.display()))
+}
+
+/// Writes the operator's keys and every node's folder into `dir`.
+pub fn found(
+    dir: &Path,
+    mode: Mode,
+    map: ClusterMap,
+    addresses: Vec<Addresses>,
+) -> Result<Charter> {
+    let operator = Operator::of(dir);
+    ensure!(!operator.exists(), "{} already holds a cluster; name an empty folder", dir.display());
+    fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
+
+    let mut charter = Charter::found(hex(&random_bytes::<8>()?), mode, map, addresses);
+    let (authority, signer) = (Authority::generate(&charter.id)?, TokenSigner::generate()?);
+    charter.authorities.push(authority.0.certificate.clone());
+    charter.token_keys.push(signer.public_key());
+    operator.create(&authority, &signer)?;
+
+    in_parallel(&charter, |node| {
+        let folder = dir.join(&charter.map.node(node).name);
+        write_node(&folder, &charter, node, &authority.issue(&charter, node)?)
+    })?;
+    share_charter(dir, &charter)?;
+    Ok(charter)
+}
+
+/// Writes all of a new node's folder but its charter.
+pub fn write_node(
+    folder: &Path,
+    charter: &Charter,
+    node: NodeId,
+    identity: &Identity,
+) -> Result<()> {
+    fs::create_dir(folder).with_context(|| format!("cannot create {}", folder.display()))?;
+    let (listen, peer_listen) = listeners(charter.addresses_of(node))?;
+    let settings = Settings::new(&charter.map.node(node).name, listen, peer_listen);
+    settings.save(folder)?;
+    identity.save(folder, NodeFolder::IDENTITY)?;
+    let data_dir = settings.resolve(folder).data_dir;
+    roost_node::disk::found(&data_dir, roost_core::shard::founding_preamble())
+        .with_context(|| format!("cannot write {}", data_dir.display()))
+}
+
+/// Gives each node in `dir` the charter. A large one is half a megabyte, so they start with links
+/// to one file; a node replaces its own and never writes into it.
+pub fn share_charter(dir: &Path, charter: &Charter) -> Result<()> {
+    let shared = dir.join(CHARTER_FILE);
+    charter.save(&shared)?;
+    in_parallel(charter, |node| {
+        let folder = dir.join(&charter.map.node(node).name);
+        let draft =
+            tempfile::Builder::new().make_in(&folder, |path| fs::hard_link(&shared, path))?;
+        draft.persist(folder.join(CHARTER_FILE))?;
+        Ok(fs::File::open(folder)?.sync_all()?)
+    })?;
+    Ok(fs::remove_file(shared)?)
+}
+
+/// Works on each node that is not gone.
+pub fn in_parallel(charter: &Charter, work: impl Fn(NodeId) -> Result<()> + Sync) -> Result<()> {
+    let nodes: Vec<_> = charter.nodes().collect();
+    std::thread::scope(|scope| {
+        let shares = nodes.chunks(nodes.len().div_ceil(WRITERS));
+        let writers: Vec<_> =
+            shares.map(|share| scope.spawn(|| share.iter().copied().try_for_each(&work))).collect();
+        writers.into_iter().try_for_each(|writer| writer.join().expect("writers do not panic"))
+    })
+}
+
+/// Where a node with these addresses listens, for clients and for peers: on every interface, unless
+/// it is known by a loopback address.
+pub fn listeners(addresses: &Addresses) -> Result<(SocketAddr, SocketAddr)> {
+    let listener = |address: &str| -> Result<SocketAddr> {
+        let Host { name, port } = address.parse()?;
+        let interface = match name.trim_matches(['[', ']']).parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        Ok(SocketAddr::new(interface, port.context("a node's address has a port")?))
+    };
+    let (_, client) = addresses.url.split_once("://").context("a node's URL has a scheme")?;
+    Ok((listener(client)?, listener(&addresses.peer)?))
+}
+
+/// The nodes that are not gone, as `cluster.json` lists them.
+pub fn listing(charter: &Charter) -> Vec<roost_client::Node> {
+    let entry = |node| {
+        let info = charter.map.node(node);
+        roost_client::Node {
+            name: info.name.clone(),
+            site: charter.map.site(info.site).name.clone(),
+            url: charter.addresses_of(node).url.clone(),
+            process: None,
+        }
+    };
+    charter.nodes().map(entry).collect()
+}
+
+pub fn write_listing(dir: &Path, nodes: &[roost_client::Node]) -> Result<()> {
+    let listing = serde_json::to_string_pretty(&serde_json::json!({ "nodes": nodes }))?;
+    files::write(&dir.join(LISTING_FILE), listing + "\n")
+}

@@ -1,0 +1,113 @@
+//! The `roost` command. A tenant's binary is the same command with the tenant's classes:
+//!
+//! ```no_run
+//! fn main() -> std::process::ExitCode {
+//!     roost_cli::main(roost_sdk::App::new())
+//! }
+//! ```
+
+mod dev;
+mod fault;
+mod founding;
+mod membership;
+mod node;
+mod operator;
+mod placement;
+mod remote;
+mod security;
+mod status;
+mod table;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+use roost_sdk::App;
+
+/// Live, single-writer objects that sit near their users and are durable in three sites.
+#[derive(Parser)]
+#[command(name = "roost", version)]
+enum Command {
+    /// Run a cluster on this machine: real processes and disks, emulated distances
+    Dev(dev::Args),
+    /// Found a real cluster: write a folder for each node, and the operator's keys
+    Init(founding::init::Args),
+    /// Run one node
+    Node(node::Args),
+    /// Show what serves, what waits for what, and what to do
+    Status(status::Args),
+    /// Cut or slow the links of a dev cluster or a test bed
+    Fault(fault::Args),
+    /// Move, pin or confine an object
+    Move(placement::Args),
+    /// Hand over all that a node leads, so that it can be stopped
+    Drain(membership::drain::Args),
+    /// Add a node, in an old or a new site, and print its join token
+    Add(membership::add::Args),
+    /// Turn a join token into a node's folder
+    Join(membership::join::Args),
+    /// Move everything off nodes or sites, then shut them out
+    Remove(membership::remove::RemoveArgs),
+    /// Fence nodes that will never return, so that their shards can recover without them
+    DeclareLost(membership::remove::DeclareLostArgs),
+    /// Print a token for an admin, a server or a user
+    Token(security::token::Args),
+    /// List, rotate, add or remove the keys that sign tokens
+    Key(security::keys::Args),
+    /// List, add or remove tenants, and set their quotas
+    Tenant(security::tenants::Args),
+    /// Renew the nodes' certificates, or replace their authority
+    Certs(security::certificates::Args),
+}
+
+/// Runs the command line of this process, with `app` as what its nodes serve.
+pub fn main(app: App) -> ExitCode {
+    run(Command::parse(), app).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run(command: Command, app: App) -> Result<ExitCode> {
+    raise_file_limit();
+    match command {
+        Command::Dev(args) => block_on(dev::run(args)),
+        Command::Init(args) => founding::init::run(args),
+        Command::Node(args) => node::run(args, app),
+        Command::Status(args) => block_on(status::run(args)),
+        Command::Fault(args) => block_on(fault::run(args)),
+        Command::Move(args) => block_on(placement::run(args)),
+        Command::Drain(args) => block_on(membership::drain::run(args)),
+        Command::Add(args) => block_on(membership::add::run(args)),
+        Command::Join(args) => block_on(membership::join::run(args)),
+        Command::Remove(args) => block_on(membership::remove::remove(args)),
+        Command::DeclareLost(args) => block_on(membership::remove::declare_lost(args)),
+        Command::Token(args) => security::token::run(args),
+        Command::Key(args) => block_on(security::keys::run(args)),
+        Command::Tenant(args) => block_on(security::tenants::run(args)),
+        Command::Certs(args) => block_on(security::certificates::run(args)),
+    }?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let result = runtime.block_on(command);
+    // An interrupted command does not wait for its blocking work.
+    runtime.shutdown_background();
+    result
+}
+
+/// The usual soft limit of 1024 is too few sockets for a node, or for a command that calls many.
+fn raise_file_limit() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    // If this fails the old limit stays, and whatever runs into it says so.
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+fn nodes_per_site() -> impl clap::builder::TypedValueParser<Value = u16> {
+    // A site has 240 slots to a group, so a node past the sixtieth would get none for its shards.
+    clap::value_parser!(u16).range(1..=60)
+}

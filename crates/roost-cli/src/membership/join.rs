@@ -1,0 +1,129 @@
+//! `roost join`: turns a join token into a node's folder.
+//!
+//! The node's identity waits in the cluster, sealed under the token's secret. So the cluster cannot
+//! read it, and a token that is spent or expired is worth nothing.
+
+use std::fmt;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+
+use anyhow::{Context, Error, Result, ensure};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
+use ring::digest::{SHA256, digest};
+use roost_client::{Client, Method};
+use roost_core::codec;
+use roost_core::ids::NodeId;
+use roost_node::admin::{Invitation, Welcome};
+use roost_node::config::{CHARTER_FILE, Charter, Identity};
+use serde::{Deserialize, Serialize};
+
+use crate::founding;
+use crate::operator::{hex, random_bytes};
+
+const PREFIX: &str = "roost1_";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's folder, which must not exist yet
+    #[arg(long)]
+    dir: PathBuf,
+    /// From `roost add`
+    #[arg(env = "ROOST_JOIN_TOKEN", hide_env_values = true)]
+    token: String,
+    /// A PEM file of the authority behind the nodes' HTTPS certificates, if not the cluster's own
+    #[arg(long, env = "ROOST_AUTHORITY")]
+    authority: Option<PathBuf>,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let token: JoinToken = args.token.parse()?;
+    // Whatever can fail here must do so before the token is spent.
+    let created = std::fs::create_dir(&args.dir).and_then(|()| std::fs::remove_dir(&args.dir));
+    created.with_context(|| format!("cannot create {}", args.dir.display()))?;
+    let mut authorities = tempfile::NamedTempFile::new()?;
+    authorities.write_all(token.authorities.as_bytes())?;
+
+    let trusted = args.authority.as_deref().unwrap_or(authorities.path());
+    let client = Client::builder(&token.urls).authority_file(trusted).build()?;
+    let Welcome { sealed, charter } =
+        client.request(Method::POST, "/v1/admin/join", &token.id()).await?;
+    let (node, identity) = token.unseal(&sealed)?;
+    ensure!((node.0 as usize) < charter.map.nodes.len(), "the cluster does not know the node");
+    write_folder(&args.dir, &charter, node, &identity)?;
+    let name = &charter.map.node(node).name;
+    println!("This is {name}. Start it with: roost node --dir {}", args.dir.display());
+    Ok(())
+}
+
+pub fn write_folder(
+    folder: &Path,
+    charter: &Charter,
+    node: NodeId,
+    identity: &Identity,
+) -> Result<()> {
+    founding::write_node(folder, charter, node, identity)?;
+    charter.save(&folder.join(CHARTER_FILE))
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct JoinToken {
+    urls: Vec<String>,
+    /// PEM, so that the joining machine knows the cluster from an impostor.
+    authorities: String,
+    secret: [u8; 32],
+}
+
+impl JoinToken {
+    pub fn seal(charter: &Charter, node: NodeId, identity: Identity) -> Result<(Self, Invitation)> {
+        let neighbours = charter.map.candidates(node).skip(1).filter(|&it| charter.admits(it));
+        let token = Self {
+            urls: neighbours.take(3).map(|it| charter.addresses_of(it).url.clone()).collect(),
+            authorities: charter.authorities.concat(),
+            secret: random_bytes()?,
+        };
+        let (key, nonce) = token.cipher();
+        let mut sealed = codec::encode(&(node, identity)).to_vec();
+        key.seal_in_place_append_tag(nonce, Aad::empty(), &mut sealed)
+            .expect("an identity is small");
+        let invitation = Invitation { id: token.id(), sealed: URL_SAFE_NO_PAD.encode(sealed) };
+        Ok((token, invitation))
+    }
+
+    fn unseal(&self, sealed: &str) -> Result<(NodeId, Identity)> {
+        let (key, nonce) = self.cipher();
+        let mut sealed = URL_SAFE_NO_PAD.decode(sealed)?;
+        let opened = key.open_in_place(nonce, Aad::empty(), &mut sealed).ok();
+        Ok(codec::decode(opened.context("the invitation is not for this token")?)?)
+    }
+
+    fn id(&self) -> String {
+        hex(digest(&SHA256, &self.secret).as_ref())
+    }
+
+    /// The secret seals one message only, so a fixed nonce is safe.
+    fn cipher(&self) -> (LessSafeKey, Nonce) {
+        let key = UnboundKey::new(&CHACHA20_POLY1305, &self.secret).expect("a 32-byte key");
+        (LessSafeKey::new(key), Nonce::assume_unique_for_key([0; 12]))
+    }
+}
+
+impl fmt::Display for JoinToken {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{PREFIX}{}", URL_SAFE_NO_PAD.encode(codec::encode(self)))
+    }
+}
+
+impl FromStr for JoinToken {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        // Terminals and chat tools wrap long lines.
+        let text: String = text.split_whitespace().collect();
+        let bytes = text.strip_prefix(PREFIX).and_then(|text| URL_SAFE_NO_PAD.decode(text).ok());
+        let token = bytes.and_then(|bytes| codec::decode(&bytes).ok());
+        token.context("that is not a whole join token; copy all of what `roost add` printed")
+    }
+}

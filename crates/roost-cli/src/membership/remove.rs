@@ -1,0 +1,114 @@
+//! Nodes leaving for good: in order with `roost remove`, or by force with `roost declare-lost`.
+//! Either way they end up fenced, and no peer accepts their certificates again.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail, ensure};
+use roost_client::Target;
+use roost_core::cluster::{MapChange, NodeState};
+use roost_core::ids::NodeId;
+use roost_node::config::Amendment;
+
+use crate::remote::Remote;
+use crate::status::Survey;
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("what").required(true).multiple(true))]
+pub struct RemoveArgs {
+    #[command(flatten)]
+    target: Target,
+    #[arg(value_name = "NODE", group = "what")]
+    nodes: Vec<String>,
+    /// Every node of a site. Ids that end in its name keep working
+    #[arg(long, group = "what")]
+    site: Vec<String>,
+}
+
+#[derive(clap::Args)]
+pub struct DeclareLostArgs {
+    #[command(flatten)]
+    target: Target,
+    #[arg(value_name = "NODE", required = true)]
+    nodes: Vec<String>,
+    /// Go on even if some shard could then never recover
+    #[arg(long)]
+    force: bool,
+}
+
+/// Can be interrupted and run again: the shards do the work, and this only watches.
+pub async fn remove(args: RemoveArgs) -> Result<()> {
+    let mut remote = Remote::connect_to_amend(args.target).await?;
+    let mut nodes = named(&remote, &args.nodes)?;
+    let map = remote.charter.map.clone();
+    for site in &args.site {
+        let site = remote.site_named(site)?;
+        nodes.extend(map.node_ids().filter(|&node| map.node(node).site == site));
+    }
+    if nodes
+        .iter()
+        .any(|&node| map.is_in_service(node) || map.node(node).state == NodeState::Active)
+    {
+        remote.amend(Amendment::Map(MapChange::Retire(nodes.clone()))).await?;
+    }
+    until_replaced(&remote, &nodes).await;
+    fence(&mut remote, &nodes).await?;
+    println!(
+        "Removed {}. They hold nothing now: stop them and delete their folders.",
+        remote.names(&nodes)
+    );
+    Ok(())
+}
+
+async fn until_replaced(remote: &Remote, nodes: &[NodeId]) {
+    let mut reported = 0;
+    loop {
+        let shards = Survey::take(remote).await.shards.into_values();
+        // Only a shard that serves is sure of its members.
+        let is_leaving = |member: &NodeId| nodes.contains(member);
+        let left = shards.filter(|it| !it.serving || it.members.iter().any(is_leaving)).count();
+        if left == 0 {
+            return;
+        }
+        if left != reported {
+            eprintln!("{left} shards have yet to replace them. If that stays, see `roost status`.");
+            reported = left;
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+}
+
+/// Needs no shard to serve, since that is when it is needed.
+pub async fn declare_lost(args: DeclareLostArgs) -> Result<()> {
+    /// A write is on three of five disks, so two can be lost.
+    const MOST_LOST: usize = 2;
+
+    let mut remote = Remote::connect(args.target).await?;
+    let nodes = named(&remote, &args.nodes)?;
+    if !args.force {
+        for (shard, view) in Survey::take(&remote).await.shards {
+            let is_lost = |node: &&NodeId| nodes.contains(node) || !remote.charter.admits(**node);
+            let lost: Vec<_> = view.members.iter().filter(is_lost).collect();
+            if lost.len() > MOST_LOST {
+                bail!(
+                    "shard {shard} would have lost {}, more than two of its members, and could never \
+                     recover. Bring one back if you can; --force fences them all the same",
+                    remote.names(lost)
+                );
+            }
+        }
+    }
+    fence(&mut remote, &nodes).await?;
+    println!("Fenced {} for good. Their shards recover without them.", remote.names(&nodes));
+    Ok(())
+}
+
+async fn fence(remote: &mut Remote, nodes: &[NodeId]) -> Result<()> {
+    nodes.iter().try_for_each(|&node| remote.charter.declare_lost(node))?;
+    let absent = remote.tell_all("/v1/admin/lost", &nodes).await;
+    ensure!(absent.len() < remote.charter.nodes().count(), "no remaining node could be told");
+    super::update_listing(remote).await
+}
+
+fn named(remote: &Remote, names: &[String]) -> Result<Vec<NodeId>> {
+    names.iter().map(|name| remote.node_named(name)).collect()
+}

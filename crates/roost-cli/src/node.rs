@@ -1,0 +1,48 @@
+//! `roost node`: runs one node until it is told to stop.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use roost_node::config::NodeFolder;
+use roost_sdk::App;
+use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
+use tracing_subscriber::filter::LevelFilter;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's folder, as `roost init`, `roost join` or `roost dev` wrote it
+    #[arg(long)]
+    dir: PathBuf,
+    /// The least important lines to log: error, warn, info or debug
+    #[arg(long, env = "ROOST_LOG", default_value = "info")]
+    log_level: LevelFilter,
+    /// How to write the log to standard error
+    #[arg(long, env = "ROOST_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
+    /// Die with this parent process, however it ends
+    #[arg(long, hide = true)]
+    parent: Option<i32>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    /// A message and key=value fields on each line
+    Text,
+    /// One JSON object on each line
+    Json,
+}
+
+pub fn run(args: Args, app: App) -> Result<()> {
+    if let Some(parent) = args.parent {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        ensure!(getppid() == Pid::from_raw(parent), "the parent process has already ended");
+    }
+    // A log that nobody reads any more must not stop the node.
+    let log = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
+    let log = log.with_max_level(args.log_level);
+    match args.log_format {
+        LogFormat::Text => log.init(),
+        LogFormat::Json => log.json().flatten_event(true).init(),
+    }
+    roost_node::run(NodeFolder::open(&args.dir)?, app)
+}

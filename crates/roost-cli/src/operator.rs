@@ -1,0 +1,119 @@
+//! The operator's keys, in `DIR/operator`. They sign certificates and tokens, and no node has them.
+
+use std::fs::DirBuilder;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use rcgen::{KeyPair, SigningKey};
+use ring::rand::{SecureRandom, SystemRandom};
+use roost_node::config::{Authority, Identity, TokenKey, files};
+use serde::Serialize;
+use serde_json::json;
+
+/// Every authority that the cluster trusts now: what its HTTPS clients should trust.
+const TRUSTED_FILE: &str = "trusted.pem";
+const TOKEN_KEY_FILE: &str = "token.key";
+const AUTHORITY: &str = "authority";
+
+pub struct Operator {
+    folder: PathBuf,
+}
+
+impl Operator {
+    pub fn of(cluster_dir: &Path) -> Self {
+        Self { folder: cluster_dir.join("operator") }
+    }
+
+    pub fn exists(&self) -> bool {
+        self.folder.exists()
+    }
+
+    /// Fails if the folder is there already, so that no cluster's keys are ever overwritten.
+    pub fn create(&self, authority: &Authority, signer: &TokenSigner) -> Result<()> {
+        let created = DirBuilder::new().mode(0o700).create(&self.folder);
+        created.with_context(|| format!("cannot create {}", self.folder.display()))?;
+        self.set_authority(authority)?;
+        self.set_trusted(std::slice::from_ref(&authority.0.certificate))?;
+        self.set_token_signer(signer)
+    }
+
+    pub fn set_authority(&self, authority: &Authority) -> Result<()> {
+        authority.0.save(&self.folder, AUTHORITY)
+    }
+
+    pub fn authority(&self) -> Result<Authority> {
+        Identity::load(&self.folder, AUTHORITY).map(Authority)
+    }
+
+    pub fn trusted_file(&self) -> PathBuf {
+        self.folder.join(TRUSTED_FILE)
+    }
+
+    pub fn set_trusted(&self, authorities: &[String]) -> Result<()> {
+        files::write(&self.trusted_file(), authorities.concat())
+    }
+
+    pub fn token_signer(&self) -> Result<TokenSigner> {
+        let path = self.folder.join(TOKEN_KEY_FILE);
+        let key = KeyPair::from_pem(&files::read_secret(&path)?).ok();
+        key.map(TokenSigner).with_context(|| format!("{} is not a private key", path.display()))
+    }
+
+    pub fn set_token_signer(&self, signer: &TokenSigner) -> Result<()> {
+        files::write_secret(&self.folder.join(TOKEN_KEY_FILE), signer.0.serialize_pem())
+    }
+}
+
+#[derive(Clone, Copy, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// May make any call, admin calls too
+    Admin,
+    /// May call any method of its tenant's objects
+    Server,
+    /// May call only the methods that are open to users, as its subject
+    User,
+}
+
+/// The private half of one of the cluster's own token keys.
+pub struct TokenSigner(KeyPair);
+
+impl TokenSigner {
+    pub fn generate() -> Result<Self> {
+        Ok(Self(KeyPair::generate_for(&rcgen::PKCS_ED25519)?))
+    }
+
+    pub fn public_key(&self) -> TokenKey {
+        let public = self.0.public_key_raw();
+        TokenKey {
+            id: hex(&public[..6]),
+            tenant: None,
+            jwk: json!({"kty": "OKP", "crv": "Ed25519", "x": URL_SAFE_NO_PAD.encode(public)}),
+        }
+    }
+
+    /// A JWT.
+    pub fn mint(&self, role: Role, tenant: &str, subject: &str, life: Duration) -> Result<String> {
+        let expiry = SystemTime::UNIX_EPOCH.elapsed()?.saturating_add(life).as_secs();
+        let header = json!({"alg": "EdDSA", "typ": "JWT", "kid": self.public_key().id});
+        let claims = json!({"sub": subject, "tenant": tenant, "role": role, "exp": expiry});
+        let signed =
+            [header, claims].map(|part| URL_SAFE_NO_PAD.encode(part.to_string())).join(".");
+        let signature = URL_SAFE_NO_PAD.encode(self.0.sign(signed.as_bytes())?);
+        Ok(format!("{signed}.{signature}"))
+    }
+}
+
+pub fn random_bytes<const N: usize>() -> Result<[u8; N]> {
+    let mut bytes = [0; N];
+    SystemRandom::new().fill(&mut bytes).ok().context("the system gave no random numbers")?;
+    Ok(bytes)
+}
+
+pub fn hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}

@@ -1,0 +1,83 @@
+//! `roost certs`: replaces certificates and their authority while the cluster serves.
+//!
+//! Every node trusts a new authority before any shows its certificates, and the old one is dropped
+//! only when none does. A step that stops halfway leaves the cluster whole, and can be run again.
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use roost_client::{Method, Target};
+use roost_core::ids::NodeId;
+use roost_node::config::{Amendment, Authority};
+
+use crate::remote::Remote;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make a new authority, and trust it beside the old. Nodes keep their certificates
+    NewAuthority,
+    /// Give every node a fresh certificate from the newest authority, and stop trusting any other
+    Renew,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let remote = Remote::connect_to_amend(args.target).await?;
+    match args.action {
+        Action::NewAuthority => new_authority(remote).await,
+        Action::Renew => renew(remote).await,
+    }
+}
+
+async fn new_authority(mut remote: Remote) -> Result<()> {
+    let (operator, authority) = (remote.operator()?, Authority::generate(&remote.charter.id)?);
+    let mut authorities = remote.charter.authorities.clone();
+    authorities.push(authority.0.certificate.clone());
+    operator.set_trusted(&authorities)?;
+    remote.amend(Amendment::SetAuthorities(authorities)).await?;
+    operator.set_authority(&authority)?;
+    println!("The cluster trusts a new authority beside the old.");
+    println!(
+        "Give {} to its clients, then run `roost certs renew`.",
+        operator.trusted_file().display()
+    );
+    Ok(())
+}
+
+async fn renew(mut remote: Remote) -> Result<()> {
+    const AT_ONCE: usize = 32;
+
+    let operator = remote.operator()?;
+    let authority = operator.authority()?;
+    // A node that had not heard of the authority would refuse the very peers that could tell it.
+    let absent = remote.tell_all("/v1/admin/refresh", &()).await;
+    ensure!(absent.is_empty(), "start or remove these nodes first: {}", remote.names(&absent));
+
+    let renewals =
+        stream::iter(remote.charter.nodes()).map(|node| renew_one(&remote, &authority, node));
+    let renewed: Vec<()> = renewals.buffer_unordered(AT_ONCE).try_collect().await?;
+    let only = vec![authority.0.certificate];
+    if remote.charter.authorities != only {
+        remote.amend(Amendment::SetAuthorities(only.clone())).await?;
+    }
+    operator.set_trusted(&only)?;
+    println!("All {} nodes have fresh certificates, under one authority.", renewed.len());
+    Ok(())
+}
+
+async fn renew_one(remote: &Remote, authority: &Authority, node: NodeId) -> Result<()> {
+    const PATH: &str = "/v1/admin/certificate";
+
+    let renewal = async {
+        let present: String = remote.call(node, Method::GET, PATH, &()).await?;
+        let fresh = authority.renew(&remote.charter, node, &present)?;
+        anyhow::Ok(remote.call(node, Method::PUT, PATH, &fresh).await?)
+    };
+    renewal.await.with_context(|| format!("cannot renew {}", remote.name(node)))
+}

@@ -1,0 +1,79 @@
+//! `roost key`: the public keys that tokens may be signed with. Old and new overlap for as long as
+//! the operator likes, so a rotation refuses nobody.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use roost_client::Target;
+use roost_node::config::{Amendment, TokenKey, files};
+use serde_json::Value;
+
+use crate::operator::TokenSigner;
+use crate::remote::Remote;
+use crate::table::Table;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// List the keys
+    List,
+    /// Sign with a new key from now on. The old one's tokens work until it is removed
+    Rotate,
+    /// Trust a tenant's own key, for that tenant only
+    Add {
+        tenant: String,
+        /// A public key as a JWK, with a "kid"
+        file: PathBuf,
+    },
+    /// Refuse every token that the key has signed
+    Remove { id: String },
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let mut remote = Remote::connect_to_amend(args.target).await?;
+    match args.action {
+        Action::List => {}
+        Action::Rotate => {
+            let (operator, signer) = (remote.operator()?, TokenSigner::generate()?);
+            remote.amend(Amendment::AddTokenKey(signer.public_key())).await?;
+            operator.set_token_signer(&signer)?;
+        }
+        Action::Add { tenant, file } => {
+            let key = read_key(tenant, &file).with_context(|| format!("in {}", file.display()))?;
+            remote.amend(Amendment::AddTokenKey(key)).await?;
+        }
+        Action::Remove { id } => {
+            ensure!(
+                own_key(&remote) != Some(id.clone()),
+                "{id} is the key in use; rotate it first"
+            );
+            remote.amend(Amendment::RemoveTokenKey(id)).await?;
+        }
+    }
+    let own = own_key(&remote);
+    let mut table = Table::new(["KEY", "SIGNS FOR", ""]);
+    for TokenKey { id, tenant, .. } in &remote.charter.token_keys {
+        let note = if own.as_ref() == Some(id) { "in use" } else { "" };
+        table.row([id, &tenant.as_deref().unwrap_or("any tenant, and admins"), &note]);
+    }
+    table.print()
+}
+
+fn own_key(remote: &Remote) -> Option<String> {
+    Some(remote.operator().ok()?.token_signer().ok()?.public_key().id)
+}
+
+fn read_key(tenant: String, file: &Path) -> Result<TokenKey> {
+    let jwk: Value = serde_json::from_str(&files::read_text(file)?)?;
+    let id = jwk["kid"].as_str().context("the key has no \"kid\"")?.to_owned();
+    // Every node keeps the charter in the clear.
+    ensure!(jwk["d"].is_null() && jwk["k"].is_null(), "the key is secret; give only a public key");
+    Ok(TokenKey { id, tenant: Some(tenant), jwk })
+}

@@ -1,0 +1,6 @@
+//! Who may call the cluster, and who may be part of it.
+
+pub mod certificates;
+pub mod keys;
+pub mod tenants;
+pub mod token;

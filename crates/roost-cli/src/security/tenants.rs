@@ -1,0 +1,51 @@
+//! `roost tenant`: separate namespaces of objects, each with its own tokens and quota.
+
+use anyhow::Result;
+use roost_client::Target;
+use roost_node::config::{Amendment, Quota};
+
+use crate::remote::Remote;
+use crate::table::Table;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// List the tenants
+    List,
+    /// Add a tenant, or replace its quota
+    Set {
+        name: String,
+        /// The most that each node takes from it [default: no limit]
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+        requests_per_second: Option<u32>,
+    },
+    /// Refuse the tenant's tokens and forget its keys. Its objects stay
+    Remove { name: String },
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let mut remote = Remote::connect_to_amend(args.target).await?;
+    let amendment = match args.action {
+        Action::List => None,
+        Action::Set { name, requests_per_second } => {
+            Some(Amendment::SetTenant { name, quota: Quota { requests_per_second } })
+        }
+        Action::Remove { name } => Some(Amendment::RemoveTenant(name)),
+    };
+    if let Some(amendment) = amendment {
+        remote.amend(amendment).await?;
+    }
+    let mut table = Table::new(["TENANT", "REQUESTS/S AT EACH NODE"]);
+    for (name, quota) in &remote.charter.tenants {
+        let limit = quota.requests_per_second.map_or("no limit".to_owned(), |n| n.to_string());
+        table.row([name, &limit]);
+    }
+    table.print()
+}

@@ -1,0 +1,220 @@
+//! `roost status`: what serves, what waits for what, and what to do about it.
+
+mod survey;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::SystemTime;
+
+use anyhow::Result;
+use roost_client::{Error, Target};
+use roost_core::cluster::NodeState;
+use roost_core::ids::{NodeId, ShardId};
+use roost_core::shard::ShardRole;
+use roost_node::admin::NodeReport;
+use roost_node::config::Mode;
+use serde::Serialize;
+
+pub use self::survey::Survey;
+use crate::remote::Remote;
+use crate::table::{self, Table};
+
+/// In a larger cluster, only the nodes that need attention are listed.
+const MOST_NODES_LISTED: usize = 40;
+const MOST_SHARDS_NAMED: usize = 8;
+const RENEW_WITHIN_DAYS: i64 = 60;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// Print JSON, with every node
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Status {
+    cluster: String,
+    mode: Mode,
+    /// Every node is up and confirmed, and every shard serves.
+    healthy: bool,
+    shards: usize,
+    shards_serving: usize,
+    nodes: Vec<NodeLine>,
+    /// The worst first.
+    findings: Vec<Finding>,
+    /// Things to do that concern no one shard.
+    advice: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct NodeLine {
+    name: String,
+    site: String,
+    url: String,
+    state: &'static str,
+    leads: usize,
+    member_of: usize,
+    release: Option<String>,
+    certificate_days_left: Option<i64>,
+    detail: Option<String>,
+}
+
+/// Shards that have the same trouble.
+#[derive(Serialize)]
+struct Finding {
+    shards: Vec<ShardId>,
+    serving: bool,
+    waits_for: Vec<String>,
+    advice: String,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let remote = Remote::connect(args.target).await?;
+    let status = Status::of(&remote, &Survey::take(&remote).await);
+    if args.json { table::print_json(&status) } else { table::print(&status) }
+}
+
+impl Status {
+    fn of(remote: &Remote, survey: &Survey) -> Self {
+        let lines = survey.reports.iter().map(|(node, report)| NodeLine::of(remote, *node, report));
+        let nodes: Vec<_> = lines.collect();
+        let shards_serving = survey.shards.values().filter(|shard| shard.serving).count();
+        Self {
+            cluster: remote.charter.id.clone(),
+            mode: remote.charter.mode,
+            healthy: shards_serving == survey.shards.len() && nodes.iter().all(NodeLine::is_up),
+            shards: survey.shards.len(),
+            shards_serving,
+            findings: findings(remote, survey),
+            advice: general_advice(remote, &nodes),
+            nodes,
+        }
+    }
+}
+
+impl NodeLine {
+    fn of(remote: &Remote, node: NodeId, answer: &Result<NodeReport, Error>) -> Self {
+        let (map, report) = (&remote.charter.map, answer.as_ref().ok());
+        let state = match report {
+            None => "down",
+            Some(report) if report.status.fault.is_some() => "failed",
+            _ if map.node(node).state == NodeState::Leaving => "leaving",
+            _ if !map.is_in_service(node) => "joining",
+            Some(report) if report.status.draining => "draining",
+            Some(report) if !report.healthy => "catching up",
+            Some(_) => "up",
+        };
+        let shards = report.map_or(&[][..], |report| &report.status.shards);
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
+        let expiry = report.and_then(|report| report.certificate_expiry);
+        Self {
+            name: remote.name(node).to_owned(),
+            site: map.site(map.node(node).site).name.clone(),
+            url: remote.charter.addresses_of(node).url.clone(),
+            state,
+            leads: shards.iter().filter(|shard| shard.role == ShardRole::Leader).count(),
+            member_of: shards.len(),
+            release: report.map(|report| report.release.clone()),
+            certificate_days_left: expiry.map(|expiry| (expiry - now) / (24 * 60 * 60)),
+            detail: match answer {
+                Ok(report) => report.status.fault.clone(),
+                Err(Error::Unreachable { cause, .. }) => Some(cause.clone()),
+                Err(error) => Some(error.to_string()),
+            },
+        }
+    }
+
+    fn is_up(&self) -> bool {
+        self.state == "up"
+    }
+}
+
+fn findings(remote: &Remote, survey: &Survey) -> Vec<Finding> {
+    let mut alike: BTreeMap<_, Vec<ShardId>> = BTreeMap::new();
+    for (&shard, view) in &survey.shards {
+        let advice = view.advice.as_deref().or((!view.serving).then_some("is changing its leader"));
+        if let Some(advice) = advice {
+            alike.entry((view.serving, advice, &view.waits_for)).or_default().push(shard);
+        }
+    }
+    let finding = |((serving, advice, waits_for), shards): ((_, &str, &Vec<_>), _)| Finding {
+        shards,
+        serving,
+        waits_for: waits_for.iter().map(|&node| remote.name(node).to_owned()).collect(),
+        advice: advice.to_owned(),
+    };
+    alike.into_iter().map(finding).collect()
+}
+
+fn general_advice(remote: &Remote, nodes: &[NodeLine]) -> Vec<String> {
+    let (charter, mut advice) = (&remote.charter, Vec::new());
+    let is_stranded = |&node: &NodeId| !charter.admits(node) && charter.map.is_in_service(node);
+    let stranded: Vec<_> = charter.map.node_ids().filter(is_stranded).collect();
+    if !stranded.is_empty() {
+        let names = remote.names(&stranded);
+        advice.push(format!(
+            "Declared lost: {names}. Add replacements, then run `roost remove {names}`."
+        ));
+    }
+    let least_days = nodes.iter().filter_map(|node| node.certificate_days_left).min();
+    if let Some(days) = least_days.filter(|&days| days < RENEW_WITHIN_DAYS) {
+        advice.push(format!("A certificate ends in {days} days. Run `roost certs renew`."));
+    }
+    if charter.authorities.len() > 1 {
+        advice.push("An old authority is still trusted. `roost certs renew` ends that.".to_owned());
+    }
+    advice
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { cluster, shards, shards_serving, nodes, .. } = self;
+        let verdict = match self.healthy {
+            true => "healthy",
+            false if shards_serving == shards => "serving, but degraded",
+            false => "NOT SERVING EVERYTHING",
+        };
+        let up = nodes.iter().filter(|node| node.is_up()).count();
+        writeln!(f, "Cluster {cluster} is {verdict}.")?;
+        writeln!(
+            f,
+            "{up} of {} nodes are up, and {shards_serving} of {shards} shards serve.",
+            nodes.len()
+        )?;
+
+        let mut table = Table::new(["NODE", "STATE", "LEADS", "MEMBER OF", "RELEASE", "URL", ""]);
+        for node in nodes.iter().filter(|node| nodes.len() <= MOST_NODES_LISTED || !node.is_up()) {
+            let [release, detail] =
+                [&node.release, &node.detail].map(|it| it.as_deref().unwrap_or(""));
+            table.row([
+                &node.name,
+                &node.state,
+                &node.leads,
+                &node.member_of,
+                &release,
+                &node.url,
+                &detail,
+            ]);
+        }
+        if !table.is_empty() {
+            write!(f, "\n{table}")?;
+        }
+        self.findings.iter().try_for_each(|finding| write!(f, "\n{finding}"))?;
+        self.advice.iter().try_for_each(|advice| writeln!(f, "\n{advice}"))
+    }
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let named: Vec<_> =
+            self.shards.iter().take(MOST_SHARDS_NAMED).map(ShardId::to_string).collect();
+        let more = match self.shards.len() - named.len() {
+            0 => String::new(),
+            more => format!(" and {more} more"),
+        };
+        let label = if self.serving { "Degraded" } else { "Waiting" };
+        writeln!(f, "{label}: shards {}{more}\n  Each {}.", named.join(" "), self.advice)
+    }
+}

@@ -1,0 +1,62 @@
+//! Every node's report at one moment, and what follows from them for each shard.
+
+use std::collections::BTreeMap;
+
+use roost_client::Error;
+use roost_core::ids::{NodeId, ShardId};
+use roost_core::shard::{ShardRole, ShardStatus};
+use roost_node::admin::NodeReport;
+
+use crate::remote::Remote;
+
+pub struct Survey {
+    /// Of the nodes that are not gone.
+    pub reports: Vec<(NodeId, Result<NodeReport, Error>)>,
+    /// Of every shard in the map.
+    pub shards: BTreeMap<ShardId, ShardView>,
+}
+
+/// A shard as its best-informed member sees it.
+pub struct ShardView {
+    pub serving: bool,
+    pub members: Vec<NodeId>,
+    pub waits_for: Vec<NodeId>,
+    pub advice: Option<String>,
+}
+
+impl Survey {
+    pub async fn take(remote: &Remote) -> Self {
+        let reports = remote.reports_of(remote.charter.nodes()).await;
+        let rank =
+            |it: &ShardStatus| (it.serving, it.role == ShardRole::Leader, it.commit, it.last);
+        let mut best: BTreeMap<ShardId, &ShardStatus> = BTreeMap::new();
+        for status in reports.iter().flat_map(|(_, report)| report).flat_map(|it| &it.status.shards)
+        {
+            let so_far = best.entry(status.shard).or_insert(status);
+            if rank(status) > rank(so_far) {
+                *so_far = status;
+            }
+        }
+        let map = &remote.charter.map;
+        let view = |shard| match best.get(&shard) {
+            Some(&status) => ShardView::from(status.clone()),
+            None => ShardView::unheard(remote, &map.shard(shard).founders),
+        };
+        Self { shards: map.shard_ids().map(|shard| (shard, view(shard))).collect(), reports }
+    }
+}
+
+impl From<ShardStatus> for ShardView {
+    fn from(ShardStatus { serving, members, waits_for, advice, .. }: ShardStatus) -> Self {
+        Self { serving, members, waits_for, advice }
+    }
+}
+
+impl ShardView {
+    fn unheard(remote: &Remote, founders: &[NodeId]) -> Self {
+        let mut members = founders.to_vec();
+        members.sort();
+        let advice = format!("has no member that answers; it began on {}", remote.names(&members));
+        Self { serving: false, waits_for: members.clone(), members, advice: Some(advice) }
+    }
+}

@@ -1,0 +1,180 @@
+//! One running cluster.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+
+use roost_client::{Builder, Client, Node, Target};
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use tempfile::TempDir;
+
+use super::{DEADLINE, ROOST, Ran, roost, until};
+
+/// The members of every shard that is anchored around New York, in the default cluster.
+pub const NYC: [&str; 5] = ["nyc1-0", "nyc2-0", "nyc3-0", "nyc4-0", "nyc5-0"];
+
+pub struct Cluster {
+    pub nodes: Vec<Node>,
+    /// Its credentials, where it needs any.
+    pub target: Target,
+    dev: Option<Child>,
+    /// Nodes that `roost dev` started, and that have not been ended since.
+    inherited: BTreeMap<String, Pid>,
+    started: BTreeMap<String, Child>,
+    dir: TempDir,
+}
+
+impl Cluster {
+    /// `roost dev`: ten sites, `nyc1` to `nyc5` and `lon1` to `lon5`, with one node each.
+    pub async fn dev() -> Self {
+        Self::dev_with(&[]).await
+    }
+
+    pub async fn dev_with(args: &[&str]) -> Self {
+        let mut cluster = Self::empty();
+        cluster.run_dev(args).await;
+        cluster
+    }
+
+    /// A folder, in which nothing runs yet.
+    pub fn empty() -> Self {
+        let dir = tempfile::Builder::new().prefix("roost-test-").tempdir().unwrap();
+        let (inherited, started) = Default::default();
+        Self {
+            nodes: Vec::new(),
+            target: Target::dev(dir.path()),
+            dev: None,
+            inherited,
+            started,
+            dir,
+        }
+    }
+
+    /// Starts `roost dev` on this cluster's folder, and waits until it serves.
+    pub async fn run_dev(&mut self, args: &[&str]) {
+        let listing = self.dir().join("cluster.json");
+        let _ = std::fs::remove_file(&listing);
+        let mut command = Command::new(ROOST);
+        command.args(["dev", "--port", "0", "--dir"]).arg(self.dir()).args(args);
+        let dev = self.dev.insert(command.stdout(Stdio::null()).spawn().unwrap());
+        until("roost dev serves", async || {
+            assert_eq!(dev.try_wait().unwrap(), None, "roost dev ended");
+            listing.exists().then_some(())
+        })
+        .await;
+        self.relist().await;
+        let pid = |node: &Node| Pid::from_raw(node.process.as_ref().unwrap().pid as i32).unwrap();
+        self.inherited = self.nodes.iter().map(|node| (node.name.clone(), pid(node))).collect();
+    }
+
+    /// Signals `roost dev` itself, and waits for it to end.
+    pub fn stop_dev(&mut self, signal: Signal) -> ExitStatus {
+        let mut dev = self.dev.take().expect("roost dev runs");
+        self.inherited.clear();
+        kill_process(Pid::from_child(&dev), signal).unwrap();
+        dev.wait().unwrap()
+    }
+
+    /// Reads `cluster.json` again.
+    pub async fn relist(&mut self) {
+        self.nodes = self.target.discover().await.unwrap().nodes;
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    pub fn node(&self, name: &str) -> &Node {
+        self.nodes.iter().find(|node| node.name == name).expect("the node is listed")
+    }
+
+    pub fn names(&self) -> Vec<String> {
+        self.nodes.iter().map(|node| node.name.clone()).collect()
+    }
+
+    pub fn data_dir(&self, name: &str) -> PathBuf {
+        self.dir().join(name).join("data")
+    }
+
+    /// Runs a command, such as `["drain", "nyc1-0"]`, against this cluster.
+    pub async fn roost(&self, args: &[&str]) -> Ran {
+        roost(&[&[args[0], "--dir", self.dir().to_str().unwrap()], &args[1..]].concat()).await
+    }
+
+    /// A client of one node, which retries until the deadline.
+    pub fn client(&self, name: &str) -> Client {
+        self.builder(name).build().unwrap()
+    }
+
+    pub fn builder(&self, name: &str) -> Builder {
+        self.target.client([&self.node(name).url]).patience(DEADLINE)
+    }
+
+    /// A client that starts at one node, and goes on to the others when it must.
+    pub fn roaming_client(&self, first: &str) -> Client {
+        let urls = std::iter::once(self.node(first)).chain(&self.nodes).map(|node| &node.url);
+        self.target.client(urls).patience(DEADLINE).build().unwrap()
+    }
+
+    /// Sends a signal that does not end the node, such as `STOP` or `CONT`.
+    pub fn signal(&self, name: &str, signal: Signal) {
+        let pid = self.started.get(name).map_or_else(|| self.inherited[name], Pid::from_child);
+        kill_process(pid, signal).unwrap();
+    }
+
+    /// Kills the nodes at once, and waits until they are gone.
+    pub async fn kill(&mut self, names: &[impl AsRef<str>]) {
+        self.end(names, Signal::KILL).await;
+    }
+
+    pub async fn end(&mut self, names: &[impl AsRef<str>], signal: Signal) {
+        names.iter().for_each(|name| self.signal(name.as_ref(), signal));
+        for name in names.iter().map(AsRef::as_ref) {
+            let (pid, mut child) = (self.inherited.remove(name), self.started.remove(name));
+            until("the node has ended", async || match &mut child {
+                Some(child) => child.try_wait().unwrap().map(drop),
+                None => test_kill_process(pid.unwrap()).err().map(drop),
+            })
+            .await;
+        }
+    }
+
+    /// Starts nodes by their `command`, or else from their folders, without waiting for them.
+    pub fn start(&mut self, names: &[impl AsRef<str>]) {
+        for name in names.iter().map(AsRef::as_ref) {
+            let folder = self.dir().join(name);
+            let plain = [ROOST, "node", "--dir", folder.to_str().unwrap()].map(String::from).into();
+            let command = self.node(name).process.clone().map_or(plain, |process| process.command);
+            let log = File::options().create(true).append(true).open(folder.join("node.log"));
+            let child = Command::new(&command[0]).args(&command[1..]).stderr(log.unwrap()).spawn();
+            assert!(self.started.insert(name.to_owned(), child.unwrap()).is_none(), "{name} runs");
+        }
+    }
+
+    /// Waits for `/healthz` to say 200 on each of these nodes.
+    pub async fn until_healthy(&self, names: &[impl AsRef<str>]) {
+        for name in names.iter().map(AsRef::as_ref) {
+            let client = self.builder(name).without_retries().build().unwrap();
+            let healthz = async || {
+                client.request_bytes(roost_client::Method::GET, "/healthz", &()).await.ok()
+            };
+            until(&format!("{name} is healthy"), healthz).await;
+        }
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        for child in self.started.values_mut() {
+            let _ = child.kill().and_then(|()| child.wait());
+        }
+        if self.dev.is_some() {
+            self.stop_dev(Signal::TERM);
+        }
+        if std::thread::panicking() {
+            self.dir.disable_cleanup(true);
+            eprintln!("the cluster's logs and disks are in {}", self.dir().display());
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! Starts clusters of the built `roost` binary, and does to them what an operator or fate might.
+//!
+//! Everything that a test starts ends when its [`Cluster`] is dropped. A failed test leaves the
+//! cluster's folder behind, logs included, and prints where.
+
+mod cluster;
+mod writers;
+
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+pub use cluster::{Cluster, NYC};
+pub use writers::Writers;
+
+pub const ROOST: &str = env!("CARGO_BIN_EXE_roost");
+
+/// Far beyond what anything takes, even on two loaded cores.
+pub const DEADLINE: Duration = Duration::from_secs(90);
+
+/// Runs the command to its end, without holding up the test's other tasks.
+pub async fn roost(args: &[&str]) -> Ran {
+    let mut command = Command::new(ROOST);
+    command.args(args);
+    let output = tokio::task::spawn_blocking(move || command.output().expect("roost starts"));
+    Ran(output.await.unwrap())
+}
+
+pub struct Ran(Output);
+
+impl Ran {
+    /// The standard output of a command that must have succeeded.
+    #[track_caller]
+    pub fn ok(self) -> String {
+        let [stdout, stderr] =
+            [&self.0.stdout, &self.0.stderr].map(|it| String::from_utf8_lossy(it));
+        assert!(self.0.status.success(), "{}\n{stdout}\n{stderr}", self.0.status);
+        stdout.into_owned()
+    }
+
+    #[track_caller]
+    pub fn json(self) -> serde_json::Value {
+        serde_json::from_str(&self.ok()).expect("the output is JSON")
+    }
+
+    /// The message of a command that must have failed.
+    #[track_caller]
+    pub fn error(self) -> String {
+        assert!(
+            !self.0.status.success(),
+            "it succeeded: {}",
+            String::from_utf8_lossy(&self.0.stdout)
+        );
+        String::from_utf8_lossy(&self.0.stderr).into_owned()
+    }
+}
+
+/// Polls until `probe` finds something.
+pub async fn until<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = probe().await {
+            return found;
+        }
+        assert!(began.elapsed() < DEADLINE, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}

@@ -1,0 +1,7 @@
+//! Promises kept by real processes, with real sockets and disks.
+
+mod harness;
+
+mod dev;
+mod on_sale;
+mod recovery;

@@ -1,0 +1,132 @@
+//! The one object through which the cluster agrees on amendments to its charter.
+//!
+//! It is an ordinary object, and as durable as any. Only changes touch it: nodes hear of them from
+//! their peers, so neither requests nor failovers wait for it.
+
+use std::time::Duration;
+
+use roost_core::ids::ObjectKey;
+use roost_core::request::{Operation, Request};
+use roost_sdk::runtime::{Call, Caller};
+use roost_sdk::{Class, List, Refusal, State, Table, Timestamp, Turn, class};
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use crate::Handle;
+use crate::config::{Amendment, Charter};
+use crate::http::Problem;
+
+/// No tenant's name starts with an underscore.
+pub const SYSTEM_TENANT: &str = "_roost";
+pub const INVITATION_LIFE: Duration = Duration::from_hours(1);
+
+#[derive(State)]
+pub struct Ledger {
+    /// As JSON, so that a release can hold amendments that it does not know.
+    amendments: List<String>,
+    /// Each joining node's identity, sealed under its join token, and when that ends.
+    invitations: Table<String, (String, Timestamp)>,
+}
+
+#[derive(Debug, thiserror::Error, Refusal)]
+pub enum LedgerRefusal {
+    #[error("the cluster changed meanwhile; run the command again")]
+    Overtaken,
+    #[error("the join token is unknown, used or expired; make another with `roost add`")]
+    NotInvited,
+}
+
+/// Roost's own record of changes to the cluster.
+#[class(name = "roost_ledger")]
+impl Ledger {
+    /// Appends an amendment that was checked against exactly the first `after`.
+    #[roost(internal)]
+    pub fn append(&mut self, after: u64, amendment: String) -> Result<(), LedgerRefusal> {
+        match self.amendments.get(after) {
+            Some(recorded) if recorded == amendment => {}
+            None if self.amendments.len() == after => drop(self.amendments.push(&amendment)),
+            _ => return Err(LedgerRefusal::Overtaken),
+        }
+        Ok(())
+    }
+
+    #[roost(internal)]
+    pub fn since(&self, after: u64) -> Vec<String> {
+        self.amendments.iter_from(after).collect()
+    }
+
+    #[roost(internal)]
+    pub fn invite(&mut self, turn: &mut Turn<Self>, id: String, sealed: String) {
+        self.invitations.insert(&id, &(sealed, turn.now() + INVITATION_LIFE));
+    }
+
+    /// Gives a sealed identity out once.
+    #[roost(internal)]
+    pub fn redeem(&mut self, turn: &mut Turn<Self>, id: String) -> Result<String, LedgerRefusal> {
+        let invitation = self.invitations.get(&id).filter(|&(_, end)| turn.now() < end);
+        let (sealed, _) = invitation.ok_or(LedgerRefusal::NotInvited)?;
+        self.invitations.remove(&id);
+        Ok(sealed)
+    }
+}
+
+/// Brings this node's charter up to the ledger.
+pub async fn refresh(node: &Handle) -> Result<(), Problem> {
+    let after = node.folder().charter().edition().amendments;
+    let texts: Vec<String> = call(node, Operation::Read, "since", json!({"after": after})).await?;
+    let amendments = texts.iter().map(|text| serde_json::from_str(text)).collect::<Result<_, _>>();
+    let amendments = amendments.map_err(|error| Problem::new(500, "newer_release", error))?;
+    revise(node, |charter| charter.extend(after, amendments))
+}
+
+/// Records an amendment to the charter that has `after` of them, if that is still the latest.
+/// Repeating the call is harmless.
+pub async fn amend(node: &Handle, after: usize, amendment: Amendment) -> Result<(), Problem> {
+    refresh(node).await?;
+    let mut trial = Charter::clone(&node.folder().charter());
+    let text = serde_json::to_string(&amendment).expect("an amendment has string keys");
+    match trial.edition().amendments {
+        known if known == after => trial
+            .amend(amendment)
+            .map_err(|error| Problem::new(422, "bad_amendment", format!("{error:#}")))?,
+        // The ledger takes nothing new at an earlier place, but it knows a repeat.
+        known if known > after => {}
+        _ => return Err(Problem::new(409, "overtaken", LedgerRefusal::Overtaken)),
+    }
+    let args = json!({"after": after, "amendment": text});
+    call::<()>(node, Operation::Write, "append", args).await?;
+    refresh(node).await
+}
+
+pub async fn invite(node: &Handle, id: &str, sealed: &str) -> Result<(), Problem> {
+    call(node, Operation::Write, "invite", json!({"id": id, "sealed": sealed})).await
+}
+
+pub async fn redeem(node: &Handle, id: &str) -> Result<String, Problem> {
+    call(node, Operation::Write, "redeem", json!({"id": id})).await
+}
+
+pub fn revise(
+    node: &Handle,
+    change: impl FnOnce(&mut Charter) -> anyhow::Result<()>,
+) -> Result<(), Problem> {
+    let revised = node.folder().revise(change);
+    revised.map_err(|error| Problem::new(500, "charter_unchanged", format!("{error:#}")))
+}
+
+async fn call<R: DeserializeOwned>(
+    node: &Handle,
+    operation: fn(Call) -> Operation,
+    method: &str,
+    args: Value,
+) -> Result<R, Problem> {
+    let request = Request {
+        object: ObjectKey::new(SYSTEM_TENANT, Ledger::NAME, "charter").expect("a plain name"),
+        operation: operation(Call { method: method.to_owned(), args: args.to_string().into() }),
+        caller: Caller::Itself,
+        key: None,
+        birth_site: None,
+    };
+    let (result, _) = Problem::check(node.request(request).await)?;
+    serde_json::from_slice(&result).map_err(|error| Problem::new(500, "bad_ledger", error))
+}

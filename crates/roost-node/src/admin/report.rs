@@ -1,0 +1,56 @@
+//! What a node says of itself and of its cluster.
+
+use roost_core::shard::Status;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::Handle;
+use crate::config::{Charter, expiry_of};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub release: String,
+    /// It is confirmed in all its shards, as `/healthz` says.
+    pub healthy: bool,
+    /// Every shard that is anchored on it answers requests.
+    pub serving: bool,
+    /// It can stop without delaying a request.
+    pub drained: bool,
+    /// In seconds since the Unix epoch.
+    pub certificate_expiry: Option<i64>,
+    pub status: Status,
+}
+
+impl NodeReport {
+    pub(super) fn of(node: &Handle) -> Self {
+        let certificate_expiry = expiry_of(&node.folder().certificate()).ok();
+        node.with_node(|core| {
+            let (shards, cx) = (core.shards(), core.context());
+            let status = shards.status(cx);
+            Self {
+                release: env!("CARGO_PKG_VERSION").to_owned(),
+                healthy: shards.healthy(cx),
+                serving: shards.anchored_serve(cx),
+                drained: status.draining && shards.leads_nothing(),
+                certificate_expiry,
+                status,
+            }
+        })
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.healthy && self.serving
+    }
+}
+
+/// The body of `/v1/cluster`: what a client needs to choose its gateways.
+pub(super) fn describe(charter: &Charter) -> Value {
+    let map = &charter.map;
+    let entry = |node| {
+        let (info, url) = (map.node(node), &charter.addresses_of(node).url);
+        json!({"name": info.name, "site": map.site(info.site).name, "url": url})
+    };
+    let nodes: Vec<_> =
+        charter.nodes().filter(|&node| map.is_in_service(node)).map(entry).collect();
+    json!({"test_bed": charter.mode.is_open(), "nodes": nodes, "topology": map.topology()})
+}

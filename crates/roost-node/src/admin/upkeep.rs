@@ -1,0 +1,95 @@
+//! The amendments that a node proposes by itself: that it is ready for service, and what round
+//! trips it has measured.
+
+use std::time::{Duration, Instant};
+
+use futures_util::{StreamExt, stream};
+use roost_core::cluster::{MapChange, NodeState};
+use roost_core::ids::SiteId;
+use tokio::net::{TcpStream, lookup_host};
+use tokio::time::{sleep, timeout};
+
+use super::{NodeReport, ledger};
+use crate::Handle;
+use crate::config::{Amendment, Charter};
+
+const MEASURING_PERIOD: Duration = Duration::from_mins(10);
+/// The least of several samples, spread over time, ignores a link that is briefly slow.
+const SAMPLES: usize = 3;
+const SAMPLE_GAP: Duration = Duration::from_secs(5);
+const SAMPLE_TIMEOUT: Duration = Duration::from_secs(2);
+const SAMPLES_AT_ONCE: usize = 8;
+
+/// Puts a node that has joined in service, once the shards that were made for it serve.
+pub async fn enlist(node: Handle) {
+    let me = node.folder().me;
+    loop {
+        let map = node.folder().charter().map.clone();
+        if map.is_in_service(me) || map.node(me).state != NodeState::Active {
+            return;
+        }
+        if NodeReport::of(&node).is_ready() {
+            propose(&node, MapChange::Enlist(me)).await;
+        }
+        sleep(Duration::from_millis(250)).await;
+    }
+}
+
+/// Keeps the map's round trips true. Each site's first node measures the sites before its own.
+pub async fn measure_round_trips(node: Handle) {
+    let me = node.folder().me;
+    loop {
+        // Spread out, so that the sites of a new cluster do not all amend at once.
+        let sites = node.folder().charter().map.sites.len() as u64;
+        sleep(Duration::from_millis(fastrand::u64(..sites * 500))).await;
+        let charter = node.folder().charter();
+        let from = charter.map.node(me).site;
+        if charter.map.site(from).nodes.first() == Some(&me) {
+            let rtt_micros = corrections(&charter, from).await;
+            if !rtt_micros.is_empty()
+                && !propose(&node, MapChange::RoundTrips { from, rtt_micros }).await
+            {
+                continue;
+            }
+        }
+        sleep(MEASURING_PERIOD).await;
+    }
+}
+
+async fn corrections(charter: &Charter, from: SiteId) -> Vec<(SiteId, u32)> {
+    let earlier: Vec<_> = charter.map.site_ids().take_while(|&site| site < from).collect();
+    let mut least = vec![Duration::MAX; earlier.len()];
+    for _ in 0..SAMPLES {
+        sleep(SAMPLE_GAP).await;
+        let samples = stream::iter(earlier.clone()).map(|site| sample(charter, site));
+        let samples: Vec<_> = samples.buffered(SAMPLES_AT_ONCE).collect().await;
+        for (least, sample) in least.iter_mut().zip(samples) {
+            *least = sample.unwrap_or(Duration::MAX).min(*least);
+        }
+    }
+    let is_news = |&(site, rtt): &(SiteId, Duration)| {
+        rtt < SAMPLE_TIMEOUT && differs_clearly(charter.map.rtt(from, site), rtt)
+    };
+    let news = earlier.into_iter().zip(least).filter(is_news);
+    news.map(|(site, rtt)| (site, rtt.as_micros() as u32)).collect()
+}
+
+/// Opening a connection takes one round trip, and no work by the peer's process.
+async fn sample(charter: &Charter, site: SiteId) -> Option<Duration> {
+    let peer = &charter.addresses_of(*charter.map.site(site).nodes.first()?).peer;
+    let address = lookup_host(peer).await.ok()?.next()?;
+    let began = Instant::now();
+    timeout(SAMPLE_TIMEOUT, TcpStream::connect(address)).await.ok()?.ok()?;
+    Some(began.elapsed())
+}
+
+/// Every node keeps every amendment, so noise must not make one.
+fn differs_clearly(mapped: Duration, measured: Duration) -> bool {
+    mapped.abs_diff(measured) > (mapped / 4).max(Duration::from_micros(500))
+}
+
+async fn propose(node: &Handle, change: MapChange) -> bool {
+    let after = node.folder().charter().edition().amendments;
+    let result = ledger::amend(node, after, Amendment::Map(change)).await;
+    result.inspect_err(|problem| tracing::info!(%problem, "an amendment must wait")).is_ok()
+}
