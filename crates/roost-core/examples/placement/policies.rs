@@ -1,0 +1,170 @@
+//! The policies, and what a trace costs under each. Every request is a write.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use roost_core::cluster::ClusterMap;
+use roost_core::ids::SiteId;
+use roost_core::placement::{Advice, Demand, Patience, Proposal, Situation};
+use roost_core::time::Timestamp;
+
+use crate::traces::{HOME, Trace};
+
+pub struct Score {
+    pub mean_ms: f64,
+    /// When each move ended.
+    pub moves: Vec<Timestamp>,
+}
+
+pub trait Policy {
+    fn on_request(
+        &mut self,
+        map: &ClusterMap,
+        owner: SiteId,
+        from: SiteId,
+        now: Timestamp,
+    ) -> Advice;
+
+    fn on_arrival(&mut self, _proposal: Proposal, _now: Timestamp) {}
+}
+
+pub struct Never;
+
+impl Policy for Never {
+    fn on_request(&mut self, _: &ClusterMap, _: SiteId, _: SiteId, _: Timestamp) -> Advice {
+        Advice::Wait
+    }
+}
+
+/// Goes to the region with the most requests lately.
+pub struct Majority {
+    window: Duration,
+    recent: VecDeque<(Timestamp, SiteId)>,
+    counts: BTreeMap<SiteId, usize>,
+}
+
+impl Majority {
+    pub fn over(window: Duration) -> Self {
+        Self { window, recent: VecDeque::new(), counts: BTreeMap::new() }
+    }
+}
+
+impl Policy for Majority {
+    fn on_request(
+        &mut self,
+        map: &ClusterMap,
+        owner: SiteId,
+        from: SiteId,
+        now: Timestamp,
+    ) -> Advice {
+        let region = map.site(from).region;
+        self.recent.push_back((now, region));
+        *self.counts.entry(region).or_default() += 1;
+        while let Some((_, old)) = self.recent.pop_front_if(|(at, _)| *at + self.window < now) {
+            *self.counts.entry(old).or_default() -= 1;
+        }
+        let here = self.counts.get(&map.site(owner).region).copied().unwrap_or(0);
+        match self.counts.iter().max_by_key(|&(_, count)| count) {
+            Some((&to, &count)) if count > here => {
+                Advice::Move(Proposal { to, since: now, saving: Duration::ZERO })
+            }
+            _ => Advice::Wait,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Roost {
+    demand: Demand,
+    patience: Patience,
+}
+
+impl Policy for Roost {
+    fn on_request(
+        &mut self,
+        map: &ClusterMap,
+        site: SiteId,
+        from: SiteId,
+        now: Timestamp,
+    ) -> Advice {
+        self.demand.record(from, true, now);
+        self.demand
+            .advise(&Situation { map, site, patience: self.patience, allows: &|_| true }, now)
+    }
+
+    fn on_arrival(&mut self, proposal: Proposal, now: Timestamp) {
+        *self = Self {
+            demand: Demand::default(),
+            patience: self.patience.after_following(proposal.since, now),
+        };
+    }
+}
+
+fn path_ms(map: &ClusterMap, client: SiteId, owner: SiteId) -> f64 {
+    millis(map.rtt(client, owner) + map.rtt(owner, map.site(owner).nearest[1]))
+}
+
+fn millis(span: Duration) -> f64 {
+    span.as_secs_f64() * 1000.0
+}
+
+/// A move takes two round trips to prepare, while the old owner serves. For one more after that,
+/// requests go through both owners, as gateways have yet to learn of it.
+pub fn replay(map: &ClusterMap, trace: &Trace, mut policy: impl Policy) -> Score {
+    let (mut owner, mut total, mut moves) = (HOME, 0.0, Vec::new());
+    let mut preparing: Option<(Proposal, Timestamp)> = None;
+    let mut left = (HOME, Timestamp::default());
+    for &(now, from) in trace {
+        if let Some((proposal, at)) = preparing.take_if(|(_, at)| *at <= now) {
+            left = (owner, at + map.rtt(owner, proposal.to));
+            owner = proposal.to;
+            policy.on_arrival(proposal, at);
+            moves.push(at);
+        }
+        let (old_owner, stale_until) = left;
+        total += path_ms(map, from, owner);
+        if now < stale_until {
+            let detour = map.rtt(from, old_owner) + map.rtt(old_owner, owner);
+            total += millis(detour.saturating_sub(map.rtt(from, owner))) / 2.0;
+        }
+        match policy.on_request(map, owner, from, now) {
+            Advice::Move(proposal) if preparing.is_none() => {
+                preparing = Some((proposal, now + map.rtt(owner, proposal.to) * 2))
+            }
+            Advice::Stay => preparing = None,
+            Advice::Move(_) | Advice::Wait => {}
+        }
+    }
+    Score { mean_ms: total / trace.len() as f64, moves }
+}
+
+pub fn best_fixed(map: &ClusterMap, trace: &Trace) -> Score {
+    let total = |owner| trace.iter().map(|&(_, from)| path_ms(map, from, owner)).sum::<f64>();
+    let best = map.site_ids().map(total).fold(f64::INFINITY, f64::min);
+    Score { mean_ms: best / trace.len() as f64, moves: Vec::new() }
+}
+
+/// The cheapest schedule for one who knows the whole trace. A move costs a round trip between the
+/// sites for each request of the next 100 ms, and for one at least.
+pub fn hindsight(map: &ClusterMap, trace: &Trace) -> Score {
+    let seconds = trace[trace.len() - 1].0.since(trace[0].0).as_secs_f64();
+    let disturbed = (trace.len() as f64 / seconds / 10.0).max(1.0);
+    let start = |site| (if site == HOME { 0.0 } else { f64::INFINITY }, 0);
+    let mut best: Vec<(f64, usize)> = map.site_ids().map(start).collect();
+    let cheaper = |a: &(f64, usize), b: &(f64, usize)| a.0.total_cmp(&b.0);
+    for &(_, from) in trace {
+        let arrive = |owner| {
+            let ways = map.site_ids().zip(&best).map(|(before, &(cost, moves))| {
+                (
+                    cost + disturbed * millis(map.rtt(before, owner)),
+                    moves + usize::from(before != owner),
+                )
+            });
+            let (cost, moves) = ways.min_by(cheaper).expect("there are sites");
+            (cost + path_ms(map, from, owner), moves)
+        };
+        best = map.site_ids().map(arrive).collect();
+    }
+    let (total, moves) = best.into_iter().min_by(cheaper).expect("there are sites");
+    Score { mean_ms: total / trace.len() as f64, moves: vec![Timestamp::default(); moves] }
+}

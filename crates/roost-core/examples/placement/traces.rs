@@ -1,0 +1,95 @@
+//! Requests to one object, over the thirty-site world: six sites on each of five continents.
+
+use roost_core::cluster::{ClusterMap, Topology};
+use roost_core::ids::SiteId;
+use roost_core::time::Timestamp;
+
+const CONTINENTS: u16 = 5;
+const SITES_PER_CONTINENT: u16 = 6;
+const AMERICA: u16 = 0;
+const EUROPE: u16 = 2;
+
+/// When the traces start: long after the epoch, as real times are.
+pub const START: Timestamp = Timestamp(1 << 40);
+
+/// Every object starts here.
+pub const HOME: SiteId = SiteId(0);
+
+/// When each request came, and from where.
+pub type Trace = Vec<(Timestamp, SiteId)>;
+
+pub struct World {
+    pub map: ClusterMap,
+    random: fastrand::Rng,
+}
+
+/// For `seconds`, demand comes from `continent`, but for the share `stray` that is from anywhere.
+struct Stay {
+    continent: u16,
+    seconds: f64,
+    stray: f64,
+}
+
+impl World {
+    pub fn new(seed: u64) -> Self {
+        let topology = include_str!("../../../../topologies/world-30.json");
+        let topology: Topology = serde_json::from_str(topology).expect("the file is a topology");
+        Self { map: ClusterMap::found(&topology, 1), random: fastrand::Rng::with_seed(seed) }
+    }
+
+    /// Half a minute in America, then a minute in Europe.
+    pub fn shift(&mut self, rate: f64) -> Trace {
+        let stay = |continent, seconds| Stay { continent, seconds, stray: 0.1 };
+        self.arrivals(rate, [stay(AMERICA, 30.0), stay(EUROPE, 60.0)])
+    }
+
+    pub fn even(&mut self, rate: f64) -> Trace {
+        self.arrivals(rate, [Stay { continent: AMERICA, seconds: 600.0, stray: 1.0 }])
+    }
+
+    /// Twenty swings between America and Europe.
+    pub fn swings(&mut self, seconds: f64, rate: f64) -> Trace {
+        self.arrivals(rate, (0..20).map(|swing| swing_stay(swing, seconds)))
+    }
+
+    pub fn irregular_swings(&mut self) -> Trace {
+        let stays: Vec<_> =
+            (0..40).map(|swing| swing_stay(swing, 0.25 * 120f64.powf(self.random.f64()))).collect();
+        self.arrivals(100.0, stays)
+    }
+
+    /// A lukewarm object whose users follow the sun.
+    pub fn drift(&mut self) -> Trace {
+        self.arrivals(
+            1.0,
+            (0..CONTINENTS).map(|continent| Stay { continent, seconds: 300.0, stray: 0.1 }),
+        )
+    }
+
+    /// One user, who makes thirty requests on each continent, two seconds apart.
+    pub fn traveller(&mut self) -> Trace {
+        let site = |request: u16| SiteId(request / 30 * SITES_PER_CONTINENT);
+        (0..30 * CONTINENTS)
+            .map(|request| (Timestamp(START.0 + u64::from(request) * 2000), site(request)))
+            .collect()
+    }
+
+    fn arrivals(&mut self, rate: f64, stays: impl IntoIterator<Item = Stay>) -> Trace {
+        let (mut trace, mut now, mut end) = (Vec::new(), 0.0, 0.0);
+        for stay in stays {
+            end += stay.seconds;
+            while now < end {
+                let strays = self.random.f64() < stay.stray;
+                let continent = if strays { self.random.u16(..CONTINENTS) } else { stay.continent };
+                let site = continent * SITES_PER_CONTINENT + self.random.u16(..SITES_PER_CONTINENT);
+                trace.push((Timestamp(START.0 + (now * 1000.0) as u64), SiteId(site)));
+                now -= (1.0 - self.random.f64()).ln() / rate;
+            }
+        }
+        trace
+    }
+}
+
+fn swing_stay(swing: usize, seconds: f64) -> Stay {
+    Stay { continent: [AMERICA, EUROPE][swing % 2], seconds, stray: 0.0 }
+}
