@@ -6,6 +6,7 @@
 //! }
 //! ```
 
+mod demo;
 mod dev;
 mod fault;
 mod founding;
@@ -28,6 +29,8 @@ use roost_sdk::App;
 #[derive(Parser)]
 #[command(name = "roost", version)]
 enum Command {
+    /// Run an on-sale on a local cluster, kill a site midway, and check every answer
+    Demo,
     /// Run a cluster on this machine: real processes and disks, emulated distances
     Dev(dev::Args),
     /// Found a real cluster: write a folder for each node, and the operator's keys
@@ -36,6 +39,8 @@ enum Command {
     Node(node::Args),
     /// Show what serves, what waits for what, and what to do
     Status(status::Args),
+    /// Put load on a cluster, check every answer, and report the latencies
+    Bench(roost_bench::BenchArgs),
     /// Cut or slow the links of a dev cluster or a test bed
     Fault(fault::Args),
     /// Move, pin or confine an object
@@ -71,10 +76,12 @@ pub fn main(app: App) -> ExitCode {
 fn run(command: Command, app: App) -> Result<ExitCode> {
     raise_file_limit();
     match command {
+        Command::Demo => return block_on(demo::run()),
         Command::Dev(args) => block_on(dev::run(args)),
         Command::Init(args) => founding::init::run(args),
         Command::Node(args) => node::run(args, app),
         Command::Status(args) => block_on(status::run(args)),
+        Command::Bench(args) => return roost_bench::run(args),
         Command::Fault(args) => block_on(fault::run(args)),
         Command::Move(args) => block_on(placement::run(args)),
         Command::Drain(args) => block_on(membership::drain::run(args)),
