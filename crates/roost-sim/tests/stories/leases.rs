@@ -42,11 +42,15 @@ fn a_cut_off_owner_neither_reads_nor_writes() {
 
 #[test]
 fn two_lost_renewals_do_not_cost_the_lease() {
-    for phase in 0..10 {
+    for phase in 0..12 {
         let (mut sim, register, owner) = cluster_with_register();
         sim.run_for(secs(2) + ms(17 * phase));
         let elections = sim.total(|counters| counters.elections);
-        sim.isolate(&[owner]);
+        let others = sim.others(&[owner]);
+        match phase % 2 {
+            0 => sim.cut_one_way(&[owner], &others),
+            _ => sim.cut_one_way(&others, &[owner]),
+        }
         sim.run_for(2 * HEARTBEAT_PERIOD);
         sim.mend_links();
         for _ in 0..20 {
