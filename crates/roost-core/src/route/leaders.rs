@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::envelope::Note;
-use crate::cluster::{ClusterMap, MEMBERS};
+use crate::cluster::{ClusterMap, MEMBERS, ShardInfo};
 use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::{NodeId, ShardId};
@@ -125,6 +125,8 @@ impl Leaders {
     }
 }
 
+/// The founders count too, since the nearest sites may have changed.
 fn asked(map: &ClusterMap, shard: ShardId, round: usize) -> impl Iterator<Item = NodeId> {
-    map.candidates(map.shard(shard).anchor).take((MEMBERS + round).min(MOST_ASKED))
+    let ShardInfo { anchor, founders, .. } = map.shard(shard);
+    map.candidates(*anchor).take((MEMBERS + round).min(MOST_ASKED)).chain(founders.iter().copied())
 }

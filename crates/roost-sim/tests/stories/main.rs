@@ -7,6 +7,7 @@ mod errands;
 mod failover;
 mod leases;
 mod moves;
+mod routing;
 mod seeds;
 
 use roost_core::ids::NodeId;

@@ -1,0 +1,150 @@
+//! Requests find their objects in few hops, round whatever is slow or dead.
+
+use std::time::Duration;
+
+use roost_core::cluster::Slot;
+use roost_core::ids::NodeId;
+use roost_core::request::{Outcome, Problem};
+use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, secs};
+
+use crate::{cluster_with_register, get, holds, put};
+
+/// In simulated time.
+fn time_to_put(sim: &mut Sim, gateway: NodeId, register: &Object, value: u64) -> Duration {
+    let start = sim.now();
+    put(sim, gateway, register, value);
+    sim.now() - start
+}
+
+fn retries(sim: &Sim) -> u64 {
+    sim.total(|counters| counters.retries)
+}
+
+fn registers(count: usize, name: impl Fn(usize) -> String) -> Vec<Object> {
+    (0..count).map(|n| Object::new(Class::Register, &name(n))).collect()
+}
+
+#[test]
+fn orphans_of_a_silently_lost_site_answer_within_two_seconds_for_a_retry_or_two_each() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[6, 5]), 2);
+    let (lost_site, lost_machine) = (sim.site("nyc1"), sim.node("nyc2"));
+    let orphans = registers(400, |n| format!("{n}@nyc1"));
+    orphans.iter().for_each(|orphan| put(&mut sim, NodeId(0), orphan, 1));
+    sim.crash_site(lost_site);
+    sim.crash(lost_machine);
+    let (lost_at, retries_before) = (sim.now(), retries(&sim));
+
+    let gateways: Vec<_> = sim.nodes().filter(|&id| sim.is_up(id)).collect();
+    let mut writes = Vec::new();
+    for (orphan, &gateway) in orphans.iter().zip(gateways.iter().cycle()) {
+        writes.push(sim.begin(gateway, Ask::new(orphan, Call::Put { value: 2 })));
+        sim.run_for(ms(2));
+    }
+    assert!(writes.into_iter().all(|write| sim.wait_for(write).unwrap().answer.is_ok()));
+    assert!(sim.now() - lost_at < secs(2), "{:?}", sim.now() - lost_at);
+    assert!(retries(&sim) - retries_before <= 2 * 400);
+    sim.finish();
+}
+
+#[test]
+fn a_reply_names_the_site_that_leads_now() {
+    let (mut sim, register, owner) = cluster_with_register();
+    sim.crash(owner);
+    let read = sim.begin(sim.node("lon1"), Ask::new(&register, Call::Get));
+    let response = sim.wait_for(read).unwrap();
+    assert_eq!(response.owner, sim.owner(&register.key).map(|leader| sim.site_of(leader)));
+    sim.finish();
+}
+
+#[test]
+fn a_write_that_waits_in_vain_for_a_leader_is_reported_not_applied() {
+    let (mut sim, register, _) = cluster_with_register();
+    let gateway = sim.node("lon1");
+    ["nyc1", "nyc2", "nyc3"].into_iter().for_each(|site| sim.crash(sim.node(site)));
+    let outcome = |sim: &mut Sim| {
+        let write = sim.begin(gateway, Ask::new(&register, Call::Put { value: 2 }));
+        sim.wait_for(write).unwrap().answer.unwrap_err()
+    };
+    assert_eq!(outcome(&mut sim), (Problem::Unavailable, Outcome::Unknown));
+    assert_eq!(outcome(&mut sim), (Problem::Unavailable, Outcome::NotApplied));
+    sim.finish();
+}
+
+#[test]
+fn sites_that_cannot_reach_each_other_are_joined_through_a_third() {
+    let (mut sim, register, owner) = cluster_with_register();
+    let gateway = sim.node("lon1");
+    sim.partition(&[gateway], &[owner]);
+    put(&mut sim, gateway, &register, 2);
+    assert!(time_to_put(&mut sim, gateway, &register, 3) < ms(100));
+    assert_eq!(sim.owner(&register.key), Some(owner));
+    sim.finish();
+}
+
+#[test]
+fn a_dead_sibling_costs_its_lane_one_delay() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5]), 2);
+    let (gateway, prices) = (sim.node("lon1"), registers(8, |n| format!("{n}@nyc1")));
+    prices.iter().for_each(|price| put(&mut sim, NodeId(0), price, 1));
+    sim.crash(gateway.next());
+    let times: Vec<_> =
+        prices.iter().map(|price| time_to_put(&mut sim, gateway, price, 2)).collect();
+    assert_eq!(times.iter().filter(|&&time| time > ms(100)).count(), 1, "{times:?}");
+    sim.finish();
+}
+
+#[test]
+fn a_link_that_has_just_turned_slow_delays_one_write_a_little() {
+    let (mut sim, register, owner) = cluster_with_register();
+    let gateway = sim.node("nyc3");
+    put(&mut sim, gateway, &register, 2);
+    sim.run_for(ms(50));
+    sim.slow_link(gateway, owner, ms(200));
+    let times: Vec<_> = (3..40).map(|n| time_to_put(&mut sim, gateway, &register, n)).collect();
+    assert!(times[0] < ms(15) && times[1..].iter().all(|&time| time < ms(7)), "{times:?}");
+    assert_eq!(retries(&sim), 0, "the owner should never see a second copy");
+    sim.finish();
+}
+
+#[test]
+fn a_first_request_for_a_nearby_object_does_not_wait_for_its_distant_registrar() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[9, 5]), 2);
+    let lon1 = sim.site("lon1");
+    let mut prices = registers(200, |n| format!("price-{n}"));
+    prices.retain(|it| sim.map().shard_site(sim.map().registrar(Slot::of(&it.key))) >= lon1);
+    prices.truncate(8);
+    prices.iter().for_each(|price| put(&mut sim, NodeId(0), price, 1));
+    sim.run_for(secs(1));
+    for price in &prices {
+        let start = sim.now();
+        assert_eq!(get(&mut sim, NodeId(16), price), holds(1));
+        assert!(sim.now() - start < ms(12), "{:?}", sim.now() - start);
+        assert!(time_to_put(&mut sim, NodeId(15), price, 2) < ms(12));
+    }
+    sim.finish();
+}
+
+#[test]
+fn a_stale_cache_costs_a_few_hops_however_often_the_object_has_moved() {
+    let (mut sim, register, owner) = cluster_with_register();
+    let gateway = sim.node("lon5");
+    put(&mut sim, gateway, &register, 2);
+    for site in ["nyc2", "nyc3", "nyc4", "nyc5"].repeat(3) {
+        let moving = sim.begin_move(owner, &register.key, sim.site(site));
+        assert!(sim.wait_for(moving).unwrap().answer.is_ok());
+    }
+    assert!(time_to_put(&mut sim, gateway, &register, 3) < ms(100));
+    sim.finish();
+}
+
+#[test]
+fn a_gateway_whose_clock_is_an_hour_out_still_writes_once() {
+    for offset_ms in [-3_600_000, 3_600_000] {
+        let (mut sim, register, _) = cluster_with_register();
+        let gateway = sim.node("lon1");
+        sim.step_clock(gateway, offset_ms);
+        put(&mut sim, gateway, &register, 2);
+        assert!(time_to_put(&mut sim, gateway, &register, 3) < ms(100), "it keeps the offset");
+        sim.finish();
+    }
+}
