@@ -1,0 +1,130 @@
+"""Every run behind docs/benchmarks.md, and which of its figures are kept."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any
+
+Report = dict[str, Any]
+Figures = dict[str, Any]
+
+
+@dataclass(frozen=True)
+class Experiment:
+    arguments: str
+    keep: Callable[[Report], Figures]
+    sites: int = 10
+    nodes_per_site: int = 1
+
+
+def p99(report: Report, kind: str) -> float | None:
+    return report["latency"].get(kind, {}).get("p99_ms", 0.0)
+
+
+def load(report: Report) -> Figures:
+    return {
+        "rate": report["rate"],
+        "p50": report["latency"]["near_writes"]["p50_ms"],
+        "p99": p99(report, "near_writes"),
+        "per_core": report["costs"]["requests_per_core_second"],
+        "packets": report["costs"]["packets_per_write"],
+        "fsyncs": report["costs"]["fsyncs_per_write"],
+    }
+
+
+def headline(report: Report) -> Figures:
+    return load(report) | {
+        "p999": report["latency"]["near_writes"]["p999_ms"],
+        "worst_second": report["worst_second"]["near_writes_p99_ms"],
+        "refusals": p99(report, "near_refusals"),
+        "reads": p99(report, "near_owner_reads"),
+        "snapshots": p99(report, "snapshot_reads"),
+        "beyond": p99(report, "near_writes_beyond_path"),
+        "far_beyond": p99(report, "far_beyond_path"),
+        "first": p99(report, "first_writes_to_plain_ids"),
+        "near": report["near_share"],
+        "under_10": report["writes_under_10_ms_share"],
+        "moves": report["owner_changes"]["per_object"],
+        "elections": report["costs"]["elections"],
+    }
+
+
+def findings(report: Report) -> Figures:
+    return report["findings"]
+
+
+def groups(report: Report) -> Figures:
+    near = {name: group["near_writes"]["p99_ms"] for name, group in report["groups"].items()}
+    return {"rate": report["rate"]} | near | findings(report)
+
+
+def far_reads(report: Report) -> Figures:
+    return {"p99": p99(report, "snapshot_reads_overseas")} | findings(report)
+
+
+def second_by_second(report: Report) -> Figures:
+    return findings(report) | {
+        name: [second["near_writes_p99_ms"] for second in group["seconds"]]
+        for name, group in report["groups"].items()
+    }
+
+
+def surge(report: Report) -> Figures:
+    costs = report["costs"]
+    return findings(report) | {"mib": max(costs["resident_mib"]), "elections": costs["elections"]}
+
+
+def at_rest(report: Report) -> Figures:
+    costs, nodes = report["costs"], report["nodes"]
+    return {
+        "nodes": nodes,
+        "start_s": report["start_seconds"],
+        "mib": costs["resident_mib"][-1] / nodes,
+        "threads": costs["threads"] / nodes,
+        "links": costs["links"] / nodes,
+        "cpu_percent": costs["cpu_seconds"] / report["measured_seconds"] / nodes * 100,
+    }
+
+
+def soak(report: Report) -> Figures:
+    return headline(report) | {"mib": report["costs"]["resident_mib"][::30]}
+
+
+CALM = "on-sale --seconds 15 --slow-links 0"
+SHAPE_B = "register --seconds 10"
+MOVE = "large-object --seconds 12"
+
+EXPERIMENTS: dict[str, Experiment] = {
+    "calm": Experiment(CALM, headline),
+    "peak-10": Experiment("on-sale --seconds 20", headline),
+    "peak-30": Experiment("on-sale --seconds 20", headline, sites=30),
+    "world-240": Experiment("on-sale --seconds 20 --rate 30000", headline, sites=240),
+    "aimed": Experiment("aimed --seconds 15", groups),
+    **{
+        f"load-{rate}": Experiment(f"on-sale --seconds 8 --objects 80000 --rate {rate}", load)
+        for rate in (10_000, 20_000, 40_000, 60_000, 80_000, 120_000)
+    },
+    **{
+        protocol: Experiment(f"{SHAPE_B} --rate 80000 --protocol {protocol}", load)
+        for protocol in ("http1", "http2", "websocket")
+    },
+    "hot-object": Experiment("hot-object --seconds 10", groups),
+    "far-reads-1": Experiment("far-reads --seconds 8 --reading-sites 1", far_reads, sites=240),
+    "far-reads-239": Experiment("far-reads --seconds 8 --rate 12000", far_reads, sites=240),
+    "surge": Experiment("surge --seconds 15 --surge-rate 300000", surge),
+    "site-loss": Experiment("site-loss --seconds 12 --lose-at 3", second_by_second, nodes_per_site=2),
+    "second-loss": Experiment("site-loss --seconds 60 --lose-another-at 50", groups),
+    "demand": Experiment("demand --seconds 600 --stays 0.25,0.5,1,2,3,5,10,30", findings, sites=30),
+    "drift": Experiment("drift --seconds 30", groups),
+    "move-small": Experiment(f"{MOVE} --kib 1 --every 2", groups),
+    "move-small-far": Experiment(f"{MOVE} --kib 1 --every 2 --overseas", groups),
+    "move-large": Experiment(MOVE, groups),
+    "move-large-far": Experiment(f"{MOVE} --overseas", groups),
+    "watchers": Experiment("watchers --seconds 12 --warmup 5 --move-at 6", findings),
+    "watchers-loss": Experiment("watchers --seconds 12 --warmup 5 --lose-at 6", findings),
+    **{
+        f"idle-{sites * each}": Experiment("idle --seconds 10 --warmup 8", at_rest, sites, each)
+        for sites, each in ((10, 1), (30, 1), (240, 1), (240, 4))
+    },
+    "idle-million": Experiment("idle --seconds 10 --warmup 20 --objects 1000000", at_rest),
+    "soak": Experiment("on-sale --seconds 3600", soak),
+}
