@@ -3,6 +3,8 @@
 //! `cargo run --release -p roost-core --example placement -- [SEED]`
 
 mod policies;
+#[cfg(test)]
+mod promises;
 mod traces;
 
 use std::time::Duration;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::SiteId;
-use roost_core::placement::{Advice, Demand, Patience, Proposal, Situation};
+use roost_core::placement::{Advice, Demand, Grounds, Patience, Situation};
 use roost_core::time::Timestamp;
 
 use crate::traces::{HOME, Trace};
@@ -25,7 +25,7 @@ pub trait Policy {
         now: Timestamp,
     ) -> Advice;
 
-    fn on_arrival(&mut self, _proposal: Proposal, _now: Timestamp) {}
+    fn on_arrival(&mut self, _grounds: Grounds, _now: Timestamp) {}
 }
 
 pub struct Never;
@@ -65,9 +65,16 @@ impl Policy for Majority {
         }
         let here = self.counts.get(&map.site(owner).region).copied().unwrap_or(0);
         match self.counts.iter().max_by_key(|&(_, count)| count) {
-            Some((&to, &count)) if count > here => {
-                Advice::Move(Proposal { to, since: now, saving: Duration::ZERO })
-            }
+            Some((&to, &count)) if count > here => Advice::Move(
+                to,
+                Grounds {
+                    follows: true,
+                    since: now,
+                    saving: Duration::ZERO,
+                    wait: Duration::ZERO,
+                    doubt: 0.0,
+                },
+            ),
             _ => Advice::Wait,
         }
     }
@@ -88,15 +95,11 @@ impl Policy for Roost {
         now: Timestamp,
     ) -> Advice {
         self.demand.record(from, true, now);
-        self.demand
-            .advise(&Situation { map, site, patience: self.patience, allows: &|_| true }, now)
+        self.demand.advise(Situation { map, site, patience: self.patience, allows: &|_| true }, now)
     }
 
-    fn on_arrival(&mut self, proposal: Proposal, now: Timestamp) {
-        *self = Self {
-            demand: Demand::default(),
-            patience: self.patience.after_following(proposal.since, now),
-        };
+    fn on_arrival(&mut self, grounds: Grounds, now: Timestamp) {
+        *self = Self { demand: Demand::default(), patience: self.patience.after(grounds, now) };
     }
 }
 
@@ -112,13 +115,13 @@ fn millis(span: Duration) -> f64 {
 /// requests go through both owners, as gateways have yet to learn of it.
 pub fn replay(map: &ClusterMap, trace: &Trace, mut policy: impl Policy) -> Score {
     let (mut owner, mut total, mut moves) = (HOME, 0.0, Vec::new());
-    let mut preparing: Option<(Proposal, Timestamp)> = None;
+    let mut preparing: Option<(SiteId, Grounds, Timestamp)> = None;
     let mut left = (HOME, Timestamp::default());
     for &(now, from) in trace {
-        if let Some((proposal, at)) = preparing.take_if(|(_, at)| *at <= now) {
-            left = (owner, at + map.rtt(owner, proposal.to));
-            owner = proposal.to;
-            policy.on_arrival(proposal, at);
+        if let Some((to, grounds, at)) = preparing.take_if(|(.., at)| *at <= now) {
+            left = (owner, at + map.rtt(owner, to));
+            owner = to;
+            policy.on_arrival(grounds, at);
             moves.push(at);
         }
         let (old_owner, stale_until) = left;
@@ -128,11 +131,11 @@ pub fn replay(map: &ClusterMap, trace: &Trace, mut policy: impl Policy) -> Score
             total += millis(detour.saturating_sub(map.rtt(from, owner))) / 2.0;
         }
         match policy.on_request(map, owner, from, now) {
-            Advice::Move(proposal) if preparing.is_none() => {
-                preparing = Some((proposal, now + map.rtt(owner, proposal.to) * 2))
+            Advice::Move(to, grounds) if preparing.is_none() => {
+                preparing = Some((to, grounds, now + map.rtt(owner, to) * 2))
             }
-            Advice::Stay => preparing = None,
-            Advice::Move(_) | Advice::Wait => {}
+            Advice::Stay => preparing = preparing.filter(|(_, grounds, _)| !grounds.follows),
+            Advice::Move(..) | Advice::Wait => {}
         }
     }
     Score { mean_ms: total / trace.len() as f64, moves }

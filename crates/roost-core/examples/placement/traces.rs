@@ -83,7 +83,8 @@ impl World {
                 let continent = if strays { self.random.u16(..CONTINENTS) } else { stay.continent };
                 let site = continent * SITES_PER_CONTINENT + self.random.u16(..SITES_PER_CONTINENT);
                 trace.push((Timestamp(START.0 + (now * 1000.0) as u64), SiteId(site)));
-                now -= (1.0 - self.random.f64()).ln() / rate;
+                // Not Poisson: by luck alone one side of a short swing would get a third more.
+                now += (0.5 + self.random.f64()) / rate;
             }
         }
         trace

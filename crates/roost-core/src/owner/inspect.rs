@@ -13,6 +13,7 @@ use super::object::Object;
 use super::tenure::{Owner, Tenure};
 use super::turns::Serving;
 use crate::ids::{ObjectKey, ShardId, SiteId, Version};
+use crate::placement::Grounds;
 use crate::time::{Instant, Timestamp};
 
 /// Counting a larger object's rows would hold up the node.
@@ -130,6 +131,10 @@ impl Owner<'_> {
             .map(|record| (record, true));
         let tasks = space.under(TASK, None, MOST_LISTED).into_iter();
         let journey: Vec<Leg> = space.read(JOURNEY_ROW).unwrap_or_default();
+        let mut demand = BTreeMap::new();
+        for (site, count) in object.demand.sources() {
+            *demand.entry(self.site_name(site)).or_default() += count;
+        }
         Inspection {
             exists: header.schema.is_some(),
             version: header.version,
@@ -147,11 +152,7 @@ impl Owner<'_> {
                 .sum(),
             size_is_exact: space.under(DATA_PREFIX, last, 1).is_empty(),
             turns_per_second: object.rate.per_second(self.cx.now.instant),
-            demand: object
-                .demand
-                .sources()
-                .map(|(site, count)| (self.site_name(site), count))
-                .collect(),
+            demand,
             timers: tasks
                 .filter_map(|(row, task)| timer_report(TaskId::of_row(&row), decode(&task)))
                 .collect(),
@@ -171,8 +172,9 @@ impl Owner<'_> {
             Reason::Birth => "birth".to_owned(),
             Reason::Order => "requested".to_owned(),
             Reason::Overload => "overload: its node was too busy".to_owned(),
-            Reason::Demand { since, saving } => {
-                format!("demand: {saving:.1?} less for each request, over {:.1?}", at.since(since))
+            Reason::Demand(Grounds { follows, since, saving, .. }) => {
+                let kind = if follows { "demand" } else { "scattered demand" };
+                format!("{kind}: {saving:.1?} less for each request, over {:.1?}", at.since(since))
             }
         };
         MoveReport { at, from: self.shard_site_name(from), to: self.shard_site_name(to), reason }

@@ -16,7 +16,7 @@ use super::staging::TransferId;
 use super::tenure::Owner;
 use crate::cluster::Slot;
 use crate::ids::{ObjectKey, ShardId, SiteId};
-use crate::placement::Patience;
+use crate::placement::{Grounds, Patience};
 use crate::request::Location;
 use crate::storage::Patch;
 use crate::time::Timestamp;
@@ -43,10 +43,7 @@ impl Cargo {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Reason {
     Birth,
-    Demand {
-        since: Timestamp,
-        saving: Duration,
-    },
+    Demand(Grounds),
     /// A person asked for it.
     Order,
     /// Its node had too much to do.
@@ -168,7 +165,7 @@ impl Owner<'_> {
         // This node's clock may be ahead of the one that stamped the keys.
         header.sweep_at = header.sweep_at.map(|at| at.max(now + LEAST_LIFETIME));
         header.patience = match reason {
-            Reason::Demand { since, .. } => header.patience.after_following(since, now),
+            Reason::Demand(grounds) => header.patience.after(grounds, now),
             Reason::Order => Patience::after_order(now),
             Reason::Birth | Reason::Overload => header.patience,
         };

@@ -12,7 +12,7 @@ use super::tenure::Owner;
 use super::turns::{Applied, NULL, Serving};
 use crate::cluster::ClusterMap;
 use crate::ids::{ObjectKey, ShardId, SiteId};
-use crate::placement::{Advice, Situation};
+use crate::placement::{Advice, Grounds, Situation};
 use crate::request::{Delivery, Operation, Placement, Problem, Verdict};
 use crate::storage::Patch;
 
@@ -87,11 +87,11 @@ impl Owner<'_> {
         let situation =
             Situation { map, site: self.site(), patience: header.patience, allows: &allows };
         object.demand.record(origin, writes, now);
-        match object.demand.advise(&situation, now) {
-            Advice::Move(proposal) if self.may_move(object) => {
-                let reason = Reason::Demand { since: proposal.since, saving: proposal.saving };
+        match object.demand.advise(situation, now) {
+            Advice::Move(site, grounds) if self.may_move(object) => {
+                let reason = Reason::Demand(grounds);
                 let shard =
-                    shard_for(proposal.to).filter(|&shard| !self.tenure.channels.is_stalled(shard));
+                    shard_for(site).filter(|&shard| !self.tenure.channels.is_stalled(shard));
                 if let Some(shard) = shard {
                     self.begin_transfer(object, Destination::new(shard, reason, &object.header));
                 }
@@ -102,11 +102,11 @@ impl Owner<'_> {
                     .transfers
                     .get(&object.key)
                     .map(|transfer| transfer.destination.reason);
-                if let Some(Reason::Demand { .. }) = reason {
+                if let Some(Reason::Demand(Grounds { follows: true, .. })) = reason {
                     self.abort_transfer(&object.key);
                 }
             }
-            Advice::Move(_) | Advice::Wait => {}
+            Advice::Move(..) | Advice::Wait => {}
         }
     }
 
