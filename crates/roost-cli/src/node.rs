@@ -8,6 +8,9 @@ use roost_sdk::App;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use tracing_subscriber::filter::LevelFilter;
 
+/// In the environment, so that a dev node's command line is the one that `cluster.json` lists.
+pub const PARENT_VARIABLE: &str = "ROOST_PARENT";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The node's folder, as `roost init`, `roost join` or `roost dev` wrote it
@@ -20,7 +23,7 @@ pub struct Args {
     #[arg(long, env = "ROOST_LOG_FORMAT", default_value = "text")]
     log_format: LogFormat,
     /// Die with this parent process, however it ends
-    #[arg(long, hide = true)]
+    #[arg(long, env = PARENT_VARIABLE, hide = true)]
     parent: Option<i32>,
 }
 

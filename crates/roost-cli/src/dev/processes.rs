@@ -29,7 +29,7 @@ impl Processes {
         let log = folder.join("node.log");
         let child = Command::new(&command[0])
             .args(&command[1..])
-            .args(["--parent", &std::process::id().to_string()])
+            .env(crate::node::PARENT_VARIABLE, std::process::id().to_string())
             .stdin(Stdio::null())
             .stdout(Stdio::null())
             .stderr(File::options().create(true).append(true).open(&log)?)

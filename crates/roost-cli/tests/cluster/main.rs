@@ -3,5 +3,7 @@
 mod harness;
 
 mod dev;
+mod membership;
 mod on_sale;
 mod recovery;
+mod security;

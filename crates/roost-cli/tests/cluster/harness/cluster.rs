@@ -7,7 +7,9 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 
 use roost_client::{Builder, Client, Node, Target};
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use serde_json::json;
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 
 use super::{DEADLINE, ROOST, Ran, roost, until};
 
@@ -18,10 +20,13 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     /// Its credentials, where it needs any.
     pub target: Target,
+    /// What its nodes run.
+    pub binary: PathBuf,
     dev: Option<Child>,
     /// Nodes that `roost dev` started, and that have not been ended since.
     inherited: BTreeMap<String, Pid>,
     started: BTreeMap<String, Child>,
+    ports: Vec<TcpSocket>,
     dir: TempDir,
 }
 
@@ -37,16 +42,74 @@ impl Cluster {
         cluster
     }
 
+    /// The default dev cluster, serving the classes of another binary of `roost_cli::main`.
+    pub async fn dev_of(binary: impl Into<PathBuf>) -> Self {
+        let mut cluster = Self::empty();
+        cluster.binary = binary.into();
+        cluster.run_dev(&[]).await;
+        cluster
+    }
+
+    /// `roost init` and `roost node`: the five [`NYC`] nodes, with HTTPS and tokens. Its clients
+    /// have a server's token.
+    pub async fn production() -> Self {
+        let mut cluster = Self::empty();
+        cluster.init(&[]).await;
+        cluster.start(&NYC);
+        cluster.target.token = Some(cluster.token(&["server", "test"]).await);
+        cluster.until_healthy(&NYC).await;
+        cluster
+    }
+
+    /// Founds the five [`NYC`] nodes, from a topology that has no round trips.
+    pub async fn init(&mut self, args: &[&str]) {
+        let site = |n: u8| json!({"name": format!("nyc{n}"), "lat": 40.0 + f64::from(n) / 2.0, "lon": -74});
+        let (topology, nodes) = (self.dir().join("sites.json"), self.dir().join("nodes.txt"));
+        std::fs::write(&topology, json!({"sites": Vec::from_iter((1..=5).map(site))}).to_string())
+            .unwrap();
+        let lines: String = (1..=5).map(|n| format!("nyc{n} {}\n", self.free_address())).collect();
+        std::fs::write(&nodes, lines).unwrap();
+        let files = ["--topology", topology.to_str().unwrap(), "--nodes", nodes.to_str().unwrap()];
+        self.roost(&[&["init"], &files[..], args].concat()).await.ok();
+        self.target.authority = Some(self.dir().join("operator/trusted.pem"));
+        self.relist().await;
+    }
+
+    /// The output of `roost token` with these arguments.
+    pub async fn token(&self, args: &[&str]) -> String {
+        self.roost(&[&["token"], args].concat()).await.ok().trim().to_owned()
+    }
+
+    /// A loopback address whose port, and the next, are kept for a node of this cluster.
+    pub fn free_address(&mut self) -> String {
+        let hold = |port| {
+            let socket = TcpSocket::new_v4().unwrap();
+            socket.bind(([127, 0, 0, 1], port).into()).ok()?;
+            socket.set_reuseaddr(true).unwrap();
+            Some(socket)
+        };
+        loop {
+            let first = hold(0).unwrap();
+            let address = first.local_addr().unwrap();
+            if let Some(second) = address.port().checked_add(1).and_then(hold) {
+                self.ports.extend([first, second]);
+                return address.to_string();
+            }
+        }
+    }
+
     /// A folder, in which nothing runs yet.
     pub fn empty() -> Self {
         let dir = tempfile::Builder::new().prefix("roost-test-").tempdir().unwrap();
-        let (inherited, started) = Default::default();
+        let (inherited, started, ports) = Default::default();
         Self {
             nodes: Vec::new(),
             target: Target::dev(dir.path()),
+            binary: ROOST.into(),
             dev: None,
             inherited,
             started,
+            ports,
             dir,
         }
     }
@@ -55,7 +118,7 @@ impl Cluster {
     pub async fn run_dev(&mut self, args: &[&str]) {
         let listing = self.dir().join("cluster.json");
         let _ = std::fs::remove_file(&listing);
-        let mut command = Command::new(ROOST);
+        let mut command = Command::new(&self.binary);
         command.args(["dev", "--port", "0", "--dir"]).arg(self.dir()).args(args);
         let dev = self.dev.insert(command.stdout(Stdio::null()).spawn().unwrap());
         until("roost dev serves", async || {
@@ -144,7 +207,9 @@ impl Cluster {
     pub fn start(&mut self, names: &[impl AsRef<str>]) {
         for name in names.iter().map(AsRef::as_ref) {
             let folder = self.dir().join(name);
-            let plain = [ROOST, "node", "--dir", folder.to_str().unwrap()].map(String::from).into();
+            let plain = [self.binary.to_str().unwrap(), "node", "--dir", folder.to_str().unwrap()]
+                .map(String::from)
+                .into();
             let command = self.node(name).process.clone().map_or(plain, |process| process.command);
             let log = File::options().create(true).append(true).open(folder.join("node.log"));
             let child = Command::new(&command[0]).args(&command[1..]).stderr(log.unwrap()).spawn();

@@ -1,0 +1,106 @@
+//! Nodes and sites come, go and restart while the cluster serves.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, NYC, Writers, roost, until};
+
+async fn until_in_service(cluster: &Cluster, name: &str) {
+    until("the node is in service", async || {
+        let status = cluster.roost(&["status", "--json"]).await.json();
+        let is_up = |node: &Value| node["name"] == name && node["state"] == "up";
+        status["nodes"].as_array().unwrap().iter().any(is_up).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn nodes_restart_in_turn_and_no_request_fails() {
+    let mut cluster = Cluster::dev().await;
+    let writers = Writers::start(&cluster, &["nyc1-0", "nyc3-0", "lon2-0"]);
+    // It never retries, and enters at a node that stays up while those around New York restart.
+    let (strict, done) = (cluster.builder("lon1-0").without_retries(), AtomicBool::new(false));
+    let strict = strict.build().unwrap();
+    let log = strict.object("log", "strict@nyc1");
+    log.call::<u64>("append", &json!({"value": 0})).await.unwrap();
+    cluster.roost(&["move", "log", "strict@nyc1", "nyc1", "--pin"]).await.ok();
+
+    let restarts = async {
+        for name in NYC {
+            cluster.roost(&["drain", name]).await.ok();
+            cluster.end(&[name], Signal::TERM).await;
+            cluster.start(&[name]);
+            cluster.until_healthy(&[name]).await;
+        }
+        done.store(true, Ordering::Relaxed);
+    };
+    let appends = async {
+        for position in (1..).take_while(|_| !done.load(Ordering::Relaxed)) {
+            let reply = log.call::<u64>("append", &json!({"value": position})).await;
+            assert_eq!(reply.unwrap().result, position);
+        }
+    };
+    tokio::join!(restarts, appends);
+    writers.make_progress(4).await;
+    writers.verify(&cluster.client("lon1-0")).await;
+}
+
+#[tokio::test]
+async fn a_site_is_added_and_another_removed_under_load() {
+    let mut cluster = Cluster::dev().await;
+    let (client, put) = (cluster.client("lon1-0"), json!({"value": "kept"}));
+    let ids: Vec<_> = (0..8).flat_map(|n| [format!("{n}@lon1"), format!("{n}@ams1")]).collect();
+    for id in &ids {
+        client.object("register", id).call::<()>("put", &put).await.unwrap();
+    }
+    let writers = Writers::start(&cluster, &["nyc1-0", "lon1-0", "lon2-0"]);
+    writers.make_progress(4).await;
+
+    let address = cluster.free_address();
+    cluster.roost(&["add", "ams1", &address, "--lat", "52.4", "--lon", "4.9"]).await.ok();
+    cluster.relist().await;
+    cluster.start(&["ams1-0"]);
+    until_in_service(&cluster, "ams1-0").await;
+    let amsterdam = cluster.client("ams1-0");
+    let minted = amsterdam.mint_id().await.unwrap();
+    amsterdam.object("register", &minted).call::<()>("put", &put).await.unwrap();
+    let inspection: Value = amsterdam.object("register", &minted).inspect().await.unwrap();
+    assert_eq!(inspection["owner"], "ams1-0");
+
+    cluster.roost(&["remove", "--site", "lon1"]).await.ok();
+    cluster.kill(&["lon1-0"]).await;
+    writers.make_progress(4).await;
+    for id in &ids {
+        let kept = amsterdam.object("register", id).read::<Value>("get", &()).await;
+        assert_eq!(kept.unwrap().result, "kept", "{id}");
+    }
+    amsterdam.object("register", "new@lon1").call::<()>("put", &put).await.unwrap();
+    writers.verify(&amsterdam).await;
+    assert_eq!(cluster.roost(&["status", "--json"]).await.json()["healthy"], true);
+}
+
+#[tokio::test]
+async fn a_join_token_works_once_and_the_node_that_was_replaced_is_shut_out() {
+    let mut cluster = Cluster::production().await;
+    let writers = Writers::start(&cluster, &["nyc2-0", "nyc5-0"]);
+    assert!(cluster.roost(&["remove", "nyc1-0"]).await.error().contains("fewer than five sites"));
+
+    let address = cluster.free_address();
+    let token = cluster.roost(&["add", "nyc1", &address]).await.ok();
+    let [folder, second] = ["nyc1-1", "again"].map(|name| cluster.dir().join(name));
+    roost(&["join", "--dir", folder.to_str().unwrap(), &token]).await.ok();
+    let repeat = roost(&["join", "--dir", second.to_str().unwrap(), &token]).await.error();
+    assert!(repeat.contains("unknown, used or expired") && !second.exists(), "{repeat}");
+    cluster.relist().await;
+    cluster.start(&["nyc1-1"]);
+    until_in_service(&cluster, "nyc1-1").await;
+
+    let revoked = cluster.builder("nyc1-0").patience(Duration::from_secs(2)).build().unwrap();
+    cluster.roost(&["remove", "nyc1-0"]).await.ok();
+    writers.make_progress(4).await;
+    assert!(revoked.object("log", "shared").read::<Value>("read", &()).await.is_err());
+    writers.verify(&cluster.client("nyc1-1")).await;
+}

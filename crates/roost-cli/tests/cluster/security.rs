@@ -1,0 +1,117 @@
+//! Who is let in on a real cluster, and the replacement of its keys while it serves.
+
+use std::time::Duration;
+
+use roost_client::{Error, Method};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, NYC, Writers, roost, until};
+
+/// Reads one register with this token.
+async fn get(cluster: &Cluster, token: Option<&str>) -> Result<Value, u16> {
+    let mut target = cluster.target.clone();
+    target.token = token.map(String::from);
+    let client = target.client([&cluster.node("nyc3-0").url]).build().unwrap();
+    let reply = client.object("register", "secret").read("get", &()).await;
+    reply.map(|reply| reply.result).map_err(status)
+}
+
+fn status(error: Error) -> u16 {
+    error.problem().unwrap_or_else(|| panic!("{error}")).status
+}
+
+async fn put_secret(cluster: &Cluster) {
+    let client = cluster.client("nyc1-0");
+    client.object("register", "secret").call::<()>("put", &json!({"value": 7})).await.unwrap();
+}
+
+#[tokio::test]
+async fn only_a_live_token_of_the_tenant_reaches_its_objects() {
+    let cluster = Cluster::production().await;
+    put_secret(&cluster).await;
+    assert_eq!(get(&cluster, None).await, Err(401));
+    let expired = cluster.token(&["server", "shop", "--ttl", "0s"]).await;
+    assert_eq!(get(&cluster, Some(&expired)).await, Err(401));
+
+    let mut other_cluster = Cluster::empty();
+    other_cluster.init(&[]).await;
+    let foreign = other_cluster.token(&["admin", "stranger"]).await;
+    assert_eq!(get(&cluster, Some(&foreign)).await, Err(401));
+
+    let rival = cluster.token(&["server", "shop", "--tenant", "rival"]).await;
+    assert_eq!(get(&cluster, Some(&rival)).await, Err(403));
+    cluster.roost(&["tenant", "set", "rival"]).await.ok();
+    assert_eq!(get(&cluster, Some(&rival)).await, Ok(Value::Null));
+    assert_eq!(get(&cluster, cluster.target.token.as_deref()).await, Ok(json!(7)));
+}
+
+#[tokio::test]
+async fn admin_calls_need_an_admin_token_and_not_even_that_injects_a_fault() {
+    let cluster = Cluster::production().await;
+    let as_server =
+        cluster.client("nyc1-0").request::<Value>(Method::PUT, "/v1/admin/drain", &()).await;
+    assert_eq!(as_server.map_err(status), Err(403));
+
+    let admin = cluster.token(&["admin", "on-call"]).await;
+    let (url, trusted) = (&cluster.node("nyc2-0").url, cluster.target.authority.as_ref().unwrap());
+    let by_url = ["--url", url, "--token", &admin, "--authority", trusted.to_str().unwrap()];
+    assert!(roost(&[&["status"], &by_url[..]].concat()).await.ok().contains("5 of 5 nodes are up"));
+
+    assert!(cluster.roost(&["fault", "heal"]).await.error().contains("test bed"));
+    let as_admin = cluster.builder("nyc1-0").token(admin).build().unwrap();
+    let fault = as_admin.request::<Value>(Method::PUT, "/v1/admin/faults", &json!({})).await;
+    assert_eq!(fault.map_err(status), Err(404));
+}
+
+#[tokio::test]
+async fn a_node_of_another_cluster_is_refused_though_it_has_the_same_name_and_address() {
+    let mut cluster = Cluster::production().await;
+    put_secret(&cluster).await;
+    let mut other = Cluster::empty();
+    let [topology, nodes] = ["sites.json", "nodes.txt"].map(|file| cluster.dir().join(file));
+    let files = ["--topology", topology.to_str().unwrap(), "--nodes", nodes.to_str().unwrap()];
+    other.roost(&[&["init"], &files[..]].concat()).await.ok();
+    other.relist().await;
+    other.target.authority = Some(other.dir().join("operator/trusted.pem"));
+    other.target.token = Some(other.token(&["server", "stranger"]).await);
+
+    cluster.kill(&["nyc3-0"]).await;
+    other.start(&["nyc3-0"]);
+    let stranger = other.builder("nyc3-0").without_retries().build().unwrap();
+    let refusal = until("the stranger answers", async || {
+        let reply = stranger.object("register", "secret").read::<Value>("get", &()).await;
+        reply.expect_err("it has no part in the cluster").problem().cloned()
+    });
+    assert_eq!(refusal.await.status, 503);
+    let log = std::fs::read_to_string(other.dir().join("nyc3-0/node.log")).unwrap();
+    assert!(log.contains("certificate"), "{log}");
+}
+
+#[tokio::test]
+async fn the_authority_and_the_token_key_are_replaced_while_the_cluster_serves() {
+    let mut cluster = Cluster::production().await;
+    put_secret(&cluster).await;
+    let old_client = cluster.builder("nyc1-0").patience(Duration::from_secs(1)).build().unwrap();
+    let old_token = cluster.target.token.clone().unwrap();
+    let keys = cluster.roost(&["key", "list"]).await.ok();
+    let old_key = keys.lines().nth(1).unwrap().split(' ').next().unwrap();
+
+    cluster.roost(&["certs", "new-authority"]).await.ok();
+    cluster.roost(&["key", "rotate"]).await.ok();
+    cluster.target.token = Some(cluster.token(&["server", "test"]).await);
+    let writers = Writers::start(&cluster, &["nyc1-0", "nyc4-0"]);
+    assert_eq!(get(&cluster, Some(&old_token)).await, Ok(json!(7)));
+    cluster.roost(&["certs", "renew"]).await.ok();
+    cluster.roost(&["key", "remove", old_key]).await.ok();
+    assert_eq!(get(&cluster, Some(&old_token)).await, Err(401));
+    let distrust = old_client.mint_id().await.unwrap_err().to_string();
+    assert!(distrust.contains("certificate"), "{distrust}");
+
+    // Links that were open all along prove nothing of the new certificates.
+    cluster.end(&NYC[..2], Signal::TERM).await;
+    cluster.start(&NYC[..2]);
+    cluster.until_healthy(&NYC).await;
+    writers.make_progress(4).await;
+    writers.verify(&cluster.client("nyc2-0")).await;
+}
