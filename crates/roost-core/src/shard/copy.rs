@@ -17,6 +17,7 @@ use super::message::{Chunk, Has, Task};
 use super::progress::Progress;
 use super::replica::{Replica, Role};
 use super::replication::Courier;
+use super::timing::SILENCE;
 use crate::storage::{Patch, ShardView, Space, WriteSet};
 use crate::time::Instant;
 
@@ -147,25 +148,27 @@ impl Progress {
     /// Starts, advances or ends the follower's copy, by what it says that it has.
     pub fn follow_copy(&mut self, now: Instant, has: Has) {
         let Some(transfer) = &mut self.transfer else {
-            return if !matches!(has, Has::Log(_)) {
-                self.needs_copy(now)
-            };
+            if !matches!(has, Has::Log(_)) {
+                self.needs_copy(now);
+            }
+            return;
         };
         let Some(source) = &transfer.source else { return };
-        let has_begun = transfer.chunks.front().is_none_or(|chunk| chunk.number > 0);
+        let acknowledged = transfer.chunks.front().map_or(source.chunks_read, |chunk| chunk.number);
         match has {
             Has::Log(index) if index >= source.base.position.index => {
                 self.transfer = None;
                 self.resume_after(now, index);
             }
-            Has::Chunks { copy, count } if copy == source.began => {
+            Has::Chunks { copy, count } if copy == source.began && count >= acknowledged => {
                 while transfer.chunks.pop_front_if(|chunk| chunk.number < count).is_some() {
                     transfer.sent = transfer.sent.saturating_sub(1);
                     transfer.resend_at = now + RESEND_AFTER;
                 }
             }
-            // It has given up on this leader once, and forgotten its place.
-            Has::Nothing if has_begun => self.needs_copy(now),
+            // It has lost its place, or has a tombstone that is newer than the copy.
+            Has::Chunks { copy, .. } if copy == source.began => self.needs_copy(now),
+            Has::Nothing if now - source.began >= SILENCE => self.needs_copy(now),
             _ => {}
         }
     }

@@ -86,6 +86,10 @@ impl Replica {
         self.enquire(cx, host);
     }
 
+    pub fn is_polling(&self) -> bool {
+        matches!(&self.role, Role::Campaigning(campaign) if !campaign.is_binding())
+    }
+
     pub fn can_stand(&self, cx: &Context) -> bool {
         self.ledger.is_whole() && self.ledger.sides().any(|side| side.contains(&cx.me))
     }
@@ -103,11 +107,13 @@ impl Replica {
         if round == Round::Vote {
             self.enter_term(cx, host, self.ledger.term().next());
             self.has_voted = true;
-            self.timeout = cx.now.instant + self.exchange_time(cx) + VOTE_SLACK;
+            // Two who split a vote must not try again in step.
+            let wait = self.exchange_time(cx) + VOTE_SLACK;
+            self.timeout = cx.now.instant + wait.mul_f32(1.0 + cx.random.f32() / 2.0);
             tracing::debug!(shard = %self.ledger.shard, term = %self.ledger.term(), "standing");
         }
         // Polls add up, so one can succeed over links that are slower than its retries.
-        if !matches!(&self.role, Role::Campaigning(it) if it.round == round && !it.is_binding()) {
+        if round == Round::Vote || !self.is_polling() {
             self.role = Role::Campaigning(Campaign { round, grants: BTreeMap::new() });
         }
         let (last, confirmed, released) = (self.ledger.log().last(), self.confirmed, self.released);
@@ -126,6 +132,9 @@ impl Replica {
         canvass: Canvass,
     ) {
         self.tell_of_removal(host, from.node);
+        if matches!(self.role, Role::Following(_)) && canvass.released >= self.ledger.term() {
+            self.await_heir(cx, canvass.released, None, self.leader(cx.me));
+        }
         self.learn_of_release(canvass.released);
         let round = canvass.round;
         let granted = !self.is_bound(cx, host)
@@ -147,17 +156,19 @@ impl Replica {
     fn weigh_poll(&mut self, cx: &Context, host: &Host, candidate: NodeId, poll: &Canvass) -> bool {
         let now = cx.now.instant;
         let last = self.ledger.log().last();
+        let order = self.succession(cx);
+        let is_ahead = order.iter().find(|&&it| it == cx.me || it == candidate) == Some(&cx.me);
         // A recovery needs every vote, so all must agree on one of two equal candidates.
-        let wins_tie = || {
-            let first = self.succession(cx).into_iter().find(|&it| it == cx.me || it == candidate);
-            let is_recovery = !(self.confirmed && poll.confirmed);
-            is_recovery && first == Some(cx.me) && self.can_stand(cx) && !host.draining
-        };
-        let granted = poll.last > last || (poll.last == last && !wins_tie());
+        let is_recovery = !(self.confirmed && poll.confirmed);
+        let wins_tie = is_recovery && is_ahead && self.can_stand(cx) && !host.draining;
+        let granted = poll.last > last || (poll.last == last && !wins_tie);
         if granted && (poll.confirmed || !self.confirmed) {
             self.timeout = self.timeout.max(now + self.exchange_time(cx));
+            if poll.last == last && !is_ahead && self.is_polling() {
+                self.role = Role::Waiting { heir: None };
+            }
         } else if !granted && self.leader(cx.me).is_none() {
-            let rank = self.succession(cx).iter().take_while(|&&node| node != cx.me).count();
+            let rank = order.iter().take_while(|&&node| node != cx.me).count();
             self.timeout = self.timeout.min(now + SLACK / 4 * (1 + rank as u32));
         }
         granted

@@ -17,6 +17,7 @@ mod copy;
 mod election;
 mod follower;
 mod handover;
+mod health;
 mod host;
 mod leader;
 mod leadership;
@@ -41,6 +42,7 @@ mod timing;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use self::health::Health;
 use self::host::Host;
 pub use self::leader::Leader;
 pub use self::ledger::Holding;
@@ -53,7 +55,7 @@ pub use self::persist::founding_preamble;
 use self::replica::{Replica, Role};
 use self::replication::Due;
 pub use self::status::{ShardRole, ShardStatus, Status};
-use self::timing::{BEAT, DISK_TIMEOUT, SILENCE};
+use self::timing::{BEAT, SILENCE};
 use crate::context::Context;
 use crate::ids::{LogIndex, NodeId, ShardId, Term};
 use crate::storage::{Damage, Disk, DiskEvent, Storage};
@@ -67,15 +69,6 @@ pub enum ShardEvent {
     SteppedDown { shard: ShardId, committed: LogIndex },
 }
 
-/// Why a node takes no part in its shards, which then treat it as dead.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-enum Fault {
-    #[error("its disk is hung or full: a write has not finished in {} s", DISK_TIMEOUT.as_secs())]
-    Disk,
-    #[error("it has been declared lost or removed, and is fenced for good")]
-    Fenced,
-}
-
 pub struct Shards {
     replicas: BTreeMap<ShardId, Replica>,
     host: Host,
@@ -84,7 +77,7 @@ pub struct Shards {
     /// A disk that was empty does not know its shards until their leaders have had time to call.
     knows_shards_at: Instant,
     beat_at: Instant,
-    fault: Option<Fault>,
+    health: Health,
 }
 
 impl Shards {
@@ -98,7 +91,7 @@ impl Shards {
             known_shards: restored.known_shards.unwrap_or(0),
             knows_shards_at: if restored.known_shards.is_some() { now } else { now + SILENCE },
             beat_at: now,
-            fault: None,
+            health: Health::default(),
         };
         for (shard, ledger) in restored.ledgers {
             if shard.0 as usize >= cx.map.shards.len() {
@@ -111,7 +104,7 @@ impl Shards {
     }
 
     pub fn on_message(&mut self, cx: &mut Context, from: NodeId, message: ShardMessage) {
-        if self.fault.is_some() || from == cx.me || !roster::is_present(&cx.map, from) {
+        if self.health.fault.is_some() || from == cx.me || !roster::is_present(&cx.map, from) {
             return;
         }
         let sender = Sender {
@@ -157,8 +150,13 @@ impl Shards {
 
     /// Acts on timeouts. Called on every flush, so it is cheap when none is due.
     pub fn tick(&mut self, cx: &mut Context) {
-        self.check_fault(cx);
-        if self.fault.is_none() {
+        if self.health.has_just_failed(cx, &self.host.storage) {
+            for replica in self.replicas.values_mut() {
+                replica.step_down(cx, &mut self.host, None, "the node has failed");
+                replica.role = Role::Waiting { heir: None };
+            }
+        }
+        if self.health.fault.is_none() {
             self.replicas.values_mut().for_each(|replica| replica.tick(cx, &mut self.host));
         }
     }
@@ -188,7 +186,7 @@ impl Shards {
         if !self.host.outbox.is_empty() {
             return Instant::default();
         }
-        let replicas = self.replicas.values().filter(|_| self.fault.is_none());
+        let replicas = self.replicas.values().filter(|_| self.health.fault.is_none());
         let timers = [self.host.lazy_at, self.host.storage.checkpoint_due_at()];
         let timers = timers.into_iter().flatten().fold(self.beat_at, Instant::min);
         replicas.map(|replica| replica.wake_at(&self.host)).fold(timers, Instant::min)
@@ -248,7 +246,7 @@ impl Shards {
 
     /// Whether the node counts in all its shards, so that another may be restarted.
     pub fn healthy(&self, cx: &Context) -> bool {
-        self.fault.is_none()
+        self.health.fault.is_none()
             && cx.now.instant >= self.knows_shards_at
             && self.members().all(Replica::is_readable)
     }
@@ -266,7 +264,7 @@ impl Shards {
 
     pub fn status(&self, cx: &Context) -> Status {
         Status {
-            fault: self.fault.map(|fault| fault.to_string()),
+            fault: self.health.fault.map(|fault| fault.to_string()),
             draining: self.host.draining,
             shards: self.members().map(|replica| replica.status(cx, &self.host)).collect(),
         }
@@ -297,24 +295,6 @@ impl Shards {
         }
         for ledger in ledgers {
             self.replicas.insert(ledger.shard, Replica::new(cx, &self.host, ledger));
-        }
-    }
-
-    fn check_fault(&mut self, cx: &Context) {
-        let syncing_since = self.host.storage.syncing_since();
-        let is_hung = syncing_since.is_some_and(|since| cx.now.instant - since >= DISK_TIMEOUT);
-        let is_fenced = roster::is_lost(&cx.map, cx.me);
-        let fault = is_fenced.then_some(Fault::Fenced).or(is_hung.then_some(Fault::Disk));
-        match (std::mem::replace(&mut self.fault, fault), fault) {
-            (None, Some(fault)) => {
-                tracing::error!("this node stands aside, because {fault}");
-                for replica in self.replicas.values_mut() {
-                    replica.step_down(cx, &mut self.host, None, "the node has failed");
-                    replica.role = Role::Waiting { heir: None };
-                }
-            }
-            (Some(_), None) => tracing::info!("the disk works again"),
-            _ => {}
         }
     }
 }

@@ -16,7 +16,7 @@ impl Replica {
     /// Asks those whom a poll has not. An old disk may know none of today's members, but the map
     /// says who they are likely to be.
     pub fn enquire(&self, cx: &Context, host: &mut Host) {
-        let is_polling = matches!(self.role, Role::Campaigning(_));
+        let is_polling = self.is_polling();
         let electorate = self.ledger.electorate();
         let mut nodes = electorate.clone();
         nodes.extend(cx.map.candidates(cx.map.shard(self.ledger.shard).anchor).take(MEMBERS));
@@ -34,7 +34,8 @@ impl Replica {
             Holding::Tombstone => true,
         };
         if is_news {
-            self.send(host, node, Body::Removal(base));
+            // It travels with any ballot, so no candidate counts a tombstone's without knowing this.
+            host.outbox.send_once_synced(self.term_record, node, self.note(Body::Removal(base)));
         }
     }
 

@@ -144,7 +144,7 @@ impl Replica {
     }
 
     pub fn is_member(&self) -> bool {
-        self.ledger.holding() != Holding::Tombstone
+        self.ledger.holding() != Holding::Tombstone || matches!(self.role, Role::Following(_))
     }
 
     pub fn is_readable(&self) -> bool {
@@ -171,7 +171,7 @@ impl Replica {
         match &self.role {
             Role::Leading(_) => self.step_down(cx, host, None, "a later term has begun"),
             // A poll is about the term after the latest, whichever that is.
-            Role::Campaigning(campaign) if !campaign.is_binding() => {}
+            _ if self.is_polling() => {}
             _ => self.role = Role::Waiting { heir: None },
         }
         self.term_record = self.ledger.record(&mut host.storage, Record::Term(term));

@@ -33,6 +33,20 @@ fn losing_the_leader_and_any_other_member_costs_about_a_second_and_no_write() {
 }
 
 #[test]
+fn three_members_that_all_stand_at_once_settle_on_one() {
+    for seed in 0..20 {
+        let mut rig = Rig::serving(5, 1, seed);
+        [0, 4].into_iter().for_each(|node| rig.crash(node));
+        (1..4).for_each(|node| rig.machine(node).is_paused = true);
+        rig.run_for(ms(950));
+        (1..4).for_each(|node| rig.drive(node, |_| {}));
+        rig.run_for(ms(500));
+        (1..4).for_each(|node| rig.machine(node).is_paused = false);
+        rig.run_until(ms(20), has_new_leader);
+    }
+}
+
+#[test]
 fn a_lease_outlasts_two_lost_renewals() {
     let mut rig = Rig::serving(5, 1, 1);
     rig.isolate(0);

@@ -264,8 +264,7 @@ impl Rig {
         let mut lines = String::new();
         for Process { cx, shards, .. } in self.nodes().filter_map(|node| self.process(node)) {
             for status in shards.status(cx).shards {
-                let is_astray = status.leader != Some(self.map.shard(status.shard).anchor);
-                if status.shard == SHARD || status.advice.is_some() || is_astray {
+                if status.shard == SHARD || status.advice.is_some() {
                     lines += &format!("{}: {status:?}\n", cx.me);
                 }
             }
