@@ -84,4 +84,7 @@ pub struct Counters {
     pub hedges: u64,
     /// Packets carried for two other sites.
     pub relayed: u64,
+    /// Snapshot reads that this node answered itself, and those that it sent on to the owner.
+    pub snapshot_reads_local: u64,
+    pub snapshot_reads_forwarded: u64,
 }

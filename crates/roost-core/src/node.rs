@@ -52,7 +52,7 @@ impl Node {
         Ok(Self {
             shards: Shards::open(&mut cx, disk)?,
             owners: Owners::default(),
-            snapshots: Snapshots::new(&mut cx),
+            snapshots: Snapshots::default(),
             router: Router::new(&mut cx),
             copies_go_first: false,
             cx,
@@ -64,12 +64,12 @@ impl Node {
         cx.now = now;
         match input {
             Input::Request(client, request) => {
-                if let Some(request) = snapshots.on_request(cx, shards, client, request) {
+                if let Some(request) = snapshots.on_request(cx, client, request) {
                     router.on_request(cx, shards, client, request);
                 }
             }
-            Input::Watch(client, watch) => snapshots.on_watch(cx, shards, client, watch),
-            Input::Unwatch(client) => snapshots.on_unwatch(cx, client),
+            Input::Watch(client, watch) => snapshots.on_watch(cx, shards, router, client, watch),
+            Input::Unwatch(client) => snapshots.on_unwatch(client),
             Input::Peer(from, PeerMessage::Shard(message)) => shards.on_message(cx, from, message),
             Input::Peer(from, PeerMessage::Route(message)) => {
                 router.on_message(cx, shards, from, message);
@@ -88,13 +88,13 @@ impl Node {
     }
 
     pub fn next_turn(&mut self, now: Now) -> Option<Turn> {
-        let Self { cx, shards, owners, snapshots, copies_go_first, .. } = self;
+        let Self { cx, shards, owners, snapshots, router, copies_go_first } = self;
         cx.now = now;
         *copies_go_first = !*copies_go_first;
         if *copies_go_first {
-            snapshots.next_turn(cx, shards).or_else(|| owners.next_turn(cx, shards))
+            snapshots.next_turn(cx, shards, router).or_else(|| owners.next_turn(cx, shards))
         } else {
-            owners.next_turn(cx, shards).or_else(|| snapshots.next_turn(cx, shards))
+            owners.next_turn(cx, shards).or_else(|| snapshots.next_turn(cx, shards, router))
         }
     }
 
@@ -104,7 +104,7 @@ impl Node {
         cx.counters.turns += 1;
         match turn.ticket {
             Ticket::Owner(ticket) => owners.finish_turn(cx, shards, ticket, turn.result),
-            Ticket::Snapshot(ticket) => snapshots.finish_turn(cx, shards, ticket, turn.result),
+            Ticket::Snapshot(ticket) => snapshots.finish_turn(cx, ticket, turn.result),
         }
     }
 
@@ -121,6 +121,7 @@ impl Node {
         self.shards.flush(&mut self.cx);
         self.settle();
         self.router.flush(&mut self.cx);
+        self.snapshots.end_batch(&mut self.cx, &mut self.shards);
         outputs.append(&mut self.cx.outputs);
     }
 
@@ -143,6 +144,10 @@ impl Node {
         &self.owners
     }
 
+    pub fn snapshots(&self) -> &Snapshots {
+        &self.snapshots
+    }
+
     pub fn router(&self) -> &Router {
         &self.router
     }
@@ -162,9 +167,7 @@ impl Node {
                     owners.on_letter(cx, shards, shard, letter);
                 }
                 (_, Letter::Reply(reply)) => router.on_reply(cx, shards, reply),
-                (to, Letter::Snapshot(letter)) => {
-                    snapshots.on_letter(cx, shards, router, to, letter)
-                }
+                (to, Letter::Snapshot(letter)) => snapshots.on_letter(cx, shards, to, letter),
                 (Address::Node(_), Letter::Delivery(_) | Letter::Shard(_)) => {}
             }
         }

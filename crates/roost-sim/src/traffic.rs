@@ -25,6 +25,8 @@ pub struct Mix {
     pub watches: f64,
     /// Of the reads.
     pub snapshots: f64,
+    /// How many follow each snapshot read through the same node, which then makes a copy.
+    pub rereads: u32,
     /// Of the writes.
     pub keyed: f64,
 }
@@ -79,8 +81,9 @@ impl Traffic {
             moves: dice.pick(&[0.0, 0.02, 0.1]),
             deletes: dice.pick(&[0.0, 0.0, 0.01, 0.1]),
             errands: dice.pick(&[0.0, 0.0, 0.2]),
-            watches: dice.pick(&[0.0, 0.0, 0.0]),
+            watches: dice.pick(&[0.0, 0.0, 0.1]),
             snapshots: dice.pick(&[0.0, 0.0, 0.7]),
+            rereads: dice.pick(&[0, 6]),
             keyed: dice.pick(&[0.0, 0.5, 1.0]),
         };
         Self { mix, max_gap: dice.pick(&[ms(100), ms(200), ms(400)]), ..Self::to(&objects) }
@@ -119,7 +122,8 @@ impl Traffic {
             self.watches.push(sim.watch(anywhere, &object, call));
         } else {
             let ask = self.ask(&object, &mut sim.dice);
-            self.send(sim, gateway, ask);
+            let rereads = if ask.mode == Mode::Snapshot { self.mix.rereads } else { 0 };
+            (0..=rereads).for_each(|_| self.send(sim, gateway, ask.clone()));
         }
     }
 

@@ -1,85 +1,294 @@
 //! Copies that answer reads away from the owner, and the watches that they feed.
+//!
+//! A snapshot read gets a committed version that was the newest less than two seconds before, and
+//! none older than it asked for. It is answered on the node that got it if that node has a copy of
+//! the object, or is a member of its shard, and can prove itself [fresh](freshness). Otherwise the
+//! router takes it to the owner, so nothing here has to work for a read to succeed.
+//!
+//! Changes flow from the shard's leader ([`source`]) through one of a region's nodes ([`relays`])
+//! to each node that has a [`subscription`].
+
+mod copy;
+mod demand;
+mod feed;
+mod freshness;
+mod letter;
+mod members;
+mod relays;
+mod source;
+mod subscription;
+mod subscriptions;
+mod turns;
+mod watches;
+
+use std::collections::VecDeque;
 
 use roost_sdk::runtime::{Completion, Failure};
-use serde::{Deserialize, Serialize};
 
+pub use self::letter::SnapshotLetter;
+use self::members::Members;
+use self::source::Sources;
+use self::subscriptions::Subscriptions;
+pub(crate) use self::turns::SnapshotTicket;
+use self::turns::{Asker, State, Turns};
+use self::watches::Watches;
 use crate::context::Context;
-use crate::io::{Address, ClientId, Letter, Priority, Watch};
-use crate::request::Request;
+use crate::ids::{ObjectKey, SiteId, Version};
+use crate::io::{Address, ClientId, Output, Watch};
+use crate::request::{Answer, Operation, Outcome, Problem, Request, Response, Timing};
 use crate::route::Router;
 use crate::shard::Shards;
 use crate::time::Instant;
 use crate::turn::Turn;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum SnapshotLetter {}
+/// Beyond this a node is overloaded by reads, and sheds them.
+const MAX_WAITING_READS: usize = 8192;
 
-impl SnapshotLetter {
-    pub fn priority(&self) -> Priority {
-        match *self {}
-    }
+#[derive(Default)]
+pub struct Snapshots {
+    reads: VecDeque<(ClientId, Watch, Version)>,
+    watches: Watches,
+    /// Reads and watches take turns in turn, so neither starves the other.
+    watches_go_first: bool,
+    turns: Turns,
+    members: Members,
+    subscriptions: Subscriptions,
+    sources: Sources,
 }
 
-pub(crate) enum SnapshotTicket {}
-
-pub struct Snapshots;
+/// What a node holds for snapshot reads, beyond the shards that it is a member of.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Census {
+    pub whole_copies: usize,
+    /// Of keys and values, with those of copies that are still filling.
+    pub bytes: usize,
+    /// To the objects that the node owns.
+    pub subscribers: usize,
+}
 
 impl Snapshots {
-    pub fn new(_cx: &mut Context) -> Self {
-        Self
-    }
-
-    /// Takes a snapshot read that a copy can answer, and hands back any other request.
+    /// Takes a snapshot read, and hands back any other request.
     pub fn on_request(
         &mut self,
-        _cx: &mut Context,
-        _shards: &mut Shards,
-        _client: ClientId,
+        cx: &mut Context,
+        client: ClientId,
         request: Request,
     ) -> Option<Request> {
-        Some(request)
+        let Request {
+            object,
+            operation: Operation::SnapshotRead { call, min_version },
+            caller,
+            ..
+        } = request
+        else {
+            return Some(request);
+        };
+        if self.reads.len() < MAX_WAITING_READS {
+            self.reads.push_back((client, Watch { object, call, caller }, min_version));
+        } else {
+            cx.counters.shed += 1;
+            decline(cx, client, Problem::Overloaded);
+        }
+        None
     }
 
     pub fn on_watch(
         &mut self,
-        _cx: &mut Context,
-        _shards: &mut Shards,
-        _client: ClientId,
-        _watch: Watch,
+        cx: &Context,
+        shards: &Shards,
+        router: &mut Router,
+        client: ClientId,
+        watch: Watch,
     ) {
+        let location = router.locate(cx, shards, &watch.object);
+        self.subscriptions.open(cx.now.instant, &watch.object, location).watchers.insert(client);
+        self.watches.add(client, watch);
     }
 
-    pub fn on_unwatch(&mut self, _cx: &mut Context, _client: ClientId) {}
+    pub fn on_unwatch(&mut self, client: ClientId) {
+        let watch = self.watches.remove(client);
+        if let Some(subscription) = watch.and_then(|watch| self.subscriptions.get(&watch.object)) {
+            subscription.watchers.remove(&client);
+        }
+    }
 
     pub fn on_letter(
         &mut self,
-        _cx: &mut Context,
-        _shards: &mut Shards,
-        _router: &mut Router,
-        _to: Address,
+        cx: &mut Context,
+        shards: &mut Shards,
+        to: Address,
         letter: SnapshotLetter,
     ) {
-        let _: Option<Letter> = None;
-        match letter {}
+        match (to, letter) {
+            (Address::Shard(shard), SnapshotLetter::Subscribe(request)) => {
+                self.sources.on_subscribe(cx, shards, shard, *request);
+            }
+            (Address::Node(_), SnapshotLetter::Subscribe(request)) => {
+                self.subscriptions.on_subscribe(cx, *request);
+            }
+            (_, SnapshotLetter::News { object, from, news }) => {
+                self.subscriptions.on_news(cx, shards, &mut self.watches, &object, from, news);
+            }
+            (Address::Shard(shard), SnapshotLetter::AskCommitted { from, stamp }) => {
+                Members::on_question(cx, shards, shard, from, stamp);
+            }
+            (Address::Node(_), SnapshotLetter::AskCommitted { .. }) => {}
+            (_, SnapshotLetter::Committed { shard, stamp, index }) => {
+                self.members.on_answer(cx, shard, stamp, index);
+            }
+        }
     }
 
-    pub fn next_turn(&mut self, _cx: &mut Context, _shards: &mut Shards) -> Option<Turn> {
+    pub fn next_turn(
+        &mut self,
+        cx: &mut Context,
+        shards: &Shards,
+        router: &mut Router,
+    ) -> Option<Turn> {
+        self.watches_go_first = !self.watches_go_first;
+        if self.watches_go_first {
+            self.next_watch_turn(cx).or_else(|| self.next_read_turn(cx, shards, router))
+        } else {
+            self.next_read_turn(cx, shards, router).or_else(|| self.next_watch_turn(cx))
+        }
+    }
+
+    fn next_watch_turn(&mut self, cx: &mut Context) -> Option<Turn> {
+        self.watches.next_turn(cx, &mut self.subscriptions, &mut self.turns)
+    }
+
+    /// On its way it deals with the reads that need no turn here.
+    fn next_read_turn(
+        &mut self,
+        cx: &mut Context,
+        shards: &Shards,
+        router: &mut Router,
+    ) -> Option<Turn> {
+        while let Some((client, question, min_version)) = self.reads.pop_front() {
+            let state = self.fresh_state(cx, shards, router, &question.object);
+            let state =
+                state.filter(|state| state.version >= min_version && is_read_only(cx, &question));
+            let Some(state) = state.filter(|_| !self.turns.is_running(&question.object)) else {
+                cx.counters.snapshot_reads_forwarded += 1;
+                router.on_request(cx, shards, client, question.into_read(min_version));
+                continue;
+            };
+            cx.counters.snapshot_reads_local += 1;
+            match self.turns.remembered(&question, state.version) {
+                Some(answer) => respond(cx, client, answer, state.owner, Timing::default()),
+                None => return Some(self.turns.start(cx, Asker::Reader(client), question, state)),
+            }
+        }
         None
+    }
+
+    /// Also counts the read as demand for a copy, unless the node's own shards can answer it.
+    fn fresh_state(
+        &mut self,
+        cx: &Context,
+        shards: &Shards,
+        router: &mut Router,
+        object: &ObjectKey,
+    ) -> Option<State> {
+        if let Some(subscription) = self.subscriptions.get(object)
+            && let Some(state) = subscription.usable_copy(cx).map(State::from)
+        {
+            subscription.demand.reads.add(1);
+            return Some(state);
+        }
+        let location = router.locate(cx, shards, object);
+        match location.filter(|location| shards.applied(location.shard).is_some()) {
+            Some(location) => self.members.state(cx, shards, router, location.shard, object),
+            None => {
+                self.subscriptions.on_miss(cx.now.instant, object, location);
+                None
+            }
+        }
     }
 
     pub(crate) fn finish_turn(
         &mut self,
-        _cx: &mut Context,
-        _shards: &mut Shards,
+        cx: &mut Context,
         ticket: SnapshotTicket,
-        _result: Result<Completion, Failure>,
+        result: Result<Completion, Failure>,
     ) {
-        match ticket {}
+        let (turn, answer) = self.turns.finish(ticket, result);
+        match turn.asker {
+            Some(Asker::Reader(client)) => {
+                self.turns.remember(turn.question, &answer);
+                let timing = Timing { turn: cx.now.instant - turn.since, ..Timing::default() };
+                respond(cx, client, answer, turn.owner, timing);
+            }
+            Some(Asker::Watcher(client)) => {
+                self.watches.on_answer(cx, client, &turn.question, answer)
+            }
+            None => {}
+        }
     }
 
-    pub fn flush(&mut self, _cx: &mut Context, _shards: &mut Shards, _router: &mut Router) {}
+    /// Does whatever is due.
+    pub fn flush(&mut self, cx: &mut Context, shards: &mut Shards, router: &mut Router) {
+        while let Some(client) = self.turns.give_up(cx.now.instant) {
+            decline(cx, client, Problem::Unavailable);
+        }
+        self.members.flush(cx);
+        self.sources.flush(cx, shards);
+        self.subscriptions.flush(cx, shards, &mut self.watches);
+        self.watches.start_polls(cx, shards, router);
+    }
+
+    /// Called after all else in a batch, since anything before may commit or respond.
+    pub fn end_batch(&mut self, cx: &mut Context, shards: &mut Shards) {
+        self.sources.note_changes(shards);
+        self.watches.collect_polls(cx);
+    }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        None
+        if !self.reads.is_empty() || self.watches.has_work() {
+            return Some(Instant::default());
+        }
+        let timers = [
+            self.turns.wake_at(),
+            self.members.wake_at(),
+            self.sources.wake_at(),
+            self.subscriptions.wake_at(),
+        ];
+        timers.into_iter().flatten().min()
     }
+
+    pub fn census(&self) -> Census {
+        let (whole_copies, bytes) = self.subscriptions.census();
+        Census { whole_copies, bytes, subscribers: self.sources.subscribers() }
+    }
+}
+
+impl Watch {
+    fn into_read(self, min_version: Version) -> Request {
+        let Self { object, call, caller } = self;
+        let operation = Operation::SnapshotRead { call, min_version };
+        Request { object, operation, caller, key: None, birth_site: None }
+    }
+}
+
+fn is_read_only(cx: &Context, question: &Watch) -> bool {
+    let class = cx.classes.class(question.object.class());
+    class
+        .and_then(|class| class.method(&question.call.method))
+        .is_some_and(|method| method.read_only)
+}
+
+fn respond(
+    cx: &mut Context,
+    client: ClientId,
+    answer: Answer,
+    owner: Option<SiteId>,
+    timing: Timing,
+) {
+    cx.outputs.push(Output::Respond(client, Response { answer: Ok(answer), owner, timing }));
+}
+
+fn decline(cx: &mut Context, client: ClientId, problem: Problem) {
+    let answer = Err((problem, Outcome::NotApplied));
+    cx.outputs
+        .push(Output::Respond(client, Response { answer, owner: None, timing: Timing::default() }));
 }

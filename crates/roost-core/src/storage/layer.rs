@@ -168,7 +168,7 @@ impl Layer {
     }
 }
 
-pub(super) fn directed<I: DoubleEndedIterator>(
+fn directed<I: DoubleEndedIterator>(
     mut items: I,
     direction: Direction,
 ) -> impl Iterator<Item = I::Item> {

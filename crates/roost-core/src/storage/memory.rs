@@ -8,7 +8,6 @@ use fastrand::Rng;
 use roost_sdk::runtime::{Direction, KeyRange, Rows};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::layer::directed;
 use super::span::Span;
 use super::{Append, Checkpoint, Disk, DiskEvent, DiskTask, StoreView};
 
@@ -104,7 +103,7 @@ impl MemoryDisk {
     }
 }
 
-/// Rows in a plain map.
+/// Rows in a plain map. As in any store, a range whose bounds cross is empty.
 #[derive(Clone, Default)]
 pub struct MemoryStore(pub BTreeMap<Bytes, Bytes>);
 
@@ -114,7 +113,6 @@ impl Rows for MemoryStore {
     }
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
-        let rows = directed(self.0.range::<[u8], _>(Span::of(range).bounds()), direction);
-        rows.take(limit).map(|(key, value)| (key.clone(), value.clone())).collect()
+        self.0.scan(Span::of(range).bounds(), direction, limit)
     }
 }

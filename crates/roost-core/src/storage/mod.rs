@@ -19,11 +19,13 @@ mod staging;
 mod store;
 #[cfg(test)]
 mod tests;
+mod tracker;
 mod view;
 mod wal;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -37,6 +39,7 @@ pub use self::patch::{Patch, Space, WriteSet};
 use self::schedule::Schedule;
 use self::staging::Staging;
 pub use self::store::StoreView;
+pub use self::tracker::Tracker;
 pub use self::view::{ShardView, SpaceView};
 use self::wal::Wal;
 use crate::collections::Map;
@@ -44,6 +47,8 @@ use crate::context::Context;
 use crate::ids::{LogIndex, ShardId};
 use crate::io::Output;
 use crate::time::Instant;
+
+const LONGEST_CHECKPOINT: Duration = Duration::from_secs(120);
 
 /// A record's position in the node's log. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -61,15 +66,22 @@ pub struct Storage {
     shards: Map<ShardId, ShardRows>,
     store: StoreView,
     wal: Wal,
+    tracker: Tracker,
     checkpoint_bytes: usize,
     schedule: Schedule,
-    /// The last record that the checkpoint in flight sums up.
-    checkpointing: Option<RecordSeq>,
+    /// The last record that the checkpoint in flight sums up, and when it began.
+    checkpointing: Option<(RecordSeq, Instant)>,
 }
 
 struct ShardRows {
     staging: Staging,
     committed: ShardView,
+}
+
+impl ShardRows {
+    fn new(shard: ShardId, store: &StoreView) -> Self {
+        Self { staging: Staging::default(), committed: ShardView::stored(shard, store) }
+    }
 }
 
 impl Storage {
@@ -80,8 +92,9 @@ impl Storage {
         let (wal, records) = Wal::open(&segments, log_start, cx.random.u64(..))?;
         let mut schedule = Schedule::new(checkpoint_bytes, &mut cx.random);
         schedule.log_bytes = records.iter().map(Bytes::len).sum();
-        let shards = Map::default();
-        let storage = Self { shards, store, wal, checkpoint_bytes, schedule, checkpointing: None };
+        let (shards, tracker) = Default::default();
+        let storage =
+            Self { shards, store, wal, tracker, checkpoint_bytes, schedule, checkpointing: None };
         Ok((storage, Replay { preamble: summary.map(|summary| summary.preamble), records }))
     }
 
@@ -109,7 +122,7 @@ impl Storage {
         match event {
             DiskEvent::Synced => self.wal.on_synced(),
             DiskEvent::Checkpointed(store) => {
-                let covered = self.checkpointing.take().expect("a checkpoint was in flight");
+                let (covered, _) = self.checkpointing.take().expect("a checkpoint was in flight");
                 self.wal.on_checkpointed(covered);
                 let mut written = Vec::new();
                 for rows in self.shards.values_mut() {
@@ -122,9 +135,11 @@ impl Storage {
         }
     }
 
-    /// When the sync in flight began, so that a hung disk can be noticed.
+    /// When the sync in flight began, so that a hung disk can be noticed. A checkpoint counts as
+    /// a sync once it has taken far too long.
     pub fn syncing_since(&self) -> Option<Instant> {
-        self.wal.syncing_since()
+        let overdue = self.checkpointing.map(|(_, began)| began + LONGEST_CHECKPOINT);
+        self.wal.syncing_since().into_iter().chain(overdue).min()
     }
 
     pub fn wants_checkpoint(&self, now: Instant) -> bool {
@@ -151,7 +166,7 @@ impl Storage {
     pub fn checkpoint(&mut self, cx: &mut Context, preamble: Bytes) {
         assert!(!self.is_checkpointing(), "only one checkpoint may be in flight");
         let log = self.wal.cut();
-        self.checkpointing = Some(log.after);
+        self.checkpointing = Some((log.after, cx.now.instant));
         self.schedule = Schedule::new(self.checkpoint_bytes, &mut cx.random);
         let mut shards = BTreeMap::new();
         for (&shard, rows) in &mut self.shards {
@@ -181,10 +196,12 @@ impl Storage {
 
     /// Applies a committed entry, on a leader or a follower.
     pub fn apply(&mut self, shard: ShardId, index: LogIndex, writes: &WriteSet) {
-        let ShardRows { staging, committed } = self.rows(shard);
+        let rows = self.shards.entry(shard).or_insert_with(|| ShardRows::new(shard, &self.store));
+        let ShardRows { staging, committed } = rows;
         let mut bytes = writes.len();
         writes.for_each_space(|space, edits| {
             staging.retire(index, space, edits);
+            self.tracker.on_edits(shard, space, edits, writes);
             let edits = edits.iter().map(|edit| edit.map(|part| writes.share(part)));
             bytes += Arc::make_mut(&mut committed.current).edit(Space(writes.share(space)), edits);
         });
@@ -200,6 +217,7 @@ impl Storage {
     /// Drops all rows of the shard, staged ones too.
     pub fn clear_shard(&mut self, shard: ShardId) {
         self.discard_staged(shard);
+        self.tracker.on_shard_cleared(shard);
         self.rows(shard).committed.current = Arc::new(Generation::cleared());
         self.schedule.memory_bytes += size_of::<Generation>();
     }
@@ -227,10 +245,11 @@ impl Storage {
         known.unwrap_or_else(|| ShardView::stored(shard, &self.store))
     }
 
+    pub fn tracker(&mut self) -> &mut Tracker {
+        &mut self.tracker
+    }
+
     fn rows(&mut self, shard: ShardId) -> &mut ShardRows {
-        self.shards.entry(shard).or_insert_with(|| ShardRows {
-            staging: Staging::default(),
-            committed: ShardView::stored(shard, &self.store),
-        })
+        self.shards.entry(shard).or_insert_with(|| ShardRows::new(shard, &self.store))
     }
 }

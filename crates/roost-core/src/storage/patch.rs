@@ -50,19 +50,29 @@ impl Patch {
     /// Also drops the rows with this prefix that the patch has so far.
     #[must_use]
     pub fn clear(mut self, prefix: impl Into<Bytes>) -> Self {
-        self.absorb(Self { cleared: vec![prefix.into()], rows: BTreeMap::new() });
+        self.wipe(prefix.into());
         self
     }
 
     /// Makes this one patch with the effect of itself and then `later`.
     pub fn absorb(&mut self, later: Self) {
-        for prefix in later.cleared {
-            remove_prefix(&mut self.rows, &prefix);
-            if !self.cleared.contains(&prefix) {
-                self.cleared.push(prefix);
-            }
-        }
+        later.cleared.into_iter().for_each(|prefix| self.wipe(prefix));
         self.rows.extend(later.rows);
+    }
+
+    /// The bytes of its keys and values.
+    pub fn size(&self) -> usize {
+        let row = |(key, value): (&Bytes, &Option<Bytes>)| {
+            key.len() + value.as_ref().map_or(0, Bytes::len)
+        };
+        self.rows.iter().map(row).chain(self.cleared.iter().map(Bytes::len)).sum()
+    }
+
+    pub(super) fn wipe(&mut self, prefix: Bytes) {
+        remove_prefix(&mut self.rows, &prefix);
+        if !self.cleared.contains(&prefix) {
+            self.cleared.push(prefix);
+        }
     }
 
     pub(super) fn edits(&self) -> impl Iterator<Item = Edit<&Bytes>> {

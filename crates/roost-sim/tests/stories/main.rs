@@ -9,6 +9,8 @@ mod leases;
 mod moves;
 mod routing;
 mod seeds;
+mod snapshots;
+mod watches;
 
 use roost_core::ids::NodeId;
 use roost_sim::{Call, Class, Object, Reply, Seed, Sim};

@@ -1,0 +1,97 @@
+//! Whether an object is read enough here to be worth a copy, and how large a copy.
+
+use std::time::Duration;
+
+use crate::collections::Map;
+use crate::ids::ObjectKey;
+use crate::time::Instant;
+
+/// This many forwarded reads within one window begin a subscription.
+const READS_TO_SUBSCRIBE: u8 = 6;
+const WINDOW: Duration = Duration::from_secs(2);
+
+/// Rates are averaged over about this long.
+const SMOOTHING: Duration = Duration::from_secs(3);
+/// A subscription ends below this many reads a second.
+const LOWEST_READ_RATE: f64 = 0.5;
+
+/// What each read a second pays for, and what being watched does.
+const BYTES_PER_READ_RATE: f64 = 256.0 * 1024.0;
+const BYTES_FOR_WATCHES: usize = 16 << 20;
+
+/// A stream of changes costs as much as holding this many seconds of it.
+const CHANGE_SECONDS: f64 = 16.0;
+
+/// Counts the reads of objects that have no subscription.
+#[derive(Default)]
+pub struct Candidates {
+    reads: Map<u64, u8>,
+    window_end: Instant,
+}
+
+impl Candidates {
+    /// Returns whether the object is now worth a subscription.
+    pub fn count(&mut self, now: Instant, object: &ObjectKey) -> bool {
+        if now >= self.window_end {
+            (self.reads, self.window_end) = (Map::default(), now + WINDOW);
+        }
+        let reads = self.reads.entry(object.stable_hash()).or_default();
+        *reads = reads.saturating_add(1);
+        *reads >= READS_TO_SUBSCRIBE
+    }
+}
+
+/// What one subscription earns and costs.
+pub struct Demand {
+    pub reads: Rate,
+    pub changed_bytes: Rate,
+    sampled_at: Instant,
+}
+
+impl Demand {
+    pub fn new(now: Instant) -> Self {
+        Self { reads: Rate::default(), changed_bytes: Rate::default(), sampled_at: now }
+    }
+
+    /// Counts the reads that made the object a candidate.
+    pub fn credit_first_reads(&mut self) {
+        self.reads.per_second += f64::from(READS_TO_SUBSCRIBE) / WINDOW.as_secs_f64();
+    }
+
+    pub fn sample(&mut self, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.sampled_at, now);
+        self.reads.sample(elapsed);
+        self.changed_bytes.sample(elapsed);
+    }
+
+    pub fn is_read(&self) -> bool {
+        self.reads.per_second >= LOWEST_READ_RATE
+    }
+
+    pub fn budget_bytes(&self, is_watched: bool) -> usize {
+        let for_watches = if is_watched { BYTES_FOR_WATCHES } else { 0 };
+        (self.reads.per_second * BYTES_PER_READ_RATE) as usize + for_watches
+    }
+
+    pub fn cost_bytes(&self, held_bytes: usize) -> usize {
+        held_bytes + (self.changed_bytes.per_second * CHANGE_SECONDS) as usize
+    }
+}
+
+#[derive(Default)]
+pub struct Rate {
+    per_second: f64,
+    unsampled: usize,
+}
+
+impl Rate {
+    pub fn add(&mut self, count: usize) {
+        self.unsampled += count;
+    }
+
+    fn sample(&mut self, elapsed: Duration) {
+        let remembered = self.per_second * SMOOTHING.as_secs_f64();
+        let total = remembered + std::mem::take(&mut self.unsampled) as f64;
+        self.per_second = total / (SMOOTHING + elapsed).as_secs_f64();
+    }
+}

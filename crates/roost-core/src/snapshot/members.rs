@@ -1,0 +1,105 @@
+//! Reads from the shards that this node is a member of, which need no copy.
+//!
+//! One proof covers a whole shard. A follower asks for the next only while it is being read, so an
+//! idle shard costs nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::freshness::{FRESH_FOR, is_fresh, next_renewal};
+use super::letter::{SnapshotLetter, Stamp};
+use super::turns::State;
+use crate::collections::Map;
+use crate::context::Context;
+use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId};
+use crate::io::{Address, Letter};
+use crate::owner::{Presence, TenantRows};
+use crate::route::Router;
+use crate::shard::Shards;
+use crate::storage::Space;
+use crate::time::Instant;
+
+/// Proofs are renewed for this long after a read.
+const KEEP_WARM: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Members {
+    warm: Map<ShardId, Warm>,
+}
+
+#[derive(Default)]
+struct Warm {
+    read_at: Instant,
+    renew_at: Instant,
+    /// A member that has applied the index may answer until the instant. The older proofs serve
+    /// while it has yet to apply the newest.
+    proofs: Vec<(LogIndex, Instant)>,
+}
+
+impl Members {
+    /// The object's committed state, if it is in `shard` and this member is provably fresh.
+    pub fn state(
+        &mut self,
+        cx: &Context,
+        shards: &Shards,
+        router: &Router,
+        shard: ShardId,
+        object: &ObjectKey,
+    ) -> Option<State> {
+        let applied = shards.applied(shard)?;
+        let is_proved = if shards.leads(shard) {
+            shards.holds_lease(shard, cx.now.instant)
+        } else {
+            let warm = self.warm.entry(shard).or_default();
+            warm.read_at = cx.now.instant;
+            warm.proofs.iter().any(|&(index, until)| index <= applied && is_fresh(cx, until))
+        };
+        let rows = is_proved.then(|| shards.storage().committed(shard, &Space::from(object)))?;
+        let Presence::Here(header) = Presence::of(&rows) else { return None };
+        (!header.importing).then(|| State {
+            version: header.version,
+            schema: header.schema,
+            owner: router.leading_site(cx, shards, shard),
+            rows: Arc::new(TenantRows(rows)),
+        })
+    }
+
+    pub fn on_question(
+        cx: &mut Context,
+        shards: &mut Shards,
+        shard: ShardId,
+        from: NodeId,
+        stamp: Stamp,
+    ) {
+        if let Some(leader) =
+            shards.leader(shard).filter(|leader| leader.holds_lease(cx.now.instant))
+        {
+            let letter = SnapshotLetter::Committed { shard, stamp, index: leader.committed() };
+            cx.post(Address::Node(from), Letter::Snapshot(letter));
+        }
+    }
+
+    pub fn on_answer(&mut self, cx: &Context, shard: ShardId, stamp: Stamp, index: LogIndex) {
+        if let Some(warm) = self.warm.get_mut(&shard) {
+            warm.proofs.retain(|&(_, until)| cx.now.instant < until);
+            warm.proofs.push((index, stamp.proves_until(cx, FRESH_FOR)));
+        }
+    }
+
+    pub fn flush(&mut self, cx: &mut Context) {
+        let now = cx.now.instant;
+        self.warm.retain(|&shard, warm| {
+            let is_warm = now - warm.read_at < KEEP_WARM;
+            if is_warm && warm.renew_at <= now {
+                warm.renew_at = next_renewal(cx, false);
+                let letter = SnapshotLetter::AskCommitted { from: cx.me, stamp: Stamp::now(cx) };
+                cx.post(Address::Shard(shard), Letter::Snapshot(letter));
+            }
+            is_warm
+        });
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.warm.values().map(|warm| warm.renew_at).min()
+    }
+}

@@ -1,0 +1,131 @@
+//! Running read-only methods on a committed state, for reads and watches alike.
+//!
+//! One version always gives one answer, so a call that many make runs once for each version.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_sdk::runtime::{Completion, Failure, Rows};
+
+use super::copy::LocalCopy;
+use crate::collections::Map;
+use crate::context::Context;
+use crate::ids::{ObjectKey, SiteId, Version};
+use crate::io::{ClientId, Watch};
+use crate::request::Answer;
+use crate::time::Instant;
+use crate::turn::{Ticket, Turn};
+
+/// Remembered answers are all forgotten when they pass this size.
+const MAX_ANSWERS_BYTES: usize = 2 << 20;
+const ANSWER_OVERHEAD_BYTES: usize = 400;
+
+/// A client whose handler has run this long is told to try again.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
+
+/// A committed version of an object that is fresh enough to serve.
+pub struct State {
+    pub version: Version,
+    pub schema: Option<u32>,
+    pub owner: Option<SiteId>,
+    pub rows: Arc<dyn Rows>,
+}
+
+impl From<&LocalCopy> for State {
+    fn from(LocalCopy { head, rows, .. }: &LocalCopy) -> Self {
+        Self {
+            version: head.version,
+            schema: head.schema,
+            owner: Some(head.owner),
+            rows: rows.clone(),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Asker {
+    Reader(ClientId),
+    Watcher(ClientId),
+}
+
+pub struct Running {
+    ticket: u64,
+    /// `None` once a reader has been given up on.
+    pub asker: Option<Asker>,
+    pub question: Watch,
+    pub version: Version,
+    pub owner: Option<SiteId>,
+    pub since: Instant,
+}
+
+pub(crate) struct SnapshotTicket(u64);
+
+#[derive(Default)]
+pub struct Turns {
+    /// More than one only while a handler hangs.
+    running: Vec<Running>,
+    started: u64,
+    answers: Map<Watch, Answer>,
+    answers_bytes: usize,
+}
+
+impl Turns {
+    pub fn remembered(&self, question: &Watch, version: Version) -> Option<Answer> {
+        self.answers.get(question).filter(|answer| answer.version == version).cloned()
+    }
+
+    /// One hanging handler is enough for an object.
+    pub fn is_running(&self, object: &ObjectKey) -> bool {
+        self.running.iter().any(|running| running.question.object == *object)
+    }
+
+    pub fn start(&mut self, cx: &Context, asker: Asker, question: Watch, state: State) -> Turn {
+        let Watch { object, call, caller } = question.clone();
+        let State { version, schema, owner, rows } = state;
+        self.started += 1;
+        let (ticket, asker, since) = (self.started, Some(asker), cx.now.instant);
+        self.running.push(Running { ticket, asker, question, version, owner, since });
+        let ticket = Ticket::Snapshot(SnapshotTicket(ticket));
+        Turn { object, call, caller, time: cx.now.wall, schema, rows, ticket }
+    }
+
+    pub fn finish(
+        &mut self,
+        ticket: SnapshotTicket,
+        result: Result<Completion, Failure>,
+    ) -> (Running, Answer) {
+        let position = self.running.iter().position(|running| running.ticket == ticket.0);
+        let running = self.running.swap_remove(position.expect("a ticket is used once"));
+        let result = result.map(|completion| completion.result);
+        let answer = Answer { result, version: running.version };
+        (running, answer)
+    }
+
+    pub fn remember(&mut self, question: Watch, answer: &Answer) {
+        let Ok(result) = &answer.result else { return };
+        self.answers_bytes += result.len() + question.call.args.len() + ANSWER_OVERHEAD_BYTES;
+        if self.answers_bytes > MAX_ANSWERS_BYTES {
+            self.answers.clear();
+            self.answers_bytes = 0;
+        } else {
+            self.answers.insert(question, answer.clone());
+        }
+    }
+
+    /// A reader who has waited too long for a handler, and is now the caller's to answer.
+    pub fn give_up(&mut self, now: Instant) -> Option<ClientId> {
+        self.running.iter_mut().find_map(|running| match running.asker {
+            Some(Asker::Reader(client)) if now - running.since >= GIVE_UP_AFTER => {
+                running.asker = None;
+                Some(client)
+            }
+            _ => None,
+        })
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        let read =
+            self.running.iter().filter(|running| matches!(running.asker, Some(Asker::Reader(_))));
+        read.map(|running| running.since + GIVE_UP_AFTER).min()
+    }
+}

@@ -1,0 +1,163 @@
+//! Watches. Each is answered anew from the node's copy whenever that reaches a new version.
+//!
+//! While there is no copy to use, as when the object has just moved, is confined to other sites or
+//! is too large, a watch polls the owner. So it goes on for as long as reads do.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use super::subscriptions::Subscriptions;
+use super::turns::{Asker, State, Turns};
+use crate::collections::Map;
+use crate::context::Context;
+use crate::ids::Version;
+use crate::io::{ClientId, Output, Watch};
+use crate::request::Answer;
+use crate::route::Router;
+use crate::shard::Shards;
+use crate::time::Instant;
+use crate::turn::Turn;
+
+/// However many watches lose their copy at once, they must not flood the owner.
+const MAX_POLLS: usize = 64;
+
+/// An object that awaits its birth is polled only in case word of that is lost.
+const POLL_UNBORN_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Watches {
+    watchers: Map<ClientId, Watcher>,
+    to_check: VecDeque<ClientId>,
+    to_poll: VecDeque<ClientId>,
+    /// The watcher behind each request that the router holds for us.
+    polls: Map<ClientId, (ClientId, Watch)>,
+    polls_started: u64,
+}
+
+struct Watcher {
+    watch: Watch,
+    sent: Option<Version>,
+    /// In `to_check`. Changes that come meanwhile are merged.
+    is_due: bool,
+    /// In `to_poll` or `polls`.
+    is_polling: bool,
+    /// It was polled when the object was known to be unborn, so it has nothing to learn until then.
+    quiet_until: Instant,
+}
+
+impl Watches {
+    pub fn add(&mut self, client: ClientId, watch: Watch) {
+        let quiet_until = Instant::default();
+        self.watchers.insert(
+            client,
+            Watcher { watch, sent: None, is_due: true, is_polling: false, quiet_until },
+        );
+        self.to_check.push_back(client);
+    }
+
+    pub fn remove(&mut self, client: ClientId) -> Option<Watch> {
+        self.watchers.remove(&client).map(|watcher| watcher.watch)
+    }
+
+    pub fn recheck(&mut self, clients: &BTreeSet<ClientId>) {
+        for &client in clients {
+            if self
+                .watchers
+                .get_mut(&client)
+                .is_some_and(|each| !std::mem::replace(&mut each.is_due, true))
+            {
+                self.to_check.push_back(client);
+            }
+        }
+    }
+
+    pub fn next_turn(
+        &mut self,
+        cx: &mut Context,
+        subscriptions: &mut Subscriptions,
+        turns: &mut Turns,
+    ) -> Option<Turn> {
+        while let Some(client) = self.to_check.pop_front() {
+            let Some(watcher) = self.watchers.get_mut(&client) else { continue };
+            watcher.is_due = false;
+            let object = &watcher.watch.object;
+            let subscription = subscriptions.get(object).expect("a watch keeps its subscription");
+            if !subscription.awaits_birth {
+                watcher.quiet_until = Instant::default();
+            }
+            if let Some(copy) = subscription.live_copy(cx) {
+                if watcher.sent < Some(copy.head.version) && !turns.is_running(object) {
+                    let question = watcher.watch.clone();
+                    return Some(turns.start(
+                        cx,
+                        Asker::Watcher(client),
+                        question,
+                        State::from(copy),
+                    ));
+                }
+                continue;
+            }
+            let can_wait = watcher.sent.is_some() && cx.now.instant < watcher.quiet_until;
+            if !can_wait && !std::mem::replace(&mut watcher.is_polling, true) {
+                if subscription.awaits_birth {
+                    watcher.quiet_until = cx.now.instant + POLL_UNBORN_EVERY;
+                }
+                self.to_poll.push_back(client);
+            }
+        }
+        None
+    }
+
+    /// Sends the answer if it is news to the client, which may have stopped watching meanwhile.
+    pub fn on_answer(
+        &mut self,
+        cx: &mut Context,
+        client: ClientId,
+        question: &Watch,
+        answer: Answer,
+    ) {
+        if let Some(watcher) = self.watchers.get_mut(&client)
+            && watcher.watch == *question
+            && watcher.sent < Some(answer.version)
+        {
+            watcher.sent = Some(answer.version);
+            cx.outputs.push(Output::Update(client, answer));
+        }
+    }
+
+    pub fn start_polls(&mut self, cx: &mut Context, shards: &Shards, router: &mut Router) {
+        while self.polls.len() < MAX_POLLS
+            && let Some(client) = self.to_poll.pop_front()
+        {
+            let Some(watcher) = self.watchers.get(&client) else { continue };
+            // Drivers count their clients upwards, and never get this far.
+            let poll = ClientId(u64::MAX - self.polls_started);
+            self.polls_started += 1;
+            self.polls.insert(poll, (client, watcher.watch.clone()));
+            let request = watcher.watch.clone().into_read(watcher.sent.unwrap_or_default());
+            router.on_request(cx, shards, poll, request);
+        }
+    }
+
+    /// Takes the responses to polls out of what is about to go to the driver.
+    pub fn collect_polls(&mut self, cx: &mut Context) {
+        if self.polls.is_empty() {
+            return;
+        }
+        let is_ours = |output: &mut Output| matches!(output, Output::Respond(id, _) if self.polls.contains_key(id));
+        for output in cx.outputs.extract_if(.., is_ours).collect::<Vec<_>>() {
+            if let Output::Respond(poll, response) = output
+                && let Some((client, question)) = self.polls.remove(&poll)
+            {
+                self.watchers.entry(client).and_modify(|watcher| watcher.is_polling = false);
+                if let Ok(answer) = response.answer {
+                    self.on_answer(cx, client, &question, answer);
+                }
+            }
+        }
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.to_check.is_empty() || (!self.to_poll.is_empty() && self.polls.len() < MAX_POLLS)
+    }
+}

@@ -1,0 +1,75 @@
+//! A watch shows each change soon after it commits, wherever its object goes.
+
+use std::time::Duration;
+
+use roost_core::io::ClientId;
+use roost_sim::{Call, Class, Object, Reply, Seed, Sim, ms, secs};
+
+use crate::snapshots::confine_to_nyc;
+use crate::{cluster_with_register, holds, put};
+
+/// One way across the ocean, and the 250 ms that are promised beyond it.
+const PROMPTLY: Duration = ms(38 + 250);
+
+#[track_caller]
+fn assert_shows(sim: &mut Sim, watch: ClientId, reply: Option<Reply>, within: Duration) {
+    assert!(sim.run_until(within, |sim| sim.watched(watch) == reply), "{:?}", sim.watched(watch));
+}
+
+#[test]
+fn a_watch_sees_its_object_born_deleted_and_born_again() {
+    let mut sim = Sim::new(Seed(7));
+    let (register, writer) = (Object::new(Class::Register, "price@nyc2"), sim.node("nyc1"));
+    let watch = sim.watch(sim.node("lon3"), &register, Call::Get);
+    assert_shows(&mut sim, watch, Some(Reply::Null), PROMPTLY);
+    for (value, pause) in [(1, ms(1300)), (2, ms(10)), (3, secs(30))] {
+        sim.run_for(pause);
+        put(&mut sim, writer, &register, value);
+        assert_shows(&mut sim, watch, holds(value), PROMPTLY);
+        sim.call(writer, &register, Call::Delete);
+        assert_shows(&mut sim, watch, Some(Reply::Null), PROMPTLY);
+    }
+    sim.finish();
+}
+
+#[test]
+fn a_watch_keeps_up_with_an_object_that_moves_while_it_is_written() {
+    let (mut sim, register, owner) = cluster_with_register();
+    let watch = sim.watch(sim.node("lon3"), &register, Call::Get);
+    for (round, site) in (0..).zip(["nyc4", "lon1", "nyc2", "lon3", "nyc1"]) {
+        sim.begin_move(owner, &register.key, sim.site(site));
+        for value in 10 * round + 2..10 * round + 10 {
+            put(&mut sim, owner, &register, value);
+            assert_shows(&mut sim, watch, holds(value), PROMPTLY);
+        }
+    }
+    sim.finish();
+}
+
+#[test]
+fn a_watch_outlives_the_owners_site() {
+    let (mut sim, register, owner) = cluster_with_register();
+    let watch = sim.watch(sim.node("lon3"), &register, Call::Get);
+    sim.run_for(secs(1));
+    sim.destroy(owner);
+    sim.run_for(secs(2));
+    let survivor = sim.node("nyc3");
+    put(&mut sim, survivor, &register, 2);
+    assert_shows(&mut sim, watch, holds(2), PROMPTLY);
+    sim.finish();
+}
+
+#[test]
+fn a_watch_from_outside_an_objects_sites_works_without_a_copy() {
+    let (mut sim, register, owner) = cluster_with_register();
+    confine_to_nyc(&mut sim, &register);
+    let far = sim.node("lon3");
+    let watch = sim.watch(far, &register, Call::Get);
+    for value in 2..12 {
+        sim.run_for(ms(37 * value));
+        put(&mut sim, owner, &register, value);
+        assert_shows(&mut sim, watch, holds(value), PROMPTLY);
+    }
+    assert_eq!(sim.core(far).unwrap().snapshots().census().bytes, 0);
+    sim.finish();
+}
