@@ -90,7 +90,7 @@ pub enum News {
     Unborn,
     /// The shard knows nothing of the object, and will speak up if it arrives.
     Unknown,
-    /// Only these sites may hold a copy, and the subscriber's is not among them.
+    /// Only these sites may hold a copy, and the subscriber's or its relay's is not among them.
     Confined(Vec<SiteId>),
     /// The sender has no whole state to give, for now.
     Waiting,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::copy::LocalCopy;
 use super::demand::Demand;
 use super::feed::{Feed, Offer};
-use super::letter::{News, SnapshotLetter, Stamp, Subscribe, Update};
+use super::letter::{News, SnapshotLetter, Stamp, Subscribe, Update, may_hold};
 use super::relays::Relays;
 use crate::cluster::Slot;
 use crate::context::Context;
@@ -88,9 +88,12 @@ impl Subscription {
         self.usable_copy(cx).filter(|_| !self.is_lost)
     }
 
-    pub fn offer(&self) -> Offer {
+    pub fn offer(&self, cx: &Context) -> Offer {
         match self.copy.as_ref().filter(|copy| copy.is_whole()) {
             _ if self.awaits_birth => Offer::Only(News::Unborn),
+            _ if !may_hold(&self.confined_to, cx.site()) => {
+                Offer::Only(News::Confined(self.confined_to.clone()))
+            }
             Some(LocalCopy { head, rows, fresh_until, .. }) => {
                 Offer::Rows { head: head.clone(), rows: rows.clone(), fresh_until: *fresh_until }
             }
@@ -181,7 +184,7 @@ impl Subscription {
             News::Unborn | News::Waiting => false,
         };
         if self.served() != served {
-            let offer = self.offer();
+            let offer = self.offer(cx);
             self.feed.push(cx, &self.object, &offer);
         }
         is_urgent

@@ -63,7 +63,7 @@ impl Subscriptions {
     pub fn on_subscribe(&mut self, cx: &mut Context, request: Subscribe) {
         let object = request.object.clone();
         let subscription = self.open(cx.now.instant, &object, request.location);
-        let offer = subscription.offer();
+        let offer = subscription.offer(cx);
         subscription.feed.subscribe(cx, request, &offer);
         self.pages.enlist(&object, &self.by_object[&object].feed);
     }
@@ -110,7 +110,7 @@ impl Subscriptions {
         }
         self.pages.run(now, |object| {
             let subscription = self.by_object.get_mut(object)?;
-            let offer = subscription.offer();
+            let offer = subscription.offer(cx);
             subscription.feed.send_page(cx, object, &offer)
         });
     }

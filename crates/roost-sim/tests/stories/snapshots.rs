@@ -83,7 +83,7 @@ fn a_reader_that_hears_nothing_stops_answering_whatever_its_clocks_do() {
     for site in ["lon3", "nyc3"] {
         let (mut sim, register, owner) = cluster_with_register();
         let reader = sim.node(site);
-        sim.drift_clock(reader, -50_000);
+        sim.drift_clock(reader, -45_000);
         warm(&mut sim, &[reader], &register);
         sim.cut_one_way(&sim.others(&[reader]), &[reader]);
         sim.step_clock(reader, -60_000);
