@@ -43,7 +43,7 @@ pub enum Operation {
 impl Operation {
     /// Whether running it twice could differ from running it once.
     pub fn writes(&self) -> bool {
-        matches!(self, Self::Write(_) | Self::Delete | Self::Import(_))
+        matches!(self, Self::Write(_) | Self::Delete | Self::Place(_) | Self::Import(_))
     }
 
     pub fn payload_bytes(&self) -> usize {

@@ -31,6 +31,12 @@ pub(super) struct Waiting {
     pub since: Instant,
 }
 
+impl Waiting {
+    fn is_stale(&self, now: Instant) -> bool {
+        now - self.since >= LONGEST_WAIT
+    }
+}
+
 #[derive(Default)]
 pub(super) struct InputGate {
     /// Requests that outran the channel record with their object, oldest first.
@@ -70,6 +76,8 @@ impl Owner<'_> {
     pub fn admit(&mut self, delivery: Delivery) {
         match self.find(&delivery.request.object) {
             Found::Object(mut object) => {
+                // Behind a handler that hangs, nothing else would empty the queue.
+                self.shed_stale_requests(&mut object);
                 if self.tenure.input.has_room_behind(object.waiting.len()) {
                     object
                         .waiting
@@ -87,17 +95,18 @@ impl Owner<'_> {
         }
     }
 
-    /// The object's next request that is still worth answering, and when it came.
-    pub fn next_request(&mut self, object: &mut Object) -> Option<(Delivery, Instant)> {
-        loop {
-            let waiting = object.waiting.pop_front()?;
-            let since = waiting.since;
+    pub fn shed_stale_requests(&mut self, object: &mut Object) {
+        let now = self.cx.now.instant;
+        while let Some(waiting) = object.waiting.pop_front_if(|waiting| waiting.is_stale(now)) {
             let delivery = self.tenure.input.leave(waiting);
-            if self.cx.now.instant - since < LONGEST_WAIT {
-                return Some((delivery, since));
-            }
             self.shed(delivery.reply_to);
         }
+    }
+
+    /// The object's next request, and when it came.
+    pub fn next_request(&mut self, object: &mut Object) -> Option<(Instant, Delivery)> {
+        let waiting = object.waiting.pop_front()?;
+        Some((waiting.since, self.tenure.input.leave(waiting)))
     }
 
     /// Finds a new way for each request of an instance that has ended.
@@ -132,7 +141,7 @@ impl Owner<'_> {
 
     pub fn expire_early_requests(&mut self) {
         let now = self.cx.now.instant;
-        let expired = |waiting: &mut Waiting| now - waiting.since >= LONGEST_WAIT;
+        let expired = |waiting: &mut Waiting| waiting.is_stale(now);
         while let Some(waiting) = self.tenure.input.early.pop_front_if(expired) {
             let delivery = self.tenure.input.leave(waiting);
             self.decline(delivery.reply_to, Verdict::Elsewhere(None));

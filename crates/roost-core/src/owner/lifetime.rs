@@ -60,6 +60,7 @@ impl Owner<'_> {
         if object.header.importing {
             self.discard_import(object);
         }
+        self.abort_transfer(&object.key);
         self.cancel_all_timers(object);
         self.write(object, Patch::clearing(DATA_PREFIX).without(FAILED_EFFECTS_ROW.into()));
         self.set_confinement(object, Vec::new());

@@ -147,6 +147,11 @@ impl Owner<'_> {
         let Operation::Place(placement) = &serving.delivery.request.operation else {
             unreachable!("the caller matched on it")
         };
+        // Orders take turns. If each replaced the last, their retries would undo one another.
+        let transfer = self.tenure.transfers.get(&object.key);
+        if transfer.is_some_and(|transfer| transfer.destination.reason == Reason::Order) {
+            return self.park(serving.delivery);
+        }
         let destination = match self.destination(object, placement) {
             Ok(destination) => destination,
             Err(failure) => return self.conclude(object, serving, Err(failure), None),
@@ -159,16 +164,14 @@ impl Owner<'_> {
             return self.conclude(object, serving, Ok(NULL), Some(Applied::default()));
         }
         self.save(object, Patch::default());
-        if self
-            .tenure
-            .transfers
-            .get(&object.key)
-            .is_none_or(|transfer| transfer.destination != destination)
-        {
-            self.begin_transfer(object, destination);
-        }
-        let orders = &mut self.tenure.transfers.get_mut(&object.key).expect("it has begun").orders;
-        orders.push(serving.delivery);
+        self.begin_transfer(object, destination);
+        self.park(serving.delivery);
+    }
+
+    fn park(&mut self, order: Delivery) {
+        let transfer = self.tenure.transfers.get_mut(&order.request.object);
+        let orders = &mut transfer.expect("an order waits for a transfer").orders;
+        orders.push(order);
         let oldest = orders.drain(..orders.len().saturating_sub(MOST_ORDERS)).collect();
         self.fail_orders(oldest);
     }

@@ -74,6 +74,7 @@ impl Owner<'_> {
     /// Does the object's next piece of work, unless that takes a handler.
     fn step(&mut self, object: &mut Object) -> Option<Turn> {
         let wall = self.cx.now.wall;
+        self.shed_stale_requests(object);
         // Due tasks come before any call, but a runaway timer must not lock operators out.
         let next_request =
             object.waiting.front().map(|waiting| &waiting.delivery.request.operation);
@@ -88,13 +89,7 @@ impl Owner<'_> {
                 return None;
             }
         }
-        let (delivery, arrived) = self.next_request(object)?;
-        let is_late_call = is_order && delivery.request.operation.call().is_some();
-        if is_late_call {
-            // The order in front of it had waited too long, and tasks may be due.
-            self.shed(delivery.reply_to);
-            return None;
-        }
+        let (arrived, delivery) = self.next_request(object)?;
         self.start_request(object, Serving { delivery, arrived, began: self.cx.now.instant })
     }
 

@@ -133,7 +133,7 @@ impl Errand {
     /// What is true of the request if it ends now in `problem`.
     pub fn outcome(&self, problem: Problem) -> Outcome {
         let operation = &self.request.operation;
-        let changes = operation.writes() || matches!(operation, Operation::Place(_));
+        let changes = operation.writes();
         // The client may have sent the same key before, through any gateway.
         let may_be_repeat = self.request.key.is_some() && problem != Problem::KeyReused;
         if changes && (self.open != 0 || may_be_repeat) {
