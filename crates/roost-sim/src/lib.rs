@@ -41,7 +41,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use audit::{Errand, diarist_key};
-pub use clients::{Ask, Object, plain_request};
+pub use clients::{Ask, Object, object_key, plain_request};
 pub use dice::{Seed, ms, secs, us};
 pub use faults::Hazards;
 pub use nemesis::Nemesis;

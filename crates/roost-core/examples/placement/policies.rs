@@ -99,7 +99,7 @@ impl Policy for Roost {
     }
 
     fn on_arrival(&mut self, grounds: Grounds, now: Timestamp) {
-        *self = Self { demand: Demand::default(), patience: self.patience.after(grounds, now) };
+        *self = Self { demand: Demand::default(), patience: Patience::after(grounds, now) };
     }
 }
 

@@ -165,7 +165,7 @@ impl Owner<'_> {
         // This node's clock may be ahead of the one that stamped the keys.
         header.sweep_at = header.sweep_at.map(|at| at.max(now + LEAST_LIFETIME));
         header.patience = match reason {
-            Reason::Demand(grounds) => header.patience.after(grounds, now),
+            Reason::Demand(grounds) => Patience::after(grounds, now),
             Reason::Order => Patience::after_order(now),
             Reason::Birth | Reason::Overload => header.patience,
         };

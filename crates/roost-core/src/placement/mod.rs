@@ -124,7 +124,7 @@ impl Demand {
             challenged => challenged,
         };
         self.slice.clear();
-        advice
+        if situation.patience.may_move(now) { advice } else { Advice::Wait }
     }
 
     fn weigh_challenge(&mut self, situation: Situation<'_>, now: Timestamp) -> Advice {

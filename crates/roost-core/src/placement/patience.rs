@@ -42,27 +42,17 @@ enum LastMove {
 impl Patience {
     /// After a move that a person asked for.
     pub fn after_order(now: Timestamp) -> Self {
-        Self {
-            wait_ms: millis(AFTER_ORDER),
-            arrived: now,
-            last_move: LastMove::Ordered,
-            doubt_percent: 0,
-        }
+        Self { arrived: now, last_move: LastMove::Ordered, ..Self::default() }
     }
 
     /// After a move that demand caused.
-    #[must_use]
-    pub fn after(self, grounds: Grounds, now: Timestamp) -> Self {
-        let wait = match self.last_move {
-            LastMove::Ordered => LEAST,
-            _ => grounds.wait,
-        };
+    pub fn after(grounds: Grounds, now: Timestamp) -> Self {
         let last_move = match grounds.follows {
             true => LastMove::Followed { delay_ms: millis(now.since(grounds.since)) },
             false => LastMove::Settled,
         };
         Self {
-            wait_ms: millis(wait),
+            wait_ms: millis(grounds.wait),
             arrived: now,
             last_move,
             doubt_percent: (grounds.doubt * 100.0) as u8,
@@ -73,13 +63,12 @@ impl Patience {
         f32::from(self.doubt_percent) / 100.0
     }
 
+    pub(super) fn may_move(self, now: Timestamp) -> bool {
+        self.last_move != LastMove::Ordered || now.since(self.arrived) >= AFTER_ORDER
+    }
+
     pub(super) fn may_settle(self, now: Timestamp) -> bool {
-        let stayed = now.since(self.arrived);
-        match self.last_move {
-            LastMove::None | LastMove::Followed { .. } => true,
-            LastMove::Settled => stayed >= SETTLED,
-            LastMove::Ordered => stayed >= AFTER_ORDER,
-        }
+        self.last_move != LastMove::Settled || now.since(self.arrived) >= SETTLED
     }
 
     /// How long a challenge must last, given when demand first turned elsewhere after the last move.

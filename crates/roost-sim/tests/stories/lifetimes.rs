@@ -1,0 +1,96 @@
+//! What is left of an object, a key or a backup, and for how long.
+
+use roost_core::codec;
+use roost_core::ids::ObjectKey;
+use roost_core::owner::backup::{Exported, Page};
+use roost_core::request::{IdempotencyKey, Operation, Request};
+use roost_sdk::runtime::Failure;
+use roost_sim::{Seed, Sim, metros, object_key, plain_request, secs};
+use serde_json::json;
+
+use crate::raw::{answer, inspect, read, rows_anywhere, write, write_request};
+
+fn keyed_append(log: &ObjectKey) -> Request {
+    let key = Some(IdempotencyKey { text: "order-1".to_owned(), sequence: 0 });
+    Request { key, ..write_request(log, "append", json!({"value": 1})) }
+}
+
+#[test]
+fn a_deleted_object_leaves_nothing_and_its_id_starts_clean_at_a_higher_version() {
+    let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "sales@lon3"));
+    let (here, there) = (sim.node("nyc1"), sim.node("lon1"));
+    write(&mut sim, here, &log, "append", json!({"value": 1}));
+    let order = sim.begin_move(here, &log, sim.site("nyc1"));
+    sim.wait_for(order);
+    let deleted = answer(&mut sim, here, plain_request(&log, Operation::Delete)).version;
+    sim.run_for(secs(90));
+    assert_eq!(rows_anywhere(&sim, &log), 0);
+    assert_eq!(inspect(&mut sim, &log).version, deleted);
+
+    let reborn = answer(&mut sim, there, write_request(&log, "append", json!({"value": 2})));
+    assert!(reborn.version > deleted);
+    assert_eq!(read(&mut sim, here, &log, "read", json!({})), json!([2]));
+}
+
+#[test]
+fn a_refused_or_malformed_first_call_creates_nothing() {
+    let (mut sim, hall) = (Sim::new(Seed(7)), object_key("seatmap", "hall"));
+    let gateway = sim.node("nyc1");
+    for args in [json!({"buyer": "ann", "seats": [0]}), json!({"buyer": 7})] {
+        assert!(answer(&mut sim, gateway, write_request(&hall, "buy", args)).result.is_err());
+    }
+    sim.run_for(secs(1));
+    assert_eq!(rows_anywhere(&sim, &hall), 0);
+}
+
+#[test]
+fn a_key_outlives_a_clock_that_jumps_ahead_and_is_forgotten_in_the_end() {
+    let (mut sim, log) =
+        (Sim::in_world(Seed(7), &metros(&[5]), 1), object_key("log", "sales@nyc1"));
+    let home = sim.node("nyc1");
+    sim.run_for(secs(16 * 60));
+    let first = answer(&mut sim, home, keyed_append(&log));
+    sim.step_clock(home, 24 * 3600 * 1000);
+    sim.run_for(secs(14 * 60));
+    assert_eq!(answer(&mut sim, home, keyed_append(&log)), first);
+    sim.run_for(secs(3 * 60));
+    assert!(answer(&mut sim, home, keyed_append(&log)).version > first.version);
+}
+
+/// Reads the object out page by page, appending to it between pages.
+fn export_while_writing(sim: &mut Sim, log: &ObjectKey) -> Vec<Page> {
+    let (gateway, mut pages, mut cursor) = (sim.node("nyc1"), Vec::new(), None);
+    loop {
+        let answer = answer(sim, gateway, plain_request(log, Operation::Export(cursor)));
+        let Exported { page, next } = codec::decode(&answer.result.unwrap()).unwrap();
+        write(sim, gateway, log, "append", json!({"value": "late"}));
+        pages.push(page);
+        cursor = next;
+        if cursor.is_none() {
+            return pages;
+        }
+    }
+}
+
+#[test]
+fn an_export_shows_one_moment_and_an_import_restores_it_with_its_keys() {
+    let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "sales"));
+    let gateway = sim.node("nyc1");
+    let keyed = answer(&mut sim, gateway, keyed_append(&log));
+    for _ in 0..20 {
+        write(&mut sim, gateway, &log, "append", json!({"value": "x".repeat(50_000)}));
+    }
+    let before = read(&mut sim, gateway, &log, "read", json!({}));
+    let pages = export_while_writing(&mut sim, &log);
+    assert!(pages.len() > 2);
+
+    let mut fresh = Sim::new(Seed(8));
+    let import = |page: &Page| plain_request(&log, Operation::Import(Box::new(page.clone())));
+    for page in &pages {
+        answer(&mut fresh, gateway, import(page)).result.unwrap();
+    }
+    assert!(read(&mut fresh, gateway, &log, "read", json!({})) == before);
+    assert_eq!(answer(&mut fresh, gateway, keyed_append(&log)), keyed);
+    let again = answer(&mut fresh, gateway, import(&pages[0])).result;
+    assert!(matches!(again, Err(Failure::Refused { code, .. }) if code == "exists"));
+}

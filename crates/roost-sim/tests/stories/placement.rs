@@ -1,0 +1,139 @@
+//! Objects go where their users are, unless their tenant says otherwise.
+
+use std::collections::BTreeSet;
+
+use roost_core::ids::{ObjectKey, SiteId};
+use roost_core::request::Placement;
+use roost_sdk::runtime::Failure;
+use roost_sim::{Seed, Sim, metros, ms, object_key, secs};
+use serde_json::json;
+
+use crate::raw::{answer, inspect, place, read, rows_anywhere, write, write_request};
+
+/// Writes from `site` ten times a second, for `seconds`.
+fn use_from(sim: &mut Sim, site: &str, register: &ObjectKey, seconds: u64) {
+    let end = sim.now() + secs(seconds);
+    while sim.now() < end {
+        write(sim, sim.node(site), register, "put", json!({"value": 1}));
+        sim.run_for(ms(100));
+    }
+}
+
+fn register_in_new_york() -> (Sim, ObjectKey) {
+    let (mut sim, register) = (Sim::new(Seed(7)), object_key("register", "price"));
+    use_from(&mut sim, "nyc1", &register, 1);
+    assert_eq!(inspect(&mut sim, &register).site, "nyc1");
+    (sim, register)
+}
+
+fn new_york(sim: &Sim) -> Vec<SiteId> {
+    (1..=5).map(|number| sim.site(&format!("nyc{number}"))).collect()
+}
+
+#[test]
+fn an_object_follows_its_user_and_says_why() {
+    let (mut sim, register) = register_in_new_york();
+    use_from(&mut sim, "lon2", &register, 2);
+    let seen = inspect(&mut sim, &register);
+    assert!(seen.site.starts_with("lon"), "{seen:?}");
+    assert!(matches!(&seen.moves[..], [only] if only.reason.starts_with("demand")), "{seen:?}");
+}
+
+#[test]
+fn a_pin_outlasts_demand_and_a_failover_until_it_is_lifted() {
+    let (mut sim, register) = register_in_new_york();
+    let pin = Placement { site: Some(sim.site("nyc2")), pin: Some(true), confine: None };
+    place(&mut sim, &register, pin).result.unwrap();
+    sim.crash(sim.node("nyc2"));
+    use_from(&mut sim, "lon2", &register, 12);
+    sim.heal();
+    use_from(&mut sim, "lon2", &register, 12);
+    assert_eq!(sim.owner(&register), Some(sim.node("nyc2")));
+
+    place(&mut sim, &register, Placement { pin: Some(false), ..Placement::default() })
+        .result
+        .unwrap();
+    use_from(&mut sim, "lon2", &register, 3);
+    assert!(inspect(&mut sim, &register).site.starts_with("lon"));
+}
+
+#[test]
+fn an_object_born_by_a_hint_ignores_the_office_that_sets_it_up_but_not_its_buyers() {
+    let (mut sim, register) =
+        (Sim::in_world(Seed(7), &metros(&[5, 5]), 1), object_key("register", "price"));
+    let mut first = write_request(&register, "put", json!({"value": 0}));
+    first.birth_site = Some(sim.site("lon1"));
+    let office = sim.node("nyc1");
+    answer(&mut sim, office, first);
+    use_from(&mut sim, "nyc1", &register, 15);
+    assert_eq!(inspect(&mut sim, &register).site, "lon1");
+    use_from(&mut sim, "nyc3", &register, 3);
+    assert!(inspect(&mut sim, &register).site.starts_with("nyc"));
+}
+
+#[test]
+fn a_confined_object_has_no_copy_outside_its_sites_even_when_repair_would_want_one() {
+    let (mut sim, register) = register_in_new_york();
+    let confine = Placement { confine: Some(new_york(&sim)), ..Placement::default() };
+    place(&mut sim, &register, confine).result.unwrap();
+    sim.destroy(sim.node("nyc5"));
+    use_from(&mut sim, "lon2", &register, 90);
+    let seen = inspect(&mut sim, &register);
+    assert!(seen.copies.iter().all(|site| site.starts_with("nyc")), "{seen:?}");
+
+    let abroad = Placement { site: Some(sim.site("lon1")), ..Placement::default() };
+    let refusal = place(&mut sim, &register, abroad).result;
+    assert!(matches!(refusal, Err(Failure::Refused { code, .. }) if code == "no_place"));
+}
+
+#[test]
+fn confining_an_object_elsewhere_takes_it_there_and_leaves_nothing_behind() {
+    let (mut sim, register) = (Sim::new(Seed(7)), object_key("register", "price"));
+    use_from(&mut sim, "lon1", &register, 1);
+    let rows = rows_anywhere(&sim, &register);
+    let confine = Placement { confine: Some(new_york(&sim)), ..Placement::default() };
+    place(&mut sim, &register, confine).result.unwrap();
+    assert!(inspect(&mut sim, &register).site.starts_with("nyc"));
+    sim.run_for(secs(70));
+    let journeys = 5;
+    assert_eq!(rows_anywhere(&sim, &register), rows + journeys);
+}
+
+#[test]
+fn a_large_object_that_is_written_throughout_its_move_arrives_whole() {
+    let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "film@nyc1"));
+    let (home, frame) = (sim.node("nyc1"), "x".repeat(50_000));
+    for _ in 0..100 {
+        write(&mut sim, home, &log, "append", json!({"value": frame}));
+    }
+    let order = sim.begin_move(home, &log, sim.site("lon1"));
+    let mut length = 100;
+    while sim.poll(order).is_none() {
+        assert_eq!(write(&mut sim, home, &log, "append", json!({"value": length})), json!(length));
+        length += 1;
+    }
+    assert!(length > 150, "it was written only {length} times");
+    assert_eq!(inspect(&mut sim, &log).site, "lon1");
+    let expected: Vec<_> =
+        (0..length).map(|at| if at < 100 { json!(frame) } else { json!(at) }).collect();
+    assert!(read(&mut sim, home, &log, "read", json!({})) == json!(expected));
+}
+
+#[test]
+fn a_hot_object_gets_its_node_to_itself() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 2);
+    let (home, site) = (sim.node("nyc1"), sim.site("nyc1"));
+    let keys = (0..).map(|number| object_key("register", &format!("{number}@nyc1")));
+    let keys: Vec<_> =
+        keys.filter(|key| sim.map().lane_node(site, key) == Some(home)).take(4).collect();
+    for _ in 0..300 {
+        let hot = std::iter::repeat_n(&keys[0], 220);
+        for key in hot.chain(&keys[1..]) {
+            sim.begin_request(home, write_request(key, "put", json!({"value": 1})));
+        }
+        sim.run_for(ms(10));
+    }
+    assert_eq!(sim.owner(&keys[0]), Some(home));
+    let others: BTreeSet<_> = keys[1..].iter().map(|key| sim.owner(key)).collect();
+    assert_eq!(others, [Some(sim.map().site(site).nodes[1])].into());
+}

@@ -1,0 +1,73 @@
+//! Requests by method name and JSON, for stories about more than the history checker models.
+
+use roost_core::ids::{NodeId, ObjectKey};
+use roost_core::owner::Inspection;
+use roost_core::request::{Answer, Operation, Placement, Request};
+use roost_sdk::runtime::{Call, Rows};
+use roost_sim::{Sim, plain_request};
+use serde_json::Value;
+
+fn call(method: &str, args: &Value) -> Call {
+    Call { method: method.to_owned(), args: args.to_string().into() }
+}
+
+pub fn write_request(object: &ObjectKey, method: &str, args: Value) -> Request {
+    plain_request(object, Operation::Write(call(method, &args)))
+}
+
+#[track_caller]
+pub fn answer(sim: &mut Sim, gateway: NodeId, request: Request) -> Answer {
+    sim.request(gateway, request).expect("the gateway is up").answer.expect("the object answers")
+}
+
+#[track_caller]
+fn json(answer: Answer) -> Value {
+    serde_json::from_slice(&answer.result.expect("it is not refused")).unwrap()
+}
+
+#[track_caller]
+pub fn write(
+    sim: &mut Sim,
+    gateway: NodeId,
+    object: &ObjectKey,
+    method: &str,
+    args: Value,
+) -> Value {
+    json(answer(sim, gateway, write_request(object, method, args)))
+}
+
+#[track_caller]
+pub fn read(
+    sim: &mut Sim,
+    gateway: NodeId,
+    object: &ObjectKey,
+    method: &str,
+    args: Value,
+) -> Value {
+    json(answer(sim, gateway, plain_request(object, Operation::Read(call(method, &args)))))
+}
+
+#[track_caller]
+pub fn place(sim: &mut Sim, object: &ObjectKey, placement: Placement) -> Answer {
+    answer(sim, sim.node("nyc4"), plain_request(object, Operation::Place(placement)))
+}
+
+#[track_caller]
+pub fn inspect(sim: &mut Sim, object: &ObjectKey) -> Inspection {
+    let answer = answer(sim, sim.node("nyc4"), plain_request(object, Operation::Inspect));
+    serde_json::from_value(json(answer)).unwrap()
+}
+
+/// How many rows of the object's space there are on all running nodes together.
+pub fn rows_anywhere(sim: &Sim, object: &ObjectKey) -> usize {
+    let everything = (std::ops::Bound::Unbounded, std::ops::Bound::Unbounded);
+    let shards = sim.nodes().filter_map(|id| sim.core(id)).map(|core| core.shards());
+    let views = shards.flat_map(|shards| {
+        shards.readable().map(|shard| shards.storage().committed(shard, &object.into()))
+    });
+    views
+        .map(|view| {
+            view.scan(everything, roost_sdk::runtime::Direction::Ascending, usize::MAX).len()
+        })
+        .sum()
+}
