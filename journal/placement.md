@@ -1,0 +1,84 @@
+# Placement: follow gathered demand, settle amid scattered demand
+
+## The problem
+
+An object should cross an ocean within seconds when its users do, and a cart should follow one user
+after a handful of requests. Yet a sale with buyers everywhere must stay put, and demand that swings
+must cost little more than never moving, at any period. The first two want a twitchy policy and the
+last two a dull one.
+
+## Method
+
+`cargo run --release -p roost-core --example placement -- 101` replays traces over the thirty-site
+world. A request costs its round trip to the owner plus the owner's commit. A move takes two round
+trips to prepare and sends requests through both owners for one more. *Hindsight* is the cheapest
+schedule by dynamic programming, with a move charged a round trip for 100 ms of requests. Cells are
+mean latency, with moves in brackets. This is a model; real runs are in the benchmarks page.
+
+| Trace | Never | Majority, 1 s | Majority, 5 s | Roost | Best fixed | Hindsight |
+|---|---|---|---|---|---|---|
+| Shift, 200/s | 56.4 ms (0) | 12.9 ms (1) | 14.3 ms (1) | 12.6 ms (1) | 32.3 ms (0) | 12.1 ms (63) |
+| Shift, 2/s | 55.7 ms (0) | 13.0 ms (3) | 13.0 ms (1) | 17.0 ms (1) | 32.0 ms (0) | 10.6 ms (25) |
+| Even, 500/s | 95.3 ms (0) | 126.2 ms (1530) | 116.3 ms (802) | 93.2 ms (1) | 93.1 ms (0) | 93.1 ms (9) |
+| Even, 2/s | 96.4 ms (0) | 111.0 ms (423) | 107.5 ms (176) | 94.7 ms (1) | 94.4 ms (0) | 71.8 ms (545) |
+| One traveller | 93.8 ms (0) | 5.0 ms (4) | 8.1 ms (4) | 14.1 ms (4) | 92.0 ms (0) | 4.8 ms (7) |
+| Drift round the world | 95.1 ms (0) | 18.1 ms (98) | 13.1 ms (4) | 15.4 ms (4) | 92.9 ms (0) | 11.5 ms (219) |
+| Stays of random length | 40.3 ms (0) | 10.5 ms (32) | 14.0 ms (9) | 11.0 ms (15) | 35.5 ms (0) | 3.6 ms (51) |
+| Swings of 0.25 s | 40.3 ms (0) | 44.2 ms (7) | 43.2 ms (10) | 38.4 ms (1) | 35.8 ms (0) | 28.0 ms (19) |
+| Swings of 0.5 s | 39.4 ms (0) | 41.2 ms (13) | 41.5 ms (2) | 35.7 ms (1) | 36.3 ms (0) | 15.3 ms (19) |
+| Swings of 1 s | 39.8 ms (0) | 57.2 ms (19) | 54.2 ms (17) | 35.5 ms (1) | 36.1 ms (0) | 8.9 ms (19) |
+| Swings of 2 s | 39.6 ms (0) | 30.0 ms (19) | 31.3 ms (19) | 26.6 ms (19) | 36.2 ms (0) | 5.7 ms (19) |
+| Swings of 4 s | 39.7 ms (0) | 16.3 ms (19) | 52.3 ms (19) | 14.7 ms (19) | 36.1 ms (0) | 4.1 ms (25) |
+| Swings of 8 s | 39.5 ms (0) | 9.5 ms (19) | 27.5 ms (19) | 8.6 ms (19) | 36.2 ms (0) | 3.3 ms (32) |
+| Swings of 30 s | 39.6 ms (0) | 4.4 ms (19) | 9.2 ms (19) | 4.2 ms (19) | 36.2 ms (0) | 2.7 ms (38) |
+
+Seeds 102 and 103 agree to about a millisecond, except in the sparse or irregular traces, where
+Roost had 17.3 and 21.2 ms (shift at 2/s), 18.6 and 20.5 ms (drift), 9.4 and 16.4 ms (random
+stays). In seed 103 it never settled in the swings of 0.25 s, and cost 39.5 ms against 35.8: 10.3%.
+
+## The options
+
+**Never move** is what the peers do. It is never terrible and never good.
+
+**Follow the recent majority** wins by a few milliseconds where demand is clean, because it needs
+no convincing. Under even demand it moves 800 to 1,500 times in ten minutes and costs up to 32% more
+than staying. And each window has a period that defeats it: 57 ms against 36 for the 1 s window at
+stays of 1 s, 52 against 36 for the 5 s window at 4 s.
+
+**One rule: move when the expected saving passes a margin** (commit 63b1f15). Counts since demand
+began to favour a rival, a margin of a fifth of the distance or 1.5 ms, and patience that doubles
+after a move that did not pay. It broke three of our five promises at the first try: four moves for
+one shift at 5/s, two under even demand, and 31% over the best fixed owner in short swings.
+
+**Two rules** (chosen). *Follow* counts votes, not milliseconds: a request backs a rival if it would
+be a third quicker there, and backers must lead three to two. *Settle* uses milliseconds, over a
+large sample, once.
+
+## What went wrong on the way
+
+- We took "never move" for the safe answer to fast swings. It is 11 to 12% worse than the best fixed
+  owner, since sites of one city differ by 17 ms across the ocean. So the object has to make one
+  small move within its city, and that is why *settle* exists.
+- Those same differences were the one rule's undoing. A tenth of the requests coming from far away
+  swamps a 1.5 ms margin with noise, so objects hopped next door, and each hop wiped their patience.
+- Judging whether a move paid at each new challenge was wrong: by the second swing back the object
+  had been in place for long enough to look well paid. It is judged at the first convincing one.
+- A one-second sample of two regions that take turns often shows 70% for one of them. Settling on
+  it crossed the ocean at the worst moment, and cost 12% at stays near 0.8 s. Now a sample moves an
+  object far only if no region has a majority.
+
+Why one bad move is the most that steady swings can cause: following costs the share
+*delay / stay* of far requests, and staying costs a half. So a move pays if demand stays for longer
+than the object took to come. When one does not, the object waits for one and a half such visits,
+which the next visit cannot outlast.
+
+## What it misses
+
+Over eight seeds and stays from 0.25 to 2 s, the worst ratio to the best fixed owner is 1.09 at 200
+and 1,000 requests/s. At 50/s it is 1.17, and at 10/s 1.27, at stays of a third of a second or so.
+There a stay has a dozen requests or fewer, the whole trace is barely a sample, and the best fixed
+owner profits from which side happened to send more. The test holds the promise at 200/s and above;
+we first wrote it for 20/s too, with Poisson arrivals, and could not meet that.
+
+The caution costs the lone traveller four far requests after each journey, where the majority rule
+pays one or two.
