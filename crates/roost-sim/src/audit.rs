@@ -30,6 +30,7 @@ pub enum Errand {
     Alarm { after_ms: u64, to: String },
     Send { to: String },
     Charge,
+    Stuff,
 }
 
 pub fn diarist_key(id: &str) -> ObjectKey {
@@ -63,6 +64,7 @@ impl Sim {
         let call: Call = match errand {
             Errand::Alarm { after_ms, to } => Diarist::CALL.alarm(token, after_ms, &to).into(),
             Errand::Send { to } => Diarist::CALL.send(token, &to).into(),
+            Errand::Stuff => Diarist::CALL.stuff(token).into(),
             Errand::Charge => Diarist::CALL.charge(token).into(),
         };
         self.begin_request(gateway, plain_request(&diarist_key(diarist), Operation::Write(call)))
@@ -72,7 +74,7 @@ impl Sim {
         let read = Operation::Read(runtime::Call { method: "diary".into(), args: "{}".into() });
         let answer =
             self.request(gateway, plain_request(&diarist_key(diarist), read))?.answer.ok()?;
-        serde_json::from_slice(&answer.result.ok()?).ok()
+        Some(serde_json::from_slice(&answer.result.expect("a diary")).expect("a list of notes"))
     }
 
     /// Plays the outside world.
@@ -117,6 +119,7 @@ struct Ledger {
     replied: BTreeSet<u64>,
     charged: BTreeSet<u64>,
     settled: BTreeSet<u64>,
+    stuffed: BTreeSet<u64>,
     /// For each sender and receiver, the order of sending and that of receiving.
     pairs: BTreeMap<(String, String), (Vec<u64>, Vec<u64>)>,
 }
@@ -139,14 +142,18 @@ impl Ledger {
             }
             Note::Replied { token } => self.replied.insert(token),
             Note::Charged { token } => self.charged.insert(token),
+            Note::Stuffed { token } => self.stuffed.insert(token),
             Note::Settled { token } => self.settled.insert(token),
         };
         assert!(is_first, "{note:?} happened twice at {diarist}");
     }
 
     fn balance(&self, audit: &Audit) -> Result<(), String> {
-        let started: BTreeSet<_> =
-            self.set.iter().chain(&self.sent).chain(&self.charged).copied().collect();
+        let started: BTreeSet<_> = [&self.set, &self.sent, &self.charged, &self.stuffed]
+            .into_iter()
+            .flatten()
+            .copied()
+            .collect();
         assert_eq!(audit.acknowledged.difference(&started).next(), None, "an errand was lost");
         assert_eq!(
             audit.not_applied.intersection(&started).next(),

@@ -4,11 +4,14 @@
 
 use std::time::Duration;
 
-use roost_sdk::{Class, Effect, List, Outcome, State, Timestamp, Turn, class, data};
+use roost_sdk::{Cell, Class, Effect, List, Outcome, State, Table, Timestamp, Turn, class, data};
 
 #[derive(State)]
 pub struct Diarist {
     diary: List<Note>,
+    /// Makes the object large, so that copying it takes many chunks.
+    ballast: Table<u64, String>,
+    ballast_bytes: Cell<usize>,
 }
 
 /// Each token is used by one request only.
@@ -21,6 +24,7 @@ pub enum Note {
     Replied { token: u64 },
     Charged { token: u64 },
     Settled { token: u64 },
+    Stuffed { token: u64 },
 }
 
 #[data]
@@ -66,7 +70,23 @@ impl Diarist {
         turn.set_timer("vanish", turn.now() + Duration::from_millis(after_ms), Self::CALL.vanish());
     }
 
+    /// Replaces or removes a few rows of ballast, about 100 kB in all.
+    pub fn stuff(&mut self, token: u64) {
+        self.diary.push(&Note::Stuffed { token });
+        for n in token * 16..(token + 1) * 16 {
+            let (row, bytes) = (n * 7 % 251, (n % 5 * 3001) as usize);
+            let before = self.ballast.get(&row).map_or(0, |text| text.len());
+            self.ballast_bytes.update(|total| *total = *total + bytes - before);
+            match bytes {
+                0 => self.ballast.remove(&row),
+                _ => self.ballast.insert(&row, &"x".repeat(bytes)),
+            }
+        }
+    }
+
     pub fn diary(&self) -> Vec<Note> {
+        let bytes: usize = self.ballast.iter().map(|(_, text)| text.len()).sum();
+        assert_eq!(bytes, self.ballast_bytes.get(), "the ballast is not whole");
         self.diary.iter_from(0).collect()
     }
 

@@ -181,7 +181,7 @@ impl Sim {
         self.resume(id);
     }
 
-    fn fault(&mut self, id: NodeId, name: &'static str) {
+    pub(crate) fn fault(&mut self, id: NodeId, name: &'static str) {
         trace::enter(self.now, Some(id));
         tracing::debug!("{name}");
         self.tally.note(name);

@@ -51,6 +51,10 @@ impl Sim {
         }
     }
 
+    pub fn last_stepped(&self) -> NodeId {
+        self.last_stepped
+    }
+
     pub fn is_up(&self, id: NodeId) -> bool {
         self.core(id).is_some()
     }
@@ -102,15 +106,16 @@ impl Sim {
         self.leases().find(|(shard, id)| self.header(*id, *shard, object).is_some())
     }
 
-    /// Every lease that is in force by its holder's clock, though the holder may be paused.
     pub(crate) fn leases(&self) -> impl Iterator<Item = (ShardId, NodeId)> {
-        self.nodes().filter_map(|id| Some((id, self.core(id)?.shards()))).flat_map(
-            |(id, shards)| {
-                let now = self.machines[id.0 as usize].clock.read(self.now).instant;
-                let leased = shards.readable().filter(move |shard| shards.holds_lease(*shard, now));
-                leased.map(move |shard| (shard, id))
-            },
-        )
+        self.nodes().flat_map(|id| self.leases_of(id).map(move |shard| (shard, id)))
+    }
+
+    /// Every lease that is in force by the node's own clock, though it may be paused.
+    pub(crate) fn leases_of(&self, id: NodeId) -> impl Iterator<Item = ShardId> {
+        let now = self.machines[id.0 as usize].clock.read(self.now).instant;
+        self.core(id).map(Node::shards).into_iter().flat_map(move |shards| {
+            shards.readable().filter(move |shard| shards.holds_lease(*shard, now))
+        })
     }
 
     /// The object's header, if what the node has committed of the shard says that it is there.

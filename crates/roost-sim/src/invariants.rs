@@ -5,7 +5,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use roost_core::collections::Map;
-use roost_core::ids::{MoveNumber, NodeId, ObjectKey, ShardId, Version};
+use roost_core::ids::{LogIndex, MoveNumber, NodeId, ObjectKey, ShardId, Version};
 use roost_sdk::runtime::{Direction, Rows};
 
 use crate::Sim;
@@ -18,6 +18,8 @@ const MAX_BAD_DISKS: usize = 2;
 
 #[derive(Default)]
 pub struct Invariants {
+    /// Who last held each shard's lease, and what it had committed.
+    leaders: Map<ShardId, (NodeId, Option<LogIndex>)>,
     followed: Vec<Followed>,
     /// The one shard that had each followed object, by its place in `followed`, after each move.
     holders: Map<(usize, MoveNumber), ShardId>,
@@ -53,12 +55,25 @@ impl Invariants {
 impl Sim {
     pub(crate) fn assert_invariants(&mut self) {
         self.assert_gateways_answer_in_time();
-        let mut leases: Vec<_> = self.leases().collect();
-        leases.sort_unstable();
-        for pair in leases.windows(2) {
-            assert_ne!(pair[0].0, pair[1].0, "a shard has two leases: {pair:?}");
-        }
+        let leases: Vec<_> = self.leases().collect();
         (0..self.invariants.followed.len()).for_each(|at| self.assert_one_holder(at, &leases));
+    }
+
+    /// A node can gain a lease only in a step, so checking after each step misses no overlap.
+    pub(crate) fn assert_leases_of(&mut self, id: NodeId) {
+        let mut leaders = std::mem::take(&mut self.invariants.leaders);
+        for shard in self.leases_of(id) {
+            let commit = self.core(id).and_then(|node| node.shards().applied(shard));
+            let Some((former, known)) = leaders.insert(shard, (id, commit)) else { continue };
+            if former != id {
+                let overlaps = self.leases_of(former).any(|leased| leased == shard);
+                assert!(!overlaps, "nodes {former} and {id} both hold the lease of shard {shard}");
+            }
+            // A new leader commits an entry of its own, after all that it inherits.
+            let is_complete = commit > known || (former == id && commit == known);
+            assert!(is_complete, "node {id} leads shard {shard} without its committed entries");
+        }
+        self.invariants.leaders = leaders;
     }
 
     fn assert_one_holder(&mut self, at: usize, leases: &[(ShardId, NodeId)]) {

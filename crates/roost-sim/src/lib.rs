@@ -20,6 +20,7 @@ mod agenda;
 mod audit;
 mod clients;
 mod clock;
+mod cue;
 pub mod decoders;
 pub mod diarist;
 mod dice;
@@ -42,6 +43,7 @@ use std::time::Duration;
 
 pub use audit::{Errand, diarist_key};
 pub use clients::{Ask, Object, object_key, plain_request};
+pub use cue::Cue;
 pub use dice::{Seed, ms, secs, us};
 pub use faults::Hazards;
 pub use nemesis::Nemesis;
@@ -51,6 +53,8 @@ use roost_core::cluster::{ClusterMap, Topology};
 use roost_core::ids::NodeId;
 use roost_core::storage::MemoryDisk;
 use roost_sdk::runtime::Classes;
+#[cfg(debug_assertions)]
+pub use run::with_bug;
 pub use run::{Summary, run_seed, run_seeds};
 pub use tally::Tally;
 pub use traffic::Traffic;
@@ -80,6 +84,7 @@ pub struct Sim {
     audit: audit::Audit,
     invariants: invariants::Invariants,
     tally: Tally,
+    last_stepped: NodeId,
     steps: u64,
     packets: u64,
     bytes_sent: u64,
@@ -135,6 +140,7 @@ impl Sim {
             audit: Default::default(),
             invariants: Default::default(),
             tally: Default::default(),
+            last_stepped: NodeId(0),
             steps: 0,
             packets: 0,
             bytes_sent: 0,

@@ -203,15 +203,17 @@ impl Sim {
         let idle = !worked && outputs.is_empty() && process.node.wake_at() <= now.instant;
         process.idle_steps = if idle { process.idle_steps + 1 } else { 0 };
         assert!(process.idle_steps < MAX_IDLE_STEPS, "node {id} spins");
-        self.steps += 1;
+        let is_doomed = process.doomed_in == Some(0);
+        process.doomed_in = process.doomed_in.map(|steps| steps.saturating_sub(1));
+        (self.steps, self.last_stepped) = (self.steps + 1, id);
+        self.assert_leases_of(id);
 
-        if process.doomed_in == Some(0) {
+        if is_doomed {
             outputs.retain(|_| self.dice.bool());
             self.act_on(id, outputs);
             self.tally.note("fault: crash in mid-step");
             return self.crash(id);
         }
-        process.doomed_in = process.doomed_in.map(|steps| steps - 1);
         self.act_on(id, outputs);
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roost_core::cluster::{ClusterMap, MapChange, TopologySite};
+use roost_core::cluster::{MapChange, TopologySite};
 use roost_core::ids::{NodeId, SiteId};
 use roost_core::io::Input;
 
@@ -30,36 +30,44 @@ impl Sim {
         id
     }
 
+    /// Puts a new node in service, unless it has been retired meanwhile.
     pub fn enlist(&mut self, id: NodeId) {
-        self.change_map(&MapChange::Enlist(id));
+        self.try_change_map(&MapChange::Enlist(id));
     }
 
-    /// Takes a node out of service, so that every shard replaces it.
+    /// Takes a node out of service, so that every shard replaces it, if five sites are left then.
     pub fn retire(&mut self, id: NodeId) {
-        self.change_map(&MapChange::Retire(vec![id]));
-        self.tally.note("nodes retired");
+        let retired = self.try_change_map(&MapChange::Retire(vec![id]));
+        self.tally.add("nodes retired", retired.into());
     }
 
     /// Makes the node hand over all that it leads, until its next start.
     pub fn drain(&mut self, id: NodeId) {
         self.deliver(id, Input::Drain.into());
-        self.tally.note("drains");
+        self.fault(id, "drains");
     }
 
     /// Fences a node for good.
     pub fn declare_lost(&mut self, id: NodeId) {
         self.crash(id);
-        self.publish(|map| map.fence(id));
-        self.tally.note("nodes declared lost");
+        self.invariants.doubt(id);
+        Arc::make_mut(&mut self.map).fence(id);
+        self.publish_map();
+        self.fault(id, "fault: lost for good");
     }
 
     fn change_map(&mut self, change: &MapChange) {
-        tracing::debug!("{change:?}");
-        self.publish(|map| map.apply(change).expect("a change that fits the map"));
+        assert!(self.try_change_map(change), "{change:?} does not fit the map");
     }
 
-    fn publish(&mut self, edit: impl FnOnce(&mut ClusterMap)) {
-        edit(Arc::make_mut(&mut self.map));
+    fn try_change_map(&mut self, change: &MapChange) -> bool {
+        let result = Arc::make_mut(&mut self.map).apply(change);
+        tracing::debug!("{change:?}: {result:?}");
+        self.publish_map();
+        result.is_ok()
+    }
+
+    fn publish_map(&mut self) {
         for id in self.nodes() {
             self.agenda.plan(self.now + self.dice.span(ms(1)..secs(2)), Event::MapNews(id));
         }

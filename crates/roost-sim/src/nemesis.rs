@@ -6,13 +6,15 @@ use roost_core::ids::NodeId;
 use roost_core::storage::MemoryDisk;
 
 use crate::clock::MAX_DRIFT_PPM;
-use crate::dice::{ms, secs};
+use crate::dice::{ms, secs, us};
 use crate::faults::Hazards;
 use crate::network::Weather;
-use crate::{Sim, Traffic};
+use crate::{Cue, Sim, Traffic};
 
 /// Well inside the 15 minutes for which a key is remembered.
 const MAX_CLOCK_STEP: Duration = secs(120);
+
+const MAX_NODES: usize = 9;
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -30,9 +32,13 @@ enum Fault {
     ClockStep,
     ClockDrift,
     Crowd,
+    Drain,
+    Growth,
+    Retirement,
+    LossForGood,
 }
 
-const FAULTS: [Fault; 14] = [
+const FAULTS: [Fault; 18] = [
     Fault::Crash,
     Fault::CrashInMidStep,
     Fault::CrashInMidMove,
@@ -47,16 +53,41 @@ const FAULTS: [Fault; 14] = [
     Fault::ClockStep,
     Fault::ClockDrift,
     Fault::Crowd,
+    Fault::Drain,
+    Fault::Growth,
+    Fault::Retirement,
+    Fault::LossForGood,
 ];
 
 enum Repair {
     Revive(NodeId),
     MendLinks,
+    Restart(NodeId),
+    Enlist(NodeId),
+    DeclareLost(NodeId),
+}
+
+impl Repair {
+    fn make(self, sim: &mut Sim) {
+        match self {
+            Self::Revive(id) => sim.revive(id),
+            Self::MendLinks => sim.mend_links(),
+            Self::Restart(id) => {
+                sim.kill(id);
+                sim.revive(id);
+            }
+            Self::Enlist(id) => sim.enlist(id),
+            Self::DeclareLost(id) if sim.may_spoil_disk(id) => sim.declare_lost(id),
+            Self::DeclareLost(id) => sim.revive(id),
+        }
+    }
 }
 
 pub struct Nemesis {
     /// A different few for each seed: with all at once, little would ever commit.
     faults: Vec<Fault>,
+    /// When to strike. `None` is at any time.
+    cues: Vec<Option<Cue>>,
     max_gap: Duration,
     max_outage: Duration,
     repairs: Vec<(Duration, Repair)>,
@@ -79,12 +110,13 @@ impl Nemesis {
         };
         let nemesis = Self {
             faults: (0..dice.usize(1..=6)).map(|_| dice.pick(&FAULTS)).collect(),
-            max_gap: dice.pick(&[secs(1), secs(3)]),
+            cues: (0..3).map(|_| dice.chance(0.7).then(|| dice.pick(&Cue::ALL))).collect(),
+            max_gap: dice.pick(&[ms(800), secs(2), secs(4)]),
             max_outage: dice.pick(&[ms(500), secs(3), secs(8)]),
             repairs: Vec::new(),
             old_disks: sim.nodes().map(|id| (id, sim.copy_disk(id))).collect(),
         };
-        tracing::debug!("{weather:?} {hazards:?} {:?}", nemesis.faults);
+        tracing::debug!("{weather:?} {hazards:?} {:?} {:?}", nemesis.faults, nemesis.cues);
         sim.set_weather(weather);
         sim.set_hazards(hazards);
         nemesis
@@ -93,28 +125,47 @@ impl Nemesis {
     /// Runs the traffic under faults. Some are still in force at the end.
     pub fn run_for(&mut self, sim: &mut Sim, traffic: &mut Traffic, span: Duration) {
         let end = sim.now() + span;
-        let mut next_fault = sim.now() + sim.dice.span(ms(20)..self.max_gap);
         while sim.now() < end {
-            let next =
-                self.repairs.iter().map(|(at, _)| *at).fold(next_fault.min(end), Duration::min);
-            traffic.run_for(sim, next - sim.now());
-            for (_, repair) in self.repairs.extract_if(.., |(at, _)| *at <= next) {
-                match repair {
-                    Repair::Revive(id) => sim.revive(id),
-                    Repair::MendLinks => sim.mend_links(),
-                }
+            let cue = sim.dice.pick(&self.cues);
+            let gap =
+                if cue.is_some() { self.max_gap } else { sim.dice.span(ms(20)..self.max_gap) };
+            let calm = sim.dice.span(ms(1)..self.max_gap / 2);
+            self.wait(sim, traffic, calm, None);
+            let cued = self.wait(sim, traffic, gap, cue).then(|| sim.last_stepped());
+            if sim.dice.bool() {
+                let delay = sim.dice.span(us(50)..ms(5));
+                sim.run_for(delay);
             }
-            if next == next_fault {
-                self.strike(sim, traffic);
-                next_fault = next + sim.dice.span(ms(20)..self.max_gap);
-            }
+            self.strike(sim, traffic, cued);
         }
     }
 
-    fn strike(&mut self, sim: &mut Sim, traffic: &mut Traffic) {
+    /// Makes the repairs that fall due meanwhile. Says whether the cue came.
+    fn wait(
+        &mut self,
+        sim: &mut Sim,
+        traffic: &mut Traffic,
+        limit: Duration,
+        cue: Option<Cue>,
+    ) -> bool {
+        let end = sim.now() + limit;
+        while sim.now() < end {
+            let next = self.repairs.iter().map(|(at, _)| *at).fold(end, Duration::min);
+            let mut comes = cue.map(|cue| cue.comes(sim));
+            let has_come = |sim: &Sim| comes.as_mut().is_some_and(|comes| comes(sim));
+            if traffic.run_until(sim, next.saturating_sub(sim.now()), has_come) {
+                return true;
+            }
+            self.repairs.extract_if(.., |(at, _)| *at <= next).for_each(|(_, it)| it.make(sim));
+        }
+        false
+    }
+
+    fn strike(&mut self, sim: &mut Sim, traffic: &mut Traffic, cued: Option<NodeId>) {
         let object = sim.dice.pick(traffic.objects()).key;
         let anyone = sim.any_node();
-        let victim = sim.owner(&object).filter(|_| sim.dice.chance(0.6)).unwrap_or(anyone);
+        let target = cued.or_else(|| sim.owner(&object));
+        let victim = target.filter(|_| sim.dice.chance(0.7)).unwrap_or(anyone);
         let copied = sim.any_node();
         self.old_disks.push((copied, sim.copy_disk(copied)));
         match sim.dice.pick(&self.faults) {
@@ -155,7 +206,17 @@ impl Nemesis {
                     sim.drift_clock(id, ppm);
                 }
             }
-            Fault::Crowd => traffic.crowd = Some(anyone),
+            Fault::Crowd => traffic.crowd = Some(sim.any_gateway()),
+            Fault::Drain => {
+                sim.drain(victim);
+                self.repair_later(sim, Repair::Restart(victim));
+            }
+            Fault::Growth => self.grow(sim, anyone),
+            Fault::Retirement => sim.retire(victim),
+            Fault::LossForGood => {
+                sim.crash(victim);
+                self.repair_later(sim, Repair::DeclareLost(victim));
+            }
         }
     }
 
@@ -171,6 +232,18 @@ impl Nemesis {
     fn doom(&mut self, sim: &mut Sim, id: NodeId) {
         let steps = sim.dice.u32(..40);
         self.stop(sim, id, |sim, id| sim.crash_after_steps(id, steps));
+    }
+
+    fn grow(&mut self, sim: &mut Sim, beside: NodeId) {
+        if sim.nodes().count() >= MAX_NODES {
+            return;
+        }
+        let mut site = sim.site_of(beside);
+        if sim.dice.bool() {
+            site = sim.add_site(&format!("new{}", sim.map.sites.len()), site);
+        }
+        let id = sim.add_node(site);
+        self.repair_later(sim, Repair::Enlist(id));
     }
 
     /// Stops every node, or most, at once. Some disks may not come back as they were.

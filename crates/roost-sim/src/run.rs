@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::thread;
+use std::time::Duration;
 
 use crate::dice::{Dice, secs};
 use crate::{Nemesis, Seed, Sim, Tally, Traffic, metros};
@@ -21,6 +22,9 @@ const WORLDS: [(&[usize], u16); 8] = [
     (&[5], 2),
 ];
 
+/// Long enough for idempotency keys to expire, and for deleted objects to be forgotten.
+const LULL: Duration = Duration::from_mins(35);
+
 /// Runs random traffic under random faults, heals them, and checks every promise.
 ///
 /// # Panics
@@ -37,7 +41,23 @@ pub fn run_seed(seed: Seed) -> Tally {
     let mut nemesis = Nemesis::random(&mut sim);
     let span = if dice.chance(0.03) { secs(40) } else { secs(dice.u64(2..9)) };
     nemesis.run_for(&mut sim, &mut traffic, span);
+    if dice.chance(0.004) {
+        traffic.stop_retrying();
+        sim.heal();
+        sim.run_for(LULL);
+        Nemesis::random(&mut sim).run_for(&mut sim, &mut traffic, secs(4));
+    }
     sim.finish()
+}
+
+/// Runs `story` with a deliberate bug in every node. It gets a thread, to which the bug stays bound.
+#[cfg(debug_assertions)]
+pub fn with_bug<T: Send>(bug: roost_core::bugs::Bug, story: impl FnOnce() -> T + Send) -> T {
+    let bugged = || {
+        bug.plant();
+        story()
+    };
+    thread::scope(|scope| scope.spawn(bugged).join()).unwrap_or_else(|it| panic::resume_unwind(it))
 }
 
 #[derive(Default)]

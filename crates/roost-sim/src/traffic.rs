@@ -23,6 +23,8 @@ pub struct Mix {
     pub deletes: f64,
     pub errands: f64,
     pub watches: f64,
+    /// Of the errands.
+    pub bulky: f64,
     /// Of the reads.
     pub snapshots: f64,
     /// How many follow each snapshot read through the same node, which then makes a copy.
@@ -82,6 +84,7 @@ impl Traffic {
             deletes: dice.pick(&[0.0, 0.0, 0.01, 0.1]),
             errands: dice.pick(&[0.0, 0.0, 0.2]),
             watches: dice.pick(&[0.0, 0.0, 0.1]),
+            bulky: dice.pick(&[0.0, 0.0, 0.0, 0.0, 0.0, 0.5]),
             snapshots: dice.pick(&[0.0, 0.0, 0.7]),
             rereads: dice.pick(&[0, 6]),
             keyed: dice.pick(&[0.0, 0.5, 1.0]),
@@ -94,13 +97,31 @@ impl Traffic {
     }
 
     pub fn run_for(&mut self, sim: &mut Sim, span: Duration) {
-        let end = sim.now() + span;
+        self.run_until(sim, span, |_| false);
+    }
+
+    /// As [`Sim::run_until`].
+    pub fn run_until(
+        &mut self,
+        sim: &mut Sim,
+        limit: Duration,
+        mut done: impl FnMut(&Sim) -> bool,
+    ) -> bool {
+        let end = sim.now() + limit;
         while sim.now() < end {
+            self.retry(sim);
             self.act(sim);
             let gap = sim.dice.span(us(100)..self.max_gap);
-            sim.run_for(gap.min(end - sim.now()));
-            self.retry(sim);
+            if sim.run_until(gap.min(end - sim.now()), &mut done) {
+                return true;
+            }
         }
+        false
+    }
+
+    /// Gives up on every request, as clients must before their keys expire.
+    pub fn stop_retrying(&mut self) {
+        self.in_flight.clear();
     }
 
     fn act(&mut self, sim: &mut Sim) {
@@ -112,7 +133,7 @@ impl Traffic {
             let gateway = sim.any_gateway();
             self.in_flight.push((sim.begin_move(gateway, &key, site), None));
         } else if sim.dice.chance(self.mix.errands) {
-            let (diarist, errand) = (sim.dice.pick(&DIARISTS), errand(&mut sim.dice));
+            let (diarist, errand) = (sim.dice.pick(&DIARISTS), errand(self.mix, &mut sim.dice));
             self.in_flight.push((sim.begin_errand(gateway, diarist, errand), None));
         } else if sim.dice.chance(self.mix.watches) {
             if self.watches.len() == MAX_WATCHES {
@@ -236,9 +257,10 @@ fn seat_write(dice: &mut Dice) -> Call {
     }
 }
 
-fn errand(dice: &mut Dice) -> Errand {
+fn errand(mix: Mix, dice: &mut Dice) -> Errand {
     let to = dice.pick(&DIARISTS).to_owned();
     match dice.u32(..4) {
+        _ if dice.chance(mix.bulky) => Errand::Stuff,
         0 => Errand::Alarm { after_ms: dice.pick(&[0, 20, 500, 2000]), to },
         1 => Errand::Charge,
         _ => Errand::Send { to },
