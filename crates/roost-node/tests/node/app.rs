@@ -1,0 +1,90 @@
+//! The classes, effects and routes that the nodes run.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use roost_sdk::edge::{self, Edge, Route};
+use roost_sdk::serde_json::Value;
+use roost_sdk::{App, Cell, Class, Effect, Outcome, Refusal, State, Turn, class, data};
+
+pub fn app() -> App {
+    App::new()
+        .with_class::<Counter>()
+        .with_effect(|_key, Double { number }| async move { Ok(2 * number) })
+        .with_route(Route::post("/bump/{id}").users(), |edge: Edge| async move {
+            let total = edge.call(edge.parameter("id"), Counter::CALL.add(1)).trusted().await?;
+            Ok(edge::json(&total))
+        })
+        .with_route(Route::get("/block").public(), |_| async {
+            sleep(Duration::from_secs(3600));
+            Ok(edge::json(&()))
+        })
+}
+
+#[data]
+pub struct Double {
+    number: u64,
+}
+
+impl Effect for Double {
+    const NAME: &'static str = "double";
+    type Output = u64;
+}
+
+#[derive(State)]
+pub struct Counter {
+    total: Cell<u64>,
+    note: Cell<Value>,
+}
+
+#[derive(Debug, thiserror::Error, Refusal)]
+pub enum CounterRefusal {
+    #[error("the total would overflow")]
+    Overflow,
+}
+
+#[class]
+impl Counter {
+    pub fn add(&mut self, amount: u64) -> Result<u64, CounterRefusal> {
+        let total = self.total.get().checked_add(amount).ok_or(CounterRefusal::Overflow)?;
+        self.total.set(&total);
+        Ok(total)
+    }
+
+    #[roost(users)]
+    pub fn total(&self) -> u64 {
+        self.total.get()
+    }
+
+    #[roost(user = name)]
+    pub fn greet(&self, name: String) -> String {
+        format!("hello {name}")
+    }
+
+    pub fn write_note(&mut self, note: Value) {
+        self.note.set(&note);
+    }
+
+    pub fn note(&self) -> Value {
+        self.note.get()
+    }
+
+    pub fn stall(&mut self, millis: u64) {
+        sleep(Duration::from_millis(millis));
+        self.total.set(&millis);
+    }
+
+    pub fn panic(&mut self) {
+        self.total.set(&13);
+        panic!("a secret of the object");
+    }
+
+    pub fn double(&mut self, turn: &mut Turn<Self>) {
+        turn.run_then(Double { number: self.total.get() }, Self::CALL.on_doubled());
+    }
+
+    #[roost(internal)]
+    fn on_doubled(&mut self, outcome: Outcome<u64>) {
+        self.total.set(&outcome.unwrap());
+    }
+}

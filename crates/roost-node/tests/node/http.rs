@@ -1,0 +1,134 @@
+use roost_node::config::Mode;
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::cluster::{Cluster, eventually};
+
+#[tokio::test]
+async fn a_write_through_one_node_is_read_through_another_in_either_protocol() {
+    let cluster = Cluster::start().await;
+    let (here, there) = (cluster.client(0), cluster.client(1).over_http2());
+    let id = here.send("POST", "/v1/ids", "").await.json["id"].as_str().unwrap().to_owned();
+    assert!(id.ends_with("@a"));
+
+    let keyed = |client: &crate::client::Client| client.with("idempotency-key", "once");
+    assert_eq!(keyed(&here).add(&id, 5).await, 5);
+    assert_eq!(keyed(&there).add(&id, 5).await, 5);
+    let reused = keyed(&here).call(&format!("{id}/add"), r#"{"amount":6}"#).await;
+    assert_eq!(reused.refusal(), (422, "key_reused"));
+
+    let read = there.read(&format!("{id}/total")).await;
+    assert_eq!(read.result(), 5);
+    assert!(read.headers.contains_key("roost-owner"));
+    assert!(read.headers["server-timing"].to_str().unwrap().contains("commit;dur="));
+    let snapshot =
+        there.with("roost-read", "snapshot").with("roost-min-version", &read.json["version"]);
+    assert_eq!(snapshot.read(&format!("{id}/total")).await.json, read.json);
+    assert_eq!(here.read("x/greet?name=007+%26%20co").await.result(), "hello 007 & co");
+
+    let refused = here.call(&format!("{id}/add"), json!({ "amount": u64::MAX }).to_string()).await;
+    assert_eq!(refused.refusal(), (409, "overflow"));
+    assert_eq!(refused.json["version"], read.json["version"]);
+    assert_eq!(refused.headers["content-type"], "application/problem+json");
+
+    let deleted = there.send("DELETE", &format!("/v1/objects/counter/{id}"), "").await;
+    assert_eq!(deleted.status, 200);
+    assert_eq!(here.read(&format!("{id}/total")).await.result(), 0);
+}
+
+#[tokio::test]
+async fn bad_input_gets_its_own_error_and_changes_nothing() {
+    let cluster = Cluster::start().await;
+    let (deep, huge) = ("[".repeat(100_000), "x".repeat(8 << 20));
+    let too_deep = format!(r#"{{"note":{deep}{}}}"#, "]".repeat(100_000));
+    let long_id = format!("counter/{}/total", "x".repeat(257));
+    let cases = [
+        ("POST", "counter/c/add", r#"{"amount":"#, 400, "bad_json"),
+        ("POST", "counter/c/add", r#"{"amount":1} and more"#, 400, "bad_json"),
+        ("POST", "counter/c/add", &deep, 400, "bad_json"),
+        ("POST", "counter/c/write_note", &too_deep, 422, "bad_arguments"),
+        ("POST", "counter/c/add", r#"{"amount":"1"}"#, 422, "bad_arguments"),
+        ("POST", "counter/c/add", r#"{"amount":1,"amuont":1}"#, 422, "bad_arguments"),
+        ("POST", "counter/c/add", "", 422, "bad_arguments"),
+        ("POST", "counter/c/add", &huge, 413, "too_large"),
+        ("POST", "counter/c/subtract", &huge, 404, "no_such_method"),
+        ("POST", "counter/c/on_doubled", "", 404, "no_such_method"),
+        ("POST", "abacus/c/add", "", 404, "no_such_class"),
+        ("GET", "counter/c/add?amount=1", "", 405, "not_read_only"),
+        ("PUT", "counter/c/add", "", 405, "wrong_method"),
+        ("GET", "counter/c/total/", "", 404, "not_found"),
+        ("GET", "counter//total", "", 400, "bad_id"),
+        ("GET", "counter/new%0Aline/total", "", 400, "bad_id"),
+        ("GET", "counter/%FF/total", "", 400, "bad_path"),
+        ("GET", &long_id, "", 400, "bad_id"),
+    ];
+    for client in [cluster.client(0), cluster.client(0).over_http2()] {
+        for (method, path, body, status, code) in cases {
+            let reply = client.send(method, &format!("/v1/objects/{path}"), body.to_owned()).await;
+            assert_eq!(reply.refusal(), (status, code), "{method} {path} {body:.40}");
+            assert_eq!(reply.json["outcome"], "not_applied");
+        }
+        for (name, value) in
+            [("roost-read", "stale"), ("roost-min-version", "-1"), ("idempotency-key", "")]
+        {
+            assert_eq!(client.with(name, value).call("c/add", r#"{"amount":1}"#).await.status, 400);
+        }
+        assert_eq!(client.call("c/write_note", &b"{\"note\":\"\xff\"}"[..]).await.status, 400);
+    }
+    assert_eq!(cluster.metric("roost_births_total").await, 0.0);
+
+    let as_an_editor_saves_it = "\u{feff}{\r\n  \"amount\": 2\r\n}\r\n";
+    assert_eq!(cluster.client(0).call("c/add", as_an_editor_saves_it).await.result(), 2);
+}
+
+#[tokio::test]
+async fn silent_and_half_sent_connections_make_way_for_real_clients() {
+    let mut plan = Cluster::plan(Mode::Dev, 0.0);
+    plan.settings[0].limits.connections = 20;
+    let cluster = plan.launch().await;
+    let client = cluster.client(0);
+    let half_a_body =
+        "POST /v1/objects/counter/c/add HTTP/1.1\r\nhost: a\r\ncontent-length: 9\r\n\r\n{";
+    let mut idlers = Vec::new();
+    for start in ["", "GET /healthz HT", half_a_body].repeat(30) {
+        let mut idler = client.connect().await.unwrap();
+        idler.write_all(start.as_bytes()).await.unwrap();
+        idlers.push(idler);
+    }
+    assert_eq!(client.add("c", 1).await, 1);
+    assert!(client.metric("roost_connections").await <= 20.0);
+    assert!(matches!(idlers[0].read(&mut [0]).await, Ok(0) | Err(_)), "the oldest was closed");
+}
+
+#[tokio::test]
+async fn only_listed_origins_may_call_from_a_browser() {
+    let mut plan = Cluster::plan(Mode::Dev, 0.0);
+    plan.settings[0].cors_origins = vec!["https://shop.example".into()];
+    let cluster = plan.launch().await;
+    let from = |origin: &str| cluster.client(0).with("origin", origin);
+
+    let asking = from("https://shop.example")
+        .with("access-control-request-method", "POST")
+        .with("access-control-request-headers", "idempotency-key");
+    let allowed = asking.send("OPTIONS", "/v1/objects/counter/c/add", "").await;
+    assert_eq!(allowed.status, 204);
+    assert_eq!(allowed.headers["access-control-allow-origin"], "https://shop.example");
+    assert_eq!(allowed.headers["access-control-allow-headers"], "idempotency-key");
+
+    let stranger = from("https://shop.example.net").call("c/add", r#"{"amount":9}"#).await;
+    assert_eq!(stranger.refusal(), (403, "origin_refused"));
+    assert_eq!(from("https://shop.example").add("c", 1).await, 1);
+    assert_eq!(from(&cluster.charter.addresses[3].url).add("c", 1).await, 2);
+}
+
+#[tokio::test]
+async fn a_stopping_node_answers_the_requests_that_it_has_accepted() {
+    let mut cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    let caller = client.clone();
+    let call = tokio::spawn(async move { caller.call("c@a/stall", r#"{"millis":1000}"#).await });
+    let slow_turns = r#"roost_slow_turns_total{class="counter",method="stall"}"#;
+    eventually("the turn runs", async || cluster.metric(slow_turns).await > 0.0).await;
+    assert!(cluster.stop(0).await);
+    assert_eq!(call.await.unwrap().status, 200);
+}

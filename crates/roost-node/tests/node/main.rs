@@ -1,0 +1,26 @@
+//! Five real node processes, seen over their sockets, with an app made to misbehave on request.
+
+mod app;
+mod client;
+mod cluster;
+mod http;
+mod links;
+mod tenant_code;
+mod tokens;
+mod watches;
+
+use std::io::Read;
+
+/// Each node is this program again, running only this.
+#[test]
+#[ignore = "it is a node, which the tests start"]
+fn node_process() {
+    let Some(folder) = std::env::var_os(cluster::FOLDER_VARIABLE) else { return };
+    std::thread::spawn(|| {
+        // Ends when the test does, however that ends.
+        let _ = std::io::stdin().read(&mut [0]);
+        std::process::exit(1);
+    });
+    tracing_subscriber::fmt().with_writer(std::io::stderr).init();
+    roost_node::run(roost_node::config::NodeFolder::open(folder).unwrap(), app::app()).unwrap();
+}

@@ -1,0 +1,63 @@
+use std::time::Duration;
+
+use futures_util::future::join_all;
+
+use crate::cluster::{Cluster, eventually};
+
+const STUCK_THREADS: &str = r#"roost_slow_threads{class="counter",method="stall"}"#;
+
+#[tokio::test]
+async fn handlers_that_hang_are_named_and_take_few_threads_and_nothing_else() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    let ids: Vec<_> = (0..30).map(|n| format!("hung{n}@a")).collect();
+    join_all(ids.iter().map(|id| client.add(id, 1))).await;
+
+    let hang = async |id| client.call(&format!("{id}/stall"), r#"{"millis":3600000}"#).await.status;
+    let bystander = async {
+        eventually("a turn hangs", async || cluster.metric(STUCK_THREADS).await > 0.0).await;
+        for total in 1..=20 {
+            assert_eq!(client.add("bystander@a", 1).await, total);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let (statuses, ()) = tokio::join!(join_all(ids.iter().map(hang)), bystander);
+    assert!(statuses.iter().all(|status| [500, 503].contains(status)), "{statuses:?}");
+
+    for node in 0..5 {
+        assert!(cluster.client(node).metric(STUCK_THREADS).await <= 4.0);
+        assert_eq!(cluster.client(node).get("/healthz").await.status, 200);
+    }
+    let named =
+        |node| cluster.log(node).contains(r#"a handler is slow class="counter" method="stall""#);
+    assert!((0..5).any(named));
+}
+
+#[tokio::test]
+async fn a_slow_turn_still_takes_effect_and_a_panic_takes_none() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    for millis in [300, 200, 0] {
+        client.call("c@a/stall", format!(r#"{{"millis":{millis}}}"#)).await.result();
+        assert_eq!(client.read("c@a/total").await.result(), millis);
+    }
+    let panicked = client.call("c@a/panic", "").await;
+    assert_eq!(panicked.refusal(), (500, "handler_failed"));
+    assert!(!panicked.text.contains("secret"));
+    assert_eq!(client.add("c@a", 1).await, 1);
+}
+
+#[tokio::test]
+async fn effects_and_edge_handlers_run_and_one_that_blocks_spares_the_objects() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    assert_eq!(client.send("POST", "/bump/c@a", "").await.json, 1);
+    assert_eq!(client.get("/nowhere").await.status, 404);
+    client.call("c@a/double", "").await.result();
+    eventually("the effect returns", async || client.read("c@a/total").await.result() == 2).await;
+    assert!(client.get("/v1/openapi.json").await.text.contains("write_note"));
+
+    let blocked = tokio::time::timeout(Duration::from_millis(300), client.get("/block")).await;
+    assert!(blocked.is_err());
+    assert_eq!(client.add("c@a", 1).await, 3);
+}

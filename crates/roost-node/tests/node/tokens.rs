@@ -1,0 +1,150 @@
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use futures_util::future::join_all;
+use jsonwebtoken::{Algorithm, EncodingKey, Header, get_current_timestamp};
+use rcgen::{KeyPair, PKCS_ED25519};
+use roost_node::config::{Mode, Quota, TokenKey};
+use serde_json::{Value, json};
+
+use crate::client::Client;
+use crate::cluster::{Cluster, eventually};
+use crate::watches::{Events, Socket};
+
+struct Signer(&'static str, KeyPair);
+
+impl Signer {
+    fn new(id: &'static str) -> Self {
+        Self(id, KeyPair::generate_for(&PKCS_ED25519).unwrap())
+    }
+
+    fn public_key(&self, tenant: Option<&str>) -> TokenKey {
+        let x = BASE64_URL_SAFE_NO_PAD.encode(self.1.public_key_raw());
+        let jwk = json!({ "kty": "OKP", "crv": "Ed25519", "x": x });
+        TokenKey { id: self.0.into(), tenant: tenant.map(String::from), jwk }
+    }
+
+    fn sign(&self, role: &str, name: &str, tenant: &str, lasts_seconds: i64) -> String {
+        let header = Header { kid: Some(self.0.into()), ..Header::new(Algorithm::EdDSA) };
+        let exp = get_current_timestamp().saturating_add_signed(lasts_seconds);
+        let claims = json!({ "sub": name, "role": role, "tenant": tenant, "exp": exp });
+        jsonwebtoken::encode(&header, &claims, &EncodingKey::from_ed_der(self.1.serialized_der()))
+            .unwrap()
+    }
+}
+
+/// A production cluster with its own key, and a tenant `rival` that has another.
+async fn production() -> (Cluster, Signer, Signer) {
+    let (ours, rivals) = (Signer::new("ours"), Signer::new("rivals"));
+    let mut plan = Cluster::plan(Mode::Production, 0.0);
+    plan.charter.token_keys = vec![ours.public_key(None), rivals.public_key(Some("rival"))];
+    plan.charter.tenants.insert("rival".into(), Quota::default());
+    plan.charter.tenants.insert("frugal".into(), Quota { requests_per_second: Some(1) });
+    plan.settings[1].limits.user_requests_per_second = 1;
+    plan.settings[2].limits.user_watches = 1;
+    (plan.launch().await, ours, rivals)
+}
+
+fn bearing(client: &Client, token: &str) -> Client {
+    client.with("authorization", format!("Bearer {token}"))
+}
+
+#[tokio::test]
+async fn a_missing_expired_or_foreign_token_is_refused() {
+    let (cluster, ours, rivals) = production().await;
+    let client = cluster.client(0);
+    let good = ours.sign("server", "shop", "default", 600);
+    assert_eq!(bearing(&client, &good).add("c@a", 7).await, 7);
+
+    assert_eq!(client.read("c@a/total").await.refusal(), (401, "unauthenticated"));
+    assert_eq!(client.send("POST", "/bump/c@a", "").await.status, 401);
+    assert_eq!(client.get("/v1/cluster").await.status, 401);
+    let refused = [
+        (ours.sign("server", "shop", "default", -1), 401, "token_expired"),
+        (Signer::new("ours").sign("server", "shop", "default", 600), 401, "bad_token"),
+        (Signer::new("unknown").sign("server", "shop", "default", 600), 401, "bad_token"),
+        (good[..good.len() - 8].to_owned(), 401, "bad_token"),
+        (rivals.sign("server", "shop", "default", 600), 403, "wrong_tenant"),
+        (rivals.sign("admin", "shop", "rival", 600), 403, "wrong_tenant"),
+        (ours.sign("server", "shop", "nobody", 600), 403, "no_such_tenant"),
+    ];
+    for (token, status, code) in &refused {
+        assert_eq!(bearing(&client, token).read("c@a/total").await.refusal(), (*status, *code));
+    }
+
+    let rival = bearing(&client, &rivals.sign("server", "shop", "rival", 600));
+    assert_eq!(rival.read("c@a/total").await.result(), 0, "it has its own namespace");
+    assert_eq!(rival.send("POST", "/bump/c@a", "").await.json, 1);
+    assert_eq!(bearing(&client, &good).get("/v1/admin/objects/counter/c@a").await.status, 403);
+    let admin = bearing(&client, &ours.sign("admin", "ada", "default", 600));
+    assert_eq!(admin.get("/v1/admin/objects/counter/c@a").await.status, 200);
+    assert_eq!(admin.send("PUT", "/v1/admin/faults", "{}").await.status, 404);
+    assert!(!cluster.log(0).contains(good.rsplit('.').next().unwrap()));
+}
+
+#[tokio::test]
+async fn a_user_reaches_only_what_is_opened_and_only_as_themselves() {
+    let (cluster, ours, _) = production().await;
+    let token = ours.sign("user", "ann", "default", 600);
+    let ann = bearing(&cluster.client(0), &token);
+    assert_eq!(ann.read("c@a/greet?name=ann").await.result(), "hello ann");
+    for way in
+        [ann.clone(), ann.with("roost-read", "snapshot"), ann.with("accept", "text/event-stream")]
+    {
+        assert_eq!(way.read("c@a/greet?name=bob").await.refusal(), (403, "forbidden"));
+        assert_eq!(way.read("c@a/note").await.refusal(), (403, "forbidden"));
+    }
+    assert_eq!(ann.call("c@a/add", r#"{"amount":1}"#).await.status, 403);
+    assert_eq!(ann.send("DELETE", "/v1/objects/counter/c@a", "").await.status, 403);
+    assert_eq!(ann.send("PUT", "/v1/placement/counter/c@a", r#"{"site":"b"}"#).await.status, 403);
+
+    let mut socket = Socket::open(&cluster.client(0), &format!("?access_token={token}")).await;
+    socket.send(1, "watch", "note", Value::Null).await;
+    assert_eq!(socket.next().await["error"]["status"], 403);
+
+    let keyed = |name| {
+        bearing(&cluster.client(0), &ours.sign("server", name, "default", 600))
+            .with("idempotency-key", "k")
+    };
+    assert_eq!(
+        [
+            keyed("a").add("c@a", 1).await,
+            keyed("b").add("c@a", 1).await,
+            keyed("a").add("c@a", 1).await
+        ],
+        [1, 2, 1]
+    );
+
+    let brief = ours.sign("user", "ann", "default", 3);
+    let mut events =
+        Events::open(&cluster.client(0), &format!("c@a/total?access_token={brief}")).await;
+    let lapsed = bearing(&cluster.client(0), &brief);
+    eventually("it expires", async || lapsed.read("c@a/total").await.status == 401).await;
+    keyed("c").add("c@a", 1).await;
+    while let Some(event) = events.next().await {
+        assert_ne!(event["result"], 3, "it saw a write made after its token had expired");
+    }
+}
+
+#[tokio::test]
+async fn callers_and_tenants_are_held_to_their_own_limits() {
+    let (cluster, ours, _) = production().await;
+    let caller = |node, role, name, tenant| {
+        bearing(&cluster.client(node), &ours.sign(role, name, tenant, 600))
+    };
+    for (greedy, code) in [
+        (caller(1, "user", "ann", "default"), "rate_limited"),
+        (caller(1, "server", "shop", "frugal"), "over_quota"),
+    ] {
+        let replies = join_all((0..30).map(|_| greedy.read("c@a/total"))).await;
+        assert!(replies.iter().any(|reply| reply.status == 200));
+        let refused = replies.iter().find(|reply| reply.status != 200).unwrap();
+        assert_eq!(refused.refusal(), (429, code));
+        assert!(refused.headers.contains_key("retry-after") && refused.json["retryable"] == true);
+    }
+    assert_eq!(caller(1, "user", "bob", "default").read("c@a/total").await.status, 200);
+
+    let ann = caller(2, "user", "ann", "default");
+    let _first = Events::open(&ann, "c@a/total").await;
+    let second = ann.with("accept", "text/event-stream").read("d@a/total").await;
+    assert_eq!(second.refusal(), (429, "too_many_watches"));
+}
