@@ -14,6 +14,7 @@ mod feed;
 mod freshness;
 mod letter;
 mod members;
+mod reads;
 mod relays;
 mod source;
 mod subscription;
@@ -21,12 +22,11 @@ mod subscriptions;
 mod turns;
 mod watches;
 
-use std::collections::VecDeque;
-
 use roost_sdk::runtime::{Completion, Failure};
 
 pub use self::letter::SnapshotLetter;
 use self::members::Members;
+use self::reads::{Read, Reads};
 use self::source::Sources;
 use self::subscriptions::Subscriptions;
 pub(crate) use self::turns::SnapshotTicket;
@@ -41,12 +41,9 @@ use crate::shard::Shards;
 use crate::time::Instant;
 use crate::turn::Turn;
 
-/// Beyond this a node is overloaded by reads, and sheds them.
-const MAX_WAITING_READS: usize = 8192;
-
 #[derive(Default)]
 pub struct Snapshots {
-    reads: VecDeque<(ClientId, Watch, Version)>,
+    reads: Reads,
     watches: Watches,
     /// Reads and watches take turns in turn, so neither starves the other.
     watches_go_first: bool,
@@ -83,11 +80,12 @@ impl Snapshots {
         else {
             return Some(request);
         };
-        if self.reads.len() < MAX_WAITING_READS {
-            self.reads.push_back((client, Watch { object, call, caller }, min_version));
-        } else {
+        if self.reads.is_full() {
             cx.counters.shed += 1;
             decline(cx, client, Problem::Overloaded);
+        } else {
+            let question = Watch { object, call, caller };
+            self.reads.push(Read { client, question, min_version, arrived: cx.now.instant });
         }
         None
     }
@@ -128,6 +126,7 @@ impl Snapshots {
             }
             (_, SnapshotLetter::News { object, from, news }) => {
                 self.subscriptions.on_news(cx, shards, &mut self.watches, &object, from, news);
+                self.reads.release(&object);
             }
             (Address::Shard(shard), SnapshotLetter::AskCommitted { from, stamp }) => {
                 Members::on_question(cx, shards, shard, from, stamp);
@@ -164,22 +163,41 @@ impl Snapshots {
         shards: &Shards,
         router: &mut Router,
     ) -> Option<Turn> {
-        while let Some((client, question, min_version)) = self.reads.pop_front() {
-            let state = self.fresh_state(cx, shards, router, &question.object);
-            let state =
-                state.filter(|state| state.version >= min_version && is_read_only(cx, &question));
-            let Some(state) = state.filter(|_| !self.turns.is_running(&question.object)) else {
+        while let Some(read) = self.reads.pop() {
+            let object = &read.question.object;
+            let state = self.fresh_state(cx, shards, router, object);
+            let may_run = is_read_only(cx, &read.question) && !self.turns.is_running(object);
+            let unanswered = match state.filter(|_| may_run) {
+                Some(state) if state.version >= read.min_version => {
+                    cx.counters.snapshot_reads_local += 1;
+                    let Some(answer) = self.turns.remembered(&read.question, state.version) else {
+                        return Some(self.turns.start(
+                            cx,
+                            Asker::Reader(read.client),
+                            read.question,
+                            state,
+                        ));
+                    };
+                    respond(cx, read.client, answer, state.owner, Timing::default());
+                    None
+                }
+                Some(State { owner: Some(owner), .. }) if self.has_live_copy(cx, object) => {
+                    self.reads.hold(cx, read, owner)
+                }
+                _ => Some(read),
+            };
+            if let Some(Read { client, question, min_version, .. }) = unanswered {
                 cx.counters.snapshot_reads_forwarded += 1;
                 router.on_request(cx, shards, client, question.into_read(min_version));
-                continue;
-            };
-            cx.counters.snapshot_reads_local += 1;
-            match self.turns.remembered(&question, state.version) {
-                Some(answer) => respond(cx, client, answer, state.owner, Timing::default()),
-                None => return Some(self.turns.start(cx, Asker::Reader(client), question, state)),
             }
         }
         None
+    }
+
+    fn has_live_copy(&mut self, cx: &Context, object: &ObjectKey) -> bool {
+        self.subscriptions
+            .get(object)
+            .is_some_and(|subscription| subscription.live_copy(cx).is_some())
     }
 
     /// Also counts the read as demand for a copy, unless the node's own shards can answer it.
@@ -231,6 +249,7 @@ impl Snapshots {
         while let Some(client) = self.turns.give_up(cx.now.instant) {
             decline(cx, client, Problem::Unavailable);
         }
+        self.reads.release_overdue(cx.now.instant);
         self.members.flush(cx);
         self.sources.flush(cx, shards);
         self.subscriptions.flush(cx, shards, &mut self.watches);
@@ -244,10 +263,11 @@ impl Snapshots {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        if !self.reads.is_empty() || self.watches.has_work() {
+        if self.watches.has_work() {
             return Some(Instant::default());
         }
         let timers = [
+            self.reads.wake_at(),
             self.turns.wake_at(),
             self.members.wake_at(),
             self.sources.wake_at(),

@@ -20,7 +20,7 @@ use crate::storage::Space;
 use crate::time::Instant;
 
 /// A change to a quiet object goes out at once. Those that follow are merged for this long.
-const PUSH_EVERY: Duration = Duration::from_millis(50);
+pub const PUSH_EVERY: Duration = Duration::from_millis(50);
 
 type Key = (ShardId, ObjectKey);
 

@@ -79,6 +79,23 @@ fn a_session_reads_its_own_write_before_the_copy_has_it() {
 }
 
 #[test]
+fn a_session_that_is_ahead_of_a_busy_copy_comes_back_to_it() {
+    let (mut sim, register, owner) = cluster_with_register();
+    let in_session = Ask { session: Some(1), ..Ask::new(&register, Call::Get).snapshot() };
+    let mut forwarded = 0;
+    for value in 2..400 {
+        sim.begin(owner, Ask::new(&register, Call::Put { value }));
+        sim.begin(sim.node("lon3"), in_session.clone());
+        sim.run_for(ms(5));
+        if value == 200 {
+            forwarded = sim.total(|counters| counters.snapshot_reads_forwarded);
+        }
+    }
+    assert_eq!(sim.total(|counters| counters.snapshot_reads_forwarded), forwarded);
+    sim.finish();
+}
+
+#[test]
 fn a_reader_that_hears_nothing_stops_answering_whatever_its_clocks_do() {
     for site in ["lon3", "nyc3"] {
         let (mut sim, register, owner) = cluster_with_register();
