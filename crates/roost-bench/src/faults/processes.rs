@@ -103,9 +103,9 @@ impl Handle {
         let pidfd = pidfd_open(pid, PidfdFlags::empty()).with_context(gone)?;
         let running =
             fs::read_to_string(format!("/proc/{}/cmdline", process.pid)).with_context(gone)?;
-        let listed =
-            !process.command.is_empty() && running.split_terminator('\0').eq(&process.command);
-        ensure!(listed, gone());
+        // `roost dev` adds arguments of its own to the listed ones.
+        let running = running.split_terminator('\0').take(process.command.len());
+        ensure!(!process.command.is_empty() && running.eq(&process.command), gone());
         Ok(Self { name, process, pidfd, child: None })
     }
 
