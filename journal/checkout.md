@@ -22,6 +22,21 @@ Each charge must end in exactly one sale or one refund.
 - **No "pretend payments" setting.** It would hand out free tickets wherever it was left on. A server
   may give seats away by naming no card, a user may not, and under `roost dev` everyone is a server.
 
+## What the chaos test found
+
+`each_charge_ends_in_one_sale_or_one_refund` runs about 170 orders on ten real nodes while two are
+killed, one loses its disk, the seat map moves, its owner is paused and the ocean is cut. Half of the
+payment server's requests meet a fault.
+
+It failed at once, with an order that was sold and never charged. The fault was in the HTTP client,
+not in the state machine. Connections were pooled, and HTTP/1.1 matches answers to requests only by
+their order, so a server that answered one charge twice approved the next one too. Each request now
+has its own connection. Having the server echo the key would keep the pool, but asks more of every
+payment server, to save one handshake for each order.
+
+After that, seeds 1 to 3 matched 147, 133 and 146 charges to 95, 82 and 92 sales, and the rest to
+refunds.
+
 ## Left open
 
 Admission is checked at checkout, not at `hold`, because the queue and the seat map are two objects

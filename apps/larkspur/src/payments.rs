@@ -6,7 +6,6 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use http_body_util::BodyExt;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -91,13 +90,7 @@ impl PaymentServer {
             .header(CONTENT_TYPE, "application/json")
             .header("idempotency-key", key)
             .body(json)?;
-        let exchange = async {
-            let (head, mut body) = self.client().request(request).await?.into_parts();
-            // A connection is used again only once its last body has been read.
-            while body.frame().await.transpose()?.is_some() {}
-            Ok(head.status)
-        };
-        tokio::time::timeout(TIMEOUT, exchange).await?
+        Ok(tokio::time::timeout(TIMEOUT, self.client().request(request)).await??.status())
     }
 
     fn client(&self) -> &Client<HttpsConnector<HttpConnector>, String> {
@@ -110,7 +103,10 @@ impl PaymentServer {
             let tls = HttpsConnectorBuilder::new()
                 .with_provider_and_webpki_roots(provider)
                 .expect("ring supports the default TLS versions");
-            Client::builder(TokioExecutor::new()).build(tls.https_or_http().enable_http1().build())
+            // On a reused connection, a second answer to one charge would pass for the next one's.
+            Client::builder(TokioExecutor::new())
+                .pool_max_idle_per_host(0)
+                .build(tls.https_or_http().enable_http1().build())
         })
     }
 }
