@@ -11,6 +11,7 @@ mod dev;
 mod fault;
 mod founding;
 mod membership;
+mod new;
 mod node;
 mod operator;
 mod placement;
@@ -33,6 +34,8 @@ enum Command {
     Demo,
     /// Run a cluster on this machine: real processes and disks, emulated distances
     Dev(dev::Args),
+    /// Make a crate whose binary is this command with your own classes
+    New(new::Args),
     /// Found a real cluster: write a folder for each node, and the operator's keys
     Init(founding::init::Args),
     /// Run one node
@@ -78,6 +81,7 @@ fn run(command: Command, app: App) -> Result<ExitCode> {
     match command {
         Command::Demo => return block_on(demo::run()),
         Command::Dev(args) => block_on(dev::run(args)),
+        Command::New(args) => new::run(args),
         Command::Init(args) => founding::init::run(args),
         Command::Node(args) => node::run(args, app),
         Command::Status(args) => block_on(status::run(args)),

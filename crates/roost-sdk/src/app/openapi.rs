@@ -23,7 +23,8 @@ impl App {
                 paths.insert(path, path_item(info.name, method, signature, &mut schemas));
             }
         }
-        let tags = self.classes.iter();
+        let reachable = |method: &MethodDefinition| method.signature.is_some();
+        let tags = self.classes.iter().filter(|(_, class)| class.methods.iter().any(reachable));
         let tags = tags.map(|(info, class)| json!({"name": info.name, "description": class.doc}));
         json!({
             "openapi": "3.1.0",
