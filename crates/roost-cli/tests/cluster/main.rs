@@ -2,6 +2,7 @@
 
 mod harness;
 
+mod checkout;
 mod dev;
 mod membership;
 mod on_sale;

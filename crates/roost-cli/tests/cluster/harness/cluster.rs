@@ -22,6 +22,8 @@ pub struct Cluster {
     pub target: Target,
     /// What its nodes run.
     pub binary: PathBuf,
+    /// Variables that its nodes are started with.
+    pub environment: Vec<(&'static str, String)>,
     dev: Option<Child>,
     /// Nodes that `roost dev` started, and that have not been ended since.
     inherited: BTreeMap<String, Pid>,
@@ -106,6 +108,7 @@ impl Cluster {
             nodes: Vec::new(),
             target: Target::dev(dir.path()),
             binary: ROOST.into(),
+            environment: Vec::new(),
             dev: None,
             inherited,
             started,
@@ -120,6 +123,7 @@ impl Cluster {
         let _ = std::fs::remove_file(&listing);
         let mut command = Command::new(&self.binary);
         command.args(["dev", "--port", "0", "--dir"]).arg(self.dir()).args(args);
+        command.envs(self.environment.clone());
         let dev = self.dev.insert(command.stdout(Stdio::null()).spawn().unwrap());
         until("roost dev serves", async || {
             assert_eq!(dev.try_wait().unwrap(), None, "roost dev ended");
@@ -212,7 +216,11 @@ impl Cluster {
                 .into();
             let command = self.node(name).process.clone().map_or(plain, |process| process.command);
             let log = File::options().create(true).append(true).open(folder.join("node.log"));
-            let child = Command::new(&command[0]).args(&command[1..]).stderr(log.unwrap()).spawn();
+            let child = Command::new(&command[0])
+                .args(&command[1..])
+                .envs(self.environment.clone())
+                .stderr(log.unwrap())
+                .spawn();
             assert!(self.started.insert(name.to_owned(), child.unwrap()).is_none(), "{name} runs");
         }
     }

@@ -1,0 +1,177 @@
+//! Larkspur's money and seats, through faults of both the cluster and the payment server.
+//!
+//! Set `ROOST_SEED` to draw other orders and payment faults.
+
+mod buyers;
+mod payment_server;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use larkspur::checkout::{Reason, SEAT_PRICE_CENTS, Stage};
+use larkspur::seatmap::SoldSeat;
+use roost_client::Client;
+use rustix::process::Signal;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use self::buyers::{Buyers, Order};
+use self::payment_server::{Books, Fault, PaymentServer};
+use crate::harness::{Cluster, until};
+
+const SALE: &str = "gig@nyc1";
+
+async fn call(client: &Client, class: &str, id: &str, method: &str, args: Value) {
+    client.object(class, id).call::<Value>(method, &args).await.unwrap();
+}
+
+async fn read<R: DeserializeOwned>(client: &Client, class: &str, id: &str, method: &str) -> R {
+    client.object(class, id).read(method, &()).await.unwrap().result
+}
+
+#[tokio::test]
+async fn each_charge_ends_in_one_sale_or_one_refund() {
+    let seed = std::env::var("ROOST_SEED").map_or(1, |seed| seed.parse().unwrap());
+    let payments = PaymentServer::start(seed).await;
+    let mut cluster = Cluster::empty();
+    cluster.environment.push((larkspur::payments::URL_SETTING, payments.url.clone()));
+    cluster.run_dev(&[]).await;
+    let client = cluster.roaming_client("nyc4-0");
+    call(&cluster.client("nyc1-0"), "seatmap", SALE, "create", json!({"seats": 1_000_000})).await;
+
+    let buyers = Buyers::start(&cluster, seed);
+    trouble(&mut cluster, &buyers).await;
+    let mut ended = Vec::new();
+    for order in buyers.stop().await {
+        ended.push((final_stage(&client, &order).await, order));
+    }
+    until("no request is stalled", async || {
+        (payments.books.lock().unwrap().stalled == 0).then_some(())
+    })
+    .await;
+
+    assert_seats_match(&client, &ended).await;
+    let books = payments.books.lock().unwrap();
+    assert_books_match(&books, &ended);
+    assert_everything_was_tried(&books, &ended);
+}
+
+async fn trouble(cluster: &mut Cluster, buyers: &Buyers) {
+    buyers.place_orders(30).await;
+    let lost = ["nyc1-0", "nyc2-0"];
+    cluster.kill(&lost).await;
+    std::fs::remove_dir_all(cluster.data_dir("nyc1-0")).unwrap();
+    buyers.place_orders(30).await;
+    cluster.start(&lost);
+    cluster.until_healthy(&lost).await;
+
+    cluster.roost(&["move", "seatmap", SALE, "lon1", "--pin"]).await.ok();
+    buyers.place_orders(30).await;
+    // Thawed, it hears answers to charges that its successor has repeated.
+    cluster.signal("lon1-0", Signal::STOP);
+    buyers.place_orders(30).await;
+    cluster.signal("lon1-0", Signal::CONT);
+
+    let (nyc, lon) = ("nyc1,nyc2,nyc3,nyc4,nyc5", "lon1,lon2,lon3,lon4,lon5");
+    cluster.roost(&["fault", "partition", nyc, lon]).await.ok();
+    sleep(Duration::from_secs(2)).await;
+    cluster.roost(&["fault", "heal"]).await.ok();
+    buyers.place_orders(30).await;
+}
+
+async fn final_stage(client: &Client, order: &Order) -> Stage {
+    until(&format!("{} ends", order.id), async || {
+        match read(client, "checkout", &order.id, "status").await {
+            Stage::Reserving | Stage::Paying | Stage::Refunding { .. } => None,
+            stage => Some(stage),
+        }
+    })
+    .await
+}
+
+async fn assert_seats_match(client: &Client, ended: &[(Stage, Order)]) {
+    let mut expected = Vec::new();
+    for (_, Order { buyer, cart, seats, .. }) in
+        ended.iter().filter(|(stage, _)| *stage == Stage::Sold)
+    {
+        expected.extend(seats.map(|seat| SoldSeat { seat, buyer: buyer.clone() }));
+        let told = async || {
+            let tickets: Vec<Value> = read(client, "cart", cart, "tickets").await;
+            (!tickets.is_empty()).then_some(tickets)
+        };
+        assert_eq!(until("the cart is told", told).await, [json!({"sale": SALE, "seats": seats})]);
+    }
+    expected.sort_by_key(|sold| sold.seat);
+    assert_eq!(read::<Vec<SoldSeat>>(client, "seatmap", SALE, "sold").await, expected);
+    let held = async || read::<Value>(client, "seatmap", SALE, "counts").await["held"].take();
+    until("no seat is left held", async || (held().await == 0).then_some(())).await;
+}
+
+fn assert_books_match(books: &Books, ended: &[(Stage, Order)]) {
+    let mut matched = 0;
+    for (stage, order) in ended {
+        let is_its = |reference: &String| reference.starts_with(&format!("{}/", order.id));
+        let charges = books.charges.iter().filter(|(reference, _)| is_its(reference));
+        let charges: Vec<u64> = charges.flat_map(|(_, amounts)| amounts.clone()).collect();
+        let refunded = books.refunds.iter().any(is_its);
+        let paid_once = charges == [2 * SEAT_PRICE_CENTS];
+        let agrees = match stage {
+            Stage::Sold => paid_once && !refunded,
+            Stage::Refunded { .. } => refunded && (paid_once || charges.is_empty()),
+            _ => charges.is_empty() && !refunded,
+        };
+        assert!(
+            agrees,
+            "{order:?} is {stage:?}, with charges {charges:?} and refunded: {refunded}"
+        );
+        matched += charges.len();
+    }
+    assert_eq!(matched, books.charges.len(), "a charge belongs to no order");
+}
+
+fn assert_everything_was_tried(books: &Books, ended: &[(Stage, Order)]) {
+    let mut endings = BTreeMap::<_, usize>::new();
+    for (stage, _) in ended {
+        *endings.entry(format!("{stage:?}")).or_default() += 1;
+    }
+    println!("{} charges; {endings:?}; {:?}", books.charges.len(), books.faults);
+    assert_eq!(books.faults.len(), Fault::ALL.len());
+    for ending in [
+        Stage::Sold,
+        Stage::Failed { reason: Reason::Declined },
+        Stage::Refunded { reason: Reason::PaidTooLate },
+        Stage::Refunded { reason: Reason::PaymentUnanswered },
+    ] {
+        assert!(ended.iter().any(|(stage, _)| *stage == ending), "no order ended as {ending:?}");
+    }
+}
+
+#[tokio::test]
+async fn holds_lapse_and_purchases_stay_through_the_loss_of_their_site() {
+    let mut cluster = Cluster::dev().await;
+    let (owner, survivor) = (cluster.client("nyc1-0"), cluster.client("nyc3-0"));
+    call(&owner, "seatmap", SALE, "create", json!({"seats": 4})).await;
+    cluster.roost(&["move", "seatmap", SALE, "nyc1", "--pin"]).await.ok();
+    call(&owner, "seatmap", SALE, "hold", json!({"buyer": "ann", "seats": [3], "ttl_ms": 3_000}))
+        .await;
+    call(&owner, "seatmap", SALE, "buy", json!({"buyer": "ann", "seats": [3]})).await;
+    // The first is due while the seat map has no owner, and the last well after.
+    let mut deadlines = Vec::new();
+    for (seat, ttl_ms) in [200, 1_500, 3_000].into_iter().enumerate() {
+        // The object's clock counts whole milliseconds.
+        deadlines.push(Instant::now() + Duration::from_millis(ttl_ms - 1));
+        let hold = json!({"buyer": "bob", "seats": [seat], "ttl_ms": ttl_ms});
+        call(&owner, "seatmap", SALE, "hold", hold).await;
+    }
+    cluster.kill(&["nyc1-0", "nyc2-0"]).await;
+
+    for (seat, deadline) in deadlines.into_iter().enumerate() {
+        let chart = async || read::<String>(&survivor, "seatmap", SALE, "chart").await;
+        until("the hold lapses", async || chart().await[seat..].starts_with('.').then_some(()))
+            .await;
+        let late = Instant::now().checked_duration_since(deadline).expect("no hold lapses early");
+        println!("seat {seat} was seen free {late:?} after its time");
+    }
+    assert_eq!(read::<String>(&survivor, "seatmap", SALE, "chart").await, "...s");
+}

@@ -1,0 +1,161 @@
+//! A payment server that keeps true books and gives bad answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use serde_json::Value;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::sleep;
+
+pub const DECLINED_CARD: &str = "declined";
+/// Is charged, but every answer about it is an error.
+pub const JINXED_CARD: &str = "jinxed";
+/// Longer than the shop waits.
+const STALL: Duration = Duration::from_millis(3_500);
+
+#[derive(Default)]
+pub struct Books {
+    /// The amounts taken for each reference. A second means that a retry came under a new key.
+    pub charges: BTreeMap<String, Vec<u64>>,
+    pub refunds: BTreeSet<String>,
+    pub faults: BTreeMap<Fault, usize>,
+    answers_by_key: BTreeMap<String, u16>,
+    /// Stalled requests that will still be acted on.
+    pub stalled: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    FailsBeforeActing,
+    FailsAfterActing,
+    HangsUpAfterActing,
+    StallsBeforeActing,
+    StallsAfterActing,
+    AnswersTwice,
+}
+
+impl Fault {
+    pub const ALL: [Self; 6] = [
+        Self::FailsBeforeActing,
+        Self::FailsAfterActing,
+        Self::HangsUpAfterActing,
+        Self::StallsBeforeActing,
+        Self::StallsAfterActing,
+        Self::AnswersTwice,
+    ];
+}
+
+pub struct PaymentServer {
+    pub url: String,
+    pub books: Mutex<Books>,
+    dice: Mutex<fastrand::Rng>,
+}
+
+struct Request {
+    is_refund: bool,
+    key: String,
+    body: Value,
+}
+
+impl PaymentServer {
+    pub async fn start(seed: u64) -> Arc<Self> {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let dice = fastrand::Rng::with_seed(seed).into();
+        let server = Arc::new(Self { url, books: Mutex::default(), dice });
+        let serving = Arc::clone(&server);
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                tokio::spawn(Arc::clone(&serving).serve(BufReader::new(stream)));
+            }
+        });
+        server
+    }
+
+    async fn serve(self: Arc<Self>, mut stream: BufReader<TcpStream>) -> io::Result<()> {
+        let mut repeat = None;
+        loop {
+            let request = read_request(&mut stream).await?;
+            // The worst moment for a second answer: it looks like the next request's.
+            if let Some(status) = repeat.take() {
+                answer(&mut stream, status).await?;
+            }
+            let fault = self.draw_fault();
+            let status = match fault {
+                Some(Fault::FailsBeforeActing) => 503,
+                Some(Fault::StallsBeforeActing) => self.act_late(&request).await,
+                _ => self.act(&request),
+            };
+            match fault {
+                Some(Fault::HangsUpAfterActing) => return Ok(()),
+                Some(Fault::StallsAfterActing) => sleep(STALL).await,
+                _ => {}
+            }
+            let garbled =
+                fault == Some(Fault::FailsAfterActing) || request.body["card"] == JINXED_CARD;
+            answer(&mut stream, if garbled { 500 } else { status }).await?;
+            repeat = (fault == Some(Fault::AnswersTwice)).then_some(status);
+        }
+    }
+
+    /// Half of all requests meet a fault.
+    fn draw_fault(&self) -> Option<Fault> {
+        let fault = *Fault::ALL.get(self.dice.lock().unwrap().usize(..2 * Fault::ALL.len()))?;
+        *self.books.lock().unwrap().faults.entry(fault).or_default() += 1;
+        Some(fault)
+    }
+
+    async fn act_late(&self, request: &Request) -> u16 {
+        self.books.lock().unwrap().stalled += 1;
+        sleep(STALL).await;
+        self.books.lock().unwrap().stalled -= 1;
+        self.act(request)
+    }
+
+    fn act(&self, Request { is_refund, key, body }: &Request) -> u16 {
+        let mut books = self.books.lock().unwrap();
+        let reference = body["reference"].as_str().unwrap().to_owned();
+        let status = if let Some(&first) = books.answers_by_key.get(key) {
+            first
+        } else if *is_refund {
+            books.refunds.insert(reference);
+            200
+        } else if body["card"] == DECLINED_CARD || books.refunds.contains(&reference) {
+            402
+        } else {
+            books
+                .charges
+                .entry(reference)
+                .or_default()
+                .push(body["amount_cents"].as_u64().unwrap());
+            200
+        };
+        books.answers_by_key.insert(key.clone(), status);
+        status
+    }
+}
+
+// No HTTP library will answer twice, so this speaks the little of HTTP/1.1 that it needs.
+async fn read_request(stream: &mut BufReader<TcpStream>) -> io::Result<Request> {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        if stream.read_line(&mut head).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    let header = |name| head.lines().find_map(|line| line.strip_prefix(name)).unwrap();
+    let mut body = vec![0; header("content-length: ").parse().unwrap()];
+    stream.read_exact(&mut body).await?;
+    Ok(Request {
+        is_refund: head.starts_with("POST /refunds "),
+        key: header("idempotency-key: ").into(),
+        body: serde_json::from_slice(&body)?,
+    })
+}
+
+async fn answer(stream: &mut BufReader<TcpStream>, status: u16) -> io::Result<()> {
+    stream.write_all(format!("HTTP/1.1 {status} \r\ncontent-length: 0\r\n\r\n").as_bytes()).await
+}
