@@ -178,6 +178,10 @@ impl Gateway {
                 Stage::Parked(shard) if post.is_lost(shard) => {
                     self.park(cx, post, id, errand, shard);
                 }
+                // The copy is most likely still in the object's queue, which a twin would lengthen.
+                Stage::Awaiting if self.throttles.is_overloaded(now, &errand.request.object) => {
+                    self.wait(cx, id, errand, Stage::Awaiting, PATIENCE);
+                }
                 stage => {
                     errand.timeouts += u32::from(stage == Stage::Awaiting);
                     self.send(cx, shards, post, id, errand);

@@ -43,6 +43,10 @@ impl Throttles {
         has_credit
     }
 
+    pub fn is_overloaded(&mut self, now: Instant, object: &ObjectKey) -> bool {
+        self.get(now, object).is_some()
+    }
+
     pub fn on_accepted(&mut self, now: Instant, object: &ObjectKey) {
         if let Some(throttle) = self.get(now, object) {
             throttle.add(CREDIT_PER_ACCEPTED);

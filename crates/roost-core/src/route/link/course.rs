@@ -7,7 +7,6 @@
 use std::time::Duration;
 
 use super::packet::Path;
-use super::tactic::{TACTIC, Tactic};
 use crate::cluster::ClusterMap;
 use crate::context::Context;
 use crate::ids::{NodeId, SiteId};
@@ -44,8 +43,6 @@ pub(super) struct Course {
     probe_gap: Duration,
     /// Counts relays probed, so that each gets its turn.
     probed: usize,
-    /// The oldest direct probe that has had no echo.
-    direct_probe: Option<Instant>,
 }
 
 impl Course {
@@ -62,7 +59,6 @@ impl Course {
             probe_at: Instant::default(),
             probe_gap: FIRST_PROBE_GAP,
             probed: 0,
-            direct_probe: None,
         }
     }
 
@@ -139,7 +135,7 @@ impl Course {
         }
         (self.lateness, self.acked_at) = (lateness, now);
         if self.strikes > 0 || self.is_silent {
-            self.revive(now, if TACTIC == Tactic::Hedge { Path::Direct } else { path });
+            self.revive(now, path);
         }
     }
 
@@ -149,13 +145,6 @@ impl Course {
         let is_better = match (self.path, path) {
             (Path::Relay(_), Path::Direct) => {
                 round_trip <= self.expected(cx, self.path) + self.slack(now)
-            }
-            (Path::Direct, Path::Direct) => {
-                self.direct_probe = None;
-                false
-            }
-            (Path::Direct, Path::Relay(_)) if TACTIC == Tactic::Probe => {
-                self.direct_probe.take().is_some_and(|at| at <= sent_at)
             }
             (Path::Direct, Path::Relay(_)) => {
                 self.is_sluggish(cx) && round_trip < (direct + self.round_trip) / 2
@@ -169,12 +158,7 @@ impl Course {
 
     pub fn probe_at(&self, cx: &Context) -> Option<Instant> {
         let is_troubled = self.is_silent || self.path != Path::Direct || self.is_sluggish(cx);
-        match TACTIC {
-            Tactic::Direct | Tactic::Hedge | Tactic::Twice => self.is_silent,
-            Tactic::Probe => !self.is_sibling(cx) || self.is_silent,
-            Tactic::Mixed => is_troubled,
-        }
-        .then_some(self.probe_at)
+        is_troubled.then_some(self.probe_at)
     }
 
     /// The paths to probe now.
@@ -184,10 +168,6 @@ impl Course {
         let (direct, choices) = match self.path {
             _ if self.is_silent => (Some(Path::Direct), relays),
             Path::Relay(_) => return vec![Path::Direct],
-            Path::Direct if TACTIC == Tactic::Probe => {
-                self.direct_probe.get_or_insert(now);
-                (Some(Path::Direct), &relays[..relays.len().min(1)])
-            }
             Path::Direct => (None, &relays[..relays.len().min(MAX_HEDGES)]),
         };
         let turn = self.probed.checked_rem(choices.len());
@@ -202,12 +182,6 @@ impl Course {
         sites.retain(|&site| site != there);
         sites.sort_by_key(|&site| detour(map, here, site, there));
         sites.into_iter().filter_map(|site| map.counterpart(cx.me, site)).collect()
-    }
-
-    pub fn best_relay(&self, cx: &Context) -> Option<NodeId> {
-        let (map, here, there) = (&cx.map, cx.site(), cx.map.node(self.peer).site);
-        let sites = map.site_ids().filter(|&site| here != there && site != here && site != there);
-        map.counterpart(cx.me, sites.min_by_key(|&site| detour(map, here, site, there))?)
     }
 
     pub fn is_sluggish(&self, cx: &Context) -> bool {

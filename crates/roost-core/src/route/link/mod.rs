@@ -8,7 +8,6 @@
 mod course;
 mod packet;
 mod peer;
-mod tactic;
 #[cfg(test)]
 mod tests;
 mod window;

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use super::course::Course;
 use super::packet::{Body, Epoch, Path, RouteMessage};
-use super::tactic::{TACTIC, Tactic};
 use super::window::Arrived;
 use crate::codec;
 use crate::context::Context;
@@ -178,9 +177,6 @@ impl Link {
     }
 
     fn hedge_at(&self, cx: &Context) -> Option<Instant> {
-        if !matches!(TACTIC, Tactic::Hedge | Tactic::Mixed) {
-            return None;
-        }
         let oldest = self.unacked.front().filter(|sent| sent.envelopes.is_some())?;
         self.course.hedge_at(cx, oldest.at)
     }
@@ -208,7 +204,7 @@ impl Link {
 
     /// The peer found the direct path slow, which it most likely is in this direction too.
     fn follow(&mut self, cx: &mut Context, path: Path) {
-        if self.course.path == Path::Direct && TACTIC == Tactic::Mixed {
+        if self.course.path == Path::Direct {
             self.course.revive(cx.now.instant, path);
             self.hedge(cx);
         }
@@ -241,14 +237,7 @@ impl Link {
                 self.unacked_bytes -= self.unacked.remove(1).map_or(0, |sent| sent.bytes);
             }
         }
-        let body = Body::Parcel { seq, is_hedge: false, envelopes };
-        if TACTIC == Tactic::Twice
-            && self.peer_epoch.is_some()
-            && let Some(relay) = self.course.best_relay(cx)
-        {
-            self.emit(cx, Path::Relay(relay), body.clone());
-        }
-        self.emit(cx, if TACTIC == Tactic::Hedge { Path::Direct } else { self.course.path }, body);
+        self.emit(cx, self.course.path, Body::Parcel { seq, is_hedge: false, envelopes });
     }
 
     /// Sends every unacknowledged parcel again, by the present path.
