@@ -23,8 +23,6 @@ pub struct Host {
     /// When the followers that were passed over get what they lack. One moment for all shards, so
     /// that they share the packets and the syncs.
     pub lazy_at: Option<Instant>,
-    /// Open entries stay open until this moment, which is also one for all shards.
-    pub seal_at: Instant,
 }
 
 impl Host {
@@ -39,7 +37,6 @@ impl Host {
             started,
             draining: false,
             lazy_at: None,
-            seal_at: started,
         }
     }
 }

@@ -63,7 +63,7 @@ impl Leadership {
     /// Leaves out the deadline and retries, which the next heartbeat is soon enough for, unless
     /// entries are waiting.
     pub fn wake_at(&self, ledger: &Ledger, host: &Host) -> Instant {
-        if self.needs_review || self.needs_beat {
+        if self.open_bytes.is_some() || self.needs_review || self.needs_beat {
             return Instant::default();
         }
         let is_waiting = ledger.commit() < ledger.log().last_index();
@@ -72,8 +72,7 @@ impl Leadership {
             None => follower.retry_at().filter(|_| is_waiting),
         });
         let handover = self.handover.as_ref().map(|handover| handover.deadline);
-        let seal = self.open_bytes.map(|_| host.seal_at);
-        followers.chain(self.hedge_at).chain(handover).chain(seal).fold(self.deadline, Instant::min)
+        followers.chain(self.hedge_at).chain(handover).fold(self.deadline, Instant::min)
     }
 }
 

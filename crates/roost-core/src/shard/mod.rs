@@ -38,7 +38,6 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod timing;
-mod trial;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -167,7 +166,7 @@ impl Shards {
     pub fn flush(&mut self, cx: &mut Context) {
         let (now, host) = (cx.now.instant, &mut self.host);
         let lazy = host.lazy_at.take_if(|at| *at <= now).is_some();
-        let due = Due { beat: self.beat_at <= now, lazy, seal: host.seal_at <= now };
+        let due = Due { beat: self.beat_at <= now, lazy };
         if due.beat {
             self.beat_at = now + BEAT;
         }

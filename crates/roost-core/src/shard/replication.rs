@@ -14,7 +14,7 @@ use super::membership::QUORUM;
 use super::message::{Body, Lead, Note, Sender, Task};
 use super::progress::Progress;
 use super::replica::{Replica, Role};
-use super::trial::{self, LAZY_DELAY};
+use super::timing::LAZY_DELAY;
 use crate::context::Context;
 use crate::ids::{LogIndex, NodeId};
 use crate::time::Instant;
@@ -38,7 +38,6 @@ const EAGER: usize = QUORUM - 1;
 pub struct Due {
     pub beat: bool,
     pub lazy: bool,
-    pub seal: bool,
 }
 
 /// Sends a leader's tasks, each with the same news of the log.
@@ -87,10 +86,7 @@ impl Replica {
         let Role::Leading(leadership) = &mut self.role else { return };
         let needs_review = std::mem::take(&mut leadership.needs_review) || due.beat;
         due.beat |= std::mem::take(&mut leadership.needs_beat);
-        // A review may append a membership, which must come after the open entry.
-        let must_seal = due.seal || needs_review || leadership.handover.is_some();
-        if leadership.open_bytes.take_if(|_| must_seal).is_some() {
-            host.seal_at = cx.now.instant + *trial::SEAL_INTERVAL;
+        if leadership.open_bytes.take().is_some() {
             let writes = host.storage.seal(self.ledger.shard).unwrap_or_default();
             self.append(cx, host, Payload::Writes(writes));
         }
@@ -155,7 +151,7 @@ impl Leadership {
                 courier.send(host, follower, Task::Notice);
             }
             if is_listening && (lacks_news(follower) || follower.sent < log.last_index()) {
-                host.lazy_at.get_or_insert(now + *LAZY_DELAY);
+                host.lazy_at.get_or_insert(now + LAZY_DELAY);
             }
         }
     }
@@ -178,10 +174,7 @@ impl Leadership {
     ) -> Option<[NodeId; EAGER]> {
         let (now, log) = (cx.now.instant, ledger.log());
         self.hedge_at = None;
-        if log.membership_index() > ledger.commit()
-            || self.handover.is_some()
-            || *trial::SENDS_TO_ALL
-        {
+        if log.membership_index() > ledger.commit() || self.handover.is_some() {
             return None;
         }
         let Some(&oldest) = self.uncommitted.front() else { return Some([cx.me; EAGER]) };
