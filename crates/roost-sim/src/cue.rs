@@ -21,7 +21,7 @@ impl Cue {
     pub const ALL: [Self; 4] = [Self::Write, Self::Candidacy, Self::Election, Self::Move];
 
     /// A number that rises when the moment comes to a node.
-    fn level(self, sim: &Sim, id: NodeId) -> u64 {
+    pub fn level(self, sim: &Sim, id: NodeId) -> u64 {
         let Some(node) = sim.core(id) else { return 0 };
         let (counters, shards) = (&node.context().counters, node.shards());
         let stands = |shard: &_| shards.leader_hint(*shard) == Some(id) && !shards.leads(*shard);

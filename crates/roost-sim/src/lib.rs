@@ -53,8 +53,6 @@ use roost_core::cluster::{ClusterMap, Topology};
 use roost_core::ids::NodeId;
 use roost_core::storage::MemoryDisk;
 use roost_sdk::runtime::Classes;
-#[cfg(debug_assertions)]
-pub use run::with_bug;
 pub use run::{Summary, run_seed, run_seeds};
 pub use tally::Tally;
 pub use traffic::Traffic;

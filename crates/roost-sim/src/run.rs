@@ -50,16 +50,6 @@ pub fn run_seed(seed: Seed) -> Tally {
     sim.finish()
 }
 
-/// Runs `story` with a deliberate bug in every node. It gets a thread, to which the bug stays bound.
-#[cfg(debug_assertions)]
-pub fn with_bug<T: Send>(bug: roost_core::bugs::Bug, story: impl FnOnce() -> T + Send) -> T {
-    let bugged = || {
-        bug.plant();
-        story()
-    };
-    thread::scope(|scope| scope.spawn(bugged).join()).unwrap_or_else(|it| panic::resume_unwind(it))
-}
-
 #[derive(Default)]
 pub struct Summary {
     pub passed: u64,

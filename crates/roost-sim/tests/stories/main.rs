@@ -1,6 +1,7 @@
 //! Short stories on a simulated cluster. Each ends with [`Sim::finish`], which checks its history.
 
 mod bad_disks;
+mod bugs;
 mod decoders;
 mod directory;
 mod errands;

@@ -1,0 +1,170 @@
+//! The checks can fail. Each story passes as it is, and is caught once its bug is planted.
+
+#![cfg(debug_assertions)]
+
+use roost_core::bugs::Bug;
+use roost_core::ids::NodeId;
+use roost_sim::{Ask, Call, Class, Cue, Object, Sim, ms, run_seed, run_seeds, secs};
+
+use crate::{cluster_with_register, get, put};
+
+/// The story gets a cluster, a register that holds 1, and the register's owner.
+#[track_caller]
+fn catches(bug: Bug, complaint: &str, story: fn(&mut Sim, &Object, NodeId)) {
+    let failures_with = |bug: Option<Bug>| {
+        let tell = |_| {
+            let (mut sim, register, owner) = cluster_with_register();
+            bug.into_iter().for_each(Bug::plant);
+            story(&mut sim, &register, owner);
+            sim.finish()
+        };
+        run_seeds(0..1, 1, 1, tell).failures
+    };
+    assert_eq!(failures_with(None), []);
+    let failures = failures_with(Some(bug));
+    assert!(failures.iter().any(|(_, why)| why.contains(complaint)), "{failures:?}");
+}
+
+fn try_puts(sim: &mut Sim, gateway: NodeId, register: &Object) {
+    for value in 2..6 {
+        sim.begin(gateway, Ask::new(register, Call::Put { value }));
+        sim.run_for(ms(50));
+    }
+}
+
+#[test]
+fn a_reply_before_the_sync() {
+    catches(Bug::ReplyBeforeSync, "without its committed entries", |sim, register, owner| {
+        sim.nodes().for_each(|id| sim.hang_disk(id));
+        try_puts(sim, owner, register);
+        sim.nodes().for_each(|id| sim.crash(id));
+    });
+}
+
+#[test]
+fn a_quorum_of_two() {
+    catches(Bug::QuorumOfTwo, "without its committed entries", |sim, register, owner| {
+        let pair = [owner, sim.node("nyc2")];
+        sim.isolate(&pair);
+        try_puts(sim, owner, register);
+        pair.into_iter().for_each(|id| sim.destroy(id));
+    });
+}
+
+#[test]
+fn an_unchecked_lease() {
+    catches(Bug::UncheckedLease, "both hold the lease", |sim, _, owner| {
+        sim.pause(owner);
+        sim.run_for(secs(2));
+    });
+}
+
+#[test]
+fn a_vote_during_a_lease() {
+    catches(Bug::VoteDuringLease, "both hold the lease", |sim, _, owner| {
+        sim.partition(&[owner], &[sim.node("nyc2")]);
+        sim.run_for(ms(700));
+        sim.isolate(&[owner]);
+        sim.run_for(secs(2));
+    });
+}
+
+#[test]
+fn a_vote_by_an_unconfirmed_member() {
+    catches(Bug::UnconfirmedVote, "without its committed entries", |sim, register, owner| {
+        let [forgetful, behind, far_behind] = ["nyc2", "nyc4", "nyc5"].map(|site| sim.node(site));
+        let old_disk = sim.copy_disk(forgetful);
+        sim.isolate(&[behind, far_behind]);
+        try_puts(sim, owner, register);
+        sim.crash(owner);
+        sim.crash(sim.node("nyc3"));
+        sim.roll_back_disk(forgetful, old_disk);
+        sim.start(forgetful);
+        sim.mend_links();
+        sim.run_for(secs(3));
+    });
+}
+
+/// All five vote for a restarted member, which freezes before it counts the votes. By the time
+/// that it does, the other four have moved on without it.
+#[test]
+fn a_one_round_recovery() {
+    catches(Bug::OneRoundRecovery, "would lose committed entries", |sim, register, candidate| {
+        let others = sim.others(&[candidate]);
+        sim.crash(candidate);
+        sim.partition(&others, &others);
+        sim.start(candidate);
+        assert!(sim.run_until(secs(5), |sim| Cue::Candidacy.level(sim, candidate) > 0));
+        sim.run_for(ms(1)); // Its request for votes waits for a sync.
+        sim.pause(candidate);
+        sim.run_for(ms(10));
+
+        sim.mend_links();
+        sim.isolate(&[candidate]);
+        put(sim, others[0], register, 2);
+        sim.run_for(secs(1));
+        sim.resume(candidate);
+        sim.run_for(ms(100));
+    });
+}
+
+#[test]
+fn a_reply_that_skips_the_output_gate() {
+    catches(Bug::OpenOutputGate, "Durable broken", |sim, register, owner| {
+        sim.isolate(&[owner]);
+        try_puts(sim, owner, register);
+        sim.destroy(owner);
+        let neighbour = sim.node("nyc2");
+        get(sim, neighbour, register);
+    });
+}
+
+#[test]
+fn a_write_applied_for_each_copy() {
+    catches(Bug::ForgottenAttempts, "broken by log", |sim, _, owner| {
+        let (log, gateway) = (Object::new(Class::Log, "sales@nyc1"), sim.node("nyc5"));
+        sim.call(owner, &log, Call::Append { value: 1 });
+        sim.cut_one_way(&[owner], &[gateway]);
+        let append = sim.begin(gateway, Ask::new(&log, Call::Append { value: 2 }));
+        sim.run_for(ms(4));
+        sim.crash(owner);
+        sim.wait_for(append);
+    });
+}
+
+#[test]
+fn a_write_applied_for_each_retry() {
+    catches(Bug::ForgottenKeys, "one key got two answers", |sim, register, owner| {
+        for _ in 0..2 {
+            sim.ask(owner, Ask::new(register, Call::Put { value: 2 }).keyed(1));
+        }
+    });
+}
+
+#[test]
+fn a_snapshot_of_any_age() {
+    catches(Bug::UncheckedFreshness, "Fresh broken", |sim, register, owner| {
+        let (reader, read) = (sim.node("lon1"), Ask::new(register, Call::Get).snapshot());
+        for _ in 0..20 {
+            sim.ask(reader, read.clone());
+        }
+        sim.isolate(&[reader]);
+        put(sim, owner, register, 2);
+        for _ in 0..30 {
+            sim.begin(reader, read.clone());
+            sim.run_for(ms(100));
+        }
+    });
+}
+
+#[test]
+fn random_stories_find_bugs_unaided() {
+    for bug in [Bug::UncheckedLease, Bug::ForgottenAttempts, Bug::ForgottenKeys] {
+        let story = |seed| {
+            bug.plant();
+            run_seed(seed)
+        };
+        let found = run_seeds(0..300, 1, 1, story).failures;
+        assert!(!found.is_empty(), "{bug:?} was missed");
+    }
+}
