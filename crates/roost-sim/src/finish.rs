@@ -27,6 +27,7 @@ impl Sim {
         self.read_every_object();
         self.eventually(ERRAND_LIMIT, Self::audit_diaries);
         self.eventually(WATCH_LIMIT, Self::watches_are_current);
+        self.eventually(RECOVERY_LIMIT, self.members_catch_up());
         self.assert_replicas_agree();
         self.assert_history();
 

@@ -5,7 +5,7 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use roost_core::collections::Map;
-use roost_core::ids::{LogIndex, MoveNumber, NodeId, ObjectKey, ShardId, Version};
+use roost_core::ids::{LogIndex, MoveNumber, NodeId, ObjectKey, ShardId, Term, Version};
 use roost_sdk::runtime::{Direction, Rows};
 
 use crate::Sim;
@@ -20,6 +20,8 @@ const MAX_BAD_DISKS: usize = 2;
 pub struct Invariants {
     /// Who last held each shard's lease, and what it had committed.
     leaders: Map<ShardId, (NodeId, Option<LogIndex>)>,
+    /// The term of each committed entry at which some member has been seen to stand.
+    committed: Map<(ShardId, Option<LogIndex>), Option<Term>>,
     followed: Vec<Followed>,
     /// The one shard that had each followed object, by its place in `followed`, after each move.
     holders: Map<(usize, MoveNumber), ShardId>,
@@ -55,6 +57,7 @@ impl Invariants {
 impl Sim {
     pub(crate) fn assert_invariants(&mut self) {
         self.assert_gateways_answer_in_time();
+        self.assert_logs_agree();
         let leases: Vec<_> = self.leases().collect();
         (0..self.invariants.followed.len()).for_each(|at| self.assert_one_holder(at, &leases));
     }
@@ -74,6 +77,33 @@ impl Sim {
             assert!(is_complete, "node {id} leads shard {shard} without its committed entries");
         }
         self.invariants.leaders = leaders;
+    }
+
+    fn assert_logs_agree(&mut self) {
+        let processes = self.machines.iter().filter_map(|machine| machine.process.as_ref());
+        for shards in processes.map(|process| process.node.shards()) {
+            for shard in shards.readable() {
+                let (index, term) = (shards.applied(shard), shards.applied_term(shard));
+                let first = *self.invariants.committed.entry((shard, index)).or_insert(term);
+                assert_eq!(first, term, "shard {shard} committed two entries at {index:?}");
+            }
+        }
+    }
+
+    /// The condition that every member has applied what its leader had committed by now.
+    pub(crate) fn members_catch_up(&self) -> impl Fn(&mut Self) -> Result<(), String> + use<> {
+        let leaders = self.invariants.leaders.clone();
+        move |sim| {
+            let running = sim.nodes().filter_map(|id| Some((id, sim.core(id)?.shards())));
+            for (id, shards) in running {
+                let lags =
+                    |shard: &_| leaders.get(shard).is_some_and(|it| shards.applied(*shard) < it.1);
+                if let Some(shard) = shards.readable().find(lags) {
+                    return Err(format!("node {id} lags in shard {shard}"));
+                }
+            }
+            Ok(())
+        }
     }
 
     fn assert_one_holder(&mut self, at: usize, leases: &[(ShardId, NodeId)]) {

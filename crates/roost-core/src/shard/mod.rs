@@ -236,6 +236,12 @@ impl Shards {
         Some(replica.ledger.commit())
     }
 
+    /// The term in which the [applied](Self::applied) entry was made.
+    pub fn applied_term(&self, shard: ShardId) -> Option<Term> {
+        let position = self.replicas.get(&shard)?.ledger.log().position(self.applied(shard)?)?;
+        Some(position.term)
+    }
+
     pub fn storage(&self) -> &Storage {
         &self.host.storage
     }

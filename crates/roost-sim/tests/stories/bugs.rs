@@ -89,7 +89,7 @@ fn a_vote_by_an_unconfirmed_member() {
 /// that it does, the other four have moved on without it.
 #[test]
 fn a_one_round_recovery() {
-    catches(Bug::OneRoundRecovery, "would lose committed entries", |sim, register, candidate| {
+    catches(Bug::OneRoundRecovery, "committed two entries", |sim, register, candidate| {
         let others = sim.others(&[candidate]);
         sim.crash(candidate);
         sim.partition(&others, &others);
@@ -104,7 +104,7 @@ fn a_one_round_recovery() {
         put(sim, others[0], register, 2);
         sim.run_for(secs(1));
         sim.resume(candidate);
-        sim.run_for(ms(100));
+        sim.run_for(ms(500));
     });
 }
 
