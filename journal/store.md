@@ -1,0 +1,33 @@
+# The store is a merge tree, not a B-tree
+
+**Problem.** A checkpoint writes a row or two of each of thousands of small objects, scattered over
+the key space, and shares its disk with a log whose syncs are on the path of every write.
+
+**Tried.** `redb` 5.0.1, a copy-on-write B-tree, and `lsm-tree` 3.1.10, the tree inside `fjall`
+without its journal and threads. Both are in commit d62b991, behind the same three methods, each with
+a 32 MiB cache. `examples/store.rs` runs 24 checkpoints of 30,000 two-row writes, back to back, on
+skewed objects of five rows, while another thread syncs 512 bytes each millisecond. 40,000 objects is
+a node's usual share. Ranges are over three runs on a 32-core machine that was also compiling.
+
+| | Merge tree, 40,000 | B-tree, 40,000 | Merge tree, 400,000 | B-tree, 400,000 |
+|---|---|---|---|---|
+| Bytes written for each byte changed | 1.9 | 18.4 | 5.8 | 54.4 |
+| Checkpoint CPU for each write, µs | 2.0 | 3.2–3.8 | 6.7–6.8 | 10.9–12.5 |
+| Log sync p99 meanwhile, ms (0.2–0.3 in calm) | 0.9–1.2 | 3.8–4.2 | 1.1–1.4 | 2.5–3.7 |
+| Longest log sync, ms | 2.0–4.1 | 9.1–11.2 | 2.0–4.6 | 5.4–11.6 |
+| Get, µs | 1.6 | 0.7–0.8 | 3.2–3.3 | 4.7–5.6 |
+| Get of an absent row, µs | 0.3 | 0.6–0.7 | 0.5 | 4.6–5.4 |
+| Scan of one object, µs | 6.3–6.6 | 1.6–1.7 | 10.6–11.1 | 6.8–7.6 |
+
+**Chosen.** The merge tree. It writes a ninth as much, and disturbs the log a third as much. It reads
+more slowly while everything is cached, but absent rows, which every new object and idempotency key
+asks for, are cheaper. It also checks each block's checksum on reading; `redb` checks only in a pass
+over the whole file, so a bit that flipped after start would be served.
+
+**Two traps, found in its source.**
+
+- Readers take a lock that a writer holds while it syncs the list of tables, so a read on the event
+  loop could wait for several fsyncs. A view now clones the list once and reads the tables directly.
+  That uses undocumented items, which is why the version is pinned.
+- It writes a checksum for that list and never compares it. We compare it at start. A test flips a bit
+  in every byte of every file of a small store, and expects the right rows or a reported failure.
