@@ -1,8 +1,11 @@
 //! A sale's chat, in which everyone sees the same posts in the same order.
 
-use roost_sdk::{List, State, class, data};
+use roost_sdk::{Caller, List, Refusal, State, Turn, class, data};
 
 use crate::DEFAULT_PAGE;
+
+/// Without it, a few huge posts would make `recent` too large for everyone.
+const LONGEST_USER_POST_BYTES: usize = 4_000;
 
 #[derive(State)]
 pub struct Chat {
@@ -15,13 +18,27 @@ pub struct Post {
     pub text: String,
 }
 
+#[derive(Debug, thiserror::Error, Refusal)]
+pub enum ChatRefusal {
+    #[error("a user's post may take {LONGEST_USER_POST_BYTES} bytes at most")]
+    TooLong,
+}
+
 /// A room's posts, in order.
 #[class]
 impl Chat {
     /// Returns the post's position.
     #[roost(user = user)]
-    pub fn post(&mut self, user: String, text: String) -> u64 {
-        self.posts.push(&Post { user, text })
+    pub fn post(
+        &mut self,
+        turn: &mut Turn<Self>,
+        user: String,
+        text: String,
+    ) -> Result<u64, ChatRefusal> {
+        if text.len() > LONGEST_USER_POST_BYTES && matches!(turn.caller(), Caller::User(_)) {
+            return Err(ChatRefusal::TooLong);
+        }
+        Ok(self.posts.push(&Post { user, text }))
     }
 
     /// The last `limit` posts, oldest first.

@@ -1,11 +1,10 @@
 //! One value, for testing and measuring the runtime.
 
-use roost_sdk::serde_json::Value;
-use roost_sdk::{Cell, Refusal, State, class};
+use roost_sdk::{Cell, Json, Refusal, State, class};
 
 #[derive(State)]
 pub struct Register {
-    value: Cell<Value>,
+    value: Cell<Json>,
 }
 
 #[derive(Debug, thiserror::Error, Refusal)]
@@ -17,12 +16,12 @@ pub enum RegisterRefusal {
 /// Any JSON value, at first null.
 #[class]
 impl Register {
-    pub fn put(&mut self, value: Value) {
+    pub fn put(&mut self, value: Json) {
         self.value.set(&value);
     }
 
     /// Puts `value` only if the register holds `expect`.
-    pub fn cas(&mut self, expect: Value, value: Value) -> Result<(), RegisterRefusal> {
+    pub fn cas(&mut self, expect: Json, value: Json) -> Result<(), RegisterRefusal> {
         if self.value.get() != expect {
             return Err(RegisterRefusal::Mismatch);
         }
@@ -30,7 +29,7 @@ impl Register {
         Ok(())
     }
 
-    pub fn get(&self) -> Value {
+    pub fn get(&self) -> Json {
         self.value.get()
     }
 }

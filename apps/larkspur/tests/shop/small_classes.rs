@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use larkspur::cart::Cart;
+use larkspur::chat::Chat;
 use larkspur::queue::{Place, Queue};
 use roost_sdk::http::Request;
 use roost_sdk::testing::World;
@@ -101,6 +102,24 @@ fn chat_gives_its_latest_posts_oldest_first() {
             ("recent", r#"{"limit":1}"#, r#"[{"user":"bob","text":"yo"}]"#),
             ("recent", r#"{"limit":18446744073709551615}"#, both),
             ("read", "", both),
+        ],
+    );
+}
+
+#[test]
+fn user_cannot_drown_the_chat_with_one_post() {
+    let ann = World::new(larkspur::app()).user("ann");
+    assert_eq!(ann.call("room", Chat::CALL.post("ann", &"x".repeat(4_000))), Ok(0));
+    assert_refused(ann.call("room", Chat::CALL.post("ann", &"x".repeat(4_001))), "too_long");
+}
+
+#[test]
+fn register_returns_a_value_as_it_was_written_but_on_one_line() {
+    play(
+        "register",
+        &[
+            ("put", "{\"value\":{\"z\":123456789012345678901234567890,\r\n\"a\":1.10}}", "null"),
+            ("get", "", r#"{"z":123456789012345678901234567890,"a":1.10}"#),
         ],
     );
 }

@@ -146,7 +146,7 @@ export interface Api {
     post: {
       args: { text: string; user: string };
       result: number;
-      refusal: never;
+      refusal: "too_long";
       readOnly: false;
     };
     /** The posts at `from` and after: 10,000 of them unless `limit` says otherwise. */
