@@ -50,6 +50,15 @@ test("a buyer's holds are still theirs after a reload", async () => {
   await seat(ann, "B3", "bought").waitFor();
 });
 
+test("the page fits a laptop and a phone", async () => {
+  const page = await enter("fit", "ann", 2);
+  for (const width of [1360, 390]) {
+    await page.setViewportSize({ width, height: 800 });
+    const chat = await page.locator(".chat").boundingBox();
+    assert.ok(chat && chat.x + chat.width < width);
+  }
+});
+
 test("chat reaches the other browser as text", async () => {
   const [ann, bob] = await Promise.all([enter("talk", "<i>ann", 0), enter("talk", "bob", -1)]);
   await ann.getByLabel("Message").fill("<b>hi</b> & bye");
