@@ -1,0 +1,48 @@
+# Sending to two followers first
+
+## The problem
+
+A commit needs two of four followers. Sending to all four is the simplest way to get the fastest two,
+and makes a slow link free. But it doubles the packets and the followers' syncs, and those are what a
+write costs.
+
+## Options
+
+1. **All four at once.**
+2. **The two fastest at once**, the rest every 20 ms, and everyone when the commit is late.
+3. The same, with the rest every **50 ms**.
+4. That, and **entries spaced** at least 0.5 or 1 ms apart on each node, to fill batches.
+
+Commit 8e5c565 has them all, chosen by `ROOST_FANOUT`, `ROOST_LAZY_MS` and `ROOST_SEAL_US`.
+
+## Numbers
+
+`scripts/bench on-sale --objects 20000 --seconds 6 --warmup 2`: ten nodes on one 32-core machine and one
+disk, one link at 200 ms, fresh seeds, the range of three runs. Packets are all that nodes send each
+other, forwarded requests included. No run had a wrong answer or an election.
+
+At 20,000 requests/s:
+
+| | Near p99, ms | p99.9, ms | Packets a write | Syncs a write | CPU of a node |
+|---|---|---|---|---|---|
+| All four | 17.0 to 26.0 | 47 to 52 | 9.98 to 9.99 | 2.81 to 2.87 | 79% |
+| Two, rest at 20 ms | 8.06 to 8.18 | 10.9 to 13.7 | 7.05 to 7.14 | 2.31 | 69 to 71% |
+| Two, rest at 50 ms | 8.03 to 8.92 | 11.1 to 16.5 | 6.83 to 7.04 | 2.23 to 2.28 | 68 to 69% |
+| The same, spaced 1 ms | 8.36 to 9.60 | 12.9 to 17.6 | 6.71 to 6.82 | 2.21 to 2.31 | 67 to 69% |
+
+At 80,000 requests/s every variant was saturated, at 6,860 to 6,970 requests/s for each core, with a p99
+anywhere from 18 to 645 ms. Packets a write were 4.2 to 4.3 for all four, 3.4 to 3.5 for two, and 3.1 to
+3.2 when spaced 1 ms. Syncs were 0.51 to 0.59 throughout.
+
+## The choice
+
+Two first, the rest at 20 ms, no spacing.
+
+We expected sending to all four to buy a better tail with its extra packets. It had the worse tail, by
+two to three times. The likely cause is that busier nodes queue, but we did not trace it, and on machines
+with CPU to spare the order may reverse. What two-first risks is bounded: on the simulated network, when
+both fast links turn slow at once, at most four writes take over 3 ms and none takes 6
+(`two_links_that_turn_slow_cost_a_few_writes_three_milliseconds`).
+
+We also expected spacing to save much of the CPU under load. It saved next to none, because a busy node's
+loop already takes about that long and so batches by itself.
