@@ -26,6 +26,10 @@ use anyhow::Result;
 use clap::Parser;
 use roost_sdk::App;
 
+/// A request allocates a few dozen times, which the system's allocator makes a tenth of its cost.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Live, single-writer objects that sit near their users and are durable in three sites.
 #[derive(Parser)]
 #[command(name = "roost", version)]

@@ -110,6 +110,24 @@ impl Node {
 
     /// Does whatever is due, ends the batch and appends its outputs to `outputs`.
     pub fn flush(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        self.catch_up(now);
+        self.owners.seal(&mut self.cx, &mut self.shards);
+        self.shards.flush(&mut self.cx);
+        self.settle();
+        self.router.flush(&mut self.cx);
+        self.snapshots.end_batch(&mut self.cx, &mut self.shards);
+        outputs.append(&mut self.cx.outputs);
+    }
+
+    /// Gives the outputs that are ready, such as answers to reads, and leaves the batch open for
+    /// more writes and letters to join. The driver owes a [`flush`](Self::flush) before it waits.
+    pub fn flush_answers(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        self.catch_up(now);
+        self.snapshots.end_batch(&mut self.cx, &mut self.shards);
+        outputs.append(&mut self.cx.outputs);
+    }
+
+    fn catch_up(&mut self, now: Now) {
         self.cx.now = now;
         self.shards.tick(&mut self.cx);
         self.router.tick(&mut self.cx, &self.shards);
@@ -117,12 +135,6 @@ impl Node {
         self.owners.flush(&mut self.cx, &mut self.shards);
         self.snapshots.flush(&mut self.cx, &mut self.shards, &mut self.router);
         self.settle();
-        self.owners.seal(&mut self.cx, &mut self.shards);
-        self.shards.flush(&mut self.cx);
-        self.settle();
-        self.router.flush(&mut self.cx);
-        self.snapshots.end_batch(&mut self.cx, &mut self.shards);
-        outputs.append(&mut self.cx.outputs);
     }
 
     /// When to go round again if no input comes. In the past if there is work now.

@@ -16,7 +16,7 @@ pub use inbox::{Event, Inbox};
 use roost_core::Node;
 use roost_core::io::{ClientId, Input, Output};
 use roost_core::request::Response;
-use roost_core::time::Now;
+use roost_core::time::{Instant, Now};
 use roost_core::turn::Turn;
 pub use threads::drive;
 use tokio::sync::oneshot;
@@ -30,6 +30,10 @@ use crate::{Handle, tenant};
 /// A batch runs turns for this long before it sends their writes on.
 const TURNS_PER_BATCH: Duration = Duration::from_micros(500);
 
+static HOLD: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
+    Duration::from_micros(std::env::var("ROOST_HOLD_US").map_or(1000, |it| it.parse().unwrap()))
+});
+
 pub struct Driver {
     node: Handle,
     links: Links,
@@ -39,6 +43,10 @@ pub struct Driver {
     next_client: u64,
     /// Turns have run since the last flush.
     batch_open: bool,
+    /// This round took requests from clients, so more are likely to follow.
+    took_requests: bool,
+    /// Since when a batch has been kept open for them.
+    held_since: Option<Instant>,
     events: Vec<Event>,
     inputs: Vec<Input>,
     outputs: Vec<Output>,
@@ -61,6 +69,8 @@ impl Driver {
             clients: HashMap::default(),
             next_client: 0,
             batch_open: false,
+            took_requests: false,
+            held_since: None,
             events: Vec::new(),
             inputs: Vec::new(),
             outputs: Vec::new(),
@@ -104,6 +114,7 @@ impl Driver {
         match event {
             Event::Input(input) => core.handle(now, input),
             Event::Request(request, client) => {
+                self.took_requests = true;
                 self.next_client += 1;
                 self.clients.insert(ClientId(self.next_client), client);
                 core.handle(now, Input::Request(ClientId(self.next_client), request));
@@ -119,7 +130,15 @@ impl Driver {
 
     fn end_batch(&mut self, cx: &mut Context<'_>, core: &mut Node) {
         let now = clock::now();
-        core.flush(now, &mut self.outputs);
+        let held = now.instant - *self.held_since.get_or_insert(now.instant);
+        let holds = std::mem::take(&mut self.took_requests) && held < *HOLD;
+        if holds {
+            core.flush_answers(now, &mut self.outputs);
+        } else {
+            self.held_since = None;
+            self.node.shared().metrics.batches.add(1);
+            core.flush(now, &mut self.outputs);
+        }
         for output in self.outputs.drain(..) {
             match output {
                 Output::Send(peer, message) => self.links.send(now.instant, peer, &message),
@@ -133,11 +152,10 @@ impl Driver {
             }
         }
         let shared = self.node.shared();
-        shared.metrics.batches.add(1);
         shared.metrics.fsyncs.set(self.disks.fsyncs());
         let links_due = self.links.transmit();
         // Entering the runtime after turns swallows the wake-ups that came during them.
-        if shared.inbox.has_events() || self.links.has_news() {
+        if holds || shared.inbox.has_events() || self.links.has_news() {
             cx.waker().wake_by_ref();
         } else {
             self.alarm.wake_by(cx, core.wake_at().min(links_due));
