@@ -6,6 +6,7 @@
 //! }
 //! ```
 
+mod backup;
 mod demo;
 mod dev;
 mod fault;
@@ -13,12 +14,13 @@ mod founding;
 mod membership;
 mod new;
 mod node;
+mod objects;
 mod operator;
-mod placement;
 mod remote;
 mod security;
 mod status;
 mod table;
+mod top;
 
 use std::process::ExitCode;
 
@@ -46,12 +48,18 @@ enum Command {
     Node(node::Args),
     /// Show what serves, what waits for what, and what to do
     Status(status::Args),
+    /// Show the hottest objects, the busiest sites and the slow links
+    Top(top::Args),
+    /// Show an object's owner, copies, size, timers, demand and moves
+    Inspect(objects::inspect::Args),
+    /// List objects, by class
+    List(objects::list::Args),
     /// Put load on a cluster, check every answer, and report the latencies
     Bench(roost_bench::BenchArgs),
     /// Cut or slow the links of a dev cluster or a test bed
     Fault(fault::Args),
     /// Move, pin or confine an object
-    Move(placement::Args),
+    Move(objects::placement::Args),
     /// Hand over all that a node leads, so that it can be stopped
     Drain(membership::drain::Args),
     /// Add a node, in an old or a new site, and print its join token
@@ -62,6 +70,10 @@ enum Command {
     Remove(membership::remove::RemoveArgs),
     /// Fence nodes that will never return, so that their shards can recover without them
     DeclareLost(membership::remove::DeclareLostArgs),
+    /// Copy objects to a file
+    Export(backup::export::Args),
+    /// Put the objects of an export back, without overwriting any
+    Import(backup::import::Args),
     /// Print a token for an admin, a server or a user
     Token(security::token::Args),
     /// List, rotate, add or remove the keys that sign tokens
@@ -91,12 +103,17 @@ fn run(command: Command, app: App) -> Result<ExitCode> {
         Command::Status(args) => block_on(status::run(args)),
         Command::Bench(args) => return roost_bench::run(args),
         Command::Fault(args) => block_on(fault::run(args)),
-        Command::Move(args) => block_on(placement::run(args)),
+        Command::Move(args) => block_on(objects::placement::run(args)),
         Command::Drain(args) => block_on(membership::drain::run(args)),
         Command::Add(args) => block_on(membership::add::run(args)),
         Command::Join(args) => block_on(membership::join::run(args)),
         Command::Remove(args) => block_on(membership::remove::remove(args)),
         Command::DeclareLost(args) => block_on(membership::remove::declare_lost(args)),
+        Command::Top(args) => block_on(top::run(args)),
+        Command::Inspect(args) => block_on(objects::inspect::run(args)),
+        Command::List(args) => block_on(objects::list::run(args)),
+        Command::Export(args) => block_on(backup::export::run(args)),
+        Command::Import(args) => block_on(backup::import::run(args)),
         Command::Token(args) => security::token::run(args),
         Command::Key(args) => block_on(security::keys::run(args)),
         Command::Tenant(args) => block_on(security::tenants::run(args)),

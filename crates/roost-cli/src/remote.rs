@@ -1,5 +1,8 @@
 //! A running cluster, as a command reaches it.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::path::Path;
 use std::time::Duration;
 
@@ -28,7 +31,7 @@ pub struct Remote {
 }
 
 /// Fills in what the operator did not have to say: the default folder, and the keys in a folder.
-pub fn complete(mut target: Target) -> Result<Target> {
+fn complete(mut target: Target) -> Result<Target> {
     if target.url.is_none() && Path::new(DEFAULT_DIR).exists() {
         target.dir.get_or_insert(DEFAULT_DIR.into());
     }
@@ -41,6 +44,11 @@ pub fn complete(mut target: Target) -> Result<Target> {
         }
     }
     Ok(target)
+}
+
+/// A client for calls that need no more than a tenant's token.
+pub async fn any_gateway(target: Target) -> Result<Client> {
+    Ok(complete(target)?.discover().await?.client().build()?)
 }
 
 impl Remote {
@@ -71,8 +79,8 @@ impl Remote {
         Err(failure.context("no node of the cluster answers"))
     }
 
-    /// Connects with the charter as the cluster has agreed it, ready to be amended.
-    pub async fn connect_to_amend(target: Target) -> Result<Self> {
+    /// Connects with the charter as the cluster has agreed it, which needs the ledger to serve.
+    pub async fn connect_agreed(target: Target) -> Result<Self> {
         let mut remote = Self::connect(target).await?;
         remote.charter =
             remote.client()?.request(Method::GET, "/v1/admin/charter/agreed", &()).await?;
@@ -167,6 +175,29 @@ impl Remote {
     pub fn site_named(&self, name: &str) -> Result<SiteId> {
         let site = self.charter.map.site_named(name);
         site.with_context(|| format!("no site is named {name:?}; `roost status` lists them"))
+    }
+}
+
+/// Clients for a long job, each made once and kept with its connection.
+pub struct Gateways<'a> {
+    remote: &'a Remote,
+    clients: RefCell<BTreeMap<NodeId, Client>>,
+}
+
+impl<'a> Gateways<'a> {
+    pub fn new(remote: &'a Remote) -> Self {
+        Self { remote, clients: RefCell::default() }
+    }
+
+    /// A client of the node, which turns to the node's neighbours if it must.
+    pub fn near(&self, node: NodeId) -> Result<Client> {
+        let Remote { target, charter } = self.remote;
+        let nodes = charter.map.candidates(node).filter(|&node| charter.admits(node)).take(5);
+        let urls = nodes.map(|node| &charter.addresses_of(node).url);
+        Ok(match self.clients.borrow_mut().entry(node) {
+            Entry::Occupied(client) => client.get().clone(),
+            Entry::Vacant(place) => place.insert(target.client(urls).build()?).clone(),
+        })
     }
 }
 

@@ -18,8 +18,9 @@ impl<const COLUMNS: usize> Table<COLUMNS> {
         self.0.push(cells.map(|cell| printable(&cell.to_string())));
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.len() == 1
+    /// Writes it after a blank line, if it has any rows.
+    pub fn write_unless_empty(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.0.len() > 1 { write!(f, "\n{self}") } else { Ok(()) }
     }
 
     pub fn print(&self) -> Result<()> {

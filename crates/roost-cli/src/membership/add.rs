@@ -30,7 +30,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let mut remote = Remote::connect_to_amend(args.target).await?;
+    let mut remote = Remote::connect_agreed(args.target).await?;
     let authority = remote.operator()?.authority()?;
     let charter = &remote.charter;
     let is_trusted = charter.authorities.contains(&authority.0.certificate);

@@ -37,7 +37,7 @@ pub struct DeclareLostArgs {
 
 /// Can be interrupted and run again: the shards do the work, and this only watches.
 pub async fn remove(args: RemoveArgs) -> Result<()> {
-    let mut remote = Remote::connect_to_amend(args.target).await?;
+    let mut remote = Remote::connect_agreed(args.target).await?;
     let mut nodes = named(&remote, &args.nodes)?;
     let map = remote.charter.map.clone();
     for site in &args.site {

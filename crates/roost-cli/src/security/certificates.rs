@@ -28,7 +28,7 @@ enum Action {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let remote = Remote::connect_to_amend(args.target).await?;
+    let remote = Remote::connect_agreed(args.target).await?;
     match args.action {
         Action::NewAuthority => new_authority(remote).await,
         Action::Renew => renew(remote).await,

@@ -37,7 +37,7 @@ enum Action {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let mut remote = Remote::connect_to_amend(args.target).await?;
+    let mut remote = Remote::connect_agreed(args.target).await?;
     match args.action {
         Action::List => {}
         Action::Rotate => {

@@ -31,7 +31,7 @@ enum Action {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let mut remote = Remote::connect_to_amend(args.target).await?;
+    let mut remote = Remote::connect_agreed(args.target).await?;
     let amendment = match args.action {
         Action::List => None,
         Action::Set { name, requests_per_second } => {

@@ -198,9 +198,7 @@ impl fmt::Display for Status {
                 &detail,
             ]);
         }
-        if !table.is_empty() {
-            write!(f, "\n{table}")?;
-        }
+        table.write_unless_empty(f)?;
         self.findings.iter().try_for_each(|finding| write!(f, "\n{finding}"))?;
         self.advice.iter().try_for_each(|advice| writeln!(f, "\n{advice}"))
     }

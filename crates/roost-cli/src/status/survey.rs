@@ -19,6 +19,7 @@ pub struct Survey {
 /// A shard as its best-informed member sees it.
 pub struct ShardView {
     pub serving: bool,
+    pub leader: Option<NodeId>,
     pub members: Vec<NodeId>,
     pub waits_for: Vec<NodeId>,
     pub advice: Option<String>,
@@ -47,8 +48,8 @@ impl Survey {
 }
 
 impl From<ShardStatus> for ShardView {
-    fn from(ShardStatus { serving, members, waits_for, advice, .. }: ShardStatus) -> Self {
-        Self { serving, members, waits_for, advice }
+    fn from(ShardStatus { serving, leader, members, waits_for, advice, .. }: ShardStatus) -> Self {
+        Self { serving, leader, members, waits_for, advice }
     }
 }
 
@@ -57,6 +58,12 @@ impl ShardView {
         let mut members = founders.to_vec();
         members.sort();
         let advice = format!("has no member that answers; it began on {}", remote.names(&members));
-        Self { serving: false, waits_for: members.clone(), members, advice: Some(advice) }
+        Self {
+            serving: false,
+            leader: None,
+            waits_for: members.clone(),
+            members,
+            advice: Some(advice),
+        }
     }
 }

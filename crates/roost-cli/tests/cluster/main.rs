@@ -2,9 +2,11 @@
 
 mod harness;
 
+mod backup;
 mod checkout;
 mod dev;
 mod membership;
 mod on_sale;
 mod recovery;
 mod security;
+mod seeing_in;

@@ -67,7 +67,7 @@ async fn a_site_is_added_and_another_removed_under_load() {
     let amsterdam = cluster.client("ams1-0");
     let minted = amsterdam.mint_id().await.unwrap();
     amsterdam.object("register", &minted).call::<()>("put", &put).await.unwrap();
-    let inspection: Value = amsterdam.object("register", &minted).inspect().await.unwrap();
+    let inspection = cluster.roost(&["inspect", "register", &minted, "--json"]).await.json();
     assert_eq!(inspection["owner"], "ams1-0");
 
     cluster.roost(&["remove", "--site", "lon1"]).await.ok();

@@ -15,8 +15,8 @@ use super::effects::EffectRecord;
 use super::header::{Header, Presence};
 use super::keys::{KeyRecord, LEAST_LIFETIME};
 use super::layout::{
-    AWAITED, BEFORE_SLOTS, DATA_PREFIX, EFFECT, Edit, FAILED_EFFECTS_ROW, KEY, TASK, TIMER, Typed,
-    UNSENT, row_bytes, slot_space,
+    AWAITED, BEFORE_SLOTS, DATA_PREFIX, EFFECT, Edit, FAILED_EFFECTS_ROW, KEY, SLOT_TRAFFIC, TASK,
+    TIMER, Typed, UNSENT, row_bytes, slot_space,
 };
 use super::mail::Item;
 use super::object::Object;
@@ -24,7 +24,7 @@ use super::tenure::Owner;
 use super::turns::{Applied, NULL, Serving};
 use crate::cluster::Slot;
 use crate::codec;
-use crate::ids::{ObjectKey, Version};
+use crate::ids::{ObjectKey, SiteId, Version};
 use crate::request::Operation;
 use crate::storage::{Patch, ShardView, SpaceView};
 use crate::time::{Instant, Timestamp};
@@ -36,6 +36,20 @@ const MOST_EXPORTS: usize = 64;
 /// The rows that mean the same in another cluster.
 const PORTABLE: [&[u8]; 8] =
     [DATA_PREFIX, TASK, TIMER, EFFECT, FAILED_EFFECTS_ROW, KEY, UNSENT, AWAITED];
+
+/// The slots that a shard has ever sent and received. A listing of all shards is whole if none is
+/// in transit as it begins, which the totals show, and no shard's counts change before it is read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotTraffic {
+    pub sent: u64,
+    pub received: u64,
+}
+
+impl SlotTraffic {
+    pub fn of(shard: &ShardView) -> Self {
+        shard.space(&SLOT_TRAFFIC).read(b"").unwrap_or_default()
+    }
+}
 
 /// The objects that a shard is the registrar of, starting after `after`. An object that was
 /// deleted lately may be among them; its export is empty.
@@ -86,6 +100,8 @@ pub struct Cursor {
 pub struct Exported {
     pub page: Page,
     pub next: Option<Cursor>,
+    pub pinned: bool,
+    pub confined_to: Vec<SiteId>,
 }
 
 /// The views behind exports that need more than one page, and when each was last read.
@@ -152,7 +168,8 @@ impl Owner<'_> {
             last: after.is_none(),
             rows,
         };
-        Ok(Exported { page, next: after.map(|after| Cursor { export, after }) })
+        let next = after.map(|after| Cursor { export, after });
+        Ok(Exported { page, next, pinned: header.pinned, confined_to: header.confined_to })
     }
 
     /// Calls get a retryable error from an import's first page until its last.

@@ -9,8 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::backup::SlotTraffic;
 use super::header::{Header, Presence};
-use super::layout::{Edit, HEADER_ROW, Typed, slot_space};
+use super::layout::{Edit, HEADER_ROW, SLOT_TRAFFIC, Typed, slot_space};
 use super::letters::Record;
 use super::object::{Life, Object};
 use super::tenure::Owner;
@@ -286,7 +287,7 @@ impl Owner<'_> {
             space,
             Patch::clearing(b"").with(HEADER_ROW.into(), &SlotState::Left(target, via)),
         );
-        self.cx.counters.slot_moves += 1;
+        self.count_slot(|traffic| &mut traffic.sent);
     }
 
     pub fn on_slot(&mut self, SlotTransfer { slot, floor, entries, horizon }: SlotTransfer) {
@@ -295,6 +296,13 @@ impl Owner<'_> {
             &slot_space(slot),
             Patch::of_rows(entries).with(HEADER_ROW.into(), &SlotState::Held(floor)),
         );
+        self.count_slot(|traffic| &mut traffic.received);
+    }
+
+    fn count_slot(&mut self, way: fn(&mut SlotTraffic) -> &mut u64) {
+        let mut traffic = self.read(&SLOT_TRAFFIC, b"").unwrap_or_default();
+        *way(&mut traffic) += 1;
+        self.put(&SLOT_TRAFFIC, Bytes::new(), &traffic);
         self.cx.counters.slot_moves += 1;
     }
 }

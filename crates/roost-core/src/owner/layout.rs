@@ -52,6 +52,8 @@ pub(super) static OUTBOX: Space = space(b"D");
 pub(super) static TRANSFERS: Space = space(b"E");
 /// A set of sites: how many objects here are confined to it.
 pub(super) static CONFINEMENTS: Space = space(b"F");
+/// The empty key: how many slots have come and gone.
+pub(super) static SLOT_TRAFFIC: Space = space(b"G");
 /// The first slot's space sorts after this, and nothing else does.
 pub(super) static BEFORE_SLOTS: Space = space(b"s");
 

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use roost_core::ids::ObjectKey;
-use roost_core::request::{Operation, Request};
-use roost_sdk::runtime::{Call, Caller};
+use roost_core::request::Operation;
+use roost_sdk::runtime::Call;
 use roost_sdk::{Class, List, Refusal, State, Table, Timestamp, Turn, class};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -120,13 +120,9 @@ async fn call<R: DeserializeOwned>(
     method: &str,
     args: Value,
 ) -> Result<R, Problem> {
-    let request = Request {
-        object: ObjectKey::new(SYSTEM_TENANT, Ledger::NAME, "charter").expect("a plain name"),
-        operation: operation(Call { method: method.to_owned(), args: args.to_string().into() }),
-        caller: Caller::Itself,
-        key: None,
-        birth_site: None,
-    };
+    let object = ObjectKey::new(SYSTEM_TENANT, Ledger::NAME, "charter").expect("a plain name");
+    let call = Call { method: method.to_owned(), args: args.to_string().into() };
+    let request = super::own_request(object, operation(call));
     let (result, _) = Problem::check(node.request(request).await)?;
     serde_json::from_slice(&result).map_err(|error| Problem::new(500, "bad_ledger", error))
 }

@@ -3,18 +3,24 @@
 //! The HTTP layer has checked the admin token before anything here runs. The exceptions are the
 //! console's static files, the description of the cluster, and joining, which has its own token.
 
+pub mod activity;
+pub mod backup;
+pub mod catalog;
+mod console;
 mod ledger;
 mod report;
 mod upkeep;
 
 use bytes::Bytes;
-use roost_core::ids::NodeId;
+use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::io::Input;
+use roost_core::request::{Operation, Request};
 use roost_sdk::App;
+use roost_sdk::runtime::Caller;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use self::ledger::{INVITATION_LIFE, SYSTEM_TENANT};
+pub use self::ledger::INVITATION_LIFE;
 pub use self::report::NodeReport;
 use crate::Handle;
 use crate::config::{Amendment, Charter};
@@ -61,6 +67,11 @@ pub(crate) async fn serve(
     Ok(match (request.method().as_str(), request.uri().path()) {
         ("GET", "/v1/cluster") => json(&report::describe(&folder.charter())),
         ("GET", "/v1/admin/node") => json(&NodeReport::of(node)),
+        ("GET", "/v1/admin/activity") => json(&activity::Activity::sample(node).await),
+        ("POST", "/v1/admin/list") => json(&catalog::list(node, body(&request)?)?),
+        ("PUT", "/v1/admin/summaries") => json(&catalog::summarize(node, body(&request)?).await?),
+        ("PUT", "/v1/admin/export") => json(&backup::export(node, body(&request)?).await?),
+        ("PUT" | "POST", "/v1/admin/import") => json(&backup::import(node, body(&request)?).await),
         ("GET", "/v1/admin/charter") => json(&*folder.charter()),
         ("GET", "/v1/admin/charter/agreed") => {
             ledger::refresh(node).await?;
@@ -87,6 +98,7 @@ pub(crate) async fn serve(
             json(&ledger::invite(node, &id, &sealed).await?)
         }
         ("POST", "/v1/admin/join") => json(&welcome(node, body(&request)?).await?),
+        ("GET", path) => console::file(path).ok_or_else(Problem::not_found)?,
         _ => return Err(Problem::not_found()),
     })
 }
@@ -108,6 +120,11 @@ async fn welcome(node: &Handle, id: String) -> Result<Welcome, Problem> {
     ledger::refresh(node).await?;
     let sealed = ledger::redeem(node, &id).await?;
     Ok(Welcome { sealed, charter: Charter::clone(&node.folder().charter()) })
+}
+
+/// A request in Roost's own name.
+fn own_request(object: ObjectKey, operation: Operation) -> Request {
+    Request { object, operation, caller: Caller::Itself, key: None, birth_site: None }
 }
 
 fn body<T: DeserializeOwned>(request: &http::Request<Bytes>) -> Result<T, Problem> {

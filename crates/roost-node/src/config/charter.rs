@@ -244,7 +244,7 @@ impl Charter {
         Ok(())
     }
 
-    fn require_tenant(&self, name: &str) -> Result<()> {
+    pub fn require_tenant(&self, name: &str) -> Result<()> {
         ensure!(self.tenants.contains_key(name), "there is no tenant named {name:?}");
         Ok(())
     }

@@ -37,8 +37,7 @@ pub async fn run(args: Args) -> Result<()> {
         !outcome.is_empty(),
         "name a site, or one of --pin, --unpin, --confine and --unconfine"
     );
-    // Placement needs only the tenant's server token, so this makes no admin call.
-    let client = crate::remote::complete(target)?.discover().await?.client().build()?;
+    let client = crate::remote::any_gateway(target).await?;
     client.object(&class, &id).place(&placement).await?;
     println!("{class}/{id} is {}.", outcome.join(", "));
     Ok(())

@@ -1,0 +1,195 @@
+//! The export file: a header line, a line for each record, and a last line with a count and a
+//! checksum. A file that was cut short or damaged is refused by its line.
+
+use std::io::{BufRead, Read, Write};
+
+use anyhow::{Context, Result, bail, ensure};
+use ring::digest::{self, SHA256};
+use roost_node::admin::backup::Record;
+use roost_node::admin::catalog::Name;
+use serde::{Deserialize, Serialize};
+
+use crate::operator::hex;
+
+const FORMAT: u32 = 1;
+/// A record is a page of 256 KiB and one more row, in base64.
+const MAX_LINE_BYTES: u64 = 12 << 20;
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    roost_export: u32,
+    cluster: String,
+    began: String,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Trailer {
+    objects: u64,
+    /// Of the record lines, each ended by a line feed.
+    sha256: String,
+}
+
+/// What a trailer says, of the records so far.
+struct Tally {
+    objects: u64,
+    digest: digest::Context,
+}
+
+impl Tally {
+    fn new() -> Self {
+        Self { objects: 0, digest: digest::Context::new(&SHA256) }
+    }
+
+    fn add(&mut self, line: &str, record: &Record) {
+        self.objects += u64::from(record.last);
+        self.digest.update(line.as_bytes());
+        self.digest.update(b"\n");
+    }
+
+    fn trailer(&self) -> Trailer {
+        Trailer { objects: self.objects, sha256: hex(self.digest.clone().finish().as_ref()) }
+    }
+}
+
+pub struct Writer<W> {
+    output: W,
+    tally: Tally,
+}
+
+impl<W: Write> Writer<W> {
+    pub fn begin(mut output: W, cluster: &str) -> Result<Self> {
+        let began = humantime::format_rfc3339_seconds(std::time::SystemTime::now()).to_string();
+        let header = Header { roost_export: FORMAT, cluster: cluster.to_owned(), began };
+        writeln!(output, "{}", serde_json::to_string(&header)?)?;
+        Ok(Self { output, tally: Tally::new() })
+    }
+
+    /// An object's records must follow each other.
+    pub fn write(&mut self, record: &Record) -> Result<()> {
+        let line = serde_json::to_string(record)?;
+        self.tally.add(&line, record);
+        Ok(writeln!(self.output, "{line}")?)
+    }
+
+    /// Returns how many objects the file has.
+    pub fn finish(mut self) -> Result<u64> {
+        writeln!(self.output, "{}", serde_json::to_string(&self.tally.trailer())?)?;
+        self.output.flush()?;
+        Ok(self.tally.objects)
+    }
+}
+
+pub struct Reader<R> {
+    input: R,
+    line: usize,
+    tally: Tally,
+    /// The object whose last record is still to come.
+    open: Option<Name>,
+}
+
+impl<R: BufRead> Reader<R> {
+    pub fn begin(input: R) -> Result<Self> {
+        let mut reader = Self { input, line: 0, tally: Tally::new(), open: None };
+        let first = reader.next_line().ok().flatten().unwrap_or_default();
+        let header = serde_json::from_str(first.trim_start_matches('\u{feff}')).ok();
+        let Header { roost_export: format, .. } = header.context("it is not a Roost export")?;
+        ensure!(format == FORMAT, "it has export format {format}, and this release knows {FORMAT}");
+        Ok(reader)
+    }
+
+    /// Reads to the end, and returns how many objects the file has.
+    pub fn verify(mut self) -> Result<u64> {
+        while self.next()?.is_some() {}
+        Ok(self.tally.objects)
+    }
+
+    /// `None` only once the whole file has proved sound.
+    pub fn next(&mut self) -> Result<Option<Record>> {
+        self.next_record().with_context(|| format!("line {}", self.line))
+    }
+
+    fn next_record(&mut self) -> Result<Option<Record>> {
+        let line = self.next_line()?.context("the file is cut short: its last line is missing")?;
+        if let Ok(trailer) = serde_json::from_str::<Trailer>(&line) {
+            ensure!(trailer == self.tally.trailer(), "the file is damaged: its checksum is wrong");
+            ensure!(self.open.is_none(), "the last object lacks its last record");
+            ensure!(self.next_line()?.is_none(), "more follows the export's last line");
+            return Ok(None);
+        }
+        let record: Record =
+            serde_json::from_str(&line).context("the file is damaged or cut short")?;
+        match self.open.take() {
+            Some(open) if open != record.name || record.first => bail!("{open} is unfinished"),
+            None if !record.first => bail!("{} lacks its first record", record.name),
+            _ => self.open = (!record.last).then(|| record.name.clone()),
+        }
+        self.tally.add(&line, &record);
+        Ok(Some(record))
+    }
+
+    /// The next line that is not blank, without its ending.
+    fn next_line(&mut self) -> Result<Option<String>> {
+        let mut line = String::new();
+        while line.trim().is_empty() {
+            line.clear();
+            self.line += 1;
+            match (&mut self.input).take(MAX_LINE_BYTES).read_line(&mut line)? as u64 {
+                0 => return Ok(None),
+                MAX_LINE_BYTES => bail!("the line is longer than any record"),
+                _ => {}
+            }
+        }
+        line.truncate(line.trim_end().len());
+        Ok(Some(line))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn export() -> String {
+        let mut file = Vec::new();
+        let mut writer = Writer::begin(&mut file, "c").unwrap();
+        for (id, first, last) in
+            [("small", true, true), ("large", true, false), ("large", false, true)]
+        {
+            let record = json!({
+                "tenant": "default", "class": "log", "id": id, "pinned": false, "confined_to": [],
+                "version": 7, "schema": 1, "time": 0, "serial": 0,
+                "first": first, "last": last, "rows": [["ZA==", "MQ=="]],
+            });
+            writer.write(&serde_json::from_value(record).unwrap()).unwrap();
+        }
+        assert_eq!(writer.finish().unwrap(), 2);
+        String::from_utf8(file).unwrap()
+    }
+
+    fn verify(file: &str) -> Result<u64, String> {
+        Reader::begin(file.as_bytes())
+            .and_then(Reader::verify)
+            .map_err(|error| format!("{error:#}"))
+    }
+
+    #[test]
+    fn a_file_that_passed_through_windows_is_still_sound() {
+        assert_eq!(verify(&format!("\u{feff}{}\r\n", export().replace('\n', "\r\n"))), Ok(2));
+    }
+
+    #[test]
+    fn a_file_that_is_cut_anywhere_is_refused() {
+        let file = export();
+        assert!((0..file.trim_end().len()).all(|length| verify(&file[..length]).is_err()));
+    }
+
+    #[test]
+    fn damage_and_unknown_formats_are_named() {
+        let refusal = |from, to| verify(&export().replacen(from, to, 1)).unwrap_err();
+        assert_eq!(refusal("MQ==", "Mg=="), "line 5: the file is damaged: its checksum is wrong");
+        assert_eq!(refusal("large", "other"), "line 4: default/log/other is unfinished");
+        assert!(refusal("\"roost_export\":1", "\"roost_export\":2").contains("format 2"));
+    }
+}

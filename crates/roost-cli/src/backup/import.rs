@@ -1,0 +1,169 @@
+//! `roost import`: puts objects back. It overwrites none, so it can always be run again.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use roost_client::{Method, Target};
+use roost_core::cluster::Slot;
+use roost_core::ids::{NodeId, ObjectKey};
+use roost_node::admin::backup::{Imported, Record};
+
+use super::format::Reader;
+use super::progress::Progress;
+use crate::remote::{Gateways, Remote};
+
+const BATCH_BYTES: usize = 256 << 10;
+/// Bounds the batches that are still filling, however many nodes there are.
+const WAITING_BYTES: usize = 32 << 20;
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    /// From `roost export`, or - for standard input. A file is checked whole before any of it is used
+    file: PathBuf,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let remote = Remote::connect(args.target).await?;
+    if super::is_pipe(&args.file) {
+        return import(&remote, Reader::begin(std::io::stdin().lock())?, None).await;
+    }
+    let path = args.file.display();
+    let open = || Reader::begin(BufReader::new(File::open(&args.file)?));
+    let total = open().and_then(Reader::verify).with_context(|| format!("cannot import {path}"))?;
+    import(&remote, open()?, Some(total)).await
+}
+
+async fn import(remote: &Remote, reader: Reader<impl BufRead>, total: Option<u64>) -> Result<()> {
+    let import = Import {
+        remote,
+        gateways: Gateways::new(remote),
+        progress: Progress::new("Imported", total).into(),
+        imported: Cell::new(0),
+        existing: Cell::new(0),
+    };
+    let stopped = "the import stopped part of the way; run again, it skips what is there";
+    import.all(reader).await.context(stopped)?;
+    let (imported, existing) = (import.imported.get(), import.existing.get());
+    let summary = format!("Imported {imported} objects, and left alone {existing} that existed,");
+    import.progress.into_inner().finish(&summary);
+    Ok(())
+}
+
+struct Import<'a> {
+    remote: &'a Remote,
+    gateways: Gateways<'a>,
+    progress: RefCell<Progress>,
+    imported: Cell<u64>,
+    existing: Cell<u64>,
+}
+
+#[derive(Default)]
+struct Batch {
+    records: Vec<Record>,
+    bytes: usize,
+}
+
+impl Import<'_> {
+    async fn all(&self, mut reader: Reader<impl BufRead>) -> Result<()> {
+        let batch_bytes = BATCH_BYTES.min(WAITING_BYTES / self.remote.charter.map.nodes.len());
+        let (mut filling, mut sent) = (BTreeMap::<NodeId, Batch>::new(), FuturesUnordered::new());
+        while let Some(record) = reader.next()? {
+            let node = self.registrar(&record)?;
+            if !record.last {
+                // Calls in flight would otherwise sit unread, and time out, while a large one loads.
+                while sent.next().await.transpose()?.is_some() {}
+                self.large(node, record, &mut reader).await?;
+                continue;
+            }
+            let batch = filling.entry(node).or_default();
+            batch.bytes += record.bytes();
+            batch.records.push(record);
+            if batch.bytes >= batch_bytes {
+                sent.push(self.small(node, std::mem::take(batch).records));
+            }
+            if sent.len() >= super::BATCHES_AT_ONCE {
+                sent.next().await.transpose()?;
+            }
+        }
+        sent.extend(filling.into_iter().map(|(node, batch)| self.small(node, batch.records)));
+        while sent.next().await.transpose()?.is_some() {}
+        Ok(())
+    }
+
+    /// Where the object will be born.
+    fn registrar(&self, Record { name, .. }: &Record) -> Result<NodeId> {
+        let (map, key) =
+            (&self.remote.charter.map, ObjectKey::new(&name.tenant, &name.class, &name.id)?);
+        Ok(map.shard(map.registrar(Slot::of(&key))).anchor)
+    }
+
+    /// Objects of one record each, which are safe to send again.
+    async fn small(&self, node: NodeId, mut records: Vec<Record>) -> Result<()> {
+        let began = Instant::now();
+        while !records.is_empty() {
+            let outcomes = self.send(node, Method::PUT, &records).await?;
+            for (record, outcome) in std::mem::take(&mut records).into_iter().zip(outcomes) {
+                match outcome {
+                    Imported::Failed { retryable: true, .. } if began.elapsed() < PATIENCE => {
+                        records.push(record)
+                    }
+                    outcome => self.count(&record, outcome)?,
+                }
+            }
+            if !records.is_empty() {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// An object's records in order, each at most once.
+    async fn large(
+        &self,
+        node: NodeId,
+        mut record: Record,
+        reader: &mut Reader<impl BufRead>,
+    ) -> Result<()> {
+        let mut outcome = Imported::Done;
+        loop {
+            if outcome == Imported::Done {
+                let outcomes = self.send(node, Method::POST, std::slice::from_ref(&record)).await?;
+                outcome = outcomes.into_iter().next().context("the node sent no outcome")?;
+            }
+            if record.last {
+                return self.count(&record, outcome);
+            }
+            record = reader.next()?.expect("the reader refuses a file that ends within an object");
+        }
+    }
+
+    /// The client repeats a `PUT` whose outcome is unknown, but never a `POST`.
+    async fn send(
+        &self,
+        node: NodeId,
+        method: Method,
+        records: &[Record],
+    ) -> Result<Vec<Imported>> {
+        Ok(self.gateways.near(node)?.request(method, "/v1/admin/import", &records).await?)
+    }
+
+    fn count(&self, record: &Record, outcome: Imported) -> Result<()> {
+        match outcome {
+            Imported::Done => self.imported.update(|count| count + 1),
+            Imported::Exists => self.existing.update(|count| count + 1),
+            Imported::Failed { detail, .. } => bail!("cannot import {}: {detail}", record.name),
+        }
+        self.progress.borrow_mut().advance(1);
+        Ok(())
+    }
+}

@@ -1,0 +1,16 @@
+//! Copying objects to a file and back, in bounded memory, while the cluster serves.
+
+pub mod export;
+mod format;
+pub mod import;
+mod progress;
+
+use std::path::Path;
+
+/// How many calls a copy keeps in flight, each for a batch of objects.
+const BATCHES_AT_ONCE: usize = 32;
+
+/// Whether the path stands for standard input or output.
+fn is_pipe(path: &Path) -> bool {
+    path == Path::new("-")
+}

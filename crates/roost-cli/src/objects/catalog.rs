@@ -1,0 +1,140 @@
+//! The names of all objects, gathered from every shard's directory into a temporary file.
+//!
+//! An object that exists throughout is named exactly once, however it moves meanwhile. Parts of the
+//! directory move too, after a change of membership; a listing that overlaps that starts again.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use roost_client::{Client, Method};
+use roost_core::ids::{NodeId, ShardId};
+use roost_core::owner::backup::SlotTraffic;
+use roost_node::admin::catalog::{ListQuery, Listing, MOST_LISTED, Name};
+use serde::{Deserialize, Serialize};
+
+use crate::remote::Remote;
+use crate::status::Survey;
+
+const SHARDS_AT_ONCE: usize = 32;
+/// Longer than any failover.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+#[derive(Default)]
+pub struct Filter {
+    pub tenant: Option<String>,
+    pub class: Option<String>,
+}
+
+pub struct Catalog {
+    /// Objects that were deleted lately are among them.
+    pub count: u64,
+    spool: File,
+}
+
+/// Objects that one node is the registrar of, and so knows the way to.
+#[derive(Serialize, Deserialize)]
+pub struct Batch {
+    pub node: NodeId,
+    pub names: Vec<Name>,
+}
+
+struct Gathering<'a> {
+    filter: &'a Filter,
+    leaders: BTreeMap<ShardId, (NodeId, Client)>,
+    spool: RefCell<(BufWriter<File>, u64)>,
+}
+
+impl Catalog {
+    pub async fn gather(remote: &Remote, filter: &Filter) -> Result<Self> {
+        let mut failing_since = None;
+        loop {
+            match Gathering::attempt(remote, filter).await {
+                Ok(catalog) => return Ok(catalog),
+                Err(error)
+                    if failing_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE =>
+                {
+                    return Err(error.context("cannot list the objects"));
+                }
+                Err(_) => tokio::time::sleep(Duration::from_millis(250)).await,
+            }
+        }
+    }
+
+    pub fn batches(self) -> impl Iterator<Item = Result<Batch>> {
+        BufReader::new(self.spool).lines().map(|line| Ok(serde_json::from_str(&line?)?))
+    }
+}
+
+impl<'a> Gathering<'a> {
+    async fn attempt(remote: &Remote, filter: &'a Filter) -> Result<Catalog> {
+        let spool = RefCell::new((BufWriter::new(tempfile::tempfile()?), 0));
+        let gathering = Self { filter, leaders: leaders(remote).await?, spool };
+        let this = &gathering;
+
+        let shards = || stream::iter(this.leaders.keys().copied());
+        let before = shards().map(|shard| this.page(shard, None, 0)).buffered(SHARDS_AT_ONCE);
+        let before: Vec<_> = before.map_ok(|page| page.traffic).try_collect().await?;
+        let total = |count: fn(&SlotTraffic) -> u64| before.iter().map(count).sum::<u64>();
+        ensure!(total(|it| it.sent) == total(|it| it.received), MOVING);
+
+        let reads =
+            shards().zip(stream::iter(before)).map(|(shard, traffic)| this.read(shard, traffic));
+        reads.buffer_unordered(SHARDS_AT_ONCE).try_collect::<()>().await?;
+        let (spool, count) = gathering.spool.into_inner();
+        let mut spool = spool.into_inner()?;
+        spool.rewind()?;
+        Ok(Catalog { count, spool })
+    }
+
+    async fn read(&self, shard: ShardId, traffic: SlotTraffic) -> Result<()> {
+        let mut after = None;
+        loop {
+            let mut page = self.page(shard, after, MOST_LISTED).await?;
+            ensure!(page.traffic == traffic, MOVING);
+            page.objects.retain(|name| self.filter.admits(name));
+            if !page.objects.is_empty() {
+                let (spool, count) = &mut *self.spool.borrow_mut();
+                *count += page.objects.len() as u64;
+                let batch = Batch { node: self.leaders[&shard].0, names: page.objects };
+                writeln!(spool, "{}", serde_json::to_string(&batch)?)?;
+            }
+            after = page.next;
+            if after.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn page(&self, shard: ShardId, after: Option<Name>, limit: usize) -> Result<Listing> {
+        let (query, (_, client)) = (ListQuery { shard, after, limit }, &self.leaders[&shard]);
+        Ok(client.request(Method::POST, "/v1/admin/list", &query).await?)
+    }
+}
+
+const MOVING: &str = "the directory is being rebalanced; try again once that has settled";
+
+async fn leaders(remote: &Remote) -> Result<BTreeMap<ShardId, (NodeId, Client)>> {
+    let (mut clients, mut leaders) = (BTreeMap::new(), BTreeMap::new());
+    for node in remote.charter.nodes() {
+        clients.insert(node, remote.client_of(node).without_retries().build()?);
+    }
+    for (shard, view) in Survey::take(remote).await.shards {
+        match view.leader.and_then(|node| clients.get_key_value(&node)) {
+            Some((&node, client)) => leaders.insert(shard, (node, client.clone())),
+            None => bail!("shard {shard} has no leader; `roost status` says why"),
+        };
+    }
+    Ok(leaders)
+}
+
+impl Filter {
+    fn admits(&self, name: &Name) -> bool {
+        self.tenant.as_ref().is_none_or(|tenant| *tenant == name.tenant)
+            && self.class.as_ref().is_none_or(|class| *class == name.class)
+    }
+}

@@ -1,0 +1,115 @@
+//! `roost inspect`: one object's owner, copies, size, timers, demand and moves.
+
+use std::fmt::{self, Display};
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use roost_client::Target;
+use roost_core::owner::Inspection;
+use roost_core::time::Timestamp;
+use serde::Deserialize;
+
+use crate::table::{self, Table};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    class: String,
+    id: String,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Deserialize)]
+struct Report {
+    result: Inspection,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let client = crate::remote::any_gateway(args.target).await?;
+    let report: Report = client.object(&args.class, &args.id).inspect().await?;
+    if args.json {
+        table::print_json(&report.result)
+    } else if report.result.exists {
+        table::print(&report)
+    } else {
+        table::print(&format_args!("{}/{} does not exist.\n", args.class, args.id))
+    }
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write_facts(f)?;
+        let Inspection { timers, effects, moves, .. } = &self.result;
+
+        let mut table = Table::new(["TIMER", "CALLS", "DUE", "FAILURES", ""]);
+        for timer in timers {
+            let [name, failure] = [&timer.name, &timer.last_failure].map(or_blank);
+            table.row([&name, &timer.method, &date(timer.due), &timer.failures, &failure]);
+        }
+        table.write_unless_empty(f)?;
+
+        let mut table = Table::new(["EFFECT", "KEY", "RUNS", "STATE", ""]);
+        for effect in effects {
+            let state = if effect.failed { "failed" } else { "pending" };
+            table.row([
+                &effect.name,
+                &effect.key,
+                &effect.runs,
+                &state,
+                &or_blank(&effect.last_error),
+            ]);
+        }
+        table.write_unless_empty(f)?;
+
+        let mut table = Table::new(["MOVED", "FROM", "TO", "REASON"]);
+        for leg in moves {
+            table.row([&date(leg.at), &leg.from, &leg.to, &leg.reason]);
+        }
+        table.write_unless_empty(f)
+    }
+}
+
+impl Report {
+    fn write_facts(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let it = &self.result;
+        let pin = if it.pinned { ", pinned" } else { "" };
+        let at_least = if it.size_is_exact { "" } else { "more than " };
+        let mut demand: Vec<_> = it.demand.iter().collect();
+        demand.sort_by_key(|&(_, count)| std::cmp::Reverse(count));
+        let demand: Vec<_> = demand.iter().map(|(site, count)| format!("{site} {count}")).collect();
+        let facts = [
+            ("Owner", format!("{}, in shard {} of {}{pin}", it.owner, it.shard, it.site)),
+            ("Moving to", or_blank(&it.moving_to).to_owned()),
+            ("Copies", it.copies.join(" ")),
+            ("Confined to", it.confined_to.join(" ")),
+            ("Version", format!("{}, of schema {}", it.version, it.schema.unwrap_or(0))),
+            ("Size", format!("{at_least}{} bytes in {} rows", it.bytes, it.rows)),
+            (
+                "Load",
+                format!(
+                    "{} turns/s, and {} messages unsent",
+                    it.turns_per_second, it.unsent_messages
+                ),
+            ),
+            ("Demand", demand.join(", ")),
+        ];
+        let mut known = facts.iter().filter(|(_, fact)| !fact.is_empty());
+        known.try_for_each(|(label, fact)| writeln!(f, "{label:<12} {fact}"))
+    }
+}
+
+fn or_blank(text: &Option<String>) -> &str {
+    text.as_deref().unwrap_or("")
+}
+
+fn date(time: Timestamp) -> impl Display {
+    /// The last time that RFC 3339 can write. A timer may be set for later.
+    const LAST: u64 = 253_402_300_799_000;
+
+    humantime::format_rfc3339_seconds(
+        SystemTime::UNIX_EPOCH + Duration::from_millis(time.0.min(LAST)),
+    )
+}

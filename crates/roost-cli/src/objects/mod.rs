@@ -1,0 +1,8 @@
+//! Finding objects, looking into them, and saying where they should be.
+
+mod catalog;
+pub mod inspect;
+pub mod list;
+pub mod placement;
+
+pub use catalog::{Batch, Catalog, Filter};

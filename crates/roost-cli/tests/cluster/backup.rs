@@ -1,0 +1,89 @@
+//! Objects leave one cluster in a file and enter another.
+
+use futures_util::future::join_all;
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, Writers};
+
+const LONDON: [&str; 5] = ["lon1", "lon2", "lon3", "lon4", "lon5"];
+
+/// Each record's name and rows, sorted.
+fn contents(export: &str) -> Vec<String> {
+    let records = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let content = |it: Value| json!([it["class"], it["id"], it["rows"]]).to_string();
+    let mut contents: Vec<_> = records.filter(|it| it["rows"].is_array()).map(content).collect();
+    contents.sort();
+    contents
+}
+
+#[tokio::test]
+async fn a_fresh_cluster_gets_equal_objects_with_their_timers_keys_and_places() {
+    let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
+    let client = old.client("lon2-0");
+    let put = async |n: u32| {
+        client.object("register", &format!("r/{n} é")).call::<()>("put", &json!({"value": n})).await
+    };
+    assert!(join_all((0..200).map(put)).await.iter().all(Result::is_ok));
+    client.object("register", "r/7 é").delete().await.unwrap();
+    let (large, entry) = (client.object("log", "large"), json!({"value": "x".repeat(50_000)}));
+    for position in 0..16 {
+        large.call_once::<u64>(&format!("entry {position}"), "append", &entry).await.unwrap();
+    }
+    let hall = client.object("seatmap", "hall");
+    hall.call::<()>("create", &json!({"seats": 3})).await.unwrap();
+    hall.call::<()>("hold", &json!({"buyer": "ada", "seats": [1], "ttl_ms": 600_000}))
+        .await
+        .unwrap();
+    old.roost(&["move", "seatmap", "hall", "lon4", "--pin", "--confine", &LONDON.join(",")])
+        .await
+        .ok();
+
+    let file = old.dir().join("export.jsonl");
+    old.roost(&["export", file.to_str().unwrap()]).await.ok();
+    new.roost(&["import", file.to_str().unwrap()]).await.ok();
+
+    let exported = contents(&std::fs::read_to_string(&file).unwrap());
+    assert!(exported.len() > 199 + 2, "the large object takes several records");
+    assert_eq!(contents(&new.roost(&["export", "-"]).await.ok()), exported);
+    let hall = new.roost(&["inspect", "seatmap", "hall", "--json"]).await.json();
+    assert_eq!(
+        json!([hall["site"], hall["pinned"], hall["confined_to"]]),
+        json!(["lon4", true, LONDON])
+    );
+    assert_eq!(hall["timers"].as_array().unwrap().len(), 1);
+    let client = new.client("nyc1-0");
+    let repeat = client.object("log", "large").call_once::<u64>("entry 3", "append", &entry).await;
+    assert_eq!(repeat.unwrap().result, 3);
+
+    let register = client.object("register", "r/9 é");
+    register.call::<()>("put", &json!({"value": "newer"})).await.unwrap();
+    new.roost(&["import", file.to_str().unwrap()]).await.ok();
+    assert_eq!(register.read::<Value>("get", &()).await.unwrap().result, "newer");
+}
+
+#[tokio::test]
+async fn a_cluster_under_load_exports_and_a_cut_file_imports_nothing() {
+    let (old, new) = tokio::join!(Cluster::dev(), Cluster::production());
+    let writers = Writers::start(&old, &["nyc1-0", "lon1-0"]);
+    writers.make_progress(6).await;
+    let export = old.roost(&["export", "-"]).await.ok();
+    writers.verify(&old.client("nyc1-0")).await;
+
+    let file = new.dir().join("export.jsonl");
+    std::fs::write(&file, &export[..export.trim_end().rfind('\n').unwrap()]).unwrap();
+    assert!(new.roost(&["import", file.to_str().unwrap()]).await.error().contains("cut short"));
+    assert_eq!(new.roost(&["list", "--json"]).await.json(), json!([]));
+
+    std::fs::write(&file, export).unwrap();
+    new.roost(&["import", file.to_str().unwrap()]).await.ok();
+    let read = async |cluster: &Cluster| {
+        cluster
+            .client("nyc1-0")
+            .object("log", "shared")
+            .read::<Vec<Value>>("read", &())
+            .await
+            .unwrap()
+    };
+    let (whole, backed_up) = (read(&old).await.result, read(&new).await.result);
+    assert!(backed_up.len() >= 6 && whole.starts_with(&backed_up));
+}

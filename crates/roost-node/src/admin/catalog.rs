@@ -1,0 +1,106 @@
+//! Which objects there are, a page of one shard's directory at a time.
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use roost_core::ids::{ObjectKey, ShardId, Version};
+use roost_core::owner::Inspection;
+use roost_core::owner::backup::{SlotTraffic, registered};
+use roost_core::request::Operation;
+use serde::{Deserialize, Serialize};
+
+use super::ledger::SYSTEM_TENANT;
+use crate::http::Problem;
+use crate::{Handle, clock};
+
+/// The node does nothing else while it reads a page.
+pub const MOST_LISTED: usize = 500;
+const INSPECTIONS_AT_ONCE: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Name {
+    pub tenant: String,
+    pub class: String,
+    pub id: String,
+}
+
+impl From<&ObjectKey> for Name {
+    fn from(key: &ObjectKey) -> Self {
+        Self { tenant: key.tenant().into(), class: key.class().into(), id: key.id().into() }
+    }
+}
+
+impl Name {
+    pub(super) fn key(&self) -> Result<ObjectKey, Problem> {
+        ObjectKey::new(&self.tenant, &self.class, &self.id)
+            .map_err(|why| Problem::new(422, "bad_id", why))
+    }
+}
+
+impl std::fmt::Display for Name {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}/{}/{}", self.tenant, self.class, self.id)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ListQuery {
+    pub shard: ShardId,
+    pub after: Option<Name>,
+    pub limit: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Listing {
+    /// Objects that were deleted lately may be among them.
+    pub objects: Vec<Name>,
+    /// Where the next page starts, unless this is the last.
+    pub next: Option<Name>,
+    pub traffic: SlotTraffic,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Summary {
+    #[serde(flatten)]
+    pub name: Name,
+    pub site: String,
+    pub version: Version,
+    pub bytes: usize,
+    /// False if it is larger than `bytes`.
+    pub size_is_exact: bool,
+}
+
+/// Only the leaseholder answers, so no object whose birth was acknowledged is missing.
+pub(super) fn list(node: &Handle, query: ListQuery) -> Result<Listing, Problem> {
+    let ListQuery { shard, after, limit } = query;
+    let view = node.with_node(|core| {
+        let shards = core.shards();
+        let leads = shards.leads(shard) && shards.holds_lease(shard, clock::now().instant);
+        leads.then(|| shards.storage().shard_view(shard))
+    });
+    let view =
+        view.ok_or_else(|| Problem::new(503, "not_leader", "another node leads the shard"))?;
+    let (after, limit) = (after.as_ref().map(Name::key).transpose()?, limit.min(MOST_LISTED));
+    let keys = registered(&view, after.as_ref(), limit);
+    Ok(Listing {
+        objects: keys.iter().filter(|key| key.tenant() != SYSTEM_TENANT).map(Name::from).collect(),
+        next: keys.last().filter(|_| keys.len() == limit).map(Name::from),
+        traffic: SlotTraffic::of(&view),
+    })
+}
+
+/// Of those objects that exist, in their order.
+pub(super) async fn summarize(node: &Handle, names: Vec<Name>) -> Result<Vec<Summary>, Problem> {
+    let summaries = stream::iter(names).map(|name| async move {
+        let Inspection { exists, site, version, bytes, size_is_exact, .. } =
+            inspect(node, name.key()?).await?;
+        Ok(exists.then_some(Summary { name, site, version, bytes, size_is_exact }))
+    });
+    let summaries: Result<Vec<_>, Problem> =
+        summaries.buffered(INSPECTIONS_AT_ONCE).try_collect().await;
+    Ok(summaries?.into_iter().flatten().collect())
+}
+
+pub(super) async fn inspect(node: &Handle, object: ObjectKey) -> Result<Inspection, Problem> {
+    let (json, _) =
+        Problem::check(node.request(super::own_request(object, Operation::Inspect)).await)?;
+    serde_json::from_slice(&json).map_err(|why| Problem::new(500, "bad_inspection", why))
+}

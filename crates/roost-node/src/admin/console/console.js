@@ -1,0 +1,181 @@
+// The console: asks every node what it is doing, and shows the answers. The browser does the
+// gathering, so watching costs each node one small request a round and no node more than another.
+
+import { WorldMap } from "./map.js";
+
+/**
+ * @typedef {import("./map.js").Site} Site
+ * @typedef {{name: string, site: string, url: string}} ClusterNode
+ * @typedef {{nodes: ClusterNode[], topology: {sites: import("./map.js").Place[]}}} Cluster
+ * @typedef {{healthy: boolean, turns: number, writes: number, moves: number, shed: number,
+ *   hot_objects: {tenant: string, class: string, id: string, turns: number}[],
+ *   slow_links: {to: string, state: string, expected_ms: number}[]}} Activity
+ * @typedef {{site: string, activity: Activity | null}} Reading
+ */
+
+const PAUSE_MS = 500;
+const PATIENCE_MS = 4000;
+const CALLS_AT_ONCE = 100;
+const ROUNDS_PER_LISTING = 10;
+const MOST_OBJECTS = 8;
+const MOST_ROWS = 12;
+
+/** Kept only in memory, so it ends with the page. */
+let token = "";
+/** Where each object was when it was last among its node's hottest. @type {Map<string, string>} */
+let lastSites = new Map();
+/** @type {string[][]} */
+let moves = [];
+
+/** @param {string} id */
+const element = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
+/** @param {number} count */
+const figure = (count) => count.toLocaleString("en");
+const map = new WorldMap();
+
+/** @param {string} url */
+function get(url) {
+  const headers = new Headers(token ? { authorization: `Bearer ${token}` } : {});
+  return fetch(url, { headers, signal: AbortSignal.timeout(PATIENCE_MS) }).catch(() => null);
+}
+
+/** Resolves once the operator has given a token. @param {string} why */
+function signIn(why) {
+  const form = /** @type {HTMLFormElement} */ (element("sign-in"));
+  announce("degraded", why);
+  form.hidden = false;
+  return new Promise((resolve) => {
+    form.onsubmit = (event) => {
+      event.preventDefault();
+      token = String(new FormData(form).get("token")).replace(/[^\w.-]/g, "");
+      form.reset();
+      form.hidden = true;
+      resolve(null);
+    };
+  });
+}
+
+/** Null if the node that served the page does not answer. @returns {Promise<Cluster | null>} */
+async function describeCluster() {
+  for (;;) {
+    const admin = await get("/v1/admin/node");
+    if (admin?.status !== 401 && admin?.status !== 403) {
+      const reply = await get("/v1/cluster");
+      return reply?.ok ? reply.json().catch(() => null) : null;
+    }
+    await signIn(token ? "That token is not a live admin token." : "An admin token is needed.");
+  }
+}
+
+/** @param {ClusterNode[]} nodes @returns {Promise<Reading[]>} */
+async function readAll(nodes) {
+  const waiting = nodes.values();
+  /** @type {Reading[]} */
+  const readings = [];
+  const read = async () => {
+    for (const { site, url } of waiting) {
+      const reply = await get(`${url}/v1/admin/activity`);
+      readings.push({ site, activity: reply?.ok ? await reply.json().catch(() => null) : null });
+    }
+  };
+  await Promise.all(Array.from({ length: CALLS_AT_ONCE }, read));
+  return readings;
+}
+
+/** @param {Reading[]} readings @param {"turns" | "writes" | "moves" | "shed"} rate */
+function total(readings, rate) {
+  return readings.reduce((sum, { activity }) => sum + (activity?.[rate] ?? 0), 0);
+}
+
+/** @param {Reading[]} readings @returns {Site["health"]} */
+function healthOf(readings) {
+  if (readings.every(({ activity }) => activity?.healthy)) return "up";
+  return readings.some(({ activity }) => activity) ? "degraded" : "down";
+}
+
+/** @param {string} health @param {string} text */
+function announce(health, text) {
+  Object.assign(element("verdict"), { className: health, textContent: text });
+}
+
+/** Ids are users' text, so cells are only ever set as text. @param {string} id @param {string[][]} rows */
+function fill(id, rows) {
+  const body = /** @type {HTMLTableSectionElement} */ (element(id));
+  body.replaceChildren();
+  for (const cells of rows.slice(0, MOST_ROWS)) {
+    const row = body.insertRow();
+    for (const cell of cells) row.insertCell().textContent = cell;
+  }
+}
+
+/** @param {Reading[]} readings */
+function showTotals(readings) {
+  const up = readings.filter(({ activity }) => activity?.healthy).length;
+  const health = healthOf(readings);
+  const hint = health === "down" ? " Is this page open at a node’s own URL?" : "";
+  announce(health, `${up} of ${readings.length} nodes are up.${hint}`);
+  for (const rate of /** @type {const} */ (["turns", "writes", "moves", "shed"])) {
+    element(rate).textContent = figure(total(readings, rate));
+  }
+}
+
+/** @param {Cluster} cluster @param {Reading[]} readings */
+function showSites(cluster, readings) {
+  const sites = cluster.topology.sites.flatMap((place) => {
+    const own = readings.filter(({ site }) => site === place.name);
+    return own.length ? [{ ...place, health: healthOf(own), turns: total(own, "turns") }] : [];
+  });
+  map.showSites(sites);
+  sites.sort((a, b) => Number(a.health === "up") - Number(b.health === "up") || b.turns - a.turns);
+  fill("site-rows", sites.map(({ name, health, turns }) => [name, health, figure(turns)]));
+}
+
+/** @param {Reading[]} readings */
+function showObjects(readings) {
+  const objects = readings.flatMap(({ site, activity }) =>
+    (activity?.hot_objects ?? []).map(({ tenant, class: kind, id, turns }) => {
+      return { name: `${tenant === "default" ? "" : `${tenant}/`}${kind}/${id}`, site, turns };
+    }),
+  );
+  // In mid-move two sites may report an object. The busier is where it is.
+  objects.sort((a, b) => a.turns - b.turns);
+  const latest = [...new Map(objects.map((object) => [object.name, object])).values()];
+  latest.sort((a, b) => b.turns - a.turns);
+  for (const { name, site } of latest) {
+    const from = lastSites.get(name) ?? site;
+    if (from !== site) moves.unshift([name, `${from} → ${site}`, new Date().toLocaleTimeString("en-GB")]);
+  }
+  // An object that has just arrived takes a few rounds to be hot again.
+  const remembered = [...lastSites].slice(-10_000);
+  lastSites = new Map([...remembered, ...latest.map(({ name, site }) => /** @type {const} */ ([name, site]))]);
+  moves = moves.slice(0, MOST_OBJECTS);
+
+  const hottest = latest.slice(0, MOST_OBJECTS);
+  map.showObjects(hottest);
+  fill("hot-rows", hottest.map(({ name, site, turns }) => [name, site, figure(turns)]));
+  fill("move-rows", moves);
+}
+
+/** @param {Reading[]} readings */
+function showLinks(readings) {
+  const links = readings.flatMap(({ site, activity }) =>
+    (activity?.slow_links ?? []).map((link) => ({ ...link, from: site })),
+  );
+  map.showLinks(links);
+  fill("link-rows", links.map((it) => [`${it.from}:${it.to}`, it.state, it.expected_ms.toFixed(1)]));
+}
+
+/** @type {Cluster | null} */
+let cluster = null;
+for (let round = 0; ; round++) {
+  // With the last listing the page carries on, even if its own node is the one that died.
+  if (!cluster || round % ROUNDS_PER_LISTING === 0) cluster = (await describeCluster()) ?? cluster;
+  if (cluster && !document.hidden) {
+    const readings = await readAll(cluster.nodes);
+    showTotals(readings);
+    showSites(cluster, readings);
+    showObjects(readings);
+    showLinks(readings);
+  }
+  await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
+}

@@ -1,0 +1,24 @@
+//! The console's files. They hold no data: the page asks each node for that, with an admin token.
+
+use http::HeaderValue;
+use http::header::CONTENT_SECURITY_POLICY;
+
+use crate::http::{Response, response};
+
+/// The page holds an admin token, so it runs no script but its own, and in no other page's frame.
+const POLICY: &str =
+    "default-src 'self'; connect-src *; img-src 'self' data:; frame-ancestors 'none'";
+
+pub fn file(path: &str) -> Option<Response> {
+    let (content_type, text) = match path {
+        "/console" | "/console/" => ("text/html; charset=utf-8", include_str!("index.html")),
+        "/console/console.css" => ("text/css", include_str!("console.css")),
+        "/console/console.js" => ("text/javascript", include_str!("console.js")),
+        "/console/map.js" => ("text/javascript", include_str!("map.js")),
+        "/console/land.svg" => ("image/svg+xml", include_str!("land.svg")),
+        _ => return None,
+    };
+    let mut file = response(content_type, text);
+    file.headers_mut().insert(CONTENT_SECURITY_POLICY, HeaderValue::from_static(POLICY));
+    Some(file)
+}
