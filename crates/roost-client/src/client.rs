@@ -101,12 +101,15 @@ impl Client {
         let by_socket = self.0.protocol == Protocol::WebSocket
             && !matches!(call.mode, Mode::Write { birth_site: Some(_), .. });
         let attempt = |gateway| async move {
-            let Gateway { url, socket }: &Gateway = gateway;
-            if by_socket {
+            let Gateway { url, socket, allowance }: &Gateway = gateway;
+            allowance.take(Instant::now().into_std())?;
+            let reply = if by_socket {
                 socket.send(http, url, call).await?.next(url).await
             } else {
                 http.call(url, call).await
-            }
+            };
+            allowance.settle(Instant::now().into_std(), reply.as_ref().err());
+            reply
         };
         self.retrying(Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await
     }

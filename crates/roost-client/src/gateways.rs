@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use http::Uri;
 
 use crate::Error;
+use crate::allowance::Allowance;
 use crate::socket::SocketSlot;
 
 /// How often a client that has failed over asks whether its first gateway is back.
@@ -16,6 +17,7 @@ pub(crate) struct Gateway {
     /// Scheme and authority, with no slash at the end.
     pub url: String,
     pub socket: SocketSlot,
+    pub allowance: Allowance,
 }
 
 pub(crate) struct Gateways {
@@ -30,7 +32,10 @@ impl Gateways {
         if urls.is_empty() {
             return Err(Error::Invalid("a client needs at least one gateway".to_owned()));
         }
-        let gateway = |url| Ok(Gateway { url: base_url(url)?, socket: SocketSlot::default() });
+        let gateway = |url| {
+            let (socket, allowance) = Default::default();
+            Ok(Gateway { url: base_url(url)?, socket, allowance })
+        };
         let all = urls.iter().map(String::as_str).map(gateway).collect::<Result<_, Error>>()?;
         Ok(Self { all, current: AtomicUsize::new(0), probed: Mutex::new(Instant::now()) })
     }

@@ -18,6 +18,7 @@
 //! # Ok(()) }
 //! ```
 
+mod allowance;
 mod builder;
 mod call;
 mod client;

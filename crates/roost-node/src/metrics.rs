@@ -47,6 +47,7 @@ pub struct Metrics {
     pub packets_sent: Counter,
     pub messages_dropped: Counter,
     pub peers_refused: Counter,
+    pub calls_refused: Counter,
     pub fsyncs: Counter,
     /// The last is any other status.
     responses: [Counter; STATUSES.len() + 1],
@@ -119,6 +120,7 @@ impl Page {
         self.one("roost_links", open);
         self.one("roost_packets_sent_total", metrics.packets_sent.get());
         self.one("roost_messages_dropped_total", metrics.messages_dropped.get());
+        self.one("roost_calls_refused_total", metrics.calls_refused.get());
         self.one("roost_peers_refused_total", metrics.peers_refused.get());
     }
 

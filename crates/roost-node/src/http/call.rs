@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_core::ids::{ObjectKey, SiteId, Version};
-use roost_core::request::{IdempotencyKey, Operation, Request, Timing};
+use roost_core::request::{IdempotencyKey, Operation, Outcome, Request, Timing};
 use roost_sdk::runtime::{Access, Call, Caller, Classes};
 
 use super::Problem;
@@ -103,10 +103,9 @@ pub struct Ended {
     pub took: Duration,
 }
 
-/// Sends the request, unless the node has too many waiting already.
+/// Sends the request, unless the node is too busy.
 pub async fn send(node: &Handle, mut request: Request) -> Result<Ended, Problem> {
     let shared = node.shared();
-    let _waiting = shared.clients.calls.take(1).ok_or_else(Problem::overloaded)?;
     let kind = match request.operation {
         Operation::Read(_) => Some(Kind::Read),
         Operation::SnapshotRead { .. } => Some(Kind::SnapshotRead),
@@ -117,11 +116,21 @@ pub async fn send(node: &Handle, mut request: Request) -> Result<Ended, Problem>
         request.key = None;
     }
     let started = clock::instant();
+    let waiting = shared.clients.calls.take(1).filter(|_| shared.clients.strain.admits(started));
+    let _waiting = waiting.ok_or_else(|| busy(node, &request))?;
     let response = node.request(request).await;
     let took = clock::instant() - started;
     kind.inspect(|&kind| shared.metrics.count_call(kind, took));
     let (owner, timing) = (response.owner, response.timing);
     Ok(Ended { result: Problem::check(response), owner, timing, took })
+}
+
+fn busy(node: &Handle, request: &Request) -> Problem {
+    node.shared().metrics.calls_refused.add(1);
+    // The same key may have been sent before.
+    let outcome = if request.key.is_some() { Outcome::Unknown } else { Outcome::NotApplied };
+    Problem::new(429, "gateway_busy", "this node has more calls than it can take")
+        .with_outcome(outcome)
 }
 
 /// Appends `"result":…,"version":N`.

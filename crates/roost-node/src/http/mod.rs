@@ -16,6 +16,7 @@ mod reply;
 mod routes;
 mod server;
 mod socket;
+mod strain;
 mod token;
 mod upload;
 mod watching;
@@ -34,6 +35,7 @@ pub(crate) struct Clients {
     gate: access::Gate,
     /// Calls that wait for their answer.
     calls: budget::Budget,
+    strain: strain::Strain,
     /// Bytes of large bodies, on their way in or out.
     bytes: budget::Budget,
     /// Edge handlers that are running.
@@ -51,6 +53,7 @@ impl Clients {
             connections: connections::Connections::new(limits.connections),
             gate: access::Gate::default(),
             calls: budget::Budget::new(50_000),
+            strain: strain::Strain::default(),
             bytes: budget::Budget::new(256 << 20),
             handlers: budget::Budget::new(10_000),
             streams: budget::Budget::new(250_000),

@@ -37,6 +37,8 @@ pub async fn serve(node: &Handle, listener: TcpListener, stop: impl Future<Outpu
     let (protocols, graceful) = (Arc::new(protocols(&clients.streams)), GracefulShutdown::new());
     let (mut stop, mut sweeps) = (pin!(stop), interval(SWEEP_EVERY));
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let sampled = node.clone();
+    tokio::spawn(async move { sampled.shared().clients.strain.sample().await });
     loop {
         tokio::select! {
             socket = net::accept(&listener) => {
