@@ -151,6 +151,12 @@ impl Sim {
         self.network.weather = weather;
     }
 
+    /// Takes effect at each node's next start. Checkpoints come far sooner than real ones
+    /// otherwise, and each copies the whole store, which is slow in a story with much data.
+    pub fn set_checkpoint_bytes(&mut self, bytes: usize) {
+        self.checkpoint_bytes = bytes;
+    }
+
     pub fn set_hazards(&mut self, hazards: Hazards) {
         self.hazards = hazards;
     }

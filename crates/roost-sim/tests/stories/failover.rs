@@ -140,6 +140,8 @@ fn a_flapping_node_with_many_idle_objects_causes_bounded_work() {
     let traffic_while_flapping = |objects: u64| {
         let (mut sim, bystander, steady) = cluster_with_register();
         let flapper = sim.node("nyc5");
+        sim.set_checkpoint_bytes(32 << 20);
+        sim.nodes().for_each(|id| sim.restart(id));
         for batch in 0..objects / 100 {
             let cart = |n| Object::new(Class::Cart, &format!("{batch}.{n}@nyc5"));
             let add = |n| sim.begin(flapper, Ask::new(&cart(n), Call::Add { item: 1, qty: 1 }));
