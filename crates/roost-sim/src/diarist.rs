@@ -70,6 +70,16 @@ impl Diarist {
         turn.set_timer("vanish", turn.now() + Duration::from_millis(after_ms), Self::CALL.vanish());
     }
 
+    /// Sets a timer that panics whenever it rings before `until`.
+    pub fn stumble(&mut self, turn: &mut Turn<Self>, until: Timestamp) {
+        turn.set_timer("stumble", turn.now(), Self::CALL.get_up(until));
+    }
+
+    #[roost(internal)]
+    fn get_up(&mut self, turn: &mut Turn<Self>, until: Timestamp) {
+        assert!(turn.now() >= until, "not yet");
+    }
+
     /// Replaces or removes a few rows of ballast, about 100 kB in all.
     pub fn stuff(&mut self, token: u64) {
         self.diary.push(&Note::Stuffed { token });

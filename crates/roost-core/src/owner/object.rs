@@ -37,6 +37,8 @@ pub(super) struct Object {
     pub life: Life,
     /// Tells this instance from an earlier one of the same tenure.
     pub instance: u64,
+    /// Of its class in this build, which may lack the class.
+    pub class_schema: Option<u32>,
     pub expire_after: Option<Duration>,
     pub waiting: VecDeque<Waiting>,
     /// A turn is out, so the input gate is shut.
@@ -72,12 +74,18 @@ impl Object {
         }
     }
 
+    /// False while its rows are not whole, or are newer than this build, as they may be during an
+    /// upgrade. Its work then waits: a failure would lose a message, or be kept under a key.
+    pub fn can_run(&self) -> bool {
+        !self.header.importing && self.header.schema <= self.class_schema
+    }
+
     pub fn has_due_task(&self, wall: Timestamp) -> bool {
-        self.header.next_task.is_some_and(|task| task.due <= self.time(wall))
+        self.can_run() && self.header.next_task.is_some_and(|task| task.due <= self.time(wall))
     }
 
     pub fn alarm_has_rung(&self, wall: Timestamp) -> bool {
-        self.header.alarm.is_some_and(|alarm| alarm <= wall)
+        self.can_run() && self.header.alarm.is_some_and(|alarm| alarm <= wall)
     }
 
     fn has_work(&self, wall: Timestamp) -> bool {
@@ -171,13 +179,15 @@ impl Owner<'_> {
         let objects = &mut self.tenure.objects;
         objects.instances += 1;
         objects.checks.push_back((self.cx.now.instant, key.clone(), objects.instances));
+        let class = self.cx.classes.class(key.class());
         Box::new(Object {
             key: key.clone(),
             space: key.into(),
             header,
             life,
             instance: objects.instances,
-            expire_after: self.cx.classes.class(key.class()).and_then(|class| class.expire_after),
+            class_schema: class.map(|class| class.schema),
+            expire_after: class.and_then(|class| class.expire_after),
             waiting: VecDeque::new(),
             running: false,
             ready: false,

@@ -112,15 +112,13 @@ impl Owner<'_> {
                     Ok(Completion { result: NULL, changes }),
                 );
             }
-            _ if object.header.importing => {
+            Operation::Export(_) if !object.header.importing => self.export(object, serving),
+            _ if !object.can_run() => {
                 self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable));
             }
-            Operation::Export(_) => self.export(object, serving),
             Operation::Place(_) => self.place(object, serving),
-            Operation::Read(call)
-            | Operation::Write(call)
-            | Operation::SnapshotRead { call, .. } => {
-                let (call, caller) = (call.clone(), request.caller.clone());
+            operation => {
+                let (call, caller) = (operation.call()?.clone(), request.caller.clone());
                 return Some(self.start_turn(
                     object,
                     call,
@@ -300,8 +298,7 @@ impl Owner<'_> {
             self.erase(object);
         }
         if fills || object.header.schema.is_some() {
-            object.header.schema =
-                self.cx.classes.class(object.key.class()).map(|class| class.schema);
+            object.header.schema = object.class_schema;
         }
         for (name, timer) in timers {
             self.set_timer(object, name, timer);

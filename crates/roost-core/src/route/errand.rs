@@ -6,7 +6,7 @@
 use crate::ids::ShardId;
 use crate::io::ClientId;
 use crate::request::{
-    Answer, AttemptId, Delivery, Location, Operation, Outcome, Problem, ReplyTo, Request, Verdict,
+    Answer, AttemptId, Delivery, Location, Outcome, Problem, ReplyTo, Request, Verdict,
 };
 use crate::time::Instant;
 
@@ -156,6 +156,7 @@ mod tests {
     use super::*;
     use crate::ids::{NodeId, ObjectKey, Version};
     use crate::request::IdempotencyKey;
+    use crate::request::Operation;
     use crate::time::Timestamp;
 
     const LEADERLESS: Verdict = Verdict::NotLeader { shard: ShardId(0), leader: None };

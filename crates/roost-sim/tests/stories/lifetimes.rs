@@ -3,7 +3,7 @@
 use roost_core::codec;
 use roost_core::ids::ObjectKey;
 use roost_core::owner::backup::{Exported, Page};
-use roost_core::request::{IdempotencyKey, Operation, Request};
+use roost_core::request::{IdempotencyKey, Operation, Problem, Request};
 use roost_sdk::runtime::Failure;
 use roost_sim::{Seed, Sim, metros, object_key, plain_request, secs};
 use serde_json::json;
@@ -93,4 +93,50 @@ fn an_export_shows_one_moment_and_an_import_restores_it_with_its_keys() {
     assert_eq!(answer(&mut fresh, gateway, keyed_append(&log)), keyed);
     let again = answer(&mut fresh, gateway, import(&pages[0])).result;
     assert!(matches!(again, Err(Failure::Refused { code, .. }) if code == "exists"));
+}
+
+#[test]
+fn an_object_of_a_newer_schema_is_left_untouched_and_its_calls_may_be_retried() {
+    let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "sales"));
+    let gateway = sim.node("nyc1");
+    write(&mut sim, gateway, &log, "append", json!({"value": 1}));
+    let page = Page { schema: Some(99), ..export_while_writing(&mut sim, &log).remove(0) };
+    let newer = object_key("log", "newer");
+    let imported =
+        answer(&mut sim, gateway, plain_request(&newer, Operation::Import(Box::new(page))));
+
+    let response = sim.request(gateway, keyed_append(&newer)).unwrap();
+    assert!(matches!(response.answer, Err((Problem::Unavailable, _))));
+    assert_eq!(inspect(&mut sim, &newer).version, imported.version);
+}
+
+#[test]
+fn a_cart_expires_thirty_days_after_its_last_write_though_it_sleeps() {
+    const DAY_MS: i64 = 24 * 3600 * 1000;
+    let (mut sim, cart) = (Sim::new(Seed(7)), object_key("cart", "ann@nyc1"));
+    let home = sim.node("nyc1");
+    let exists_on_day = |sim: &mut Sim, day: i64| {
+        sim.nodes().for_each(|id| sim.step_clock(id, day * DAY_MS));
+        sim.run_for(secs(90));
+        rows_anywhere(sim, &cart) > 0
+    };
+    write(&mut sim, home, &cart, "add", json!({"item": "scarf", "qty": 1}));
+    assert!(exists_on_day(&mut sim, 20));
+    write(&mut sim, home, &cart, "add", json!({"item": "scarf", "qty": 1}));
+    assert!(exists_on_day(&mut sim, 49));
+    assert!(!exists_on_day(&mut sim, 51));
+}
+
+#[test]
+fn a_timer_that_keeps_failing_backs_off_and_is_visible_until_it_succeeds() {
+    let (mut sim, diarist) = (Sim::new(Seed(7)), object_key("diarist", "ann@nyc1"));
+    let home = sim.node("nyc1");
+    let until = sim.core(home).unwrap().context().now.wall + secs(20);
+    write(&mut sim, home, &diarist, "stumble", json!({"until": until}));
+    sim.run_for(secs(19));
+    let timers = inspect(&mut sim, &diarist).timers;
+    assert!(matches!(&timers[..], [timer] if timer.failures == 7), "{timers:?}");
+    assert!(timers[0].last_failure.as_ref().is_some_and(|why| why.contains("not yet")));
+    sim.run_for(secs(14));
+    assert!(inspect(&mut sim, &diarist).timers.is_empty());
 }
