@@ -75,8 +75,7 @@ fn space_changes<'a>(
         !nested
     });
     let cleared = outermost.map(move |prefix| store::row_key(shard, space, prefix));
-    let rows =
-        layer.rows().map(move |(key, row)| (store::row_key(shard, space, key), row.cloned()));
+    let rows = layer.rows().map(move |(key, row)| (store::row_key(shard, space, key), row));
     // Most removed rows came and went between two checkpoints, and need leave no mark.
     let rows = rows.filter(|(key, value)| value.is_some() || store.get(key).is_some());
     overlay(rows, removals(store, cleared), Direction::Ascending)

@@ -6,14 +6,15 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 
 use super::Space;
+use super::compact::Compact;
 use super::layer::Layer;
 use super::patch::Edit;
 use crate::collections::Map;
 use crate::ids::LogIndex;
 
 /// Roughly what a changed space and a changed row take in memory, beyond their bytes.
-const SPACE_OVERHEAD_BYTES: usize = 1000;
-const ROW_OVERHEAD_BYTES: usize = 100;
+const SPACE_OVERHEAD_BYTES: usize = 1100;
+const ROW_OVERHEAD_BYTES: usize = 140;
 
 #[derive(Clone, Default)]
 pub(super) struct Generation {
@@ -51,16 +52,19 @@ impl Generation {
     }
 
     /// Returns the bytes of overhead that this added.
-    pub fn edit(&mut self, space: Space, edits: impl Iterator<Item = Edit<Bytes>>) -> usize {
-        let mut overhead = 0;
-        let layer = self.layers.entry(space).or_insert_with(|| {
-            overhead = SPACE_OVERHEAD_BYTES;
-            self.sorted.take();
-            Arc::default()
-        });
-        let layer = Arc::make_mut(layer);
-        let rows_before = layer.len();
-        edits.for_each(|edit| layer.edit(edit, LogIndex::default()));
-        overhead + layer.len().saturating_sub(rows_before) * ROW_OVERHEAD_BYTES
+    pub fn edit(&mut self, space: &[u8], edits: impl Iterator<Item = Edit<Compact>>) -> usize {
+        let edit = |layer: &mut Layer| {
+            let rows_before = layer.len();
+            edits.for_each(|edit| layer.edit(edit, LogIndex::default()));
+            layer.len().saturating_sub(rows_before) * ROW_OVERHEAD_BYTES
+        };
+        if let Some(layer) = self.layers.get_mut(space) {
+            return edit(Arc::make_mut(layer));
+        }
+        let mut layer = Layer::default();
+        let overhead = SPACE_OVERHEAD_BYTES + edit(&mut layer);
+        self.layers.insert(Space(Bytes::copy_from_slice(space)), Arc::new(layer));
+        self.sorted.take();
+        overhead
     }
 }

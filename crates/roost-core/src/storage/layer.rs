@@ -6,12 +6,16 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use bytes::Bytes;
 use roost_sdk::runtime::Direction;
 
+use super::compact::Compact;
 use super::patch::{Edit, remove_prefix};
 use super::span::Span;
 use crate::ids::LogIndex;
 
 /// A space has a few queues at most, and each needs one gap.
 const MAX_GAPS: usize = 8;
+
+/// Stepping over fewer costs less than keeping a note of them.
+const REMOVED_ROWS_FOR_GAP: usize = 3;
 
 /// Rows in the order of a scan.
 pub(super) type Cursor<'a> = Box<dyn Iterator<Item = (Bytes, Bytes)> + 'a>;
@@ -21,7 +25,7 @@ pub(super) struct Layer {
     /// Prefixes that hide the rows beneath, each with the entry that cleared it.
     cleared: BTreeMap<Bytes, LogIndex>,
     /// `None` hides the row beneath.
-    rows: BTreeMap<Bytes, (Option<Bytes>, LogIndex)>,
+    rows: BTreeMap<Compact, (Option<Compact>, LogIndex)>,
     /// Spans in which a scan through this layer found nothing, oldest first. Without them, taking
     /// the head of a queue would step again over every row that was ever taken from it.
     gaps: Mutex<Vec<Span>>,
@@ -35,9 +39,10 @@ impl Clone for Layer {
 }
 
 impl Layer {
-    pub fn edit(&mut self, edit: Edit<Bytes>, index: LogIndex) {
+    pub fn edit(&mut self, edit: Edit<Compact>, index: LogIndex) {
         match edit {
             Edit::Clear(prefix) => {
+                let prefix = prefix.to_bytes();
                 remove_prefix(&mut self.rows, &prefix);
                 remove_prefix(&mut self.cleared, &prefix);
                 self.cleared.insert(prefix, index);
@@ -70,7 +75,7 @@ impl Layer {
     /// `None` if the answer lies beneath.
     pub fn get(&self, key: &[u8]) -> Option<Option<Bytes>> {
         match self.rows.get(key) {
-            Some((value, _)) => Some(value.clone()),
+            Some((value, _)) => Some(value.as_ref().map(Compact::to_bytes)),
             None => self.cleared.keys().any(|prefix| key.starts_with(prefix)).then_some(None),
         }
     }
@@ -84,8 +89,8 @@ impl Layer {
         self.cleared.keys()
     }
 
-    pub fn rows(&self) -> impl Iterator<Item = (&Bytes, Option<&Bytes>)> {
-        self.rows.iter().map(|(key, (value, _))| (key, value.as_ref()))
+    pub fn rows(&self) -> impl Iterator<Item = (&[u8], Option<Bytes>)> {
+        self.rows.iter().map(|(key, (value, _))| (&**key, value.as_ref().map(Compact::to_bytes)))
     }
 
     /// The rows of `span`, where `beneath` scans what this layer covers.
@@ -100,17 +105,19 @@ impl Layer {
             return Box::new(std::iter::empty());
         }
         let own = self.rows.range::<[u8], _>(rest.bounds());
-        let own = directed(own, direction).map(|(key, (value, _))| (key.clone(), value.clone()));
+        let own = directed(own, direction)
+            .map(|(key, (value, _))| (key.to_bytes(), value.as_ref().map(Compact::to_bytes)));
         let beneath = directed(self.uncleared(rest).into_iter(), direction).flat_map(beneath);
-        let mut rows = overlay(own, beneath, direction)
-            .filter_map(|(key, value)| Some((key, value?)))
-            .peekable();
-        self.note_gap(match (rows.peek(), direction) {
-            (None, _) => span,
-            (Some((first, _)), Direction::Ascending) => span.below(first),
-            (Some((first, _)), Direction::Descending) => span.above(first),
-        });
-        Box::new(rows)
+        let mut rows = overlay(own, beneath, direction).peekable();
+        let removed = std::iter::from_fn(|| rows.next_if(|(_, value)| value.is_none())).count();
+        if removed >= REMOVED_ROWS_FOR_GAP {
+            self.note_gap(match (rows.peek(), direction) {
+                (None, _) => span,
+                (Some((first, _)), Direction::Ascending) => span.below(first),
+                (Some((first, _)), Direction::Descending) => span.above(first),
+            });
+        }
+        Box::new(rows.filter_map(|(key, value)| Some((key, value?))))
     }
 
     /// The parts of `span` in which rows beneath show through, in order.
@@ -143,9 +150,6 @@ impl Layer {
     }
 
     fn note_gap(&self, gap: Span) {
-        if gap.is_empty() {
-            return;
-        }
         let mut gaps = self.gaps();
         gaps.retain(|old| old.without(&gap).next().is_some());
         let surplus = (gaps.len() + 1).saturating_sub(MAX_GAPS);
@@ -153,10 +157,10 @@ impl Layer {
         gaps.push(gap);
     }
 
-    fn split_gaps(&mut self, key: &Bytes) {
+    fn split_gaps(&mut self, key: &Compact) {
         let gaps = self.gaps.get_mut().unwrap_or_else(PoisonError::into_inner);
         while let Some(position) = gaps.iter().position(|gap| gap.contains(key)) {
-            let parts = [gaps[position].below(key), gaps[position].above(key)];
+            let parts = [gaps[position].below(&key.to_bytes()), gaps[position].above(key)];
             let room = if gaps.len() < MAX_GAPS { 2 } else { 1 };
             let parts = parts.into_iter().filter(|part| !part.is_empty()).take(room);
             gaps.splice(position..=position, parts);

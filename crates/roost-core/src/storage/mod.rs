@@ -8,6 +8,7 @@
 //! record that was synced after it, or it reports [`Damage`].
 
 mod checkpoint;
+mod compact;
 mod disk;
 mod generation;
 mod layer;
@@ -202,8 +203,8 @@ impl Storage {
         writes.for_each_space(|space, edits| {
             staging.retire(index, space, edits);
             self.tracker.on_edits(shard, space, edits, writes);
-            let edits = edits.iter().map(|edit| edit.map(|part| writes.share(part)));
-            bytes += Arc::make_mut(&mut committed.current).edit(Space(writes.share(space)), edits);
+            let edits = edits.iter().map(|edit| edit.map(|part| writes.compact(part)));
+            bytes += Arc::make_mut(&mut committed.current).edit(space, edits);
         });
         self.schedule.memory_bytes += bytes;
     }

@@ -1,10 +1,12 @@
 //! Changes to rows: as callers build them, and as a log entry carries them.
 
+use std::borrow::Borrow;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::compact::Compact;
 use super::span::Span;
 use crate::codec::{self, DecodeError};
 use crate::ids::ObjectKey;
@@ -19,7 +21,7 @@ impl From<&ObjectKey> for Space {
     }
 }
 
-impl std::borrow::Borrow<[u8]> for Space {
+impl Borrow<[u8]> for Space {
     fn borrow(&self) -> &[u8] {
         &self.0
     }
@@ -81,11 +83,14 @@ impl Patch {
     }
 }
 
-pub(super) fn remove_prefix<V>(rows: &mut BTreeMap<Bytes, V>, prefix: &Bytes) {
+pub(super) fn remove_prefix<K: Borrow<[u8]> + Ord + Clone, V>(
+    rows: &mut BTreeMap<K, V>,
+    prefix: &Bytes,
+) {
     let span = Span::of_prefix(prefix);
     let doomed: Vec<_> = rows.range::<[u8], _>(span.bounds()).map(|(key, _)| key.clone()).collect();
     for key in doomed {
-        rows.remove(&key);
+        rows.remove::<K>(&key);
     }
 }
 
@@ -135,6 +140,10 @@ impl WriteSet {
     /// Shares the bytes of a name, key or value that [`Self::for_each_space`] gave.
     pub(super) fn share(&self, part: &[u8]) -> Bytes {
         self.0.slice_ref(part)
+    }
+
+    pub(super) fn compact(&self, part: &[u8]) -> Compact {
+        Compact::slice(&self.0, part)
     }
 
     pub(super) fn for_each_space<'a>(&'a self, visit: impl FnMut(&'a [u8], &[Edit<&'a [u8]>])) {

@@ -3,6 +3,7 @@
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
+use super::compact::Compact;
 use super::layer::Layer;
 use super::patch::Edit;
 use super::{Patch, Space, WriteSet};
@@ -26,7 +27,7 @@ impl Staging {
         let (layer, last) = self.spaces.entry(space.clone()).or_default();
         *last = index;
         let layer = Arc::make_mut(layer);
-        patch.edits().for_each(|edit| layer.edit(edit.map(Clone::clone), index));
+        patch.edits().for_each(|edit| layer.edit(edit.map(Compact::from), index));
         match self.open.entry(space.clone()) {
             Entry::Occupied(open) => open.into_mut().absorb(patch),
             Entry::Vacant(open) => drop(open.insert(patch)),

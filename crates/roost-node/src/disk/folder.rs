@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use roost_core::codec::DISK_FORMAT;
@@ -94,8 +95,17 @@ impl Folder {
         Ok(())
     }
 
+    /// Files are opened by name. If the folder was swapped for another, they would land in that.
+    pub fn check_in_place(&self) -> io::Result<()> {
+        let identity = |folder: fs::Metadata| (folder.dev(), folder.ino());
+        if fs::metadata(&self.path).map(identity).ok() == Some(identity(self.handle.metadata()?)) {
+            return Ok(());
+        }
+        Err(io::Error::other("the data folder was removed or replaced while the node ran"))
+    }
+
     pub fn condemn(&self, reason: &str) {
-        if let Err(error) = self.write(CONDEMNED, reason) {
+        if let Err(error) = self.check_in_place().and_then(|()| self.write(CONDEMNED, reason)) {
             tracing::error!(%error, path = %self.path.display(), "cannot mark the disk as lost");
         }
     }

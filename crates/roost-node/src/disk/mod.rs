@@ -6,6 +6,7 @@
 //! aside, and the node catches up from the other members of its shards.
 
 mod folder;
+mod recent;
 mod segments;
 mod store;
 #[cfg(test)]
@@ -119,7 +120,8 @@ impl Disks {
             let folder = folder.clone();
             move |chore| match chore {
                 Chore::Checkpoint(checkpoint) => {
-                    let written = store.write(checkpoint.changes(&store.view()));
+                    let write = |()| store.write(checkpoint.changes(&store.view()));
+                    let written = folder.check_in_place().and_then(write);
                     written.unwrap_or_else(|cause| folder.fail("write a checkpoint", cause));
                     on_event(DiskEvent::Checkpointed(store.view()));
                 }

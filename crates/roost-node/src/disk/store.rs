@@ -21,6 +21,8 @@ use roost_core::storage::{Change, StoreView};
 use roost_sdk::runtime::{Direction, KeyRange, Rows};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::recent::RecentReads;
+
 const CACHE_BYTES: u64 = 32 << 20;
 
 /// Small, so that writing one holds up the log's syncs only briefly.
@@ -51,7 +53,10 @@ impl Store {
     pub fn view(&self) -> StoreView {
         let version = self.tree.current_version();
         let runs = version.iter_levels().flat_map(|level| level.iter()).map(|run| run.to_vec());
-        Arc::new(View { runs: runs.collect(), on_failure: self.on_failure.clone() })
+        Arc::new(RecentReads::of(View {
+            runs: runs.collect(),
+            on_failure: self.on_failure.clone(),
+        }))
     }
 
     /// Makes all of the changes durable in one step. Their keys must rise.

@@ -68,6 +68,18 @@ fn an_unknown_format_is_refused_by_name_and_left_untouched() {
 }
 
 #[test]
+fn a_node_leaves_alone_a_folder_that_has_taken_the_place_of_its_own() {
+    let parent = tempdir().unwrap();
+    let path = parent.path().join("data");
+    let (old, _) = open(&path, drop).unwrap();
+    fs::remove_dir_all(&path).unwrap();
+    found(&path, Bytes::new()).unwrap();
+    assert!(old.folder.check_in_place().is_err());
+    old.condemn("its files have gone");
+    assert!(is_founded(&open(&path, drop).unwrap().1));
+}
+
+#[test]
 fn a_condemned_disk_is_set_aside_with_the_reason() {
     let folder = tempdir().unwrap();
     found(folder.path(), Bytes::new()).unwrap();
@@ -114,10 +126,12 @@ fn each_view_stays_as_it_was_through_compactions_and_the_last_through_restarts()
         for (view, model) in views.iter().cycle().take(400) {
             let [start, end] = [(); 2].map(|()| random.u16(..400).to_string());
             let range = (Bound::Included(start.as_bytes()), Bound::Excluded(end.as_bytes()));
-            for direction in [Direction::Ascending, Direction::Descending] {
+            // The third reads of each kind are answered from memory.
+            for direction in [Direction::Ascending, Direction::Descending].repeat(3) {
                 assert_eq!(view.scan(range, direction, 50), model.scan(range, direction, 50));
+                assert_eq!(view.scan(range, direction, 2), model.scan(range, direction, 2));
+                assert_eq!(view.get(start.as_bytes()), model.get(start.as_bytes()));
             }
-            assert_eq!(view.get(start.as_bytes()), model.get(start.as_bytes()));
         }
     }
 }
