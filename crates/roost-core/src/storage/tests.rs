@@ -252,16 +252,17 @@ fn space(name: &'static str) -> Space {
     Space(name.into())
 }
 
-/// Few and short, so that keys and prefixes collide.
+/// Few, so that keys and prefixes collide.
 fn random_key(random: &mut Rng) -> Bytes {
-    (0..random.usize(..4)).map(|_| [0, 1, 255][random.usize(..3)]).collect()
+    let parts: [&[u8]; 3] = [&[0], &[1; 19], &[255]];
+    (0..random.usize(..4)).flat_map(|_| parts[random.usize(..3)]).copied().collect()
 }
 
 fn random_patch(random: &mut Rng) -> Patch {
     (0..random.usize(1..6)).fold(Patch::default(), |patch, _| match random.u8(..20) {
         0 => patch.clear(random_key(random)),
         1..8 => patch.remove(random_key(random)),
-        _ => patch.put(random_key(random), random.u32(..).to_string()),
+        _ => patch.put(random_key(random), random.u32(..).to_string().repeat(random.usize(..6))),
     })
 }
 
