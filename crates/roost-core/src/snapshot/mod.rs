@@ -30,7 +30,7 @@ use self::reads::{Read, Reads};
 use self::source::Sources;
 use self::subscriptions::Subscriptions;
 pub(crate) use self::turns::SnapshotTicket;
-use self::turns::{Asker, State, Turns};
+use self::turns::{Asker, State, Turns, can_run};
 use self::watches::Watches;
 use crate::context::Context;
 use crate::ids::{ObjectKey, SiteId, Version};
@@ -166,8 +166,10 @@ impl Snapshots {
         while let Some(read) = self.reads.pop() {
             let object = &read.question.object;
             let state = self.fresh_state(cx, shards, router, object);
-            let may_run = is_read_only(cx, &read.question) && !self.turns.is_running(object);
-            let unanswered = match state.filter(|_| may_run) {
+            let may_run = |state: &State| {
+                can_run(cx, &read.question, state.schema) && !self.turns.is_running(object)
+            };
+            let unanswered = match state.filter(may_run) {
                 Some(state) if state.version >= read.min_version => {
                     cx.counters.snapshot_reads_local += 1;
                     let Some(answer) = self.turns.remembered(&read.question, state.version) else {
@@ -288,13 +290,6 @@ impl Watch {
         let operation = Operation::SnapshotRead { call, min_version };
         Request { object, operation, caller, key: None, birth_site: None }
     }
-}
-
-fn is_read_only(cx: &Context, question: &Watch) -> bool {
-    let class = cx.classes.class(question.object.class());
-    class
-        .and_then(|class| class.method(&question.call.method))
-        .is_some_and(|method| method.read_only)
 }
 
 fn respond(

@@ -129,3 +129,11 @@ impl Turns {
         read.map(|running| running.since + GIVE_UP_AFTER).min()
     }
 }
+
+/// Whether this build can answer from rows of that schema. During an upgrade, only the owner may.
+pub fn can_run(cx: &Context, question: &Watch, schema: Option<u32>) -> bool {
+    cx.classes.class(question.object.class()).is_some_and(|class| {
+        schema <= Some(class.schema)
+            && class.method(&question.call.method).is_some_and(|method| method.read_only)
+    })
+}

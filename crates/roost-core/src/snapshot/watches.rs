@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::subscriptions::Subscriptions;
-use super::turns::{Asker, State, Turns};
+use super::turns::{Asker, State, Turns, can_run};
 use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::Version;
@@ -85,7 +85,8 @@ impl Watches {
             if !subscription.awaits_birth {
                 watcher.quiet_until = Instant::default();
             }
-            if let Some(copy) = subscription.live_copy(cx) {
+            let copy = subscription.live_copy(cx);
+            if let Some(copy) = copy.filter(|copy| can_run(cx, &watcher.watch, copy.head.schema)) {
                 if watcher.sent < Some(copy.head.version) && !turns.is_running(object) {
                     let question = watcher.watch.clone();
                     return Some(turns.start(
