@@ -106,7 +106,7 @@ impl<R: DeserializeOwned> Watch<R> {
         let mode = Mode::Watch { after: self.version };
         let call = &Call { class, id, method, args: self.args.as_deref(), mode };
         let attempt = |gateway| async move {
-            let (Gateway { url, socket }, http): (&Gateway, _) = (gateway, &shared.http);
+            let (Gateway { url, socket, .. }, http): (&Gateway, _) = (gateway, &shared.http);
             let feed = if shared.protocol == Protocol::WebSocket {
                 Feed::Socket(socket.send(http, url, call).await?)
             } else {
