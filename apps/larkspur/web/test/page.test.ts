@@ -1,15 +1,10 @@
-// The page in a real browser. Set CHROMIUM if the browser is not `chromium` on the PATH.
+// The page in a real browser.
 
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { after, test } from "node:test";
-import { chromium, type Page } from "playwright-core";
+import { test } from "node:test";
+import type { Page } from "playwright-core";
+import { browser } from "./browser.js";
 import { through, urlOf } from "./cluster.js";
-
-const browser = await chromium.launch({
-  executablePath: process.env.CHROMIUM ?? String(execFileSync("which", ["chromium"])).trim(),
-});
-after(() => browser.close());
 
 async function enter(sale: string, buyer: string, node: number): Promise<Page> {
   const page = await browser.newPage();

@@ -127,7 +127,10 @@ function showSites(cluster, readings) {
   });
   map.showSites(sites);
   sites.sort((a, b) => Number(a.health === "up") - Number(b.health === "up") || b.turns - a.turns);
-  fill("site-rows", sites.map(({ name, health, turns }) => [name, health, figure(turns)]));
+  fill(
+    "site-rows",
+    sites.map(({ name, health, turns }) => [name, health, figure(turns)]),
+  );
 }
 
 /** @param {Reading[]} readings */
@@ -143,16 +146,23 @@ function showObjects(readings) {
   latest.sort((a, b) => b.turns - a.turns);
   for (const { name, site } of latest) {
     const from = lastSites.get(name) ?? site;
-    if (from !== site) moves.unshift([name, `${from} → ${site}`, new Date().toLocaleTimeString("en-GB")]);
+    if (from !== site)
+      moves.unshift([name, `${from} → ${site}`, new Date().toLocaleTimeString("en-GB")]);
   }
   // An object that has just arrived takes a few rounds to be hot again.
   const remembered = [...lastSites].slice(-10_000);
-  lastSites = new Map([...remembered, ...latest.map(({ name, site }) => /** @type {const} */ ([name, site]))]);
+  lastSites = new Map([
+    ...remembered,
+    ...latest.map(({ name, site }) => /** @type {const} */ ([name, site])),
+  ]);
   moves = moves.slice(0, MOST_OBJECTS);
 
   const hottest = latest.slice(0, MOST_OBJECTS);
   map.showObjects(hottest);
-  fill("hot-rows", hottest.map(({ name, site, turns }) => [name, site, figure(turns)]));
+  fill(
+    "hot-rows",
+    hottest.map(({ name, site, turns }) => [name, site, figure(turns)]),
+  );
   fill("move-rows", moves);
 }
 
@@ -162,7 +172,10 @@ function showLinks(readings) {
     (activity?.slow_links ?? []).map((link) => ({ ...link, from: site })),
   );
   map.showLinks(links);
-  fill("link-rows", links.map((it) => [`${it.from}:${it.to}`, it.state, it.expected_ms.toFixed(1)]));
+  fill(
+    "link-rows",
+    links.map((it) => [`${it.from}:${it.to}`, it.state, it.expected_ms.toFixed(1)]),
+  );
 }
 
 /** @type {Cluster | null} */

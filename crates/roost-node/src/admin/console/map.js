@@ -77,7 +77,9 @@ export class WorldMap {
     for (const [rank, { name, site }] of objects.entries()) {
       const label = name.length > 24 ? `${name.slice(0, 23)}…` : name;
       const diamond = shape("path", { d: "M0-.5.5 0 0 .5-.5 0z" });
-      const mark = old.get(name) ?? shape("g", { class: "hot" }, diamond, shape("text", { x: 0.8, y: 0.4 }, label));
+      const mark =
+        old.get(name) ??
+        shape("g", { class: "hot" }, diamond, shape("text", { x: 0.8, y: 0.4 }, label));
       const above = objects.slice(0, rank).filter((other) => other.site === site).length;
       this.#objects.set(name, this.#put(mark, site, 1.5 * (above + 1)));
       if (!old.delete(name)) layer("map-objects").append(mark);
@@ -99,7 +101,12 @@ export class WorldMap {
     this.#points = new Map(sites.map(({ name, lat, lon }) => [name, { x: lon, y: -lat }]));
     const points = [...this.#points.values()];
     const [xs, ys] = [points.map(({ x }) => x), points.map(({ y }) => y)];
-    const [left, right, top, bottom] = [Math.min(...xs), Math.max(...xs), Math.min(...ys), Math.max(...ys)];
+    const [left, right, top, bottom] = [
+      Math.min(...xs),
+      Math.max(...xs),
+      Math.min(...ys),
+      Math.max(...ys),
+    ];
     const width = Math.max(40, right - left, bottom - top) * 1.3;
     const height = bottom - top + width / 5;
     const view = [(left + right - width) / 2, (top + bottom - height) / 2, width, height];

@@ -1,0 +1,10 @@
+// One real browser for the tests of a file. Set CHROMIUM if it is not `chromium` on the PATH.
+
+import { execFileSync } from "node:child_process";
+import { after } from "node:test";
+import { chromium } from "playwright-core";
+
+export const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM ?? String(execFileSync("which", ["chromium"])).trim(),
+});
+after(() => browser.close());

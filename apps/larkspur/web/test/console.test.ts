@@ -1,0 +1,70 @@
+// The operators' console in a real browser.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
+import type { Page } from "playwright-core";
+import { browser } from "./browser.js";
+import { cluster, through, urlOf } from "./cluster.js";
+
+async function open(node: number): Promise<Page> {
+  const page = await browser.newPage();
+  page.on("pageerror", assert.fail);
+  await page.goto(`${urlOf(node)}/console`);
+  return page;
+}
+
+async function pin(id: string, site: string): Promise<void> {
+  const url = `${urlOf(0)}/v1/placement/cart/${encodeURIComponent(id)}`;
+  const reply = await fetch(url, { method: "PUT", body: JSON.stringify({ site, pin: true }) });
+  assert.equal(reply.status, 200);
+}
+
+test("a hot object shows by its name, as text, and is seen to move", async (t) => {
+  const id = "<b>hat</b>";
+  await pin(id, "nyc2");
+  const cart = through(1).object("cart", id);
+  let isLoading = true;
+  const load = (async () => {
+    while (isLoading) {
+      await cart.call("add", { item: "hat", qty: 1 });
+      await setTimeout(20);
+    }
+  })();
+  t.after(() => {
+    isLoading = false;
+    return load;
+  });
+
+  const page = await open(0);
+  await page.getByText("10 of 10 nodes are up.").waitFor();
+  await page.getByRole("row", { name: `cart/${id} nyc2` }).waitFor();
+  const mark = page.locator("#map-objects g");
+  const before = await mark.boundingBox();
+
+  await pin(id, "lon3");
+  await page.getByRole("row", { name: `cart/${id} nyc2 → lon3` }).waitFor();
+  while (((await mark.boundingBox())?.x ?? 0) < (before?.x ?? 0) + 300) await setTimeout(50);
+  assert.equal(await page.locator("b").count(), 0);
+});
+
+test("the page asks for a token when the node does, and sends it from then on", async () => {
+  const page = await browser.newPage();
+  await page.route("**/v1/admin/node", (route) =>
+    route.request().headers().authorization === "Bearer a.b.c"
+      ? route.continue()
+      : route.fulfill({ status: 401 }),
+  );
+  await page.goto(`${urlOf(0)}/console`);
+  await page.getByLabel("Admin token").fill(" a.b.c ");
+  await page.getByRole("button", { name: "Open" }).click();
+  await page.getByText("10 of 10 nodes are up.").waitFor();
+});
+
+test("the map shows a site go down, even the one that served the page", async () => {
+  const page = await open(-1);
+  await page.getByRole("img", { name: "lon5 is up" }).waitFor();
+  process.kill(cluster.nodes.at(-1)?.pid as number, "SIGKILL");
+  await page.getByRole("img", { name: "lon5 is down" }).waitFor();
+  await page.getByText("9 of 10 nodes are up.").waitFor();
+});
