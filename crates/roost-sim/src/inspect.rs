@@ -73,6 +73,11 @@ impl Sim {
         self.packets
     }
 
+    /// How many links have carried a packet, counting each direction.
+    pub fn links_used(&self) -> usize {
+        self.network.links_used()
+    }
+
     pub fn bytes_sent(&self) -> u64 {
         self.bytes_sent
     }

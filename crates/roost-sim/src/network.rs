@@ -33,6 +33,10 @@ pub struct Network {
 }
 
 impl Network {
+    pub fn links_used(&self) -> usize {
+        self.last_arrivals.len()
+    }
+
     /// When each copy of a packet that is sent `now` arrives.
     pub fn arrivals(
         &mut self,
