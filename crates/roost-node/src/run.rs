@@ -24,12 +24,24 @@ pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
         .enable_all()
         .event_interval(TASKS_PER_BATCH)
         .max_blocking_threads(2)
+        .on_thread_park(gather)
+        .on_thread_unpark(|| WOKE.set(clock::instant()))
         .build()?;
     let driver = {
         let _inside = runtime.enter();
         start(folder, Arc::new(admin::with_system_classes(app)))?
     };
     Ok(driver::drive(runtime, driver)?)
+}
+
+thread_local!(static WOKE: std::cell::Cell<roost_core::time::Instant> = Default::default());
+
+/// On trial: keeps wake-ups a least time apart, so that each finds more to do.
+fn gather() {
+    static MICROS: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+        std::env::var("ROOST_GATHER_US").map_or(0, |it| it.parse().unwrap())
+    });
+    std::thread::sleep(WOKE.get() + std::time::Duration::from_micros(*MICROS) - clock::instant());
 }
 
 fn start(folder: NodeFolder, app: Arc<App>) -> anyhow::Result<Driver> {

@@ -1,6 +1,5 @@
 //! A call of an object, whichever way it came: by HTTP, by WebSocket or from an edge handler.
 
-use std::io::Write;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -137,7 +136,8 @@ fn busy(node: &Handle, request: &Request) -> Problem {
 pub fn write_success(out: &mut Vec<u8>, result: &[u8], version: Version) {
     out.extend_from_slice(b"\"result\":");
     out.extend_from_slice(result);
-    write!(out, ",\"version\":{version}").expect("a vector takes any bytes");
+    out.extend_from_slice(b",\"version\":");
+    out.extend_from_slice(itoa::Buffer::new().format(version.0).as_bytes());
 }
 
 /// Counts large bytes against the node's memory while they last. With none left they are refused,

@@ -1,7 +1,6 @@
 //! Requests that name an object in their path.
 
 use std::borrow::Cow;
-use std::io::Write;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -205,9 +204,12 @@ fn server_timing(Ended { timing, took, .. }: &Ended) -> HeaderValue {
     ];
     let mut value = Vec::with_capacity(80);
     for (name, span) in parts {
-        let micros = span.as_micros() as u64;
-        write!(value, "{name}{}.{:03}", micros / 1000, micros % 1000)
-            .expect("a vector takes any bytes");
+        let mut digits = itoa::Buffer::new();
+        value.extend_from_slice(name.as_bytes());
+        value.extend_from_slice(digits.format(span.as_millis() as u64).as_bytes());
+        value.push(b'.');
+        // The leading 1 keeps the zeros.
+        value.extend_from_slice(&digits.format(1000 + span.subsec_micros() % 1000).as_bytes()[1..]);
     }
     HeaderValue::from_maybe_shared(Bytes::from(value)).expect("letters and digits")
 }
