@@ -79,10 +79,9 @@ pub fn assign_ports<'a>(
     scheme: &str,
     existing: impl IntoIterator<Item = &'a Addresses>,
 ) -> Result<Vec<Addresses>> {
-    let client_address = |addresses: &Addresses| addresses.url.rsplit('/').next().map(String::from);
     let mut taken: BTreeSet<_> = existing
         .into_iter()
-        .flat_map(|addresses| client_address(addresses).into_iter().chain([addresses.peer.clone()]))
+        .flat_map(|addresses| [addresses.client().to_owned(), addresses.peer.clone()])
         .collect();
     let mut claim = |name: &str, port: u16| {
         let pair = [port, port + 1].map(|port| format!("{name}:{port}"));

@@ -110,8 +110,7 @@ pub fn listeners(addresses: &Addresses) -> Result<(SocketAddr, SocketAddr)> {
         };
         Ok(SocketAddr::new(interface, port.context("a node's address has a port")?))
     };
-    let (_, client) = addresses.url.split_once("://").context("a node's URL has a scheme")?;
-    Ok((listener(client)?, listener(&addresses.peer)?))
+    Ok((listener(addresses.client())?, listener(&addresses.peer)?))
 }
 
 /// The nodes that are not gone, as `cluster.json` lists them.

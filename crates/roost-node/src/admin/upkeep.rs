@@ -74,10 +74,11 @@ async fn corrections(charter: &Charter, from: SiteId) -> Vec<(SiteId, u32)> {
     news.map(|(site, rtt)| (site, rtt.as_micros() as u32)).collect()
 }
 
-/// Opening a connection takes one round trip, and no work by the peer's process.
+/// Opening a connection takes one round trip, whatever the peer's process is busy with. It goes to
+/// the client port, since on the other a connection that says nothing counts as an intruder.
 async fn sample(charter: &Charter, site: SiteId) -> Option<Duration> {
-    let peer = &charter.addresses_of(*charter.map.site(site).nodes.first()?).peer;
-    let address = lookup_host(peer).await.ok()?.next()?;
+    let addresses = charter.addresses_of(*charter.map.site(site).nodes.first()?);
+    let address = lookup_host(addresses.client()).await.ok()?.next()?;
     let began = Instant::now();
     timeout(SAMPLE_TIMEOUT, TcpStream::connect(address)).await.ok()?.ok()?;
     Some(began.elapsed())

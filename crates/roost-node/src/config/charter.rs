@@ -62,6 +62,13 @@ pub struct Addresses {
     pub peer: String,
 }
 
+impl Addresses {
+    /// The URL's `host:port`.
+    pub fn client(&self) -> &str {
+        self.url.rsplit('/').next().unwrap_or_default()
+    }
+}
+
 /// A public key that tokens may be signed with.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct TokenKey {
