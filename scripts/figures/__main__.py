@@ -1,8 +1,8 @@
 """Regenerates the figures and plots of docs/benchmarks.md.
 
-    cargo build --release
-    python3 scripts/figures run > docs/figures/results.jsonl   # or name some experiments
-    python3 scripts/figures report                             # medians, ranges and plots
+cargo build --release
+python3 scripts/figures run > docs/figures/results.jsonl   # or name some experiments
+python3 scripts/figures report                             # medians, ranges and plots
 """
 
 import argparse
@@ -30,7 +30,9 @@ def run(name: str) -> Figures:
     experiment = EXPERIMENTS[name]
     shape = {"SITES": str(experiment.sites), "NODES_PER_SITE": str(experiment.nodes_per_site)}
     command = [str(ROOT / "scripts" / "bench"), *experiment.arguments.split(), "--json"]
-    done = subprocess.run(command, env=os.environ | shape, capture_output=True, text=True, check=False)
+    done = subprocess.run(
+        command, env=os.environ | shape, capture_output=True, text=True, check=False
+    )
     served = re.search(r"served after (\d+) s", done.stderr)
     if not done.stdout or not served:
         return {"name": name, "failed": done.stderr.strip()[-200:]}
@@ -61,7 +63,9 @@ def print_summary(results: Results) -> None:
     for name, runs in results.items():
         failures = [run["failed"] for run in runs if "failed" in run]
         print(f"{name}: {len(runs)} runs", *(f"FAILED: {why}" for why in failures), sep="\n  ")
-        for key in dict.fromkeys(k for run in runs for k, v in run.items() if not isinstance(v, str | list)):
+        for key in dict.fromkeys(
+            k for run in runs for k, v in run.items() if not isinstance(v, str | list)
+        ):
             found = values(runs, key)
             print(f"  {key}: {statistics.median(found):g} ({min(found):g} to {max(found):g})")
 
@@ -76,7 +80,12 @@ def curve(results: Results, pattern: str, x: str, y: str) -> list[Point]:
 
 def charts(results: Results) -> dict[str, Chart]:
     loads = {name: curve(results, r"load-\d+", "rate", name) for name in ("p50", "p99")}
-    rest = {"MiB": "mib", "links": "links", "% of a core": "cpu_percent", "seconds to start": "start_s"}
+    rest = {
+        "MiB": "mib",
+        "links": "links",
+        "% of a core": "cpu_percent",
+        "seconds to start": "start_s",
+    }
     scaling = {label: curve(results, r"idle-\d+", "nodes", key) for label, key in rest.items()}
     loss = {
         group: [(second + 0.5, ms) for second, ms in enumerate(seconds) if ms]
@@ -86,7 +95,9 @@ def charts(results: Results) -> dict[str, Chart]:
     return {
         "latency": Chart("Near durable writes on ten nodes, ms", "requests/s", loads, goal=10),
         "scaling": Chart("An idle node, by the size of its cluster", "nodes", scaling),
-        "site-loss": Chart("p99 of near writes through the loss of a site, ms", "second", loss, goal=10),
+        "site-loss": Chart(
+            "p99 of near writes through the loss of a site, ms", "second", loss, goal=10
+        ),
     }
 
 
@@ -102,7 +113,9 @@ def report() -> None:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
     commands = parser.add_subparsers(dest="command", required=True)
     runner = commands.add_parser("run", help="print one line of JSON for each run")
     runner.add_argument("names", nargs="*", help=", ".join(EXPERIMENTS))

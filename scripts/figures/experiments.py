@@ -17,7 +17,8 @@ class Experiment:
 
 
 def p99(report: Report, kind: str) -> float | None:
-    return report["latency"].get(kind, {}).get("p99_ms", 0.0)
+    ms: float | None = report["latency"].get(kind, {}).get("p99_ms", 0.0)
+    return ms
 
 
 def load(report: Report) -> Figures:
@@ -49,7 +50,7 @@ def headline(report: Report) -> Figures:
 
 
 def findings(report: Report) -> Figures:
-    return report["findings"]
+    return dict(report["findings"])
 
 
 def groups(report: Report) -> Figures:
@@ -111,7 +112,9 @@ EXPERIMENTS: dict[str, Experiment] = {
     "far-reads-1": Experiment("far-reads --seconds 8 --reading-sites 1", far_reads, sites=240),
     "far-reads-239": Experiment("far-reads --seconds 8 --rate 12000", far_reads, sites=240),
     "surge": Experiment("surge --seconds 15 --surge-rate 300000", surge),
-    "site-loss": Experiment("site-loss --seconds 12 --lose-at 3", second_by_second, nodes_per_site=2),
+    "site-loss": Experiment(
+        "site-loss --seconds 12 --lose-at 3", second_by_second, nodes_per_site=2
+    ),
     "second-loss": Experiment("site-loss --seconds 60 --lose-another-at 50", groups),
     "demand": Experiment("demand --seconds 600 --stays 0.25,0.5,1,2,3,5,10,30", findings, sites=30),
     "drift": Experiment("drift --seconds 30", groups),

@@ -33,7 +33,11 @@ class Chart:
         parts = [text(LEFT, 24, self.title, 'font-weight="bold"')]
         for y in (step * 10.0**power for power in range(low, high + 1) for step in (1, 3)):
             if y <= 10.0**high:
-                style = 'stroke="#57606a" stroke-dasharray="5"' if y == self.goal else 'stroke="#e1e4e8"'
+                style = (
+                    'stroke="#57606a" stroke-dasharray="5"'
+                    if y == self.goal
+                    else 'stroke="#e1e4e8"'
+                )
                 parts.append(f'<path d="M{LEFT} {up(y)}H{RIGHT}" {style}/>')
                 parts.append(text(LEFT - 6, up(y) + 4, f"{y:g}", 'text-anchor="end"'))
         step = round_step(widest / 6)
@@ -42,7 +46,9 @@ class Chart:
         parts.append(text((LEFT + RIGHT) / 2, BOTTOM + 38, self.x_label, 'text-anchor="middle"'))
         for row, ((name, line), colour) in enumerate(zip(self.lines.items(), COLOURS)):
             corners = " ".join(f"{across(x)},{up(y)}" for x, y in line)
-            parts.append(f'<polyline points="{corners}" fill="none" stroke="{colour}" stroke-width="2"/>')
+            parts.append(
+                f'<polyline points="{corners}" fill="none" stroke="{colour}" stroke-width="2"/>'
+            )
             parts.append(text(RIGHT + 16, TOP + 10 + 20 * row, name, f'fill="{colour}"'))
         return (
             f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {HEIGHT}" '
@@ -58,4 +64,5 @@ def text(x: float, y: float, words: str, attributes: str) -> str:
 
 def round_step(least: float) -> int:
     """The smallest of 1, 2, 5, 10, 20... that is at least `least`."""
-    return next(s * 10**power for power in range(9) for s in (1, 2, 5) if s * 10**power >= least)
+    steps = (int(digit + "0" * zeros) for zeros in range(9) for digit in "125")
+    return next(step for step in steps if step >= least)

@@ -26,7 +26,7 @@ pub struct History<'a> {
 pub struct Handover {
     pub from: Site,
     pub to: Site,
-    /// The first version that the new owner answered with, and when that answer arrived.
+    /// The first version that the new owner answered with, and when that answer left it.
     version: u64,
     pub seen: Micros,
 }
@@ -34,7 +34,7 @@ pub struct Handover {
 impl<'a> History<'a> {
     pub(super) fn new(analysis: &Analysis<'a>, samples: &'a [Sample], reaches: Vec<Reach>) -> Self {
         let Analysis { map, window, slow_links, .. } = *analysis;
-        Self { map, window, samples, reaches, handovers: handovers(samples), slow_links }
+        Self { map, window, samples, reaches, handovers: handovers(map, samples), slow_links }
     }
 
     pub fn object(&self) -> Object {
@@ -86,21 +86,26 @@ impl<'a> History<'a> {
         match (self.handovers[..passed].last(), self.handovers.first()) {
             (Some(last), _) => last.to,
             (None, Some(first)) => first.from,
-            (None, None) => {
-                self.samples.iter().find_map(owner_seen).map_or(self.object().home, |seen| seen.2)
-            }
+            (None, None) => self
+                .samples
+                .iter()
+                .find_map(|sample| owner_seen(self.map, sample))
+                .map_or(self.object().home, |seen| seen.2),
         }
     }
 }
 
-fn owner_seen(sample: &Sample) -> Option<(u64, Micros, Site)> {
+/// An answer's version, when it left the owner, and the owner's site.
+fn owner_seen(map: &Geography, sample: &Sample) -> Option<(u64, Micros, Site)> {
     // An object answers with version 0, from its registrar, until it is born.
     let version = sample.version().filter(|version| *version > 0 && sample.needs_owner())?;
-    Some((version, sample.operation.ended, sample.owner?))
+    let owner = sample.owner?;
+    let way_back = (map.rtt_ms(sample.site, owner) * 1e3 / 2.0) as Micros;
+    Some((version, sample.operation.ended.saturating_sub(way_back), owner))
 }
 
-fn handovers(samples: &[Sample]) -> Vec<Handover> {
-    let mut owners: Vec<_> = samples.iter().filter_map(owner_seen).collect();
+fn handovers(map: &Geography, samples: &[Sample]) -> Vec<Handover> {
+    let mut owners: Vec<_> = samples.iter().filter_map(|sample| owner_seen(map, sample)).collect();
     owners.sort_unstable();
     owners.dedup_by_key(|(_, _, owner)| *owner);
     let handover = |pair: &[(u64, Micros, Site)]| {

@@ -27,13 +27,13 @@ const BULK_IN_FLIGHT: usize = 64;
 const BATCH_JOBS: usize = 256;
 const BATCH_SPAN: Micros = 20_000;
 const BATCHES_AHEAD: usize = 32;
-/// How long watches stay open after the last request, so that its change can reach them.
+/// How long watches stay open after the load, so that the last change can reach them.
 const WATCH_GRACE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Pace {
-    /// Each request at its time, whatever became of earlier ones.
-    OpenLoop,
+    /// Each request at its time, whatever became of earlier ones, until `end`.
+    OpenLoop { end: Micros },
     /// As fast as the cluster answers.
     Bulk,
 }
@@ -140,8 +140,8 @@ impl Worker<'_> {
             }
         }
         self.calls.join_all().await;
-        if !self.watches.is_empty() {
-            tokio::time::sleep(WATCH_GRACE).await;
+        if let (Pace::OpenLoop { end }, false) = (pace, self.watches.is_empty()) {
+            tokio::time::sleep(self.crew.run.clock.until(end) + WATCH_GRACE).await;
         }
         self.watches.shutdown().await;
         Ok(())
@@ -150,7 +150,7 @@ impl Worker<'_> {
     async fn start(&mut self, pace: Pace, Order { mut due, nth, job }: Order) -> Result<()> {
         let (caller, clock) = (self.caller(job.site, nth)?, &self.crew.run.clock);
         while self.calls.try_join_next().transpose()?.is_some() {}
-        if pace == Pace::OpenLoop {
+        if pace != Pace::Bulk {
             self.timer.wait_until(clock, due).await?;
         } else {
             if self.calls.len() >= BULK_IN_FLIGHT * self.callers.len() {

@@ -223,7 +223,7 @@ impl Generator<'_> {
             scripts.into_iter().collect::<Result<()>>().map(|()| (usage, cpu))
         };
         let (usage, cpu_seconds) =
-            self.interruptible(|| crew.send(Pace::OpenLoop, jobs), beside)?;
+            self.interruptible(|| crew.send(Pace::OpenLoop { end: window.end }, jobs), beside)?;
         self.read_back = read_back;
         Ok((Observed { window, usage, events: stage.take_events() }, cpu_seconds))
     }

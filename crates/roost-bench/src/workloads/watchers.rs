@@ -16,7 +16,7 @@ const CHANGE_RATE: f64 = 2.0;
 const SEATS: u32 = 100_000;
 const WATCHERS_PER_CLIENT: usize = 500;
 /// The part of the warm-up over which the watchers arrive.
-const ARRIVING: f64 = 0.6;
+const ARRIVING: f64 = 0.5;
 /// An event costs a generator about this much of what a request does.
 const EVENT_COST: f64 = 0.4;
 
@@ -61,7 +61,7 @@ impl Workload for Watchers {
             plan =
                 plan.with_script(Losses::new(world, vec![(second, world.node_numbers_in(home))])?);
         }
-        Ok(plan.with_study(Delays::default()))
+        Ok(plan.with_study(Delays { beyond_path: Latencies::default(), watchers: count }))
     }
 }
 
@@ -84,7 +84,6 @@ impl Stream for Arrivals {
 }
 
 /// From each change's scheduled send until each watcher saw it, less the time on the network.
-#[derive(Default)]
 struct Delays {
     beyond_path: Latencies,
     watchers: usize,
@@ -98,21 +97,20 @@ impl Study for Delays {
         }
         let mut changes = history.acknowledged_writes();
         changes.retain(|change| history.window.contains(change.due));
-        for events in watchers.values() {
+        let heard_nothing = std::iter::repeat_n(&[][..], self.watchers - watchers.len());
+        for events in watchers.values().map(Vec::as_slice).chain(heard_nothing) {
             for change in &changes {
                 let seen = events.get(events.partition_point(|it| it.version() < change.version()));
                 self.beyond_path
                     .add(seen.map_or(f64::INFINITY, |it| delay_ms(history, change, it)));
             }
         }
-        self.watchers += watchers.len();
         None
     }
 
     fn conclude(&self, _: &Evidence<'_>) -> Findings {
         let delay = self.beyond_path.summary();
         Findings::from([
-            ("watchers".to_owned(), self.watchers as f64),
             ("ms beyond the path until a change is seen, p50".to_owned(), delay.p50_ms),
             ("ms beyond the path until a change is seen, p99".to_owned(), delay.p99_ms),
             ("ms beyond the path until a change is seen, worst".to_owned(), delay.max_ms),

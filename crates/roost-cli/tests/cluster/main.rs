@@ -3,6 +3,7 @@
 mod harness;
 
 mod backup;
+mod bench;
 mod checkout;
 mod dev;
 mod membership;

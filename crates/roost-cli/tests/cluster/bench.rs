@@ -1,0 +1,42 @@
+//! `roost bench` on real clusters. These runs are too small and short to say anything of speed.
+
+use serde_json::Value;
+
+use crate::harness::Cluster;
+
+async fn bench(cluster: &Cluster, args: &str) -> Value {
+    let args = format!("bench {args} --warmup 1 --json");
+    cluster.roost(&args.split_whitespace().collect::<Vec<_>>()).await.json()
+}
+
+#[tokio::test]
+async fn two_generators_make_one_checked_run_with_the_traffic_of_one() {
+    let mut cluster = Cluster::dev().await;
+    let (job, address) = ("register --objects 50 --rate 200 --seconds 2", cluster.free_address());
+    let lead = format!("{job} --seed 5 --lead {address} --followers 1");
+    let follow = format!("bench {job} --warmup 1 --follow {address} --sites lon1,lon2,nyc3");
+    let follow: Vec<_> = follow.split(' ').collect();
+    let (together, follower) = tokio::join!(bench(&cluster, &lead), cluster.roost(&follow));
+    follower.ok();
+
+    let alone = bench(&cluster, &format!("{job} --seed 5 --protocol websocket")).await;
+    assert!(alone["requests"].as_u64() > Some(300));
+    assert_eq!(together["requests"], alone["requests"]);
+    assert_eq!(together["check"], alone["check"]);
+}
+
+#[tokio::test]
+async fn the_on_sale_gives_no_wrong_answer_under_seeded_faults() {
+    let cluster = Cluster::dev().await;
+    let report = bench(&cluster, "chaos --rate 200 --seconds 12 --seed 1").await;
+    assert_eq!(report["passed"], true);
+    assert!(report["events"].as_array().unwrap().len() > 1);
+}
+
+#[tokio::test]
+async fn every_watcher_sees_every_change_through_a_move() {
+    let cluster = Cluster::dev().await;
+    let report = bench(&cluster, "watchers --watchers 40 --rate 5 --seconds 3 --move-at 1").await;
+    assert!(report["acknowledged_writes"].as_u64() > Some(0));
+    assert!(report["findings"]["ms beyond the path until a change is seen, worst"].is_number());
+}

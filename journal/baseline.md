@@ -1,0 +1,33 @@
+# The baseline
+
+**Commit `40aa8c2`** is the first that does the whole job: ten real processes with five copies of everything, TLS between
+them, fsync on, the on-sale from a separate process, and every answer checked. Later versions are timed against it.
+
+```sh
+cargo build --release
+scripts/bench on-sale --rate 20000 --seconds 15 --slow-links 0     # calm
+scripts/bench on-sale --rate 20000 --seconds 20                    # with slow links
+```
+
+One otherwise idle 32-core AMD EPYC virtual machine held all ten nodes, their one disk and the generator. Three runs of
+each with fresh seeds; median and range. No answer was wrong, and none was missing.
+
+| | Calm | With slow links |
+|---|---|---|
+| Near writes, p50 | 5.06 ms (4.97–5.13) | 5.12 ms (5.05–5.21) |
+| **Near writes, p99** | **10.2 ms (8.99–10.8)** | **10.4 ms (10.2–12.3)** |
+| Near writes, p99.9 | 30.9 ms (18.0–37.8) | 41.5 ms (24.3–69.8) |
+| Worst second's p99 | 24.7 ms (14.8–24.8) | 36.1 ms (16.3–58.9) |
+| Near owner reads, p99 | 5.96 ms (5.51–6.65) | 6.16 ms (6.04–6.67) |
+| Near share | 94.1% | 94.1% |
+| **Requests/s for each server core** | **2,532 (2,515–2,615)** | **2,559 (2,517–2,581)** |
+| Packets for each write | 8.85 (8.81–8.91) | 8.95 (8.82–9.11) |
+| Fsyncs for each write | 2.18 (2.18–2.26) | 2.24 (2.16–2.26) |
+| Elections | 0 | 0 |
+
+So the baseline just misses 10 ms, and is a factor of eight short of the goal for each core. It has no snapshot copies
+yet: the owner answers those reads.
+
+One surprise. On a machine that was swamped by compilers, the same commit served 6,100 requests/s for each core, at half
+the rate. A node that has to wait for a core finds more to do each time it wakes. That suggests that at 2,000 requests/s a
+node pays mostly for waking up, and that the figure for each core must be read together with the load on the node.
