@@ -28,6 +28,14 @@ These were decided by argument, and the alternatives were not built.
 - **A callback is a method.** Its other arguments are its context, so replies and effect results need
   no registry of closures and survive a move as plain data.
 
+## A rolling upgrade lost messages
+
+At first an old build failed any turn on a migrated object, which looked safe. Two stories in the
+simulator's `upgrades.rs` showed that it was not. Such a failure is final, so callers got a 500 where a
+retry would have served, from followers' snapshot reads too, and a message, which is tried once, would
+have been dropped. Now the owner runs nothing for such an object and keeps its agenda in order, and a
+follower forwards the read. The price is that the object waits until its owner is upgraded.
+
 ## The seat chart: computed or stored
 
 The page watches a string with a letter for each seat, which is drawn again after every change. The

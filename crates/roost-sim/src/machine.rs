@@ -12,6 +12,7 @@ use roost_core::storage::{Disk, DiskTask, MemoryDisk};
 use roost_core::time::Instant;
 use roost_core::turn::FinishedTurn;
 use roost_core::{Node, Start, codec};
+use roost_sdk::runtime::Classes;
 
 use crate::clock::Clock;
 use crate::dice::{ms, us};
@@ -38,6 +39,8 @@ pub struct Machine {
 
 pub struct Process {
     pub node: Node,
+    /// The build that it started with.
+    classes: Arc<dyn Classes>,
     pub paused: bool,
     /// Steps left until it dies in the middle of one.
     pub doomed_in: Option<u32>,
@@ -71,6 +74,11 @@ impl Machine {
 }
 
 impl Sim {
+    /// Sets the build that nodes run from their next start on.
+    pub fn install(&mut self, app: roost_sdk::App) {
+        self.classes = Arc::new(app);
+    }
+
     /// Starts a node that is down. A damaged disk is set aside for an empty one.
     pub fn start(&mut self, id: NodeId) {
         trace::enter(self.now, Some(id));
@@ -98,6 +106,7 @@ impl Sim {
         });
         machine.process = Some(Process {
             node,
+            classes: self.classes.clone(),
             paused: false,
             doomed_in: None,
             writing: Vec::new(),
@@ -186,7 +195,7 @@ impl Sim {
         }
         for _ in 0..TURNS_PER_STEP {
             let Some(turn) = process.node.next_turn(now) else { break };
-            let turn = turn.run(&*self.classes);
+            let turn = turn.run(&*process.classes);
             worked = true;
             if self.dice.chance(self.hazards.slow_turn) {
                 self.tally.note("fault: slow turn");

@@ -62,7 +62,7 @@ fn export_while_writing(sim: &mut Sim, log: &ObjectKey) -> Vec<Page> {
     let (gateway, mut pages, mut cursor) = (sim.node("nyc1"), Vec::new(), None);
     loop {
         let answer = answer(sim, gateway, plain_request(log, Operation::Export(cursor)));
-        let Exported { page, next } = codec::decode(&answer.result.unwrap()).unwrap();
+        let Exported { page, next, .. } = codec::decode(&answer.result.unwrap()).unwrap();
         write(sim, gateway, log, "append", json!({"value": "late"}));
         pages.push(page);
         cursor = next;

@@ -6,6 +6,7 @@ mod decoders;
 mod directory;
 mod errands;
 mod failover;
+mod holds;
 mod leases;
 mod lifetimes;
 mod moves;
@@ -14,6 +15,7 @@ mod raw;
 mod routing;
 mod seeds;
 mod snapshots;
+mod upgrades;
 mod watches;
 
 use roost_core::ids::NodeId;
