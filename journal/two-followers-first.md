@@ -34,15 +34,27 @@ At 80,000 requests/s every variant was saturated, at 6,860 to 6,970 requests/s f
 anywhere from 18 to 645 ms. Packets a write were 4.2 to 4.3 for all four, 3.4 to 3.5 for two, and 3.1 to
 3.2 when spaced 1 ms. Syncs were 0.51 to 0.59 throughout.
 
+With CPU to spare, the order of the tails reverses. These are from the shards' test rig, in simulated
+time: round trips of 1.3 to 2.2 ms, an exponential delay of mean 0.3 ms on every message, 0.3 ms syncs, a
+write every 2 ms for 60 s, and one of the two nearest links at 200 ms, changing every 3 s. Three seeds.
+
+| | p50, ms | p99 | p99.9 | Worst | Messages a write | Syncs | Late commits |
+|---|---|---|---|---|---|---|---|
+| All four | 2.7 | 3.6 | 4.0 | 4.5 to 4.8 | 8.63 | 4.9 | |
+| Two; late after a quarter more and 0.5 ms | 2.9 | 4.4 | 5.2 to 5.6 | 7.5 to 7.9 | 5.16 | 3.26 | 1.4% |
+| Two; late by the link's jitter; fewer notices | 2.9 | 4.4 | 5.5 to 5.7 | 7.7 to 8.1 | 4.90 | 3.24 | 0.3% |
+
+The last row came from counting on a loaded machine, where 5 to 12% of commits were late by the fixed
+rule, and from seeing that a follower with a steady flow of entries needs no separate notice of commits.
+On that machine the noise hid any difference between the two.
+
 ## The choice
 
-Two first, the rest at 20 ms, no spacing.
+Two first, the rest at 20 ms, no spacing. It gives up 0.8 ms at p99 on an idle machine, and saves over 40%
+of the shards' messages and a third of their syncs.
 
-We expected sending to all four to buy a better tail with its extra packets. It had the worse tail, by
-two to three times. The likely cause is that busier nodes queue, but we did not trace it, and on machines
-with CPU to spare the order may reverse. What two-first risks is bounded: on the simulated network, when
-both fast links turn slow at once, at most four writes take over 3 ms and none takes 6
-(`two_links_that_turn_slow_cost_a_few_writes_three_milliseconds`).
+We expected sending to all four to have the better tail on real processes too. There it was worse by two
+to three times. The likely cause is that busier nodes queue, but we did not trace it.
 
 We also expected spacing to save much of the CPU under load. It saved next to none, because a busy node's
 loop already takes about that long and so batches by itself.

@@ -78,6 +78,12 @@ pub struct Counters {
     /// Requests declined for overload.
     pub shed: u64,
     pub elections: u64,
+    /// Log entries made as a leader.
+    pub entries: u64,
+    /// Commits that were late enough for all four followers to be asked.
+    pub late_commits: u64,
+    /// Messages to other members of shards. Each covers every shard that the two share.
+    pub shard_messages: u64,
     /// Copies of requests that this gateway sent after their first.
     pub retries: u64,
     /// Overdue parcels sent again through a third site.

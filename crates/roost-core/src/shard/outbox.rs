@@ -53,6 +53,7 @@ impl Outbox {
         for Draft { to, ping, notes, .. } in self.drafts.drain(..) {
             if super::roster::is_present(&cx.map, to) {
                 let message = ShardMessage { from, echo: peers.last_stamp(to), ping, notes };
+                cx.counters.shard_messages += 1;
                 cx.send(to, PeerMessage::Shard(message));
             }
         }

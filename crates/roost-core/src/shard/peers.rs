@@ -18,6 +18,11 @@ const PROBATION: Duration = Duration::from_secs(2);
 /// Assumed of a peer's disk until it has been timed.
 const TYPICAL_SYNC: Duration = Duration::from_micros(500);
 
+/// Bounds on how much longer than usual an ack may take. The upper one is what a link that has just
+/// turned slow can cost, beyond the round trip to another member.
+const LEAST_SLACK: Duration = Duration::from_micros(750);
+const MOST_SLACK: Duration = Duration::from_millis(2);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reach {
     Up,
@@ -38,6 +43,8 @@ struct Peer {
     pinged: Option<Spell>,
     /// From sending an entry to learning that it is synced, smoothed.
     latency: Option<Duration>,
+    /// How far samples stray from `latency`, smoothed.
+    jitter: Duration,
 }
 
 /// A run of events with no gap as long as [`PROBATION`].
@@ -82,8 +89,17 @@ impl Peers {
     }
 
     pub fn observe_latency(&mut self, cx: &Context, node: NodeId, sample: Duration) {
-        let smoothed = (self.latency(cx, node) * 7 + sample) / 8;
-        self.0.entry(node).or_default().latency = Some(smoothed);
+        let usual = self.latency(cx, node);
+        let peer = self.0.entry(node).or_default();
+        peer.latency = Some((usual * 7 + sample) / 8);
+        peer.jitter = (peer.jitter * 7 + sample.abs_diff(usual)) / 8;
+    }
+
+    /// How long an entry may go unacknowledged by the node before that is out of the ordinary.
+    pub fn patience(&self, cx: &Context, node: NodeId) -> Duration {
+        let usual = self.latency(cx, node);
+        let jitter = self.0.get(&node).map_or(Duration::ZERO, |peer| peer.jitter);
+        usual + (usual / 4 + jitter * 4).clamp(LEAST_SLACK, MOST_SLACK)
     }
 
     /// Whether the node hears and answers. It is pinged for as long as somebody keeps asking.

@@ -40,8 +40,8 @@ pub struct Progress {
     last_sent_at: Instant,
     /// When to ask, if anything is still unacknowledged by then, and how long that wait is.
     retry: (Instant, Duration),
-    /// The commit index that it was last told.
-    pub told: LogIndex,
+    /// The commit index that it was last told, and when.
+    pub told: (LogIndex, Instant),
     pub transfer: Option<Transfer>,
     /// Since when it could have taken over the lead.
     pub fit_since: Option<Instant>,
@@ -63,7 +63,7 @@ impl Progress {
             timed: None,
             last_sent_at: now,
             retry: (now, FIRST_RETRY),
-            told: LogIndex::default(),
+            told: (LogIndex::default(), now),
             transfer: None,
             fit_since: None,
         }

@@ -28,9 +28,6 @@ const KEPT_BYTES: u64 = 8 << 20;
 /// The same while a copy is under way, since its receiver will need all that came after it.
 const KEPT_BYTES_DURING_COPY: u64 = 64 << 20;
 
-/// A commit is late once it has taken a quarter more than usual, and this.
-const HEDGE_SLACK: Duration = Duration::from_micros(500);
-
 const EAGER: usize = QUORUM - 1;
 
 /// The node's timers that are due in this flush.
@@ -51,7 +48,7 @@ pub struct Courier<'a> {
 impl Courier<'_> {
     pub fn send(&self, host: &mut Host, follower: &mut Progress, task: Task) {
         let Self { ledger, floor, leased, .. } = *self;
-        follower.told = ledger.commit();
+        follower.told = (ledger.commit(), self.now);
         let body = Body::Lead(Lead { commit: ledger.commit(), floor, leased, task });
         host.outbox.send(follower.node, Note { shard: ledger.shard, term: ledger.term(), body });
     }
@@ -82,12 +79,13 @@ impl Courier<'_> {
 
 impl Replica {
     /// Ends a leader's batch.
-    pub fn flush_entries(&mut self, cx: &Context, host: &mut Host, mut due: Due) {
+    pub fn flush_entries(&mut self, cx: &mut Context, host: &mut Host, mut due: Due) {
         let Role::Leading(leadership) = &mut self.role else { return };
         let needs_review = std::mem::take(&mut leadership.needs_review) || due.beat;
         due.beat |= std::mem::take(&mut leadership.needs_beat);
         if leadership.open_bytes.take().is_some() {
             let writes = host.storage.seal(self.ledger.shard).unwrap_or_default();
+            cx.counters.entries += 1;
             self.append(cx, host, Payload::Writes(writes));
         }
         if needs_review {
@@ -95,7 +93,10 @@ impl Replica {
             self.review_lead(cx, host);
         }
         if let Role::Leading(leadership) = &mut self.role {
+            let was_on_time = leadership.hedge_at.is_some();
             leadership.replicate(cx, host, &mut self.ledger, due);
+            let is_late = leadership.hedge_at.is_none() && !leadership.uncommitted.is_empty();
+            cx.counters.late_commits += u64::from(was_on_time && is_late);
         }
         self.finish_handover(cx, host);
     }
@@ -143,11 +144,13 @@ impl Leadership {
             courier.retry_if_due(host, follower);
             courier.send_chunk(host, follower);
 
-            let lacks_news = |follower: &Progress| follower.told < ledger.commit();
+            let lacks_news = |follower: &Progress| follower.told.0 < ledger.commit();
             let is_listening = !follower.is_silent(now) && follower.transfer.is_none();
+            // While entries flow, the next one brings the news.
+            let is_idle = now - follower.told.1 >= LAZY_DELAY / 2;
             if due.beat {
                 courier.send(host, follower, Task::Heartbeat);
-            } else if due.lazy && is_listening && lacks_news(follower) {
+            } else if due.lazy && is_listening && is_idle && lacks_news(follower) {
                 courier.send(host, follower, Task::Notice);
             }
             if is_listening && (lacks_news(follower) || follower.sent < log.last_index()) {
@@ -192,8 +195,7 @@ impl Leadership {
         if slowest == Duration::MAX {
             return None;
         }
-        let usual = host.peers.latency(cx, node);
-        let hedge_at = oldest + usual + usual / 4 + HEDGE_SLACK;
+        let hedge_at = oldest + host.peers.patience(cx, node);
         self.hedge_at = Some(hedge_at).filter(|&at| now < at);
         self.hedge_at.map(|_| std::array::from_fn(|rank| fastest[rank].1))
     }

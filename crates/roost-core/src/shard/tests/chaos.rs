@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use super::rig::{Rig, ms};
+use super::rig::{Rig, SHARD, ms};
+use crate::cluster::MapChange;
+use crate::ids::NodeId;
 use crate::storage::MemoryDisk;
 
 const NODES: u32 = 7;
@@ -10,8 +12,9 @@ const NODES: u32 = 7;
 struct Chaos {
     rig: Rig,
     backups: Vec<MemoryDisk>,
-    /// Nodes that got an old or empty disk, and have not been healthy since.
+    /// Nodes that got an old or empty disk or were declared lost, and have not been healthy since.
     forgetful: BTreeSet<u32>,
+    retired: BTreeSet<u32>,
 }
 
 impl Chaos {
@@ -20,7 +23,7 @@ impl Chaos {
         self.forgetful.retain(|&node| !rig.is_healthy(node));
         let any = rig.random.u32(..NODES);
         let node = rig.leader().filter(|_| rig.random.u8(..3) == 0).unwrap_or(any);
-        match rig.random.u8(..16) {
+        match rig.random.u8(..18) {
             0 | 1 => rig.crash(node),
             2 => rig.isolate(node),
             3 => rig.cuts.extend((0..NODES).filter(|_| rig.random.bool()).map(|to| (node, to))),
@@ -36,7 +39,21 @@ impl Chaos {
             }
             11 => rig.mishaps = rig.random.f32() / 8.0,
             12 if rig.random.u8(..3) == 0 => rig.nodes().for_each(|node| rig.crash(node)),
+            13 => self.change_map(node),
             _ => self.heal(),
+        }
+    }
+
+    /// Retires a node, or declares it lost whether or not it still runs.
+    fn change_map(&mut self, node: u32) {
+        let rig = &mut self.rig;
+        if self.retired.len() == 2 || !self.retired.insert(node) {
+            return;
+        }
+        rig.change_map(|map| map.apply(&MapChange::Retire(vec![NodeId(node)])).unwrap());
+        if self.forgetful.len() < 2 && rig.random.bool() {
+            rig.change_map(|map| map.fence(NodeId(node)));
+            self.forgetful.insert(node);
         }
     }
 
@@ -67,8 +84,8 @@ impl Chaos {
 fn run(seed: u64) {
     let rig = Rig::serving(NODES as usize, 1, seed);
     let backups = rig.machines.iter().map(|machine| machine.disk.clone()).collect();
-    let mut chaos = Chaos { rig, backups, forgetful: BTreeSet::new() };
-    chaos.rig.row_bytes = chaos.rig.random.choice([8, 2000]).unwrap();
+    let mut chaos = Chaos { rig, backups, forgetful: BTreeSet::new(), retired: BTreeSet::new() };
+    chaos.rig.row_bytes = chaos.rig.random.choice([8, 8, 2000, 40_000]).unwrap();
     for _ in 0..40 {
         chaos.strike();
         chaos.pass_time();
@@ -78,13 +95,22 @@ fn run(seed: u64) {
     let rig = &mut chaos.rig;
     rig.mishaps = 0.0;
     rig.run_until(ms(10_000), |rig| rig.map.shard_ids().all(|it| rig.leader_of(it).is_some()));
-    for node in rig.nodes() {
-        rig.run_until(ms(10_000), |rig| rig.nodes().all(|node| rig.is_healthy(node)));
+    let active: Vec<_> = rig.nodes().filter(|node| !chaos.retired.contains(node)).collect();
+    let all_are_healthy = |rig: &Rig| active.iter().all(|&node| rig.is_healthy(node));
+    // Repair comes first, since a shard with two members lost cannot spare a third.
+    let wanted = BTreeSet::from_iter(
+        rig.map.candidates(rig.map.shard(SHARD).anchor).take(5).map(|node| node.0),
+    );
+    rig.run_for(ms(30_000));
+    for &node in &active {
+        rig.run_until(ms(10_000), all_are_healthy);
         rig.crash(node); // To end any drain.
         rig.start(node);
     }
-    rig.run_until(ms(90_000), |rig| rig.is_well() && rig.members() == (0..5).collect());
-    rig.run_until(ms(1000), |rig| (0..5).all(|node| rig.has_everything(node)));
+    rig.run_until(ms(60_000), |rig| {
+        all_are_healthy(rig) && rig.anchors_lead() && rig.members() == wanted
+    });
+    rig.run_until(ms(1000), |rig| wanted.iter().all(|&node| rig.has_everything(node)));
 }
 
 #[test]

@@ -37,6 +37,15 @@ fn a_write_costs_little_more_than_two_round_trips_and_three_syncs() {
 }
 
 #[test]
+fn ordinary_jitter_seldom_brings_in_the_other_followers() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.jitter = ms(1) * 3 / 10;
+    rig.write_for(ms(4000));
+    let counters = &rig.process(0).unwrap().cx.counters;
+    assert!(counters.late_commits * 200 < counters.entries, "{counters:?}");
+}
+
+#[test]
 fn two_links_that_turn_slow_cost_a_few_writes_three_milliseconds() {
     let mut rig = Rig::serving(5, 1, 1);
     rig.write_for(ms(200));

@@ -58,6 +58,8 @@ pub struct Rig {
     pub slow: BTreeSet<(u32, u32)>,
     /// The share of messages that is lost, that is repeated, and that is held up.
     pub mishaps: f32,
+    /// The mean of an exponential delay on every message.
+    pub jitter: Duration,
     in_flight: BTreeMap<(Instant, u64), (NodeId, NodeId, ShardMessage)>,
     pub messages: u64,
     pub syncs: u64,
@@ -84,6 +86,7 @@ impl Rig {
             cuts: BTreeSet::new(),
             slow: BTreeSet::new(),
             mishaps: 0.0,
+            jitter: Duration::ZERO,
             in_flight: BTreeMap::new(),
             messages: 0,
             syncs: 0,
@@ -185,10 +188,12 @@ impl Rig {
         self.process(node).is_some_and(|it| it.shards.healthy(&it.cx))
     }
 
-    /// Whether every node is healthy and every shard is led by its anchor.
+    pub fn anchors_lead(&self) -> bool {
+        self.map.shard_ids().all(|shard| self.holds_lease(self.map.shard(shard).anchor.0, shard))
+    }
+
     pub fn is_well(&self) -> bool {
-        let is_home = |shard| self.holds_lease(self.map.shard(shard).anchor.0, shard);
-        self.nodes().all(|node| self.is_healthy(node)) && self.map.shard_ids().all(is_home)
+        self.nodes().all(|node| self.is_healthy(node)) && self.anchors_lead()
     }
 
     pub fn elections(&self) -> u64 {
@@ -364,6 +369,7 @@ impl Rig {
         }
         let site = |node| self.map.node(NodeId(node)).site;
         let mut delay = self.map.rtt(site(from), site(to)) / 2;
+        delay += self.jitter.mul_f64(-(1.0 - self.random.f64()).ln());
         delay += ms(if self.slow.contains(&(from, to)) { 100 } else { 0 });
         delay += ms(if is_held { self.random.u64(..40) } else { 0 });
         let again = is_repeated.then(|| delay + ms(self.random.u64(..3000)));
