@@ -22,9 +22,6 @@ pub struct Settings {
     pub peer_listen: SocketAddr,
     #[serde(default = "default_data_dir")]
     pub data_dir: PathBuf,
-    /// Of the store's page cache.
-    #[serde(default = "default_cache_mib")]
-    pub cache_mib: usize,
     /// The web origins whose pages may call this node.
     #[serde(default)]
     pub cors_origins: Vec<String>,
@@ -46,10 +43,6 @@ fn default_data_dir() -> PathBuf {
     "data".into()
 }
 
-fn default_cache_mib() -> usize {
-    64
-}
-
 impl Settings {
     pub fn new(name: &str, listen: SocketAddr, peer_listen: SocketAddr) -> Self {
         Self {
@@ -57,7 +50,6 @@ impl Settings {
             listen,
             peer_listen,
             data_dir: default_data_dir(),
-            cache_mib: default_cache_mib(),
             cors_origins: Vec::new(),
             https: None,
             limits: Limits::default(),
@@ -84,9 +76,10 @@ impl Settings {
 
     fn parse(text: &str) -> Result<Self> {
         let settings: Self = toml::from_str(text)?;
-        let Self { listen, peer_listen, cache_mib, .. } = settings;
+        let Self { listen, peer_listen, .. } = settings;
         ensure!(listen != peer_listen, "listen and peer_listen are both {listen}");
-        ensure!((1..=1 << 20).contains(&cache_mib), "cache_mib is {cache_mib}, not 1 to 1048576");
+        let names_a_folder = settings.data_dir.file_name().is_some();
+        ensure!(names_a_folder, "data_dir is {:?}, but needs a folder of its own", settings.data_dir);
         for origin in &settings.cors_origins {
             // Browsers send exactly a scheme and a host, so anything else would silently never match.
             let host = origin.strip_prefix("https://").or(origin.strip_prefix("http://"));
@@ -123,8 +116,8 @@ mod tests {
 
     #[test]
     fn a_slip_is_named_with_its_place() {
-        let misspelt = load(format!("{CLEAN}cach_mib = 8\n")).unwrap_err();
-        assert!(misspelt.contains("line 4") && misspelt.contains("cach_mib"), "{misspelt}");
+        let misspelt = load(format!("{CLEAN}datadir = 'd'\n")).unwrap_err();
+        assert!(misspelt.contains("line 4") && misspelt.contains("datadir"), "{misspelt}");
         let portless = load(CLEAN.replace(":7100", "")).unwrap_err();
         assert!(portless.contains("line 2") && portless.contains("address"), "{portless}");
         let with_path = load(format!("{CLEAN}cors_origins = [\"https://a.example/\"]"));
