@@ -109,11 +109,20 @@ pub(crate) struct Options {
     pub history: Option<PathBuf>,
     #[arg(long, value_enum, default_value_t)]
     pub protocol: Protocol,
+    /// Send each request to its object's node in the site, as a tenant's server can, not to any
+    #[arg(long, value_name = "TENANT", num_args = 0..=1, default_missing_value = "default")]
+    pub by_lane: Option<String>,
+    /// Start measuring no sooner than this, so that faults from outside can be timed
+    #[arg(long, value_name = "UNIX_SECONDS", value_parser = within(0.0..=1e10))]
+    pub start_at: Option<f64>,
     /// Threads that send requests [default: enough for the rate]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
     #[command(flatten)]
     pub fleet: FleetOptions,
+    /// Print no progress
+    #[arg(long)]
+    pub quiet: bool,
 }
 
 #[derive(Args, Default)]

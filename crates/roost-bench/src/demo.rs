@@ -44,7 +44,10 @@ pub fn demo(dir: &Path) -> Result<bool> {
         json: false,
         history: None,
         protocol: Protocol::default(),
+        by_lane: None,
+        start_at: None,
         threads: None,
+        quiet: true,
         fleet: FleetOptions::default(),
     };
     println!("Setting up the sales and the carts...");

@@ -107,6 +107,10 @@ impl Sample {
         self.version().map_or(f64::INFINITY, |_| taken)
     }
 
+    pub fn send_delay_ms(&self) -> f64 {
+        self.operation.sent.saturating_sub(self.due) as f64 / 1e3
+    }
+
     pub fn is_write(&self) -> bool {
         !self.operation.call.is_read_only()
     }

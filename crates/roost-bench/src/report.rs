@@ -21,6 +21,8 @@ pub struct Report {
     pub setting: Setting,
     /// Every answer was right, and every acknowledged write was seen to last.
     pub passed: bool,
+    /// When measuring began, in seconds since 1970.
+    pub start_unix: f64,
     /// Answers a second.
     pub rate: f64,
     #[serde(flatten)]
@@ -40,6 +42,7 @@ pub struct Setting {
     sites: usize,
     nodes: usize,
     protocol: String,
+    by_lane: bool,
     measured_seconds: u32,
     asked_rate: f64,
     /// Whether the rate is at least the customer's peak for this many nodes.
@@ -81,6 +84,7 @@ impl Setting {
             sites: world.map.sites().len(),
             nodes,
             protocol: format!("{:?}", options.protocol).to_lowercase(),
+            by_lane: options.by_lane.is_some(),
             measured_seconds: options.seconds,
             asked_rate,
             peak: asked_rate >= PEAK_RATE_PER_NODE * nodes as f64,
@@ -111,6 +115,7 @@ impl Report {
             passed: check.passed()
                 && check.unconfirmed_writes == 0
                 && troubles.unexpected.is_none(),
+            start_unix: observed.start_unix,
             rate: answered / observed.window.seconds(),
             figures,
             findings,
@@ -125,8 +130,9 @@ impl Report {
     fn write_setting(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Setting { workload, seed, sites, nodes, protocol, measured_seconds, .. } =
             &self.setting;
+        let lanes = if self.setting.by_lane { ", by lane" } else { "" };
         let load = if self.setting.peak { "peak" } else { "below peak" };
-        writeln!(f, "{workload}, seed {seed}: {nodes} nodes in {sites} sites, {protocol}")?;
+        writeln!(f, "{workload}, seed {seed}: {nodes} nodes in {sites} sites, {protocol}{lanes}")?;
         writeln!(
             f,
             "{:.0} answers/s for {measured_seconds} s ({load}), {} unanswered, {:.1}% of links slow",

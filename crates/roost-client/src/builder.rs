@@ -8,8 +8,8 @@ use http::HeaderValue;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
-use crate::gateways::Gateways;
 use crate::http::Http;
+use crate::lanes::Lanes;
 use crate::{Client, Error};
 
 /// How calls travel to a gateway.
@@ -35,6 +35,8 @@ pub struct Builder {
     protocol: Protocol,
     patience: Duration,
     retry: bool,
+    lanes: usize,
+    tenant: String,
 }
 
 impl Builder {
@@ -46,6 +48,8 @@ impl Builder {
             protocol: Protocol::default(),
             patience: Duration::from_secs(30),
             retry: true,
+            lanes: 1,
+            tenant: String::new(),
         }
     }
 
@@ -72,6 +76,13 @@ impl Builder {
         self
     }
 
+    /// Says that the first `nodes` gateways are all the nodes of one site, in the order of their
+    /// lanes. Each call then goes to the one that handles its object, which saves a hop. Objects'
+    /// lanes differ by `tenant`, which is `default` unless the token names another.
+    pub fn by_lane(self, nodes: usize, tenant: impl Into<String>) -> Self {
+        Self { lanes: nodes, tenant: tenant.into(), ..self }
+    }
+
     /// Returns the first error of each call instead of trying again.
     pub fn without_retries(mut self) -> Self {
         self.retry = false;
@@ -81,8 +92,8 @@ impl Builder {
     /// Connections open on first use, on the Tokio runtime that makes the call.
     pub fn build(self) -> Result<Client, Error> {
         let http = Http::new(self.tls()?, self.protocol, self.authorization()?);
-        let gateways = Gateways::new(&self.gateways)?;
-        Ok(Client::new(gateways, http, self.protocol, self.patience, self.retry))
+        let lanes = Lanes::new(&self.gateways, self.lanes, self.tenant)?;
+        Ok(Client::new(lanes, http, self.protocol, self.patience, self.retry))
     }
 
     fn authorization(&self) -> Result<Option<HeaderValue>, Error> {

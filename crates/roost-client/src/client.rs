@@ -10,9 +10,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::call::{Call, Mode, ObjectKey, RawReply, encode};
-use crate::gateways::{Gateway, Gateways};
+use crate::gateways::Gateway;
 use crate::http::Http;
 use crate::keys::Keys;
+use crate::lanes::Lanes;
 use crate::retry::{Repeat, Retries};
 use crate::session::Session;
 use crate::{Builder, Error, Object, Protocol};
@@ -25,7 +26,7 @@ pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
 pub struct Client(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
-    pub gateways: Gateways,
+    pub lanes: Lanes,
     pub http: Http,
     pub keys: Keys,
     pub protocol: Protocol,
@@ -41,7 +42,7 @@ impl Client {
     }
 
     pub(crate) fn new(
-        gateways: Gateways,
+        lanes: Lanes,
         http: Http,
         protocol: Protocol,
         patience: Duration,
@@ -49,7 +50,7 @@ impl Client {
     ) -> Self {
         let session = Mutex::new(Session::new(Instant::now().into_std()));
         let keys = Keys::new();
-        Self(Arc::new(Shared { gateways, http, keys, protocol, patience, retry, session }))
+        Self(Arc::new(Shared { lanes, http, keys, protocol, patience, retry, session }))
     }
 
     /// Names an object, which need not exist yet.
@@ -89,7 +90,7 @@ impl Client {
         let repeat =
             if method.is_idempotent() { Repeat::Harmless } else { Repeat::OnlyIfNotApplied };
         let (http, body) = (&self.0.http, encode(body)?);
-        let reply = self.retrying(repeat, self.0.patience, |Gateway { url, .. }| {
+        let reply = self.retrying(0, repeat, self.0.patience, |Gateway { url, .. }| {
             http.exchange(url, http.request(method.clone(), url, path), body.as_deref())
         });
         Ok(reply.await?.body)
@@ -111,19 +112,22 @@ impl Client {
             allowance.settle(Instant::now().into_std(), reply.as_ref().err());
             reply
         };
-        self.retrying(Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await
+        let lane = self.0.lanes.of(call.class, call.id);
+        self.retrying(lane, Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await
     }
 
     /// Makes attempts until one succeeds, an error is final, or the client's patience runs out.
     pub(crate) async fn retrying<'a, T, F: Future<Output = Result<T, Error>>>(
         &'a self,
+        lane: usize,
         repeat: Repeat,
         attempt_timeout: Duration,
         attempt: impl Fn(&'a Gateway) -> F,
     ) -> Result<T, Error> {
-        let Shared { gateways, patience, retry, .. } = &*self.0;
+        let Shared { lanes, patience, retry, .. } = &*self.0;
+        let gateways = lanes.get(lane);
         if gateways.should_probe_first() {
-            tokio::spawn(self.clone().probe_first_gateway());
+            tokio::spawn(self.clone().probe_first_gateway(lane));
         }
         let repeat = if *retry { repeat } else { Repeat::Never };
         let mut retries = Retries::new(gateways, repeat, *patience);
@@ -142,11 +146,12 @@ impl Client {
         }
     }
 
-    async fn probe_first_gateway(self) {
-        let (http, url) = (&self.0.http, &self.0.gateways.get(0).url);
+    async fn probe_first_gateway(self, lane: usize) {
+        let gateways = self.0.lanes.get(lane);
+        let (http, url) = (&self.0.http, &gateways.get(0).url);
         let probe = http.exchange(url, http.request(Method::GET, url, "/healthz"), None);
         if let Ok(Ok(_)) = tokio::time::timeout(ATTEMPT_TIMEOUT, probe).await {
-            self.0.gateways.return_to_first();
+            gateways.return_to_first();
         }
     }
 

@@ -29,9 +29,6 @@ pub(crate) struct Gateways {
 
 impl Gateways {
     pub fn new(urls: &[String]) -> Result<Self, Error> {
-        if urls.is_empty() {
-            return Err(Error::Invalid("a client needs at least one gateway".to_owned()));
-        }
         let gateway = |url| {
             let (socket, allowance) = Default::default();
             Ok(Gateway { url: base_url(url)?, socket, allowance })

@@ -28,6 +28,7 @@ mod events;
 mod gateways;
 mod http;
 mod keys;
+mod lanes;
 mod object;
 mod retry;
 mod session;

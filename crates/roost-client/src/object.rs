@@ -111,7 +111,8 @@ impl<'a> Object<'a> {
                 .header("idempotency-sequence", loan.sequence);
             http.exchange(url, request, None)
         };
-        let answer = self.client.retrying(Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await;
+        let lane = self.client.0.lanes.of(self.class, self.id);
+        let answer = self.client.retrying(lane, Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await;
         Ok(self.finish::<IgnoredAny>(answer)?.version)
     }
 

@@ -115,6 +115,8 @@ impl<R: DeserializeOwned> Watch<R> {
             };
             Ok((url.clone(), feed))
         };
-        self.client.retrying(Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await
+        self.client
+            .retrying(shared.lanes.of(class, id), Repeat::Harmless, ATTEMPT_TIMEOUT, attempt)
+            .await
     }
 }

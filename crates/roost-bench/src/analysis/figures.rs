@@ -20,6 +20,8 @@ pub enum Kind {
     NearRefusals,
     NearOwnerReads,
     NearWritesBeyondPath,
+    /// Without the generator's own delay, to tell how much of the figure that is.
+    NearWritesFromActualSend,
     FarBeyondPath,
     FirstWritesToPlainIds,
     Writes,
@@ -128,6 +130,7 @@ impl Tally {
             Reach::Near if writes => {
                 time(Kind::NearWrites, ms);
                 time(Kind::NearWritesBeyondPath, history.beyond_path_ms(sample));
+                time(Kind::NearWritesFromActualSend, ms - sample.send_delay_ms());
                 self.classes.entry(sample.object.class).or_default().add(ms);
             }
             Reach::Near if sample.was_refused() => time(Kind::NearRefusals, ms),
@@ -152,7 +155,7 @@ impl Tally {
         self.writes_under_goal += u64::from(writes && ms < GOAL_MS);
         self.near += u64::from(reach == Reach::Near);
         self.needing_owner += u64::from(sample.needs_owner());
-        self.send_delay.add(sample.operation.sent.saturating_sub(sample.due) as f64 / 1e3);
+        self.send_delay.add(sample.send_delay_ms());
     }
 
     pub fn figures(self) -> Figures {

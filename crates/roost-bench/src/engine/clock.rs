@@ -2,7 +2,7 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use roost_check::Micros;
 use rustix::time::{
@@ -28,9 +28,22 @@ impl Clock {
         self.at_origin + self.origin.elapsed().as_micros() as Micros
     }
 
+    /// What this clock shows at a time of day, given in seconds since 1970.
+    pub fn at_unix(&self, seconds: f64) -> Micros {
+        self.now().saturating_add_signed(((seconds - unix_now()) * 1e6) as i64)
+    }
+
+    pub fn unix_of(&self, time: Micros) -> f64 {
+        unix_now() + (time as f64 - self.now() as f64) / 1e6
+    }
+
     pub fn until(&self, time: Micros) -> Duration {
         Duration::from_micros(time.saturating_sub(self.now()))
     }
+}
+
+fn unix_now() -> f64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
 }
 
 /// The part of a run that is measured.

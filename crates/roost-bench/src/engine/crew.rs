@@ -17,9 +17,13 @@ use super::Run;
 use super::caller::Caller;
 use super::clock::Timer;
 use super::tape::{Recorder, Tape};
+use crate::args::Options;
 use crate::job::Job;
+use crate::plan::Plan;
 use crate::world::Site;
 
+/// A rate at which a thread is mostly idle, and so sends on time.
+const RATE_PER_THREAD: f64 = 5_000.0;
 /// Requests that one thread keeps in flight at most. Beyond it they are recorded as unanswered.
 const MOST_IN_FLIGHT: usize = 50_000;
 /// Requests in flight for each client while objects are set up or read back.
@@ -47,6 +51,8 @@ pub struct Crew<'a> {
     pub protocol: Protocol,
     pub patience: Duration,
     pub retries: bool,
+    /// The tenant, if requests go to their objects' lanes.
+    pub by_lane: Option<&'a str>,
 }
 
 struct Order {
@@ -56,7 +62,31 @@ struct Order {
     job: Job,
 }
 
-impl Crew<'_> {
+impl<'a> Crew<'a> {
+    /// Enough threads and clients for this generator's share of the plan.
+    pub fn new(options: &'a Options, run: &'a Arc<Run>, tape: &'a Tape, plan: &Plan) -> Self {
+        let (world, own_sites) = (&run.world, run.share.iter().flatten().count().max(1));
+        let rate_at = |second| plan.streams.iter().map(|it| it.rate(f64::from(second))).sum();
+        let highest = (0..options.seconds).map(rate_at).fold(0.0, f64::max) + plan.hidden_rate;
+        let own_rate = highest * own_sites as f64 / run.share.len() as f64;
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let enough = ((own_rate / RATE_PER_THREAD).ceil() as usize).clamp(1, cores.div_ceil(2));
+        let threads = options.threads.map_or(enough, usize::from);
+        let nodes_per_site = world.map.sites().map(|site| world.nodes_in(site).len()).max();
+        let nodes_per_site = nodes_per_site.filter(|_| options.by_lane.is_none()).unwrap_or(1);
+        let clients = plan.clients_per_site.max(threads.div_ceil(own_sites));
+        Self {
+            run,
+            tape,
+            threads,
+            clients_per_site: clients.next_multiple_of(nodes_per_site),
+            by_lane: options.by_lane.as_deref(),
+            protocol: options.protocol,
+            patience: plan.patience,
+            retries: plan.retries,
+        }
+    }
+
     /// Sends the jobs that belong to this generator's sites, and waits for their outcomes.
     pub fn send(&self, pace: Pace, jobs: impl Iterator<Item = (Micros, Job)>) -> Result<()> {
         std::thread::scope(|scope| {
@@ -174,8 +204,14 @@ impl Worker<'_> {
         if let Some(caller) = self.callers.get(&(site, nth)) {
             return Ok(caller.clone());
         }
-        let Crew { run, protocol, patience, retries, .. } = *self.crew;
-        let client = run.world.client_in(site, nth).protocol(protocol).patience(patience);
+        let Crew { run, protocol, patience, retries, by_lane, .. } = *self.crew;
+        let client = match by_lane {
+            Some(tenant) => {
+                run.world.client_in(site, 0).by_lane(run.world.nodes_in(site).len(), tenant)
+            }
+            None => run.world.client_in(site, nth),
+        };
+        let client = client.protocol(protocol).patience(patience);
         let caller = Rc::new(Caller {
             run: run.clone(),
             client: if retries { client } else { client.without_retries() }.build()?,

@@ -114,12 +114,13 @@ impl Fleet {
         matches!(self, Self::Leader(_))
     }
 
-    /// Waits until every generator is here, and returns the leader's time at that moment.
-    pub fn meet(&mut self, clock: &Clock) -> Result<Micros> {
+    /// Waits until every generator is here, and returns the time that the leader gives them:
+    /// that moment, or `earliest` if that is later.
+    pub fn meet(&mut self, clock: &Clock, earliest: Micros) -> Result<Micros> {
         match self {
             Self::Leader(followers) => {
                 followers.iter_mut().try_for_each(Peer::receive::<()>)?;
-                let now = clock.now();
+                let now = clock.now().max(earliest);
                 followers.iter_mut().try_for_each(|peer| peer.send(&now))?;
                 Ok(now)
             }

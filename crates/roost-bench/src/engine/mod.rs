@@ -41,8 +41,6 @@ use crate::plan::{Brief, Plan, Workload};
 use crate::report::{Report, Setting};
 use crate::world::World;
 
-/// A rate at which a thread is mostly idle, and so sends on time.
-const RATE_PER_THREAD: f64 = 5_000.0;
 /// Time for every generator to hear when the load starts.
 const HEAD_START: Micros = 200_000;
 const BULK_PATIENCE: Duration = Duration::from_secs(60);
@@ -126,6 +124,7 @@ struct Generator<'a> {
 /// What the load phase leaves behind besides its samples.
 pub struct Observed {
     pub window: Window,
+    pub start_unix: f64,
     pub usage: Option<Usage>,
     pub events: Vec<Event>,
 }
@@ -133,13 +132,15 @@ pub struct Observed {
 impl Generator<'_> {
     fn carry_out(mut self, mut plan: Plan, rng: Rng, setting: Setting) -> Result<Option<Report>> {
         let (run, tape) = (self.run.clone(), Tape::new()?);
-        let crew = self.crew(&run, &tape, &plan);
+        let crew = Crew::new(self.options, &run, &tape, &plan);
         let (bulk, threads) =
             (Crew { patience: BULK_PATIENCE, retries: true, ..crew }, crew.threads);
 
+        announce(self.options, &run, "setting the objects up");
         self.set_up(bulk, &plan)?;
         let (observed, cpu_seconds) = self.load(crew, &mut plan, rng)?;
-        self.fleet.meet(&run.clock)?;
+        self.fleet.meet(&run.clock, 0)?;
+        announce(self.options, &run, "reading the objects back");
         let jobs = std::mem::take(&mut self.read_back).into_jobs();
         self.interruptible(|| bulk.send(Pace::Bulk, jobs.map(|job| (0, job))), async { Ok(()) })?;
         plan.scripts.clear();
@@ -149,6 +150,7 @@ impl Generator<'_> {
         let Some((account, parts)) = self.fleet.gather(&run.clock, own, tape.finish()?)? else {
             return Ok(None);
         };
+        announce(self.options, &run, "checking");
         let analysis = Analysis {
             map: &run.world.map,
             run: &run.name,
@@ -159,28 +161,6 @@ impl Generator<'_> {
         };
         let outcome = analysis.of(parts, plan.study, self.options.history.as_deref())?;
         Ok(Some(Report::new(setting, observed, account, outcome)))
-    }
-
-    fn crew<'a>(&self, run: &'a Arc<Run>, tape: &'a Tape, plan: &Plan) -> Crew<'a> {
-        let (world, own_sites) = (&run.world, run.share.iter().flatten().count().max(1));
-        let rate_at = |second| plan.streams.iter().map(|it| it.rate(f64::from(second))).sum();
-        let highest = (0..self.options.seconds).map(rate_at).fold(0.0, f64::max) + plan.hidden_rate;
-        let own_rate = highest * own_sites as f64 / run.share.len() as f64;
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let enough = ((own_rate / RATE_PER_THREAD).ceil() as usize).clamp(1, cores.div_ceil(2));
-        let threads = self.options.threads.map_or(enough, usize::from);
-        let nodes_per_site = world.map.sites().map(|site| world.nodes_in(site).len()).max();
-        let nodes_per_site = nodes_per_site.unwrap_or(1);
-        let clients = plan.clients_per_site.max(threads.div_ceil(own_sites));
-        Crew {
-            run,
-            tape,
-            threads,
-            clients_per_site: clients.next_multiple_of(nodes_per_site),
-            protocol: self.options.protocol,
-            patience: plan.patience,
-            retries: plan.retries,
-        }
     }
 
     fn set_up(&mut self, crew: Crew<'_>, plan: &Plan) -> Result<()> {
@@ -202,7 +182,15 @@ impl Generator<'_> {
     /// Also returns the CPU time that this process took.
     fn load(&mut self, crew: Crew<'_>, plan: &mut Plan, rng: Rng) -> Result<(Observed, f64)> {
         let (warmup, seconds) = (f64::from(self.options.warmup), f64::from(self.options.seconds));
-        let start = self.fleet.meet(&self.run.clock)? + HEAD_START + (warmup * 1e6) as Micros;
+        let (clock, lead_in) = (&crew.run.clock, HEAD_START + (warmup * 1e6) as Micros);
+        let asked = self.options.start_at.map_or(0, |seconds| clock.at_unix(seconds));
+        let start = self.fleet.meet(clock, asked.saturating_sub(lead_in))? + lead_in;
+        let start_unix = clock.unix_of(start);
+        announce(
+            self.options,
+            crew.run,
+            &format!("loading, and measuring from Unix time {start_unix:.1}"),
+        );
         let window = Window { start, end: start + (seconds * 1e6) as Micros };
         let mut read_back = std::mem::take(&mut self.read_back);
         let jobs = Schedule::new(&mut plan.streams, -warmup, seconds, rng);
@@ -225,7 +213,7 @@ impl Generator<'_> {
         let (usage, cpu_seconds) =
             self.interruptible(|| crew.send(Pace::OpenLoop { end: window.end }, jobs), beside)?;
         self.read_back = read_back;
-        Ok((Observed { window, usage, events: stage.take_events() }, cpu_seconds))
+        Ok((Observed { window, start_unix, usage, events: stage.take_events() }, cpu_seconds))
     }
 
     /// Runs `send` on another thread and `beside` on this one. A signal to stop asks both to
@@ -248,6 +236,12 @@ impl Generator<'_> {
         })?;
         ensure!(!live.is_interrupted(), "interrupted");
         Ok(result)
+    }
+}
+
+fn announce(options: &Options, run: &Run, phase: &str) {
+    if !options.quiet {
+        eprintln!("{:5.1} s  {phase}", run.clock.now() as f64 / 1e6);
     }
 }
 
