@@ -102,11 +102,15 @@ impl Page {
     }
 
     fn core(&mut self, node: &Handle) {
-        let counters = node.with_node(|core| core.context().counters.clone());
+        let (counters, copies) =
+            node.with_node(|core| (core.context().counters.clone(), core.snapshots().census()));
         let counters = serde_json::to_value(counters).expect("counters are numbers");
         for (name, total) in counters.as_object().into_iter().flatten() {
             self.one(&format!("roost_{name}_total"), total);
         }
+        self.one("roost_snapshot_copies", copies.whole_copies);
+        self.one("roost_snapshot_bytes", copies.bytes);
+        self.one("roost_snapshot_subscribers", copies.subscribers);
         self.one("roost_healthy", u8::from(crate::http::is_healthy(node)));
         self.one("roost_batches_total", node.shared().metrics.batches.get());
         self.one("roost_fsyncs_total", node.shared().metrics.fsyncs.get());

@@ -1,5 +1,7 @@
 //! A node's life, from its folder to its last reply.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
+use std::panic::PanicHookInfo;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -9,6 +11,7 @@ use roost_core::{Node, Start};
 use roost_sdk::App;
 use rustix::rand::{GetRandomFlags, getrandom};
 use tokio::signal::unix::{SignalKind, signal};
+use tracing::field::display;
 
 use crate::config::NodeFolder;
 use crate::disk::{self, Disks};
@@ -20,6 +23,7 @@ const TASKS_PER_BATCH: u32 = 256;
 
 /// Runs a node until SIGTERM or SIGINT. A panic in the core ends the process.
 pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
+    std::panic::set_hook(Box::new(log_panic));
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .event_interval(TASKS_PER_BATCH)
@@ -42,6 +46,13 @@ fn gather() {
         std::env::var("ROOST_GATHER_US").map_or(0, |it| it.parse().unwrap())
     });
     std::thread::sleep(WOKE.get() + std::time::Duration::from_micros(*MICROS) - clock::instant());
+}
+
+fn log_panic(panic: &PanicHookInfo<'_>) {
+    let backtrace = Backtrace::capture();
+    let backtrace = (backtrace.status() == BacktraceStatus::Captured).then(|| display(backtrace));
+    let (at, why) = (panic.location().map(display), panic.payload_as_str());
+    tracing::error!(at, why, backtrace, "a panic");
 }
 
 fn start(folder: NodeFolder, app: Arc<App>) -> anyhow::Result<Driver> {

@@ -12,6 +12,7 @@ use http_body_util::{BodyExt, Either, Full, StreamBody};
 use hyper::body::Frame;
 use roost_core::ids::Version;
 use roost_core::request::{self, Answer, Outcome};
+use roost_sdk::edge;
 use roost_sdk::runtime::Failure;
 use serde::Serialize;
 
@@ -118,16 +119,13 @@ impl Problem {
 }
 
 impl From<Failure> for Problem {
-    fn from(failure: Failure) -> Self {
-        match failure {
-            Failure::Refused { code, detail } => Self::new(409, code, detail),
-            Failure::NoSuchMethod => Self::new(404, "no_such_method", "no such method"),
-            Failure::BadArguments(detail) => Self::new(422, "bad_arguments", detail),
-            Failure::Forbidden(detail) => Self::new(403, "forbidden", detail),
-            Failure::TooLarge(detail) => Self::new(413, "too_large", detail),
-            // A panic's message may quote the object's state, so only the log has it.
-            Failure::Panicked(_) => Self::new(500, "handler_failed", "see the owner's log"),
+    fn from(mut failure: Failure) -> Self {
+        if let Failure::Panicked(message) = &mut failure {
+            // It may quote the object's state.
+            *message = "the handler failed; see the owner's log".into();
         }
+        let edge::Problem { status, code, detail, .. } = failure.into();
+        Self::new(status.as_u16(), code, detail)
     }
 }
 

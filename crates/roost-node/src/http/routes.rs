@@ -11,7 +11,7 @@ use super::token::Grant;
 use super::upload::{MAX_BODY_BYTES, Upload};
 use super::{Problem, Response, access, call, cors, edge, json, objects, response, socket};
 use crate::driver::Event;
-use crate::link::Faults;
+use crate::link::{self, Faults};
 use crate::{Handle, admin, clock, metrics};
 
 const MAX_ADMIN_BODY_BYTES: usize = 16 << 20;
@@ -142,11 +142,10 @@ async fn set_faults(exchange: &mut Exchange) -> Result<Response, Problem> {
     let in_force = {
         let mut in_force = node.shared().faults.lock();
         in_force.change(change, clock::wall());
-        in_force.clone()
+        json(&in_force.faults)
     };
     node.shared().inbox.push(Event::Faults);
-    in_force
-        .save(&node.folder().faults_path())
-        .map_err(|why| Problem::new(500, "not_saved", why))?;
-    Ok(json(&in_force.faults))
+    let saved = tokio::task::spawn_blocking(move || link::save_faults(&node)).await;
+    saved.expect("saving does not panic").map_err(|why| Problem::new(500, "not_saved", why))?;
+    Ok(in_force)
 }

@@ -5,10 +5,13 @@ use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
 use anyhow::Context;
+use parking_lot::Mutex;
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::NodeId;
 use roost_core::time::Timestamp;
 use serde::{Deserialize, Serialize};
+
+use crate::Handle;
 
 const MAX_SLOW_RTT_MS: f64 = 60_000.0;
 
@@ -87,6 +90,18 @@ impl Partition {
     }
 }
 
+/// Blocks. The file is not synced: after a power cut a node hears the faults from its peers.
+pub fn save_faults(node: &Handle) -> io::Result<()> {
+    // Taking turns makes the last to be written the latest.
+    static SAVING: Mutex<()> = Mutex::new(());
+    let _turn = SAVING.lock();
+    let text = serde_json::to_vec(&node.shared().faults.lock().faults)?;
+    let file = node.folder().faults_path();
+    let draft = file.with_extension("new");
+    fs::write(&draft, text)?;
+    fs::rename(draft, file)
+}
+
 /// The faults in force on one node. Peers exchange these as they connect, so that a node which was
 /// down for a change has it before its first message.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -104,6 +119,9 @@ impl FaultsInForce {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
             text => text?,
         };
+        if text.is_empty() {
+            return Ok(Self::default()); // A power cut came before the file's bytes were written.
+        }
         let faults = serde_json::from_slice(&text).with_context(|| file.display().to_string())?;
         let modified = fs::metadata(file)?.modified()?.duration_since(UNIX_EPOCH)?;
         Ok(Self { faults, set_at: Timestamp(0) + modified, told: false })
@@ -114,12 +132,6 @@ impl FaultsInForce {
         self.faults.partition = change.partition.or(self.faults.partition.take());
         self.faults.slow = change.slow.or(self.faults.slow.take());
         (self.set_at, self.told) = (now, true);
-    }
-
-    pub fn save(&self, file: &FilePath) -> io::Result<()> {
-        let draft = file.with_extension("new");
-        fs::write(&draft, serde_json::to_vec(&self.faults)?)?;
-        fs::rename(draft, file)
     }
 
     /// Returns whether the peer's faults replaced ours.
