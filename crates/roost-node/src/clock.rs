@@ -6,6 +6,7 @@
 use std::io;
 use std::os::fd::OwnedFd;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use roost_core::time::{Instant, Now, Timestamp};
 use rustix::time::{
@@ -15,6 +16,8 @@ use rustix::time::{
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+static REARMS: std::sync::LazyLock<bool> =
+    std::sync::LazyLock::new(|| std::env::var("ROOST_REARM").is_ok_and(|it| it == "1"));
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
 pub fn now() -> Now {
@@ -60,7 +63,10 @@ impl Alarm {
             rung.clear_ready();
         }
         // Read again: a ring that came since `now` may just have been cleared.
-        if self.set_for <= instant() || deadline < self.set_for {
+        if self.set_for <= instant()
+            || deadline < self.set_for
+            || *REARMS && deadline > self.set_for + Duration::from_micros(50)
+        {
             let time = |nanos: u64| Timespec {
                 tv_sec: (nanos / NANOS_PER_SECOND) as _,
                 tv_nsec: (nanos % NANOS_PER_SECOND) as _,

@@ -79,7 +79,11 @@ impl Settings {
         let Self { listen, peer_listen, .. } = settings;
         ensure!(listen != peer_listen, "listen and peer_listen are both {listen}");
         let names_a_folder = settings.data_dir.file_name().is_some();
-        ensure!(names_a_folder, "data_dir is {:?}, but needs a folder of its own", settings.data_dir);
+        ensure!(
+            names_a_folder,
+            "data_dir is {:?}, but needs a folder of its own",
+            settings.data_dir
+        );
         for origin in &settings.cors_origins {
             // Browsers send exactly a scheme and a host, so anything else would silently never match.
             let host = origin.strip_prefix("https://").or(origin.strip_prefix("http://"));

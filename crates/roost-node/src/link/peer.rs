@@ -19,7 +19,9 @@ const CROSSED_WITHIN: Duration = Duration::from_secs(5);
 /// One write's worth, so that a heartbeat never has more than this ahead of it in the process.
 const WRITE_BYTES: usize = 256 << 10;
 /// Delayed messages may leave this early: it is less than the alarm and the socket then add.
-const EARLY: Duration = Duration::from_micros(50);
+static EARLY: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
+    Duration::from_micros(std::env::var("ROOST_EARLY_US").map_or(0, |it| it.parse().unwrap()))
+});
 
 const RTT_SAMPLES: usize = 8;
 const FIRST_PINGS_EVERY: Duration = Duration::from_millis(50);
@@ -112,7 +114,7 @@ impl Link {
     /// When the open connection next has something to write, if the socket is taking any.
     pub fn due(&self) -> Option<Instant> {
         self.open().filter(|connection| !connection.is_blocked())?;
-        Some(self.outbox.oldest()? + self.delay())
+        Some(self.outbox.oldest()? + self.delay().saturating_sub(*EARLY / 2))
     }
 
     /// Writes what is due, in one piece if the socket takes it, and counts the writes.
@@ -122,7 +124,7 @@ impl Link {
         charter: &Charter,
         buffer: &mut Vec<u8>,
     ) -> std::io::Result<u64> {
-        let delay = self.delay().saturating_sub(EARLY);
+        let delay = self.delay().saturating_sub(Duration::from_micros(50).max(*EARLY));
         let Some(connection) = self.connections.iter_mut().find(|it| it.is_open()) else {
             return Ok(0);
         };
