@@ -22,7 +22,7 @@ mean latency, with moves in brackets. This is a model; real runs are in the benc
 | Even, 500/s | 95.3 ms (0) | 126.2 ms (1530) | 116.3 ms (802) | 93.2 ms (1) | 93.1 ms (0) | 93.1 ms (9) |
 | Even, 2/s | 96.4 ms (0) | 111.0 ms (423) | 107.5 ms (176) | 94.7 ms (1) | 94.4 ms (0) | 71.8 ms (545) |
 | One traveller | 93.8 ms (0) | 5.0 ms (4) | 8.1 ms (4) | 14.1 ms (4) | 92.0 ms (0) | 4.8 ms (7) |
-| Drift round the world | 95.1 ms (0) | 18.1 ms (98) | 13.1 ms (4) | 15.4 ms (4) | 92.9 ms (0) | 11.5 ms (219) |
+| Drift round the world | 95.1 ms (0) | 18.1 ms (98) | 13.1 ms (4) | 15.6 ms (4) | 92.9 ms (0) | 11.5 ms (219) |
 | Stays of random length | 40.3 ms (0) | 10.5 ms (32) | 14.0 ms (9) | 11.0 ms (15) | 35.5 ms (0) | 3.6 ms (51) |
 | Swings of 0.25 s | 40.3 ms (0) | 44.2 ms (7) | 43.2 ms (10) | 38.4 ms (1) | 35.8 ms (0) | 28.0 ms (19) |
 | Swings of 0.5 s | 39.4 ms (0) | 41.2 ms (13) | 41.5 ms (2) | 35.7 ms (1) | 36.3 ms (0) | 15.3 ms (19) |
@@ -66,6 +66,10 @@ large sample, once.
 - A one-second sample of two regions that take turns often shows 70% for one of them. Settling on
   it crossed the ocean at the worst moment, and cost 12% at stays near 0.8 s. Now a sample moves an
   object far only if no region has a majority.
+- A fixed lead is reached by chance in the end. With steady demand split evenly between two cities,
+  the simulator saw the object cross the ocean within five minutes in six seeds of ten. The lead now
+  grows with the logarithm of the challenges lost. That first made a real shift at 5/s take over
+  10 s, as three strays in a row looked like much doubt, so doubt now averages 25 requests, not 10.
 
 Why one bad move is the most that steady swings can cause: following costs the share
 *delay / stay* of far requests, and staying costs a half. So a move pays if demand stays for longer

@@ -70,3 +70,14 @@ fn long_stays_cost_at_most_three_fifths_of_staying_put() {
         assert!(ratio <= 0.6, "{ratio:.2} with seed {seed}");
     }
 }
+
+#[test]
+fn a_steady_tie_between_two_continents_causes_one_move_at_most() {
+    for (seed, mut world) in worlds() {
+        for rate in [10.0, 100.0] {
+            let trace = world.evenly_split(rate);
+            let moves = replay(&world.map, &trace, Roost::default()).moves.len();
+            assert!(moves <= 1, "{moves} moves with seed {seed} at {rate}/s");
+        }
+    }
+}

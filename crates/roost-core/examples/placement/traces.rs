@@ -47,6 +47,17 @@ impl World {
         self.arrivals(rate, [Stay { continent: AMERICA, seconds: 600.0, stray: 1.0 }])
     }
 
+    /// Each request is from America or Europe, by the toss of a coin.
+    #[cfg(test)]
+    pub fn evenly_split(&mut self, rate: f64) -> Trace {
+        let mut trace = self.even(rate);
+        for (_, site) in &mut trace {
+            let continent = [AMERICA, EUROPE][self.random.usize(..2)];
+            site.0 = continent * SITES_PER_CONTINENT + site.0 % SITES_PER_CONTINENT;
+        }
+        trace
+    }
+
     /// Twenty swings between America and Europe.
     pub fn swings(&mut self, seconds: f64, rate: f64) -> Trace {
         self.arrivals(rate, (0..20).map(|swing| swing_stay(swing, seconds)))

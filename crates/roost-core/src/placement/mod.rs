@@ -31,8 +31,12 @@ const LEAST_LEAD: f32 = 4.0;
 const LEAD_FOR_CROWD: usize = 6;
 const LEAD_FOR_DOUBT: f32 = 32.0;
 
+/// Chance reaches any fixed lead in the end, so full doubt adds this much more each time the number
+/// of lost challenges grows e-fold. That keeps the odds over all of them together small.
+const LEAD_FOR_LOSSES: f32 = 32.0;
+
 /// The share of doubt that survives each request.
-const DOUBT_MEMORY: f32 = 0.9;
+const DOUBT_MEMORY: f32 = 0.96;
 
 /// No move is worth saving each request less than this.
 const LEAST_SAVING: Duration = Duration::from_millis(2);
@@ -93,6 +97,7 @@ pub struct Demand {
     sample: Tally,
     /// The recent share of requests that were far, yet belonged to no lasting challenge.
     doubt: Option<f32>,
+    lost_challenges: f32,
     /// When the first convincing challenge began, which ended the good of the last move.
     contested_at: Option<Timestamp>,
 }
@@ -137,13 +142,16 @@ impl Demand {
         let Some(rival) = tally.cheapest(map, site, &|rival| allows(rival) && leads(rival)) else {
             let kept = DOUBT_MEMORY.powf(tally.requests() as f32);
             self.doubt = Some(doubt * kept + tally.share_far_from(map, site) * (1.0 - kept));
+            self.lost_challenges += 1.0;
             self.challenge.clear();
             return Advice::Stay;
         };
         let since = tally.began();
         let crowd = tally.sources().skip(1).take(LEAD_FOR_CROWD).count() as f32;
-        let convincing =
-            tally.lead(map, site, rival) >= LEAST_LEAD + crowd + LEAD_FOR_DOUBT * doubt;
+        // Squared, since a few strays are no threat and should not slow a real shift.
+        let for_losses = LEAD_FOR_LOSSES * doubt * doubt * self.lost_challenges.ln_1p();
+        let convincing = tally.lead(map, site, rival)
+            >= LEAST_LEAD + crowd + LEAD_FOR_DOUBT * doubt + for_losses;
         if convincing {
             self.contested_at.get_or_insert(since);
         }
