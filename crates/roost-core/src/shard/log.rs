@@ -31,7 +31,7 @@ pub enum Payload {
 
 impl Entry {
     /// Roughly, in memory.
-    fn bytes(&self) -> u64 {
+    pub fn bytes(&self) -> u64 {
         const OVERHEAD: u64 = 96;
         match &self.payload {
             Payload::Writes(writes) => OVERHEAD + writes.len() as u64,

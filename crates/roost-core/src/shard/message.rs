@@ -78,6 +78,17 @@ pub enum Body {
 }
 
 impl Body {
+    /// The size of the entries or rows that it carries.
+    pub fn load_bytes(&self) -> u64 {
+        match self {
+            Self::Lead(Lead { task: Task::Append { entries, .. }, .. }) => {
+                entries.iter().map(Entry::bytes).sum()
+            }
+            Self::Lead(Lead { task: Task::Copy(chunk), .. }) => chunk.rows.len() as u64,
+            _ => 0,
+        }
+    }
+
     pub fn priority(&self) -> Priority {
         match self {
             Self::Lead(Lead { task: Task::Append { .. }, .. }) => Priority::Request,

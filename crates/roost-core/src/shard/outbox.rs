@@ -9,6 +9,10 @@ use crate::ids::NodeId;
 use crate::io::{PeerMessage, Priority};
 use crate::storage::RecordSeq;
 
+/// A message takes no more notes once it is this large, or the backlog of many shards together could
+/// outgrow a link's frame.
+const MESSAGE_BYTES: u64 = 256 << 10;
+
 #[derive(Default)]
 pub struct Outbox {
     /// A node has few peers, so this is searched from end to end.
@@ -22,11 +26,14 @@ struct Draft {
     priority: Priority,
     ping: bool,
     notes: Vec<Note>,
+    bytes: u64,
 }
 
 impl Outbox {
     pub fn send(&mut self, to: NodeId, note: Note) {
-        self.draft(to, note.body.priority()).notes.push(note);
+        let draft = self.draft(to, note.body.priority());
+        draft.bytes += note.body.load_bytes();
+        draft.notes.push(note);
     }
 
     pub fn send_once_synced(&mut self, seq: RecordSeq, to: NodeId, note: Note) {
@@ -60,10 +67,17 @@ impl Outbox {
     }
 
     fn draft(&mut self, to: NodeId, priority: Priority) -> &mut Draft {
-        let found = self.drafts.iter().position(|it| (it.to, it.priority) == (to, priority));
+        let fits = |it: &Draft| (it.to, it.priority) == (to, priority) && it.bytes < MESSAGE_BYTES;
+        let found = self.drafts.iter().position(fits);
         match found {
             Some(position) => &mut self.drafts[position],
-            None => self.drafts.push_mut(Draft { to, priority, ping: false, notes: Vec::new() }),
+            None => self.drafts.push_mut(Draft {
+                to,
+                priority,
+                ping: false,
+                notes: Vec::new(),
+                bytes: 0,
+            }),
         }
     }
 }

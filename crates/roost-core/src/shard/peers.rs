@@ -91,7 +91,8 @@ impl Peers {
     pub fn observe_latency(&mut self, cx: &Context, node: NodeId, sample: Duration) {
         let usual = self.latency(cx, node);
         let peer = self.0.entry(node).or_default();
-        peer.latency = Some((usual * 7 + sample) / 8);
+        // Once a slow link heals it is trusted again at once: the next member may be far away.
+        peer.latency = Some(((usual * 7 + sample) / 8).min(sample * 2));
         peer.jitter = (peer.jitter * 7 + sample.abs_diff(usual)) / 8;
     }
 

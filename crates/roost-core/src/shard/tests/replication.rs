@@ -59,6 +59,16 @@ fn two_links_that_turn_slow_cost_a_few_writes_three_milliseconds() {
 }
 
 #[test]
+fn a_link_that_heals_is_soon_used_again() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.slow.extend([(0, 1), (1, 0), (0, 2), (2, 0)]);
+    rig.write_for(ms(2000));
+    rig.slow.clear();
+    rig.write_for(ms(500));
+    assert!(rig.latencies.iter().rev().take(20).all(|&latency| latency < ms(2)));
+}
+
+#[test]
 fn a_follower_far_behind_catches_up_from_a_copy_while_writes_go_on() {
     let mut rig = Rig::serving(5, 1, 1);
     rig.isolate(3);
