@@ -2,11 +2,15 @@
 
 use serde_json::Value;
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Ran, roost};
+
+async fn run(cluster: &Cluster, args: &str) -> Ran {
+    let rest = ["--warmup", "1", "--json", "--dir", cluster.dir().to_str().unwrap()];
+    roost(&["bench"].into_iter().chain(args.split(' ')).chain(rest).collect::<Vec<_>>()).await
+}
 
 async fn bench(cluster: &Cluster, args: &str) -> Value {
-    let args = format!("bench {args} --warmup 1 --json");
-    cluster.roost(&args.split_whitespace().collect::<Vec<_>>()).await.json()
+    run(cluster, args).await.json()
 }
 
 #[tokio::test]
@@ -14,9 +18,8 @@ async fn two_generators_make_one_checked_run_with_the_traffic_of_one() {
     let mut cluster = Cluster::dev().await;
     let (job, address) = ("register --objects 50 --rate 200 --seconds 2", cluster.free_address());
     let lead = format!("{job} --seed 5 --lead {address} --followers 1");
-    let follow = format!("bench {job} --warmup 1 --follow {address} --sites lon1,lon2,nyc3");
-    let follow: Vec<_> = follow.split(' ').collect();
-    let (together, follower) = tokio::join!(bench(&cluster, &lead), cluster.roost(&follow));
+    let follow = format!("{job} --follow {address} --sites lon1,lon2,nyc3");
+    let (together, follower) = tokio::join!(bench(&cluster, &lead), run(&cluster, &follow));
     follower.ok();
 
     let alone = bench(&cluster, &format!("{job} --seed 5 --protocol websocket")).await;
