@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use roost_client::{Method, Target};
+use roost_core::ids::NodeId;
 use roost_node::admin::NodeReport;
 
 use crate::remote::Remote;
@@ -20,13 +21,18 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let remote = Remote::connect(args.target).await?;
-    let (name, node) = (&args.node, remote.node_named(&args.node)?);
+    drain(&remote, remote.node_named(&args.node)?).await?;
+    println!("{} leads nothing, and may be stopped.", args.node);
+    Ok(())
+}
+
+pub async fn drain(remote: &Remote, node: NodeId) -> Result<()> {
+    let name = remote.name(node);
     let client = remote.client_of(node).patience(Duration::from_secs(5)).build()?;
     let began = Instant::now();
     loop {
         let report = client.request::<NodeReport>(Method::PUT, "/v1/admin/drain", &()).await;
         if report.with_context(|| format!("cannot drain {name}"))?.drained {
-            println!("{name} leads nothing, and may be stopped.");
             return Ok(());
         }
         ensure!(

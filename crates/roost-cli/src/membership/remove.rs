@@ -4,7 +4,8 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use roost_client::Target;
+use futures_util::future::join_all;
+use roost_client::{Method, Target};
 use roost_core::cluster::{MapChange, NodeState};
 use roost_core::ids::NodeId;
 use roost_node::config::Amendment;
@@ -51,9 +52,11 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
         remote.amend(Amendment::Map(MapChange::Retire(nodes.clone()))).await?;
     }
     until_replaced(&remote, &nodes).await;
+    // A node that does not answer has no clients to let go of, and the fence deals with it.
+    join_all(nodes.iter().map(|&node| stop(&remote, node))).await;
     fence(&mut remote, &nodes).await?;
     println!(
-        "Removed {}. They hold nothing now: stop them and delete their folders.",
+        "Removed {}. They hold nothing now, and their folders can be deleted.",
         remote.names(&nodes)
     );
     Ok(())
@@ -75,6 +78,16 @@ async fn until_replaced(remote: &Remote, nodes: &[NodeId]) {
         }
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
+}
+
+/// Fenced while it ran, a node would leave its clients' requests waiting until they timed out.
+async fn stop(remote: &Remote, node: NodeId) -> Result<()> {
+    const GRACE: Duration = Duration::from_secs(1);
+
+    super::drain::drain(remote, node).await?;
+    let () = remote.call(node, Method::PUT, "/v1/admin/leave", &()).await?;
+    tokio::time::sleep(GRACE).await;
+    Ok(())
 }
 
 /// Needs no shard to serve, since that is when it is needed.

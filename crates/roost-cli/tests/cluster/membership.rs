@@ -1,7 +1,6 @@
 //! Nodes and sites come, go and restart while the cluster serves.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -71,7 +70,8 @@ async fn a_site_is_added_and_another_removed_under_load() {
     assert_eq!(inspection["owner"], "ams1-0");
 
     cluster.roost(&["remove", "--site", "lon1"]).await.ok();
-    cluster.kill(&["lon1-0"]).await;
+    let folder = cluster.dir().join("lon1-0");
+    assert!(roost(&["node", "--dir", folder.to_str().unwrap()]).await.error().contains("removed"));
     writers.make_progress(4).await;
     for id in &ids {
         let kept = amsterdam.object("register", id).read::<Value>("get", &()).await;
@@ -98,9 +98,17 @@ async fn a_join_token_works_once_and_the_node_that_was_replaced_is_shut_out() {
     cluster.start(&["nyc1-1"]);
     until_in_service(&cluster, "nyc1-1").await;
 
-    let revoked = cluster.builder("nyc1-0").patience(Duration::from_secs(2)).build().unwrap();
+    // It is down throughout, so it returns with a good certificate and no idea that it is out.
+    cluster.roost(&["drain", "nyc1-0"]).await.ok();
+    cluster.kill(&["nyc1-0"]).await;
     cluster.roost(&["remove", "nyc1-0"]).await.ok();
+    cluster.start(&["nyc1-0"]);
+    let revoked = cluster.builder("nyc1-0").without_retries().build().unwrap();
+    let refusal = until("the removed node answers", async || {
+        let reply = revoked.object("log", "shared").read::<Value>("read", &()).await;
+        reply.expect_err("no peer will talk to it").problem().cloned()
+    });
+    assert_eq!(refusal.await.status, 503);
     writers.make_progress(4).await;
-    assert!(revoked.object("log", "shared").read::<Value>("read", &()).await.is_err());
     writers.verify(&cluster.client("nyc1-1")).await;
 }

@@ -11,12 +11,16 @@ mod ledger;
 mod report;
 mod upkeep;
 
+use std::fmt::Display;
+
 use bytes::Bytes;
+use roost_core::cluster::NodeState;
 use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::io::Input;
 use roost_core::request::{Operation, Request};
 use roost_sdk::App;
 use roost_sdk::runtime::Caller;
+use rustix::process::{Signal, getpid, kill_process};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -87,6 +91,7 @@ pub(crate) async fn serve(
             node.input(Input::Drain);
             json(&NodeReport::of(node))
         }
+        ("PUT", "/v1/admin/leave") => json(&leave(node)?),
         ("GET", "/v1/admin/certificate") => json(&folder.certificate()),
         ("PUT", "/v1/admin/certificate") => json(
             &folder
@@ -109,6 +114,16 @@ fn declare_lost(node: &Handle, lost: Vec<NodeId>) -> Result<(), Problem> {
         return Err(Problem::new(422, "no_such_node", format!("there is no node {unknown}")));
     }
     ledger::revise(node, |charter| lost.into_iter().try_for_each(|it| charter.declare_lost(it)))
+}
+
+/// Stops a node that has been replaced, as SIGTERM does, so its clients go elsewhere undelayed.
+fn leave(node: &Handle) -> Result<(), Problem> {
+    if node.map().node(node.me()).state == NodeState::Active {
+        return Err(Problem::new(409, "in_service", "`roost remove` has not retired this node"));
+    }
+    let failed = |error: &dyn Display| Problem::new(500, "cannot_leave", error);
+    node.folder().close_for_good().map_err(|error| failed(&error))?;
+    kill_process(getpid(), Signal::TERM).map_err(|error| failed(&error))
 }
 
 async fn welcome(node: &Handle, id: String) -> Result<Welcome, Problem> {

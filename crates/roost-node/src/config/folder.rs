@@ -102,6 +102,15 @@ impl NodeFolder {
         Ok(())
     }
 
+    /// Keeps the node from ever starting again. The running node is not told, so it can still
+    /// finish its requests.
+    pub fn close_for_good(&self) -> Result<()> {
+        let _turn = self.credentials.lock();
+        let mut last = Charter::clone(&self.charter());
+        last.declare_lost(self.me)?;
+        last.save(&self.path.join(CHARTER_FILE))
+    }
+
     /// Takes a new certificate for the same key, if peers would accept it.
     pub fn replace_certificate(&self, certificate: String) -> Result<()> {
         let mut credentials = self.credentials.lock();

@@ -161,7 +161,7 @@ function showObjects(readings) {
   map.showObjects(hottest);
   fill(
     "hot-rows",
-    hottest.map(({ name, site, turns }) => [name, site, figure(turns)]),
+    hottest.map(({ name, site, turns }, rank) => [`${rank + 1}. ${name}`, site, figure(turns)]),
   );
   fill("move-rows", moves);
 }

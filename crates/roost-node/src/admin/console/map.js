@@ -65,23 +65,28 @@ export class WorldMap {
         shape("circle", { r: radius }),
         shape("text", { y: 2 }, isRoomy ? name : ""),
       );
-      return this.#put(mark, name, 0);
+      return this.#put(mark, name, { x: 0, y: 0 });
     });
     layer("map-sites").replaceChildren(...marks);
   }
 
-  /** @param {{name: string, site: string}[]} objects The hottest first. */
+  /** @param {{name: string, site: string}[]} objects The hottest first; each shows its rank. */
   showObjects(objects) {
     const old = this.#objects;
     this.#objects = new Map();
     for (const [rank, { name, site }] of objects.entries()) {
-      const label = name.length > 24 ? `${name.slice(0, 23)}…` : name;
-      const diamond = shape("path", { d: "M0-.5.5 0 0 .5-.5 0z" });
       const mark =
         old.get(name) ??
-        shape("g", { class: "hot" }, diamond, shape("text", { x: 0.8, y: 0.4 }, label));
-      const above = objects.slice(0, rank).filter((other) => other.site === site).length;
-      this.#objects.set(name, this.#put(mark, site, 1.5 * (above + 1)));
+        shape(
+          "g",
+          { class: "hot" },
+          shape("title", {}, name),
+          shape("path", { d: "M0-1.1 1.1 0 0 1.1-1.1 0z" }),
+          shape("text", { y: 0.4 }),
+        );
+      mark.lastElementChild?.replaceChildren(String(rank + 1));
+      const before = objects.slice(0, rank).filter((other) => other.site === site).length;
+      this.#objects.set(name, this.#put(mark, site, { x: 1.2 + 1.6 * before, y: -1.2 }));
       if (!old.delete(name)) layer("map-objects").append(mark);
     }
     for (const mark of old.values()) mark.remove();
@@ -112,13 +117,14 @@ export class WorldMap {
     const view = [(left + right - width) / 2, (top + bottom - height) / 2, width, height];
     layer("map").setAttribute("viewBox", view.join(" "));
     this.#unit = width / 100;
-    spread(points, this.#unit * (sites.length <= MOST_LABELS ? 4.5 : 0.8));
+    spread(points, this.#unit * (sites.length <= MOST_LABELS ? 4 : 0.8));
   }
 
-  /** @param {SVGElement} mark @param {string} site @param {number} rise */
-  #put(mark, site, rise) {
+  /** @param {SVGElement} mark @param {string} site @param {Point} offset */
+  #put(mark, site, offset) {
     const { x, y } = this.#points.get(site) ?? { x: 0, y: 0 };
-    mark.style.transform = `translate(${x}px, ${y - rise * this.#unit}px) scale(${this.#unit})`;
+    const shift = `translate(${offset.x}px, ${offset.y}px)`;
+    mark.style.transform = `translate(${x}px, ${y}px) scale(${this.#unit}) ${shift}`;
     return mark;
   }
 }
