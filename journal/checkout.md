@@ -35,7 +35,9 @@ has its own connection. Having the server echo the key would keep the pool, but 
 payment server, to save one handshake for each order.
 
 After that, seeds 1 to 3 matched 147, 133 and 146 charges to 95, 82 and 92 sales, and the rest to
-refunds.
+refunds. Seeds 4 to 8 matched too, but one of them took 108 s where the others took 35 to 46. The
+likely cause, from the arithmetic and not from a trace, is a refund that failed many times in a row:
+with ten attempts the doubling wait reaches a minute. A refund now starts afresh after six.
 
 ## Left open
 

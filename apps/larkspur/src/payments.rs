@@ -47,6 +47,8 @@ pub struct Refund {
 
 impl Effect for Refund {
     const NAME: &'static str = "refund";
+    /// The order then starts another, so the waits between attempts never grow past seconds.
+    const MAX_ATTEMPTS: u32 = 6;
     type Output = ();
 }
 
