@@ -119,6 +119,8 @@ struct Ledger {
     replied: BTreeSet<u64>,
     charged: BTreeSet<u64>,
     settled: BTreeSet<u64>,
+    /// Effects that failed for good. Each attempt may have died before it left its node.
+    unpaid: BTreeSet<u64>,
     stuffed: BTreeSet<u64>,
     /// For each sender and receiver, the order of sending and that of receiving.
     pairs: BTreeMap<(String, String), (Vec<u64>, Vec<u64>)>,
@@ -143,7 +145,10 @@ impl Ledger {
             Note::Replied { token } => self.replied.insert(token),
             Note::Charged { token } => self.charged.insert(token),
             Note::Stuffed { token } => self.stuffed.insert(token),
-            Note::Settled { token } => self.settled.insert(token),
+            Note::Settled { token, paid } => {
+                self.unpaid.extend((!paid).then_some(token));
+                self.settled.insert(token)
+            }
         };
         assert!(is_first, "{note:?} happened twice at {diarist}");
     }
@@ -166,7 +171,7 @@ impl Ledger {
             ("alarms set and rung", &self.set, &self.rang),
             ("messages sent and received", &self.sent, &self.received),
             ("messages sent and answered", &self.sent, &self.replied),
-            ("effects recorded and run", &self.charged, &effects),
+            ("effects recorded and run", &self.charged, &(&effects | &self.unpaid)),
             ("effects recorded and settled", &self.charged, &self.settled),
         ] {
             if let Some(token) = begun.symmetric_difference(ended).next() {

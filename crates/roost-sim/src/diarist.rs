@@ -4,7 +4,9 @@
 
 use std::time::Duration;
 
-use roost_sdk::{Cell, Class, Effect, List, Outcome, State, Table, Timestamp, Turn, class, data};
+use roost_sdk::{
+    Cell, Class, Effect, List, Outcome, Refusal, State, Table, Timestamp, Turn, class, data,
+};
 
 #[derive(State)]
 pub struct Diarist {
@@ -23,7 +25,7 @@ pub enum Note {
     Received { token: u64, from: String },
     Replied { token: u64 },
     Charged { token: u64 },
-    Settled { token: u64 },
+    Settled { token: u64, paid: bool },
     Stuffed { token: u64 },
 }
 
@@ -34,7 +36,17 @@ pub struct Charge {
 
 impl Effect for Charge {
     const NAME: &'static str = "charge";
+    const MAX_ATTEMPTS: u32 = 4;
     type Output = ();
+}
+
+/// Some alarms fail for this long, so that they are undone and tried again.
+const SNOOZE: Duration = Duration::from_millis(300);
+
+#[derive(Debug, thiserror::Error, Refusal)]
+enum Snooze {
+    #[error("not yet")]
+    NotYet,
 }
 
 #[class]
@@ -101,9 +113,17 @@ impl Diarist {
     }
 
     #[roost(internal)]
-    fn ring(&mut self, turn: &mut Turn<Self>, token: u64, due: Timestamp, to: String) {
+    fn ring(
+        &mut self,
+        turn: &mut Turn<Self>,
+        token: u64,
+        due: Timestamp,
+        to: String,
+    ) -> Result<(), Snooze> {
         self.diary.push(&Note::Rang { token, early: turn.now() < due });
         self.send(turn, token, to);
+        let snoozes = token % 4 == 3 && (due..due + SNOOZE).contains(&turn.now());
+        if snoozes { Err(Snooze::NotYet) } else { Ok(()) }
     }
 
     #[roost(internal)]
@@ -121,8 +141,7 @@ impl Diarist {
 
     #[roost(internal)]
     fn settled(&mut self, token: u64, outcome: Outcome<()>) {
-        _ = outcome;
-        self.diary.push(&Note::Settled { token });
+        self.diary.push(&Note::Settled { token, paid: outcome.is_ok() });
     }
 
     #[roost(internal)]

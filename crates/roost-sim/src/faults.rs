@@ -14,6 +14,8 @@ use crate::{Sim, trace};
 pub struct Hazards {
     /// A turn takes up to 2.5 s, while its node carries on.
     pub slow_turn: f64,
+    /// A node cuts its turns short, or gives out its answers and leaves its batch open.
+    pub held_batch: f64,
     /// A write takes up to 0.6 s to reach the disk.
     pub slow_write: f64,
     /// The outside world fails an effect, before or after acting on it.
@@ -179,7 +181,7 @@ impl Sim {
     pub fn revive(&mut self, id: NodeId) {
         let is_gone = self.map.node(id).state == NodeState::Gone;
         match self.process(id) {
-            _ if is_gone => return,
+            _ if is_gone => return self.crash(id),
             Some(process) => process.doomed_in = None,
             None => self.start(id),
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use bytes::Bytes;
+use roost_core::cluster::NodeState;
 use roost_core::collections::Map;
 use roost_core::ids::{LogIndex, MoveNumber, NodeId, ObjectKey, ShardId, Term, Version};
 use roost_sdk::runtime::{Direction, Rows};
@@ -114,6 +115,11 @@ impl Sim {
         if let Some((rival, _)) = holders.next() {
             panic!("{object:?} is in shards {shard} and {rival} at once");
         }
+        if !header.confined_to.is_empty() {
+            let sites: Vec<_> = self.members(&object).iter().map(|id| self.site_of(*id)).collect();
+            let is_within = sites.iter().all(|site| header.confined_to.contains(site));
+            assert!(is_within, "{object:?} is in {sites:?}, outside {:?}", header.confined_to);
+        }
         let first = *self.invariants.holders.entry((at, header.move_number)).or_insert(shard);
         assert_eq!(first, shard, "move {} took {object:?} to two shards", header.move_number);
         let before = std::mem::replace(&mut self.invariants.followed[at].version, header.version);
@@ -147,8 +153,10 @@ impl Sim {
 
     /// A node with an old disk may not know all its shards, so their leaders are asked.
     fn every_member_counts(&self) -> bool {
-        let counts =
-            |shard, id| self.core(id).is_some_and(|it| it.shards().applied(shard).is_some());
+        let counts = |shard, id| {
+            let is_confirmed = self.core(id).is_some_and(|it| it.shards().applied(shard).is_some());
+            is_confirmed && self.map.node(id).state != NodeState::Gone
+        };
         let is_whole = |leader| {
             let mut led = self.statuses(leader).into_iter().filter(|it| it.leader == Some(leader));
             led.all(|status| status.members.iter().all(|id| counts(status.shard, *id)))

@@ -9,7 +9,7 @@ use roost_core::cluster::{ClusterMap, NodeState};
 use roost_core::ids::{Incarnation, NodeId};
 use roost_core::io::{Input, Output, PeerMessage};
 use roost_core::storage::{Disk, DiskTask, MemoryDisk};
-use roost_core::time::Instant;
+use roost_core::time::{Instant, Now};
 use roost_core::turn::FinishedTurn;
 use roost_core::{Node, Start, codec};
 use roost_sdk::runtime::Classes;
@@ -51,18 +51,46 @@ pub struct Process {
     busy_until: Duration,
     /// The earliest [`Event::Wake`] on the agenda.
     wake_planned: Duration,
+    /// It has left a batch open.
+    owes_flush: bool,
     idle_steps: u32,
 }
 
 pub enum Arrival {
     Input(Box<Input>),
-    Packet(NodeId, Bytes),
+    /// A real link sends a new map ahead of any message that could name what it adds.
+    Packet {
+        from: NodeId,
+        map: Arc<ClusterMap>,
+        bytes: Bytes,
+    },
     SlowTurn(Box<FinishedTurn>),
 }
 
 impl From<Input> for Arrival {
     fn from(input: Input) -> Self {
         Self::Input(Box::new(input))
+    }
+}
+
+impl Process {
+    /// Hands the node all that has arrived, and says whether anything had.
+    fn take_in(&mut self, now: Now) -> bool {
+        let had_input = !self.inbox.is_empty();
+        for arrival in self.inbox.drain(..) {
+            match arrival {
+                Arrival::Input(input) => self.node.handle(now, *input),
+                Arrival::SlowTurn(turn) => self.node.finish_turn(now, *turn),
+                Arrival::Packet { from, bytes, .. } => {
+                    let messages: Vec<PeerMessage> = codec::decode(&bytes).expect("as encoded");
+                    for message in messages {
+                        tracing::trace!("from n{from}: {message:?}");
+                        self.node.handle(now, Input::Peer(from, message));
+                    }
+                }
+            }
+        }
+        had_input
     }
 }
 
@@ -113,6 +141,7 @@ impl Sim {
             inbox: VecDeque::new(),
             busy_until: self.now,
             wake_planned: Duration::MAX,
+            owes_flush: false,
             idle_steps: 0,
         });
         self.plan_wake(id);
@@ -130,13 +159,22 @@ impl Sim {
 
     pub(crate) fn deliver(&mut self, id: NodeId, arrival: Arrival) {
         let machine = &mut self.machines[id.0 as usize];
-        match (&mut machine.process, arrival) {
-            // A node admits no link from one that its map lacks or has fenced.
-            (_, Arrival::Packet(from, _)) if !admits(&machine.map, from) => return,
-            (Some(process), arrival) => process.inbox.push_back(arrival),
-            (None, Arrival::Packet(from, _)) => return self.refuse_connection(id, from),
-            (None, _) => return,
+        let Some(process) = &mut machine.process else {
+            if let Arrival::Packet { from, .. } = arrival {
+                self.refuse_connection(id, from);
+            }
+            return;
+        };
+        if let Arrival::Packet { from, map, .. } = &arrival {
+            if is_fenced(&machine.map, *from) {
+                return;
+            }
+            if map.version > machine.map.version {
+                machine.map = map.clone();
+                process.inbox.push_back(Input::Map(map.clone()).into());
+            }
         }
+        process.inbox.push_back(arrival);
         self.wake(id);
     }
 
@@ -159,7 +197,7 @@ impl Sim {
     fn next_step(&self, id: NodeId) -> Option<Duration> {
         let machine = &self.machines[id.0 as usize];
         let process = machine.process.as_ref().filter(|process| !process.paused)?;
-        let wanted = match process.inbox.is_empty() {
+        let wanted = match process.inbox.is_empty() && !process.owes_flush {
             true => machine.clock.time_of(process.node.wake_at()),
             false => self.now,
         };
@@ -176,27 +214,47 @@ impl Sim {
 
     fn step(&mut self, id: NodeId) {
         trace::enter(self.now, Some(id));
-        let machine = &mut self.machines[id.0 as usize];
-        let (now, life) = (machine.clock.read(self.now), Some(machine.life));
-        let Some(process) = &mut machine.process else { return };
-        let mut worked = !process.inbox.is_empty();
-        while let Some(arrival) = process.inbox.pop_front() {
-            match arrival {
-                Arrival::Input(input) => process.node.handle(now, *input),
-                Arrival::SlowTurn(turn) => process.node.finish_turn(now, *turn),
-                Arrival::Packet(from, packet) => {
-                    let messages: Vec<PeerMessage> = codec::decode(&packet).expect("as encoded");
-                    for message in messages {
-                        tracing::trace!("from n{from}: {message:?}");
-                        process.node.handle(now, Input::Peer(from, message));
-                    }
-                }
-            }
+        let now = self.machines[id.0 as usize].clock.read(self.now);
+        let had_input = self.process(id).is_some_and(|process| process.take_in(now));
+        let worked = self.run_turns(id, now) || had_input;
+
+        let Some(process) = &mut self.machines[id.0 as usize].process else { return };
+        let mut outputs = Vec::new();
+        process.owes_flush = self.dice.chance(self.hazards.held_batch);
+        if process.owes_flush {
+            process.node.flush_answers(now, &mut outputs);
+        } else {
+            process.node.flush(now, &mut outputs);
         }
-        for _ in 0..TURNS_PER_STEP {
-            let Some(turn) = process.node.next_turn(now) else { break };
+        let longest_us = if process.owes_flush { 1000 } else { 100 };
+        process.busy_until = self.now + us(self.dice.u64(10..longest_us));
+        let idle = !worked && outputs.is_empty() && process.node.wake_at() <= now.instant;
+        process.idle_steps = if idle { process.idle_steps + 1 } else { 0 };
+        assert!(process.idle_steps < MAX_IDLE_STEPS, "node {id} spins");
+        let is_doomed = process.doomed_in == Some(0);
+        process.doomed_in = process.doomed_in.map(|steps| steps.saturating_sub(1));
+        (self.steps, self.last_stepped) = (self.steps + 1, id);
+        self.assert_leases_of(id);
+
+        outputs.retain(|_| !is_doomed || self.dice.bool());
+        self.act_on(id, outputs);
+        if is_doomed {
+            self.tally.note("fault: crash in mid-step");
+            self.crash(id);
+        }
+    }
+
+    /// Says whether there were any.
+    fn run_turns(&mut self, id: NodeId, now: Now) -> bool {
+        let machine = &mut self.machines[id.0 as usize];
+        let (life, mut turns) = (Some(machine.life), 0);
+        let Some(process) = &mut machine.process else { return false };
+        let limit = if self.dice.chance(self.hazards.held_batch) { 1 } else { TURNS_PER_STEP };
+        while turns < limit
+            && let Some(turn) = process.node.next_turn(now)
+        {
             let turn = turn.run(&*process.classes);
-            worked = true;
+            turns += 1;
             if self.dice.chance(self.hazards.slow_turn) {
                 self.tally.note("fault: slow turn");
                 let arrival = Arrival::SlowTurn(Box::new(turn));
@@ -206,24 +264,7 @@ impl Sim {
                 process.node.finish_turn(now, turn);
             }
         }
-        let mut outputs = Vec::new();
-        process.node.flush(now, &mut outputs);
-        process.busy_until = self.now + us(self.dice.u64(10..100));
-        let idle = !worked && outputs.is_empty() && process.node.wake_at() <= now.instant;
-        process.idle_steps = if idle { process.idle_steps + 1 } else { 0 };
-        assert!(process.idle_steps < MAX_IDLE_STEPS, "node {id} spins");
-        let is_doomed = process.doomed_in == Some(0);
-        process.doomed_in = process.doomed_in.map(|steps| steps.saturating_sub(1));
-        (self.steps, self.last_stepped) = (self.steps + 1, id);
-        self.assert_leases_of(id);
-
-        if is_doomed {
-            outputs.retain(|_| self.dice.bool());
-            self.act_on(id, outputs);
-            self.tally.note("fault: crash in mid-step");
-            return self.crash(id);
-        }
-        self.act_on(id, outputs);
+        turns > 0
     }
 
     fn act_on(&mut self, id: NodeId, outputs: Vec<Output>) {
@@ -254,7 +295,8 @@ impl Sim {
         // As on TCP, all copies of a packet reach the same process.
         let life = arrivals[1].map(|_| self.machines[to.0 as usize].life);
         for at in arrivals.into_iter().flatten() {
-            let arrival = Arrival::Packet(from, packet.clone());
+            let map = self.machines[from.0 as usize].map.clone();
+            let arrival = Arrival::Packet { from, map, bytes: packet.clone() };
             self.agenda.plan(at, Event::Arrive { to, life, arrival });
         }
     }
@@ -292,6 +334,6 @@ impl Sim {
     }
 }
 
-fn admits(map: &ClusterMap, peer: NodeId) -> bool {
-    map.nodes.get(peer.0 as usize).is_some_and(|node| node.state != NodeState::Gone)
+fn is_fenced(map: &ClusterMap, peer: NodeId) -> bool {
+    map.nodes.get(peer.0 as usize).is_some_and(|node| node.state == NodeState::Gone)
 }

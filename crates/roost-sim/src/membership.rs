@@ -47,9 +47,8 @@ impl Sim {
         self.fault(id, "drains");
     }
 
-    /// Fences a node for good.
+    /// Fences a node for good, though it may only be paused or cut off.
     pub fn declare_lost(&mut self, id: NodeId) {
-        self.crash(id);
         self.invariants.doubt(id);
         Arc::make_mut(&mut self.map).fence(id);
         self.publish_map();
@@ -69,7 +68,7 @@ impl Sim {
 
     fn publish_map(&mut self) {
         for id in self.nodes() {
-            self.agenda.plan(self.now + self.dice.span(ms(1)..secs(2)), Event::MapNews(id));
+            self.agenda.plan(self.now + self.dice.span(ms(1)..secs(4)), Event::MapNews(id));
         }
     }
 

@@ -105,8 +105,9 @@ impl Nemesis {
         };
         let hazards = Hazards {
             slow_turn: rate(&[0.01, 0.1]),
+            held_batch: rate(&[0.2, 0.6]),
             slow_write: rate(&[0.01, 0.3]),
-            failed_effect: rate(&[0.3]),
+            failed_effect: rate(&[0.3, 0.8]),
         };
         let nemesis = Self {
             faults: (0..dice.usize(1..=6)).map(|_| dice.pick(&FAULTS)).collect(),
@@ -214,7 +215,8 @@ impl Nemesis {
             Fault::Growth => self.grow(sim, anyone),
             Fault::Retirement => sim.retire(victim),
             Fault::LossForGood => {
-                sim.crash(victim);
+                let stop = [Sim::crash, Sim::pause, |sim: &mut Sim, id| sim.isolate(&[id])];
+                sim.dice.pick(&stop)(sim, victim);
                 self.repair_later(sim, Repair::DeclareLost(victim));
             }
         }

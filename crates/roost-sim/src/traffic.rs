@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use roost_check::{Call, Class, Mode};
-use roost_core::ids::{NodeId, ObjectKey};
+use roost_core::ids::{NodeId, ObjectKey, SiteId};
 use roost_core::io::ClientId;
+use roost_core::request::{Operation, Placement};
 
 use crate::Sim;
 use crate::audit::{Errand, diarist_key};
-use crate::clients::{Ask, Object};
+use crate::clients::{Ask, Object, plain_request};
 use crate::dice::{Dice, ms, us};
 
 const DIARISTS: [&str; 3] = ["ann", "bob@nyc2", "cy"];
@@ -23,6 +24,10 @@ pub struct Mix {
     pub deletes: f64,
     pub errands: f64,
     pub watches: f64,
+    /// Of the moves: those that also pin or confine the object, or lift that.
+    pub wishes: f64,
+    /// The chance that an act is followed at once by another.
+    pub bursts: f64,
     /// Of the errands.
     pub bulky: f64,
     /// Of the reads.
@@ -84,6 +89,8 @@ impl Traffic {
             deletes: dice.pick(&[0.0, 0.0, 0.01, 0.1]),
             errands: dice.pick(&[0.0, 0.0, 0.2]),
             watches: dice.pick(&[0.0, 0.0, 0.1]),
+            wishes: dice.pick(&[0.0, 0.5]),
+            bursts: dice.pick(&[0.0, 0.0, 0.0, 0.6]),
             bulky: dice.pick(&[0.0, 0.0, 0.0, 0.0, 0.0, 0.5]),
             snapshots: dice.pick(&[0.0, 0.0, 0.7]),
             rereads: dice.pick(&[0, 6]),
@@ -111,6 +118,9 @@ impl Traffic {
         while sim.now() < end {
             self.retry(sim);
             self.act(sim);
+            while sim.dice.chance(self.mix.bursts) {
+                self.act(sim);
+            }
             let gap = sim.dice.span(us(100)..self.max_gap);
             if sim.run_until(gap.min(end - sim.now()), &mut done) {
                 return true;
@@ -131,7 +141,8 @@ impl Traffic {
         if sim.dice.chance(self.mix.moves) {
             let (key, site) = (self.movable(&mut sim.dice), sim.site_of(anywhere));
             let gateway = sim.any_gateway();
-            self.in_flight.push((sim.begin_move(gateway, &key, site), None));
+            let order = Operation::Place(placement(self.mix, site, sim));
+            self.in_flight.push((sim.begin_request(gateway, plain_request(&key, order)), None));
         } else if sim.dice.chance(self.mix.errands) {
             let (diarist, errand) = (sim.dice.pick(&DIARISTS), errand(self.mix, &mut sim.dice));
             self.in_flight.push((sim.begin_errand(gateway, diarist, errand), None));
@@ -254,6 +265,19 @@ fn seat_write(dice: &mut Dice) -> Call {
         2..7 => Call::Hold { buyer, seats, ttl_ms: dice.pick(&[5, 100, 600, 3000]) },
         7..9 => Call::Release { buyer, seats },
         _ => Call::Buy { buyer, seats },
+    }
+}
+
+fn placement(mix: Mix, site: SiteId, sim: &mut Sim) -> Placement {
+    if !sim.dice.chance(mix.wishes) {
+        return Placement { site: Some(site), ..Placement::default() };
+    }
+    let neighbours = sim.map.site(site).nearest.iter().take(sim.dice.usize(4..6));
+    let confinements = [None, Some(Vec::new()), Some(neighbours.copied().chain([site]).collect())];
+    Placement {
+        site: sim.dice.bool().then_some(site),
+        pin: sim.dice.pick(&[None, Some(false), Some(true)]),
+        confine: sim.dice.pick(&confinements),
     }
 }
 
