@@ -20,3 +20,21 @@ note. The test counts the rows read from the store while 2,000 are drained from 
 
 **Freeing is work too.** A checkpoint leaves tens of megabytes of small allocations, so the core hands
 them to the checkpoint thread to drop.
+
+## Under the profiler
+
+One profile before and one after, of the on-sale at 2,000 requests/s on each of ten nodes, on a busy
+machine. Shares are of all the nodes' CPU. HTTP/2 parsing, which did not change, went from 9.7% to
+10.5% between them, since other costs fell.
+
+| | Before | After |
+|---|---|---|
+| Applying entries, on all five members | 4.1% | 3.8% |
+| Gets that reached the store | 2.6% | 2.0% |
+| Scans | 2.3% | 2.9% |
+| Checkpoints | 2.1% | 1.4% |
+
+Rows were slices of their log entry, which looked free. But half of applying was cache misses, in
+comparing keys and in releasing old values, so short ones now lie inside the tree's nodes. The misses
+partly moved to the nodes themselves. A small cache of repeated store reads helped gets, and did
+nothing for scans: carts are read once, and a chat's range moves with each post.

@@ -31,3 +31,23 @@ over the whole file, so a bit that flipped after start would be served.
   That uses undocumented items, which is why the version is pinned.
 - It writes a checksum for that list and never compares it. We compare it at start. A test flips a bit
   in every byte of every file of a small store, and expects the right rows or a reported failure.
+
+## Tuning
+
+One run of the same example for each setting, on a busy machine, at 400,000 objects and with five
+sorted runs unless it says otherwise.
+
+| Setting | Get, µs | Absent row, µs | Scan, µs | Amplification |
+|---|---|---|---|---|
+| Defaults, 32 MiB cache | 5.2 | 1.2 | 23.3 | 5.4 |
+| A restart point every 4 rows, not 16 | 4.9 | 1.3 | 19.5 | 4.9 |
+| That, merging after 2 checkpoints, not 4 (three runs) | 8.5 | 2.8 | 13.7 | 10.2 |
+| Restart every 4, 8 MiB cache | 42.0 | 39.1 | 28.5 | 4.9 |
+| That, with partitioned filters and indexes (chosen) | 5.0 | 1.8 | 19.9 | 4.9 |
+
+The fourth row was meant only to save memory, and showed a cliff. The cache is split into shards, and a
+block too large for its shard is never kept, so each get read and checksummed whole Bloom filters.
+With 32 MiB a larger checkpoint would have done the same. In pieces of 4 KiB, they need so
+little cache that it could shrink to a quarter.
+
+A scan pays for a seek in every run, and no filter helps it. That is the merge tree's remaining cost.

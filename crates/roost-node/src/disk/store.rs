@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lsm_tree::compaction::Leveled;
+use lsm_tree::config::{PinningPolicy, RestartIntervalPolicy};
 use lsm_tree::merge::Merger;
 use lsm_tree::mvcc_stream::MvccStream;
 use lsm_tree::table::filter::standard_bloom;
@@ -23,7 +24,11 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::recent::RecentReads;
 
-const CACHE_BYTES: u64 = 32 << 20;
+/// Small, since the kernel's page cache lies behind it.
+const CACHE_BYTES: u64 = 8 << 20;
+
+/// A seek within a block decodes up to this many rows.
+const ROWS_PER_RESTART: u8 = 4;
 
 /// Small, so that writing one holds up the log's syncs only briefly.
 const TABLE_BYTES: u64 = 4 << 20;
@@ -44,7 +49,11 @@ impl Store {
         check_table_list(folder)?;
         let seqno = SequenceNumberCounter::default();
         let config = Config::new(folder, seqno.clone(), SequenceNumberCounter::default())
-            .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)));
+            .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
+            .data_block_restart_interval_policy(RestartIntervalPolicy::all(ROWS_PER_RESTART))
+            // A whole filter or index can be too large for the cache, and is then read each time.
+            .filter_block_partitioning_policy(PinningPolicy::all(true))
+            .index_block_partitioning_policy(PinningPolicy::all(true));
         let tree = config.open().map_err(into_io)?;
         seqno.set(tree.get_highest_persisted_seqno().map_or(0, |highest| highest + 1));
         Ok(Self { tree, on_failure: Arc::new(on_failure) })
