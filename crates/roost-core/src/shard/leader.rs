@@ -73,5 +73,8 @@ impl Leader<'_> {
     /// sets it when it starts to lead, before the next tick, and when confined objects come or go.
     pub fn confine(&mut self, sites: Option<Vec<SiteId>>) {
         self.leadership.confined_to = sites;
+        let last = self.ledger.log().last_index();
+        let is_open = self.leadership.open_bytes.is_some();
+        self.leadership.confined_by = if is_open { last.next() } else { last };
     }
 }

@@ -41,6 +41,8 @@ pub struct Leadership {
     pub handover: Option<Handover>,
     /// The only sites in which members may be added.
     pub confined_to: Option<Vec<SiteId>>,
+    /// Until this entry commits, a new member's copy would hold rows that `confined_to` ignores.
+    pub confined_by: LogIndex,
     /// Something has happened that should not wait for the next heartbeat to be acted on.
     pub needs_review: bool,
     /// A membership has committed, which the members that it confirms should hear at once.
