@@ -47,9 +47,13 @@ pub async fn run(args: Args) -> Result<()> {
     ensure!(charter.mode.is_open(), "only `roost dev` and a test bed allow faults");
     change.check(&charter.map).map_err(anyhow::Error::msg)?;
 
-    let mut missed = Vec::new();
+    // A frozen node would find changes queued in its sockets, and take them in any order.
+    let (mut running, mut missed) = (Vec::new(), Vec::new());
+    for (node, report) in remote.reports_of(charter.nodes()).await {
+        if report.is_ok() { running.push(node) } else { missed.push(node) }
+    }
     let path = "/v1/admin/faults";
-    for (node, answer) in remote.call_each(charter.nodes(), Method::PUT, path, &change).await {
+    for (node, answer) in remote.call_each(running, Method::PUT, path, &change).await {
         match answer {
             Ok(serde::de::IgnoredAny) => {}
             Err(Error::Unreachable { .. }) => missed.push(node),

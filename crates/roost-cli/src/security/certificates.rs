@@ -3,12 +3,17 @@
 //! Every node trusts a new authority before any shows its certificates, and the old one is dropped
 //! only when none does. A step that stops halfway leaves the cluster whole, and can be run again.
 
+use std::path::{Path, PathBuf};
+
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_client::{Method, Target};
 use roost_core::ids::NodeId;
-use roost_node::config::{Amendment, Authority};
+use roost_node::config::{
+    Amendment, Authority, CHARTER_FILE, Charter, NodeFolder, Settings, files,
+};
 
+use crate::operator::Operator;
 use crate::remote::Remote;
 
 #[derive(clap::Args)]
@@ -25,14 +30,33 @@ enum Action {
     NewAuthority,
     /// Give every node a fresh certificate from the newest authority, and stop trusting any other
     Renew,
+    /// Write a new key and certificate into a stopped node's folder, without calling the cluster
+    Reissue { folder: PathBuf },
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let remote = Remote::connect_agreed(args.target).await?;
     match args.action {
-        Action::NewAuthority => new_authority(remote).await,
-        Action::Renew => renew(remote).await,
+        Action::NewAuthority => new_authority(Remote::connect_agreed(args.target).await?).await,
+        Action::Renew => renew(Remote::connect_agreed(args.target).await?).await,
+        Action::Reissue { folder } => {
+            let dir = args.target.dir.context("name the folder of `roost init` with --dir")?;
+            reissue(&Operator::of(&dir).authority()?, &folder)
+        }
     }
+}
+
+/// For a node whose certificate has ended, and which therefore cannot be asked to renew it.
+fn reissue(authority: &Authority, folder: &Path) -> Result<()> {
+    let (name, charter) =
+        (Settings::load(folder)?.name, Charter::load(&folder.join(CHARTER_FILE))?);
+    let is_trusted = charter.authorities.contains(&authority.0.certificate);
+    ensure!(is_trusted, "{name} does not trust this operator's authority");
+    let node =
+        charter.map.node_named(&name).with_context(|| format!("no node is named {name:?}"))?;
+    let _not_running = files::lock_folder(folder)?;
+    authority.issue(&charter, node)?.save(folder, NodeFolder::IDENTITY)?;
+    println!("{name} has a new key and certificate.");
+    Ok(())
 }
 
 async fn new_authority(mut remote: Remote) -> Result<()> {

@@ -2,6 +2,8 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use roost_core::ids::SiteId;
+use roost_node::config::Charter;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -80,6 +82,19 @@ async fn a_site_is_added_and_another_removed_under_load() {
     amsterdam.object("register", "new@lon1").call::<()>("put", &put).await.unwrap();
     writers.verify(&amsterdam).await;
     assert_eq!(cluster.roost(&["status", "--json"]).await.json()["healthy"], true);
+}
+
+#[tokio::test]
+async fn a_real_cluster_replaces_its_estimated_round_trips_with_measured_ones() {
+    let mut cluster = Cluster::empty();
+    cluster.init(&[]).await;
+    let across = |cluster: &Cluster| {
+        let charter = Charter::load(&cluster.dir().join("nyc3-0/charter.json")).unwrap();
+        charter.map.rtt(SiteId(0), SiteId(4))
+    };
+    let estimate = across(&cluster);
+    cluster.start(&NYC);
+    until("loopback is measured", async || (across(&cluster) != estimate).then_some(())).await;
 }
 
 #[tokio::test]

@@ -69,6 +69,22 @@ async fn an_owner_that_hears_nobody_gives_no_old_value_even_after_a_restart() {
 }
 
 #[tokio::test]
+async fn a_node_that_was_frozen_while_a_partition_healed_is_not_left_cut_off() {
+    let cluster = Cluster::dev().await;
+    cluster.roost(&["fault", "partition", "nyc1", "nyc2,nyc3,nyc4,nyc5"]).await.ok();
+    cluster.signal("nyc1-0", Signal::STOP);
+    assert!(cluster.roost(&["fault", "heal"]).await.ok().contains("nyc1-0"));
+    cluster.signal("nyc1-0", Signal::CONT);
+
+    put(&cluster.client("nyc1-0"), 1).await;
+    until("it leads its shards again", async || {
+        let object = cluster.roost(&["inspect", "register", ID, "--json"]).await.json();
+        (object["owner"] == "nyc1-0").then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn with_the_owner_down_an_old_and_an_empty_disk_give_no_old_answer() {
     let mut cluster = Cluster::dev().await;
     pinned_register(&cluster).await;

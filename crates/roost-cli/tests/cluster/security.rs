@@ -110,6 +110,9 @@ async fn the_authority_and_the_token_key_are_replaced_while_the_cluster_serves()
 
     // Links that were open all along prove nothing of the new certificates.
     cluster.end(&NYC[..2], Signal::TERM).await;
+    let folder = cluster.dir().join("nyc1-0");
+    std::fs::remove_file(folder.join("node.crt")).unwrap();
+    cluster.roost(&["certs", "reissue", folder.to_str().unwrap()]).await.ok();
     cluster.start(&NYC[..2]);
     cluster.until_healthy(&NYC).await;
     writers.make_progress(4).await;

@@ -28,7 +28,7 @@ pub use self::ledger::INVITATION_LIFE;
 pub use self::report::NodeReport;
 use crate::Handle;
 use crate::config::{Amendment, Charter};
-use crate::http::{Problem, Response, json};
+use crate::http::{Problem, Response, json, public_key};
 
 /// An amendment to the charter that has `after` of them.
 #[derive(Serialize, Deserialize)]
@@ -83,6 +83,9 @@ pub(crate) async fn serve(
         }
         ("PUT", "/v1/admin/amendments") => {
             let Proposal { after, amendment } = body(&request)?;
+            if let Amendment::AddTokenKey(key) = &amendment {
+                public_key(key).map_err(|why| Problem::new(422, "bad_key", why))?;
+            }
             json(&ledger::amend(node, after, amendment).await?)
         }
         ("PUT", "/v1/admin/refresh") => json(&ledger::refresh(node).await?),

@@ -25,6 +25,7 @@ pub use access::Limits;
 pub use reply::{Body, Problem, Response, json, response, stream};
 pub(crate) use routes::is_healthy;
 pub(crate) use server::serve;
+pub(crate) use token::public_key;
 pub(crate) use watching::Update;
 
 use crate::config::NodeFolder;

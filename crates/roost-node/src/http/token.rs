@@ -141,7 +141,7 @@ fn verify(charter: &Charter, token: &str) -> Result<Grant, Problem> {
 }
 
 /// The key decides the algorithm. A token's own header never does.
-fn public_key(key: &TokenKey) -> anyhow::Result<(DecodingKey, Algorithm)> {
+pub fn public_key(key: &TokenKey) -> anyhow::Result<(DecodingKey, Algorithm)> {
     let jwk = Jwk::deserialize(&key.jwk)?;
     let algorithm = match &jwk.algorithm {
         AlgorithmParameters::OctetKeyPair(_) => Algorithm::EdDSA,

@@ -20,8 +20,6 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     /// Its credentials, where it needs any.
     pub target: Target,
-    /// What its nodes run.
-    pub binary: PathBuf,
     /// Variables that its nodes are started with.
     pub environment: Vec<(&'static str, String)>,
     dev: Option<Child>,
@@ -41,14 +39,6 @@ impl Cluster {
     pub async fn dev_with(args: &[&str]) -> Self {
         let mut cluster = Self::empty();
         cluster.run_dev(args).await;
-        cluster
-    }
-
-    /// The default dev cluster, serving the classes of another binary of `roost_cli::main`.
-    pub async fn dev_of(binary: impl Into<PathBuf>) -> Self {
-        let mut cluster = Self::empty();
-        cluster.binary = binary.into();
-        cluster.run_dev(&[]).await;
         cluster
     }
 
@@ -107,7 +97,6 @@ impl Cluster {
         Self {
             nodes: Vec::new(),
             target: Target::dev(dir.path()),
-            binary: ROOST.into(),
             environment: Vec::new(),
             dev: None,
             inherited,
@@ -121,7 +110,7 @@ impl Cluster {
     pub async fn run_dev(&mut self, args: &[&str]) {
         let listing = self.dir().join("cluster.json");
         let _ = std::fs::remove_file(&listing);
-        let mut command = Command::new(&self.binary);
+        let mut command = Command::new(ROOST);
         command.args(["dev", "--port", "0", "--dir"]).arg(self.dir()).args(args);
         command.envs(self.environment.clone());
         let dev = self.dev.insert(command.stdout(Stdio::null()).spawn().unwrap());
@@ -211,9 +200,7 @@ impl Cluster {
     pub fn start(&mut self, names: &[impl AsRef<str>]) {
         for name in names.iter().map(AsRef::as_ref) {
             let folder = self.dir().join(name);
-            let plain = [self.binary.to_str().unwrap(), "node", "--dir", folder.to_str().unwrap()]
-                .map(String::from)
-                .into();
+            let plain = [ROOST, "node", "--dir", folder.to_str().unwrap()].map(String::from).into();
             let command = self.node(name).process.clone().map_or(plain, |process| process.command);
             let log = File::options().create(true).append(true).open(folder.join("node.log"));
             let child = Command::new(&command[0])

@@ -1,0 +1,76 @@
+//! Getting a first answer from a cluster, whichever of its nodes are dead or frozen.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use futures_util::{StreamExt, stream};
+use roost_client::{Builder, Client, Cluster, Error, Method, Target};
+use roost_node::config::DEFAULT_TENANT;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::dev::DEFAULT_DIR;
+use crate::operator::{Operator, Role};
+
+/// How long one node may take to speak for itself before it counts as down.
+const PATIENCE: Duration = Duration::from_secs(3);
+const TRIED_AT_ONCE: usize = 8;
+/// Long enough for the slowest command, a large export. It never leaves the process's memory.
+const OWN_TOKEN_LIFE: Duration = Duration::from_hours(24);
+
+/// A client for calls that need no more than a tenant's token.
+pub async fn any_gateway(target: Target) -> Result<Client> {
+    /// Enough for a large object to cross an ocean.
+    const PATIENCE: Duration = Duration::from_mins(2);
+
+    let (target, cluster): (_, Cluster) = first_answer(target, "/v1/cluster").await?;
+    let urls = target.url.iter().chain(cluster.nodes.iter().map(|node| &node.url));
+    Ok(target.client(urls).patience(PATIENCE).build()?)
+}
+
+/// Returns the answer to a `GET`, and the target with its credentials and the answering node's URL.
+pub async fn first_answer<R: DeserializeOwned>(target: Target, path: &str) -> Result<(Target, R)> {
+    let target = complete(target)?;
+    let urls = match (&target.dir, &target.url) {
+        (None, Some(url)) => vec![url.clone()],
+        _ => target.discover().await?.nodes.into_iter().map(|node| node.url).collect(),
+    };
+    let ask = async |url| (call(target.client([&url]), Method::GET, path, &()).await, url);
+    let mut answers = stream::iter(urls).map(ask).buffer_unordered(TRIED_AT_ONCE);
+    let mut failure = anyhow!("none is listed");
+    while let Some((answer, url)) = answers.next().await {
+        match answer {
+            Ok(answer) => return Ok((Target { url: Some(url), ..target.clone() }, answer)),
+            Err(error @ Error::Unreachable { .. }) => failure = error.into(),
+            Err(refusal) => return Err(refusal.into()),
+        }
+    }
+    Err(failure.context("no node of the cluster answers"))
+}
+
+/// Fills in what the operator did not have to say: the default folder, and the keys in a folder.
+fn complete(mut target: Target) -> Result<Target> {
+    if target.url.is_none() && Path::new(DEFAULT_DIR).exists() {
+        target.dir.get_or_insert(DEFAULT_DIR.into());
+    }
+    if let Some(operator) = target.dir.as_deref().map(Operator::of).filter(Operator::exists) {
+        target.authority.get_or_insert(operator.trusted_file());
+        if target.token.is_none() {
+            let signer = operator.token_signer()?;
+            target.token =
+                Some(signer.mint(Role::Admin, DEFAULT_TENANT, "operator", OWN_TOKEN_LIFE)?);
+        }
+    }
+    Ok(target)
+}
+
+/// One attempt.
+pub async fn call<R: DeserializeOwned>(
+    client: Builder,
+    method: Method,
+    path: &str,
+    body: &impl Serialize,
+) -> Result<R, Error> {
+    client.patience(PATIENCE).without_retries().build()?.request(method, path, body).await
+}

@@ -1,0 +1,156 @@
+//! A running cluster, as a command reaches it.
+
+mod contact;
+mod gateways;
+
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, stream};
+use roost_client::{Builder, Client, Error, Method, Target};
+use roost_core::ids::{NodeId, SiteId};
+use roost_node::admin::{NodeReport, Proposal};
+use roost_node::config::{Amendment, Charter};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use self::contact::any_gateway;
+pub use self::gateways::Gateways;
+use crate::operator::Operator;
+
+const CALLS_AT_ONCE: usize = 128;
+
+pub struct Remote {
+    /// Its URL is that of a node that has answered.
+    target: Target,
+    /// As the first node to answer had it.
+    pub charter: Charter,
+}
+
+impl Remote {
+    pub fn new(target: Target, charter: Charter) -> Self {
+        Self { target, charter }
+    }
+
+    pub async fn connect(target: Target) -> Result<Self> {
+        let (target, charter) = contact::first_answer(target, "/v1/admin/charter").await?;
+        Ok(Self::new(target, charter))
+    }
+
+    /// Connects with the charter as the cluster has agreed it, which needs the ledger to serve.
+    pub async fn connect_agreed(target: Target) -> Result<Self> {
+        let mut remote = Self::connect(target).await?;
+        remote.charter = remote.agreed_charter().await?;
+        Ok(remote)
+    }
+
+    async fn agreed_charter(&self) -> Result<Charter> {
+        let charter = self.client()?.request(Method::GET, "/v1/admin/charter/agreed", &()).await;
+        charter.context("cannot read the cluster's ledger; `roost status` may say why")
+    }
+
+    /// Amends the charter, and has every running node take that up. The others hear it from their
+    /// peers once they are back.
+    pub async fn amend(&mut self, amendment: Amendment) -> Result<()> {
+        let (client, mut proposal) = (self.client()?, Proposal { after: 0, amendment });
+        loop {
+            proposal.after = self.charter.edition().amendments;
+            match client.request(Method::PUT, "/v1/admin/amendments", &proposal).await {
+                Ok(()) => break,
+                // Nodes amend too, but never anything that a command builds its amendment from.
+                Err(error) if error.refusal() == Some("overtaken") => {
+                    let latest = self.agreed_charter().await?;
+                    let basis = |it: &Charter| {
+                        (it.map.sites.len(), it.addresses.len(), it.authorities.clone())
+                    };
+                    ensure!(basis(&latest) == basis(&self.charter), error);
+                    self.charter = latest;
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        self.charter.amend(proposal.amendment)?;
+        self.tell_all("/v1/admin/refresh", &()).await;
+        Ok(())
+    }
+
+    /// Makes the same `PUT` of every node, and returns those that did not take it.
+    pub async fn tell_all(&self, path: &str, body: &impl Serialize) -> Vec<NodeId> {
+        let answers = self.call_each::<()>(self.charter.nodes(), Method::PUT, path, body).await;
+        answers.into_iter().filter(|(_, answer)| answer.is_err()).map(|(node, _)| node).collect()
+    }
+
+    /// The operator's keys, which only a folder has.
+    pub fn operator(&self) -> Result<Operator> {
+        let operator = self.dir().map(Operator::of).filter(Operator::exists);
+        operator
+            .context("this needs the operator's keys: name the folder of `roost init` with --dir")
+    }
+
+    /// The folder that the cluster was named by.
+    pub fn dir(&self) -> Option<&Path> {
+        self.target.dir.as_deref()
+    }
+
+    /// A client that retries, and may use any node.
+    pub fn client(&self) -> Result<Client> {
+        let urls = self.charter.nodes().map(|node| &self.charter.addresses_of(node).url);
+        Ok(self.target.client(self.target.url.iter().chain(urls)).build()?)
+    }
+
+    pub fn client_of(&self, node: NodeId) -> Builder {
+        self.target.client([&self.charter.addresses_of(node).url])
+    }
+
+    /// Makes one call of one node, once.
+    pub async fn call<R: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<R, Error> {
+        contact::call(self.client_of(node), method, path, body).await
+    }
+
+    /// Makes the same call of each node, once.
+    pub async fn call_each<R: DeserializeOwned>(
+        &self,
+        nodes: impl IntoIterator<Item = NodeId>,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Vec<(NodeId, Result<R, Error>)> {
+        let method = &method;
+        let call = |node| async move { (node, self.call(node, method.clone(), path, body).await) };
+        let mut answers: Vec<_> =
+            stream::iter(nodes).map(call).buffer_unordered(CALLS_AT_ONCE).collect().await;
+        answers.sort_by_key(|&(node, _)| node);
+        answers
+    }
+
+    pub async fn reports_of(
+        &self,
+        nodes: impl IntoIterator<Item = NodeId>,
+    ) -> Vec<(NodeId, Result<NodeReport, Error>)> {
+        self.call_each(nodes, Method::GET, "/v1/admin/node", &()).await
+    }
+
+    pub fn name(&self, node: NodeId) -> &str {
+        &self.charter.map.node(node).name
+    }
+
+    pub fn names<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> String {
+        nodes.into_iter().map(|&node| self.name(node)).collect::<Vec<_>>().join(" ")
+    }
+
+    pub fn node_named(&self, name: &str) -> Result<NodeId> {
+        let node = self.charter.map.node_named(name);
+        node.with_context(|| format!("no node is named {name:?}; `roost status` lists them"))
+    }
+
+    pub fn site_named(&self, name: &str) -> Result<SiteId> {
+        let site = self.charter.map.site_named(name);
+        site.with_context(|| format!("no site is named {name:?}; `roost status` lists them"))
+    }
+}
