@@ -33,7 +33,7 @@ mean latency, with moves in brackets. This is a model; real runs are in the benc
 | Swings of 30 s | 39.6 ms (0) | 4.4 ms (19) | 9.2 ms (19) | 4.2 ms (19) | 36.2 ms (0) | 2.7 ms (38) |
 
 Seeds 102 and 103 agree to about a millisecond, except in the sparse or irregular traces, where
-Roost had 17.3 and 21.2 ms (shift at 2/s), 18.6 and 20.5 ms (drift), 9.4 and 16.4 ms (random
+Roost had 17.7 and 20.8 ms (shift at 2/s), 19.3 and 20.8 ms (drift), 9.3 and 16.4 ms (random
 stays). In seed 103 it never settled in the swings of 0.25 s, and cost 39.5 ms against 35.8: 10.3%.
 
 ## The options
