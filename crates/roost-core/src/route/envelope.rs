@@ -54,9 +54,8 @@ impl Envelope {
         matches!(&self.content, Content::Letter(letter) if letter.priority() == Priority::Bulk)
     }
 
-    /// A question changes lane before it leaves its site and an answer after it arrives, so both
-    /// cross on one link, and each acknowledges the other.
-    pub fn changes_lane_first(&self) -> bool {
+    /// Whether an answer is likely to come back, on which an acknowledgement can ride.
+    pub fn is_question(&self) -> bool {
         let asks =
             matches!(self.content, Content::Note(Note::WhoLeads { .. } | Note::WhereIs { .. }));
         asks || matches!(self.to, Address::Shard(_))

@@ -9,6 +9,7 @@
 mod envelope;
 mod errand;
 mod gateway;
+mod lanes;
 mod leaders;
 mod link;
 mod locations;

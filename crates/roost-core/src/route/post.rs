@@ -1,6 +1,5 @@
 //! Carries letters to nodes and to shards' leaders, each at most once and in few hops.
 //!
-//! A node talks only to its siblings and its counterparts, so a letter may change lane on the way.
 //! A request for a shard with no known leader is turned back at once, so that it waits at its
 //! gateway, which then knows that it was not applied. Other letters wait here for a while.
 
@@ -8,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::envelope::{Content, Envelope, Note, answering_shard, has_node, has_shard};
+use super::lanes::{Lanes, forwarders};
 use super::leaders::Leaders;
 use super::link::{LinkHealth, Links, RouteMessage};
 use crate::cluster::NodeState;
@@ -50,6 +50,7 @@ pub(super) enum Arrival {
 
 pub(super) struct Post {
     links: Links,
+    lanes: Lanes,
     leaders: Leaders,
     unsorted: VecDeque<Envelope>,
     arrivals: VecDeque<Arrival>,
@@ -66,6 +67,7 @@ impl Post {
     pub fn new(cx: &mut Context) -> Self {
         Self {
             links: Links::new(cx),
+            lanes: Lanes::default(),
             leaders: Leaders::default(),
             unsorted: VecDeque::new(),
             arrivals: VecDeque::new(),
@@ -271,12 +273,7 @@ impl Post {
             return;
         }
         envelope.hops += 1;
-        let forwarder = forwarders(cx, envelope.target).and_then(|mut both| {
-            if !envelope.changes_lane_first() {
-                both.reverse();
-            }
-            both.into_iter().find(|&node| !self.is_dead(cx, node))
-        });
+        let forwarder = self.lanes.ways(cx, &envelope).find(|&node| !self.is_dead(cx, node));
         self.links.send(cx, forwarder.unwrap_or(envelope.target), envelope);
     }
 
@@ -298,14 +295,6 @@ fn is_here(cx: &Context, shards: &Shards, address: Address) -> bool {
         Address::Node(node) => node == cx.me,
         Address::Shard(shard) => shards.leads(shard),
     }
-}
-
-/// The sibling in the target's lane and the counterpart in its site, unless it is a neighbour.
-fn forwarders(cx: &Context, target: NodeId) -> Option<[NodeId; 2]> {
-    let (here, there) = (cx.site(), cx.map.node(target).site);
-    let sibling = cx.map.counterpart(target, here)?;
-    let counterpart = cx.map.counterpart(cx.me, there)?;
-    (here != there && sibling != cx.me && counterpart != target).then_some([sibling, counterpart])
 }
 
 /// If the envelope holds a request, tells its gateway that it was not applied.

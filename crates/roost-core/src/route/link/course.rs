@@ -6,39 +6,44 @@
 
 use std::time::Duration;
 
-use super::packet::Path;
+use super::grace::Lateness;
+use super::packet::{Path, Urgency};
 use crate::cluster::ClusterMap;
 use crate::context::Context;
 use crate::ids::{NodeId, SiteId};
 use crate::time::Instant;
 
-/// The least that an acknowledgement waits for a packet to ride on.
+/// Enough for most writes' replies to carry their acknowledgement.
 const NEAR_ACK_DELAY: Duration = Duration::from_millis(3);
 const FAR_ACK_DELAY: Duration = Duration::from_millis(20);
-const LEAST_SLACK: Duration = Duration::from_millis(1);
-const LATENESS_HALF_LIFE: Duration = Duration::from_millis(100);
+const LAZY_ACK_DELAY: Duration = Duration::from_millis(200);
+const LEAST_SLACK: Duration = Duration::from_micros(500);
 /// Relays that get a copy of an overdue parcel, one after the other.
 const MAX_HEDGES: usize = 3;
 /// Beyond any slow link, and well within an election.
 const SILENCE: Duration = Duration::from_millis(300);
-const FIRST_PROBE_GAP: Duration = Duration::from_millis(5);
+const FIRST_PROBE_GAP: Duration = Duration::from_millis(10);
 const LAST_PROBE_GAP: Duration = Duration::from_millis(100);
 /// A direct path that keeps answering this much later than it should is compared with the relays.
 const SLUGGISH: Duration = Duration::from_millis(20);
+const SLUGGISH_TRIPS: u8 = 3;
 
 pub(super) struct Course {
     peer: NodeId,
     pub path: Path,
     /// No path has answered for a long time.
     pub is_silent: bool,
-    /// Of the last acknowledged parcel, with the time that its acknowledgement waited.
+    /// Of the last acknowledged parcel.
     pub round_trip: Duration,
+    /// Round trips in a row that were sluggish.
+    slow_trips: u8,
     /// Paths given up since the last acknowledgement.
     strikes: usize,
     taken_at: Instant,
     acked_at: Instant,
-    /// The worst recent lateness, as of `acked_at`.
-    lateness: Duration,
+    lateness: Lateness,
+    /// An overdue acknowledgement's last chance.
+    grace_ends: Option<Instant>,
     probe_at: Instant,
     probe_gap: Duration,
     /// Counts relays probed, so that each gets its turn.
@@ -52,10 +57,12 @@ impl Course {
             path: Path::Direct,
             is_silent: false,
             round_trip: Duration::ZERO,
+            slow_trips: 0,
             strikes: 0,
             taken_at: Instant::default(),
             acked_at: Instant::default(),
-            lateness: Duration::ZERO,
+            lateness: Lateness::default(),
+            grace_ends: None,
             probe_at: Instant::default(),
             probe_gap: FIRST_PROBE_GAP,
             probed: 0,
@@ -72,24 +79,44 @@ impl Course {
     }
 
     /// The same at both ends. Only a link that may hedge needs prompt acknowledgements.
-    pub fn ack_delay(&self, cx: &Context) -> Duration {
-        if self.is_sibling(cx) {
-            return FAR_ACK_DELAY;
+    pub fn ack_delay(&self, cx: &Context, urgency: Urgency) -> Duration {
+        match urgency {
+            Urgency::Lazy => LAZY_ACK_DELAY,
+            Urgency::Hedge => Duration::ZERO,
+            Urgency::Prompt if self.is_sibling(cx) => FAR_ACK_DELAY,
+            Urgency::Prompt => {
+                (self.expected(cx, Path::Direct) / 4).clamp(NEAR_ACK_DELAY, FAR_ACK_DELAY)
+            }
         }
-        (self.expected(cx, Path::Direct) / 4).clamp(NEAR_ACK_DELAY, FAR_ACK_DELAY)
     }
 
-    /// When to try the next path for a parcel that is still unacknowledged.
-    pub fn hedge_at(&self, cx: &Context, sent_at: Instant) -> Option<Instant> {
-        let allowance = self.expected(cx, self.path) + self.ack_delay(cx) + self.slack(sent_at);
+    /// When to try the next path. `due` is when an acknowledgement would be back if the network
+    /// took no time, here and below.
+    pub fn hedge_at(&self, cx: &Context, due: Instant) -> Option<Instant> {
+        let allowance = self.expected(cx, self.path) + self.slack(due);
         (self.strikes <= MAX_HEDGES && !self.is_sibling(cx))
-            .then(|| sent_at.max(self.taken_at) + allowance)
+            .then(|| self.grace_ends.unwrap_or(due.max(self.taken_at) + allowance))
+    }
+
+    /// Returns whether an acknowledgement that has been overdue `since` has had its grace. If this
+    /// node is late in noticing, its own packets may have been as late in leaving.
+    pub fn has_had_grace(&mut self, cx: &Context, since: Instant, grace: Duration) -> bool {
+        let now = cx.now.instant;
+        let own_delay = (now - since).min(self.expected(cx, self.path) + NEAR_ACK_DELAY);
+        let has_had = self.grace_ends.is_some();
+        self.grace_ends = (!has_had).then(|| now + grace + own_delay);
+        has_had
+    }
+
+    /// The direct path is in doubt, but no other has proved quicker yet.
+    pub fn is_on_trial(&self) -> bool {
+        self.strikes > 0 && self.path != Path::Direct
     }
 
     /// When to give the peer up. It allows for the round trips that open a connection.
-    pub fn silent_at(&self, cx: &Context, sent_at: Instant, is_cold: bool) -> Instant {
+    pub fn silent_at(&self, cx: &Context, due: Instant, is_cold: bool) -> Instant {
         let round_trips = if is_cold { 4 } else { 2 };
-        sent_at.max(self.acked_at) + SILENCE + self.expected(cx, Path::Direct) * round_trips
+        due.max(self.acked_at) + SILENCE + self.expected(cx, Path::Direct) * round_trips
     }
 
     /// Gives up the present path. Returns whether there is another that is worth a second copy.
@@ -106,13 +133,13 @@ impl Course {
     }
 
     pub fn take(&mut self, now: Instant, path: Path) {
-        (self.path, self.taken_at) = (path, now);
-        (self.probe_at, self.probe_gap) = (now, FIRST_PROBE_GAP);
+        (self.path, self.taken_at, self.grace_ends) = (path, now, None);
+        (self.probe_at, self.probe_gap) = (now + FIRST_PROBE_GAP, FIRST_PROBE_GAP);
     }
 
     pub fn fall_silent(&mut self, now: Instant) {
         self.take(now, Path::Direct);
-        (self.is_silent, self.probed) = (true, 0);
+        (self.is_silent, self.probed, self.probe_at) = (true, 0, now);
     }
 
     /// The peer answers by `path`.
@@ -123,20 +150,25 @@ impl Course {
         (self.is_silent, self.strikes) = (false, 0);
     }
 
-    /// A parcel was acknowledged for the first time. `sent_at` is known unless it was given up.
-    pub fn on_ack(&mut self, cx: &Context, path: Path, sent_at: Option<Instant>) {
+    /// Parcels were acknowledged for the first time. `due` is known unless they were given up.
+    pub fn on_ack(&mut self, cx: &Context, path: Path, due: Option<Instant>) {
         let now = cx.now.instant;
-        let mut lateness = self.lateness_at(now);
-        if let Some(sent_at) = sent_at {
-            let was_hedged = path != Path::Direct && sent_at < self.taken_at;
-            self.round_trip = now - if was_hedged { self.taken_at } else { sent_at };
-            let due = self.expected(cx, path) + self.ack_delay(cx);
-            lateness = lateness.max(self.round_trip.saturating_sub(due));
-        }
-        (self.lateness, self.acked_at) = (lateness, now);
+        let due = due.map(|due| match path {
+            Path::Direct => due,
+            Path::Relay(_) => due.max(self.taken_at),
+        });
+        let late = due.map_or(Duration::ZERO, |due| now - (due + self.expected(cx, path)));
+        self.lateness.raise(now, late);
+        (self.acked_at, self.grace_ends) = (now, None);
         if self.strikes > 0 || self.is_silent {
             self.revive(now, path);
         }
+    }
+
+    pub fn on_round_trip(&mut self, cx: &Context, round_trip: Duration) {
+        let is_slow = round_trip > self.expected(cx, self.path) + SLUGGISH;
+        self.slow_trips = if is_slow { self.slow_trips.saturating_add(1) } else { 0 };
+        self.round_trip = round_trip;
     }
 
     pub fn on_echo(&mut self, cx: &Context, path: Path, sent_at: Instant) {
@@ -147,7 +179,7 @@ impl Course {
                 round_trip <= self.expected(cx, self.path) + self.slack(now)
             }
             (Path::Direct, Path::Relay(_)) => {
-                self.is_sluggish(cx) && round_trip < (direct + self.round_trip) / 2
+                self.is_sluggish() && round_trip < (direct + self.round_trip) / 2
             }
             _ => false,
         };
@@ -156,9 +188,9 @@ impl Course {
         }
     }
 
-    pub fn probe_at(&self, cx: &Context) -> Option<Instant> {
-        let is_troubled = self.is_silent || self.path != Path::Direct || self.is_sluggish(cx);
-        is_troubled.then_some(self.probe_at)
+    pub fn probe_at(&self) -> Option<Instant> {
+        let is_detoured = self.path != Path::Direct && !self.is_on_trial();
+        (self.is_silent || is_detoured || self.is_sluggish()).then_some(self.probe_at)
     }
 
     /// The paths to probe now.
@@ -184,9 +216,8 @@ impl Course {
         sites.into_iter().filter_map(|site| map.counterpart(cx.me, site)).collect()
     }
 
-    pub fn is_sluggish(&self, cx: &Context) -> bool {
-        let due = self.expected(cx, Path::Direct) + self.ack_delay(cx);
-        self.path == Path::Direct && self.round_trip > due + SLUGGISH
+    pub fn is_sluggish(&self) -> bool {
+        self.path == Path::Direct && self.slow_trips >= SLUGGISH_TRIPS
     }
 
     fn is_sibling(&self, cx: &Context) -> bool {
@@ -194,12 +225,7 @@ impl Course {
     }
 
     fn slack(&self, at: Instant) -> Duration {
-        LEAST_SLACK + 2 * self.lateness_at(at)
-    }
-
-    fn lateness_at(&self, at: Instant) -> Duration {
-        let half_lives = (at - self.acked_at).div_duration_f64(LATENESS_HALF_LIFE);
-        self.lateness.mul_f64((-half_lives).exp2())
+        LEAST_SLACK + 2 * self.lateness.get(at)
     }
 }
 

@@ -6,6 +6,7 @@
 //! no path reaches falls silent, which is how the post learns of a death.
 
 mod course;
+mod grace;
 mod packet;
 mod peer;
 #[cfg(test)]
@@ -23,6 +24,7 @@ use crate::context::Context;
 use crate::ids::NodeId;
 use crate::io::{Output, PeerMessage};
 use crate::time::Instant;
+use grace::Grace;
 pub use packet::RouteMessage;
 use packet::{Epoch, Path};
 use peer::Link;
@@ -36,7 +38,7 @@ pub struct LinkHealth {
     pub state: LinkState,
     /// Of the direct path, by the map.
     pub expected: Duration,
-    /// From the last parcel to its acknowledgement, which waits a few milliseconds for a ride.
+    /// As last measured, by the path in use.
     pub round_trip: Duration,
 }
 
@@ -57,6 +59,7 @@ pub(super) struct Links {
     /// Those whose entry `is_touched`.
     touched: Vec<NodeId>,
     timers: BTreeSet<(Instant, NodeId)>,
+    grace: Grace,
 }
 
 struct Entry {
@@ -75,6 +78,7 @@ impl Links {
             links: Map::default(),
             touched: Vec::new(),
             timers: BTreeSet::new(),
+            grace: Grace::default(),
         }
     }
 
@@ -107,7 +111,12 @@ impl Links {
             return;
         }
         if packet.to == cx.me && packet.from != cx.me {
-            self.touch(packet.from).link.receive(cx, packet, to);
+            let link = &mut self.touch(packet.from).link;
+            let was_on_trial = link.course.is_on_trial();
+            link.receive(cx, packet, to);
+            if was_on_trial && link.course.path == Path::Direct {
+                self.grace.on_false_alarm(cx.now.instant);
+            }
         } else if packet.to != cx.me && relay == Some(cx.me) {
             cx.counters.relayed += 1;
             cx.send(packet.to, PeerMessage::Route(packet));
@@ -130,9 +139,10 @@ impl Links {
             let mut relays =
                 if link.needs_relays(cx) { link.course.relays(cx) } else { Vec::new() };
             relays.retain(|&relay| self.is_sound(relay));
+            let grace = self.grace.get(cx.now.instant);
             let entry = self.touch(peer);
             entry.timer = None;
-            if entry.link.tick(cx, &relays) {
+            if entry.link.tick(cx, &relays, grace) {
                 silent.push(peer);
             }
         }
@@ -167,7 +177,7 @@ impl Links {
                 state: match course.path {
                     _ if course.is_silent => LinkState::Silent,
                     Path::Relay(relay) => LinkState::Detoured(relay),
-                    Path::Direct if course.is_sluggish(cx) => LinkState::Slow,
+                    Path::Direct if course.is_sluggish() => LinkState::Slow,
                     Path::Direct => LinkState::Healthy,
                 },
                 expected: course.expected(cx, Path::Direct),

@@ -28,9 +28,25 @@ pub struct RouteMessage {
     /// A node that has restarted cannot tell a repeat, so it refuses what was meant for its past.
     pub(super) to_epoch: Option<Epoch>,
     pub(super) path: Path,
-    /// The highest parcel that has arrived, which came by this same path.
-    pub(super) ack: Option<u64>,
+    pub(super) ack: Option<Ack>,
     pub(super) body: Body,
+}
+
+/// Names the highest parcel that has arrived, and returns by the path that it took.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Ack {
+    pub seq: u64,
+    pub waited_micros: u32,
+}
+
+/// How long a parcel's acknowledgement may wait for a packet to ride on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Urgency {
+    /// It holds only answers. The questions that they answer already watch the link.
+    Lazy,
+    Prompt,
+    /// Not at all: it was sent before by another path, on which it is overdue.
+    Hedge,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,8 +54,7 @@ pub(super) enum Body {
     Empty,
     Parcel {
         seq: u64,
-        /// Sent before by another path, on which it is overdue.
-        is_hedge: bool,
+        urgency: Urgency,
         envelopes: Arc<Vec<Envelope>>,
     },
     /// Neither numbered nor hedged: it may wait behind all else, and its sender repeats it.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::course::Course;
-use super::packet::{Body, Epoch, Path, RouteMessage};
+use super::packet::{Ack, Body, Epoch, Path, RouteMessage, Urgency};
 use super::window::Arrived;
 use crate::codec;
 use crate::context::Context;
@@ -37,11 +37,17 @@ pub(super) struct Link {
     unacked_bytes: usize,
     arrived: Arrived,
     owed: Option<OwedAck>,
+    /// Since the last flush, a second copy has come ahead of its first.
+    was_hedged: bool,
 }
 
 struct Sent {
     seq: u64,
+    /// When it was last sent.
     at: Instant,
+    /// When its first copy's acknowledgement would be back if the network took no time.
+    due: Instant,
+    urgency: Urgency,
     bytes: usize,
     /// Kept only if it was sent to a known epoch, since no other can tell a second copy.
     envelopes: Option<Arc<Vec<Envelope>>>,
@@ -51,6 +57,7 @@ struct Sent {
 struct OwedAck {
     seq: u64,
     path: Path,
+    arrived: Instant,
     due: Instant,
 }
 
@@ -69,6 +76,7 @@ impl Link {
             unacked_bytes: 0,
             arrived: Arrived::default(),
             owed: None,
+            was_hedged: false,
         }
     }
 
@@ -87,6 +95,9 @@ impl Link {
 
     /// With `has_ride`, a packet is going to the peer anyway.
     pub fn flush(&mut self, cx: &mut Context, has_ride: bool) {
+        if mem::take(&mut self.was_hedged) {
+            self.follow(cx);
+        }
         self.close_parcel(cx);
         if let Some(owed) = self.owed
             && (owed.due <= cx.now.instant || has_ride && owed.path == Path::Direct)
@@ -111,22 +122,13 @@ impl Link {
             }
             return;
         }
-        if let Some(seq) = ack {
-            self.on_ack(cx, seq, path);
+        if let Some(ack) = ack {
+            self.on_ack(cx, ack, path);
         }
         match body {
             Body::Empty => {}
-            Body::Parcel { seq, is_hedge, envelopes } => {
-                let is_new = self.arrived.admit(from_epoch, seq);
-                if is_hedge && (is_new || self.owed.is_none()) {
-                    self.follow(cx, path);
-                }
-                if seq == self.arrived.highest(from_epoch) && (is_new || self.owed.is_none()) {
-                    let due = cx.now.instant + self.course.ack_delay(cx);
-                    let due = self.owed.map_or(due, |owed| owed.due);
-                    self.owed = Some(OwedAck { seq, path, due });
-                }
-                if is_new {
+            Body::Parcel { seq, urgency, envelopes } => {
+                if self.on_parcel(cx, from_epoch, seq, urgency, path) {
                     to.extend(Arc::unwrap_or_clone(envelopes));
                 }
             }
@@ -151,13 +153,16 @@ impl Link {
     }
 
     /// Returns whether the peer has only now fallen silent.
-    pub fn tick(&mut self, cx: &mut Context, relays: &[NodeId]) -> bool {
+    pub fn tick(&mut self, cx: &mut Context, relays: &[NodeId], grace: Duration) -> bool {
         let now = cx.now.instant;
         let is_due = |at: Option<Instant>| at.is_some_and(|at| at <= now);
         if is_due(self.silent_at(cx)) {
             return self.fall_silent(now);
         }
-        if is_due(self.hedge_at(cx)) && self.course.strike(now, relays) {
+        if let Some(since) = self.hedge_at(cx).filter(|&at| at <= now)
+            && self.course.has_had_grace(cx, since, grace)
+            && self.course.strike(now, relays)
+        {
             self.hedge(cx);
         }
         if is_due(self.probe_at(cx)) {
@@ -177,17 +182,28 @@ impl Link {
     }
 
     fn hedge_at(&self, cx: &Context) -> Option<Instant> {
-        let oldest = self.unacked.front().filter(|sent| sent.envelopes.is_some())?;
-        self.course.hedge_at(cx, oldest.at)
+        let first = self.first_due(self.last_sent).filter(|sent| sent.envelopes.is_some())?;
+        self.course.hedge_at(cx, first.due)
+    }
+
+    /// Of the unacknowledged parcels up to `seq`, the one whose acknowledgement is due first.
+    fn first_due(&self, seq: u64) -> Option<&Sent> {
+        let mut parcels = self.unacked.iter().take_while(|sent| sent.seq <= seq);
+        let oldest = parcels.next()?;
+        if oldest.urgency != Urgency::Lazy {
+            return Some(oldest);
+        }
+        let prompt = parcels.find(|sent| sent.urgency != Urgency::Lazy);
+        prompt.filter(|prompt| prompt.due < oldest.due).or(Some(oldest))
     }
 
     fn silent_at(&self, cx: &Context) -> Option<Instant> {
-        let oldest = self.unacked.front()?;
-        Some(self.course.silent_at(cx, oldest.at, oldest.envelopes.is_none()))
+        let first = self.first_due(self.last_sent)?;
+        Some(self.course.silent_at(cx, first.due, first.envelopes.is_none()))
     }
 
     fn probe_at(&self, cx: &Context) -> Option<Instant> {
-        let at = self.course.probe_at(cx)?.max(cx.now.instant);
+        let at = self.course.probe_at()?.max(cx.now.instant);
         (at < self.used_at + IN_USE).then_some(at)
     }
 
@@ -202,24 +218,53 @@ impl Link {
         }
     }
 
-    /// The peer found the direct path slow, which it most likely is in this direction too.
-    fn follow(&mut self, cx: &mut Context, path: Path) {
-        if self.course.path == Path::Direct {
+    /// If the peer's first copies have still not come, the direct path is most likely slow in this
+    /// direction too.
+    fn follow(&mut self, cx: &mut Context) {
+        if let Some(OwedAck { path: path @ Path::Relay(_), .. }) = self.owed
+            && self.course.path == Path::Direct
+        {
             self.course.revive(cx.now.instant, path);
             self.hedge(cx);
         }
     }
 
-    fn on_ack(&mut self, cx: &Context, seq: u64, path: Path) {
+    /// Returns whether the parcel is new.
+    fn on_parcel(
+        &mut self,
+        cx: &mut Context,
+        epoch: Epoch,
+        seq: u64,
+        urgency: Urgency,
+        path: Path,
+    ) -> bool {
+        let (is_new, now) = (self.arrived.admit(epoch, seq), cx.now.instant);
+        let due = now + self.course.ack_delay(cx, urgency);
+        let due = self.owed.map_or(due, |owed| owed.due.min(due));
+        self.was_hedged |= is_new && urgency == Urgency::Hedge;
+        // If both copies are here before either is acknowledged, the direct path wins.
+        let wins = is_new || self.owed.is_none() || path == Path::Direct && self.was_hedged;
+        if wins && seq == self.arrived.highest(epoch) {
+            self.owed = Some(OwedAck { seq, path, arrived: now, due });
+        }
+        self.owed = self.owed.map(|owed| OwedAck { due, ..owed });
+        is_new
+    }
+
+    fn on_ack(&mut self, cx: &Context, Ack { seq, waited_micros }: Ack, path: Path) {
         if seq <= self.last_acked || seq > self.last_sent {
             return;
         }
         self.last_acked = seq;
-        let sent_at = self.unacked.front().filter(|sent| sent.seq <= seq).map(|sent| sent.at);
+        let due = self.first_due(seq).map(|sent| sent.due);
         while let Some(sent) = self.unacked.pop_front_if(|sent| sent.seq <= seq) {
             self.unacked_bytes -= sent.bytes;
+            if sent.seq == seq {
+                let waited = Duration::from_micros(waited_micros.into());
+                self.course.on_round_trip(cx, cx.now.instant - (sent.at + waited));
+            }
         }
-        self.course.on_ack(cx, path, sent_at);
+        self.course.on_ack(cx, path, due);
     }
 
     fn close_parcel(&mut self, cx: &mut Context) {
@@ -227,30 +272,35 @@ impl Link {
             return;
         };
         self.last_sent += 1;
-        let (seq, envelopes) = (self.last_sent, Arc::new(envelopes));
+        let is_prompt = envelopes.is_empty() || envelopes.iter().any(Envelope::is_question);
+        let urgency = if is_prompt { Urgency::Prompt } else { Urgency::Lazy };
+        let (seq, at, envelopes) = (self.last_sent, cx.now.instant, Arc::new(envelopes));
         if !self.course.is_silent {
+            let due = at + self.course.ack_delay(cx, urgency);
             let kept = self.peer_epoch.map(|_| Arc::clone(&envelopes));
-            self.unacked.push_back(Sent { seq, at: cx.now.instant, bytes, envelopes: kept });
+            self.unacked.push_back(Sent { seq, at, due, urgency, bytes, envelopes: kept });
             self.unacked_bytes += bytes;
             while self.unacked_bytes > MAX_UNACKED_BYTES && self.unacked.len() > 1 {
                 // The oldest stays, because silence is counted from it.
                 self.unacked_bytes -= self.unacked.remove(1).map_or(0, |sent| sent.bytes);
             }
         }
-        self.emit(cx, self.course.path, Body::Parcel { seq, is_hedge: false, envelopes });
+        let body = Body::Parcel { seq, urgency, envelopes };
+        if self.course.is_on_trial() && self.peer_epoch.is_some() {
+            self.emit(cx, Path::Direct, body.clone());
+        }
+        self.emit(cx, self.course.path, body);
     }
 
     /// Sends every unacknowledged parcel again, by the present path.
     fn hedge(&mut self, cx: &mut Context) {
-        let unacked = mem::take(&mut self.unacked);
-        for Sent { seq, envelopes, .. } in &unacked {
-            if let Some(envelopes) = envelopes.clone() {
+        let mut unacked = mem::take(&mut self.unacked);
+        for sent in &mut unacked {
+            if let Some(envelopes) = sent.envelopes.clone() {
                 cx.counters.hedges += 1;
-                self.emit(
-                    cx,
-                    self.course.path,
-                    Body::Parcel { seq: *seq, is_hedge: true, envelopes },
-                );
+                sent.at = cx.now.instant;
+                let body = Body::Parcel { seq: sent.seq, urgency: Urgency::Hedge, envelopes };
+                self.emit(cx, self.course.path, body);
             }
         }
         self.unacked = unacked;
@@ -275,7 +325,10 @@ impl Link {
             path,
             ack: match body {
                 Body::Bulk(_) => None,
-                _ => self.owed.take_if(|owed| owed.path == path).map(|owed| owed.seq),
+                _ => self.owed.take_if(|owed| owed.path == path).map(|owed| Ack {
+                    seq: owed.seq,
+                    waited_micros: (cx.now.instant - owed.arrived).as_micros() as u32,
+                }),
             },
             body,
         };
