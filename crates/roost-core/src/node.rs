@@ -82,7 +82,10 @@ impl Node {
                 shards.on_map(cx);
             }
             Input::Map(_) => {}
-            Input::Drain => shards.drain(cx),
+            Input::Drain => {
+                shards.drain(cx);
+                router.drain();
+            }
         }
         self.settle();
     }

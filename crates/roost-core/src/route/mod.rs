@@ -8,6 +8,7 @@
 
 mod envelope;
 mod errand;
+mod farewell;
 mod gateway;
 mod lanes;
 mod leaders;
@@ -24,6 +25,7 @@ use crate::request::{Location, Reply, Request};
 use crate::shard::Shards;
 use crate::time::Instant;
 use envelope::Note;
+use farewell::Farewell;
 use gateway::Gateway;
 pub use link::{LinkHealth, LinkState, RouteMessage};
 use post::{Arrival, Post};
@@ -65,6 +67,18 @@ impl Router {
 
     pub fn on_link_down(&mut self, cx: &mut Context, _shards: &Shards, peer: NodeId) {
         self.post.on_link_down(cx, peer);
+    }
+
+    /// Once this node leads nothing, steers the cluster's letters away from it until its next start.
+    pub fn drain(&mut self) {
+        if self.post.farewell == Farewell::Staying {
+            self.post.farewell = Farewell::Draining;
+        }
+    }
+
+    /// Whether, after a drain, no other node still sends by way of this one.
+    pub fn may_stop(&self, now: Instant) -> bool {
+        self.post.farewell.is_over(now)
     }
 
     /// Sends posted and relayed letters on their way, and returns the next that is for this node

@@ -7,10 +7,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::envelope::{Content, Envelope, Note, answering_shard, has_node, has_shard};
+use super::farewell::Farewell;
 use super::lanes::{Lanes, forwarders};
 use super::leaders::Leaders;
 use super::link::{LinkHealth, Links, RouteMessage};
-use crate::cluster::NodeState;
+use crate::cluster::{MEMBERS, NodeState};
 use crate::context::Context;
 use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
 use crate::io::{Address, Letter};
@@ -55,6 +56,7 @@ pub(super) struct Post {
     unsorted: VecDeque<Envelope>,
     arrivals: VecDeque<Arrival>,
     held: Vec<Held>,
+    pub farewell: Farewell,
 }
 
 struct Held {
@@ -72,6 +74,7 @@ impl Post {
             unsorted: VecDeque::new(),
             arrivals: VecDeque::new(),
             held: Vec::new(),
+            farewell: Farewell::Staying,
         }
     }
 
@@ -115,6 +118,9 @@ impl Post {
             self.send_note(cx, to, note);
         }
         let now = cx.now.instant;
+        if self.farewell == Farewell::Draining && shards.leads_nothing() {
+            self.say_farewell(cx, shards);
+        }
         let is_over = |held: &mut Held| shards.leads(held.shard) || held.until <= now;
         for Held { shard, envelope, .. } in self.held.extract_if(.., is_over) {
             if shards.leads(shard) {
@@ -171,6 +177,15 @@ impl Post {
 
     pub fn link_health(&self, cx: &Context) -> Vec<LinkHealth> {
         self.links.health(cx)
+    }
+
+    fn say_farewell(&mut self, cx: &Context, shards: &Shards) {
+        self.farewell = Farewell::Said { at: cx.now.instant, last_needed: cx.now.instant };
+        let heir = |shard| Some(Note::Leads { shard, leader: shards.leader_hint(shard)? });
+        let heirs: Vec<_> = shards.readable().filter_map(heir).collect();
+        for peer in self.links.say_farewell() {
+            heirs.iter().for_each(|note| self.send_note(cx, peer, note.clone()));
+        }
     }
 
     fn others_who_may_lead(
@@ -242,12 +257,29 @@ impl Post {
             .filter(|&node| !was_mistaken || Some(node) == as_member)
             .find(|&node| !self.is_dead(cx, node));
         let Some(leader) = leader else {
-            return self.strand(cx, shard, envelope);
+            if was_mistaken || self.is_lost(shard) {
+                return self.strand(cx, shard, envelope);
+            }
+            return self.try_a_member(cx, shard, envelope);
         };
         if envelope.origin != cx.me {
             self.send_note(cx, envelope.origin, Note::Leads { shard, leader });
         }
         self.pass_on(cx, Envelope { target: leader, ..envelope });
+    }
+
+    /// The leader may have changed long ago, and then any member knows. So the envelope that starts
+    /// a search does not wait for it.
+    fn try_a_member(&mut self, cx: &mut Context, shard: ShardId, envelope: Envelope) {
+        let members: Vec<_> = cx.map.candidates(cx.map.shard(shard).anchor).take(MEMBERS).collect();
+        let member = members.iter().copied().find(|&node| !self.is_dead(cx, node));
+        match member.filter(|_| !members.contains(&cx.me)) {
+            Some(target) => {
+                self.search(cx, shard);
+                self.pass_on(cx, Envelope { target, ..envelope });
+            }
+            None => self.strand(cx, shard, envelope),
+        }
     }
 
     /// Deals with an envelope for a shard whose leader is not to be found.
@@ -273,6 +305,9 @@ impl Post {
             return;
         }
         envelope.hops += 1;
+        if envelope.origin != cx.me {
+            self.farewell.on_needed(cx.now.instant);
+        }
         let forwarder = self.lanes.ways(cx, &envelope).find(|&node| !self.is_dead(cx, node));
         self.links.send(cx, forwarder.unwrap_or(envelope.target), envelope);
     }

@@ -31,7 +31,7 @@ impl NodeReport {
                 release: env!("CARGO_PKG_VERSION").to_owned(),
                 healthy: shards.healthy(cx),
                 serving: shards.anchored_serve(cx),
-                drained: status.draining && shards.leads_nothing(),
+                drained: shards.leads_nothing() && core.router().may_stop(crate::clock::instant()),
                 certificate_expiry,
                 status,
             }

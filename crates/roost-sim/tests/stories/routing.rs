@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use roost_core::cluster::Slot;
 use roost_core::ids::NodeId;
-use roost_core::request::{Outcome, Problem};
-use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, secs};
+use roost_core::request::{Operation, Outcome, Placement, Problem};
+use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, plain_request, secs};
 
 use crate::{cluster_with_register, get, holds, put};
 
@@ -90,6 +90,36 @@ fn a_dead_sibling_costs_its_lane_one_delay() {
     let times: Vec<_> =
         prices.iter().map(|price| time_to_put(&mut sim, gateway, price, 2)).collect();
     assert_eq!(times.iter().filter(|&&time| time > ms(100)).count(), 1, "{times:?}");
+    sim.finish();
+}
+
+#[test]
+fn a_drained_node_stops_and_returns_with_no_request_delayed() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5]), 2);
+    let (drained, prices) = (sim.node("nyc1"), registers(8, |n| format!("{n}@nyc1")));
+    for price in &prices {
+        put(&mut sim, drained, price, 1);
+        let pin = Placement { pin: Some(true), ..Placement::default() };
+        sim.request(drained, plain_request(&price.key, Operation::Place(pin)));
+    }
+    let mut turns = sim.others(&[drained]).into_iter().cycle().zip(prices.iter().cycle());
+    let mut write_until = |sim: &mut Sim, done: &dyn Fn(&Sim) -> bool| {
+        while !done(sim) {
+            let (gateway, price) = turns.next().unwrap();
+            let took = time_to_put(sim, gateway, price, 2);
+            assert!(took < ms(100), "{took:?} through {gateway}");
+        }
+    };
+    write_until(&mut sim, &|sim| sim.now() > secs(5));
+    sim.drain(drained);
+    write_until(&mut sim, &|sim| {
+        sim.core(drained).is_some_and(|node| node.router().may_stop(node.context().now.instant))
+    });
+    sim.kill(drained);
+    write_until(&mut sim, &|sim| sim.now() > secs(10));
+    sim.start(drained);
+    write_until(&mut sim, &|sim| sim.now() > secs(25));
+    assert!(prices.iter().any(|price| sim.owner(&price.key) == Some(drained)));
     sim.finish();
 }
 

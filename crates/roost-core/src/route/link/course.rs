@@ -17,13 +17,16 @@ use crate::time::Instant;
 const NEAR_ACK_DELAY: Duration = Duration::from_millis(3);
 const FAR_ACK_DELAY: Duration = Duration::from_millis(20);
 const LAZY_ACK_DELAY: Duration = Duration::from_millis(200);
-const LEAST_SLACK: Duration = Duration::from_micros(500);
+const LEAST_SLACK: Duration = Duration::from_micros(250);
+/// A detour costs packets, so the direct path may be this much slower and still be preferred.
+const RETURN_MARGIN: Duration = Duration::from_millis(1);
 /// Relays that get a copy of an overdue parcel, one after the other.
 const MAX_HEDGES: usize = 3;
 /// Beyond any slow link, and well within an election.
 const SILENCE: Duration = Duration::from_millis(300);
 const FIRST_PROBE_GAP: Duration = Duration::from_millis(10);
 const LAST_PROBE_GAP: Duration = Duration::from_millis(100);
+const IDLE_PROBE_GAP: Duration = Duration::from_millis(250);
 /// A direct path that keeps answering this much later than it should is compared with the relays.
 const SLUGGISH: Duration = Duration::from_millis(20);
 const SLUGGISH_TRIPS: u8 = 3;
@@ -33,6 +36,8 @@ pub(super) struct Course {
     pub path: Path,
     /// No path has answered for a long time.
     pub is_silent: bool,
+    /// The peer has said that it is about to stop.
+    pub is_leaving: bool,
     /// Of the last acknowledged parcel.
     pub round_trip: Duration,
     /// Round trips in a row that were sluggish.
@@ -56,6 +61,7 @@ impl Course {
             peer,
             path: Path::Direct,
             is_silent: false,
+            is_leaving: false,
             round_trip: Duration::ZERO,
             slow_trips: 0,
             strikes: 0,
@@ -106,6 +112,10 @@ impl Course {
         let has_had = self.grace_ends.is_some();
         self.grace_ends = (!has_had).then(|| now + grace + own_delay);
         has_had
+    }
+
+    pub fn is_gone(&self) -> bool {
+        self.is_silent || self.is_leaving
     }
 
     /// The direct path is in doubt, but no other has proved quicker yet.
@@ -176,7 +186,8 @@ impl Course {
         let (round_trip, direct) = (now - sent_at, self.expected(cx, Path::Direct));
         let is_better = match (self.path, path) {
             (Path::Relay(_), Path::Direct) => {
-                round_trip <= self.expected(cx, self.path) + self.slack(now)
+                round_trip
+                    <= direct.max(self.expected(cx, self.path)) + RETURN_MARGIN + self.slack(now)
             }
             (Path::Direct, Path::Relay(_)) => {
                 self.is_sluggish() && round_trip < (direct + self.round_trip) / 2
@@ -190,11 +201,15 @@ impl Course {
 
     pub fn probe_at(&self) -> Option<Instant> {
         let is_detoured = self.path != Path::Direct && !self.is_on_trial();
-        (self.is_silent || is_detoured || self.is_sluggish()).then_some(self.probe_at)
+        (self.is_gone() || is_detoured || self.is_sluggish()).then_some(self.probe_at)
     }
 
     /// The paths to probe now.
-    pub fn probe(&mut self, now: Instant, relays: &[NodeId]) -> Vec<Path> {
+    pub fn probe(&mut self, now: Instant, relays: &[NodeId], is_in_use: bool) -> Vec<Path> {
+        if !is_in_use {
+            self.probe_at = now + IDLE_PROBE_GAP;
+            return vec![Path::Direct];
+        }
         self.probe_at = now + self.probe_gap;
         self.probe_gap = (self.probe_gap * 2).min(LAST_PROBE_GAP);
         let (direct, choices) = match self.path {

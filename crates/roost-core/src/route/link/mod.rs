@@ -60,6 +60,7 @@ pub(super) struct Links {
     touched: Vec<NodeId>,
     timers: BTreeSet<(Instant, NodeId)>,
     grace: Grace,
+    is_leaving: bool,
 }
 
 struct Entry {
@@ -79,6 +80,7 @@ impl Links {
             touched: Vec::new(),
             timers: BTreeSet::new(),
             grace: Grace::default(),
+            is_leaving: false,
         }
     }
 
@@ -86,13 +88,21 @@ impl Links {
         self.touch(peer).link.send(cx, envelope);
     }
 
-    /// Whether a letter should avoid the peer. Asking keeps a silent peer probed.
+    /// Whether a letter should avoid the peer. Asking keeps it probed.
     pub fn shuns(&mut self, cx: &Context, peer: NodeId) -> bool {
-        let is_silent = self.links.get(&peer).is_some_and(|entry| entry.link.course.is_silent);
-        if is_silent {
-            self.touch(peer).link.used_at = cx.now.instant;
+        let is_gone = self.links.get(&peer).is_some_and(|entry| entry.link.course.is_gone());
+        if is_gone {
+            self.touch(peer).link.used_at = Some(cx.now.instant);
         }
-        is_silent
+        is_gone
+    }
+
+    /// From now on every packet says that this node is about to stop. Returns whom to tell.
+    pub fn say_farewell(&mut self) -> Vec<NodeId> {
+        self.is_leaving = true;
+        self.links.values_mut().for_each(|entry| entry.link.says_farewell = true);
+        let alive = self.links.iter().filter(|(_, entry)| !entry.link.course.is_silent);
+        alive.map(|(&peer, _)| peer).collect()
     }
 
     /// Relays the packet, or appends its envelopes to `to`.
@@ -111,14 +121,12 @@ impl Links {
             return;
         }
         if packet.to == cx.me && packet.from != cx.me {
-            let link = &mut self.touch(packet.from).link;
-            let was_on_trial = link.course.is_on_trial();
-            link.receive(cx, packet, to);
-            if was_on_trial && link.course.path == Path::Direct {
-                self.grace.on_false_alarm(cx.now.instant);
-            }
+            self.receive(cx, packet, to);
         } else if packet.to != cx.me && relay == Some(cx.me) {
             cx.counters.relayed += 1;
+            if self.is_leaving {
+                self.touch(packet.from).link.nudge();
+            }
             cx.send(packet.to, PeerMessage::Route(packet));
         }
     }
@@ -171,7 +179,7 @@ impl Links {
 
     pub fn health(&self, cx: &Context) -> Vec<LinkHealth> {
         let mut health: Vec<_> = (self.links.iter())
-            .filter(|(_, entry)| cx.now.instant < entry.link.used_at + REPORTED_FOR)
+            .filter(|(_, entry)| entry.link.was_used_within(cx.now.instant, REPORTED_FOR))
             .map(|(&peer, Entry { link: Link { course, .. }, .. })| LinkHealth {
                 peer,
                 state: match course.path {
@@ -186,6 +194,23 @@ impl Links {
             .collect();
         health.sort_by_key(|link| link.peer);
         health
+    }
+
+    fn receive(&mut self, cx: &mut Context, packet: RouteMessage, to: &mut VecDeque<Envelope>) {
+        let (peer, now) = (packet.from, cx.now.instant);
+        let link = &mut self.touch(peer).link;
+        let (was_on_trial, was_leaving) = (link.course.is_on_trial(), link.course.is_leaving);
+        link.receive(cx, packet, to);
+        let has_said_farewell = link.course.is_leaving && !was_leaving;
+        if was_on_trial && link.course.path == Path::Direct {
+            self.grace.on_false_alarm(now);
+        }
+        if has_said_farewell {
+            let courses = self.links.values_mut().map(|entry| &mut entry.link.course);
+            for course in courses.filter(|course| course.path == Path::Relay(peer)) {
+                course.take(now, Path::Direct);
+            }
+        }
     }
 
     /// Lets acknowledgements share the packets that this flush sends anyway.
@@ -204,12 +229,12 @@ impl Links {
 
     fn is_sound(&self, peer: NodeId) -> bool {
         let course = self.links.get(&peer).map(|entry| &entry.link.course);
-        course.is_none_or(|course| !course.is_silent && course.path == Path::Direct)
+        course.is_none_or(|course| !course.is_gone() && course.path == Path::Direct)
     }
 
     fn touch(&mut self, peer: NodeId) -> &mut Entry {
         let entry = self.links.entry(peer).or_insert_with(|| Entry {
-            link: Link::new(peer, self.epoch),
+            link: Link::new(peer, self.epoch, self.is_leaving),
             is_touched: false,
             has_ride: false,
             timer: None,

@@ -24,6 +24,7 @@ pub(super) enum Path {
 pub struct RouteMessage {
     pub(super) from: NodeId,
     pub(super) from_epoch: Epoch,
+    pub(super) is_leaving: bool,
     pub(super) to: NodeId,
     /// A node that has restarted cannot tell a repeat, so it refuses what was meant for its past.
     pub(super) to_epoch: Option<Epoch>,

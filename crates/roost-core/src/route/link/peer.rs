@@ -21,13 +21,16 @@ const PARCEL_BYTES: usize = 64 << 10;
 const MAX_UNACKED_BYTES: usize = 4 << 20;
 /// A link is probed only for this long after a letter needed it.
 const IN_USE: Duration = Duration::from_secs(1);
+/// A peer that went while in use is probed this long, so its connection is open when it is needed.
+const AWAITED: Duration = Duration::from_secs(30);
 
 pub(super) struct Link {
     peer: NodeId,
     my_epoch: Epoch,
     peer_epoch: Option<Epoch>,
     pub course: Course,
-    pub used_at: Instant,
+    /// When a letter last needed it.
+    pub used_at: Option<Instant>,
     /// The open parcel and its size. It may be empty, to learn whether the peer is there.
     outbox: Option<(Vec<Envelope>, usize)>,
     last_sent: u64,
@@ -37,8 +40,10 @@ pub(super) struct Link {
     unacked_bytes: usize,
     arrived: Arrived,
     owed: Option<OwedAck>,
-    /// Since the last flush, a second copy has come ahead of its first.
-    was_hedged: bool,
+    /// Seen since the last flush.
+    hedged: Option<Hedged>,
+    /// This node is about to stop, which every packet then says.
+    pub says_farewell: bool,
 }
 
 struct Sent {
@@ -53,6 +58,14 @@ struct Sent {
     envelopes: Option<Arc<Vec<Envelope>>>,
 }
 
+/// A second copy has come.
+#[derive(Clone, Copy)]
+struct Hedged {
+    seq: u64,
+    path: Path,
+    is_ahead_of_first: bool,
+}
+
 #[derive(Clone, Copy)]
 struct OwedAck {
     seq: u64,
@@ -62,13 +75,13 @@ struct OwedAck {
 }
 
 impl Link {
-    pub fn new(peer: NodeId, my_epoch: Epoch) -> Self {
+    pub fn new(peer: NodeId, my_epoch: Epoch, says_farewell: bool) -> Self {
         Self {
             peer,
             my_epoch,
             peer_epoch: None,
             course: Course::new(peer),
-            used_at: Instant::default(),
+            used_at: None,
             outbox: None,
             last_sent: 0,
             last_acked: 0,
@@ -76,12 +89,13 @@ impl Link {
             unacked_bytes: 0,
             arrived: Arrived::default(),
             owed: None,
-            was_hedged: false,
+            hedged: None,
+            says_farewell,
         }
     }
 
     pub fn send(&mut self, cx: &mut Context, envelope: Envelope) {
-        self.used_at = cx.now.instant;
+        self.used_at = Some(cx.now.instant);
         let (envelopes, bytes) = self.outbox.get_or_insert_default();
         if envelope.is_bulk() {
             return self.emit(cx, self.course.path, Body::Bulk(Box::new(envelope)));
@@ -93,17 +107,32 @@ impl Link {
         }
     }
 
+    /// Sends a parcel in the next flush, if only an empty one.
+    pub fn nudge(&mut self) {
+        self.outbox.get_or_insert_default();
+    }
+
     /// With `has_ride`, a packet is going to the peer anyway.
     pub fn flush(&mut self, cx: &mut Context, has_ride: bool) {
-        if mem::take(&mut self.was_hedged) {
-            self.follow(cx);
+        let (hedged, now) = (self.hedged.take(), cx.now.instant);
+        if let Some(Hedged { path, is_ahead_of_first: true, .. }) = hedged {
+            self.follow(cx, path);
         }
         self.close_parcel(cx);
         if let Some(owed) = self.owed
-            && (owed.due <= cx.now.instant || has_ride && owed.path == Path::Direct)
+            && (owed.due <= now || hedged.is_some() || has_ride && owed.path == Path::Direct)
         {
             self.emit(cx, owed.path, Body::Empty);
         }
+        // Acknowledgements race by both paths, since either direction may be at fault.
+        if let Some(Hedged { seq, path, .. }) = hedged {
+            self.owed = Some(OwedAck { seq, path, arrived: now, due: now });
+            self.emit(cx, path, Body::Empty);
+        }
+    }
+
+    pub fn was_used_within(&self, now: Instant, span: Duration) -> bool {
+        self.used_at.is_some_and(|at| now < at + span)
     }
 
     pub fn owes_ack(&self) -> bool {
@@ -111,10 +140,11 @@ impl Link {
     }
 
     pub fn receive(&mut self, cx: &mut Context, packet: RouteMessage, to: &mut VecDeque<Envelope>) {
-        let RouteMessage { from_epoch, to_epoch, path, ack, body, .. } = packet;
+        let RouteMessage { from_epoch, is_leaving, to_epoch, path, ack, body, .. } = packet;
         if self.peer_epoch != Some(from_epoch) {
             self.meet(cx, from_epoch, path);
         }
+        self.course.is_leaving |= is_leaving;
         if to_epoch.is_some_and(|epoch| epoch != self.my_epoch) {
             // Any packet tells the peer of this epoch, and a probe's echo confirms it.
             if !matches!(body, Body::Empty | Body::Echo(_)) {
@@ -143,7 +173,7 @@ impl Link {
         if self.course.path != Path::Direct {
             return false;
         }
-        (self.peer_epoch, self.owed) = (None, None);
+        (self.peer_epoch, self.owed, self.hedged) = (None, None, None);
         !self.course.is_silent && self.fall_silent(now)
     }
 
@@ -166,7 +196,7 @@ impl Link {
             self.hedge(cx);
         }
         if is_due(self.probe_at(cx)) {
-            for path in self.course.probe(now, relays) {
+            for path in self.course.probe(now, relays, self.was_used_within(now, IN_USE)) {
                 self.emit(cx, path, Body::Probe(now));
             }
         }
@@ -204,7 +234,8 @@ impl Link {
 
     fn probe_at(&self, cx: &Context) -> Option<Instant> {
         let at = self.course.probe_at()?.max(cx.now.instant);
-        (at < self.used_at + IN_USE).then_some(at)
+        let span = if self.course.is_gone() { AWAITED } else { IN_USE };
+        self.was_used_within(at, span).then_some(at)
     }
 
     /// The peer is heard for the first time, or has restarted.
@@ -212,18 +243,15 @@ impl Link {
         if self.peer_epoch.replace(epoch).is_some() {
             self.forget_unacked();
         }
-        self.owed = None;
+        (self.owed, self.hedged, self.course.is_leaving) = (None, None, false);
         if self.course.is_silent {
             self.course.revive(cx.now.instant, path);
         }
     }
 
-    /// If the peer's first copies have still not come, the direct path is most likely slow in this
-    /// direction too.
-    fn follow(&mut self, cx: &mut Context) {
-        if let Some(OwedAck { path: path @ Path::Relay(_), .. }) = self.owed
-            && self.course.path == Path::Direct
-        {
+    /// The peer found the direct path slow, which it most likely is in this direction too.
+    fn follow(&mut self, cx: &mut Context, path: Path) {
+        if self.course.path == Path::Direct {
             self.course.revive(cx.now.instant, path);
             self.hedge(cx);
         }
@@ -232,22 +260,30 @@ impl Link {
     /// Returns whether the parcel is new.
     fn on_parcel(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
         epoch: Epoch,
         seq: u64,
         urgency: Urgency,
         path: Path,
     ) -> bool {
         let (is_new, now) = (self.arrived.admit(epoch, seq), cx.now.instant);
+        let highest = self.arrived.highest(epoch);
+        if urgency == Urgency::Hedge {
+            self.hedged = Some(Hedged { seq: highest, path, is_ahead_of_first: is_new });
+            return is_new;
+        }
+        let has_caught_up = path == Path::Direct && seq == highest && self.hedged.is_some();
+        if has_caught_up {
+            self.hedged = self.hedged.map(|hedged| Hedged { is_ahead_of_first: false, ..hedged });
+        }
         let due = now + self.course.ack_delay(cx, urgency);
         let due = self.owed.map_or(due, |owed| owed.due.min(due));
-        self.was_hedged |= is_new && urgency == Urgency::Hedge;
-        // If both copies are here before either is acknowledged, the direct path wins.
-        let wins = is_new || self.owed.is_none() || path == Path::Direct && self.was_hedged;
-        if wins && seq == self.arrived.highest(epoch) {
-            self.owed = Some(OwedAck { seq, path, arrived: now, due });
-        }
-        self.owed = self.owed.map(|owed| OwedAck { due, ..owed });
+        self.owed = match self.owed {
+            _ if seq == highest && (is_new || has_caught_up) => {
+                Some(OwedAck { seq, path, arrived: now, due })
+            }
+            owed => owed.map(|owed| OwedAck { due, ..owed }),
+        };
         is_new
     }
 
@@ -320,6 +356,7 @@ impl Link {
         let packet = RouteMessage {
             from: cx.me,
             from_epoch: self.my_epoch,
+            is_leaving: self.says_farewell,
             to: self.peer,
             to_epoch: self.peer_epoch,
             path,

@@ -1,0 +1,38 @@
+//! When a drained node may stop without losing what others send through it.
+//!
+//! Once it leads nothing, it tells its peers who leads instead and that they should avoid it. It
+//! goes on passing letters along until none has needed that for a while.
+
+use std::time::Duration;
+
+use crate::time::Instant;
+
+/// Longer than any round trip, so the news has arrived and what crossed it has too.
+const QUIET: Duration = Duration::from_millis(400);
+/// Some peer may have no other way.
+const LONGEST: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Farewell {
+    #[default]
+    Staying,
+    /// Waits for its shards to be handed over.
+    Draining,
+    Said {
+        at: Instant,
+        last_needed: Instant,
+    },
+}
+
+impl Farewell {
+    /// A letter for another has come this way.
+    pub fn on_needed(&mut self, now: Instant) {
+        if let Self::Said { last_needed, .. } = self {
+            *last_needed = now;
+        }
+    }
+
+    pub fn is_over(self, now: Instant) -> bool {
+        matches!(self, Self::Said { at, last_needed } if now >= (last_needed + QUIET).min(at + LONGEST))
+    }
+}
