@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roost_core::cluster::{MapChange, TopologySite};
+use roost_core::cluster::{MapChange, NodeState, TopologySite};
 use roost_core::ids::{NodeId, SiteId};
 use roost_core::io::Input;
 
@@ -23,7 +23,9 @@ impl Sim {
     /// Starts a new node. Nothing is routed to it until it is [enlisted](Self::enlist).
     pub fn add_node(&mut self, site: SiteId) -> NodeId {
         let id = NodeId(self.machines.len() as u32);
-        self.change_map(&MapChange::AddNode(site));
+        let is_lost = |&node: &NodeId| self.map.node(node).state == NodeState::Gone;
+        let absent = self.map.node_ids().filter(is_lost).collect();
+        self.change_map(&MapChange::AddNode { site, absent });
         self.machines.push(Machine::new(self.map.clone(), founding_disk()));
         self.start(id);
         self.tally.note("nodes added");

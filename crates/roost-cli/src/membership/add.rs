@@ -44,7 +44,8 @@ pub async fn run(args: Args) -> Result<()> {
         None => add_site(&mut remote, args.site, args.lat.zip(args.lon)).await?,
     };
     let node = NodeId(remote.charter.map.nodes.len() as u32);
-    remote.amend(Amendment::AddNode { site, addresses }).await?;
+    let absent = absent_nodes(&remote).await;
+    remote.amend(Amendment::AddNode { site, absent, addresses }).await?;
     super::update_listing(&remote).await?;
 
     let (name, identity) = (remote.name(node), authority.issue(&remote.charter, node)?);
@@ -61,6 +62,13 @@ pub async fn run(args: Args) -> Result<()> {
     eprintln!("  roost join --dir FOLDER TOKEN && roost node --dir FOLDER");
     println!("{token}");
     Ok(())
+}
+
+/// The nodes in service that are down or lost, which the new node's shards should not wait for.
+async fn absent_nodes(remote: &Remote) -> Vec<NodeId> {
+    let (map, reports) = (&remote.charter.map, remote.reports_of(remote.charter.nodes()).await);
+    let is_up = |node| reports.iter().any(|(other, report)| *other == node && report.is_ok());
+    map.node_ids().filter(|&node| map.is_in_service(node) && !is_up(node)).collect()
 }
 
 async fn add_site(remote: &mut Remote, name: String, place: Option<(f64, f64)>) -> Result<SiteId> {

@@ -98,6 +98,28 @@ async fn a_real_cluster_replaces_its_estimated_round_trips_with_measured_ones() 
 }
 
 #[tokio::test]
+async fn five_sites_that_lose_two_for_good_get_back_to_five_copies() {
+    let mut cluster = Cluster::production().await;
+    let writers = Writers::start(&cluster, &["nyc3-0", "nyc5-0"]);
+    writers.make_progress(4).await;
+    cluster.kill(&NYC[..2]).await;
+    cluster.roost(&["declare-lost", "nyc1-0", "nyc2-0"]).await.ok();
+    for (site, name) in [("nyc1", "nyc1-1"), ("nyc2", "nyc2-1")] {
+        let (address, folder) = (cluster.free_address(), cluster.dir().join(name));
+        let token = cluster.roost(&["add", site, &address]).await.ok();
+        roost(&["join", "--dir", folder.to_str().unwrap(), &token]).await.ok();
+        cluster.relist().await;
+        cluster.start(&[name]);
+        until_in_service(&cluster, name).await;
+    }
+    cluster.roost(&["remove", "nyc1-0", "nyc2-0"]).await.ok();
+
+    cluster.kill(&NYC[3..]).await;
+    writers.make_progress(4).await;
+    writers.verify(&cluster.client("nyc1-1")).await;
+}
+
+#[tokio::test]
 async fn a_join_token_works_once_and_the_node_that_was_replaced_is_shut_out() {
     let mut cluster = Cluster::production().await;
     let writers = Writers::start(&cluster, &["nyc2-0", "nyc5-0"]);

@@ -25,7 +25,8 @@ pub enum MapChange {
     /// A site with no nodes yet, and its round trip to each earlier site.
     AddSite { site: TopologySite, rtt_micros: Vec<u32> },
     /// A node with new shards of its own. Nothing is routed to it until it is enlisted.
-    AddNode(SiteId),
+    /// `absent` lists the nodes that its proposer knew to be down or lost.
+    AddNode { site: SiteId, absent: Vec<NodeId> },
     /// Puts a node in service, once its shards are founded. Slots and objects then come to it.
     Enlist(NodeId),
     /// Takes nodes out of service. Their shards get new anchors, and every shard replaces them.
@@ -46,6 +47,8 @@ pub enum MembershipError {
     Retired(String),
     #[error("fewer than five sites would be left; add a site first")]
     TooFewSites,
+    #[error("too few other sites are up to found a new node's shards")]
+    TooManyAbsent,
 }
 
 impl ClusterMap {
@@ -73,7 +76,8 @@ impl ClusterMap {
         map.rank_sites();
         for site in map.site_ids() {
             let anchors = map.site(site).nodes.repeat(SHARDS_PER_NODE);
-            let shards: Vec<_> = anchors.into_iter().map(|node| map.push_shard(node)).collect();
+            let shards: Vec<_> =
+                anchors.into_iter().map(|node| map.push_shard(node, &[])).collect();
             map.founding_shards.push(shards.clone());
             map.site_mut(site).shards = shards;
         }
@@ -84,7 +88,7 @@ impl ClusterMap {
     pub fn apply(&mut self, change: &MapChange) -> Result<(), MembershipError> {
         match change {
             MapChange::AddSite { site, rtt_micros } => self.add_site(site, rtt_micros)?,
-            &MapChange::AddNode(site) => self.add_node(site)?,
+            MapChange::AddNode { site, absent } => self.add_node(*site, absent)?,
             &MapChange::Enlist(node) => self.enlist(node)?,
             MapChange::Retire(nodes) => self.retire(nodes)?,
             MapChange::RoundTrips { from, rtt_micros } => self.set_rtts(*from, rtt_micros)?,
@@ -122,11 +126,17 @@ impl ClusterMap {
         Ok(())
     }
 
-    fn add_node(&mut self, site: SiteId) -> Result<(), MembershipError> {
+    fn add_node(&mut self, site: SiteId, absent: &[NodeId]) -> Result<(), MembershipError> {
         self.require_site(site)?;
+        absent.iter().try_for_each(|&node| self.require_node(node).map(drop))?;
+        let is_present =
+            |other: &&SiteId| self.site(**other).nodes.iter().any(|it| !absent.contains(it));
+        if self.site(site).nearest.iter().filter(is_present).count() < MEMBERS / 2 {
+            return Err(MembershipError::TooManyAbsent);
+        }
         let node = self.push_node(site);
         for _ in 0..SHARDS_PER_NODE {
-            self.push_shard(node);
+            self.push_shard(node, absent);
         }
         Ok(())
     }
@@ -223,8 +233,15 @@ impl ClusterMap {
         NodeId(self.nodes.len() as u32 - 1)
     }
 
-    fn push_shard(&mut self, anchor: NodeId) -> ShardId {
-        let founders = self.candidates(anchor).take(MEMBERS).collect();
+    /// Founding needs every founder that is not declared lost, so an absent node is a last resort.
+    fn push_shard(&mut self, anchor: NodeId, absent: &[NodeId]) -> ShardId {
+        let or_sibling = |node: NodeId| {
+            let siblings = self.site(self.node(node).site).nodes.iter().copied();
+            std::iter::once(node).chain(siblings).find(|it| !absent.contains(it))
+        };
+        let present = self.candidates(anchor).filter_map(or_sibling);
+        let last_resorts = self.candidates(anchor).filter(|&node| or_sibling(node).is_none());
+        let founders = present.chain(last_resorts).take(MEMBERS).collect();
         self.shards.push(ShardInfo { anchor, founders });
         ShardId(self.shards.len() as u32 - 1)
     }
@@ -281,7 +298,7 @@ mod tests {
         let site = TopologySite { name: "ams1".into(), lat: 52.4, lon: 4.9 };
         let rtt_micros = [[80_000; 5], [7_000; 5]].concat();
         map.apply(&MapChange::AddSite { site, rtt_micros }).unwrap();
-        map.apply(&MapChange::AddNode(SiteId(10))).unwrap();
+        map.apply(&MapChange::AddNode { site: SiteId(10), absent: Vec::new() }).unwrap();
         map.node_named("ams1-0").unwrap()
     }
 
@@ -328,7 +345,7 @@ mod tests {
     fn a_replacement_takes_the_free_lane_and_a_new_name() {
         let mut map = world(2);
         map.apply(&MapChange::Retire(vec![NodeId(0)])).unwrap();
-        map.apply(&MapChange::AddNode(SiteId(0))).unwrap();
+        map.apply(&MapChange::AddNode { site: SiteId(0), absent: Vec::new() }).unwrap();
         let replacement = map.node_named("nyc1-2").unwrap();
         map.apply(&MapChange::Enlist(replacement)).unwrap();
 
@@ -340,6 +357,19 @@ mod tests {
             let shard = map.home_shard(SiteId(0), &cart).unwrap();
             assert_eq!(Some(map.shard(shard).anchor), map.lane_node(SiteId(0), &cart));
         }
+    }
+
+    #[test]
+    fn a_new_nodes_shards_are_founded_without_absent_nodes_where_they_can_be() {
+        let founders = |nodes_per_site, absent: &[&str]| {
+            let mut map = world(nodes_per_site);
+            let absent = absent.iter().map(|name| map.node_named(name).unwrap()).collect();
+            map.apply(&MapChange::AddNode { site: SiteId(0), absent }).unwrap();
+            let founders = &map.shards.last().unwrap().founders;
+            founders.iter().map(|&node| map.node(node).name.clone()).collect::<Vec<_>>().join(" ")
+        };
+        assert_eq!(founders(2, &["nyc3-0"]), "nyc1-2 nyc3-1 nyc4-0 nyc5-0 nyc2-0");
+        assert_eq!(founders(1, &["nyc3-0"]), "nyc1-1 nyc4-0 nyc5-0 nyc2-0 lon3-0");
     }
 
     #[test]

@@ -58,7 +58,9 @@ pub(crate) fn with_system_classes(app: App) -> App {
 /// Starts the background tasks.
 pub(crate) fn start(node: &Handle) {
     tokio::spawn(upkeep::enlist(node.clone()));
-    if !node.folder().charter().mode.is_open() {
+    if node.is_open() {
+        tokio::spawn(crate::link::reload_faults_after_pauses(node.clone()));
+    } else {
         tokio::spawn(upkeep::measure_round_trips(node.clone()));
     }
 }

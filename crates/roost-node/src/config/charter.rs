@@ -89,7 +89,7 @@ pub struct Quota {
 #[serde(rename_all = "snake_case")]
 pub enum Amendment {
     Map(MapChange),
-    AddNode { site: SiteId, addresses: Addresses },
+    AddNode { site: SiteId, absent: Vec<NodeId>, addresses: Addresses },
     SetAuthorities(Vec<String>),
     AddTokenKey(TokenKey),
     RemoveTokenKey(String),
@@ -206,11 +206,12 @@ impl Charter {
     pub fn amend(&mut self, amendment: Amendment) -> Result<()> {
         match &amendment {
             Amendment::Map(change) => {
-                ensure!(!matches!(change, MapChange::AddNode(_)), "a node needs addresses");
+                ensure!(!matches!(change, MapChange::AddNode { .. }), "a node needs addresses");
                 Arc::make_mut(&mut self.map).apply(change)?;
             }
-            Amendment::AddNode { site, addresses } => {
-                Arc::make_mut(&mut self.map).apply(&MapChange::AddNode(*site))?;
+            Amendment::AddNode { site, absent, addresses } => {
+                Arc::make_mut(&mut self.map)
+                    .apply(&MapChange::AddNode { site: *site, absent: absent.clone() })?;
                 self.addresses.push(addresses.clone());
             }
             Amendment::SetAuthorities(authorities) => {
@@ -278,7 +279,7 @@ mod tests {
     fn charters_that_heard_different_news_merge_into_one() {
         let (mut east, mut west) = (founding(), founding());
         let addresses = east.addresses[0].clone();
-        east.amend(Amendment::AddNode { site: SiteId(0), addresses }).unwrap();
+        east.amend(Amendment::AddNode { site: SiteId(0), absent: Vec::new(), addresses }).unwrap();
         east.declare_lost(NodeId(10)).unwrap();
         west.declare_lost(NodeId(3)).unwrap();
 
@@ -293,7 +294,9 @@ mod tests {
     fn news_heard_twice_counts_once() {
         let (mut sender, mut receiver) = (founding(), founding());
         let addresses = sender.addresses[0].clone();
-        sender.amend(Amendment::AddNode { site: SiteId(0), addresses }).unwrap();
+        sender
+            .amend(Amendment::AddNode { site: SiteId(0), absent: Vec::new(), addresses })
+            .unwrap();
         let news = sender.news_since(receiver.edition()).unwrap();
         receiver.learn(&news).unwrap();
         receiver.learn(&news).unwrap();

@@ -9,9 +9,12 @@ use parking_lot::Mutex;
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::NodeId;
 use roost_core::time::Timestamp;
+use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::Handle;
+use crate::driver::Event;
 
 const MAX_SLOW_RTT_MS: f64 = 60_000.0;
 
@@ -100,6 +103,20 @@ pub fn save_faults(node: &Handle) -> io::Result<()> {
     let draft = file.with_extension("new");
     fs::write(&draft, text)?;
     fs::rename(draft, file)
+}
+
+/// `roost fault` cannot call a paused node, so it leaves the change in the node's folder.
+pub async fn reload_faults_after_pauses(node: Handle) -> io::Result<()> {
+    let mut resumed = signal(SignalKind::from_raw(Signal::CONT.as_raw()))?;
+    while resumed.recv().await.is_some() {
+        let Ok(saved) = FaultsInForce::load(&node.folder().faults_path()) else { continue };
+        let mut in_force = node.shared().faults.lock();
+        if saved.set_at > in_force.set_at {
+            (in_force.faults, in_force.set_at) = (saved.faults, saved.set_at);
+            node.shared().inbox.push(Event::Faults);
+        }
+    }
+    Ok(())
 }
 
 /// The faults in force on one node. Peers exchange these as they connect, so that a node which was

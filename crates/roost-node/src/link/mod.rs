@@ -15,7 +15,7 @@ use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
 pub use connection::Connection;
-pub use faults::{Faults, FaultsInForce, Partition, Slow, save_faults};
+pub use faults::{Faults, FaultsInForce, Partition, Slow, reload_faults_after_pauses, save_faults};
 use foldhash::{HashMap, HashSet};
 use frame::Frame;
 use futures_util::task::AtomicWaker;

@@ -76,7 +76,9 @@ fn tombstones_veto_the_recovery_of_a_membership_that_has_passed() {
 #[test]
 fn a_node_that_joins_gets_its_shards_founded() {
     let mut rig = Rig::serving(5, 1, 1);
-    rig.change_map(|map| map.apply(&MapChange::AddNode(SiteId(2))).unwrap());
+    rig.change_map(|map| {
+        map.apply(&MapChange::AddNode { site: SiteId(2), absent: Vec::new() }).unwrap()
+    });
     rig.add_machines();
     rig.run_until(ms(3000), Rig::is_well);
     assert_eq!(rig.map.shards.len(), 24);
