@@ -14,6 +14,9 @@ use crate::context::Context;
 use crate::storage::MemoryStore;
 use crate::time::Instant;
 
+/// Roughly what a row takes in memory, beyond its bytes.
+const ROW_OVERHEAD_BYTES: usize = 120;
+
 pub struct LocalCopy {
     pub head: Head,
     pub rows: Arc<MemoryStore>,
@@ -28,6 +31,10 @@ impl LocalCopy {
     pub fn empty(head: Head) -> Self {
         let (rows, bytes, fresh_until) = Default::default();
         Self { head, rows, bytes, unread: Some(Bytes::new()), fresh_until }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes + self.rows.0.len() * ROW_OVERHEAD_BYTES
     }
 
     pub fn is_whole(&self) -> bool {

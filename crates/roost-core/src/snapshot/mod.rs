@@ -57,7 +57,7 @@ pub struct Snapshots {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Census {
     pub whole_copies: usize,
-    /// Of keys and values, with those of copies that are still filling.
+    /// The memory of all copies, with those that are still filling.
     pub bytes: usize,
     /// To the objects that the node owns.
     pub subscribers: usize,

@@ -11,9 +11,10 @@ use super::relays::Relays;
 use crate::cluster::Slot;
 use crate::context::Context;
 use crate::ids::{NodeId, ObjectKey, SiteId};
-use crate::io::{Address, ClientId, Letter};
+use crate::io::{Address, ClientId, Letter, Output};
 use crate::request::Location;
 use crate::shard::Shards;
+use crate::storage::DiskTask;
 use crate::time::Instant;
 
 /// A relay answers every renewal at once, and is near. This allows for a slow link.
@@ -27,6 +28,13 @@ const MISSES_TO_GIVE_UP: u8 = 2;
 
 /// Pointers may be stale enough to form a circle, so only this many are followed at once.
 const MAX_HOPS: u8 = 4;
+
+/// A copy that was too costly may have been so only in a burst of changes, so each review forgets
+/// this part of what it needed. Half is gone after two minutes.
+const NEEDS_FADE: usize = 400;
+
+/// Freeing more than this is left to another thread.
+const LARGE_COPY_BYTES: usize = 64 << 10;
 
 pub struct Subscription {
     pub object: ObjectKey,
@@ -76,7 +84,7 @@ impl Subscription {
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.copy.as_ref().map_or(0, |copy| copy.bytes)
+        self.copy.as_ref().map_or(0, LocalCopy::memory_bytes)
     }
 
     pub fn usable_copy(&self, cx: &Context) -> Option<&LocalCopy> {
@@ -102,7 +110,9 @@ impl Subscription {
     }
 
     /// Drops what is no longer worth keeping. The copy may have at most `room_bytes`.
-    pub fn review(&mut self, now: Instant, room_bytes: usize) {
+    pub fn review(&mut self, cx: &mut Context, room_bytes: usize) {
+        let now = cx.now.instant;
+        self.needs_bytes -= self.needs_bytes / NEEDS_FADE;
         self.hops = 0;
         self.demand.sample(now);
         self.feed.expire(now);
@@ -110,11 +120,11 @@ impl Subscription {
         let cost = self.demand.cost_bytes(copy.bytes);
         // What is already here has been paid for, so it takes more to drop a copy than to deny one.
         let limit = self.budget_bytes().saturating_mul(if copy.is_whole() { 4 } else { 1 });
-        if cost >= limit || copy.bytes > room_bytes {
+        if cost >= limit || copy.memory_bytes() > room_bytes {
             self.needs_bytes = cost.saturating_mul(2);
-            self.drop_copy();
+            self.drop_copy(cx);
         } else if copy.is_whole() && now - copy.fresh_until > KEEP_STALE {
-            self.drop_copy();
+            self.drop_copy(cx);
         }
     }
 
@@ -178,7 +188,7 @@ impl Subscription {
             News::Unknown => self.misses >= MISSES_TO_GIVE_UP && self.location.take().is_some(),
             News::Confined(sites) => {
                 self.confined_to = sites;
-                self.drop_copy();
+                self.drop_copy(cx);
                 false
             }
             News::Unborn | News::Waiting => false,
@@ -197,7 +207,7 @@ impl Subscription {
     }
 
     /// Returns false if an earlier update went missing.
-    fn take_update(&mut self, cx: &Context, update: Update) -> bool {
+    fn take_update(&mut self, cx: &mut Context, update: Update) -> bool {
         self.location = Some(update.head.location);
         self.confined_to.clone_from(&update.head.confined_to);
         if let Some(copy) = &mut self.copy {
@@ -210,7 +220,7 @@ impl Subscription {
         if starts_afresh
             && self.copy.as_ref().is_none_or(|copy| copy.head.version < update.head.version)
         {
-            self.drop_copy();
+            self.drop_copy(cx);
             self.copy = Some(LocalCopy::empty(update.head.clone()));
         }
         self.copy.as_mut().is_some_and(|copy| copy.catch_up(cx, update))
@@ -220,8 +230,10 @@ impl Subscription {
         self.demand.budget_bytes(!self.watchers.is_empty()).saturating_add(self.feed.budget_bytes())
     }
 
-    fn drop_copy(&mut self) {
-        self.copy = None;
+    pub fn drop_copy(&mut self, cx: &mut Context) {
+        if let Some(large) = self.copy.take().filter(|copy| copy.bytes > LARGE_COPY_BYTES) {
+            cx.outputs.push(Output::Disk(DiskTask::Discard(Box::new(large))));
+        }
         self.is_lost = true;
         self.feed.forget_history();
     }

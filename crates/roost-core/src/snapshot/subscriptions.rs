@@ -17,7 +17,7 @@ use crate::request::Location;
 use crate::shard::Shards;
 use crate::time::Instant;
 
-/// For the keys and values of all copies together.
+/// For all copies together.
 const MAX_HELD_BYTES: usize = 256 << 20;
 
 #[derive(Default)]
@@ -95,8 +95,9 @@ impl Subscriptions {
         while let Some(object) = pop_due(&mut self.renewals, now) {
             let subscription = self.by_object.get_mut(&object).expect("each has one renewal");
             self.held_bytes -= subscription.held_bytes();
-            subscription.review(now, room_beside(self.held_bytes));
+            subscription.review(cx, room_beside(self.held_bytes));
             if !subscription.is_wanted() {
+                subscription.drop_copy(cx);
                 self.by_object.remove(&object);
                 continue;
             }
