@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use roost_client::{Method, Target};
-use roost_core::cluster::{MapChange, NodeState};
+use roost_core::cluster::MapChange;
 use roost_core::ids::NodeId;
 use roost_node::config::Amendment;
 
@@ -45,10 +45,14 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
         let site = remote.site_named(site)?;
         nodes.extend(map.node_ids().filter(|&node| map.node(node).site == site));
     }
-    if nodes
-        .iter()
-        .any(|&node| map.is_in_service(node) || map.node(node).state == NodeState::Active)
-    {
+    // The shards of a node that never ran wait for it, and only a fence lets them be founded.
+    let joiners =
+        remote.reports_of(nodes.iter().copied().filter(|&node| map.is_joining(node))).await;
+    let no_shows: Vec<_> = joiners.into_iter().filter(|it| it.1.is_err()).map(|it| it.0).collect();
+    if !no_shows.is_empty() {
+        fence(&mut remote, &no_shows).await?;
+    }
+    if map.shards.iter().any(|shard| nodes.contains(&shard.anchor)) {
         remote.amend(Amendment::Map(MapChange::Retire(nodes.clone()))).await?;
     }
     until_replaced(&remote, &nodes).await;

@@ -98,10 +98,10 @@ impl NodeLine {
     fn of(remote: &Remote, node: NodeId, answer: &Result<NodeReport, Error>) -> Self {
         let (map, report) = (&remote.charter.map, answer.as_ref().ok());
         let state = match report {
+            _ if map.is_joining(node) => "joining",
             None => "down",
             Some(report) if report.status.fault.is_some() => "failed",
             _ if map.node(node).state == NodeState::Leaving => "leaving",
-            _ if !map.is_in_service(node) => "joining",
             Some(report) if report.status.draining => "draining",
             Some(report) if !report.healthy => "catching up",
             Some(_) => "up",
@@ -158,6 +158,13 @@ fn general_advice(remote: &Remote, nodes: &[NodeLine]) -> Vec<String> {
             "Declared lost: {names}. Add replacements, then run `roost remove {names}`."
         ));
     }
+    for NodeLine { name, .. } in
+        nodes.iter().filter(|it| it.state == "joining" && it.release.is_none())
+    {
+        advice.push(format!(
+            "{name} was added but is not running. Start it, or `roost remove {name}`."
+        ));
+    }
     let least_days = nodes.iter().filter_map(|node| node.certificate_days_left).min();
     if let Some(days) = least_days.filter(|&days| days < RENEW_WITHIN_DAYS) {
         advice.push(format!("A certificate ends in {days} days. Run `roost certs renew`."));
@@ -176,11 +183,11 @@ impl fmt::Display for Status {
             false if shards_serving == shards => "serving, but degraded",
             false => "NOT SERVING EVERYTHING",
         };
-        let up = nodes.iter().filter(|node| node.is_up()).count();
+        let running = nodes.iter().filter(|node| node.release.is_some()).count();
         writeln!(f, "Cluster {cluster} is {verdict}.")?;
         writeln!(
             f,
-            "{up} of {} nodes are up, and {shards_serving} of {shards} shards serve.",
+            "{running} of {} nodes are running, and {shards_serving} of {shards} shards serve.",
             nodes.len()
         )?;
 

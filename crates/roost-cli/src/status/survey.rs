@@ -12,7 +12,7 @@ use crate::remote::Remote;
 pub struct Survey {
     /// Of the nodes that are not gone.
     pub reports: Vec<(NodeId, Result<NodeReport, Error>)>,
-    /// Of every shard in the map.
+    /// Of every shard but those that wait for their node to join.
     pub shards: BTreeMap<ShardId, ShardView>,
 }
 
@@ -43,7 +43,10 @@ impl Survey {
             Some(&status) => ShardView::from(status.clone()),
             None => ShardView::unheard(remote, &map.shard(shard).founders),
         };
-        Self { shards: map.shard_ids().map(|shard| (shard, view(shard))).collect(), reports }
+        let mut shards: BTreeMap<_, _> =
+            map.shard_ids().map(|shard| (shard, view(shard))).collect();
+        shards.retain(|&shard, view| view.serving || !map.is_joining(map.shard(shard).anchor));
+        Self { shards, reports }
     }
 }
 

@@ -120,6 +120,25 @@ async fn five_sites_that_lose_two_for_good_get_back_to_five_copies() {
 }
 
 #[tokio::test]
+async fn a_node_that_never_joins_holds_nothing_up_and_can_be_removed() {
+    let mut cluster = Cluster::production().await;
+    let address = cluster.free_address();
+    cluster.roost(&["add", "bos", &address, "--lat", "42.4", "--lon", "-71.1"]).await.ok();
+    cluster.end(&["nyc5-0"], Signal::TERM).await;
+    cluster.start(&["nyc5-0"]);
+    cluster.until_healthy(&NYC).await;
+    let status = cluster.roost(&["status"]).await.ok();
+    assert!(status.contains("roost remove bos-0") && !status.contains("Waiting"), "{status}");
+    assert_eq!(cluster.roost(&["list", "--json"]).await.json(), json!([]));
+
+    cluster.roost(&["remove", "bos-0"]).await.ok();
+    until("the cluster is healthy", async || {
+        (cluster.roost(&["status", "--json"]).await.json()["healthy"] == true).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_join_token_works_once_and_the_node_that_was_replaced_is_shut_out() {
     let mut cluster = Cluster::production().await;
     let writers = Writers::start(&cluster, &["nyc2-0", "nyc5-0"]);

@@ -56,7 +56,9 @@ async fn admin_calls_need_an_admin_token_and_not_even_that_injects_a_fault() {
     let admin = cluster.token(&["admin", "on-call"]).await;
     let (url, trusted) = (&cluster.node("nyc2-0").url, cluster.target.authority.as_ref().unwrap());
     let by_url = ["--url", url, "--token", &admin, "--authority", trusted.to_str().unwrap()];
-    assert!(roost(&[&["status"], &by_url[..]].concat()).await.ok().contains("5 of 5 nodes are up"));
+    assert!(
+        roost(&[&["status"], &by_url[..]].concat()).await.ok().contains("5 of 5 nodes are running")
+    );
 
     assert!(cluster.roost(&["fault", "heal"]).await.error().contains("test bed"));
     let as_admin = cluster.builder("nyc1-0").token(admin).build().unwrap();

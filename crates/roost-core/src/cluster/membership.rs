@@ -110,6 +110,12 @@ impl ClusterMap {
         self.site(self.node(node).site).nodes.contains(&node)
     }
 
+    /// Whether the node was added and has yet to be enlisted. Until then its shards are empty, and
+    /// nothing waits for them.
+    pub fn is_joining(&self, node: NodeId) -> bool {
+        self.node(node).state == NodeState::Active && !self.is_in_service(node)
+    }
+
     fn add_site(&mut self, site: &TopologySite, rtt_micros: &[u32]) -> Result<(), MembershipError> {
         site.check()?;
         if self.sites.iter().any(|other| other.name.eq_ignore_ascii_case(&site.name)) {

@@ -252,9 +252,14 @@ impl Shards {
 
     /// Whether the node counts in all its shards, so that another may be restarted.
     pub fn healthy(&self, cx: &Context) -> bool {
+        // A node that is added and never started must not keep its neighbours from being restarted.
+        let awaits_its_node = |replica: &Replica| {
+            let shard = cx.map.shards.get(replica.ledger.shard.0 as usize);
+            shard.is_some_and(|shard| shard.anchor != cx.me && cx.map.is_joining(shard.anchor))
+        };
         self.health.fault.is_none()
             && cx.now.instant >= self.knows_shards_at
-            && self.members().all(Replica::is_readable)
+            && self.members().all(|replica| replica.is_readable() || awaits_its_node(replica))
     }
 
     /// Whether every shard that is anchored here has a leader with a lease.

@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
-use roost_core::cluster::{MapChange, NodeState};
+use roost_core::cluster::MapChange;
 use roost_core::ids::SiteId;
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::{sleep, timeout};
@@ -23,11 +23,7 @@ const SAMPLES_AT_ONCE: usize = 8;
 /// Puts a node that has joined in service, once the shards that were made for it serve.
 pub async fn enlist(node: Handle) {
     let me = node.folder().me;
-    loop {
-        let map = node.folder().charter().map.clone();
-        if map.is_in_service(me) || map.node(me).state != NodeState::Active {
-            return;
-        }
+    while node.map().is_joining(me) {
         if NodeReport::of(&node).is_ready() {
             propose(&node, MapChange::Enlist(me)).await;
         }
