@@ -7,7 +7,9 @@ use roost_check::{Call, Class, History, Micros, Mode, Outcome, Reply};
 use roost_core::collections::Map;
 use roost_core::ids::{NodeId, ObjectKey, SiteId, Version};
 use roost_core::io::{ClientId, Input, Watch};
-use roost_core::request::{self, Answer, IdempotencyKey, Operation, Placement, Request, Response};
+use roost_core::request::{
+    self, Answer, IdempotencyKey, Operation, Placement, Problem, Request, Response,
+};
 use roost_sdk::runtime::{self, Caller, Failure};
 
 use crate::Sim;
@@ -99,6 +101,8 @@ pub fn plain_request(object: &ObjectKey, operation: Operation) -> Request {
 pub struct Clients {
     pub history: History,
     last_id: u64,
+    /// If set, calls must be answered, unless they enter by one of these nodes.
+    may_fail_at: Option<Vec<NodeId>>,
     waiting: BTreeMap<ClientId, Waiting>,
     /// `None` where the connection was lost.
     ended: Map<ClientId, Option<Response>>,
@@ -112,6 +116,7 @@ struct Waiting {
     sent: Duration,
     /// Its gateway has been paused, so it may be late.
     excused: bool,
+    may_fail: bool,
     ask: Option<Ask>,
 }
 
@@ -215,7 +220,9 @@ impl Sim {
         };
         self.tally.note("requests");
         self.invariants.follow(&request.object);
-        self.clients.waiting.insert(client, Waiting { gateway, sent: self.now, excused, ask });
+        let may_fail = self.clients.may_fail_at.as_ref().is_none_or(|it| it.contains(&gateway));
+        let waiting = Waiting { gateway, sent: self.now, excused, may_fail, ask };
+        self.clients.waiting.insert(client, waiting);
         self.deliver(gateway, Input::Request(client, request).into());
         client
     }
@@ -229,6 +236,11 @@ impl Sim {
     /// Takes the request's end, if it has come.
     pub fn poll(&mut self, client: ClientId) -> Option<Option<Response>> {
         self.clients.ended.remove(&client)
+    }
+
+    /// From now on, a call that fails is a broken promise, unless it entered by one of `gateways`.
+    pub fn demand_answers_but_from(&mut self, gateways: &[NodeId]) {
+        self.clients.may_fail_at = Some(gateways.to_vec());
     }
 
     pub fn requests_in_flight(&self) -> usize {
@@ -271,6 +283,15 @@ impl Sim {
         let waiting = self.clients.waiting.remove(&client).expect("one response to a request");
         let outcome = match (&response.answer, &waiting.ask) {
             (Ok(answer), Some(ask)) => ask.outcome_of(answer),
+            (Err((problem @ (Problem::Unavailable | Problem::Overloaded), _)), Some(ask))
+                if !waiting.may_fail =>
+            {
+                panic!(
+                    "{problem:?} at node {}, asked at {:?}: {ask:?}",
+                    waiting.gateway, waiting.sent
+                )
+            }
+            (Err((Problem::KeyReused, _)), Some(ask)) => panic!("{ask:?} did not reuse its key"),
             (Err((_, request::Outcome::NotApplied)), _) => Outcome::NotApplied,
             _ => Outcome::Unknown,
         };

@@ -67,7 +67,7 @@ impl Sim {
         )
     }
 
-    fn assert_history(&self) {
+    pub(crate) fn assert_history(&self) {
         if let Some(violation) = self.check_history().violations.first() {
             panic!("{violation}");
         }

@@ -7,6 +7,9 @@ use std::time::Instant;
 use clap::Parser;
 use roost_sim::{Seed, run_seed, run_seeds};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs Roost clusters under random faults. ROOST_SIM_LOG=debug or trace tells a seed's story.
 #[derive(Parser)]
 struct Options {

@@ -1,0 +1,93 @@
+//! The random story that a seed tells.
+
+use std::time::Duration;
+
+use roost_core::ids::NodeId;
+
+use crate::dice::{Dice, ms, secs, us};
+use crate::{Cue, Nemesis, Seed, Sim, Tally, Traffic, metros};
+
+/// The sites in each metro, and the nodes in each site. Small worlds meet the most faults for the
+/// time that they take.
+const WORLDS: [(&[usize], u16); 8] = [
+    (&[5], 1),
+    (&[5], 1),
+    (&[5], 1),
+    (&[6], 1),
+    (&[7], 1),
+    (&[3, 2, 1], 1),
+    (&[5, 5], 1),
+    (&[5], 2),
+];
+
+/// Long enough for idempotency keys to expire, and for deleted objects to be forgotten.
+const LULL: Duration = Duration::from_mins(35);
+
+/// Runs random traffic under random faults, heals them, and checks every promise.
+///
+/// # Panics
+///
+/// If one is broken.
+pub fn run_seed(seed: Seed) -> Tally {
+    let mut dice = Dice::new(Seed(!seed.0));
+    let (sites, nodes_per_site) = dice.pick(&WORLDS);
+    let mut sim = Sim::cold(seed, &metros(sites), nodes_per_site);
+    let mut traffic = Traffic::random(&mut sim);
+    if dice.chance(0.15) {
+        outage(&mut sim, &mut traffic);
+    } else {
+        storm(&mut sim, &mut traffic);
+    }
+    sim.finish()
+}
+
+/// Any faults at all. Requests may fail while they last, but not once they are over.
+fn storm(sim: &mut Sim, traffic: &mut Traffic) {
+    if sim.dice.chance(0.9) {
+        sim.wait_until_healthy();
+    }
+    let span = if sim.dice.chance(0.03) { secs(40) } else { secs(sim.dice.u64(1..8)) };
+    Nemesis::random(sim).run_for(sim, traffic, span);
+    if sim.dice.chance(0.004) {
+        traffic.stop_retrying();
+        sim.heal();
+        sim.run_for(LULL);
+        Nemesis::random(sim).run_for(sim, traffic, secs(4));
+    }
+    sim.assert_history();
+    sim.heal();
+    sim.wait_until_healthy();
+    sim.run_for(secs(3)); // For slow turns to end.
+    sim.demand_answers_but_from(&[]);
+    traffic.run_for(sim, ms(500));
+}
+
+/// A site and one more machine fail, and later return. No request that enters elsewhere may fail.
+fn outage(sim: &mut Sim, traffic: &mut Traffic) {
+    const FAILURES: [fn(&mut Sim, NodeId); 6] =
+        [Sim::crash, Sim::kill, Sim::destroy, Sim::pause, Sim::hang_disk, |sim, id| {
+            sim.isolate(&[id])
+        }];
+    // With tiny checkpoints a hung disk is at once too far behind, and its node sheds load.
+    sim.set_checkpoint_bytes(32 << 20);
+    sim.nodes().for_each(|id| sim.restart(id));
+    sim.wait_until_healthy();
+    traffic.run_for(sim, ms(500));
+    let (object, anyone) = (sim.dice.pick(traffic.objects()), sim.any_node());
+    let site = sim.site_of(sim.owner(&object.key).unwrap_or(anyone));
+    let victims = [sim.map.site(site).nodes.clone(), vec![sim.any_node()]].concat();
+    sim.demand_answers_but_from(&victims);
+    traffic.run_for(sim, ms(200));
+
+    let cue = sim.dice.pick(&[Cue::Write, Cue::Move]).comes(sim);
+    traffic.run_until(sim, ms(500), cue);
+    for &victim in &victims {
+        let delay = sim.dice.span(us(50)..ms(300));
+        traffic.run_for(sim, delay);
+        sim.dice.pick(&FAILURES)(sim, victim);
+    }
+    let outage = sim.dice.pick(&[ms(500), secs(2), secs(5), secs(12)]);
+    traffic.run_for(sim, outage);
+    sim.heal();
+    traffic.run_for(sim, secs(2));
+}
