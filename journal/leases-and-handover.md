@@ -1,14 +1,25 @@
 # Lease lengths, succession and handover
 
-These were reasoned out and then checked in simulated time. No other settings were tried.
+These were reasoned out and then checked in simulated time. Only the heartbeat's audience was compared.
 
 ## Three numbers that pull apart
 
 An idle node should cost under 0.5% of a core, a lease should survive two lost renewals, and failover
 should take about a second. Surviving two losses needs a lease of three heartbeats and a round trip, which
 may be 200 ms. Failover needs the promise, a ninth longer than the lease, to end before 1 s. That leaves
-little choice: heartbeat 200 ms, lease 800, promise 900. An idle node then sends about 40 messages a
-second, however many shards it has.
+little choice: heartbeat 200 ms, lease 800, promise 900.
+
+At first every heartbeat went to all four followers, and 240 idle nodes on a busy machine cost 0.5% of a
+core each, which is the limit. A lease needs only two, so the others now get every third, which is still
+within their promise. With 120 idle nodes for 10 s (`SITES=30 NODES_PER_SITE=4 scripts/bench idle`, one run
+each, on a busy machine):
+
+| | Packets a second from each node | CPU of a node |
+|---|---|---|
+| To all four (commit fff45a2) | 39.6 | 0.36% |
+| To two, and all at every third | 26.6 | 0.29% |
+
+The price is that those two miss a dead leader first, and poll in vain until the others' promises end.
 
 A broken connection does not shorten failover. It does not prove that the leader has stopped answering
 reads.

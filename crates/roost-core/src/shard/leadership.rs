@@ -45,8 +45,8 @@ pub struct Leadership {
     pub confined_by: LogIndex,
     /// Something has happened that should not wait for the next heartbeat to be acted on.
     pub needs_review: bool,
-    /// A membership has committed, which the members that it confirms should hear at once.
-    pub needs_beat: bool,
+    /// All members should hear at once that a membership has committed, or that the shard serves.
+    pub needs_roll_call: bool,
 }
 
 impl Leadership {
@@ -65,7 +65,7 @@ impl Leadership {
     /// Leaves out the deadline and retries, which the next heartbeat is soon enough for, unless
     /// entries are waiting.
     pub fn wake_at(&self, ledger: &Ledger, host: &Host) -> Instant {
-        if self.open_bytes.is_some() || self.needs_review || self.needs_beat {
+        if self.open_bytes.is_some() || self.needs_review || self.needs_roll_call {
             return Instant::default();
         }
         let is_waiting = ledger.commit() < ledger.log().last_index();
@@ -159,7 +159,7 @@ impl Replica {
                 leadership.deadline = cx.now.instant + SILENCE;
             }
             leadership.needs_review |= has_members;
-            leadership.needs_beat |= has_members;
+            leadership.needs_roll_call |= has_members;
         }
         self.renew_lease(cx, host);
     }
@@ -209,7 +209,7 @@ impl Replica {
 
         let is_current = self.ledger.commit() >= leadership.first;
         if !leadership.is_serving && is_current && now < leadership.lease_until {
-            leadership.is_serving = true;
+            (leadership.is_serving, leadership.needs_roll_call) = (true, true);
             let (shard, term) = (self.ledger.shard, self.ledger.term());
             tracing::debug!(%shard, %term, "serving");
             host.events.push_back(ShardEvent::Leading { shard, term });

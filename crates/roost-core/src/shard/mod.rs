@@ -7,14 +7,15 @@
 //!
 //! The protocol is Raft, with these additions:
 //!
-//! - A restarted member counts only once it is *confirmed* ([`replica`]).
-//! - When too few are confirmed, all five *recover* in two rounds ([`election`], [`leadership`]).
-//! - Followers *promise* not to vote for a while, which makes the lease ([`follower`], [`timing`]).
-//! - Entries go first to the fastest two followers ([`replication`]).
-//! - A shard picks its own leader ([`handover`]) and members ([`repair`], [`copy`], [`removal`]).
+//! - A restarted member counts only once it is *confirmed* (`replica`).
+//! - When too few are confirmed, all five *recover* in two rounds (`election`, `leadership`).
+//! - Followers *promise* not to vote for a while, which makes the lease (`follower`, `timing`).
+//! - Entries go first to the fastest two followers (`fanout`, `replication`).
+//! - A shard picks its own leader (`handover`) and members (`repair`, `copy`, `removal`).
 
 mod copy;
 mod election;
+mod fanout;
 mod follower;
 mod handover;
 mod health;
@@ -55,7 +56,7 @@ pub use self::persist::founding_preamble;
 use self::replica::{Replica, Role};
 use self::replication::Due;
 pub use self::status::{ShardRole, ShardStatus, Status};
-use self::timing::{BEAT, SILENCE};
+use self::timing::{BEAT, BEATS_PER_ROLL_CALL, SILENCE};
 use crate::context::Context;
 use crate::ids::{LogIndex, NodeId, ShardId, Term};
 use crate::storage::{Damage, Disk, DiskEvent, Storage};
@@ -77,6 +78,8 @@ pub struct Shards {
     /// A disk that was empty does not know its shards until their leaders have had time to call.
     knows_shards_at: Instant,
     beat_at: Instant,
+    /// Heartbeats since the last roll call.
+    beats: u32,
     health: Health,
 }
 
@@ -91,6 +94,7 @@ impl Shards {
             known_shards: restored.known_shards.unwrap_or(0),
             knows_shards_at: if restored.known_shards.is_some() { now } else { now + SILENCE },
             beat_at: now,
+            beats: 0,
             health: Health::default(),
         };
         for (shard, ledger) in restored.ledgers {
@@ -166,10 +170,11 @@ impl Shards {
     pub fn flush(&mut self, cx: &mut Context) {
         let (now, host) = (cx.now.instant, &mut self.host);
         let lazy = host.lazy_at.take_if(|at| *at <= now).is_some();
-        let due = Due { beat: self.beat_at <= now, lazy };
-        if due.beat {
-            self.beat_at = now + BEAT;
+        let beat = self.beat_at <= now;
+        if beat {
+            (self.beat_at, self.beats) = (now + BEAT, (self.beats + 1) % BEATS_PER_ROLL_CALL);
         }
+        let due = Due { beat, roll_call: beat && self.beats == 0, lazy };
         for replica in self.replicas.values_mut() {
             replica.flush_entries(cx, host, due);
             replica.flush_ack(host);

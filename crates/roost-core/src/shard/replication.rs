@@ -1,22 +1,17 @@
-//! Getting a leader's entries to its followers in few packets and syncs.
-//!
-//! A commit needs two followers, so a new entry goes at once to the two that have lately been
-//! fastest. The others get a batch every [`LAZY_DELAY`]. If the commit is late, everyone gets
-//! everything, and the follower that was late is no longer among the fastest.
+//! Getting a leader's entries and commits to its followers, and filling the gaps that they report.
 
-use std::time::Duration;
-
+use super::fanout::{self, Audience};
 use super::host::Host;
 use super::leadership::Leadership;
 use super::ledger::Ledger;
 use super::log::Payload;
-use super::membership::QUORUM;
+
 use super::message::{Body, Lead, Note, Sender, Task};
 use super::progress::Progress;
 use super::replica::{Replica, Role};
 use super::timing::LAZY_DELAY;
 use crate::context::Context;
-use crate::ids::{LogIndex, NodeId};
+use crate::ids::LogIndex;
 use crate::time::Instant;
 
 /// An append ends with the entry that reaches this size. A backlog this large is never held back.
@@ -28,12 +23,11 @@ const KEPT_BYTES: u64 = 8 << 20;
 /// The same while a copy is under way, since its receiver will need all that came after it.
 const KEPT_BYTES_DURING_COPY: u64 = 64 << 20;
 
-const EAGER: usize = QUORUM - 1;
-
 /// The node's timers that are due in this flush.
 #[derive(Clone, Copy)]
 pub struct Due {
     pub beat: bool,
+    pub roll_call: bool,
     pub lazy: bool,
 }
 
@@ -82,7 +76,7 @@ impl Replica {
     pub fn flush_entries(&mut self, cx: &mut Context, host: &mut Host, mut due: Due) {
         let Role::Leading(leadership) = &mut self.role else { return };
         let needs_review = std::mem::take(&mut leadership.needs_review) || due.beat;
-        due.beat |= std::mem::take(&mut leadership.needs_beat);
+        due.roll_call |= std::mem::take(&mut leadership.needs_roll_call);
         if leadership.open_bytes.take().is_some() {
             let writes = host.storage.seal(self.ledger.shard).unwrap_or_default();
             cx.counters.entries += 1;
@@ -93,10 +87,7 @@ impl Replica {
             self.review_lead(cx, host);
         }
         if let Role::Leading(leadership) = &mut self.role {
-            let was_on_time = leadership.hedge_at.is_some();
             leadership.replicate(cx, host, &mut self.ledger, due);
-            let is_late = leadership.hedge_at.is_none() && !leadership.uncommitted.is_empty();
-            cx.counters.late_commits += u64::from(was_on_time && is_late);
         }
         self.finish_handover(cx, host);
     }
@@ -125,10 +116,15 @@ impl Replica {
 }
 
 impl Leadership {
-    fn replicate(&mut self, cx: &Context, host: &mut Host, ledger: &mut Ledger, due: Due) {
+    fn replicate(&mut self, cx: &mut Context, host: &mut Host, ledger: &mut Ledger, due: Due) {
         let now = cx.now.instant;
         let floor = self.trim(ledger);
-        let eager = self.choose_eager(cx, host, ledger);
+        let eager = self.entry_audience(cx, &host.peers, ledger);
+        let renewers = match due {
+            Due { roll_call: true, .. } => Audience::Everyone,
+            Due { beat: true, .. } => self.beat_audience(cx, &host.peers, ledger.log()),
+            _ => Audience::Nobody,
+        };
         let courier = Courier { ledger, now, floor, leased: self.holds_lease(now) };
         let log = ledger.log();
         for follower in &mut self.followers {
@@ -136,9 +132,9 @@ impl Leadership {
                 // It may have more than we know. If not, it reports a gap and gets a copy.
                 follower.resume_after(now, log.base_index());
             }
-            let is_eager = eager.is_none_or(|eager| eager.contains(&follower.node));
+            let is_eager = eager.includes(follower) || !follower.confirmed;
             let backlog = log.bytes_between(follower.sent, log.last_index());
-            if is_eager || due.lazy || !follower.confirmed || backlog >= APPEND_BYTES {
+            if is_eager || due.lazy || backlog >= APPEND_BYTES {
                 courier.send_entries(host, follower);
             }
             courier.retry_if_due(host, follower);
@@ -148,7 +144,7 @@ impl Leadership {
             let is_listening = !follower.is_silent(now) && follower.transfer.is_none();
             // While entries flow, the next one brings the news.
             let is_idle = now - follower.told.1 >= LAZY_DELAY / 2;
-            if due.beat {
+            if renewers.includes(follower) || (due.beat && fanout::is_overdue(cx, follower)) {
                 courier.send(host, follower, Task::Heartbeat);
             } else if due.lazy && is_listening && is_idle && lacks_news(follower) {
                 courier.send(host, follower, Task::Notice);
@@ -166,37 +162,5 @@ impl Leadership {
         let is_copying = self.followers.iter().any(|follower| follower.transfer.is_some());
         ledger.trim(floor, if is_copying { KEPT_BYTES_DURING_COPY } else { KEPT_BYTES });
         floor
-    }
-
-    /// The followers that get new entries at once, or `None` for all. Sets the time to hedge.
-    fn choose_eager(
-        &mut self,
-        cx: &Context,
-        host: &Host,
-        ledger: &Ledger,
-    ) -> Option<[NodeId; EAGER]> {
-        let (now, log) = (cx.now.instant, ledger.log());
-        self.hedge_at = None;
-        if log.membership_index() > ledger.commit() || self.handover.is_some() {
-            return None;
-        }
-        let Some(&oldest) = self.uncommitted.front() else { return Some([cx.me; EAGER]) };
-
-        let mut fastest = [(Duration::MAX, cx.me); EAGER + 1];
-        for follower in &self.followers {
-            let can_commit = log.membership().voters.contains(&follower.node);
-            if can_commit && !follower.draining && follower.is_fit(now, log) {
-                let latency = host.peers.latency(cx, follower.node).max(follower.waited(now));
-                fastest[EAGER] = (latency, follower.node);
-                fastest.sort_unstable();
-            }
-        }
-        let (slowest, node) = fastest[EAGER - 1];
-        if slowest == Duration::MAX {
-            return None;
-        }
-        let hedge_at = oldest + host.peers.patience(cx, node);
-        self.hedge_at = Some(hedge_at).filter(|&at| now < at);
-        self.hedge_at.map(|_| std::array::from_fn(|rank| fastest[rank].1))
     }
 }

@@ -8,6 +8,9 @@ use std::time::Duration;
 /// Between heartbeats, which are all that an idle node does.
 pub const BEAT: Duration = Duration::from_millis(200);
 
+/// Every third heartbeat goes to all followers, and the rest to the two that the lease needs.
+pub const BEATS_PER_ROLL_CALL: u32 = 3;
+
 /// How long a leader may answer alone, from the sending of a message that a quorum acknowledged.
 /// It covers two lost heartbeats and the round trip of the third.
 pub const LEASE: Duration = Duration::from_millis(800);
@@ -17,6 +20,9 @@ pub const PROMISE: Duration = Duration::from_millis(900);
 
 // The promise outlasts the lease even if the leader's clock is 10% slower than the member's.
 const _: () = assert!(LEASE.as_millis() * 10 < PROMISE.as_millis() * 9);
+
+// A follower that misses a roll call hears the next heartbeat before it gives its leader up.
+const _: () = assert!(BEAT.as_millis() * (BEATS_PER_ROLL_CALL as u128 + 1) < PROMISE.as_millis());
 
 /// A node that says nothing for this long is not counted on. A leader whose quorum is silent steps
 /// down.

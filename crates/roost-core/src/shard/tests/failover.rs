@@ -37,6 +37,7 @@ fn three_members_that_all_stand_at_once_settle_on_one() {
     for seed in 0..20 {
         let mut rig = Rig::serving(5, 1, seed);
         [0, 4].into_iter().for_each(|node| rig.crash(node));
+        rig.run_for(ms(5)); // For the last heartbeats to land.
         (1..4).for_each(|node| rig.machine(node).is_paused = true);
         rig.run_for(ms(950));
         (1..4).for_each(|node| rig.drive(node, |_| {}));

@@ -9,7 +9,7 @@ fn a_new_cluster_elects_each_anchor_once_and_then_stays_quiet() {
 
     assert_eq!(rig.elections(), rig.map.shards.len() as u64);
     let per_node_second = (rig.messages - messages) / 14 / 10;
-    assert!(per_node_second <= 40, "five heartbeats to each of four peers, and their acks");
+    assert!(per_node_second <= 27, "{per_node_second} messages a second from each node");
 }
 
 #[test]

@@ -269,7 +269,7 @@ impl Rig {
         let mut lines = String::new();
         for Process { cx, shards, .. } in self.nodes().filter_map(|node| self.process(node)) {
             for status in shards.status(cx).shards {
-                if status.shard == SHARD || status.advice.is_some() {
+                if status.shard == SHARD || (status.advice.is_some() && lines.len() < 8000) {
                     lines += &format!("{}: {status:?}\n", cx.me);
                 }
             }
