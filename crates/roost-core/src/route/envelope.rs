@@ -38,6 +38,10 @@ pub(super) enum Note {
         shard: ShardId,
         leader: NodeId,
     },
+    /// A letter for the shard went to a node that neither leads it nor knows who does.
+    Stranded {
+        shard: ShardId,
+    },
     /// Answered only by a node whose replicas have seen the object.
     WhereIs {
         object: ObjectKey,

@@ -212,14 +212,12 @@ impl Gateway {
             Verdict::NotLeader { shard, leader: Some(leader) } => {
                 post.learn_leader(cx, shard, leader);
             }
-            Verdict::NotLeader { shard, leader: None } if has_shard(&cx.map, shard) => {
-                post.search(cx, shard);
-            }
+            Verdict::NotLeader { shard, leader: None } => post.search(cx, shard),
             Verdict::BadStamp { shard_time } => {
                 self.skews.insert(errand.shard, shard_time.0.wrapping_sub(cx.now.wall.0) as i64);
             }
             Verdict::Declined(Problem::Overloaded) => self.throttles.on_declined(now, object),
-            Verdict::NotLeader { .. } | Verdict::Declined(_) | Verdict::Unknown { .. } => {}
+            Verdict::Declined(_) | Verdict::Unknown { .. } => {}
         }
     }
 

@@ -146,7 +146,9 @@ impl Post {
     }
 
     pub fn search(&mut self, cx: &Context, shard: ShardId) {
-        self.leaders.search(cx.now.instant, shard);
+        if has_shard(&cx.map, shard) {
+            self.leaders.search(cx.now.instant, shard);
+        }
     }
 
     pub fn learn_leader(&mut self, cx: &Context, shard: ShardId, leader: NodeId) {
@@ -237,6 +239,7 @@ impl Post {
                 }
                 return;
             }
+            Content::Note(Note::Stranded { shard }) => return self.search(cx, shard),
             Content::Note(Note::Leads { .. }) => return,
         };
         self.arrivals.push_back(arrival);
@@ -285,6 +288,10 @@ impl Post {
     /// Deals with an envelope for a shard whose leader is not to be found.
     fn strand(&mut self, cx: &mut Context, shard: ShardId, envelope: Envelope) {
         self.search(cx, shard);
+        // The origin chose the target, and may be a shard that is passing the request on.
+        if envelope.origin != cx.me {
+            self.send_note(cx, envelope.origin, Note::Stranded { shard });
+        }
         if !turn_back(cx, shard, &envelope) {
             self.hold(cx, shard, Envelope { hops: 0, ..envelope });
         }

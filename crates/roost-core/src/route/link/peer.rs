@@ -63,7 +63,8 @@ struct Sent {
 struct Hedged {
     seq: u64,
     path: Path,
-    is_ahead_of_first: bool,
+    /// Its first copy has not come, or that one's acknowledgement has left in vain.
+    is_earned: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -115,7 +116,7 @@ impl Link {
     /// With `has_ride`, a packet is going to the peer anyway.
     pub fn flush(&mut self, cx: &mut Context, has_ride: bool) {
         let (hedged, now) = (self.hedged.take(), cx.now.instant);
-        if let Some(Hedged { path, is_ahead_of_first: true, .. }) = hedged {
+        if let Some(Hedged { path, is_earned: true, .. }) = hedged {
             self.follow(cx, path);
         }
         self.close_parcel(cx);
@@ -269,12 +270,13 @@ impl Link {
         let (is_new, now) = (self.arrived.admit(epoch, seq), cx.now.instant);
         let highest = self.arrived.highest(epoch);
         if urgency == Urgency::Hedge {
-            self.hedged = Some(Hedged { seq: highest, path, is_ahead_of_first: is_new });
+            self.hedged =
+                Some(Hedged { seq: highest, path, is_earned: is_new || self.owed.is_none() });
             return is_new;
         }
         let has_caught_up = path == Path::Direct && seq == highest && self.hedged.is_some();
         if has_caught_up {
-            self.hedged = self.hedged.map(|hedged| Hedged { is_ahead_of_first: false, ..hedged });
+            self.hedged = self.hedged.map(|hedged| Hedged { is_earned: false, ..hedged });
         }
         let due = now + self.course.ack_delay(cx, urgency);
         let due = self.owed.map_or(due, |owed| owed.due.min(due));
