@@ -6,6 +6,7 @@ mod backup;
 mod bench;
 mod checkout;
 mod dev;
+mod disks;
 mod membership;
 mod on_sale;
 mod recovery;

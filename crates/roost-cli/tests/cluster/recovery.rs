@@ -1,14 +1,12 @@
 //! Pauses, cuts and bad disks: each may cost time, and none a right answer.
 
-use std::path::Path;
-use std::process::Command;
 use std::time::Duration;
 
 use roost_client::Client;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, NYC, until};
+use crate::harness::{Cluster, NYC, copy_folder, until};
 
 /// Its shard's members are [`NYC`], led by `nyc1-0`.
 const ID: &str = "r@nyc1";
@@ -30,10 +28,6 @@ async fn assert_waits(cluster: &Cluster, gateway: &str) {
     let error =
         get(&cluster.builder(gateway).without_retries().build().unwrap()).await.unwrap_err();
     assert!(error.problem().is_some_and(|problem| problem.retryable), "{error}");
-}
-
-fn copy_folder(from: &Path, to: &Path) {
-    assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }
 
 #[tokio::test]
