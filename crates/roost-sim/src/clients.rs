@@ -283,13 +283,11 @@ impl Sim {
         let waiting = self.clients.waiting.remove(&client).expect("one response to a request");
         let outcome = match (&response.answer, &waiting.ask) {
             (Ok(answer), Some(ask)) => ask.outcome_of(answer),
-            (Err((problem @ (Problem::Unavailable | Problem::Overloaded), _)), Some(ask))
-                if !waiting.may_fail =>
+            (Err((problem @ (Problem::Unavailable | Problem::Overloaded), outcome)), Some(ask))
+                if !waiting.may_fail && !self.may_stay_unknown(ask, *outcome) =>
             {
-                panic!(
-                    "{problem:?} at node {}, asked at {:?}: {ask:?}",
-                    waiting.gateway, waiting.sent
-                )
+                let Waiting { gateway, sent, .. } = waiting;
+                panic!("{problem:?} at node {gateway}, asked at {sent:?}: {ask:?}")
             }
             (Err((Problem::KeyReused, _)), Some(ask)) => panic!("{ask:?} did not reuse its key"),
             (Err((_, request::Outcome::NotApplied)), _) => Outcome::NotApplied,
@@ -298,6 +296,12 @@ impl Sim {
         self.audit.on_response(client, &response);
         self.tally.add("requests answered", response.answer.is_ok().into());
         self.end(client, waiting, outcome, Some(response));
+    }
+
+    /// If a copy of a write without a key is lost, and its stamp is too far off for the owner to
+    /// tell a second copy from a repeat, the gateway can do no more.
+    fn may_stay_unknown(&self, ask: &Ask, outcome: request::Outcome) -> bool {
+        outcome == request::Outcome::Unknown && ask.key.is_none() && self.clock_error() > secs(2)
     }
 
     fn end(

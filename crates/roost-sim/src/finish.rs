@@ -58,13 +58,14 @@ impl Sim {
     }
 
     pub fn check_history(&self) -> Report {
+        let limits = Limits { clock_error: self.clock_error(), ..Limits::default() };
+        roost_check::check(&self.clients.history_at(self.now), limits)
+    }
+
+    /// The most by which two wall clocks have differed. They tick in whole milliseconds.
+    pub(crate) fn clock_error(&self) -> Duration {
         let (behind, ahead) = self.wall_offsets_ms;
-        // Wall clocks tick in whole milliseconds.
-        let clock_error = ms(ahead.abs_diff(behind) + 1);
-        roost_check::check(
-            &self.clients.history_at(self.now),
-            Limits { clock_error, ..Limits::default() },
-        )
+        ms(ahead.abs_diff(behind) + 1)
     }
 
     pub(crate) fn assert_history(&self) {
