@@ -250,9 +250,9 @@ impl Link {
         }
     }
 
-    /// The peer found the direct path slow, which it most likely is in this direction too.
+    /// The peer found its path slow, which it most likely is in this direction too.
     fn follow(&mut self, cx: &mut Context, path: Path) {
-        if self.course.path == Path::Direct {
+        if self.course.path != path {
             self.course.revive(cx.now.instant, path);
             self.hedge(cx);
         }
