@@ -114,6 +114,19 @@ fn a_leader_with_a_hung_disk_stands_aside_and_says_why() {
 }
 
 #[test]
+fn a_leader_whose_checkpoint_hangs_stands_aside() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.machine(0).are_checkpoints_hung = true;
+    rig.row_bytes = 20_000;
+    rig.write_for(ms(500));
+    rig.run_until(ms(11_000), has_new_leader);
+
+    let process = rig.process(0).unwrap();
+    assert!(process.shards.status(&process.cx).fault.unwrap().contains("checkpoint"));
+    assert!(rig.has_everything(rig.leader().unwrap()));
+}
+
+#[test]
 fn draining_and_restarting_every_node_leaves_no_write_in_doubt() {
     let mut rig = Rig::serving(5, 1, 1);
     for node in rig.nodes() {

@@ -42,6 +42,7 @@ pub struct Machine {
     pub disk: MemoryDisk,
     tasks: VecDeque<(Instant, DiskTask)>,
     pub is_disk_hung: bool,
+    pub are_checkpoints_hung: bool,
     pub is_paused: bool,
     /// How much slower than true time its clock runs, in percent.
     pub slowness: u64,
@@ -324,6 +325,8 @@ impl Rig {
         for output in std::mem::take(&mut process.cx.outputs) {
             match output {
                 Output::Send(to, PeerMessage::Shard(message)) => self.send(node, to.0, message),
+                Output::Disk(DiskTask::Checkpoint(_))
+                    if self.machine(node).are_checkpoints_hung => {}
                 Output::Disk(task) => {
                     self.syncs += u64::from(matches!(task, DiskTask::Append(_)));
                     self.machines[node as usize].tasks.push_back((self.now + SYNC_TIME, task));
