@@ -1,0 +1,61 @@
+//! Planned changes, and time itself, cost no request.
+
+use roost_sim::{Class, Object, Seed, Sim, Traffic, metros, ms, secs};
+
+fn busy_cluster() -> (Sim, Traffic) {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    let ids = ["sale", "sale@nyc1"];
+    let objects = ids.map(|id| Class::ALL.map(|class| Object::new(class, id))).concat();
+    let mut traffic = Traffic::to(&objects);
+    (traffic.mix.errands, traffic.mix.snapshots) = (0.05, 0.5);
+    sim.demand_answers_but_from(&[]);
+    (sim, traffic)
+}
+
+#[test]
+fn a_site_is_added_and_another_removed_under_load() {
+    let (mut sim, mut traffic) = busy_cluster();
+    let leaving = sim.node("nyc1");
+    traffic.run_for(&mut sim, secs(2));
+    let site = sim.add_site("nyc6", sim.site("nyc3"));
+    let joining = sim.add_node(site);
+    traffic.run_for(&mut sim, secs(5));
+    sim.enlist(joining);
+    sim.retire(leaving);
+    traffic.run_for(&mut sim, secs(10));
+
+    for object in traffic.objects() {
+        let members = sim.members(&object.key);
+        assert!(members.contains(&joining) && !members.contains(&leaving), "{members:?}");
+    }
+    sim.destroy(leaving);
+    sim.declare_lost(leaving);
+    traffic.run_for(&mut sim, secs(5));
+    sim.finish();
+}
+
+#[test]
+fn every_node_is_drained_and_restarted_in_turn_under_load() {
+    let (mut sim, mut traffic) = busy_cluster();
+    for id in sim.nodes() {
+        sim.drain(id);
+        traffic.run_for(&mut sim, secs(1));
+        assert!(sim.core(id).unwrap().shards().leads_nothing());
+        sim.kill(id);
+        traffic.run_for(&mut sim, ms(500));
+        sim.start(id);
+        traffic.run_for(&mut sim, secs(2));
+        assert_eq!(sim.health(), Ok(()));
+    }
+    sim.finish();
+}
+
+#[test]
+fn half_an_hour_without_faults_has_no_election() {
+    let (mut sim, mut traffic) = busy_cluster();
+    (traffic.max_gap, traffic.mix.errands) = (secs(4), 0.0);
+    let elections = sim.total(|counters| counters.elections);
+    traffic.run_for(&mut sim, secs(30 * 60));
+    assert_eq!(sim.total(|counters| counters.elections), elections);
+    sim.finish();
+}
