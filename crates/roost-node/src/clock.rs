@@ -16,9 +16,9 @@ use rustix::time::{
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-static REARMS: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("ROOST_REARM").is_ok_and(|it| it == "1"));
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
+/// An alarm that is set this much too early takes about as long to wake its task.
+const CLOSE_ENOUGH: Duration = Duration::from_micros(50);
 
 pub fn now() -> Now {
     Now { instant: instant(), wall: wall() }
@@ -52,8 +52,7 @@ impl Alarm {
         Ok(Self { timer, set_for: Instant(0) })
     }
 
-    /// Wakes the task by `deadline`. An earlier setting is left to ring: under load deadlines move
-    /// later with every batch, and a needless ring costs less than a system call for each.
+    /// Wakes the task at `deadline`, or a moment before.
     pub fn wake_by(&mut self, cx: &mut Context<'_>, deadline: Instant) {
         let now = instant();
         if deadline <= now {
@@ -63,10 +62,8 @@ impl Alarm {
             rung.clear_ready();
         }
         // Read again: a ring that came since `now` may just have been cleared.
-        if self.set_for <= instant()
-            || deadline < self.set_for
-            || *REARMS && deadline > self.set_for + Duration::from_micros(50)
-        {
+        let has_rung = self.set_for <= instant();
+        if has_rung || !(self.set_for..=self.set_for + CLOSE_ENOUGH).contains(&deadline) {
             let time = |nanos: u64| Timespec {
                 tv_sec: (nanos / NANOS_PER_SECOND) as _,
                 tv_nsec: (nanos % NANOS_PER_SECOND) as _,

@@ -19,33 +19,21 @@ use crate::driver::{self, Driver, Event, Inbox};
 use crate::{Handle, admin, clock, http, link, net};
 
 /// How many client tasks run between two polls of the driver, at most.
-const TASKS_PER_BATCH: u32 = 256;
+const TASKS_PER_ROUND: u32 = 256;
 
 /// Runs a node until SIGTERM or SIGINT. A panic in the core ends the process.
 pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
     std::panic::set_hook(Box::new(log_panic));
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
-        .event_interval(TASKS_PER_BATCH)
+        .event_interval(TASKS_PER_ROUND)
         .max_blocking_threads(2)
-        .on_thread_park(gather)
-        .on_thread_unpark(|| WOKE.set(clock::instant()))
         .build()?;
     let driver = {
         let _inside = runtime.enter();
         start(folder, Arc::new(admin::with_system_classes(app)))?
     };
     Ok(driver::drive(runtime, driver)?)
-}
-
-thread_local!(static WOKE: std::cell::Cell<roost_core::time::Instant> = Default::default());
-
-/// On trial: keeps wake-ups a least time apart, so that each finds more to do.
-fn gather() {
-    static MICROS: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-        std::env::var("ROOST_GATHER_US").map_or(0, |it| it.parse().unwrap())
-    });
-    std::thread::sleep(WOKE.get() + std::time::Duration::from_micros(*MICROS) - clock::instant());
 }
 
 fn log_panic(panic: &PanicHookInfo<'_>) {

@@ -4,6 +4,7 @@
 //! every few of them. Links belong to the driver and clients to tasks, so no number of clients can
 //! keep a heartbeat waiting.
 
+mod batch;
 mod inbox;
 mod threads;
 mod turns;
@@ -11,12 +12,13 @@ mod turns;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use batch::Batch;
 use foldhash::HashMap;
 pub use inbox::{Event, Inbox};
 use roost_core::Node;
 use roost_core::io::{ClientId, Input, Output};
 use roost_core::request::Response;
-use roost_core::time::{Instant, Now};
+use roost_core::time::Now;
 use roost_core::turn::Turn;
 pub use threads::drive;
 use tokio::sync::oneshot;
@@ -27,12 +29,8 @@ use crate::disk::Disks;
 use crate::link::Links;
 use crate::{Handle, tenant};
 
-/// A batch runs turns for this long before it sends their writes on.
-const TURNS_PER_BATCH: Duration = Duration::from_micros(500);
-
-static HOLD: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-    Duration::from_micros(std::env::var("ROOST_HOLD_US").map_or(1000, |it| it.parse().unwrap()))
-});
+/// A round runs turns for this long before it looks at links and clients again.
+const TURNS_PER_ROUND: Duration = Duration::from_micros(500);
 
 pub struct Driver {
     node: Handle,
@@ -41,12 +39,9 @@ pub struct Driver {
     alarm: Alarm,
     clients: HashMap<ClientId, oneshot::Sender<Response>>,
     next_client: u64,
-    /// Turns have run since the last flush.
-    batch_open: bool,
-    /// This round took requests from clients, so more are likely to follow.
-    took_requests: bool,
-    /// Since when a batch has been kept open for them.
-    held_since: Option<Instant>,
+    batch: Batch,
+    /// The round has left the runtime to run turns, and is yet to end.
+    is_mid_round: bool,
     events: Vec<Event>,
     inputs: Vec<Input>,
     outputs: Vec<Output>,
@@ -68,29 +63,28 @@ impl Driver {
             alarm: Alarm::new()?,
             clients: HashMap::default(),
             next_client: 0,
-            batch_open: false,
-            took_requests: false,
-            held_since: None,
+            batch: Batch::default(),
+            is_mid_round: false,
             events: Vec::new(),
             inputs: Vec::new(),
             outputs: Vec::new(),
         })
     }
 
-    /// Runs one batch. If it has turns, this returns for them and ends the batch when next polled.
+    /// Runs one round. If it has turns, this returns for them and ends the round when next polled.
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Pause> {
         let node = self.node.clone();
         let mut core = node.shared().core.lock();
-        if !std::mem::take(&mut self.batch_open)
-            && let Some(pause) = self.begin_batch(cx, &mut core)
+        if !std::mem::take(&mut self.is_mid_round)
+            && let Some(pause) = self.begin_round(cx, &mut core)
         {
             return Poll::Ready(pause);
         }
-        self.end_batch(cx, &mut core);
+        self.end_round(cx, &mut core);
         Poll::Pending
     }
 
-    fn begin_batch(&mut self, cx: &mut Context<'_>, core: &mut Node) -> Option<Pause> {
+    fn begin_round(&mut self, cx: &mut Context<'_>, core: &mut Node) -> Option<Pause> {
         let mut events = std::mem::take(&mut self.events);
         self.node.shared().inbox.take(&mut events, cx.waker());
         self.links.receive(cx, &mut self.inputs);
@@ -106,7 +100,7 @@ impl Driver {
         }
         self.events = events;
         let turn = core.next_turn(now)?;
-        self.batch_open = true;
+        self.is_mid_round = true;
         Some(Pause::Turn(turn))
     }
 
@@ -114,7 +108,7 @@ impl Driver {
         match event {
             Event::Input(input) => core.handle(now, input),
             Event::Request(request, client) => {
-                self.took_requests = true;
+                self.batch.on_request(now.instant);
                 self.next_client += 1;
                 self.clients.insert(ClientId(self.next_client), client);
                 core.handle(now, Input::Request(ClientId(self.next_client), request));
@@ -128,14 +122,12 @@ impl Driver {
         }
     }
 
-    fn end_batch(&mut self, cx: &mut Context<'_>, core: &mut Node) {
+    fn end_round(&mut self, cx: &mut Context<'_>, core: &mut Node) {
         let now = clock::now();
-        let held = now.instant - *self.held_since.get_or_insert(now.instant);
-        let holds = std::mem::take(&mut self.took_requests) && held < *HOLD;
-        if holds {
+        let open_until = self.batch.open_until(now.instant);
+        if open_until.is_some() {
             core.flush_answers(now, &mut self.outputs);
         } else {
-            self.held_since = None;
             self.node.shared().metrics.batches.add(1);
             core.flush(now, &mut self.outputs);
         }
@@ -155,20 +147,21 @@ impl Driver {
         shared.metrics.fsyncs.set(self.disks.fsyncs());
         let links_due = self.links.transmit();
         // Entering the runtime after turns swallows the wake-ups that came during them.
-        if holds || shared.inbox.has_events() || self.links.has_news() {
+        if shared.inbox.has_events() || self.links.has_news() {
             cx.waker().wake_by_ref();
         } else {
-            self.alarm.wake_by(cx, core.wake_at().min(links_due));
+            // An open batch ends soon enough for all that the core waits for.
+            self.alarm.wake_by(cx, open_until.unwrap_or_else(|| core.wake_at()).min(links_due));
         }
     }
 }
 
-/// Runs turns, starting with `first`, for one batch's time. Returns false if one of them took so
+/// Runs turns, starting with `first`, for one round's time. Returns false if one of them took so
 /// long that another thread drives the node now.
 fn run_turns(node: &Handle, first: Turn) -> bool {
     let shared = node.shared();
     let mut started = clock::instant();
-    let batch_ends = started + TURNS_PER_BATCH;
+    let round_ends = started + TURNS_PER_ROUND;
     let mut next = Some(first);
     while let Some(turn) = next {
         let finished = match shared.turns.run(node, turn, started) {
@@ -181,7 +174,7 @@ fn run_turns(node: &Handle, first: Turn) -> bool {
         if let Some(finished) = finished {
             core.finish_turn(now, finished);
         }
-        next = (now.instant < batch_ends).then(|| core.next_turn(now)).flatten();
+        next = (now.instant < round_ends).then(|| core.next_turn(now)).flatten();
         started = now.instant;
     }
     true

@@ -18,10 +18,9 @@ const MAX_BACKOFF: Duration = Duration::from_millis(400);
 const CROSSED_WITHIN: Duration = Duration::from_secs(5);
 /// One write's worth, so that a heartbeat never has more than this ahead of it in the process.
 const WRITE_BYTES: usize = 256 << 10;
-/// Delayed messages may leave this early: it is less than the alarm and the socket then add.
-static EARLY: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-    Duration::from_micros(std::env::var("ROOST_EARLY_US").map_or(0, |it| it.parse().unwrap()))
-});
+/// The alarm for a delayed message is set this early, which is less than waking both ends adds.
+/// A message may leave twice as early, to share a wake-up that has happened anyway.
+const EARLY: Duration = Duration::from_micros(50);
 
 const RTT_SAMPLES: usize = 8;
 const FIRST_PINGS_EVERY: Duration = Duration::from_millis(50);
@@ -114,7 +113,7 @@ impl Link {
     /// When the open connection next has something to write, if the socket is taking any.
     pub fn due(&self) -> Option<Instant> {
         self.open().filter(|connection| !connection.is_blocked())?;
-        Some(self.outbox.oldest()? + self.delay().saturating_sub(*EARLY / 2))
+        Some(self.outbox.oldest()? + self.delay().saturating_sub(EARLY))
     }
 
     /// Writes what is due, in one piece if the socket takes it, and counts the writes.
@@ -124,7 +123,7 @@ impl Link {
         charter: &Charter,
         buffer: &mut Vec<u8>,
     ) -> std::io::Result<u64> {
-        let delay = self.delay().saturating_sub(Duration::from_micros(50).max(*EARLY));
+        let delay = self.delay().saturating_sub(2 * EARLY);
         let Some(connection) = self.connections.iter_mut().find(|it| it.is_open()) else {
             return Ok(0);
         };
