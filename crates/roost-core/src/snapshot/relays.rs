@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::letter::may_hold;
 use crate::collections::Map;
 use crate::context::Context;
-use crate::ids::{NodeId, ObjectKey, SiteId};
+use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
 use crate::time::Instant;
 
 /// How long a relay that fell silent is passed over.
@@ -28,6 +28,7 @@ impl Relays {
         &mut self,
         cx: &Context,
         object: &ObjectKey,
+        shard: ShardId,
         confined_to: &[SiteId],
     ) -> Option<NodeId> {
         let map = &cx.map;
@@ -36,11 +37,13 @@ impl Relays {
             self.region = map.site_ids().filter(|&site| map.site(site).region == centre).collect();
             self.map_version = map.version;
         }
+        // An owner that was its own region's relay would pay for each of that region's readers.
+        let owner = map.shards.get(shard.0 as usize).map(|shard| map.node(shard.anchor).site);
         // The hash's low bits pick the lane.
         let first = (object.stable_hash() >> 32) as usize % self.region.len();
         let sites = self.region[first..].iter().chain(&self.region[..first]);
         sites
-            .filter(|&&site| may_hold(confined_to, site))
+            .filter(|&&site| may_hold(confined_to, site) && Some(site) != owner)
             .filter_map(|&site| map.lane_node(site, object))
             .find(|node| self.shunned_until.get(node).is_none_or(|&until| until <= cx.now.instant))
             .filter(|&node| node != cx.me)

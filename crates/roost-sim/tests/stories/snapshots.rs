@@ -206,6 +206,20 @@ fn a_copy_that_fills_under_writes_and_loss_ends_up_equal() {
 }
 
 #[test]
+fn the_owner_is_never_the_relay_of_its_own_region() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[9]), 1);
+    let (owner, readers) = (sim.node("nyc1"), Vec::from_iter(sim.nodes().skip(5)));
+    for number in 0..20 {
+        let register = Object::new(Class::Register, &format!("r{number}@nyc1"));
+        put(&mut sim, owner, &register, 1);
+        keep_reading(&mut sim, &readers, &Ask::new(&register, Call::Get), ms(20), ms(400));
+        assert!(census(&sim, readers[0]).whole_copies > 0);
+        assert_eq!(census(&sim, owner).whole_copies, 0);
+    }
+    sim.finish();
+}
+
+#[test]
 fn the_owner_feeds_one_node_in_each_region_however_many_read() {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5, 6, 6]), 2);
     let (register, owner) = (Object::new(Class::Register, "price@nyc1"), sim.node("nyc1"));
