@@ -124,8 +124,8 @@ impl Driver {
 
     fn end_round(&mut self, cx: &mut Context<'_>, core: &mut Node) {
         let now = clock::now();
-        let open_until = self.batch.open_until(now.instant);
-        if open_until.is_some() {
+        let stays_open = self.batch.stays_open(now.instant);
+        if stays_open {
             core.flush_answers(now, &mut self.outputs);
         } else {
             self.node.shared().metrics.batches.add(1);
@@ -147,11 +147,10 @@ impl Driver {
         shared.metrics.fsyncs.set(self.disks.fsyncs());
         let links_due = self.links.transmit();
         // Entering the runtime after turns swallows the wake-ups that came during them.
-        if shared.inbox.has_events() || self.links.has_news() {
+        if stays_open || shared.inbox.has_events() || self.links.has_news() {
             cx.waker().wake_by_ref();
         } else {
-            // An open batch ends soon enough for all that the core waits for.
-            self.alarm.wake_by(cx, open_until.unwrap_or_else(|| core.wake_at()).min(links_due));
+            self.alarm.wake_by(cx, core.wake_at().min(links_due));
         }
     }
 }

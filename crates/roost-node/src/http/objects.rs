@@ -35,6 +35,13 @@ static SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");
 
 /// Calls or watches a method, or deletes the object.
 pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
+    try_call(exchange).await.map_err(|problem| {
+        let is_keyed_write = !exchange.head.method.is_safe() && exchange.head.headers.contains_key(&KEY);
+        if is_keyed_write { problem.for_keyed_write() } else { problem }
+    })
+}
+
+async fn try_call(exchange: &mut Exchange) -> Result<Response, Problem> {
     let grant = exchange.admit()?;
     let (object, method) = target(exchange, &grant, CALLS)?;
     let Some(method) = method else {

@@ -98,6 +98,13 @@ impl Problem {
         self
     }
 
+    /// An earlier send under the same key may have applied, and a refusal that depends on the
+    /// moment cannot rule that out.
+    #[must_use]
+    pub(super) fn for_keyed_write(self) -> Self {
+        if self.retryable || matches!(self.status, 401 | 408) { self.with_outcome(Outcome::Unknown) } else { self }
+    }
+
     /// The result and version of a response from the core, if it is a success.
     pub fn check(response: request::Response) -> Result<(Bytes, Version), Self> {
         match response.answer {

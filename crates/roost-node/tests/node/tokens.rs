@@ -141,6 +141,10 @@ async fn callers_and_tenants_are_held_to_their_own_limits() {
         assert_eq!(refused.refusal(), (429, code));
         assert!(refused.headers.contains_key("retry-after") && refused.json["retryable"] == true);
     }
+    let keyed = caller(1, "server", "shop", "frugal").with("idempotency-key", "k");
+    let replies = join_all((0..30).map(|_| keyed.call("c@a/add", r#"{"amount":1}"#))).await;
+    let refused = replies.iter().find(|reply| reply.status == 429).unwrap();
+    assert_eq!(refused.json["outcome"], "unknown", "another send of it may have applied");
     assert_eq!(caller(1, "user", "bob", "default").read("c@a/total").await.status, 200);
 
     let ann = caller(2, "user", "ann", "default");
