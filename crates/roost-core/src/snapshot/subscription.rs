@@ -162,7 +162,8 @@ impl Subscription {
         let shard = self.location.map_or_else(registrar, |location| location.shard);
         // A relay never uses a relay, so there can be no circle of them.
         let is_direct = !self.feed.is_empty() || shards.leads(shard);
-        let relay = relays.choose(cx, &self.object, shard, &self.confined_to).filter(|_| !is_direct);
+        let relay =
+            relays.choose(cx, &self.object, shard, &self.confined_to).filter(|_| !is_direct);
         let waiting = self.unanswered.filter(|&(node, _)| Some(node) == relay);
         self.unanswered = waiting.or(relay.map(|relay| (relay, now)));
         relay.map_or(Address::Shard(shard), Address::Node)
