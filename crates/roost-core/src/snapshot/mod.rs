@@ -2,11 +2,11 @@
 //!
 //! A snapshot read gets a committed version that was the newest less than two seconds before, and
 //! none older than it asked for. It is answered on the node that got it if that node has a copy of
-//! the object, or is a member of its shard, and can prove itself [fresh](freshness). Otherwise the
+//! the object, or is a member of its shard, and can prove itself fresh. Otherwise the
 //! router takes it to the owner, so nothing here has to work for a read to succeed.
 //!
-//! Changes flow from the shard's leader ([`source`]) through one of a region's nodes ([`relays`])
-//! to each node that has a [`subscription`].
+//! Changes flow from the shard's leader (`source`) through one of a region's nodes (`relays`)
+//! to each node that has a `subscription`.
 
 mod copy;
 mod demand;
