@@ -23,6 +23,10 @@ const SHORT_QUEUE: usize = 16;
 /// A request that has waited this long is declined, which is kinder than a very late answer.
 const LONGEST_WAIT: Duration = Duration::from_millis(1000);
 
+/// Behind a long queue, a wait of this much shows more demand than the object can ever catch up on.
+const LONGEST_WAIT_IN_A_CROWD: Duration = Duration::from_millis(100);
+const CROWD: usize = 256;
+
 /// After this many shards the gateway is told, so that it can learn and decide.
 const MOST_FORWARDS: u8 = 4;
 
@@ -32,8 +36,9 @@ pub(super) struct Waiting {
 }
 
 impl Waiting {
-    fn is_stale(&self, now: Instant) -> bool {
-        now - self.since >= LONGEST_WAIT
+    fn is_stale(&self, now: Instant, queue_length: usize) -> bool {
+        now - self.since
+            >= if queue_length > CROWD { LONGEST_WAIT_IN_A_CROWD } else { LONGEST_WAIT }
     }
 }
 
@@ -97,7 +102,9 @@ impl Owner<'_> {
 
     pub fn shed_stale_requests(&mut self, object: &mut Object) {
         let now = self.cx.now.instant;
-        while let Some(waiting) = object.waiting.pop_front_if(|waiting| waiting.is_stale(now)) {
+        while object.waiting.front().is_some_and(|first| first.is_stale(now, object.waiting.len()))
+            && let Some(waiting) = object.waiting.pop_front()
+        {
             let delivery = self.tenure.input.leave(waiting);
             self.shed(delivery.reply_to);
         }
@@ -141,7 +148,7 @@ impl Owner<'_> {
 
     pub fn expire_early_requests(&mut self) {
         let now = self.cx.now.instant;
-        let expired = |waiting: &mut Waiting| waiting.is_stale(now);
+        let expired = |waiting: &mut Waiting| now - waiting.since >= LONGEST_WAIT;
         while let Some(waiting) = self.tenure.input.early.pop_front_if(expired) {
             let delivery = self.tenure.input.leave(waiting);
             self.decline(delivery.reply_to, Verdict::Elsewhere(None));

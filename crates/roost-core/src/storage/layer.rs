@@ -56,20 +56,18 @@ impl Layer {
         }
     }
 
-    /// Forgets an edit that is now beneath this layer too, unless a later entry overwrote it.
-    pub fn retire(&mut self, edit: &Edit<&[u8]>, applied: LogIndex) {
-        match *edit {
-            Edit::Clear(prefix) => {
-                if self.cleared.get(prefix).is_some_and(|&index| index <= applied) {
-                    self.cleared.remove(prefix);
-                }
-            }
-            Edit::Set(key, _) => {
-                if self.rows.get(key).is_some_and(|&(_, index)| index <= applied) {
-                    self.rows.remove(key);
-                }
-            }
-        }
+    /// Forgets the edits that are now beneath this layer too.
+    pub fn retire(&mut self, applied: LogIndex) {
+        self.cleared.retain(|_, index| *index > applied);
+        self.rows.retain(|_, (_, index)| *index > applied);
+    }
+
+    /// The edits of the last entry that changed this layer, each row once.
+    pub fn edits_of(&self, last: LogIndex) -> impl Iterator<Item = Edit<&[u8]>> {
+        let cleared = self.cleared.iter().filter(move |(_, index)| **index == last);
+        let rows = self.rows.iter().filter(move |(_, (_, index))| *index == last);
+        let rows = rows.map(|(key, (value, _))| Edit::Set(&**key, value.as_deref()));
+        cleared.map(|(prefix, _)| Edit::Clear(&**prefix)).chain(rows)
     }
 
     /// `None` if the answer lies beneath.

@@ -201,7 +201,7 @@ impl Storage {
         let ShardRows { staging, committed } = rows;
         let mut bytes = writes.len();
         writes.for_each_space(|space, edits| {
-            staging.retire(index, space, edits);
+            staging.retire(index, space, edits.len());
             self.tracker.on_edits(shard, space, edits, writes);
             let edits = edits.iter().map(|edit| edit.map(|part| writes.compact(part)));
             bytes += Arc::make_mut(&mut committed.current).edit(space, edits);
@@ -226,12 +226,12 @@ impl Storage {
     /// With uncommitted rows.
     pub fn latest(&self, shard: ShardId, space: &Space) -> SpaceView {
         let staged = self.shards.get(&shard).and_then(|rows| rows.staging.get(space));
-        self.committed(shard, space).under(staged.map(|(layer, _)| layer.clone()))
+        self.committed(shard, space).under(staged.map(|staged| staged.layer.clone()))
     }
 
     /// The last entry that staged a change to the space, unless that has been applied.
     pub fn staged_index(&self, shard: ShardId, space: &Space) -> Option<LogIndex> {
-        self.shards.get(&shard)?.staging.get(space).map(|&(_, index)| index)
+        self.shards.get(&shard)?.staging.get(space).map(|staged| staged.last)
     }
 
     pub fn committed(&self, shard: ShardId, space: &Space) -> SpaceView {

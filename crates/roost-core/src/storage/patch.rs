@@ -110,6 +110,15 @@ impl<B> Edit<B> {
     }
 }
 
+/// Encodes as bytes, where a bare slice would go one element at a time.
+struct Raw<'a>(&'a [u8]);
+
+impl Serialize for Raw<'_> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self.0)
+    }
+}
+
 /// The changes of one log entry. Cheap to clone and to encode.
 ///
 /// It is kept encoded: for each space its name, the number of its edits, and those. A follower
@@ -120,10 +129,19 @@ pub struct WriteSet(Bytes);
 
 impl WriteSet {
     pub fn of<'a>(patches: impl IntoIterator<Item = (&'a Space, &'a Patch)>) -> Self {
-        let mut buffer = Vec::with_capacity(256);
-        for (space, patch) in patches {
-            codec::encode_into(&(space, patch.cleared.len() + patch.rows.len()), &mut buffer);
-            patch.edits().for_each(|edit| codec::encode_into(&edit, &mut buffer));
+        let edits = |patch: &'a Patch| patch.edits().map(|edit| edit.map(|part| &**part));
+        Self::of_edits(patches.into_iter().map(|(space, patch)| (space, edits(patch))))
+    }
+
+    pub(super) fn of_edits<'a>(
+        spaces: impl Iterator<Item = (&'a Space, impl Iterator<Item = Edit<&'a [u8]>>)>,
+    ) -> Self {
+        let (mut buffer, mut edits) = (Vec::with_capacity(256), Vec::new());
+        for (space, changes) in spaces {
+            let changes = changes.map(|edit| edit.map(Raw));
+            edits.clear();
+            edits.extend(changes);
+            codec::encode_into(&(space, &edits), &mut buffer);
         }
         Self(buffer.into())
     }

@@ -1,60 +1,66 @@
 //! What a leader has written to its shard and not yet applied.
 
-use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
 use super::compact::Compact;
 use super::layer::Layer;
-use super::patch::Edit;
 use super::{Patch, Space, WriteSet};
 use crate::collections::Map;
 use crate::ids::LogIndex;
 
 #[derive(Default)]
 pub(super) struct Staging {
-    /// The changes of every unapplied entry, and the last such entry, for each space.
-    spaces: Map<Space, (Arc<Layer>, LogIndex)>,
-    /// The open entry. However often it writes a row, it carries the row once.
-    open: Map<Space, Patch>,
+    spaces: Map<Space, Staged>,
+    /// Those that the open entry changes.
+    open: Vec<Space>,
+}
+
+/// One space's changes in every unapplied entry, and perhaps in some applied ones.
+#[derive(Default)]
+pub(super) struct Staged {
+    pub layer: Arc<Layer>,
+    /// The last entry that changed the space.
+    pub last: LogIndex,
+    /// Applied since the layer was last swept.
+    applied_edits: usize,
 }
 
 impl Staging {
-    pub fn get(&self, space: &Space) -> Option<&(Arc<Layer>, LogIndex)> {
+    pub fn get(&self, space: &Space) -> Option<&Staged> {
         self.spaces.get(space)
     }
 
     pub fn stage(&mut self, index: LogIndex, space: &Space, patch: Patch) {
-        let (layer, last) = self.spaces.entry(space.clone()).or_default();
-        *last = index;
-        let layer = Arc::make_mut(layer);
+        let staged = self.spaces.entry(space.clone()).or_default();
+        if std::mem::replace(&mut staged.last, index) != index {
+            self.open.push(space.clone());
+        }
+        let layer = Arc::make_mut(&mut staged.layer);
         patch.edits().for_each(|edit| layer.edit(edit.map(Compact::from), index));
-        match self.open.entry(space.clone()) {
-            Entry::Occupied(open) => open.into_mut().absorb(patch),
-            Entry::Vacant(open) => drop(open.insert(patch)),
-        }
     }
 
+    /// However often the entry wrote a row, it carries the row once.
     pub fn seal(&mut self) -> Option<WriteSet> {
-        if self.open.is_empty() {
-            return None;
-        }
-        let writes = WriteSet::of(&self.open);
-        // Walking a table costs its capacity, so one large entry must not tax all that follow.
-        let spaces = self.open.len();
+        let edits = |space| {
+            let Staged { layer, last, .. } = &self.spaces[space];
+            (space, layer.edits_of(*last))
+        };
+        let writes =
+            (!self.open.is_empty()).then(|| WriteSet::of_edits(self.open.iter().map(edits)));
         self.open.clear();
-        self.open.shrink_to(4 * spaces);
-        Some(writes)
+        writes
     }
 
-    /// Lets go of the edits of an entry that has been applied.
-    pub fn retire(&mut self, applied: LogIndex, space: &[u8], edits: &[Edit<&[u8]>]) {
-        match self.spaces.get_mut(space) {
-            Some((_, last)) if *last <= applied => drop(self.spaces.remove(space)),
-            Some((layer, _)) => {
-                let layer = Arc::make_mut(layer);
-                edits.iter().for_each(|edit| layer.retire(edit, applied));
-            }
-            None => {}
+    /// An entry with so many edits of the space has been applied. They do no harm here, so they
+    /// are swept out in bulk, which spares a busy object a search for each.
+    pub fn retire(&mut self, applied: LogIndex, space: &[u8], edits: usize) {
+        let Some(staged) = self.spaces.get_mut(space) else { return };
+        staged.applied_edits += edits;
+        if staged.last <= applied {
+            self.spaces.remove(space);
+        } else if 2 * staged.applied_edits >= staged.layer.len() {
+            staged.applied_edits = 0;
+            Arc::make_mut(&mut staged.layer).retire(applied);
         }
     }
 }

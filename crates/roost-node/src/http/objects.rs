@@ -36,7 +36,8 @@ static SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");
 /// Calls or watches a method, or deletes the object.
 pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
     try_call(exchange).await.map_err(|problem| {
-        let is_keyed_write = !exchange.head.method.is_safe() && exchange.head.headers.contains_key(&KEY);
+        let is_keyed_write =
+            !exchange.head.method.is_safe() && exchange.head.headers.contains_key(&KEY);
         if is_keyed_write { problem.for_keyed_write() } else { problem }
     })
 }

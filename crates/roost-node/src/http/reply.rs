@@ -102,7 +102,11 @@ impl Problem {
     /// moment cannot rule that out.
     #[must_use]
     pub(super) fn for_keyed_write(self) -> Self {
-        if self.retryable || matches!(self.status, 401 | 408) { self.with_outcome(Outcome::Unknown) } else { self }
+        if self.retryable || matches!(self.status, 401 | 408) {
+            self.with_outcome(Outcome::Unknown)
+        } else {
+            self
+        }
     }
 
     /// The result and version of a response from the core, if it is a success.

@@ -195,7 +195,9 @@ impl Session {
             .map_err(|problem| (objects::parse(frame).ok().map(|OnlyId { id }| id), problem))?;
         let id = command.id;
         let done = match command.op {
-            Op::Call if command.key.is_some() => self.call(command).map_err(Problem::for_keyed_write),
+            Op::Call if command.key.is_some() => {
+                self.call(command).map_err(Problem::for_keyed_write)
+            }
             Op::Call => self.call(command),
             Op::Watch => self.watch(command),
             Op::Cancel => {
