@@ -25,7 +25,8 @@ These were weighed on paper; only the last was built.
 A *charter* is the founding state, an ordered list of amendments, and a set of lost nodes.
 
 - Amendments are ordered by one ordinary object, the ledger, with a compare-and-append. Only the node that
-  proposes one calls it, and commands then ask each node to refresh once.
+  proposes one calls it, and the command then tells each node directly. At first it asked each node to read the
+  ledger, which had all 240 open a link to one place; `roost tenant set` took 6.5 s that way, on a loaded machine.
 - Each link remembers the edition that its peer has, and sends what is missing **before** its next batch. So
   no message can outrun the map that explains it, and an idle cluster sends nothing.
 - Lost nodes are a set that only grows, outside the ledger. No amendment's effect depends on who is fenced, so
@@ -47,6 +48,22 @@ The authority's key stays off the nodes; otherwise a removed node could sign its
 the cluster can sign for a newcomer. A token that simply held the node's key would be valid for two years.
 Instead the operator's command seals the identity under the token's secret and leaves it in the ledger, which
 gives it out once.
+
+## What real use found
+
+- **A node that was added and never started blocked everything else.** Its shards cannot be founded without it,
+  so its four neighbours counted as unconfirmed, `/healthz` failed on them, and `roost remove` waited for ever.
+  Following the deployment guide on separate machines showed it; every test had started the node at once. Such
+  shards now count for nothing until their node is enlisted, and `remove` fences a no-show first.
+- **Founders were chosen among lost nodes.** The simulator found it (seed 626). Since no change may depend on
+  who is fenced, the proposer now writes the absent nodes into the change itself.
+- **Fencing a removed node while it ran left its clients waiting**, up to 2.1 s in `scripts/drills resize`. The
+  command now drains and stops it first; the same drill's slowest request then took 160 ms.
+- **"Leads nothing" was not enough for a drain.** In `scripts/drills restart`, near requests were fine and far
+  ones waited up to 1.9 s, because distant gateways still aimed at the node, which stopped within 50 ms of its
+  handover. A drained node now says farewell to its peers and waits for them. The slowest request fell to 196 ms.
+
+Those drills ran at 4,000 requests/s on a machine busy with other work.
 
 ## What is left
 

@@ -121,7 +121,7 @@ pub async fn declare_lost(args: DeclareLostArgs) -> Result<()> {
 
 async fn fence(remote: &mut Remote, nodes: &[NodeId]) -> Result<()> {
     nodes.iter().try_for_each(|&node| remote.charter.declare_lost(node))?;
-    let absent = remote.tell_all("/v1/admin/lost", &nodes).await;
+    let absent = remote.spread_news().await?;
     ensure!(absent.len() < remote.charter.nodes().count(), "no remaining node could be told");
     super::update_listing(remote).await
 }

@@ -10,9 +10,10 @@ use futures_util::{StreamExt, stream};
 use roost_client::{Builder, Client, Error, Method, Target};
 use roost_core::ids::{NodeId, SiteId};
 use roost_node::admin::{NodeReport, Proposal};
-use roost_node::config::{Amendment, Charter};
+use roost_node::config::{Amendment, Charter, Edition};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
 
 pub use self::contact::any_gateway;
 pub use self::gateways::Gateways;
@@ -70,14 +71,22 @@ impl Remote {
             }
         }
         self.charter.amend(proposal.amendment)?;
-        self.tell_all("/v1/admin/refresh", &()).await;
+        self.spread_news().await?;
         Ok(())
     }
 
-    /// Makes the same `PUT` of every node, and returns those that did not take it.
-    pub async fn tell_all(&self, path: &str, body: &impl Serialize) -> Vec<NodeId> {
-        let answers = self.call_each::<()>(self.charter.nodes(), Method::PUT, path, body).await;
-        answers.into_iter().filter(|(_, answer)| answer.is_err()).map(|(node, _)| node).collect()
+    /// Tells every node all that this charter has, sooner than its peers would and without a call
+    /// of the ledger from each. Returns the nodes that did not hear it.
+    pub async fn spread_news(&self) -> Result<Vec<NodeId>> {
+        let Some(news) = self.charter.news_since(Edition::default()) else { return Ok(Vec::new()) };
+        let news: &RawValue = serde_json::from_slice(&news)?;
+        let answers =
+            self.call_each::<()>(self.charter.nodes(), Method::PUT, "/v1/admin/news", &news).await;
+        Ok(answers
+            .into_iter()
+            .filter(|(_, answer)| answer.is_err())
+            .map(|(node, _)| node)
+            .collect())
     }
 
     /// The operator's keys, which only a folder has.

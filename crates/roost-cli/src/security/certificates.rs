@@ -80,7 +80,7 @@ async fn renew(mut remote: Remote) -> Result<()> {
     let operator = remote.operator()?;
     let authority = operator.authority()?;
     // A node that had not heard of the authority would refuse the very peers that could tell it.
-    let absent = remote.tell_all("/v1/admin/refresh", &()).await;
+    let absent = remote.spread_news().await?;
     ensure!(absent.is_empty(), "start or remove these nodes first: {}", remote.names(&absent));
 
     let renewals =

@@ -76,7 +76,8 @@ pub async fn refresh(node: &Handle) -> Result<(), Problem> {
     let texts: Vec<String> = call(node, Operation::Read, "since", json!({"after": after})).await?;
     let amendments = texts.iter().map(|text| serde_json::from_str(text)).collect::<Result<_, _>>();
     let amendments = amendments.map_err(|error| Problem::new(500, "newer_release", error))?;
-    revise(node, |charter| charter.extend(after, amendments))
+    let revised = node.folder().revise(|charter| charter.extend(after, amendments));
+    revised.map_err(|error| Problem::new(500, "charter_unchanged", format!("{error:#}")))
 }
 
 /// Records an amendment to the charter that has `after` of them, if that is still the latest.
@@ -104,14 +105,6 @@ pub async fn invite(node: &Handle, id: &str, sealed: &str) -> Result<(), Problem
 
 pub async fn redeem(node: &Handle, id: &str) -> Result<String, Problem> {
     call(node, Operation::Write, "redeem", json!({"id": id})).await
-}
-
-pub fn revise(
-    node: &Handle,
-    change: impl FnOnce(&mut Charter) -> anyhow::Result<()>,
-) -> Result<(), Problem> {
-    let revised = node.folder().revise(change);
-    revised.map_err(|error| Problem::new(500, "charter_unchanged", format!("{error:#}")))
 }
 
 async fn call<R: DeserializeOwned>(

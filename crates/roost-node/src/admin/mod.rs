@@ -15,7 +15,7 @@ use std::fmt::Display;
 
 use bytes::Bytes;
 use roost_core::cluster::NodeState;
-use roost_core::ids::{NodeId, ObjectKey};
+use roost_core::ids::ObjectKey;
 use roost_core::io::Input;
 use roost_core::request::{Operation, Request};
 use roost_sdk::App;
@@ -90,8 +90,11 @@ pub(crate) async fn serve(
             }
             json(&ledger::amend(node, after, amendment).await?)
         }
-        ("PUT", "/v1/admin/refresh") => json(&ledger::refresh(node).await?),
-        ("PUT", "/v1/admin/lost") => json(&declare_lost(node, body(&request)?)?),
+        ("PUT", "/v1/admin/news") => json(
+            &folder
+                .learn(request.body())
+                .map_err(|error| Problem::new(422, "bad_news", format!("{error:#}")))?,
+        ),
         ("PUT", "/v1/admin/drain") => {
             node.input(Input::Drain);
             json(&NodeReport::of(node))
@@ -111,14 +114,6 @@ pub(crate) async fn serve(
         ("GET", path) => console::file(path).ok_or_else(Problem::not_found)?,
         _ => return Err(Problem::not_found()),
     })
-}
-
-fn declare_lost(node: &Handle, lost: Vec<NodeId>) -> Result<(), Problem> {
-    let known = node.folder().charter().map.nodes.len();
-    if let Some(unknown) = lost.iter().find(|node| node.0 as usize >= known) {
-        return Err(Problem::new(422, "no_such_node", format!("there is no node {unknown}")));
-    }
-    ledger::revise(node, |charter| lost.into_iter().try_for_each(|it| charter.declare_lost(it)))
 }
 
 /// Stops a node that has been replaced, as SIGTERM does, so its clients go elsewhere undelayed.

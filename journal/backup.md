@@ -1,0 +1,45 @@
+# Listing and copying objects that keep moving
+
+## The problem
+
+An export that silently misses an object is worse than none. Walking each shard's objects misses any that moves
+from a shard not yet read to one already read, and placement moves objects all the time.
+
+## Listing by registrar
+
+Directory entries stay put while objects move, so the listing reads those, from each shard's leaseholder. Each id
+is then fetched by an ordinary request, which follows the object.
+
+Entries do move after a change of membership, a slot at a time. The first idea was to watch each node's counter
+of slot moves and start again if one changed. That has two holes: a slot that is in transit for the whole listing
+is in neither shard and changes no counter, and a node's counter restarts with the node.
+
+Matching each "this slot has left" marker with the slot's new holder would also work, but has awkward cases when
+a page ends inside a slot. So each shard now keeps two durable numbers: slots ever sent, and slots ever received.
+The command reads them all first, and requires equal totals, so nothing is in transit. Every later page carries
+its shard's numbers, which must not have changed. The cost is that an export can fail while a rebalance is busy.
+
+## Bounded memory
+
+- Ids go to a temporary file, since fetching objects would itself set slots moving and spoil the listing.
+- A node's reply stops at 2 MiB, and the command asks again for the rest.
+- A large object's pages go to another temporary file until the last has come, because a move or failover ends the
+  view that they come from, and a stream cannot be taken back.
+
+With `scripts/drills backup`, once each, on ten local nodes of a machine busy with other work:
+
+| Objects | Export | Import | The command's peak memory, export and import |
+|---|---|---|---|
+| 100,000 | 1.8 s | 5.0 s | 22 and 31 MiB |
+| 1,000,000 | 11.4 s | 33.4 s | 23 and 36 MiB |
+
+## Confinement
+
+Pages first carried no pin or confinement, so a restore would have lifted a confinement without a word. They now
+do, and an import places such an object while it is still empty. Otherwise its rows would first be stored at its
+registrar, which may be on another continent.
+
+## The format
+
+JSON Lines with base64 rows is about a third larger than binary, and any tool can read it. Rows stay as they are
+stored rather than going through the class, so an export needs no tenant code and old schemas migrate on use.
