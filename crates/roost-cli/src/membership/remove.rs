@@ -59,6 +59,7 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
     // A node that does not answer has no clients to let go of, and the fence deals with it.
     join_all(nodes.iter().map(|&node| stop(&remote, node))).await;
     fence(&mut remote, &nodes).await?;
+    super::update_listing(&remote).await?;
     println!(
         "Removed {}. They hold nothing now, and their folders can be deleted.",
         remote.names(&nodes)
@@ -123,7 +124,7 @@ async fn fence(remote: &mut Remote, nodes: &[NodeId]) -> Result<()> {
     nodes.iter().try_for_each(|&node| remote.charter.declare_lost(node))?;
     let absent = remote.spread_news().await?;
     ensure!(absent.len() < remote.charter.nodes().count(), "no remaining node could be told");
-    super::update_listing(remote).await
+    Ok(())
 }
 
 fn named(remote: &Remote, names: &[String]) -> Result<Vec<NodeId>> {

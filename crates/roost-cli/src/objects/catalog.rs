@@ -15,6 +15,7 @@ use roost_client::{Client, Method};
 use roost_core::ids::{NodeId, ShardId};
 use roost_core::owner::backup::SlotTraffic;
 use roost_node::admin::catalog::{ListQuery, Listing, MOST_LISTED, Name};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::remote::Remote;
@@ -51,6 +52,7 @@ struct Gathering<'a> {
 
 impl Catalog {
     pub async fn gather(remote: &Remote, filter: &Filter) -> Result<Self> {
+        filter.check(remote).await?;
         let mut failing_since = None;
         loop {
             match Gathering::attempt(remote, filter).await {
@@ -133,6 +135,14 @@ async fn leaders(remote: &Remote) -> Result<BTreeMap<ShardId, (NodeId, Client)>>
 }
 
 impl Filter {
+    /// A misspelt name must not pass for an empty class, least of all in a backup.
+    async fn check(&self, remote: &Remote) -> Result<()> {
+        if let Some(class) = &self.class {
+            remote.client()?.object(class, "any").inspect::<IgnoredAny>().await?;
+        }
+        self.tenant.iter().try_for_each(|tenant| remote.charter.require_tenant(tenant))
+    }
+
     fn admits(&self, name: &Name) -> bool {
         self.tenant.as_ref().is_none_or(|tenant| *tenant == name.tenant)
             && self.class.as_ref().is_none_or(|class| *class == name.class)

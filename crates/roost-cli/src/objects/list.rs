@@ -32,7 +32,6 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let remote = Remote::connect_agreed(args.target).await?;
-    remote.charter.require_tenant(&args.tenant)?;
     let catalog =
         Catalog::gather(&remote, &Filter { tenant: Some(args.tenant), class: args.class }).await?;
     let gateways = &Gateways::new(&remote);

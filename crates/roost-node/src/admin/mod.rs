@@ -86,7 +86,8 @@ pub(crate) async fn serve(
         ("PUT", "/v1/admin/amendments") => {
             let Proposal { after, amendment } = body(&request)?;
             if let Amendment::AddTokenKey(key) = &amendment {
-                public_key(key).map_err(|why| Problem::new(422, "bad_key", why))?;
+                let detail = "that is not the JWK of a public key for EdDSA, ES256 or RS256";
+                public_key(key).map_err(|_| Problem::new(422, "bad_key", detail))?;
             }
             json(&ledger::amend(node, after, amendment).await?)
         }
