@@ -51,3 +51,11 @@ With 32 MiB a larger checkpoint would have done the same. In pieces of 4 KiB, th
 little cache that it could shrink to a quarter.
 
 A scan pays for a seek in every run, and no filter helps it. That is the merge tree's remaining cost.
+
+## One very busy object
+
+Merges run on the checkpoint thread, before the checkpoint is reported, so a long one delays the next.
+A hundred checkpoints of 150,000 new random keys each, which is 150 s of a queue at 100,000 joins a
+second, took about 60 ms of CPU each, and every fourth took 0.4 s at first and 2.9 s at the end. Writers
+are paused once about 5 s of such changes are waiting, so that is expected after several minutes at
+that rate. Merging in steps between checkpoints would be the cure, and is not built.
