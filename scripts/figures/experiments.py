@@ -58,6 +58,28 @@ def groups(report: Report) -> Figures:
     return {"rate": report["rate"]} | near | findings(report)
 
 
+def aimed(report: Report) -> Figures:
+    return {
+        f"{name.split()[-1]} {key}": group["near_writes"][f"{key}_ms"]
+        for name, group in report["groups"].items()
+        for key in ("p99", "p999")
+    }
+
+
+def moves(report: Report) -> Figures:
+    return {
+        "moves": report["owner_changes"]["most_for_one_object"],
+        "cut_over": report["findings"]["most ms beyond the path at a cut-over"],
+        "otherwise": report["findings"]["most ms beyond the path otherwise"],
+        "bystanders": report["groups"]["bystanders"]["near_writes"]["p99_ms"],
+    }
+
+
+def watchers(report: Report) -> Figures:
+    delays = {name.split(", ")[-1]: ms for name, ms in report["findings"].items()}
+    return delays | dict(report["troubles"]["counts"])
+
+
 def far_reads(report: Report) -> Figures:
     return {"p99": p99(report, "snapshot_reads_overseas")} | findings(report)
 
@@ -90,44 +112,41 @@ def soak(report: Report) -> Figures:
     return headline(report) | {"mib": report["costs"]["resident_mib"][::30]}
 
 
-CALM = "on-sale --seconds 15 --slow-links 0"
-SHAPE_B = "register --seconds 10"
-MOVE = "large-object --seconds 12"
+LOSS = "site-loss --seconds 10 --lose-at 3 --slow-links 0 --rate 20000"
+MOVE = "large-object --seconds 8"
+FAR_READS = "far-reads --seconds 8"
+WATCHERS = "watchers --seconds 8 --warmup 5"
 
 EXPERIMENTS: dict[str, Experiment] = {
-    "calm": Experiment(CALM, headline),
+    "calm": Experiment("on-sale --seconds 15 --slow-links 0", headline),
     "peak-10": Experiment("on-sale --seconds 20", headline),
-    "peak-30": Experiment("on-sale --seconds 20", headline, sites=30),
-    "world-240": Experiment("on-sale --seconds 20 --rate 30000", headline, sites=240),
-    "aimed": Experiment("aimed --seconds 15", groups),
+    "peak-30": Experiment("on-sale --seconds 12", headline, sites=30),
+    "third-30": Experiment("on-sale --seconds 12 --rate 20000", headline, sites=30),
+    "world-240": Experiment("on-sale --seconds 12 --rate 10000", headline, sites=240),
+    "aimed": Experiment("aimed --seconds 12", aimed),
     **{
-        f"load-{rate}": Experiment(f"on-sale --seconds 8 --objects 80000 --rate {rate}", load)
+        f"load-{rate}": Experiment(f"on-sale --seconds 6 --objects 40000 --rate {rate}", load)
         for rate in (10_000, 20_000, 40_000, 60_000, 80_000, 120_000)
     },
-    **{
-        protocol: Experiment(f"{SHAPE_B} --rate 80000 --protocol {protocol}", load)
-        for protocol in ("http1", "http2", "websocket")
-    },
-    "hot-object": Experiment("hot-object --seconds 10", groups),
-    "far-reads-1": Experiment("far-reads --seconds 8 --reading-sites 1", far_reads, sites=240),
-    "far-reads-239": Experiment("far-reads --seconds 8 --rate 12000", far_reads, sites=240),
-    "surge": Experiment("surge --seconds 15 --surge-rate 300000", surge),
-    "site-loss": Experiment(
-        "site-loss --seconds 12 --lose-at 3", second_by_second, nodes_per_site=2
-    ),
+    "hot-object": Experiment("hot-object --seconds 6 --protocol websocket", groups),
+    "hot-object-http2": Experiment("hot-object --seconds 6", groups),
+    "far-reads-1": Experiment(f"{FAR_READS} --reading-sites 1", far_reads, sites=240),
+    "far-reads-239": Experiment(f"{FAR_READS} --rate 12000", far_reads, sites=240),
+    "surge": Experiment("surge --seconds 12 --surge-rate 300000", surge),
+    "site-loss": Experiment(f"{LOSS} --sweep 5.5", second_by_second),
+    "site-loss-sweep": Experiment(LOSS, findings, nodes_per_site=2),
     "second-loss": Experiment("site-loss --seconds 60 --lose-another-at 50", groups),
     "demand": Experiment("demand --seconds 600 --stays 0.25,0.5,1,2,3,5,10,30", findings, sites=30),
-    "drift": Experiment("drift --seconds 30", groups),
-    "move-small": Experiment(f"{MOVE} --kib 1 --every 2", groups),
-    "move-small-far": Experiment(f"{MOVE} --kib 1 --every 2 --overseas", groups),
-    "move-large": Experiment(MOVE, groups),
-    "move-large-far": Experiment(f"{MOVE} --overseas", groups),
-    "watchers": Experiment("watchers --seconds 12 --warmup 5 --move-at 6", findings),
-    "watchers-loss": Experiment("watchers --seconds 12 --warmup 5 --lose-at 6", findings),
+    "drift": Experiment("drift --seconds 20", groups),
+    "move-small": Experiment(f"{MOVE} --kib 1 --every 1", moves),
+    "move-small-far": Experiment(f"{MOVE} --kib 1 --every 1 --overseas", moves),
+    "move-large": Experiment(f"{MOVE} --every 3", moves),
+    "move-large-far": Experiment(f"{MOVE} --every 3 --overseas", moves),
+    "watchers": Experiment(f"{WATCHERS} --move-at 4", watchers),
+    "watchers-loss": Experiment(f"{WATCHERS} --lose-at 4", watchers),
     **{
-        f"idle-{sites * each}": Experiment("idle --seconds 10 --warmup 8", at_rest, sites, each)
+        f"idle-{sites * each}": Experiment("idle --seconds 8 --warmup 6", at_rest, sites, each)
         for sites, each in ((10, 1), (30, 1), (240, 1), (240, 4))
     },
-    "idle-million": Experiment("idle --seconds 10 --warmup 20 --objects 1000000", at_rest),
-    "soak": Experiment("on-sale --seconds 3600", soak),
+    "soak": Experiment("on-sale --seconds 3600 --rate 5000", soak),
 }

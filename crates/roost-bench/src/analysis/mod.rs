@@ -132,3 +132,47 @@ impl Totals {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use roost_check::{Call, Promise, Reply};
+
+    use super::*;
+    use crate::engine::Tape;
+
+    fn analyse(samples: &[Sample], clock_error: Micros) -> Outcome {
+        let tape = Tape::new().unwrap();
+        samples.iter().for_each(|sample| tape.recorder().record(sample));
+        let analysis = Analysis {
+            map: &Geography::two_metros(),
+            run: "test",
+            window: Window { start: 1_000_000, end: 9_000_000 },
+            slow_links: &SlowLinks::default(),
+            clock_error,
+            usage: None,
+        };
+        analysis.of(tape.finish().unwrap(), None, None).unwrap()
+    }
+
+    #[test]
+    fn a_lost_write_is_caught_unless_the_clocks_could_explain_it() {
+        let (first, lost) = (Sample::put(0, 0, 0.0), Sample::put(0, 0, 1.0));
+        let mut read = Sample::put(0, 0, 1.010);
+        read.operation.call = Call::Get;
+        read.operation.outcome =
+            roost_check::Outcome::Answered { reply: Reply::Number(0), version: 1 };
+        let samples = [first, lost, read];
+        assert_eq!(analyse(&samples, 1_000).check.violations[0].promise, Promise::Durable);
+        assert!(analyse(&samples, 3_000).check.passed());
+    }
+
+    #[test]
+    fn a_write_with_no_answer_is_infinitely_slow_and_the_warm_up_does_not_count() {
+        let mut samples = [0.0, 1.0, 2.0].map(|second| Sample::put(0, 0, second));
+        samples[2].operation.outcome = roost_check::Outcome::Unknown;
+        let figures = analyse(&samples, 0).figures;
+        let near = figures.latency[&Kind::NearWrites];
+        assert_eq!((near.count, near.p50_ms.round(), near.p99_ms), (2, 5.0, f64::INFINITY));
+        assert_eq!((figures.unanswered, figures.worst_second.second), (1, 1));
+    }
+}

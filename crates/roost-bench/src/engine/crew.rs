@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use foldhash::HashMap;
 use roost_check::{Micros, Mode};
 use roost_client::Protocol;
@@ -147,7 +147,7 @@ impl<'a> Crew<'a> {
             };
             tokio::select! {
                 finished = worker.work(pace, inbox) => finished,
-                () = self.run.live.interrupted() => Ok(()),
+                () = self.run.live.interrupted() => bail!("interrupted"),
             }
         })
     }

@@ -67,10 +67,6 @@ impl Live {
         self.interrupted.send_replace(true);
     }
 
-    pub fn is_interrupted(&self) -> bool {
-        *self.interrupted.borrow()
-    }
-
     pub async fn interrupted(&self) {
         let _ = self.interrupted.subscribe().wait_for(|interrupted| *interrupted).await;
     }

@@ -10,13 +10,14 @@ mod schedule;
 mod stage;
 mod tape;
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use fastrand::Rng;
-use futures_util::future::join_all;
+use futures_util::future::{join_all, select};
 use roost_check::Micros;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
@@ -31,8 +32,7 @@ pub use self::live::{Live, Troubles};
 use self::schedule::ReadBack;
 pub use self::schedule::Schedule;
 pub use self::stage::{Event, Stage};
-pub use self::tape::Part;
-use self::tape::Tape;
+pub use self::tape::{Part, Tape};
 use crate::analysis::Analysis;
 use crate::args::Options;
 use crate::costs::{self, Usage};
@@ -44,6 +44,7 @@ use crate::world::World;
 /// Time for every generator to hear when the load starts.
 const HEAD_START: Micros = 200_000;
 const BULK_PATIENCE: Duration = Duration::from_secs(60);
+const STOPPED_BY_SIGNAL: i32 = 130;
 const SESSIONS_PER_GENERATOR: u32 = 1 << 20;
 
 /// What the threads of one generator share.
@@ -99,6 +100,7 @@ pub fn run(
         plan.scripts.clear();
     }
     let (rng, run) = (brief.rng, Arc::new(Run::new(world, &post)));
+    stop_on_signals(run.clone())?;
     let setting = Setting::new(name, post.terms.seed, &run.world, &plan, options);
     let generator = Generator { runtime, run, fleet, options, read_back: ReadBack::default() };
     generator.carry_out(plan, rng, setting)
@@ -142,7 +144,7 @@ impl Generator<'_> {
         self.fleet.meet(&run.clock, 0)?;
         announce(self.options, &run, "reading the objects back");
         let jobs = std::mem::take(&mut self.read_back).into_jobs();
-        self.interruptible(|| bulk.send(Pace::Bulk, jobs.map(|job| (0, job))), async { Ok(()) })?;
+        bulk.send(Pace::Bulk, jobs.map(|job| (0, job)))?;
         plan.scripts.clear();
 
         let troubles = run.live.troubles().clone();
@@ -211,31 +213,26 @@ impl Generator<'_> {
             scripts.into_iter().collect::<Result<()>>().map(|()| (usage, cpu))
         };
         let (usage, cpu_seconds) =
-            self.interruptible(|| crew.send(Pace::OpenLoop { end: window.end }, jobs), beside)?;
+            self.alongside(|| crew.send(Pace::OpenLoop { end: window.end }, jobs), beside)?;
         self.read_back = read_back;
         Ok((Observed { window, start_unix, usage, events: stage.take_events() }, cpu_seconds))
     }
 
-    /// Runs `send` on another thread and `beside` on this one. A signal to stop asks both to
-    /// finish early, so that scripts can undo their faults.
-    fn interruptible<T>(
+    /// Runs `send` on another thread and `beside` on this one. If `send` fails, `beside` is asked
+    /// to finish early, so that scripts undo their faults.
+    fn alongside<T>(
         &self,
         send: impl FnOnce() -> Result<()> + Send,
         beside: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let (done, sent) = tokio::sync::oneshot::channel();
         let live = &self.run.live;
-        let result = std::thread::scope(|scope| {
-            scope.spawn(|| done.send(send().inspect_err(|_| live.interrupt())));
-            self.runtime.block_on(async {
-                tokio::select! {
-                    Err(error) = interrupt_on_signal(live) => Err(error),
-                    (sent, result) = async { tokio::join!(sent, beside) } => sent?.and(result),
-                }
-            })
-        })?;
-        ensure!(!live.is_interrupted(), "interrupted");
-        Ok(result)
+        std::thread::scope(|scope| {
+            let sender = scope.spawn(|| send().inspect_err(|_| live.interrupt()));
+            let result = self.runtime.block_on(beside);
+            let sent = sender.join().expect("sending does not panic");
+            // A script's own error says more than the interruption that it caused.
+            result.and_then(|value| sent.map(|()| value))
+        })
     }
 }
 
@@ -245,13 +242,21 @@ fn announce(options: &Options, run: &Run, phase: &str) {
     }
 }
 
-async fn interrupt_on_signal(live: &Live) -> Result<()> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    tokio::select! {
-        _ = terminate.recv() => {}
-        interrupt = tokio::signal::ctrl_c() => interrupt?,
-    }
-    live.interrupt();
+/// The first signal to stop ends the run in good order, and a second ends the process.
+fn stop_on_signals(run: Arc<Run>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+    let listen = |kind| runtime.block_on(async { signal(kind) });
+    let mut interrupt = listen(SignalKind::interrupt())?;
+    let mut terminate = listen(SignalKind::terminate())?;
+    std::thread::spawn(move || {
+        let mut wait = || {
+            runtime.block_on(select(pin!(interrupt.recv()), pin!(terminate.recv())));
+        };
+        wait();
+        run.live.interrupt();
+        wait();
+        std::process::exit(STOPPED_BY_SIGNAL);
+    });
     Ok(())
 }
 
