@@ -1,0 +1,97 @@
+"""Checks Roost's promises from outside, against what clients saw while faults were inflicted.
+
+cargo build --release
+python3 scripts/audit --seed 7
+
+It exits 0 only if every promise held, and every check noticed its doctored records.
+"""
+
+import argparse
+import random
+import shutil
+import sys
+import tempfile
+from collections import Counter
+from dataclasses import replace
+from pathlib import Path
+
+import payments
+from check_state import appends, is_denied
+from cluster import Cluster, Stuck
+from forgeries import CHECKS
+from record import Record
+from session import Session
+
+BREACHES_SHOWN = 5
+
+
+def parse_options() -> argparse.Namespace:
+    built = Path(__file__).resolve().parents[2] / "target/release/roost"
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6))
+    parser.add_argument(
+        "--seconds", type=float, default=0, help="after one of each fault, draw more for this long"
+    )
+    parser.add_argument("--nodes-per-site", type=int, default=1)
+    parser.add_argument("--roost", type=Path, default=built, help="the binary to check")
+    return parser.parse_args()
+
+
+def record_run(options: argparse.Namespace, folder: Path) -> Record:
+    record = Record()
+    payment_url = payments.serve(record, options.seed)
+    cluster = Cluster(options.roost, folder / "cluster", record, payment_url)
+    try:
+        cluster.found(options.nodes_per_site)
+        Session(cluster, options.seed).run(options.seconds)
+        # The watchers still run, and will soon find their streams cut.
+        streams = [replace(stream) for stream in record.streams]
+        return replace(record, calls=list(record.calls), streams=streams)
+    except Stuck as stuck:
+        (folder / "status.txt").write_text(cluster.run("status"))
+        record.save(folder / "record.jsonl")
+        sys.exit(f"FAILED: {stuck}\nThe record, logs and disks are in {folder}")
+    finally:
+        cluster.stop()
+
+
+def summarize(record: Record) -> None:
+    statuses = Counter(send.status for call in record.calls for send in call.sends)
+    longest = max(span.ended - span.began for span in record.outages)
+    print(f"calls: {dict(Counter(call.mode for call in record.calls))}")
+    print(f"statuses, with 0 for no answer: {dict(sorted(statuses.items()))}")
+    print(f"appends said to be not_applied: {sum(map(is_denied, appends(record)))}")
+    print(f"orders: {sum(call.method == 'start' for call in record.calls)}")
+    print(f"longest wait for an object after a fault: {longest:.2f} s")
+
+
+def judge(record: Record) -> bool:
+    passed = True
+    for check, forgeries in CHECKS.items():
+        breaches = list(check(record))
+        is_blind = not all(any(check(forge(record))) for forge in forgeries)
+        verdict = f"BROKEN {len(breaches)} times" if breaches else "BLIND" if is_blind else "held"
+        print(f"{verdict}: {check.__doc__}")
+        for breach in breaches[:BREACHES_SHOWN]:
+            print(f"    {breach}")
+        passed &= verdict == "held"
+    return passed
+
+
+def main() -> None:
+    options = parse_options()
+    folder = Path(tempfile.mkdtemp(prefix="roost-audit-"))
+    print(f"seed {options.seed}, in {folder}", flush=True)
+    record = record_run(options, folder)
+    summarize(record)
+    if not judge(record):
+        record.save(folder / "record.jsonl")
+        sys.exit(f"FAILED. The record, logs and disks are in {folder}")
+    shutil.rmtree(folder)
+    print("Every promise held.")
+
+
+if __name__ == "__main__":
+    main()

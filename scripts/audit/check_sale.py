@@ -1,0 +1,128 @@
+"""The shop's promises: one buyer for a seat, holds that lapse on time, and charges that match."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from math import inf
+
+from record import Call, Record, Send
+from users import HALL, HALL_SEATS, SALE
+
+LAPSES_WITHIN_S = 2
+CLOCK_GRAIN_S = 0.002
+
+
+@dataclass
+class Claim:
+    state: str
+    buyer: str
+    may_lapse_from: float = inf
+    has_lapsed_by: float = inf
+
+
+class Hall:
+    """A model of the seat map. A lapse has no caller, so it is inferred from the next answer."""
+
+    def __init__(self) -> None:
+        self.claims: dict[int, Claim] = {}
+
+    def may_be_free(self, seat: int, answer: Send) -> bool:
+        return seat not in self.claims or self.claims[seat].may_lapse_from <= answer.answered
+
+    def may_be_claimed(self, seat: int, call: Call) -> bool:
+        is_owner = call.mode in ("write", "read")
+        return seat in self.claims and not (
+            is_owner and self.claims[seat].has_lapsed_by < call.began
+        )
+
+    def is_held_by(self, seat: int, buyer: str) -> bool:
+        claim = self.claims.get(seat)
+        return claim is not None and (claim.state, claim.buyer) == ("held", buyer)
+
+    def sold(self) -> dict[int, str]:
+        return {seat: claim.buyer for seat, claim in self.claims.items() if claim.state == "sold"}
+
+    def hold(self, call: Call, answer: Send) -> bool:
+        seats, ttl = call.args["seats"], call.args["ttl_ms"] / 1000
+        if answer.status != 200:
+            return answer.outcome == "taken" and any(self.may_be_claimed(s, call) for s in seats)
+        were_free = all(self.may_be_free(seat, answer) for seat in seats)
+        window = call.began + ttl - CLOCK_GRAIN_S, answer.answered + ttl + LAPSES_WITHIN_S
+        self.claims |= {seat: Claim("held", call.args["buyer"], *window) for seat in seats}
+        return were_free
+
+    def end_hold(self, call: Call, answer: Send) -> bool:
+        seats, buyer = call.args["seats"], call.args["buyer"]
+        were_held = all(self.is_held_by(seat, buyer) for seat in seats)
+        if answer.status != 200:
+            may_have_lapsed = not were_held or self.may_be_free(seats[0], answer)
+            return answer.outcome == "not_held" and may_have_lapsed
+        were_live = were_held and self.may_be_claimed(seats[0], call)
+        for seat in seats:
+            self.claims.pop(seat, None)
+            if call.method == "buy":
+                self.claims[seat] = Claim("sold", buyer)
+        return were_live
+
+    def seat(self, call: Call, answer: Send) -> bool:
+        seat = call.args["seat"]
+        if answer.outcome["state"] == "free":
+            was_due = self.may_be_free(seat, answer)
+            self.claims.pop(seat, None)
+            return was_due
+        if not self.may_be_claimed(seat, call):
+            return False
+        claim = self.claims[seat]
+        return bool(answer.outcome == {"state": claim.state, "buyer": claim.buyer})
+
+    def accepts(self, call: Call, answer: Send) -> bool:
+        match call.method:
+            case "hold":
+                return self.hold(call, answer)
+            case "buy" | "release":
+                return self.end_hold(call, answer)
+            case "seat":
+                return self.seat(call, answer)
+            case "counts":
+                counts = answer.outcome
+                return bool(
+                    counts["sold"] == len(self.sold()) and sum(counts.values()) == HALL_SEATS
+                )
+            case "sold":
+                return {sale["seat"]: sale["buyer"] for sale in answer.outcome} == self.sold()
+        return answer.status == 200
+
+
+def seats_replay(record: Record) -> Iterator[str]:
+    """No seat is sold twice. Holds lapse neither early nor over 2 s late, and purchases never."""
+    hall = Hall()
+    for call, answer in record.answered(HALL)[HALL]:
+        if not hall.accepts(call, answer):
+            yield f"impossible: {call}"
+    if held := record.final[f"{HALL}/counts"]["result"]["held"]:
+        yield f"{held} holds never lapsed"
+
+
+def orders_add_up(record: Record) -> Iterator[str]:
+    """Each charge ends in one sale or one refund, and the cart hears of each sale once."""
+    sold = {s["seat"]: s["buyer"] for s in record.final[f"seatmap/{SALE}/sold"]["result"]}
+    tickets = Counter(
+        (path.split("/")[1], *ticket["seats"])
+        for path, body in record.final.items()
+        if path.endswith("/tickets")
+        for ticket in body["result"]
+    )
+    charges, refunded = defaultdict(set), set()
+    for payment in record.payments:
+        order = f"checkout/{payment.reference.split('/')[0]}"
+        if payment.path == "/refunds":
+            refunded.add(order)
+        elif payment.approved:
+            charges[order].add(payment.key)
+    for call in (call for call in record.calls if call.method == "start"):
+        order, [seat] = call.target, call.args["seats"]
+        stage = record.final[f"{order}/status"]["result"]["stage"]
+        kept = 0 if order in refunded else len(charges[order])
+        facts = [int(sold.get(seat) == str(seat)), tickets[call.args["cart"], seat], kept]
+        if facts != [int(stage == "sold")] * 3 or len(charges[order]) > 1:
+            yield f"{order} is {stage}, with seats, tickets and charges kept {facts}"

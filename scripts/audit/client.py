@@ -1,0 +1,76 @@
+"""Calls objects over HTTP/1.1 and records each exchange. It never retries on its own."""
+
+import json
+import select
+from http.client import HTTPConnection, HTTPException
+from urllib.parse import urlencode, urlsplit
+
+from cluster import Node, now
+from record import NO_ANSWER, Call, Json, Record, Send
+
+TIMEOUT_S = 20
+
+
+def connect(node: Node) -> HTTPConnection:
+    return HTTPConnection(urlsplit(node.url).netloc, timeout=TIMEOUT_S)
+
+
+def parse(body: bytes) -> Json:
+    try:
+        return json.loads(body)
+    except ValueError:
+        return {"unreadable": repr(body)}
+
+
+class Client:
+    """For one thread at a time."""
+
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.connections: dict[str, HTTPConnection] = {}
+        self.owner = ""
+
+    def send(self, node: Node, call: Call) -> Send:
+        sent = now()
+        connection = self.connection(node)
+        try:
+            connection.request(*request(call), headers=headers(call))
+            reply = connection.getresponse()
+            body = parse(reply.read())
+            kind, retry_after = reply.getheader("Content-Type", ""), reply.getheader("Retry-After")
+            send = Send(node.name, sent, now(), reply.status, body, kind, retry_after is not None)
+            self.owner = reply.getheader("Roost-Owner", "")
+        except (OSError, HTTPException) as error:
+            connection.close()
+            send = Send(node.name, sent, now(), NO_ANSWER, {"error": repr(error)})
+        call.sends.append(send)
+        if call.sends[0] is send:
+            self.record.calls.append(call)
+        return send
+
+    def connection(self, node: Node) -> HTTPConnection:
+        connection = self.connections.setdefault(node.name, connect(node))
+        if connection.sock:
+            closed_by_node = select.poll()
+            closed_by_node.register(connection.sock, select.POLLIN)
+            if closed_by_node.poll(0):
+                connection.close()
+        return connection
+
+
+def request(call: Call) -> tuple[str, str, str | None]:
+    path = f"/v1/objects/{call.target}"
+    if call.method == "delete":
+        return "DELETE", path, None
+    if call.mode == "write":
+        return "POST", f"{path}/{call.method}", json.dumps(call.args)
+    return "GET", f"{path}/{call.method}?{urlencode(call.args)}", None
+
+
+def headers(call: Call) -> dict[str, str]:
+    chosen = {
+        "Idempotency-Key": call.key,
+        "Roost-Read": call.mode == "snapshot" and "snapshot",
+        "Roost-Min-Version": call.min_version,
+    }
+    return {name: str(value) for name, value in chosen.items() if value}

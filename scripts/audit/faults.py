@@ -1,0 +1,255 @@
+"""The faults. Each starts from a healthy cluster, and stays within what Roost says it survives."""
+
+import json
+import random
+import shutil
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from signal import SIGCONT, SIGSTOP, SIGTERM
+
+from client import Client
+from cluster import Cluster, Node, now, until
+from record import Call, Span
+from users import HALL, REGISTERS, ROAMING_LOGS, unique
+
+
+class Faults:
+    def __init__(self, cluster: Cluster, logs: list[str], seed: int) -> None:
+        self.cluster, self.record, self.dice = cluster, cluster.record, random.Random(seed)
+        self.logs = logs + ROAMING_LOGS
+        self.pool = ThreadPoolExecutor(128)
+        self.hit: list[str] = []
+
+    def deck(self) -> list[Callable[[], None]]:
+        deck = [
+            *(self.kill_two, self.pause_two, self.cut_off, self.mute, self.deafen),
+            *(self.split_regions, self.slow_links, self.drain, self.kill_all),
+            *(self.empty_disks, self.old_disks, self.damaged_disks),
+            *(self.outvote_the_owner, self.kill_all_with_bad_disks),
+        ]
+        return self.dice.sample(deck, len(deck))
+
+    def inflict(self, fault: Callable[[], None]) -> None:
+        span, self.hit = Span(fault.__name__, now(), now()), []
+        self.record.faults.append(span)
+        try:
+            fault()
+            self.cluster.settle()
+        finally:
+            span.ended, span.what = now(), " ".join([span.what, *self.hit])
+            print(f"{span.began:6.1f} to {span.ended:5.1f} s  {span.what}", flush=True)
+
+    def neighbours(self, count: int) -> list[list[Node]]:
+        """The nodes of some sites of one region, which therefore share shards."""
+        region = self.dice.choice(["nyc", "lon"])
+        sites = sorted({node.site for node in self.cluster.nodes if node.site.startswith(region)})
+        self.hit = self.dice.sample(sites, count)
+        return [[node for node in self.cluster.nodes if node.site == site] for site in self.hit]
+
+    def two_sites(self) -> list[Node]:
+        first, second = self.neighbours(2)
+        return first + second
+
+    def others(self, victims: list[Node]) -> list[Node]:
+        return [node for node in self.cluster.nodes if node not in victims]
+
+    def probes(self) -> list[Call]:
+        return [
+            Call(HALL, "counts", {}, "read"),
+            *(Call(register, "get", {}, "read") for register in REGISTERS),
+            *(
+                Call(log, "append", {"value": unique("v")}, "write", unique("k"))
+                for log in self.logs
+            ),
+        ]
+
+    def ride_out(self, victims: list[Node]) -> None:
+        """Times how long each object takes to answer without the victims."""
+        began, gateways = now(), self.others(victims)
+
+        def probe(call: Call, node: Node) -> None:
+            client = Client(self.record)
+            until(f"{call.target} answers", lambda: client.send(node, call).is_definite)
+            self.record.outages.append(Span(call.target, began, now()))
+
+        calls = self.probes()
+        list(self.pool.map(probe, calls, self.dice.choices(gateways, k=len(calls))))
+
+    def ask_late(self, victims: list[Node]) -> None:
+        """Asks the victims for what has been overwritten since they last heard."""
+        for node in victims:
+            for log in self.logs:
+                for call in Call(log, "length", {}, "read"), Call(log, "length", {}, "snapshot"):
+                    self.pool.submit(Client(self.record).send, node, call)
+        time.sleep(0.3)
+
+    def kill_two(self) -> None:
+        victims = self.two_sites()
+        self.cluster.kill(victims)
+        self.ride_out(victims)
+        self.cluster.start(victims)
+
+    def pause_two(self) -> None:
+        victims = self.two_sites()
+        self.cluster.signal(victims, SIGSTOP)
+        self.ride_out(victims)
+        time.sleep(2.1)
+        self.ask_late(victims)
+        self.cluster.signal(victims, SIGCONT)
+
+    def partition(self, victims: list[Node], *sides: list[Node], hold_s: float = 2.5) -> None:
+        names = [",".join({node.site for node in side}) for side in sides]
+        both_ways = names or [
+            ",".join({n.site for n in s}) for s in (victims, self.others(victims))
+        ]
+        self.cluster.run("fault", "partition", *both_ways, *(["--one-way"] if names else []))
+        if len({node.site for node in victims}) <= 2:
+            self.ride_out(victims)
+        time.sleep(hold_s)
+        self.ask_late(victims[:2])
+        self.cluster.run("fault", "heal")
+
+    def cut_off(self) -> None:
+        self.partition(self.two_sites(), hold_s=4)
+
+    def mute(self) -> None:
+        [site] = self.neighbours(1)
+        self.partition(site, site, self.others(site))
+
+    def deafen(self) -> None:
+        [site] = self.neighbours(1)
+        self.partition(site, self.others(site), site)
+
+    def split_regions(self) -> None:
+        self.partition([node for node in self.cluster.nodes if node.site.startswith("nyc")])
+
+    def slow_links(self) -> None:
+        self.neighbours(3)
+        self.cluster.run("fault", "slow", *(f"{self.hit[0]}:{site}" for site in self.hit[1:]))
+        self.ride_out([])
+        time.sleep(1)
+        self.cluster.run("fault", "slow")
+
+    def drain(self) -> None:
+        node = self.neighbours(1)[0][0]
+        self.cluster.run("drain", node.name)
+        began = now()
+        self.cluster.kill([node], SIGTERM)
+        self.record.stops.append(Span(node.name, began, now()))
+        self.ride_out([node])
+        self.cluster.start([node])
+
+    def kill_all(self) -> None:
+        self.cluster.kill(self.cluster.nodes)
+        self.cluster.start(self.cluster.nodes)
+        self.cluster.settle()
+        self.ride_out([])
+
+    def copy_disks(self, nodes: list[Node]) -> None:
+        """Keeps what a crash now would leave, and lets more be written."""
+        self.cluster.signal(nodes, SIGSTOP)
+        time.sleep(0.05)
+        for node in nodes:
+            shutil.copytree(node.data_dir, f"{node.data_dir}.old")
+        self.cluster.signal(nodes, SIGCONT)
+        self.ride_out([])
+        time.sleep(1)
+
+    def swap_disks(self, nodes: list[Node]) -> None:
+        """Puts back the copy where there is one, and otherwise leaves the disk empty."""
+        for node in nodes:
+            shutil.rmtree(node.data_dir)
+            copy = Path(f"{node.data_dir}.old")
+            copy.mkdir(exist_ok=True)
+            copy.rename(node.data_dir)
+
+    def replace_disks(self, victims: list[Node]) -> None:
+        self.cluster.kill(victims)
+        self.swap_disks(victims)
+        self.cluster.start(victims)
+        self.ride_out(victims)
+
+    def empty_disks(self) -> None:
+        self.replace_disks(self.two_sites())
+
+    def old_disks(self) -> None:
+        victims = self.two_sites()
+        self.copy_disks(victims)
+        self.replace_disks(victims)
+
+    def damaged_disks(self) -> None:
+        victims = self.two_sites()
+        self.cluster.kill(victims)
+        for node in victims:
+            files = [file for file in Path(node.data_dir).rglob("*") if file.is_file()]
+            flip_a_bit(max(files, key=lambda file: len(written(file))), self.dice)
+        self.cluster.start(victims)
+        self.ride_out(victims)
+
+    def outvote_the_owner(self) -> None:
+        """Two followers forget writes that the other two never saw, while the owner is down."""
+        owner, old, empty = self.neighbours(3)
+        trio = owner + old + empty
+        self.copy_disks(old)
+        rest = ",".join({node.site for node in self.others(trio)})
+        self.cluster.run("fault", "partition", ",".join(self.hit), rest)
+        time.sleep(0.5)
+        self.cluster.kill(trio)
+        self.swap_disks(old + empty)
+        self.cluster.run("fault", "heal")
+        self.cluster.start(old + empty)
+        time.sleep(5)
+        self.cluster.start(owner)
+
+    def kill_all_with_bad_disks(self) -> None:
+        old, empty = self.neighbours(2)
+        self.copy_disks(old)
+        self.cluster.kill(self.cluster.nodes)
+        self.swap_disks(old + empty)
+        self.cluster.start(self.cluster.nodes)
+
+    def add_a_site(self) -> None:
+        self.cluster.run("add", "lon6", "127.0.0.1", "--lat", "51.5", "--lon", "0.1")
+        added = [node for node in self.cluster.listed() if node.site == "lon6"]
+        self.cluster.start(added)
+        until("the new site is healthy", added[0].is_healthy)
+        self.cluster.nodes = self.cluster.nodes + added
+        self.wait_for_repair()
+
+    def remove(self, site: list[Node]) -> None:
+        for node in site:
+            self.cluster.mark_down(node)
+        self.cluster.run("remove", "--site", site[0].site)
+        self.cluster.nodes = self.others(site)
+        self.wait_for_repair()
+
+    def remove_a_site(self) -> None:
+        self.remove(self.neighbours(1)[0])
+
+    def declare_lost(self) -> None:
+        """Three sites lose power and one never returns, so its shards wait for the operator."""
+        lost, second, third = self.neighbours(3)
+        self.cluster.kill(lost + second + third)
+        self.cluster.start(second + third)
+        time.sleep(2)
+        self.cluster.run("declare-lost", *(node.name for node in lost))
+        self.ride_out(lost + second + third)
+        self.remove(lost)
+
+    def wait_for_repair(self) -> None:
+        until("all is well", lambda: json.loads(self.cluster.run("status", "--json"))["healthy"])
+
+
+def written(file: Path) -> bytes:
+    """Leaves out the space that a file has merely reserved."""
+    return file.read_bytes().rstrip(b"\0")
+
+
+def flip_a_bit(file: Path, dice: random.Random) -> None:
+    content = written(file)
+    offset = dice.randrange(len(content))
+    with file.open("r+b") as disk:
+        disk.seek(offset)
+        disk.write(bytes([content[offset] ^ 1 << dice.randrange(8)]))

@@ -1,0 +1,144 @@
+"""What clients sent and got back, and what was done to the cluster meanwhile.
+
+Times are seconds on the recorder's monotonic clock. The checks see nothing but this record.
+"""
+
+import json
+from collections import defaultdict
+from dataclasses import asdict, dataclass, field
+from pathlib import Path
+from typing import Any, Literal
+
+Json = Any
+Mode = Literal["write", "read", "snapshot", "watch"]
+NO_ANSWER = 0
+
+
+@dataclass
+class Send:
+    """One HTTP exchange, or one event of a watch."""
+
+    node: str
+    sent: float
+    answered: float
+    status: int
+    body: Json
+    content_type: str = "application/json"
+    has_retry_after: bool = False
+
+    @property
+    def is_definite(self) -> bool:
+        return self.status in (200, 409)
+
+    @property
+    def version(self) -> int:
+        return int(self.body["version"])
+
+    @property
+    def outcome(self) -> Json:
+        """The result, or the refusal's code."""
+        return self.body["result" if self.status == 200 else "code"]
+
+
+@dataclass
+class Call:
+    """One request, with every send of it. Only a keyed write is sent more than once."""
+
+    target: str
+    method: str
+    args: Json
+    mode: Mode
+    key: str | None = None
+    min_version: int = 0
+    sends: list[Send] = field(default_factory=list)
+
+    @property
+    def began(self) -> float:
+        return min(send.sent for send in self.sends)
+
+    @property
+    def answer(self) -> Send | None:
+        definite = (send for send in self.sends if send.is_definite)
+        return min(definite, key=lambda send: send.answered, default=None)
+
+    def __str__(self) -> str:
+        sends = "; ".join(
+            f"{s.node} {s.sent:.3f}..{s.answered:.3f} {s.status} {json.dumps(s.body)[:160]}"
+            for s in self.sends[-3:]
+        )
+        return f"{self.mode} {self.target}/{self.method} {self.args} key={self.key} [{sends}]"
+
+
+@dataclass
+class Span:
+    what: str
+    began: float
+    ended: float
+
+    def overlap(self, began: float, ended: float) -> float:
+        return max(0.0, min(self.ended, ended) - max(self.began, began))
+
+
+@dataclass
+class Stream:
+    """One connection of a watch. `cut` is when the node ended it."""
+
+    node: str
+    target: str
+    after: int | None
+    ids: list[int] = field(default_factory=list)
+    cut: float | None = None
+
+
+@dataclass
+class Payment:
+    path: str
+    key: str
+    reference: str
+    approved: bool
+
+
+@dataclass
+class Record:
+    calls: list[Call] = field(default_factory=list)
+    streams: list[Stream] = field(default_factory=list)
+    payments: list[Payment] = field(default_factory=list)
+    faults: list[Span] = field(default_factory=list)
+    downtimes: list[Span] = field(default_factory=list)
+    """When the named node was stopped or paused."""
+    outages: list[Span] = field(default_factory=list)
+    """From a fault that the cluster must ride out, until the named object answered."""
+    stops: list[Span] = field(default_factory=list)
+    """From SIGTERM until the named node had gone."""
+    stalls: list[Span] = field(default_factory=list)
+    """When the recorder itself could not run. That time is not held against the cluster."""
+    owners: list[tuple[str, str]] = field(default_factory=list)
+    """For each pinned object at the end, the site of its pin and that of its owner."""
+    final: dict[str, Json] = field(default_factory=dict)
+    """The body of a last read of each `CLASS/ID/METHOD`, after all else has ended."""
+
+    def answered(self, prefix: str = "") -> dict[str, list[tuple[Call, Send]]]:
+        """Each object's definite answers by version, with a version's write before its reads."""
+        objects = defaultdict(list)
+        for call in self.calls:
+            if call.target.startswith(prefix) and (answer := call.answer):
+                objects[call.target].append((call, answer))
+        for pairs in objects.values():
+            pairs.sort(key=lambda pair: (pair[1].version, not is_change(*pair)))
+        return objects
+
+    def was_down(self, node: str, began: float, ended: float) -> bool:
+        return any(s.what == node and s.began <= ended and began <= s.ended for s in self.downtimes)
+
+    def elapsed(self, began: float, ended: float) -> float:
+        return ended - began - sum(stall.overlap(began, ended) for stall in self.stalls)
+
+    def save(self, path: Path) -> None:
+        with path.open("w") as file:
+            for kind, entries in asdict(self).items():
+                for entry in entries.items() if isinstance(entries, dict) else entries:
+                    print(json.dumps({kind: entry}), file=file)
+
+
+def is_change(call: Call, answer: Send) -> bool:
+    return call.mode == "write" and answer.status == 200
