@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
+use super::fingerprint::fingerprint;
 use super::layout::{Edit, KEY, Typed, decode};
 use super::object::Object;
 use super::tenure::Owner;
@@ -37,9 +37,8 @@ fn key_row(request: &Request, key: &IdempotencyKey) -> Bytes {
     row.into()
 }
 
-fn fingerprint(request: &Request) -> u64 {
-    let call = request.operation.call();
-    call.map_or(0, |call| xxh3_64(call.method.as_bytes()).rotate_left(1) ^ xxh3_64(&call.args))
+fn fingerprint_of(request: &Request) -> u64 {
+    request.operation.call().map_or(0, fingerprint)
 }
 
 impl Owner<'_> {
@@ -57,7 +56,9 @@ impl Owner<'_> {
         {
             Some(record) if record.sequence > key.sequence => Err(Problem::KeySuperseded),
             Some(record) if record.sequence < key.sequence => Ok(None),
-            Some(record) if record.fingerprint != fingerprint(request) => Err(Problem::KeyReused),
+            Some(record) if record.fingerprint != fingerprint_of(request) => {
+                Err(Problem::KeyReused)
+            }
             record => Ok(record.map(|record| record.answer)),
         }
     }
@@ -83,7 +84,7 @@ impl Owner<'_> {
         }
         let record = KeyRecord {
             sequence: key.sequence,
-            fingerprint: fingerprint(request),
+            fingerprint: fingerprint_of(request),
             expires,
             answer: answer.clone(),
         };

@@ -16,6 +16,7 @@ mod channel;
 mod confinement;
 mod directory;
 mod effects;
+mod fingerprint;
 mod header;
 mod input_gate;
 mod inspect;

@@ -102,6 +102,19 @@ pub struct Ended {
     pub took: Duration,
 }
 
+impl Ended {
+    /// Refuses a read's answer from before `min_version`. Only the owner gives one, so the client
+    /// has named a version that the object never had.
+    pub fn no_older_than(mut self, min_version: Version) -> Self {
+        let version = self.result.as_ref().map_or_else(|it| it.version, |it| Some(it.1));
+        if let Some(version) = version.filter(|&version| version < min_version) {
+            let detail = format!("the object is only at version {}", version.0);
+            self.result = Err(Problem::new(422, "no_such_version", detail));
+        }
+        self
+    }
+}
+
 /// Sends the request, unless the node is too busy.
 pub async fn send(node: &Handle, mut request: Request) -> Result<Ended, Problem> {
     let shared = node.shared();

@@ -66,7 +66,7 @@ async fn try_call(exchange: &mut Exchange) -> Result<Response, Problem> {
     call::authorize(&exchange.node, &object, &call, &grant.identity.caller)?;
 
     let headers = &exchange.head.headers;
-    let min_version = Version(number(headers, &MIN_VERSION)?.unwrap_or(0));
+    let min_version = min_version(headers)?;
     if exchange.head.method == Method::GET && wants_events(headers) {
         let after = number(headers, &LAST_EVENT_ID)?.max(min_version.0.checked_sub(1)).map(Version);
         return Box::pin(events::watch(exchange, grant, object, call, after)).await;
@@ -164,6 +164,10 @@ fn number(headers: &HeaderMap, name: &HeaderName) -> Result<Option<u64>, Problem
     number.map_err(|_| Problem::new(400, "bad_header", format!("{name} is not a whole number")))
 }
 
+fn min_version(headers: &HeaderMap) -> Result<Version, Problem> {
+    Ok(Version(number(headers, &MIN_VERSION)?.unwrap_or(0)))
+}
+
 fn site_named(node: &Handle, name: &str) -> Result<SiteId, Problem> {
     let map = node.map();
     let site = map.site_named(name).filter(|&site| !map.site(site).nodes.is_empty());
@@ -182,8 +186,10 @@ async fn send(
     let birth_site =
         text(&head.headers, &BIRTH_SITE)?.map(|name| site_named(node, name)).transpose()?;
     let (caller, wrote) = (grant.identity.caller.clone(), operation.writes());
+    let min_version = if wrote { Version(0) } else { min_version(&head.headers)? };
     let _busy = exchange.place.busy();
     let ended = call::send(node, Request { object, operation, caller, key, birth_site }).await?;
+    let ended = ended.no_older_than(min_version);
 
     let (timing, owner) = (server_timing(&ended), ended.owner);
     let body = ended.result.and_then(|(result, version)| {

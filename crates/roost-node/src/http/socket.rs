@@ -242,9 +242,10 @@ impl Session {
             birth_site: None,
         };
         let (node, id, busy) = (self.node.clone(), command.id, self.place.busy());
+        let min_version = if read_only { command.min_version } else { Version(0) };
         self.calls.push(Box::pin(async move {
             let _busy = busy;
-            let ended = call::send(&node, request).await;
+            let ended = call::send(&node, request).await.map(|it| it.no_older_than(min_version));
             let frame = ended.and_then(|ended| answer_frame(&node, id, ended, !read_only));
             let status = frame.as_ref().map_or_else(|problem| problem.status, |_| 200);
             node.shared().metrics.count_response(status);

@@ -14,6 +14,8 @@ async fn a_write_through_one_node_is_read_through_another_in_either_protocol() {
     let keyed = |client: &crate::client::Client| client.with("idempotency-key", "once");
     assert_eq!(keyed(&here).add(&id, 5).await, 5);
     assert_eq!(keyed(&there).add(&id, 5).await, 5);
+    let respelled = keyed(&here).call(&format!("{id}/add"), r#"{ "amount": 5 }"#).await;
+    assert_eq!(respelled.result(), 5);
     let reused = keyed(&here).call(&format!("{id}/add"), r#"{"amount":6}"#).await;
     assert_eq!(reused.refusal(), (422, "key_reused"));
 
@@ -24,6 +26,10 @@ async fn a_write_through_one_node_is_read_through_another_in_either_protocol() {
     let snapshot =
         there.with("roost-read", "snapshot").with("roost-min-version", &read.json["version"]);
     assert_eq!(snapshot.read(&format!("{id}/total")).await.json, read.json);
+    for reader in [here.clone(), there.with("roost-read", "snapshot")] {
+        let early = reader.with("roost-min-version", 1000).read(&format!("{id}/total")).await;
+        assert_eq!(early.refusal(), (422, "no_such_version"));
+    }
     assert_eq!(here.read("x/greet?name=007+%26%20co").await.result(), "hello 007 & co");
 
     let refused = here.call(&format!("{id}/add"), json!({ "amount": u64::MAX }).to_string()).await;
