@@ -2,15 +2,18 @@
 
 import json
 import os
+import random
 import subprocess
 import time
 import urllib.request
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
 from math import inf
 from pathlib import Path
 from signal import SIGKILL, Signals
+from socket import socket
 
 from record import Record, Span
 
@@ -32,6 +35,16 @@ def until(what: str, is_done: Callable[[], object]) -> None:
         if now() > deadline:
             raise Stuck(f"waited {PATIENCE_S} s until {what}")
         time.sleep(0.05)
+
+
+def free_port_pair() -> int:
+    """Below the range from which the kernel picks, so that they stay free through restarts."""
+    while True:
+        port = random.randrange(20_000, 30_000)
+        with suppress(OSError), socket() as clients, socket() as peers:
+            clients.bind(("127.0.0.1", port))
+            peers.bind(("127.0.0.1", port + 1))
+            return port
 
 
 @dataclass
@@ -63,11 +76,17 @@ class Cluster:
         options = ["--dir", str(self.folder), "--port", "0", f"--nodes-per-site={nodes_per_site}"]
         self.spawn([str(self.roost), "dev", *options], self.folder.with_suffix(".log"))
         until("cluster.json appears", (self.folder / "cluster.json").exists)
-        self.nodes = self.listed()
-
-    def listed(self) -> list[Node]:
         listing = json.loads((self.folder / "cluster.json").read_text())
-        return [Node(**node) for node in listing["nodes"]]
+        self.nodes = [Node(**node) for node in listing["nodes"]]
+
+    def add(self, site: str, *place: str) -> None:
+        address, folder = f"127.0.0.1:{free_port_pair()}", self.folder / f"{site}-0"
+        self.run("add", site, address, *place)
+        command = [str(self.roost), "node", "--dir", str(folder)]
+        node = Node(folder.name, site, f"http://{address}", str(folder / "data"), command)
+        self.start([node])
+        until(f"{node.name} is healthy", node.is_healthy)
+        self.nodes = [*self.nodes, node]
 
     def spawn(self, command: list[str], log: Path) -> int:
         with log.open("a") as output:

@@ -14,6 +14,9 @@ from cluster import Cluster, Node, now, until
 from record import Call, Span
 from users import HALL, REGISTERS, ROAMING_LOGS, unique
 
+SMALLEST_DAMAGED_BYTES = 4096
+REPAIR_S = 16
+
 
 class Faults:
     def __init__(self, cluster: Cluster, logs: list[str], seed: int) -> None:
@@ -28,6 +31,7 @@ class Faults:
             *(self.split_regions, self.slow_links, self.drain, self.kill_all),
             *(self.empty_disks, self.old_disks, self.damaged_disks),
             *(self.outvote_the_owner, self.kill_all_with_bad_disks),
+            *(self.outlast_repair, self.storm),
         ]
         return self.dice.sample(deck, len(deck))
 
@@ -99,31 +103,36 @@ class Faults:
         self.ask_late(victims)
         self.cluster.signal(victims, SIGCONT)
 
-    def partition(self, victims: list[Node], *sides: list[Node], hold_s: float = 2.5) -> None:
-        names = [",".join({node.site for node in side}) for side in sides]
-        both_ways = names or [
-            ",".join({n.site for n in s}) for s in (victims, self.others(victims))
-        ]
-        self.cluster.run("fault", "partition", *both_ways, *(["--one-way"] if names else []))
-        if len({node.site for node in victims}) <= 2:
-            self.ride_out(victims)
-        time.sleep(hold_s)
-        self.ask_late(victims[:2])
+    def cut(self, first: list[Node], second: list[Node], one_way: bool = False) -> None:
+        flags = ["--one-way"] if one_way else []
+        self.cluster.run("fault", "partition", sites(first), sites(second), *flags)
+
+    def sit_out(self, victims: list[Node], seconds: float) -> None:
+        self.ride_out(victims)
+        time.sleep(seconds)
+        self.ask_late(victims)
         self.cluster.run("fault", "heal")
 
     def cut_off(self) -> None:
-        self.partition(self.two_sites(), hold_s=4)
+        victims = self.two_sites()
+        self.cut(victims, self.others(victims))
+        self.sit_out(victims, 4)
 
     def mute(self) -> None:
         [site] = self.neighbours(1)
-        self.partition(site, site, self.others(site))
+        self.cut(site, self.others(site), one_way=True)
+        self.sit_out(site, 2.5)
 
     def deafen(self) -> None:
         [site] = self.neighbours(1)
-        self.partition(site, self.others(site), site)
+        self.cut(self.others(site), site, one_way=True)
+        self.sit_out(site, 2.5)
 
     def split_regions(self) -> None:
-        self.partition([node for node in self.cluster.nodes if node.site.startswith("nyc")])
+        west = [node for node in self.cluster.nodes if node.site.startswith("nyc")]
+        self.cut(west, self.others(west))
+        time.sleep(3)
+        self.cluster.run("fault", "heal")
 
     def slow_links(self) -> None:
         self.neighbours(3)
@@ -183,8 +192,9 @@ class Faults:
         victims = self.two_sites()
         self.cluster.kill(victims)
         for node in victims:
-            files = [file for file in Path(node.data_dir).rglob("*") if file.is_file()]
-            flip_a_bit(max(files, key=lambda file: len(written(file))), self.dice)
+            for file in Path(node.data_dir).rglob("*"):
+                if file.is_file() and len(written(file)) > SMALLEST_DAMAGED_BYTES:
+                    flip_a_bit(file, self.dice)
         self.cluster.start(victims)
         self.ride_out(victims)
 
@@ -193,8 +203,7 @@ class Faults:
         owner, old, empty = self.neighbours(3)
         trio = owner + old + empty
         self.copy_disks(old)
-        rest = ",".join({node.site for node in self.others(trio)})
-        self.cluster.run("fault", "partition", ",".join(self.hit), rest)
+        self.cut(trio, self.others(trio))
         time.sleep(0.5)
         self.cluster.kill(trio)
         self.swap_disks(old + empty)
@@ -210,12 +219,40 @@ class Faults:
         self.swap_disks(old + empty)
         self.cluster.start(self.cluster.nodes)
 
+    def outlast_repair(self) -> None:
+        """Two sites stay away until they are replaced, a third dies, and all three return."""
+        first, second, third = self.neighbours(3)
+        self.cluster.kill(first + second)
+        self.ride_out(first + second)
+        time.sleep(REPAIR_S)
+        self.cluster.kill(third)
+        self.ride_out(first + second + third)
+        self.swap_disks(first)
+        self.cluster.start(first + second + third)
+        self.cluster.settle()
+        self.wait_for_repair()
+
+    def storm(self) -> None:
+        """Restarts, pauses and cuts overlap, with no time to recover between them."""
+        for _ in range(12):
+            victims = self.dice.sample(self.cluster.nodes, self.dice.randint(1, 3))
+            first, second = self.dice.sample([victims, self.others(victims)], 2)
+            second = [node for node in second if node.site not in sites(first).split(",")]
+            luck = self.dice.random()
+            if luck < 0.4 and second:
+                self.cut(first, second, one_way=luck < 0.2)
+            elif luck < 0.7:
+                self.cluster.kill(victims)
+                self.cluster.start(victims)
+            else:
+                self.cluster.signal(victims, SIGSTOP)
+                time.sleep(self.dice.uniform(0.2, 1.5))
+                self.cluster.signal(victims, SIGCONT)
+            time.sleep(self.dice.uniform(0, 0.8))
+        self.cluster.run("fault", "heal")
+
     def add_a_site(self) -> None:
-        self.cluster.run("add", "lon6", "127.0.0.1", "--lat", "51.5", "--lon", "0.1")
-        added = [node for node in self.cluster.listed() if node.site == "lon6"]
-        self.cluster.start(added)
-        until("the new site is healthy", added[0].is_healthy)
-        self.cluster.nodes = self.cluster.nodes + added
+        self.cluster.add("lon6", "--lat", "51.5", "--lon", "0.1")
         self.wait_for_repair()
 
     def remove(self, site: list[Node]) -> None:
@@ -240,6 +277,10 @@ class Faults:
 
     def wait_for_repair(self) -> None:
         until("all is well", lambda: json.loads(self.cluster.run("status", "--json"))["healthy"])
+
+
+def sites(nodes: list[Node]) -> str:
+    return ",".join({node.site for node in nodes})
 
 
 def written(file: Path) -> bytes:
