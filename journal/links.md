@@ -22,8 +22,13 @@ connections close cleanly and the next message dials again, so the rule need not
 ## Recovering from a long partition
 
 TCP doubles its retransmission timeout for as long as a cut lasts, and so can sleep for about as long
-again after it heals. `TCP_USER_TIMEOUT` of 2 s ends such a connection instead, and each dial gets 1 s
-and a fresh SYN. This needs no heartbeat of the link's own, which an idle node would pay for.
+again after it heals. `TCP_USER_TIMEOUT` of 2 s ends such a connection instead, and each dial gets a short
+timeout and a fresh SYN. This needs no heartbeat of the link's own, which an idle node would pay for.
+
+That first design took every silence for a cut. On 240 sites across machines whose network was
+saturated, round trips grew to 2 to 8 s, links timed out together, and each node made about 600 new TLS
+connections, which fed the congestion. Now the timeout of a connection grows with the time that its
+handshake took, and links that timed out are redialled slowly and in turn, except those that keep leases.
 
 ## The delay line stores when a message was sent
 

@@ -39,7 +39,8 @@ async fn a_fresh_cluster_gets_equal_objects_with_their_timers_keys_and_places() 
         .ok();
 
     let file = old.dir().join("export.jsonl");
-    let misspelt = old.roost(&["export", "--class", "regster", file.to_str().unwrap()]).await.error();
+    let misspelt =
+        old.roost(&["export", "--class", "regster", file.to_str().unwrap()]).await.error();
     assert!(misspelt.contains("no class") && !file.exists(), "{misspelt}");
     old.roost(&["export", file.to_str().unwrap()]).await.ok();
     new.roost(&["import", file.to_str().unwrap()]).await.ok();

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use roost_core::codec::{self, WIRE_VERSION};
 use roost_core::ids::NodeId;
+use roost_core::time::Instant;
 use roost_sdk::runtime::Classes;
 use rustix::net::sockopt::set_tcp_user_timeout;
 use serde::{Deserialize, Serialize};
@@ -20,14 +21,16 @@ use super::Connection;
 use super::faults::FaultsInForce;
 use crate::config::Edition;
 use crate::driver::Event;
-use crate::{Handle, net};
+use crate::{Handle, clock, net};
 
 /// Short, since the kernel would wait ever longer to resend a lost SYN.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A connection is dropped when sent bytes go unacknowledged for this long. Left alone, TCP backs
 /// off for as long as a partition lasts, and sleeps that long again after it has healed.
-const SILENCE_TIMEOUT_MS: u32 = 2000;
+const SILENCE: Duration = Duration::from_secs(2);
+/// A slow handshake shows a congested path, where silence says less. It gets up to this long.
+const SILENCE_IF_CONGESTED: Duration = Duration::from_secs(15);
 const HANDSHAKES_AT_ONCE: usize = 1024;
 const MAX_HELLO_BYTES: u32 = 1 << 20;
 
@@ -45,10 +48,15 @@ pub async fn dial(node: Handle, peer: NodeId) {
         let charter = node.folder().charter();
         let address = &charter.addresses.get(peer.0 as usize).context("it has no address")?.peer;
         let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-        configure(&socket)?;
+        socket.set_nodelay(true)?;
         let connector = TlsConnector::from(node.folder().tls().peer_client.clone());
         let handshake = async {
-            greet(&node, connector.connect(charter.server_name(peer), socket).await?.into()).await
+            greet(
+                &node,
+                clock::instant(),
+                connector.connect(charter.server_name(peer), socket).await?.into(),
+            )
+            .await
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     };
@@ -72,9 +80,9 @@ pub async fn accept(node: Handle, listener: TcpListener) {
 async fn answer(node: Handle, socket: TcpStream) {
     let from = socket.peer_addr().ok();
     let handshake = async {
-        configure(&socket)?;
+        socket.set_nodelay(true)?;
         let acceptor = TlsAcceptor::from(node.folder().tls().peer_server.clone());
-        greet(&node, acceptor.accept(socket).await?.into()).await
+        greet(&node, clock::instant(), acceptor.accept(socket).await?.into()).await
     };
     match timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|late| Err(late.into())) {
         Ok(connection) => node.shared().inbox.push(Event::Accepted(connection)),
@@ -87,12 +95,11 @@ async fn answer(node: Handle, socket: TcpStream) {
     }
 }
 
-fn configure(socket: &TcpStream) -> anyhow::Result<()> {
-    socket.set_nodelay(true)?;
-    Ok(set_tcp_user_timeout(socket, SILENCE_TIMEOUT_MS)?)
-}
-
-async fn greet(node: &Handle, mut stream: TlsStream<TcpStream>) -> anyhow::Result<Box<Connection>> {
+async fn greet(
+    node: &Handle,
+    began: Instant,
+    mut stream: TlsStream<TcpStream>,
+) -> anyhow::Result<Box<Connection>> {
     let charter = node.folder().charter();
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
     let peer = certificate.and_then(|certificate| charter.node_of(certificate));
@@ -114,6 +121,8 @@ async fn greet(node: &Handle, mut stream: TlsStream<TcpStream>) -> anyhow::Resul
     stream.read_exact(&mut hello).await?;
     let hello: Hello = codec::decode(&hello)?;
     check_schemas(node.app(), peer, &hello.schemas)?;
+    let silence = (4 * (clock::instant() - began)).clamp(SILENCE, SILENCE_IF_CONGESTED);
+    set_tcp_user_timeout(stream.get_ref().0, silence.as_millis() as u32)?;
     Ok(Box::new(Connection::new(stream, node.me(), peer, hello)?))
 }
 

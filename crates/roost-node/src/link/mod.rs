@@ -9,6 +9,7 @@ mod frame;
 mod handshake;
 mod outbox;
 mod peer;
+mod redial;
 
 use std::sync::Arc;
 use std::task::{Context, Wake, Waker};
@@ -23,6 +24,7 @@ pub use handshake::accept;
 use outbox::Outbox;
 use parking_lot::Mutex;
 use peer::Link;
+use redial::Redials;
 use roost_core::ids::NodeId;
 use roost_core::io::{Input, PeerMessage, Priority};
 use roost_core::time::Instant;
@@ -56,6 +58,7 @@ pub struct Links {
     down: Vec<NodeId>,
     /// As of the last batch.
     queued_bytes: usize,
+    redials: Redials,
     next_sweep: Instant,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
@@ -91,6 +94,7 @@ impl Links {
             stirred: Arc::default(),
             down: Vec::new(),
             queued_bytes: 0,
+            redials: Redials::default(),
             next_sweep: clock::instant() + SWEEP_EVERY,
             read_buffer: vec![0; READ_BYTES],
             write_buffer: Vec::new(),
@@ -219,7 +223,7 @@ impl Links {
             tracing::info!(peer = name, %why, "a link is down");
         }
         link.connections.retain(|connection| !connection.is_open());
-        link.back_off(clock::instant());
+        link.back_off(self.redials.next(clock::instant(), link.failures, link.keeps_leases, why));
         // A real partition would hide this too.
         if !link.path.loses_received {
             self.down.push(peer);
@@ -235,6 +239,7 @@ impl Links {
         }
         let link = self.link(peer, now);
         link.last_used = now;
+        link.keeps_leases |= priority == Priority::Lease;
         if link.path.loses_sent {
             return;
         }

@@ -12,8 +12,6 @@ use super::frame::{self, Frame};
 use super::outbox::Outbox;
 use crate::config::Charter;
 
-const FIRST_BACKOFF: Duration = Duration::from_millis(10);
-const MAX_BACKOFF: Duration = Duration::from_millis(400);
 /// Two connections this close in time were dialled across each other.
 const CROSSED_WITHIN: Duration = Duration::from_secs(5);
 /// One write's worth, so that a heartbeat never has more than this ahead of it in the process.
@@ -38,6 +36,8 @@ pub struct Link {
     pub dial_at: Option<Instant>,
     /// Dials that have failed in a row.
     pub failures: u32,
+    /// It has carried heartbeats or votes.
+    pub keeps_leases: bool,
     /// Frames that skip the queues and the emulator.
     control: Vec<u8>,
     rtts: VecDeque<Duration>,
@@ -54,6 +54,7 @@ impl Link {
             last_used: now,
             dial_at: Some(now),
             failures: 0,
+            keeps_leases: false,
             control: Vec::new(),
             rtts: VecDeque::new(),
             pinged: Instant(0),
@@ -82,9 +83,8 @@ impl Link {
     }
 
     /// Drops what was waiting: by the next connection it would be stale.
-    pub fn back_off(&mut self, now: Instant) {
-        let backoff = (FIRST_BACKOFF * (1 << self.failures.min(8))).min(MAX_BACKOFF);
-        self.dial_at = Some(now + backoff.mul_f64(0.5 + fastrand::f64() / 2.0));
+    pub fn back_off(&mut self, until: Instant) {
+        self.dial_at = Some(until);
         self.failures = self.failures.saturating_add(1);
         self.outbox = Outbox::default();
     }

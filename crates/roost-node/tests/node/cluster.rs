@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use roost_core::cluster::{ClusterMap, Topology, TopologySite};
 use roost_core::ids::NodeId;
 use roost_node::config::{Addresses, Authority, CHARTER_FILE, Charter, Mode, NodeFolder, Settings};
@@ -16,6 +17,9 @@ use crate::client::Client;
 
 pub const FOLDER_VARIABLE: &str = "ROOST_TEST_NODE";
 pub const SITES: [&str; 5] = ["a", "b", "c", "d", "e"];
+
+/// A process forked while another test founds a disk would inherit its lock for a moment.
+static FORKING: Mutex<()> = Mutex::new(());
 
 pub struct Cluster {
     pub charter: Charter,
@@ -66,7 +70,9 @@ impl Cluster {
             let identity = self.authority.issue(&self.charter, NodeId(node as u32)).unwrap();
             identity.save(&folder, NodeFolder::IDENTITY).unwrap();
             let preamble = roost_core::shard::founding_preamble();
+            let no_forks = FORKING.lock();
             roost_node::disk::found(&folder.join("data"), preamble).unwrap();
+            drop(no_forks);
             self.spawn(node);
         }
         for node in 0..SITES.len() {
@@ -77,6 +83,7 @@ impl Cluster {
 
     pub fn spawn(&mut self, node: usize) {
         let log = File::options().create(true).append(true).open(self.folder(node).join("log"));
+        let _turn = FORKING.lock();
         let process = Command::new(std::env::current_exe().unwrap())
             .args(["node_process", "--exact", "--ignored", "--nocapture"])
             .env(FOLDER_VARIABLE, self.folder(node))
