@@ -35,6 +35,10 @@ const LEAD_FOR_DOUBT: f32 = 32.0;
 /// of lost challenges grows e-fold. That keeps the odds over all of them together small.
 const LEAD_FOR_LOSSES: f32 = 32.0;
 
+/// Doubt counts only far requests, so it says nothing of how mixed demand is within a city. A move
+/// there gains little, and is always doubted this much.
+const DOUBT_NEXT_DOOR: f32 = 0.4;
+
 /// The share of doubt that survives each request.
 const DOUBT_MEMORY: f32 = 0.96;
 
@@ -148,10 +152,11 @@ impl Demand {
         };
         let since = tally.began();
         let crowd = tally.sources().skip(1).take(LEAD_FOR_CROWD).count() as f32;
+        let caution = if map.rtt(site, rival) <= FAR { doubt.max(DOUBT_NEXT_DOOR) } else { doubt };
         // Squared, since a few strays are no threat and should not slow a real shift.
-        let for_losses = LEAD_FOR_LOSSES * doubt * doubt * self.lost_challenges.ln_1p();
+        let for_losses = LEAD_FOR_LOSSES * caution * caution * self.lost_challenges.ln_1p();
         let convincing = tally.lead(map, site, rival)
-            >= LEAST_LEAD + crowd + LEAD_FOR_DOUBT * doubt + for_losses;
+            >= LEAST_LEAD + crowd + LEAD_FOR_DOUBT * caution + for_losses;
         if convincing {
             self.contested_at.get_or_insert(since);
         }
