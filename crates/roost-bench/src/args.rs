@@ -51,8 +51,13 @@ enum Choice {
 }
 
 impl BenchArgs {
-    pub(crate) fn parts(&self) -> (&'static str, &dyn Workload, &Options) {
-        match &self.workload {
+    /// The cluster to load, for a caller that knows more of it than the command line said.
+    pub fn target_mut(&mut self) -> &mut Target {
+        &mut self.parts().2.target
+    }
+
+    pub(crate) fn parts(&mut self) -> (&'static str, &dyn Workload, &mut Options) {
+        match &mut self.workload {
             Choice::OnSale(it) => it.named("on-sale"),
             Choice::Register(it) => it.named("register"),
             Choice::HotObject(it) => it.named("hot-object"),
@@ -79,8 +84,8 @@ struct With<W: Args> {
 }
 
 impl<W: Args + Workload> With<W> {
-    fn named(&self, name: &'static str) -> (&'static str, &dyn Workload, &Options) {
-        (name, &self.workload, &self.options)
+    fn named(&mut self, name: &'static str) -> (&'static str, &dyn Workload, &mut Options) {
+        (name, &self.workload, &mut self.options)
     }
 }
 

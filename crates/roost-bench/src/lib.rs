@@ -25,7 +25,7 @@ pub use demo::demo;
 /// Runs `roost bench` and prints its report. Fails unless every answer was right.
 ///
 /// Blocks, on runtimes of its own.
-pub fn run(args: BenchArgs) -> anyhow::Result<ExitCode> {
+pub fn run(mut args: BenchArgs) -> anyhow::Result<ExitCode> {
     let (name, workload, options) = args.parts();
     let Some(report) = engine::run(name, workload, options)? else {
         return Ok(ExitCode::SUCCESS);

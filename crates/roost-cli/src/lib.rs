@@ -101,7 +101,10 @@ fn run(command: Command, app: App) -> Result<ExitCode> {
         Command::Init(args) => founding::init::run(args),
         Command::Node(args) => node::run(args, app),
         Command::Status(args) => block_on(status::run(args)),
-        Command::Bench(args) => return roost_bench::run(args),
+        Command::Bench(mut args) => {
+            remote::complete(args.target_mut())?;
+            return roost_bench::run(args);
+        }
         Command::Fault(args) => block_on(fault::run(args)),
         Command::Move(args) => block_on(objects::placement::run(args)),
         Command::Drain(args) => block_on(membership::drain::run(args)),

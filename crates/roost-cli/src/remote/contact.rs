@@ -30,8 +30,11 @@ pub async fn any_gateway(target: Target) -> Result<Client> {
 }
 
 /// Returns the answer to a `GET`, and the target with its credentials and the answering node's URL.
-pub async fn first_answer<R: DeserializeOwned>(target: Target, path: &str) -> Result<(Target, R)> {
-    let target = complete(target)?;
+pub async fn first_answer<R: DeserializeOwned>(
+    mut target: Target,
+    path: &str,
+) -> Result<(Target, R)> {
+    complete(&mut target)?;
     let urls = match (&target.dir, &target.url) {
         (None, Some(url)) => vec![url.clone()],
         _ => target.discover().await?.nodes.into_iter().map(|node| node.url).collect(),
@@ -50,7 +53,7 @@ pub async fn first_answer<R: DeserializeOwned>(target: Target, path: &str) -> Re
 }
 
 /// Fills in what the operator did not have to say: the default folder, and the keys in a folder.
-fn complete(mut target: Target) -> Result<Target> {
+pub fn complete(target: &mut Target) -> Result<()> {
     if target.url.is_none() && Path::new(DEFAULT_DIR).exists() {
         target.dir.get_or_insert(DEFAULT_DIR.into());
     }
@@ -62,7 +65,7 @@ fn complete(mut target: Target) -> Result<Target> {
                 Some(signer.mint(Role::Admin, DEFAULT_TENANT, "operator", OWN_TOKEN_LIFE)?);
         }
     }
-    Ok(target)
+    Ok(())
 }
 
 /// One attempt.

@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
-pub use self::contact::any_gateway;
+pub use self::contact::{any_gateway, complete};
 pub use self::gateways::Gateways;
 use crate::operator::Operator;
 

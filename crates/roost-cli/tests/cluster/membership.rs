@@ -18,19 +18,16 @@ async fn until_in_service(cluster: &Cluster, name: &str) {
     .await;
 }
 
-#[tokio::test]
-async fn nodes_restart_in_turn_and_no_request_fails() {
-    let mut cluster = Cluster::dev().await;
-    let writers = Writers::start(&cluster, &["nyc1-0", "nyc3-0", "lon2-0"]);
-    // It never retries, and enters at a node that stays up while those around New York restart.
-    let (strict, done) = (cluster.builder("lon1-0").without_retries(), AtomicBool::new(false));
-    let strict = strict.build().unwrap();
-    let log = strict.object("log", "strict@nyc1");
-    log.call::<u64>("append", &json!({"value": 0})).await.unwrap();
-    cluster.roost(&["move", "log", "strict@nyc1", "nyc1", "--pin"]).await.ok();
+/// Restarts the nodes in turn, while a client that never retries writes through `gateway` to an
+/// object that the first of them owns.
+async fn restart_in_turn(cluster: &mut Cluster, names: &[String], gateway: &str) {
+    let (site, done) = (cluster.node(&names[0]).site.clone(), AtomicBool::new(false));
+    let (strict, id) =
+        (cluster.builder(gateway).without_retries().build().unwrap(), format!("strict@{site}"));
+    cluster.roost(&["move", "log", &id, &site, "--pin"]).await.ok();
 
     let restarts = async {
-        for name in NYC {
+        for name in names {
             cluster.roost(&["drain", name]).await.ok();
             cluster.end(&[name], Signal::TERM).await;
             cluster.start(&[name]);
@@ -39,12 +36,21 @@ async fn nodes_restart_in_turn_and_no_request_fails() {
         done.store(true, Ordering::Relaxed);
     };
     let appends = async {
-        for position in (1..).take_while(|_| !done.load(Ordering::Relaxed)) {
-            let reply = log.call::<u64>("append", &json!({"value": position})).await;
+        for position in (0..).take_while(|_| !done.load(Ordering::Relaxed)) {
+            let reply = strict.object("log", &id).call::<u64>("append", &json!({"value": 0})).await;
             assert_eq!(reply.unwrap().result, position);
         }
     };
     tokio::join!(restarts, appends);
+}
+
+#[tokio::test]
+async fn every_node_restarts_in_turn_and_no_request_fails() {
+    let mut cluster = Cluster::dev().await;
+    let writers = Writers::start(&cluster, &["nyc1-0", "nyc3-0", "lon2-0"]);
+    let names = cluster.names();
+    restart_in_turn(&mut cluster, &names[..5], "lon1-0").await;
+    restart_in_turn(&mut cluster, &names[5..], "nyc1-0").await;
     writers.make_progress(4).await;
     writers.verify(&cluster.client("lon1-0")).await;
 }
