@@ -3,6 +3,8 @@
 mod map;
 mod membership;
 mod slot;
+#[cfg(test)]
+mod tests;
 mod topology;
 
 pub use map::{ClusterMap, MEMBERS, NodeInfo, NodeState, ShardInfo, SiteInfo};

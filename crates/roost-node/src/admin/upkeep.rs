@@ -16,7 +16,7 @@ use crate::config::{Amendment, Charter};
 const MEASURING_PERIOD: Duration = Duration::from_mins(10);
 /// The least of several samples, spread over time, ignores a link that is briefly slow.
 const SAMPLES: usize = 3;
-const SAMPLE_GAP: Duration = Duration::from_secs(5);
+const SAMPLE_GAP: Duration = Duration::from_secs(2);
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(2);
 const SAMPLES_AT_ONCE: usize = 8;
 
