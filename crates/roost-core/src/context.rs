@@ -88,6 +88,8 @@ pub struct Counters {
     pub retries: u64,
     /// Overdue parcels sent again through a third site.
     pub hedges: u64,
+    /// Probes of links that are slow or silent.
+    pub probes: u64,
     /// Packets carried for two other sites.
     pub relayed: u64,
     /// Snapshot reads that this node answered itself, and those that it sent on to the owner.

@@ -60,9 +60,13 @@ impl Envelope {
 
     /// Whether an answer is likely to come back, on which an acknowledgement can ride.
     pub fn is_question(&self) -> bool {
-        let asks =
-            matches!(self.content, Content::Note(Note::WhoLeads { .. } | Note::WhereIs { .. }));
-        asks || matches!(self.to, Address::Shard(_))
+        matches!(self.to, Address::Shard(_))
+            || matches!(self.content, Content::Note(Note::WhoLeads { .. }))
+    }
+
+    /// Whether it is only a shortcut, which is not worth an acknowledgement.
+    pub fn is_hearsay(&self) -> bool {
+        matches!(self.content, Content::Note(Note::WhereIs { .. } | Note::Sighted { .. }))
     }
 
     /// The leader that this envelope reveals to every node that it passes.

@@ -31,7 +31,9 @@ const PROMPT_RESENDS: u32 = 4;
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LAST_BACKOFF: Duration = Duration::from_millis(160);
 /// Timers are checked by a sweep, so that a request that needs none pays for none.
-const SWEEP_GAP: Duration = Duration::from_millis(10);
+const SWEEP_GAP: Duration = Duration::from_millis(5);
+/// What neighbours get beyond their round trip, before a distant registrar is asked too.
+const HEAD_START: Duration = Duration::from_millis(2);
 /// About 60,000 small requests. Those for a shard with no leader may take half.
 const MAX_BYTES: usize = 64 << 20;
 
@@ -238,8 +240,10 @@ impl Gateway {
         });
         let shard = location.map_or_else(|| cx.map.registrar(Slot::of(object)), |at| at.shard);
         if location.is_none() && errand.lead != Lead::Cold && errand.setbacks < 2 {
-            self.ask_neighbours(cx, post, id, &errand, shard);
             errand.lead = Lead::Cold;
+            if let Some(round_trip) = self.ask_neighbours(cx, post, id, &errand, shard) {
+                return self.wait(cx, id, errand, Stage::BackingOff, round_trip + HEAD_START);
+            }
         }
         if post.is_lost(shard) && !shards.leads(shard) {
             return self.park(cx, post, id, errand, shard);
@@ -253,10 +257,11 @@ impl Gateway {
         cx.post(Address::Shard(shard), Letter::Delivery(delivery));
         errand.shard = shard;
         let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(shard));
-        let patience = PATIENCE * (1 << errand.timeouts.min(1)) + 2 * round_trip;
+        let patience = PATIENCE * (1 << errand.timeouts.min(2)) + 2 * round_trip;
         self.wait(cx, id, errand, Stage::Awaiting, patience);
     }
 
+    /// Returns the round trip to the furthest, if any was worth asking.
     fn ask_neighbours(
         &mut self,
         cx: &Context,
@@ -264,18 +269,20 @@ impl Gateway {
         id: u64,
         errand: &Errand,
         registrar: ShardId,
-    ) {
+    ) -> Option<Duration> {
         if replicas::is_nearby(&cx.map, cx.site(), cx.map.shard_site(registrar)) {
-            return;
+            return None;
         }
         if self.witnesses.1 != cx.map.version {
             self.witnesses = (replicas::witnesses(&cx.map, cx.site()), cx.map.version);
         }
         let object = &errand.request.object;
         let nodes = self.witnesses.0.iter().filter_map(|&site| cx.map.lane_node(site, object));
-        for node in nodes.filter(|&node| node != cx.me) {
+        let ask = |node| {
             post.send_note(cx, node, Note::WhereIs { object: object.clone(), errand: id });
-        }
+            cx.map.rtt(cx.site(), cx.map.node(node).site)
+        };
+        nodes.filter(|&node| node != cx.me).map(ask).max()
     }
 
     fn stamp(&mut self, cx: &Context, shard: ShardId) -> AttemptId {

@@ -14,11 +14,11 @@ use crate::ids::{NodeId, ShardId};
 use crate::shard::Shards;
 use crate::time::Instant;
 
-/// Asking again only makes up for lost notes.
-const ASK_EVERY: Duration = Duration::from_millis(400);
+/// Asking again only makes up for lost notes, so the gap doubles twice.
+const FIRST_ASK_GAP: Duration = Duration::from_millis(400);
 /// How long a search outlives the last letter or request that needed it.
 const SEARCH_LINGERS: Duration = Duration::from_secs(2);
-const QUESTION_LASTS: Duration = Duration::from_secs(1);
+const QUESTION_LASTS: Duration = Duration::from_secs(3);
 /// Repair picks members beyond the nearest, so each round of a search asks more, up to this many.
 const MOST_ASKED: usize = 16;
 
@@ -112,8 +112,8 @@ impl Leaders {
                 nodes.remove(&me);
                 let question = |node| (node, Note::WhoLeads { shard, asker: me });
                 notes.extend(nodes.into_iter().map(question));
+                search.ask_at = now + FIRST_ASK_GAP * (1 << search.rounds.min(2));
                 search.rounds += 1;
-                search.ask_at = now + ASK_EVERY;
             }
             now < search.wanted_until
         });
@@ -128,5 +128,7 @@ impl Leaders {
 /// The founders count too, since the nearest sites may have changed.
 fn asked(map: &ClusterMap, shard: ShardId, round: usize) -> impl Iterator<Item = NodeId> {
     let ShardInfo { anchor, founders, .. } = map.shard(shard);
-    map.candidates(*anchor).take((MEMBERS + round).min(MOST_ASKED)).chain(founders.iter().copied())
+    map.candidates(*anchor)
+        .take((MEMBERS + 2 * round).min(MOST_ASKED))
+        .chain(founders.iter().copied())
 }

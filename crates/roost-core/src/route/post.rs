@@ -10,7 +10,7 @@ use super::envelope::{Content, Envelope, Note, answering_shard, has_node, has_sh
 use super::farewell::Farewell;
 use super::lanes::{Lanes, forwarders};
 use super::leaders::Leaders;
-use super::link::{LinkHealth, Links, RouteMessage};
+use super::link::{LinkHealth, Links, RouteMessage, Silence};
 use crate::cluster::{MEMBERS, NodeState};
 use crate::context::Context;
 use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
@@ -86,9 +86,9 @@ impl Post {
         self.links.on_message(cx, message, &mut self.unsorted);
     }
 
-    pub fn on_link_down(&mut self, cx: &Context, peer: NodeId) {
-        if self.links.on_link_down(cx, peer) {
-            self.arrivals.push_back(Arrival::Silence(peer));
+    pub fn on_link_down(&mut self, cx: &mut Context, peer: NodeId) {
+        if let Some(silence) = self.links.on_link_down(cx, peer) {
+            self.on_silence(cx, silence);
         }
     }
 
@@ -113,7 +113,9 @@ impl Post {
     }
 
     pub fn tick(&mut self, cx: &mut Context, shards: &Shards) {
-        self.arrivals.extend(self.links.tick(cx).into_iter().map(Arrival::Silence));
+        for silence in self.links.tick(cx) {
+            self.on_silence(cx, silence);
+        }
         for (to, note) in self.leaders.tick(cx, shards) {
             self.send_note(cx, to, note);
         }
@@ -179,6 +181,16 @@ impl Post {
 
     pub fn link_health(&self, cx: &Context) -> Vec<LinkHealth> {
         self.links.health(cx)
+    }
+
+    /// Gateways that sent by way of this node cannot see the silence, so they are told.
+    fn on_silence(&mut self, cx: &mut Context, Silence { peer, in_doubt }: Silence) {
+        self.arrivals.push_back(Arrival::Silence(peer));
+        for envelope in in_doubt {
+            if let Address::Shard(shard) = envelope.to {
+                give_verdict(cx, &envelope, Verdict::Unknown { shard });
+            }
+        }
     }
 
     fn say_farewell(&mut self, cx: &Context, shards: &Shards) {
@@ -341,10 +353,13 @@ fn is_here(cx: &Context, shards: &Shards, address: Address) -> bool {
 
 /// If the envelope holds a request, tells its gateway that it was not applied.
 fn turn_back(cx: &mut Context, shard: ShardId, envelope: &Envelope) -> bool {
+    give_verdict(cx, envelope, Verdict::NotLeader { shard, leader: None })
+}
+
+fn give_verdict(cx: &mut Context, envelope: &Envelope, verdict: Verdict) -> bool {
     let Content::Letter(Letter::Delivery(delivery)) = &envelope.content else {
         return false;
     };
-    let verdict = Verdict::NotLeader { shard, leader: None };
     let reply_to = delivery.reply_to;
     cx.post(Address::Node(reply_to.gateway), Letter::verdict(reply_to.copy, verdict));
     true

@@ -14,6 +14,8 @@ use crate::storage::Space;
 /// An object further off than this cannot be written at local speed anyway.
 const NEARBY: Duration = Duration::from_millis(7);
 
+const MOST_WITNESSES: usize = 5;
+
 /// Where this node's replicas last saw the object. It looks only in the object's usual shards.
 pub(super) fn find(cx: &Context, shards: &Shards, object: &ObjectKey) -> Option<Location> {
     let slot = Slot::of(object);
@@ -40,17 +42,27 @@ pub(super) fn find(cx: &Context, shards: &Shards, object: &ObjectKey) -> Option<
     pointer
 }
 
-/// A few sites, `home` first, that together hold a replica of every shard near `home`.
+/// `home` and a few more sites, which together hold a replica of the shards near `home`.
 pub(super) fn witnesses(map: &ClusterMap, home: SiteId) -> Vec<SiteId> {
     let holds = |witness: SiteId, site: SiteId| {
         witness == site || map.site(site).nearest.iter().take(MEMBERS - 1).any(|&s| s == witness)
     };
-    let nearby = map.site(home).nearest.iter().copied().take_while(|&s| is_nearby(map, home, s));
-    let mut witnesses = vec![home];
-    for site in nearby.clone() {
-        if !witnesses.iter().any(|&witness| holds(witness, site)) {
-            witnesses.extend(nearby.clone().find(|&witness| holds(witness, site)));
-        }
+    let is_near = |site: SiteId| {
+        let commit = map.site(site).nearest.get(1).map(|&second| map.rtt(site, second));
+        map.rtt(home, site) + commit.unwrap_or_default() <= NEARBY
+    };
+    let near: Vec<_> = map.site(home).nearest.iter().copied().filter(|&s| is_near(s)).collect();
+    let (mut witnesses, mut unseen) = (vec![home], near.clone());
+    unseen.retain(|&site| !holds(home, site));
+    while witnesses.len() < MOST_WITNESSES {
+        let sees =
+            |witness: &&SiteId| unseen.iter().filter(|&&site| holds(**witness, site)).count();
+        // Of equals, the last is taken, so the nearest goes last.
+        let Some(&best) = near.iter().rev().filter(|it| sees(it) > 0).max_by_key(sees) else {
+            break;
+        };
+        unseen.retain(|&site| !holds(best, site));
+        witnesses.push(best);
     }
     witnesses
 }

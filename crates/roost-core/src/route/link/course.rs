@@ -6,8 +6,8 @@
 
 use std::time::Duration;
 
-use super::grace::Lateness;
 use super::packet::{Path, Urgency};
+use super::restraint::{Lateness, Restraint};
 use crate::cluster::ClusterMap;
 use crate::context::Context;
 use crate::ids::{NodeId, SiteId};
@@ -15,8 +15,9 @@ use crate::time::Instant;
 
 /// Enough for most writes' replies to carry their acknowledgement.
 const NEAR_ACK_DELAY: Duration = Duration::from_millis(3);
-const FAR_ACK_DELAY: Duration = Duration::from_millis(20);
-const LAZY_ACK_DELAY: Duration = Duration::from_millis(200);
+const FAR_ACK_DELAY: Duration = Duration::from_millis(30);
+/// Longer links are many and little used, and a detour gains them little. They wait for a probe.
+const LONGEST_HEDGED: Duration = Duration::from_millis(20);
 const LEAST_SLACK: Duration = Duration::from_micros(250);
 /// A detour costs packets, so the direct path may be this much slower and still be preferred.
 const RETURN_MARGIN: Duration = Duration::from_millis(1);
@@ -24,9 +25,8 @@ const RETURN_MARGIN: Duration = Duration::from_millis(1);
 const MAX_HEDGES: usize = 3;
 /// Beyond any slow link, and well within an election.
 const SILENCE: Duration = Duration::from_millis(300);
-const FIRST_PROBE_GAP: Duration = Duration::from_millis(10);
-const LAST_PROBE_GAP: Duration = Duration::from_millis(100);
-const IDLE_PROBE_GAP: Duration = Duration::from_millis(250);
+const FIRST_PROBE_GAP: Duration = Duration::from_millis(5);
+const LAST_PROBE_GAP: Duration = Duration::from_millis(500);
 /// A direct path that keeps answering this much later than it should is compared with the relays.
 const SLUGGISH: Duration = Duration::from_millis(20);
 const SLUGGISH_TRIPS: u8 = 3;
@@ -51,8 +51,8 @@ pub(super) struct Course {
     grace_ends: Option<Instant>,
     probe_at: Instant,
     probe_gap: Duration,
-    /// Counts relays probed, so that each gets its turn.
-    probed: usize,
+    /// Rounds of probes, so that each tries another relay.
+    probed: u32,
 }
 
 impl Course {
@@ -85,22 +85,25 @@ impl Course {
     }
 
     /// The same at both ends. Only a link that may hedge needs prompt acknowledgements.
-    pub fn ack_delay(&self, cx: &Context, urgency: Urgency) -> Duration {
+    pub fn ack_delay(&self, cx: &Context, urgency: Urgency) -> Option<Duration> {
         match urgency {
-            Urgency::Lazy => LAZY_ACK_DELAY,
-            Urgency::Hedge => Duration::ZERO,
-            Urgency::Prompt if self.is_sibling(cx) => FAR_ACK_DELAY,
-            Urgency::Prompt => {
-                (self.expected(cx, Path::Direct) / 4).clamp(NEAR_ACK_DELAY, FAR_ACK_DELAY)
-            }
+            Urgency::Lazy => None,
+            Urgency::Hedge => Some(Duration::ZERO),
+            Urgency::Prompt if !self.may_hedge(cx) => Some(FAR_ACK_DELAY),
+            Urgency::Prompt => Some(NEAR_ACK_DELAY.max(self.expected(cx, Path::Direct) / 2)),
         }
+    }
+
+    pub fn may_hedge(&self, cx: &Context) -> bool {
+        cx.map.node(self.peer).site != cx.site()
+            && self.expected(cx, Path::Direct) <= LONGEST_HEDGED
     }
 
     /// When to try the next path. `due` is when an acknowledgement would be back if the network
     /// took no time, here and below.
     pub fn hedge_at(&self, cx: &Context, due: Instant) -> Option<Instant> {
         let allowance = self.expected(cx, self.path) + self.slack(due);
-        (self.strikes <= MAX_HEDGES && !self.is_sibling(cx))
+        (self.strikes <= MAX_HEDGES && self.may_hedge(cx))
             .then(|| self.grace_ends.unwrap_or(due.max(self.taken_at) + allowance))
     }
 
@@ -114,6 +117,10 @@ impl Course {
         has_had
     }
 
+    pub fn is_troubled(&self) -> bool {
+        self.is_silent || self.strikes > 0 || self.path != Path::Direct || self.is_sluggish()
+    }
+
     pub fn is_gone(&self) -> bool {
         self.is_silent || self.is_leaving
     }
@@ -125,7 +132,7 @@ impl Course {
 
     /// When to give the peer up. It allows for the round trips that open a connection.
     pub fn silent_at(&self, cx: &Context, due: Instant, is_cold: bool) -> Instant {
-        let round_trips = if is_cold { 4 } else { 2 };
+        let round_trips = if is_cold { 3 } else { 2 };
         due.max(self.acked_at) + SILENCE + self.expected(cx, Path::Direct) * round_trips
     }
 
@@ -144,7 +151,7 @@ impl Course {
 
     pub fn take(&mut self, now: Instant, path: Path) {
         (self.path, self.taken_at, self.grace_ends) = (path, now, None);
-        (self.probe_at, self.probe_gap) = (now + FIRST_PROBE_GAP, FIRST_PROBE_GAP);
+        (self.probe_at, self.probe_gap) = (now + 2 * FIRST_PROBE_GAP, FIRST_PROBE_GAP);
     }
 
     pub fn fall_silent(&mut self, now: Instant) {
@@ -175,6 +182,13 @@ impl Course {
         }
     }
 
+    /// Answers go round too if questions do, unless a probe has only just found the direct path well.
+    pub fn on_question_by(&mut self, now: Instant, path: Path) {
+        if path != Path::Direct && path != self.path && now - self.taken_at > LAST_PROBE_GAP {
+            self.revive(now, path);
+        }
+    }
+
     pub fn on_round_trip(&mut self, cx: &Context, round_trip: Duration) {
         let is_slow = round_trip > self.expected(cx, self.path) + SLUGGISH;
         self.slow_trips = if is_slow { self.slow_trips.saturating_add(1) } else { 0 };
@@ -184,10 +198,13 @@ impl Course {
     pub fn on_echo(&mut self, cx: &Context, path: Path, sent_at: Instant) {
         let now = cx.now.instant;
         let (round_trip, direct) = (now - sent_at, self.expected(cx, Path::Direct));
+        if path == self.path {
+            self.on_round_trip(cx, round_trip);
+        }
         let is_better = match (self.path, path) {
             (Path::Relay(_), Path::Direct) => {
-                round_trip
-                    <= direct.max(self.expected(cx, self.path)) + RETURN_MARGIN + self.slack(now)
+                let detour = self.expected(cx, self.path).max(self.round_trip);
+                round_trip <= direct.max(detour) + RETURN_MARGIN + self.slack(now)
             }
             (Path::Direct, Path::Relay(_)) => {
                 self.is_sluggish() && round_trip < (direct + self.round_trip) / 2
@@ -205,21 +222,25 @@ impl Course {
     }
 
     /// The paths to probe now.
-    pub fn probe(&mut self, now: Instant, relays: &[NodeId], is_in_use: bool) -> Vec<Path> {
-        if !is_in_use {
-            self.probe_at = now + IDLE_PROBE_GAP;
-            return vec![Path::Direct];
-        }
-        self.probe_at = now + self.probe_gap;
+    pub fn probe(
+        &mut self,
+        now: Instant,
+        relays: &[NodeId],
+        restraint: &mut Restraint,
+    ) -> Vec<Path> {
         self.probe_gap = (self.probe_gap * 2).min(LAST_PROBE_GAP);
-        let (direct, choices) = match self.path {
-            _ if self.is_silent => (Some(Path::Direct), relays),
-            Path::Relay(_) => return vec![Path::Direct],
-            Path::Direct => (None, &relays[..relays.len().min(MAX_HEDGES)]),
+        self.probe_at = now + self.probe_gap;
+        // A cut may take in a whole region, so the ranks tried are 0, 1, 3, 7, 15 and so on.
+        let (direct, rank) = match self.path {
+            _ if self.is_silent => (Some(Path::Direct), Some((1 << (self.probed % 10)) - 1)),
+            Path::Direct if self.is_sluggish() => (None, Some(self.probed as usize % MAX_HEDGES)),
+            _ => (Some(Path::Direct), None),
         };
-        let turn = self.probed.checked_rem(choices.len());
-        self.probed += 1;
-        direct.into_iter().chain(turn.map(|turn| Path::Relay(choices[turn]))).collect()
+        let relay = rank.and_then(|rank: usize| rank.checked_rem(relays.len()));
+        let paths = direct.into_iter().chain(relay.map(|rank| Path::Relay(relays[rank])));
+        let paths: Vec<_> = paths.take_while(|_| restraint.allows_probe(now)).collect();
+        self.probed += u32::from(matches!(paths.last(), Some(Path::Relay(_))));
+        paths
     }
 
     /// This node's counterparts in third sites, by the length of the way through them.
@@ -233,10 +254,6 @@ impl Course {
 
     pub fn is_sluggish(&self) -> bool {
         self.path == Path::Direct && self.slow_trips >= SLUGGISH_TRIPS
-    }
-
-    fn is_sibling(&self, cx: &Context) -> bool {
-        cx.map.node(self.peer).site == cx.site()
     }
 
     fn slack(&self, at: Instant) -> Duration {

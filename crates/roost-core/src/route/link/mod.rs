@@ -6,11 +6,12 @@
 //! no path reaches falls silent, which is how the post learns of a death.
 
 mod course;
-mod grace;
 mod packet;
 mod peer;
+mod restraint;
 #[cfg(test)]
 mod tests;
+mod unacked;
 mod window;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -24,13 +25,23 @@ use crate::context::Context;
 use crate::ids::NodeId;
 use crate::io::{Output, PeerMessage};
 use crate::time::Instant;
-use grace::Grace;
 pub use packet::RouteMessage;
 use packet::{Epoch, Path};
 use peer::Link;
+use restraint::Restraint;
 
 /// How long a link is reported after its last use.
 const REPORTED_FOR: Duration = Duration::from_secs(5);
+/// More links than a lost site and a few slow ones account for, unless it is under an eighth.
+const MOST_TROUBLED: usize = 16;
+const SURVEY_EVERY: Duration = Duration::from_millis(20);
+
+/// A peer has fallen silent.
+pub(super) struct Silence {
+    pub peer: NodeId,
+    /// Sent to it, and perhaps lost.
+    pub in_doubt: Vec<Envelope>,
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LinkHealth {
@@ -59,7 +70,9 @@ pub(super) struct Links {
     /// Those whose entry `is_touched`.
     touched: Vec<NodeId>,
     timers: BTreeSet<(Instant, NodeId)>,
-    grace: Grace,
+    restraint: Restraint,
+    /// When `restraint.is_swamped` was last judged.
+    surveyed_at: Instant,
     is_leaving: bool,
 }
 
@@ -79,7 +92,8 @@ impl Links {
             links: Map::default(),
             touched: Vec::new(),
             timers: BTreeSet::new(),
-            grace: Grace::default(),
+            restraint: Restraint::default(),
+            surveyed_at: Instant::default(),
             is_leaving: false,
         }
     }
@@ -131,37 +145,31 @@ impl Links {
         }
     }
 
-    /// Returns whether the peer has only now fallen silent.
-    pub fn on_link_down(&mut self, cx: &Context, peer: NodeId) -> bool {
-        has_node(&cx.map, peer) && self.touch(peer).link.on_down(cx.now.instant)
+    pub fn on_link_down(&mut self, cx: &Context, peer: NodeId) -> Option<Silence> {
+        let link = &mut has_node(&cx.map, peer).then(|| self.touch(peer))?.link;
+        link.on_down(cx.now.instant).map(|in_doubt| Silence { peer, in_doubt })
     }
 
-    /// Returns the peers that have fallen silent.
-    pub fn tick(&mut self, cx: &mut Context) -> Vec<NodeId> {
-        let mut silent = Vec::new();
+    pub fn tick(&mut self, cx: &mut Context) -> Vec<Silence> {
+        let mut silences = Vec::new();
         while let Some(&(at, peer)) = self.timers.first()
             && at <= cx.now.instant
         {
             self.timers.pop_first();
-            let link = &self.links[&peer].link;
-            let mut relays =
-                if link.needs_relays(cx) { link.course.relays(cx) } else { Vec::new() };
-            relays.retain(|&relay| self.is_sound(relay));
-            let grace = self.grace.get(cx.now.instant);
-            let entry = self.touch(peer);
-            entry.timer = None;
-            if entry.link.tick(cx, &relays, grace) {
-                silent.push(peer);
-            }
+            let relays = self.relays(cx, peer);
+            self.touch(peer).timer = None;
+            let link = &mut self.links.get_mut(&peer).expect("only links have timers").link;
+            let in_doubt = link.tick(cx, &relays, &mut self.restraint);
+            silences.extend(in_doubt.map(|in_doubt| Silence { peer, in_doubt }));
         }
-        silent
+        silences
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
         self.find_rides(cx);
         for peer in self.touched.drain(..) {
             let entry = self.links.get_mut(&peer).expect("only links are touched");
-            entry.link.flush(cx, entry.has_ride);
+            entry.link.flush(cx, entry.has_ride, &mut self.restraint);
             (entry.is_touched, entry.has_ride) = (false, false);
             let timer = entry.link.wake_at(cx);
             if timer != entry.timer {
@@ -203,7 +211,7 @@ impl Links {
         link.receive(cx, packet, to);
         let has_said_farewell = link.course.is_leaving && !was_leaving;
         if was_on_trial && link.course.path == Path::Direct {
-            self.grace.on_false_alarm(now);
+            self.restraint.on_false_alarm(now);
         }
         if has_said_farewell {
             let courses = self.links.values_mut().map(|entry| &mut entry.link.course);
@@ -225,6 +233,25 @@ impl Links {
                 self.touch(peer).has_ride = true;
             }
         }
+    }
+
+    /// The relays that the link to `peer` may try now, best first.
+    fn relays(&mut self, cx: &Context, peer: NodeId) -> Vec<NodeId> {
+        let (link, now) = (&self.links[&peer].link, cx.now.instant);
+        if !link.needs_relays(cx) {
+            return Vec::new();
+        }
+        if now - self.surveyed_at >= SURVEY_EVERY {
+            let in_use =
+                self.links.values().map(|entry| &entry.link).filter(|it| it.is_in_use(now));
+            let troubled = in_use.clone().filter(|link| link.course.is_troubled()).count();
+            self.restraint.is_swamped = troubled > MOST_TROUBLED.max(in_use.count() / 8);
+            self.surveyed_at = now;
+        }
+        let mut relays =
+            if self.restraint.is_swamped { Vec::new() } else { link.course.relays(cx) };
+        relays.retain(|&relay| self.is_sound(relay));
+        relays
     }
 
     fn is_sound(&self, peer: NodeId) -> bool {

@@ -43,7 +43,7 @@ pub(super) struct Ack {
 /// How long a parcel's acknowledgement may wait for a packet to ride on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Urgency {
-    /// It holds only answers. The questions that they answer already watch the link.
+    /// For ever: its sender does not watch it, since the peer's own parcels watch the link.
     Lazy,
     Prompt,
     /// Not at all: it was sent before by another path, on which it is overdue.

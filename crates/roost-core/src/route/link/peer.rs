@@ -1,12 +1,13 @@
 //! This node's end of one link: numbered parcels out, acknowledgements back.
 
 use std::collections::VecDeque;
-use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
 use super::course::Course;
 use super::packet::{Ack, Body, Epoch, Path, RouteMessage, Urgency};
+use super::restraint::Restraint;
+use super::unacked::{Sent, Unacked};
 use super::window::Arrived;
 use crate::codec;
 use crate::context::Context;
@@ -17,8 +18,8 @@ use crate::time::Instant;
 
 /// A parcel is closed once it is this large.
 const PARCEL_BYTES: usize = 64 << 10;
-/// Past this, the oldest unacknowledged parcels lose their chance of a second copy.
-const MAX_UNACKED_BYTES: usize = 4 << 20;
+/// Answers to a peer that was heard this lately need no acknowledgement.
+const JUST_HEARD: Duration = Duration::from_millis(100);
 /// A link is probed only for this long after a letter needed it.
 const IN_USE: Duration = Duration::from_secs(1);
 /// A peer that went while in use is probed this long, so its connection is open when it is needed.
@@ -35,27 +36,14 @@ pub(super) struct Link {
     outbox: Option<(Vec<Envelope>, usize)>,
     last_sent: u64,
     last_acked: u64,
-    /// By rising `seq`, each above `last_acked`.
-    unacked: VecDeque<Sent>,
-    unacked_bytes: usize,
+    unacked: Unacked,
+    heard_at: Option<Instant>,
     arrived: Arrived,
     owed: Option<OwedAck>,
     /// Seen since the last flush.
     hedged: Option<Hedged>,
     /// This node is about to stop, which every packet then says.
     pub says_farewell: bool,
-}
-
-struct Sent {
-    seq: u64,
-    /// When it was last sent.
-    at: Instant,
-    /// When its first copy's acknowledgement would be back if the network took no time.
-    due: Instant,
-    urgency: Urgency,
-    bytes: usize,
-    /// Kept only if it was sent to a known epoch, since no other can tell a second copy.
-    envelopes: Option<Arc<Vec<Envelope>>>,
 }
 
 /// A second copy has come.
@@ -72,7 +60,8 @@ struct OwedAck {
     seq: u64,
     path: Path,
     arrived: Instant,
-    due: Instant,
+    /// When it goes alone, if ever.
+    due: Option<Instant>,
 }
 
 impl Link {
@@ -86,8 +75,8 @@ impl Link {
             outbox: None,
             last_sent: 0,
             last_acked: 0,
-            unacked: VecDeque::new(),
-            unacked_bytes: 0,
+            unacked: Unacked::default(),
+            heard_at: None,
             arrived: Arrived::default(),
             owed: None,
             hedged: None,
@@ -114,22 +103,31 @@ impl Link {
     }
 
     /// With `has_ride`, a packet is going to the peer anyway.
-    pub fn flush(&mut self, cx: &mut Context, has_ride: bool) {
+    pub fn flush(&mut self, cx: &mut Context, has_ride: bool, restraint: &mut Restraint) {
         let (hedged, now) = (self.hedged.take(), cx.now.instant);
         if let Some(Hedged { path, is_earned: true, .. }) = hedged {
-            self.follow(cx, path);
+            self.follow(cx, path, restraint);
+        }
+        if self.outbox.is_some() {
+            restraint.on_parcel();
         }
         self.close_parcel(cx);
         if let Some(owed) = self.owed
-            && (owed.due <= now || hedged.is_some() || has_ride && owed.path == Path::Direct)
+            && (owed.due.is_some_and(|due| due <= now)
+                || hedged.is_some()
+                || has_ride && owed.path == Path::Direct)
         {
             self.emit(cx, owed.path, Body::Empty);
         }
         // Acknowledgements race by both paths, since either direction may be at fault.
         if let Some(Hedged { seq, path, .. }) = hedged {
-            self.owed = Some(OwedAck { seq, path, arrived: now, due: now });
+            self.owed = Some(OwedAck { seq, path, arrived: now, due: None });
             self.emit(cx, path, Body::Empty);
         }
+    }
+
+    pub fn is_in_use(&self, now: Instant) -> bool {
+        self.was_used_within(now, IN_USE)
     }
 
     pub fn was_used_within(&self, now: Instant, span: Duration) -> bool {
@@ -137,7 +135,7 @@ impl Link {
     }
 
     pub fn owes_ack(&self) -> bool {
-        self.owed.is_some()
+        self.owed.is_some_and(|owed| owed.due.is_some())
     }
 
     pub fn receive(&mut self, cx: &mut Context, packet: RouteMessage, to: &mut VecDeque<Envelope>) {
@@ -146,6 +144,7 @@ impl Link {
             self.meet(cx, from_epoch, path);
         }
         self.course.is_leaving |= is_leaving;
+        self.heard_at = Some(cx.now.instant);
         if to_epoch.is_some_and(|epoch| epoch != self.my_epoch) {
             // Any packet tells the peer of this epoch, and a probe's echo confirms it.
             if !matches!(body, Body::Empty | Body::Echo(_)) {
@@ -169,43 +168,51 @@ impl Link {
         }
     }
 
-    /// The connection broke. Returns whether the peer has only now fallen silent.
-    pub fn on_down(&mut self, now: Instant) -> bool {
+    /// The connection broke. If the peer has only now fallen silent, returns what may be lost.
+    pub fn on_down(&mut self, now: Instant) -> Option<Vec<Envelope>> {
         if self.course.path != Path::Direct {
-            return false;
+            return None;
         }
         (self.peer_epoch, self.owed, self.hedged) = (None, None, None);
-        !self.course.is_silent && self.fall_silent(now)
+        (!self.course.is_silent).then(|| self.fall_silent(now))
     }
 
     /// Whether [`Self::tick`] may need relays.
     pub fn needs_relays(&self, cx: &Context) -> bool {
-        self.hedge_at(cx).into_iter().chain(self.probe_at(cx)).any(|at| at <= cx.now.instant)
+        let now = cx.now.instant;
+        let is_due = self.hedge_at(cx).into_iter().chain(self.probe_at(cx)).any(|at| at <= now);
+        is_due && self.is_in_use(now)
     }
 
-    /// Returns whether the peer has only now fallen silent.
-    pub fn tick(&mut self, cx: &mut Context, relays: &[NodeId], grace: Duration) -> bool {
+    /// If the peer has only now fallen silent, returns what may be lost.
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        relays: &[NodeId],
+        restraint: &mut Restraint,
+    ) -> Option<Vec<Envelope>> {
         let now = cx.now.instant;
         let is_due = |at: Option<Instant>| at.is_some_and(|at| at <= now);
         if is_due(self.silent_at(cx)) {
-            return self.fall_silent(now);
+            return Some(self.fall_silent(now));
         }
         if let Some(since) = self.hedge_at(cx).filter(|&at| at <= now)
-            && self.course.has_had_grace(cx, since, grace)
-            && self.course.strike(now, relays)
+            && self.course.has_had_grace(cx, since, restraint.grace(now))
+            && self.course.strike(now, if restraint.allows_hedge(now) { relays } else { &[] })
         {
             self.hedge(cx);
         }
         if is_due(self.probe_at(cx)) {
-            for path in self.course.probe(now, relays, self.was_used_within(now, IN_USE)) {
+            for path in self.course.probe(now, relays, restraint) {
+                cx.counters.probes += 1;
                 self.emit(cx, path, Body::Probe(now));
             }
         }
-        false
+        None
     }
 
     pub fn wake_at(&self, cx: &Context) -> Option<Instant> {
-        let ack_at = self.owed.map(|owed| owed.due);
+        let ack_at = self.owed.and_then(|owed| owed.due);
         [ack_at, self.hedge_at(cx), self.silent_at(cx), self.probe_at(cx)]
             .into_iter()
             .flatten()
@@ -213,24 +220,13 @@ impl Link {
     }
 
     fn hedge_at(&self, cx: &Context) -> Option<Instant> {
-        let first = self.first_due(self.last_sent).filter(|sent| sent.envelopes.is_some())?;
+        let first = self.unacked.first_watched().filter(|first| !first.is_cold)?;
         self.course.hedge_at(cx, first.due)
     }
 
-    /// Of the unacknowledged parcels up to `seq`, the one whose acknowledgement is due first.
-    fn first_due(&self, seq: u64) -> Option<&Sent> {
-        let mut parcels = self.unacked.iter().take_while(|sent| sent.seq <= seq);
-        let oldest = parcels.next()?;
-        if oldest.urgency != Urgency::Lazy {
-            return Some(oldest);
-        }
-        let prompt = parcels.find(|sent| sent.urgency != Urgency::Lazy);
-        prompt.filter(|prompt| prompt.due < oldest.due).or(Some(oldest))
-    }
-
     fn silent_at(&self, cx: &Context) -> Option<Instant> {
-        let first = self.first_due(self.last_sent)?;
-        Some(self.course.silent_at(cx, first.due, first.envelopes.is_none()))
+        let first = self.unacked.first_watched()?;
+        Some(self.course.silent_at(cx, first.due, first.is_cold))
     }
 
     fn probe_at(&self, cx: &Context) -> Option<Instant> {
@@ -242,7 +238,7 @@ impl Link {
     /// The peer is heard for the first time, or has restarted.
     fn meet(&mut self, cx: &Context, epoch: Epoch, path: Path) {
         if self.peer_epoch.replace(epoch).is_some() {
-            self.forget_unacked();
+            self.unacked = Unacked::default();
         }
         (self.owed, self.hedged, self.course.is_leaving) = (None, None, false);
         if self.course.is_silent {
@@ -251,8 +247,8 @@ impl Link {
     }
 
     /// The peer found its path slow, which it most likely is in this direction too.
-    fn follow(&mut self, cx: &mut Context, path: Path) {
-        if self.course.path != path {
+    fn follow(&mut self, cx: &mut Context, path: Path, restraint: &mut Restraint) {
+        if self.course.path != path && restraint.allows_hedge(cx.now.instant) {
             self.course.revive(cx.now.instant, path);
             self.hedge(cx);
         }
@@ -271,15 +267,18 @@ impl Link {
         let highest = self.arrived.highest(epoch);
         if urgency == Urgency::Hedge {
             self.hedged =
-                Some(Hedged { seq: highest, path, is_earned: is_new || self.owed.is_none() });
+                Some(Hedged { seq: highest, path, is_earned: is_new || !self.owes_ack() });
             return is_new;
+        }
+        if is_new && seq == highest && urgency == Urgency::Prompt {
+            self.course.on_question_by(now, path);
         }
         let has_caught_up = path == Path::Direct && seq == highest && self.hedged.is_some();
         if has_caught_up {
             self.hedged = self.hedged.map(|hedged| Hedged { is_earned: false, ..hedged });
         }
-        let due = now + self.course.ack_delay(cx, urgency);
-        let due = self.owed.map_or(due, |owed| owed.due.min(due));
+        let due = self.course.ack_delay(cx, urgency).map(|delay| now + delay);
+        let due = self.owed.and_then(|owed| owed.due).or(due);
         self.owed = match self.owed {
             _ if seq == highest && (is_new || has_caught_up) => {
                 Some(OwedAck { seq, path, arrived: now, due })
@@ -294,13 +293,10 @@ impl Link {
             return;
         }
         self.last_acked = seq;
-        let due = self.first_due(seq).map(|sent| sent.due);
-        while let Some(sent) = self.unacked.pop_front_if(|sent| sent.seq <= seq) {
-            self.unacked_bytes -= sent.bytes;
-            if sent.seq == seq {
-                let waited = Duration::from_micros(waited_micros.into());
-                self.course.on_round_trip(cx, cx.now.instant - (sent.at + waited));
-            }
+        let due = self.unacked.first_watched().filter(|first| first.seq <= seq).map(|it| it.due);
+        if let Some(sent_at) = self.unacked.acknowledge(seq) {
+            let waited = Duration::from_micros(waited_micros.into());
+            self.course.on_round_trip(cx, cx.now.instant - (sent_at + waited));
         }
         self.course.on_ack(cx, path, due);
     }
@@ -310,18 +306,15 @@ impl Link {
             return;
         };
         self.last_sent += 1;
-        let is_prompt = envelopes.is_empty() || envelopes.iter().any(Envelope::is_question);
-        let urgency = if is_prompt { Urgency::Prompt } else { Urgency::Lazy };
         let (seq, at, envelopes) = (self.last_sent, cx.now.instant, Arc::new(envelopes));
-        if !self.course.is_silent {
-            let due = at + self.course.ack_delay(cx, urgency);
-            let kept = self.peer_epoch.map(|_| Arc::clone(&envelopes));
-            self.unacked.push_back(Sent { seq, at, due, urgency, bytes, envelopes: kept });
-            self.unacked_bytes += bytes;
-            while self.unacked_bytes > MAX_UNACKED_BYTES && self.unacked.len() > 1 {
-                // The oldest stays, because silence is counted from it.
-                self.unacked_bytes -= self.unacked.remove(1).map_or(0, |sent| sent.bytes);
-            }
+        let was_just_heard = self.heard_at.is_some_and(|heard| at - heard < JUST_HEARD);
+        let is_watched = |it: &Envelope| it.is_question() || !(was_just_heard || it.is_hearsay());
+        let is_prompt = envelopes.is_empty() || envelopes.iter().any(is_watched);
+        let urgency = if is_prompt { Urgency::Prompt } else { Urgency::Lazy };
+        if !self.course.is_silent && (is_prompt || self.course.may_hedge(cx)) {
+            let (envelopes, is_cold) = (Arc::clone(&envelopes), self.peer_epoch.is_none());
+            let due = self.course.ack_delay(cx, urgency).map(|delay| at + delay);
+            self.unacked.push(Sent { seq, at, is_cold, bytes, envelopes }, due);
         }
         let body = Body::Parcel { seq, urgency, envelopes };
         if self.course.is_on_trial() && self.peer_epoch.is_some() {
@@ -330,28 +323,21 @@ impl Link {
         self.emit(cx, self.course.path, body);
     }
 
-    /// Sends every unacknowledged parcel again, by the present path.
+    /// Sends the unacknowledged parcels again, by the present path.
     fn hedge(&mut self, cx: &mut Context) {
-        let mut unacked = mem::take(&mut self.unacked);
-        for sent in &mut unacked {
-            if let Some(envelopes) = sent.envelopes.clone() {
-                cx.counters.hedges += 1;
-                sent.at = cx.now.instant;
-                let body = Body::Parcel { seq: sent.seq, urgency: Urgency::Hedge, envelopes };
-                self.emit(cx, self.course.path, body);
-            }
+        for (seq, envelopes) in self.unacked.resend(cx.now.instant) {
+            cx.counters.hedges += 1;
+            self.emit(
+                cx,
+                self.course.path,
+                Body::Parcel { seq, urgency: Urgency::Hedge, envelopes },
+            );
         }
-        self.unacked = unacked;
     }
 
-    fn fall_silent(&mut self, now: Instant) -> bool {
-        self.forget_unacked();
+    fn fall_silent(&mut self, now: Instant) -> Vec<Envelope> {
         self.course.fall_silent(now);
-        true
-    }
-
-    fn forget_unacked(&mut self) {
-        (self.unacked, self.unacked_bytes) = (VecDeque::new(), 0);
+        std::mem::take(&mut self.unacked).into_envelopes()
     }
 
     fn emit(&mut self, cx: &mut Context, path: Path, body: Body) {
@@ -366,7 +352,10 @@ impl Link {
                 Body::Bulk(_) => None,
                 _ => self.owed.take_if(|owed| owed.path == path).map(|owed| Ack {
                     seq: owed.seq,
-                    waited_micros: (cx.now.instant - owed.arrived).as_micros() as u32,
+                    waited_micros: (cx.now.instant - owed.arrived)
+                        .as_micros()
+                        .try_into()
+                        .unwrap_or(u32::MAX),
                 }),
             },
             body,

@@ -90,7 +90,7 @@ impl World {
 
     fn flush(&mut self, node: usize) {
         let (cx, links) = &mut self.nodes[node];
-        self.silences.extend(links.tick(cx).into_iter().map(|peer| (peer, self.now)));
+        self.silences.extend(links.tick(cx).into_iter().map(|it| (it.peer, self.now)));
         links.flush(cx);
         assert!(links.wake_at().is_none_or(|at| at >= self.now), "a timer was left overdue");
         for output in cx.outputs.drain(..) {

@@ -1,0 +1,79 @@
+//! What keeps a node's second copies and probes from making its trouble worse.
+//!
+//! On a busy machine every process is late now and then, and behind a full network every link is.
+//! Taking that for slow links would add packets just where there is no room for them.
+
+use std::time::Duration;
+
+use crate::time::Instant;
+
+/// A peak that fades.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Lateness {
+    peak: Duration,
+    at: Instant,
+}
+
+impl Lateness {
+    const HALF_LIFE: Duration = Duration::from_millis(200);
+
+    pub fn get(self, now: Instant) -> Duration {
+        self.peak.mul_f64((-(now - self.at).div_duration_f64(Self::HALF_LIFE)).exp2())
+    }
+
+    pub fn raise(&mut self, now: Instant, late: Duration) {
+        *self = Self { peak: self.get(now).max(late), at: now };
+    }
+}
+
+const LEAST_GRACE: Duration = Duration::from_micros(500);
+const MOST_GRACE: Duration = Duration::from_millis(32);
+/// Extra packets are earned by first copies, and a few by time, so that a quiet node has some.
+const EXTRAS_PER_PARCEL: f64 = 0.05;
+const EXTRAS_PER_SECOND: f64 = 30.0;
+const MOST_EXTRAS: f64 = 64.0;
+
+/// Shared by all of a node's links.
+#[derive(Default)]
+pub(super) struct Restraint {
+    grace: Lateness,
+    /// Extra packets spent and not yet earned back, as of `counted_at`.
+    spent: f64,
+    counted_at: Instant,
+    /// So many links are in trouble that the trouble is this node's, and no detour would help.
+    pub is_swamped: bool,
+}
+
+impl Restraint {
+    /// What an overdue acknowledgement gets on top. It doubles with each false alarm, so those come
+    /// a few times a second at most, however many links there are.
+    pub fn grace(&self, now: Instant) -> Duration {
+        self.grace.get(now).max(LEAST_GRACE)
+    }
+
+    pub fn on_false_alarm(&mut self, now: Instant) {
+        self.grace.raise(now, (2 * self.grace(now)).min(MOST_GRACE));
+    }
+
+    pub fn on_parcel(&mut self) {
+        self.spent = (self.spent - EXTRAS_PER_PARCEL).max(0.0);
+    }
+
+    /// Whether one round of second copies may be sent. They leave in one packet.
+    pub fn allows_hedge(&mut self, now: Instant) -> bool {
+        !self.is_swamped && self.spend(now, MOST_EXTRAS)
+    }
+
+    /// Probes can wait, so they leave half for second copies.
+    pub fn allows_probe(&mut self, now: Instant) -> bool {
+        self.spend(now, MOST_EXTRAS / 2.0)
+    }
+
+    fn spend(&mut self, now: Instant, limit: f64) -> bool {
+        let earned = (now - self.counted_at).as_secs_f64() * EXTRAS_PER_SECOND;
+        (self.spent, self.counted_at) = ((self.spent - earned).max(0.0), now);
+        let has_some = self.spent < limit;
+        self.spent += f64::from(u8::from(has_some));
+        has_some
+    }
+}
