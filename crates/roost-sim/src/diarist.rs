@@ -1,6 +1,6 @@
 //! A class that writes down each timer, message and effect that it starts and that reaches it.
 //!
-//! At the end of a run the diaries must match: see [`crate::audit`].
+//! At the end of a run the diaries must match: see `audit.rs`.
 
 use std::time::Duration;
 

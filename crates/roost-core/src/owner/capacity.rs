@@ -19,6 +19,9 @@ const COPY_BYTES_PER_SECOND: u64 = 24 << 20;
 /// many takes them.
 const BUSY: u32 = 20_000;
 
+/// A node looks at one object that is out of its lane in this time at most.
+const REBALANCE_PACE: Duration = Duration::from_millis(20);
+
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -26,6 +29,7 @@ pub(super) struct Capacity {
     transfers: usize,
     /// The pace allows nothing more to be copied until then.
     copied_until: Instant,
+    rebalance_at: Instant,
     turns: u32,
     /// Turns a second, as of the last review.
     load: u32,
@@ -43,6 +47,14 @@ impl Capacity {
 
     pub fn has_room_for_transfer(&self) -> bool {
         self.transfers < MOST_TRANSFERS
+    }
+
+    pub fn may_rebalance(&self, now: Instant) -> bool {
+        self.rebalance_at <= now
+    }
+
+    pub fn count_rebalance(&mut self, now: Instant) {
+        self.rebalance_at = now + REBALANCE_PACE;
     }
 
     pub fn welcomes_load(&self) -> bool {

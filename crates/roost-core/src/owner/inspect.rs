@@ -171,6 +171,7 @@ impl Owner<'_> {
         let reason = match reason {
             Reason::Birth => "birth".to_owned(),
             Reason::Order => "requested".to_owned(),
+            Reason::Rebalance => "rebalance: back to its lane".to_owned(),
             Reason::Overload => "overload: its node was too busy".to_owned(),
             Reason::Demand(Grounds { follows, since, saving, .. }) => {
                 let kind = if follows { "demand" } else { "scattered demand" };

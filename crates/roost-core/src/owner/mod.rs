@@ -30,6 +30,7 @@ mod object;
 mod output_gate;
 mod place;
 mod precopy;
+mod siblings;
 mod staging;
 mod tenure;
 mod turns;

@@ -48,6 +48,8 @@ pub(super) enum Reason {
     Order,
     /// Its node had too much to do.
     Overload,
+    /// Another node of its site has its lane.
+    Rebalance,
 }
 
 /// Where an object is to go and why, with the wishes that hold once it is there.
@@ -167,7 +169,7 @@ impl Owner<'_> {
         header.patience = match reason {
             Reason::Demand(grounds) => Patience::after(grounds, now),
             Reason::Order => Patience::after_order(now),
-            Reason::Birth | Reason::Overload => header.patience,
+            Reason::Birth | Reason::Overload | Reason::Rebalance => header.patience,
         };
         let confined_to = std::mem::take(&mut header.confined_to);
         let mut object = self.instantiate(&key, header, Life::Here);

@@ -1,11 +1,10 @@
-//! Every reason for an object to move: its birth, its demand, a person's order or a busy node.
+//! Which site an object goes to: by its birth, its demand or a person's order.
 
 use std::time::Duration;
 
 use roost_sdk::runtime::Failure;
 
 use super::confinement::would_lie_within;
-use super::inspect::HotObject;
 use super::moves::{Destination, Reason};
 use super::object::{Life, Object};
 use super::tenure::Owner;
@@ -22,7 +21,7 @@ const SET_UP_TIME: Duration = Duration::from_secs(3600);
 const MOST_ORDERS: usize = 16;
 
 /// The object's shard in `site`, if the site exists and the shard lies within `confined_to`.
-fn shard_in(
+pub(super) fn shard_in(
     map: &ClusterMap,
     site: SiteId,
     key: &ObjectKey,
@@ -110,36 +109,8 @@ impl Owner<'_> {
         }
     }
 
-    fn may_move(&self, object: &Object) -> bool {
+    pub fn may_move(&self, object: &Object) -> bool {
         self.capacity.has_room_for_transfer() && !self.tenure.transfers.contains_key(&object.key)
-    }
-
-    /// A pin is to a site, so pinned objects go to siblings too.
-    pub fn shed_to_siblings(&mut self, leaving: &[HotObject]) {
-        let map = self.cx.map.clone();
-        let anchor = map.shard(self.shard).anchor;
-        if anchor != self.cx.me {
-            return; // The shard is only a guest here, and takes its load home with it.
-        }
-        let siblings = || {
-            map.site(map.node(anchor).site)
-                .shards
-                .iter()
-                .filter(|&&shard| map.shard(shard).anchor != anchor)
-        };
-        for hot in leaving {
-            let Some(object) = self.tenure.objects.take(&hot.object) else { continue };
-            let sibling = self.cx.random.choice(siblings().copied().collect::<Vec<_>>());
-            if let Some(shard) =
-                sibling.filter(|_| object.life == Life::Here && self.may_move(&object))
-            {
-                self.begin_transfer(
-                    &object,
-                    Destination::new(shard, Reason::Overload, &object.header),
-                );
-            }
-            self.put_back(object);
-        }
     }
 
     /// An order waits for the move, follows the object, and is answered where it finds it in place.

@@ -55,7 +55,8 @@ impl Owner<'_> {
             || matches!(Presence::of(&self.log.space(&space)), Presence::Here(_));
         let is_stale =
             is_here || self.staging(&key).is_some_and(|staging| staging.transfer > transfer);
-        let is_too_busy = reason == Reason::Overload && !self.capacity.welcomes_load();
+        let is_too_busy = matches!(reason, Reason::Overload | Reason::Rebalance)
+            && !self.capacity.welcomes_load();
         if is_stale || is_too_busy || !self.lies_within(&confined_to) {
             return;
         }

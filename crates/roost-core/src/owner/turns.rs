@@ -253,6 +253,7 @@ impl Owner<'_> {
             (origin, &request.operation)
         {
             self.follow_demand(object, origin, request.operation.writes());
+            self.return_to_lane(object);
         }
         let verdict = Verdict::Answered { answer, recorded, location: object.location(self.shard) };
         self.reply(object, &serving, verdict, logged);

@@ -137,3 +137,21 @@ fn a_hot_object_gets_its_node_to_itself() {
     let others: BTreeSet<_> = keys[1..].iter().map(|key| sim.owner(key)).collect();
     assert_eq!(others, [Some(sim.map().site(site).nodes[1])].into());
 }
+
+#[test]
+fn a_node_that_joins_a_site_gets_its_share_of_the_objects_in_use() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    let (first, site) = (sim.node("nyc1"), sim.site("nyc1"));
+    let keys: Vec<_> = (0..40).map(|n| object_key("register", &format!("{n}@nyc1"))).collect();
+    let use_all = |sim: &mut Sim| {
+        keys.iter().for_each(|key| _ = write(sim, first, key, "put", json!({"value": 1})))
+    };
+    use_all(&mut sim);
+    let second = sim.add_node(site);
+    sim.run_for(secs(5));
+    sim.enlist(second);
+    (0..60).for_each(|_| use_all(&mut sim));
+
+    assert!(keys.iter().all(|key| sim.owner(key) == sim.map().lane_node(site, key)));
+    assert!(keys.iter().any(|key| sim.owner(key) == Some(second)));
+}
