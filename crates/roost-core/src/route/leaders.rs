@@ -21,11 +21,16 @@ const SEARCH_LINGERS: Duration = Duration::from_secs(2);
 const QUESTION_LASTS: Duration = Duration::from_secs(3);
 /// Repair picks members beyond the nearest, so each round of a search asks more, up to this many.
 const MOST_ASKED: usize = 16;
+/// Full rounds are rationed to five a second, after a burst that covers a few lost sites.
+const ROUND_COST: Duration = Duration::from_millis(200);
+const BURST_ROUNDS: u32 = 48;
 
 #[derive(Default)]
 pub(super) struct Leaders {
     heard: Map<ShardId, NodeId>,
     searches: BTreeMap<ShardId, Search>,
+    /// Runs ahead of the clock by `ROUND_COST` for each full round of questions.
+    asked_until: Instant,
     /// Others' searches, for shards that this node may come to lead.
     questions: BTreeMap<ShardId, Question>,
 }
@@ -110,6 +115,14 @@ impl Leaders {
                 let mut nodes: BTreeSet<_> = asked(&cx.map, shard, search.rounds).collect();
                 nodes.extend(known);
                 nodes.remove(&me);
+                // When shard after shard is lost, it is likelier that this node cannot be heard.
+                if !spend(&mut self.asked_until, now) {
+                    let last =
+                        self.heard.get(&shard).copied().unwrap_or(cx.map.shard(shard).anchor);
+                    let other = nodes.iter().cycle().nth(search.rounds / 2).copied();
+                    let one = if search.rounds % 2 == 0 { Some(last) } else { other };
+                    nodes.retain(|&node| Some(node) == one);
+                }
                 let question = |node| (node, Note::WhoLeads { shard, asker: me });
                 notes.extend(nodes.into_iter().map(question));
                 search.ask_at = now + FIRST_ASK_GAP * (1 << search.rounds.min(2));
@@ -123,6 +136,14 @@ impl Leaders {
     pub fn wake_at(&self) -> Option<Instant> {
         self.searches.values().map(|search| search.ask_at).min()
     }
+}
+
+fn spend(asked_until: &mut Instant, now: Instant) -> bool {
+    let has_some = *asked_until - now < ROUND_COST * BURST_ROUNDS;
+    if has_some {
+        *asked_until = now.max(*asked_until) + ROUND_COST;
+    }
+    has_some
 }
 
 /// The founders count too, since the nearest sites may have changed.

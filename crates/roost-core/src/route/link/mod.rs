@@ -34,7 +34,7 @@ use restraint::Restraint;
 const REPORTED_FOR: Duration = Duration::from_secs(5);
 /// More links than a lost site and a few slow ones account for, unless it is under an eighth.
 const MOST_TROUBLED: usize = 16;
-const SURVEY_EVERY: Duration = Duration::from_millis(20);
+const SURVEY_EVERY: Duration = Duration::from_millis(50);
 
 /// A peer has fallen silent.
 pub(super) struct Silence {
@@ -156,6 +156,7 @@ impl Links {
             && at <= cx.now.instant
         {
             self.timers.pop_first();
+            self.survey(cx.now.instant);
             let relays = self.relays(cx, peer);
             self.touch(peer).timer = None;
             let link = &mut self.links.get_mut(&peer).expect("only links have timers").link;
@@ -235,21 +236,22 @@ impl Links {
         }
     }
 
-    /// The relays that the link to `peer` may try now, best first.
-    fn relays(&mut self, cx: &Context, peer: NodeId) -> Vec<NodeId> {
-        let (link, now) = (&self.links[&peer].link, cx.now.instant);
-        if !link.needs_relays(cx) {
-            return Vec::new();
-        }
+    fn survey(&mut self, now: Instant) {
         if now - self.surveyed_at >= SURVEY_EVERY {
-            let in_use =
-                self.links.values().map(|entry| &entry.link).filter(|it| it.is_in_use(now));
+            let in_use = self.links.values().map(|it| &it.link).filter(|it| it.is_in_use(now));
             let troubled = in_use.clone().filter(|link| link.course.is_troubled()).count();
             self.restraint.is_swamped = troubled > MOST_TROUBLED.max(in_use.count() / 8);
             self.surveyed_at = now;
         }
-        let mut relays =
-            if self.restraint.is_swamped { Vec::new() } else { link.course.relays(cx) };
+    }
+
+    /// The relays that the link to `peer` may try now, best first.
+    fn relays(&self, cx: &Context, peer: NodeId) -> Vec<NodeId> {
+        let link = &self.links[&peer].link;
+        if self.restraint.is_swamped || !link.needs_relays(cx) {
+            return Vec::new();
+        }
+        let mut relays = link.course.relays(cx);
         relays.retain(|&relay| self.is_sound(relay));
         relays
     }

@@ -29,9 +29,9 @@ impl Lateness {
 const LEAST_GRACE: Duration = Duration::from_micros(500);
 const MOST_GRACE: Duration = Duration::from_millis(32);
 /// Extra packets are earned by first copies, and a few by time, so that a quiet node has some.
-const EXTRAS_PER_PARCEL: f64 = 0.05;
-const EXTRAS_PER_SECOND: f64 = 30.0;
-const MOST_EXTRAS: f64 = 64.0;
+const EXTRAS_PER_PARCEL: f64 = 0.02;
+const EXTRAS_PER_SECOND: f64 = 10.0;
+const MOST_EXTRAS: f64 = 48.0;
 
 /// Shared by all of a node's links.
 #[derive(Default)]
