@@ -117,6 +117,11 @@ impl Course {
         has_had
     }
 
+    /// Whether the path is a detour so new that a return now would show it to be a false alarm.
+    pub fn is_on_new_detour(&self, now: Instant) -> bool {
+        self.path != Path::Direct && now - self.taken_at < LAST_PROBE_GAP
+    }
+
     pub fn is_troubled(&self) -> bool {
         self.is_silent || self.strikes > 0 || self.path != Path::Direct || self.is_sluggish()
     }
@@ -234,7 +239,9 @@ impl Course {
         let (direct, rank) = match self.path {
             _ if self.is_silent => (Some(Path::Direct), Some((1 << (self.probed % 10)) - 1)),
             Path::Direct if self.is_sluggish() => (None, Some(self.probed as usize % MAX_HEDGES)),
-            _ => (Some(Path::Direct), None),
+            // A detour costs more than its probes, so they are never held back.
+            Path::Relay(_) => return vec![Path::Direct],
+            Path::Direct => (Some(Path::Direct), None),
         };
         let relay = rank.and_then(|rank: usize| rank.checked_rem(relays.len()));
         let paths = direct.into_iter().chain(relay.map(|rank| Path::Relay(relays[rank])));

@@ -208,10 +208,11 @@ impl Links {
     fn receive(&mut self, cx: &mut Context, packet: RouteMessage, to: &mut VecDeque<Envelope>) {
         let (peer, now) = (packet.from, cx.now.instant);
         let link = &mut self.touch(peer).link;
-        let (was_on_trial, was_leaving) = (link.course.is_on_trial(), link.course.is_leaving);
+        let (was_alarmed, was_leaving) =
+            (link.course.is_on_new_detour(now), link.course.is_leaving);
         link.receive(cx, packet, to);
         let has_said_farewell = link.course.is_leaving && !was_leaving;
-        if was_on_trial && link.course.path == Path::Direct {
+        if was_alarmed && link.course.path == Path::Direct {
             self.restraint.on_false_alarm(now);
         }
         if has_said_farewell {
