@@ -294,7 +294,9 @@ impl Sim {
             _ => Outcome::Unknown,
         };
         self.audit.on_response(client, &response);
-        self.tally.add("requests answered", response.answer.is_ok().into());
+        // The owner's right answer to a repeat that its key's next write has overtaken.
+        let is_superseded = matches!(response.answer, Err((request::Problem::KeySuperseded, _)));
+        self.tally.add("requests answered", (response.answer.is_ok() || is_superseded).into());
         self.end(client, waiting, outcome, Some(response));
     }
 
