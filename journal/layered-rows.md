@@ -38,3 +38,24 @@ Rows were slices of their log entry, which looked free. But half of applying was
 comparing keys and in releasing old values, so short ones now lie inside the tree's nodes. The misses
 partly moved to the nodes themselves. A small cache of repeated store reads helped gets, and did
 nothing for scans: carts are read once, and a chat's range moves with each post.
+
+## What many objects cost
+
+`scripts/many-objects` at 5e29c2e, on five nodes that each hold every object. The five runs overlapped
+on one otherwise quiet 32-core machine and its one disk, so the latencies are upper bounds.
+
+| Registers | Store, MiB | Resident at rest, MiB | Bytes for each copy, over an empty node | Open after a kill, s | Confirmed, s | Read with the page cache dropped, p50 and p99 ms | Read again |
+|---|---|---|---|---|---|---|---|
+| 40,000 of 100 B (three runs) | 17–19 | 40–43 | 644–722 | 0.05–0.10 | 0.80–0.89 | 0.34–0.36, 0.9–1.4 | 0.33–0.35, 0.8–0.9 |
+| 400,000 of 100 B | 140 | 63 | 126 | 0.05 | 0.84 | 0.36, 0.64 | 0.27, 0.40 |
+| 200,000 of 5,000 B | 1,125 | 72 | 296 | 0.22 | 0.91 | 0.56, 0.87 | 0.39, 0.57 |
+
+One more copy costs about 60 bytes, but a node that has been busy keeps some 25 MiB whatever it holds. I
+guessed at a leak. A counting allocator found 4.4 MiB live in a resting node of 40,000 copies whose heap
+had 25 MiB resident, so the rest is pages that the allocator holds.
+
+Near writes in those runs had a p99 of 10 to 14 ms, and worst seconds of 26 to 71 ms. Checkpoints were the
+suspect, and two checks did not bear that out. In a 70 s run on a busy machine, the 30 seconds in which
+some node finished a checkpoint had a median p99 of 10.5 ms, and the other 40 had 11.9 ms. And in a
+minute's profile of one node, no unbroken stretch of 1.5 ms or more on the event loop, among the
+fourteen longest, was a checkpoint's. A run with the machine to itself is still wanted.
