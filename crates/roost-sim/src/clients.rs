@@ -101,6 +101,10 @@ pub fn plain_request(object: &ObjectKey, operation: Operation) -> Request {
 pub struct Clients {
     pub history: History,
     last_id: u64,
+    /// The highest sequence number that has been sent under each key.
+    sequences: Map<u32, u32>,
+    /// The last object to answer a write that had to wait, as for a failover.
+    pub revived: Option<Object>,
     /// If set, calls must be answered, unless they enter by one of these nodes.
     may_fail_at: Option<Vec<NodeId>>,
     waiting: BTreeMap<ClientId, Waiting>,
@@ -188,6 +192,10 @@ impl Sim {
                 Operation::SnapshotRead { call, min_version }
             }
         };
+        if let Some((name, sequence)) = ask.key {
+            let highest = self.clients.sequences.entry(name).or_default();
+            *highest = sequence.max(*highest);
+        }
         let key = ask.key.map(|(name, sequence)| IdempotencyKey {
             text: name.to_string(),
             sequence: sequence.into(),
@@ -289,10 +297,20 @@ impl Sim {
                 let Waiting { gateway, sent, .. } = waiting;
                 panic!("{problem:?} at node {gateway}, asked at {sent:?}: {ask:?}")
             }
+            (Err((Problem::KeySuperseded, request::Outcome::Unknown)), Some(ask)) => {
+                let is_old = |(name, sequence)| self.clients.sequences[&name] > sequence;
+                assert!(ask.key.is_some_and(is_old), "nothing superseded {ask:?}");
+                self.tally.note("requests superseded");
+                Outcome::Unknown
+            }
             (Err((Problem::KeyReused, _)), Some(ask)) => panic!("{ask:?} did not reuse its key"),
             (Err((_, request::Outcome::NotApplied)), _) => Outcome::NotApplied,
             _ => Outcome::Unknown,
         };
+        let waited = response.answer.is_ok() && self.now - waiting.sent > ms(200);
+        if let Some(write) = waiting.ask.as_ref().filter(|ask| waited && !ask.call.is_read_only()) {
+            self.clients.revived = Some(write.object.clone());
+        }
         self.audit.on_response(client, &response);
         // The owner's right answer to a repeat that its key's next write has overtaken.
         let is_superseded = matches!(response.answer, Err((request::Problem::KeySuperseded, _)));

@@ -1,6 +1,7 @@
 //! Moments that are worth a fault. Each lasts a millisecond or so, and a random time would hardly
 //! ever hit it.
 
+use roost_core::cluster::MEMBERS;
 use roost_core::ids::NodeId;
 
 use crate::Sim;
@@ -15,10 +16,13 @@ pub enum Cue {
     Election,
     /// An object has been born or has left its shard.
     Move,
+    /// A shard has taken on a sixth member, to replace another.
+    Replacement,
 }
 
 impl Cue {
-    pub const ALL: [Self; 4] = [Self::Write, Self::Candidacy, Self::Election, Self::Move];
+    /// Those that come without being brought about.
+    pub const COMMON: [Self; 4] = [Self::Write, Self::Candidacy, Self::Election, Self::Move];
 
     /// A number that rises when the moment comes to a node.
     pub fn level(self, sim: &Sim, id: NodeId) -> u64 {
@@ -30,6 +34,10 @@ impl Cue {
             Self::Candidacy => sim.map.shard_ids().filter(stands).count() as u64,
             Self::Election => counters.elections,
             Self::Move => counters.births + counters.moves,
+            Self::Replacement => {
+                let led = sim.statuses(id).into_iter().filter(|status| status.leader == Some(id));
+                led.filter(|status| status.members.len() > MEMBERS).map(|it| it.last.0).sum()
+            }
         }
     }
 

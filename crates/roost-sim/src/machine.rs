@@ -158,6 +158,12 @@ impl Sim {
     }
 
     pub(crate) fn deliver(&mut self, id: NodeId, arrival: Arrival) {
+        if let Arrival::Packet { from, .. } = arrival
+            && (!self.is_up(from) || self.network.cuts.contains(&(from, id)))
+            && self.dice.chance(self.network.weather.severance)
+        {
+            return self.tally.note("fault: packet lost");
+        }
         let machine = &mut self.machines[id.0 as usize];
         let Some(process) = &mut machine.process else {
             if let Arrival::Packet { from, .. } = arrival {

@@ -88,8 +88,10 @@ pub struct Nemesis {
     faults: Vec<Fault>,
     /// When to strike. `None` is at any time.
     cues: Vec<Option<Cue>>,
+    /// Overrides `cues` once.
+    next_cue: Option<Cue>,
     max_gap: Duration,
-    max_outage: Duration,
+    pub max_outage: Duration,
     repairs: Vec<(Duration, Repair)>,
     old_disks: Vec<(NodeId, MemoryDisk)>,
 }
@@ -102,6 +104,7 @@ impl Nemesis {
             loss: rate(&[0.002, 0.02, 0.15]),
             duplication: rate(&[0.01, 0.1]),
             reordering: rate(&[0.01, 0.2]),
+            severance: 1.0 - rate(&[0.5, 1.0]),
         };
         let hazards = Hazards {
             slow_turn: rate(&[0.01, 0.1]),
@@ -111,9 +114,10 @@ impl Nemesis {
         };
         let nemesis = Self {
             faults: (0..dice.usize(1..=6)).map(|_| dice.pick(&FAULTS)).collect(),
-            cues: (0..3).map(|_| dice.chance(0.7).then(|| dice.pick(&Cue::ALL))).collect(),
+            cues: (0..3).map(|_| dice.chance(0.7).then(|| dice.pick(&Cue::COMMON))).collect(),
             max_gap: dice.pick(&[ms(800), secs(2), secs(4)]),
             max_outage: dice.pick(&[ms(500), secs(3), secs(8)]),
+            next_cue: None,
             repairs: Vec::new(),
             old_disks: sim.nodes().map(|id| (id, sim.copy_disk(id))).collect(),
         };
@@ -127,11 +131,12 @@ impl Nemesis {
     pub fn run_for(&mut self, sim: &mut Sim, traffic: &mut Traffic, span: Duration) {
         let end = sim.now() + span;
         while sim.now() < end {
-            let cue = sim.dice.pick(&self.cues);
+            let is_follow_up = self.next_cue.is_some();
+            let cue = self.next_cue.take().or(sim.dice.pick(&self.cues));
             let gap =
                 if cue.is_some() { self.max_gap } else { sim.dice.span(ms(20)..self.max_gap) };
             let calm = sim.dice.span(ms(1)..self.max_gap / 2);
-            self.wait(sim, traffic, calm, None);
+            self.wait(sim, traffic, if is_follow_up { Duration::ZERO } else { calm }, None);
             let cued = self.wait(sim, traffic, gap, cue).then(|| sim.last_stepped());
             if sim.dice.bool() {
                 let delay = sim.dice.span(us(50)..ms(5));
@@ -213,7 +218,10 @@ impl Nemesis {
                 self.repair_later(sim, Repair::Restart(victim));
             }
             Fault::Growth => self.grow(sim, anyone),
-            Fault::Retirement => sim.retire(victim),
+            Fault::Retirement => {
+                sim.retire(victim);
+                self.next_cue = sim.dice.bool().then_some(Cue::Replacement);
+            }
             Fault::LossForGood => {
                 let stop = [Sim::crash, Sim::pause, |sim: &mut Sim, id| sim.isolate(&[id])];
                 sim.dice.pick(&stop)(sim, victim);

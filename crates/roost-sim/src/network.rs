@@ -17,6 +17,8 @@ pub struct Weather {
     pub duplication: f64,
     /// A packet that is held back lets later ones pass.
     pub reordering: f64,
+    /// For a packet in flight when its link is cut or its sender dies.
+    pub severance: f64,
 }
 
 type Link = (NodeId, NodeId);

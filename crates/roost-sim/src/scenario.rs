@@ -46,8 +46,12 @@ fn storm(sim: &mut Sim, traffic: &mut Traffic) {
     if sim.dice.chance(0.9) {
         sim.wait_until_healthy();
     }
-    let span = if sim.dice.chance(0.03) { secs(40) } else { secs(sim.dice.u64(1..8)) };
-    Nemesis::random(sim).run_for(sim, traffic, span);
+    let (mut nemesis, mut span) = (Nemesis::random(sim), secs(sim.dice.u64(1..8)));
+    if sim.dice.chance(0.06) {
+        // Long enough for absent members to be replaced, and deleted objects to retire.
+        (span, nemesis.max_outage, traffic.max_gap) = (secs(50), secs(32), secs(2));
+    }
+    nemesis.run_for(sim, traffic, span);
     if sim.dice.chance(0.004) {
         traffic.stop_retrying();
         sim.heal();

@@ -28,6 +28,8 @@ pub struct Mix {
     pub wishes: f64,
     /// The chance that an act is followed at once by another.
     pub bursts: f64,
+    /// The chance that a write which had to wait is at once read back through every node.
+    pub chases: f64,
     /// Of the errands.
     pub bulky: f64,
     /// Of the reads.
@@ -91,6 +93,7 @@ impl Traffic {
             watches: dice.pick(&[0.0, 0.0, 0.1]),
             wishes: dice.pick(&[0.0, 0.5]),
             bursts: dice.pick(&[0.0, 0.0, 0.0, 0.6]),
+            chases: dice.pick(&[0.0, 0.3, 0.6]),
             bulky: dice.pick(&[0.0, 0.0, 0.0, 0.0, 0.0, 0.5]),
             snapshots: dice.pick(&[0.0, 0.0, 0.7]),
             rereads: dice.pick(&[0, 6]),
@@ -122,11 +125,27 @@ impl Traffic {
                 self.act(sim);
             }
             let gap = sim.dice.span(us(100)..self.max_gap);
-            if sim.run_until(gap.min(end - sim.now()), &mut done) {
+            let (chases, mut is_done) = (sim.dice.chance(self.mix.chases), false);
+            sim.clients.revived = None;
+            sim.run_until(gap.min(end - sim.now()), |sim| {
+                is_done = done(sim);
+                is_done || (chases && sim.clients.revived.is_some())
+            });
+            if is_done {
                 return true;
+            }
+            if let Some(object) = sim.clients.revived.take().filter(|_| chases) {
+                self.read_everywhere(sim, &object);
             }
         }
         false
+    }
+
+    /// A deposed owner can give an old answer for only a moment after its successor's first write.
+    fn read_everywhere(&mut self, sim: &mut Sim, object: &Object) {
+        for gateway in sim.nodes() {
+            self.send(sim, gateway, Ask::new(object, read_all(object.class)));
+        }
     }
 
     /// Gives up on every request, as clients must before their keys expire.

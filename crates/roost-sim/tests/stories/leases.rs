@@ -41,6 +41,21 @@ fn a_cut_off_owner_neither_reads_nor_writes() {
 }
 
 #[test]
+fn an_owner_that_has_yet_to_notice_its_successor_gives_no_old_value() {
+    for phase in 0..10 {
+        let (mut sim, register, owner) = cluster_with_register();
+        let neighbour = sim.node("nyc2");
+        sim.drift_clock(owner, -47_000);
+        sim.run_for(secs(2) + ms(23 * phase));
+        sim.isolate(&[owner]);
+        put(&mut sim, neighbour, &register, 2);
+        assert!(sim.core(owner).is_some_and(|node| !node.shards().leads_nothing()));
+        assert_eq!(get(&mut sim, owner, &register), None);
+        sim.finish();
+    }
+}
+
+#[test]
 fn two_lost_renewals_do_not_cost_the_lease() {
     for phase in 0..12 {
         let (mut sim, register, owner) = cluster_with_register();

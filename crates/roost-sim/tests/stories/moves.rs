@@ -52,7 +52,8 @@ fn a_move_under_load_gives_no_error() {
     assert_eq!(sim.owner(&traffic.objects()[0].key), Some(sim.node("lon1")));
     sim.run_for(secs(1));
     let tally = sim.finish();
-    assert_eq!(tally.get("requests answered"), tally.get("requests"));
+    let settled = tally.get("requests answered") + tally.get("requests superseded");
+    assert_eq!(settled, tally.get("requests"));
 }
 
 #[test]
