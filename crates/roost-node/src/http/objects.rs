@@ -225,5 +225,8 @@ fn server_timing(Ended { timing, took, .. }: &Ended) -> HeaderValue {
         // The leading 1 keeps the zeros.
         value.extend_from_slice(&digits.format(1000 + span.subsec_micros() % 1000).as_bytes()[1..]);
     }
-    HeaderValue::from_maybe_shared(Bytes::from(value)).expect("letters and digits")
+    let mut value = HeaderValue::from_maybe_shared(Bytes::from(value)).expect("letters and digits");
+    // It never repeats, so in HTTP/2's table of headers it would only push out those that do.
+    value.set_sensitive(true);
+    value
 }
