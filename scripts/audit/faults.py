@@ -22,7 +22,7 @@ class Faults:
     def __init__(self, cluster: Cluster, logs: list[str], seed: int) -> None:
         self.cluster, self.record, self.dice = cluster, cluster.record, random.Random(seed)
         self.logs = logs + ROAMING_LOGS
-        self.pool = ThreadPoolExecutor(128)
+        self.pool = ThreadPoolExecutor(256)
         self.hit: list[str] = []
 
     def deck(self) -> list[Callable[[], None]]:
@@ -82,10 +82,11 @@ class Faults:
         list(self.pool.map(probe, calls, self.dice.choices(gateways, k=len(calls))))
 
     def ask_late(self, victims: list[Node]) -> None:
-        """Asks the victims for what has been overwritten since they last heard."""
+        """Calls the victims about logs that have grown since they last heard."""
         for node in victims:
             for log in self.logs:
-                for call in Call(log, "length", {}, "read"), Call(log, "length", {}, "snapshot"):
+                reads = Call(log, "length", {}, "read"), Call(log, "length", {}, "snapshot")
+                for call in *reads, Call(log, "append", {"value": unique("v")}, "write"):
                     self.pool.submit(Client(self.record).send, node, call)
         time.sleep(0.3)
 
@@ -209,6 +210,8 @@ class Faults:
         self.swap_disks(old + empty)
         self.cluster.run("fault", "heal")
         self.cluster.start(old + empty)
+        time.sleep(1)
+        self.ask_late(old + empty)
         time.sleep(5)
         self.cluster.start(owner)
 
