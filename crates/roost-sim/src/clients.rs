@@ -312,9 +312,7 @@ impl Sim {
             self.clients.revived = Some(write.object.clone());
         }
         self.audit.on_response(client, &response);
-        // The owner's right answer to a repeat that its key's next write has overtaken.
-        let is_superseded = matches!(response.answer, Err((request::Problem::KeySuperseded, _)));
-        self.tally.add("requests answered", (response.answer.is_ok() || is_superseded).into());
+        self.tally.add("requests answered", response.answer.is_ok().into());
         self.end(client, waiting, outcome, Some(response));
     }
 

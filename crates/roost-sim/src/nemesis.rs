@@ -231,7 +231,8 @@ impl Nemesis {
     }
 
     fn repair_later(&mut self, sim: &mut Sim, repair: Repair) {
-        self.repairs.push((sim.now() + sim.dice.span(ms(20)..self.max_outage), repair));
+        let shortest = sim.dice.pick(&[ms(20), self.max_outage / 3]);
+        self.repairs.push((sim.now() + sim.dice.span(shortest..self.max_outage), repair));
     }
 
     fn stop(&mut self, sim: &mut Sim, id: NodeId, how: impl FnOnce(&mut Sim, NodeId)) {
