@@ -102,12 +102,13 @@ impl Standing {
                 })
             }
             Err(toward_slot) => {
+                // A pointer may lead to a shard that has dropped its own and sends callers to the
+                // registrar. So the way from there to the slot follows none, or it could be a circle.
+                if toward_slot.via.is_some() || map.registrar(slot) == shard {
+                    return Self::Elsewhere(toward_slot);
+                }
                 // A pointer to this very shard was left by an object that retired to it.
-                let pointer = pointer.filter(|pointer| pointer.shard != shard);
-                let is_on_the_way = toward_slot.via.is_some() || map.registrar(slot) == shard;
-                pointer
-                    .or(is_on_the_way.then_some(toward_slot))
-                    .map_or(Self::Unknown, Self::Elsewhere)
+                pointer.filter(|it| it.shard != shard).map_or(Self::Unknown, Self::Elsewhere)
             }
         }
     }

@@ -53,3 +53,26 @@ fn a_lagging_node_never_says_that_a_new_object_is_absent() {
     assert_eq!(get(&mut sim, registrar, &register), holds(1));
     sim.finish();
 }
+
+#[test]
+fn an_old_pointer_at_a_new_registrar_hides_no_object() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[6, 5]), 1);
+    let register = Object::new(Class::Register, "price@nyc1");
+    let [founder, gateway] = ["nyc1", "lon5"].map(|site| sim.node(site));
+    let nearest = &sim.map().site(sim.site("nyc1")).nearest;
+    let heir = *nearest.iter().find(|&&site| site != sim.site("nyc1")).unwrap();
+    let [lon1, lon2] = ["lon1", "lon2"].map(|site| sim.site(site));
+    put(&mut sim, gateway, &register, 1);
+    // The second pointer in `lon1` goes when the first was due to, so the heir's leads nowhere.
+    for (tour, rest) in [(vec![lon1, lon2], secs(50)), (vec![heir, lon1, lon2], secs(15))] {
+        for site in tour {
+            let order = sim.begin_move(gateway, &register.key, site);
+            assert!(sim.wait_for(order).unwrap().answer.is_ok());
+        }
+        sim.run_for(rest);
+    }
+    sim.retire(founder);
+    sim.run_for(secs(5));
+    assert_eq!(get(&mut sim, founder, &register), holds(1));
+    sim.finish();
+}
