@@ -14,8 +14,10 @@ use crate::clock;
 
 /// A call that has waited longer than this for the node's thread is late.
 const LATE: Duration = Duration::from_millis(20);
-/// Calls are refused once they have been late for this long, and until none has been for as long.
-const STANDING: Duration = Duration::from_millis(100);
+/// Calls are refused once they have been late for this long. Catching up after a failover is quicker.
+const STANDING: Duration = Duration::from_millis(500);
+/// After that, any late call is refused until none has been late for this long.
+const WARY: Duration = Duration::from_secs(1);
 const SAMPLE_EVERY: Duration = Duration::from_millis(2);
 /// Enough to clear the backlog that builds up before clients hear of it.
 const MOST_REFUSALS: f64 = 20_000.0;
@@ -73,7 +75,7 @@ impl Gauge {
             self.late_since = None;
         } else if now - *self.late_since.get_or_insert(now) >= STANDING || now < self.strained_until
         {
-            self.strained_until = now + self.wait + STANDING;
+            self.strained_until = now + WARY;
         }
     }
 
@@ -108,7 +110,7 @@ mod tests {
     #[test]
     fn a_standing_queue_is_refused_until_it_is_short_again() {
         let (mut gauge, mut now) = Default::default();
-        (0..5).for_each(|_| sample(&mut gauge, &mut now, 30));
+        (0..20).for_each(|_| sample(&mut gauge, &mut now, 30));
         assert!(!gauge.admits(now));
         sample(&mut gauge, &mut now, 1);
         assert!(gauge.admits(now));
@@ -117,7 +119,7 @@ mod tests {
     #[test]
     fn clients_that_never_hold_back_still_get_mostly_answers() {
         let (mut gauge, mut now) = Default::default();
-        (0..5).for_each(|_| sample(&mut gauge, &mut now, 30));
+        (0..20).for_each(|_| sample(&mut gauge, &mut now, 30));
         let answered = (0..1_000_000).filter(|_| gauge.admits(now)).count();
         assert!((700_000..800_000).contains(&answered), "{answered}");
     }
