@@ -62,8 +62,12 @@ gives it out once.
 - **"Leads nothing" was not enough for a drain.** In `scripts/drills restart`, near requests were fine and far
   ones waited up to 1.9 s, because distant gateways still aimed at the node, which stopped within 50 ms of its
   handover. A drained node now says farewell to its peers and waits for them. The slowest request fell to 196 ms.
+- **What was left were snapshot reads from overseas**, at 201 to 205 ms in three runs at 20,000 requests/s on a quiet
+  machine, against about 92 ms in calm. One that is ahead of its copy waits for the next push, which a restart can
+  delay, and only then goes to the owner. The wait allowed half a round trip that news of the version had already
+  spent. Without that, three runs at 10,000 requests/s gave 161, 167 and 182 ms, where one before gave 207 ms.
 
-Those drills ran at 4,000 requests/s on a machine busy with other work.
+Except where said, the drills ran at 4,000 requests/s, on a machine busy with other work.
 
 ## What is left
 

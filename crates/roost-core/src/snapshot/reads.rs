@@ -55,7 +55,8 @@ impl Reads {
     pub fn hold(&mut self, cx: &Context, read: Read, owner: SiteId) -> Option<Read> {
         let is_known = usize::from(owner.0) < cx.map.sites.len();
         let round_trip = if is_known { cx.map.rtt(cx.site(), owner) } else { Duration::ZERO };
-        let deadline = read.arrived + PUSH_EVERY + round_trip / 2 + RELAY_DELAY;
+        // News of the version has already made the journey that the push makes.
+        let deadline = read.arrived + PUSH_EVERY + RELAY_DELAY;
         if round_trip <= NEAR_OWNER || deadline <= cx.now.instant {
             return Some(read);
         }
