@@ -85,3 +85,23 @@ fn three_empty_disks_never_give_an_answer() {
     sim.run_for(secs(20));
     assert_eq!(get(&mut sim, owner, &register), None);
 }
+
+#[test]
+fn a_member_that_forgot_its_vote_is_no_help_to_the_owner_that_it_deposed() {
+    let (mut sim, register, owner) = cluster_with_register();
+    let [ally, forgetful, rival] = ["nyc2", "nyc3", "nyc4"].map(|site| sim.node(site));
+    // Slow clocks keep the old owner from giving up for a while after the election.
+    sim.nodes().for_each(|id| sim.drift_clock(id, if id == owner { -47_000 } else { 47_000 }));
+    sim.run_for(secs(2));
+    let before_voting = sim.copy_disk(forgetful);
+    sim.isolate(&[owner, ally]);
+    put(&mut sim, rival, &register, 2);
+
+    sim.roll_back_disk(forgetful, before_voting);
+    sim.mend_links();
+    sim.isolate(&[owner, ally, forgetful]);
+    sim.start(forgetful);
+    assert!(sim.core(owner).is_some_and(|node| !node.shards().leads_nothing()));
+    assert_eq!(sim.call(owner, &register, Call::Put { value: 3 }), None);
+    sim.finish();
+}

@@ -1,7 +1,9 @@
 //! Losing nodes costs time, and never an acknowledged write.
 
 use roost_core::request::Outcome;
-use roost_sim::{Ask, Call, Class, Object, Reply, Seat, Seed, Sim, Traffic, metros, ms, secs, us};
+use roost_sim::{
+    Ask, Call, Class, Object, Reply, Seat, Seed, Sim, Traffic, Weather, metros, ms, secs, us,
+};
 
 use crate::{cluster_with_register, get, holds, put};
 
@@ -159,4 +161,22 @@ fn a_flapping_node_with_many_idle_objects_causes_bounded_work() {
         sim.bytes_sent() - before
     };
     assert!(traffic_while_flapping(100_000) < 2 * traffic_while_flapping(100));
+}
+
+#[test]
+fn a_cut_between_the_old_quorum_and_the_new_one_leaves_one_owner() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[6]), 1);
+    let register = Object::new(Class::Register, "price@nyc1");
+    let [owner, ally, rival, leaving, joining] =
+        ["nyc1", "nyc2", "nyc3", "nyc5", "nyc6"].map(|site| sim.node(site));
+    put(&mut sim, owner, &register, 1);
+    sim.retire(leaving);
+    // The outgoing voter is listed after the new five.
+    assert!(sim.run_until(secs(5), |sim| sim.members(&register.key).get(5) == Some(&leaving)));
+
+    sim.set_weather(Weather { severance: 1.0, ..Weather::default() });
+    sim.isolate(&[owner, ally, joining]);
+    put(&mut sim, rival, &register, 2);
+    assert_eq!(get(&mut sim, owner, &register), None);
+    sim.finish();
 }

@@ -103,3 +103,15 @@ fn a_cut_that_heals_causes_no_election_storm() {
     assert!(sim.total(|counters| counters.elections) - before <= 16);
     sim.finish();
 }
+
+#[test]
+fn members_that_restart_keep_the_promises_that_they_have_forgotten() {
+    let (mut sim, register, owner) = cluster_with_register();
+    let neighbour = sim.node("nyc2");
+    sim.pause(owner);
+    sim.declare_lost(owner);
+    sim.run_for(ms(100));
+    sim.others(&[owner]).into_iter().for_each(|id| sim.restart(id));
+    put(&mut sim, neighbour, &register, 2);
+    sim.finish();
+}
