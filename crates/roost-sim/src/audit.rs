@@ -9,7 +9,7 @@ use roost_sdk::runtime::Call;
 use roost_sdk::{Class, runtime};
 
 use crate::Sim;
-use crate::clients::{object_key, plain_request};
+use crate::ask::{object_key, plain_request};
 use crate::diarist::{Charge, Diarist, Note};
 use crate::dice::{ms, secs};
 

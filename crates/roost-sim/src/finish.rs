@@ -5,9 +5,9 @@ use std::time::Duration;
 use roost_check::{Limits, Report};
 use roost_core::Node;
 
-use crate::clients::{Ask, Object};
+use crate::ask::{Ask, Object};
+use crate::calls::read_all;
 use crate::dice::{ms, secs};
-use crate::traffic::read_all;
 use crate::{Sim, Tally};
 
 /// How long after healing, even from a power cut everywhere, every node must be confirmed.

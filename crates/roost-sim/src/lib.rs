@@ -17,7 +17,9 @@
 //! ```
 
 mod agenda;
+mod ask;
 mod audit;
+mod calls;
 mod clients;
 mod clock;
 mod cue;
@@ -28,6 +30,7 @@ mod faults;
 mod finish;
 mod inspect;
 mod invariants;
+mod link;
 mod machine;
 mod membership;
 mod nemesis;
@@ -37,13 +40,15 @@ mod scenario;
 mod tally;
 mod trace;
 mod traffic;
+mod watches;
 mod world;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use ask::{Ask, Object, object_key, plain_request};
 pub use audit::{Errand, diarist_key};
-pub use clients::{Ask, Object, object_key, plain_request};
 pub use cue::Cue;
 pub use dice::{Seed, ms, secs, us};
 pub use faults::Hazards;
@@ -52,6 +57,7 @@ pub use network::Weather;
 pub use roost_check::{Call, Class, Reply, Seat};
 use roost_core::cluster::{ClusterMap, Topology};
 use roost_core::ids::NodeId;
+use roost_core::io::ClientId;
 use roost_core::storage::MemoryDisk;
 use roost_sdk::runtime::Classes;
 pub use run::{Summary, run_seeds};
@@ -81,6 +87,7 @@ pub struct Sim {
     /// The furthest behind and ahead that any wall clock has been.
     wall_offsets_ms: (i64, i64),
     clients: clients::Clients,
+    watches: BTreeMap<ClientId, watches::Watching>,
     audit: audit::Audit,
     invariants: invariants::Invariants,
     tally: Tally,
@@ -137,6 +144,7 @@ impl Sim {
             hazards: Default::default(),
             wall_offsets_ms: (0, 0),
             clients: Default::default(),
+            watches: Default::default(),
             audit: Default::default(),
             invariants: Default::default(),
             tally: Default::default(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_core::cluster::{ClusterMap, NodeState};
+use roost_core::cluster::ClusterMap;
 use roost_core::ids::{Incarnation, NodeId};
 use roost_core::io::{Input, Output, PeerMessage};
 use roost_core::storage::{Disk, DiskTask, MemoryDisk};
@@ -46,7 +46,7 @@ pub struct Process {
     pub doomed_in: Option<u32>,
     /// Disk tasks in flight, each with the time from which it may finish.
     pub writing: Vec<(Duration, DiskTask)>,
-    inbox: VecDeque<Arrival>,
+    pub inbox: VecDeque<Arrival>,
     /// Whatever arrives before this joins the next batch.
     busy_until: Duration,
     /// The earliest [`Event::Wake`] on the agenda.
@@ -157,33 +157,6 @@ impl Sim {
         self.agenda.plan(self.now + delay, Event::Arrive { to: id, life, arrival });
     }
 
-    pub(crate) fn deliver(&mut self, id: NodeId, arrival: Arrival) {
-        if let Arrival::Packet { from, .. } = arrival
-            && (!self.is_up(from) || self.network.cuts.contains(&(from, id)))
-            && self.dice.chance(self.network.weather.severance)
-        {
-            return self.tally.note("fault: packet lost");
-        }
-        let machine = &mut self.machines[id.0 as usize];
-        let Some(process) = &mut machine.process else {
-            if let Arrival::Packet { from, .. } = arrival {
-                self.refuse_connection(id, from);
-            }
-            return;
-        };
-        if let Arrival::Packet { from, map, .. } = &arrival {
-            if is_fenced(&machine.map, *from) {
-                return;
-            }
-            if map.version > machine.map.version {
-                machine.map = map.clone();
-                process.inbox.push_back(Input::Map(map.clone()).into());
-            }
-        }
-        process.inbox.push_back(arrival);
-        self.wake(id);
-    }
-
     pub(crate) fn on_wake(&mut self, id: NodeId) {
         let now = self.now;
         if let Some(process) = self.process(id).filter(|process| process.wake_planned == now) {
@@ -291,30 +264,6 @@ impl Sim {
         }
     }
 
-    fn send(&mut self, from: NodeId, to: NodeId, packet: Bytes) {
-        assert_ne!(from, to, "a node has no link to itself");
-        self.packets += 1;
-        self.bytes_sent += packet.len() as u64;
-        self.tapped.iter_mut().for_each(|tapped| tapped.push(packet.clone()));
-        let Self { network, now, map, dice, tally, .. } = self;
-        let arrivals = network.arrivals((from, to), *now, map, dice, tally);
-        // As on TCP, all copies of a packet reach the same process.
-        let life = arrivals[1].map(|_| self.machines[to.0 as usize].life);
-        for at in arrivals.into_iter().flatten() {
-            let map = self.machines[from.0 as usize].map.clone();
-            let arrival = Arrival::Packet { from, map, bytes: packet.clone() };
-            self.agenda.plan(at, Event::Arrive { to, life, arrival });
-        }
-    }
-
-    /// Tells `peer` that its connection to a dead process broke, if there is a machine to say so.
-    pub(crate) fn refuse_connection(&mut self, dead: NodeId, peer: NodeId) {
-        if self.machines[dead.0 as usize].refuses && !self.network.cuts.contains(&(dead, peer)) {
-            let delay = self.map.rtt(self.site_of(dead), self.site_of(peer)) / 2;
-            self.deliver_after(delay, peer, Input::LinkDown(dead).into());
-        }
-    }
-
     fn start_writing(&mut self, id: NodeId, task: DiskTask) {
         let latency = if self.dice.chance(self.hazards.slow_write) {
             self.tally.note("fault: slow disk write");
@@ -338,8 +287,4 @@ impl Sim {
         }
         self.wake(id);
     }
-}
-
-fn is_fenced(map: &ClusterMap, peer: NodeId) -> bool {
-    map.nodes.get(peer.0 as usize).is_some_and(|node| node.state == NodeState::Gone)
 }

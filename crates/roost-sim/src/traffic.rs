@@ -8,12 +8,12 @@ use roost_core::io::ClientId;
 use roost_core::request::{Operation, Placement};
 
 use crate::Sim;
+use crate::ask::{Ask, Object, plain_request};
 use crate::audit::{Errand, diarist_key};
-use crate::clients::{Ask, Object, plain_request};
+use crate::calls::{read, read_all, write};
 use crate::dice::{Dice, ms, us};
 
 const DIARISTS: [&str; 3] = ["ann", "bob@nyc2", "cy"];
-const SEATS: u32 = 6;
 const SESSIONS: u32 = 3;
 const MAX_WATCHES: usize = 3;
 
@@ -235,55 +235,6 @@ impl Traffic {
                 self.free_keys.extend(ask.key);
             }
         }
-    }
-}
-
-/// A read that shows as much of the object as one can.
-pub fn read_all(class: Class) -> Call {
-    match class {
-        Class::Register => Call::Get,
-        Class::Log => Call::Read { from: 0, limit: 10_000 },
-        Class::Queue => Call::Position { buyer: 0 },
-        Class::Chat => Call::Recent { limit: 10_000 },
-        Class::Cart => Call::Items,
-        Class::SeatMap => Call::Counts,
-    }
-}
-
-fn read(class: Class, dice: &mut Dice) -> Call {
-    match class {
-        Class::Log if dice.bool() => Call::Read { from: dice.u64(..20), limit: dice.u64(1..20) },
-        Class::Queue => Call::Position { buyer: dice.u64(..40) },
-        Class::Chat => Call::Recent { limit: dice.u64(1..8) },
-        Class::SeatMap if dice.bool() => Call::Seat { seat: dice.u32(..SEATS) },
-        _ => read_all(class),
-    }
-}
-
-fn write(class: Class, value: u64, dice: &mut Dice) -> Call {
-    match class {
-        Class::Register if dice.bool() => Call::Put { value },
-        Class::Register => {
-            Call::Cas { expect: dice.chance(0.9).then(|| value - dice.u64(1..4)), value }
-        }
-        Class::Log => Call::Append { value },
-        Class::Queue if dice.chance(0.2) => Call::Admit { count: dice.u64(..3) },
-        Class::Queue => Call::Join { buyer: if dice.bool() { dice.u64(..40) } else { value } },
-        Class::Chat => Call::Post { user: dice.u64(..3), text: value },
-        Class::Cart if dice.chance(0.2) => Call::Remove { item: dice.u64(..3) },
-        Class::Cart => Call::Add { item: dice.u64(..3), qty: dice.u64(1..1000) },
-        Class::SeatMap => seat_write(dice),
-    }
-}
-
-fn seat_write(dice: &mut Dice) -> Call {
-    let (buyer, first) = (dice.u64(..2), dice.u32(..SEATS));
-    let seats = (first..=first + u32::from(dice.chance(0.2))).collect();
-    match dice.u32(..10) {
-        0..2 => Call::Create { seats: SEATS },
-        2..7 => Call::Hold { buyer, seats, ttl_ms: dice.pick(&[5, 100, 600, 3000]) },
-        7..9 => Call::Release { buyer, seats },
-        _ => Call::Buy { buyer, seats },
     }
 }
 

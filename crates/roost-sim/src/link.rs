@@ -1,0 +1,66 @@
+//! A packet's way from one process to another.
+
+use bytes::Bytes;
+use roost_core::cluster::{ClusterMap, NodeState};
+use roost_core::ids::NodeId;
+use roost_core::io::Input;
+
+use crate::machine::Arrival;
+use crate::{Event, Sim};
+
+impl Sim {
+    pub(crate) fn deliver(&mut self, id: NodeId, arrival: Arrival) {
+        if let Arrival::Packet { from, .. } = arrival
+            && (!self.is_up(from) || self.network.cuts.contains(&(from, id)))
+            && self.dice.chance(self.network.weather.severance)
+        {
+            return self.tally.note("fault: packet lost");
+        }
+        let machine = &mut self.machines[id.0 as usize];
+        let Some(process) = &mut machine.process else {
+            if let Arrival::Packet { from, .. } = arrival {
+                self.refuse_connection(id, from);
+            }
+            return;
+        };
+        if let Arrival::Packet { from, map, .. } = &arrival {
+            if is_fenced(&machine.map, *from) {
+                return;
+            }
+            if map.version > machine.map.version {
+                machine.map = map.clone();
+                process.inbox.push_back(Input::Map(map.clone()).into());
+            }
+        }
+        process.inbox.push_back(arrival);
+        self.wake(id);
+    }
+
+    pub(crate) fn send(&mut self, from: NodeId, to: NodeId, packet: Bytes) {
+        assert_ne!(from, to, "a node has no link to itself");
+        self.packets += 1;
+        self.bytes_sent += packet.len() as u64;
+        self.tapped.iter_mut().for_each(|tapped| tapped.push(packet.clone()));
+        let Self { network, now, map, dice, tally, .. } = self;
+        let arrivals = network.arrivals((from, to), *now, map, dice, tally);
+        // As on TCP, all copies of a packet reach the same process.
+        let life = arrivals[1].map(|_| self.machines[to.0 as usize].life);
+        for at in arrivals.into_iter().flatten() {
+            let map = self.machines[from.0 as usize].map.clone();
+            let arrival = Arrival::Packet { from, map, bytes: packet.clone() };
+            self.agenda.plan(at, Event::Arrive { to, life, arrival });
+        }
+    }
+
+    /// Tells `peer` that its connection to a dead process broke, if there is a machine to say so.
+    pub(crate) fn refuse_connection(&mut self, dead: NodeId, peer: NodeId) {
+        if self.machines[dead.0 as usize].refuses && !self.network.cuts.contains(&(dead, peer)) {
+            let delay = self.map.rtt(self.site_of(dead), self.site_of(peer)) / 2;
+            self.deliver_after(delay, peer, Input::LinkDown(dead).into());
+        }
+    }
+}
+
+fn is_fenced(map: &ClusterMap, peer: NodeId) -> bool {
+    map.nodes.get(peer.0 as usize).is_some_and(|node| node.state == NodeState::Gone)
+}

@@ -1,0 +1,85 @@
+# The simulator, and how we know that it looks in the right places
+
+## The problem
+
+The core was written in parallel parts that had never run together, and its hardest promises break
+only in windows of a millisecond. A simulator that passes proves little by itself: it may simply
+never go where the bugs are. So most of the work was measuring the simulator.
+
+## Shape
+
+- It drives the real `Node`, through the real wire encoding and log format.
+- A node is stepped only when it has input or asks to be woken. A wrong `wake_at` then shows as a
+  stall, where stepping every node on a tick would hide it.
+- Each seed picks its own few kinds of fault and of traffic. With all of them at once, little would
+  ever commit.
+- Most worlds have five to seven nodes. A fault then nearly always hits a shard that matters.
+
+## First measure: planted bugs
+
+Seeds that caught each bug, out of those run. The second column has two changes: faults aimed at
+the moment after a write, a candidacy, an election or a move, and a check of leases and of the
+leader's log after every step instead of every 200 ms. They were not measured apart.
+
+| Bug | Faults at random times | Aimed, and checked each step |
+|---|---|---|
+| Reply before the sync | 4 of 1,476 | 6 of 1,000 |
+| Quorum of two | 5 of 561 | 8 of 390 |
+| Unchecked lease | 10 of 251 | 8 of 164 |
+| Vote during a lease | 2 of 697 | 8 of 514 |
+| Vote by an unconfirmed member | 11 of 345 | 8 of 170 |
+| Open output gate | 9 of 384 | 9 of 256 |
+| Recovery in one round | 0 of 827 | 0 of 1,000 |
+
+We had expected a reply before the sync to be caught in nearly every seed with a power cut. It is
+not, because a sync takes half a millisecond, and three of five must be lost at once.
+
+The one-round recovery needed a story written by hand: a candidate freezes with all five votes in
+its inbox, and thaws after the others have moved on. Even then every check passed. The node had
+committed an entry that nobody else had, but no client had seen it. That added the check that
+members agree on what is committed.
+
+## Second measure: coverage
+
+2,400 seeds ran 92% of the core's lines. Reading the rest found whole paths that random stories
+never took: batches left open, as the real driver leaves them; confinement; timers and effects that
+fail; and a node that is fenced while it still runs. With those added, the next 1,500 seeds found
+two real bugs.
+
+## Third measure: removing safety rules
+
+We removed 23 rules from the core, one at a time, and ran 1,000 seeds on each. Twelve were caught.
+The worst miss was the output gate's own check of the lease. A deposed owner steps down by itself
+within a tenth of a second of its successor's election, and no random read came in between.
+
+Two changes followed. Packets in flight are now lost when their link is cut or their sender dies;
+before, whatever had been sent arrived. And a write that had to wait is at once read back through
+every node. The missing lease check was then caught by 2 seeds of 3,000, and a chunk that is
+acknowledged before it commits by 1 of 1,500.
+
+Rates like those are why long runs matter, and why they are not enough. The lease check and four
+more of the misses got stories that fail without their rule. One was already caught by a test of
+the shards alone. Four removals still fail nothing: that a restarted member takes its vote as spent,
+that a ballot names the candidate's incarnation, that a member is confirmed only once its entry is
+synced, and that a snapshot's proof needs the lease. Each seems to be covered by a second rule or
+by a margin of time, but we have not proved that.
+
+## Bugs found
+
+None lost a write or gave a wrong answer. We had expected otherwise.
+
+| Bug | How often | Cause | Fix |
+|---|---|---|---|
+| A shard never elects a leader on a healthy network | 5 of 1,000 seeds | With exactly three confirmed members, two stood in the same term, split the vote, and timed out in step for ever | Split votes are broken |
+| An object is unreachable from some gateways for good | 1 of 30,000 | A shard that forwards requests had a stale idea of the next leader, and only the gateway was told so | The forwarder is told too |
+| A new node never becomes ready | 1 of 1,500 | Its shards were founded on nodes that had been declared lost | Founders skip absent nodes |
+| A confined object is copied outside its sites | 1 of 1,500 | Repair added a learner once the confinement was lifted in memory, and copied it the committed rows, which still held the object | Repair waits for that entry to commit |
+| An object crosses an ocean under even demand | 6 of 10 runs of 300 s | A fair coin passes any fixed lead in the end | See [placement](placement.md) |
+
+The forwarding bug showed that one closing read of each object is a weak check of progress: it
+passes if any one path works. Now every call must be answered once the faults have ended, and
+during an outage of a site and one more machine. The same bug then failed 1 seed in 1,000.
+
+That stricter check also found two things that are limits, not bugs. A node whose disk hangs sheds
+load with a 429 once it is a checkpoint behind. And a write without a key ends as `unknown` if a
+copy is lost while wall clocks are more than 5 s apart.
