@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use roost_sdk::limits::is_valid_id;
 use roost_sdk::{Caller, Cell, Class, Outcome, Refusal, State, Turn, class, data, owner_of};
 
 use crate::cart::{Cart, Tickets};
@@ -77,6 +78,8 @@ pub enum CheckoutRefusal {
     CardRequired,
     #[error("the cart is another buyer's")]
     NotYourCart,
+    #[error("no cart can have that id")]
+    NoSuchCart,
 }
 
 /// One purchase. Its id is the buyer's name, `~` and any suffix.
@@ -105,6 +108,8 @@ impl Checkout {
             return Err(CheckoutRefusal::CardRequired);
         } else if by_user && cart.as_ref().is_some_and(|cart| owner_of(cart) != Some(&buyer)) {
             return Err(CheckoutRefusal::NotYourCart);
+        } else if cart.as_ref().is_some_and(|cart| !is_valid_id(cart)) {
+            return Err(CheckoutRefusal::NoSuchCart);
         }
         turn.ask(&sale, Queue::CALL.position(&buyer), Self::CALL.on_place());
         let reference = format!("{}/{}", turn.id(), turn.now().0);

@@ -10,6 +10,14 @@ pub const RESULT_BYTES: usize = 8 << 20;
 /// One table key or timer name.
 pub const KEY_BYTES: usize = 4 << 10;
 
+/// An object's id.
+pub const ID_BYTES: usize = 256;
+
+/// Whether an object can have this id. A message to any other is never delivered.
+pub fn is_valid_id(id: &str) -> bool {
+    (1..=ID_BYTES).contains(&id.len()) && !id.bytes().any(|byte| byte.is_ascii_control())
+}
+
 /// Ends the turn if `used` is over `limit`. Unwinding spares every storage call a `Result`, and
 /// `resume_unwind` skips the panic hook, since a large request is no bug.
 pub(crate) fn enforce(used: usize, limit: usize, what: &str) {

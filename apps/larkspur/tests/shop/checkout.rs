@@ -115,3 +115,12 @@ fn user_orders_only_for_themselves_and_only_a_server_gives_seats_away() {
     start(&world, ORDER, None, CART).unwrap();
     assert_eq!((stage(&world, ORDER), chart(&world)), (Stage::Sold, "ss.".into()));
 }
+
+#[test]
+fn order_for_a_cart_that_cannot_exist_is_refused_before_any_charge() {
+    let world = ann_at_the_till();
+    for cart in [format!("ann~{}", "c".repeat(5000)), "ann~\n".into()] {
+        assert_refused(start(&world.user("ann"), ORDER, Some("visa"), &cart), "no_such_cart");
+    }
+    assert!(world.take_effect::<Charge>().is_none());
+}
