@@ -3,6 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
+use roost_sdk::limits::{ID_BYTES, is_valid_id};
 use roost_sdk::runtime::Address;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -59,12 +60,10 @@ pub struct Incarnation(pub u128);
 pub struct ObjectKey(Bytes);
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("an id has 1 to {} bytes of text and no control characters", ObjectKey::MAX_ID_BYTES)]
+#[error("an id has 1 to {} bytes of text and no control characters", ID_BYTES)]
 pub struct InvalidKey;
 
 impl ObjectKey {
-    pub const MAX_ID_BYTES: usize = 256;
-
     /// Marks the key as an object's, so that it is also the name of the object's space.
     pub(crate) const TAG: u8 = b'o';
 
@@ -114,9 +113,8 @@ impl TryFrom<Bytes> for ObjectKey {
     fn try_from(bytes: Bytes) -> Result<Self, InvalidKey> {
         let name = bytes.strip_prefix(&[Self::TAG]).ok_or(InvalidKey)?;
         let name = str::from_utf8(name).map_err(|_| InvalidKey)?;
-        let id = name.splitn(3, '/').nth(2).ok_or(InvalidKey)?;
-        let has_controls = name.bytes().any(|byte| byte.is_ascii_control());
-        if has_controls || !(1..=Self::MAX_ID_BYTES).contains(&id.len()) {
+        // The tenant and the class are held to an id's rule too, since the store limits its keys.
+        if name.splitn(3, '/').filter(|part| is_valid_id(part)).count() < 3 {
             return Err(InvalidKey);
         }
         Ok(Self(bytes))

@@ -7,6 +7,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::Bytes;
+use roost_sdk::limits;
 use roost_sdk::runtime::Failure;
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +33,10 @@ use crate::time::{Instant, Timestamp};
 const PAGE_BYTES: usize = 256 << 10;
 const EXPORT_IDLE: Duration = Duration::from_secs(30);
 const MOST_EXPORTS: usize = 64;
+/// Above any that a turn can write, and far below what the store can hold.
+const LONGEST_ROW_KEY: usize = 2 * limits::KEY_BYTES;
+/// Leaves an imported version or serial room to rise for ever.
+const HIGHEST_COUNT: u64 = u64::MAX / 2;
 
 /// The rows that mean the same in another cluster.
 const PORTABLE: [&[u8]; 8] =
@@ -228,6 +233,8 @@ fn check_import(header: &Header, page: &Page) -> Result<(), Failure> {
     let is_in_use = header.schema.is_some() || header.next_task.is_some() || header.awaited > 0;
     if !page.rows.iter().all(|(row, value)| is_well_formed(row, value)) {
         Err(Failure::BadArguments("the page has a row that no export would".to_owned()))
+    } else if page.version.0.max(page.serial) > HIGHEST_COUNT {
+        Err(Failure::BadArguments("the page's version or serial is too high".to_owned()))
     } else if is_in_use && !header.importing {
         Err(refusal("exists", "an import never overwrites an object"))
     } else if !page.first && !header.importing {
@@ -237,12 +244,13 @@ fn check_import(header: &Header, page: &Page) -> Result<(), Failure> {
     }
 }
 
-/// A file can be edited, and a row that the owner could not decode would stop every owner in turn.
+/// A file can be edited, and a row that the owner could not decode or store would stop every owner in turn.
 fn is_well_formed(row: &[u8], value: &[u8]) -> bool {
     fn holds<T: serde::de::DeserializeOwned>(value: &[u8]) -> bool {
         codec::decode::<T>(value).is_ok()
     }
     match row.get(..1).unwrap_or_default() {
+        _ if row.len() > LONGEST_ROW_KEY => false,
         DATA_PREFIX => true,
         TASK => row.len() == TaskId::ROW_BYTES && holds::<Task>(value),
         TIMER => holds::<TaskId>(value),
