@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::fingerprint::fingerprint;
 use super::layout::{Edit, KEY, Typed, decode};
 use super::object::Object;
 use super::tenure::Owner;
 use crate::codec;
-use crate::request::{Answer, IdempotencyKey, Problem, Request};
+use crate::request::{Answer, IdempotencyKey, Operation, Problem, Request};
 use crate::storage::Patch;
 use crate::time::Timestamp;
 
@@ -38,7 +39,10 @@ fn key_row(request: &Request, key: &IdempotencyKey) -> Bytes {
 }
 
 fn fingerprint_of(request: &Request) -> u64 {
-    request.operation.call().map_or(0, fingerprint)
+    match &request.operation {
+        Operation::Place(placement) => xxh3_64(&codec::encode(placement)),
+        operation => operation.call().map_or(0, fingerprint),
+    }
 }
 
 impl Owner<'_> {

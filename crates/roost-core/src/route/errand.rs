@@ -6,7 +6,7 @@
 use crate::ids::ShardId;
 use crate::io::ClientId;
 use crate::request::{
-    Answer, AttemptId, Delivery, Location, Outcome, Problem, ReplyTo, Request, Verdict,
+    Answer, AttemptId, Delivery, Location, Operation, Outcome, Problem, ReplyTo, Request, Verdict,
 };
 use crate::time::Instant;
 
@@ -136,7 +136,11 @@ impl Errand {
         let changes = operation.writes();
         // The client may have sent the same key before, through any gateway.
         let may_be_repeat = self.request.key.is_some() && problem != Problem::KeyReused;
-        if changes && (self.open != 0 || may_be_repeat) {
+        // A move that an order began goes on after its copy was turned away.
+        let may_be_moving = matches!(operation, Operation::Place(_))
+            && self.copies > 0
+            && problem != Problem::KeyReused;
+        if changes && (self.open != 0 || may_be_repeat || may_be_moving) {
             Outcome::Unknown
         } else {
             Outcome::NotApplied
