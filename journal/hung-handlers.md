@@ -28,8 +28,12 @@ threads and no ticks.
 
 Taking over is not enough: a method that hangs on every object would stall the node for 20 to 40 ms
 and leak a thread each time. So the first takeover sets the *method* aside. Its turns go to at most
-four threads of its own, and fail after 2 s if all four are stuck. A test hangs one method on thirty
+four threads of its own, and are skipped after 2 s if all four are stuck. A test hangs one method on thirty
 objects, and checks the thread count and a bystander's writes.
+
+At first a skipped turn ended as a panic would. That was wrong, as a review found: the 500 was kept
+under the write's idempotency key, and a message, which has one try, was lost, all for a hang on some
+other object. A skipped call now gets a 503 that nothing records, and a message's turn is never skipped.
 
 The method comes back after one quick turn rather than after a fixed time, because takeovers also
 happen to innocent methods: on a machine with a load of 50, four nodes took over from `counts` within

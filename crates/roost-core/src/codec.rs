@@ -10,6 +10,9 @@ use serde::de::DeserializeOwned;
 pub const WIRE_VERSION: u16 = 1;
 pub const DISK_FORMAT: u16 = 1;
 
+/// The largest encoded message that a link carries. Whatever must arrive has to fit.
+pub const MAX_FRAME_BYTES: usize = 64 << 20;
+
 pub use postcard::Error as DecodeError;
 
 pub fn encode(value: &impl Serialize) -> Bytes {

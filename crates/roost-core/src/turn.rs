@@ -30,7 +30,8 @@ pub(crate) enum Ticket {
 
 pub struct FinishedTurn {
     pub(crate) ticket: Ticket,
-    pub(crate) result: Result<Completion, Failure>,
+    /// `None` if the turn was skipped.
+    pub(crate) result: Option<Result<Completion, Failure>>,
 }
 
 impl Turn {
@@ -44,11 +45,16 @@ impl Turn {
             schema: self.schema,
             rows: self.rows,
         });
-        FinishedTurn { ticket: self.ticket, result }
+        FinishedTurn { ticket: self.ticket, result: Some(result) }
     }
 
-    /// Ends the turn without running it.
-    pub fn fail(self, failure: Failure) -> FinishedTurn {
-        FinishedTurn { ticket: self.ticket, result: Err(failure) }
+    /// A message has one try, and later ones may not pass it, so its turn must wait until it can run.
+    pub fn may_be_skipped(&self) -> bool {
+        !matches!(&self.ticket, Ticket::Owner(ticket) if ticket.is_for_message())
+    }
+
+    /// Ends the turn without running it. A caller is told to try again, and a timer is put off.
+    pub fn skip(self) -> FinishedTurn {
+        FinishedTurn { ticket: self.ticket, result: None }
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_core::cluster::ClusterMap;
+use roost_core::codec::MAX_FRAME_BYTES;
 use roost_core::ids::{Incarnation, NodeId};
 use roost_core::io::{Input, Output, PeerMessage};
 use roost_core::storage::{Disk, DiskTask, MemoryDisk};
@@ -260,7 +261,13 @@ impl Sim {
         messages.sort_by_key(|(to, message)| (*to, message.priority()));
         for batch in messages.chunk_by(|a, b| a.0 == b.0) {
             let packet: Vec<_> = batch.iter().map(|(_, message)| message).collect();
-            self.send(id, batch[0].0, codec::encode(&packet));
+            let bytes = codec::encode(&packet);
+            let fits = |message| codec::encoded_len(message) <= MAX_FRAME_BYTES;
+            assert!(
+                bytes.len() <= MAX_FRAME_BYTES || packet.iter().all(fits),
+                "node {id} sends a message that no link would carry"
+            );
+            self.send(id, batch[0].0, bytes);
         }
     }
 

@@ -60,6 +60,7 @@ pub(super) struct Attempts {
     horizon_unsaved: bool,
     /// Of the open entry.
     open: Vec<Attempt>,
+    open_bytes: usize,
     sealed: VecDeque<Batch>,
     sealed_bytes: usize,
 }
@@ -98,7 +99,13 @@ impl Attempts {
 
     pub fn remember(&mut self, attempt: Attempt) {
         self.answers.insert((attempt.object, attempt.id), attempt.answer.clone());
+        self.open_bytes += attempt.bytes();
         self.open.push(attempt);
+    }
+
+    /// What sealing will add to the open entry.
+    pub fn open_bytes(&self) -> usize {
+        self.open_bytes
     }
 
     pub fn horizon(&self) -> Timestamp {
@@ -134,6 +141,7 @@ impl Attempts {
         let mut patch = Patch::default();
         if !self.open.is_empty() {
             let open = std::mem::take(&mut self.open);
+            self.open_bytes = 0;
             let number = self.sealed.back().map_or(0, |batch| batch.number + 1);
             let encoded = codec::encode(&open);
             patch.rows.insert(row(&[&number.to_be_bytes()]), Some(encoded.clone()));

@@ -195,6 +195,9 @@ impl Owner<'_> {
         let (mut last, mut letter) = (before, Some((first, records)));
         while let Some((first, records)) = letter {
             for record in records.iter().skip((last.next().0 - first.0) as usize) {
+                if self.is_entry_full() {
+                    break; // The sender sends the rest again.
+                }
                 last = last.next();
                 self.put(&CHANNELS, received_row(peer), &last);
                 self.on_record(Via { from: peer, seq: last }, decode(record));

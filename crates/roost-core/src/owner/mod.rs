@@ -141,7 +141,7 @@ impl Owners {
         cx: &mut Context,
         shards: &mut Shards,
         ticket: OwnerTicket,
-        result: Result<Completion, Failure>,
+        result: Option<Result<Completion, Failure>>,
     ) {
         let shard = ticket.shard;
         match self.owner(cx, shards, shard) {

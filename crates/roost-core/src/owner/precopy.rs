@@ -219,6 +219,9 @@ impl Owner<'_> {
         // They share the node's pace, so none may always come first.
         self.cx.random.shuffle(&mut keys);
         for key in keys {
+            if self.is_entry_full() {
+                break;
+            }
             let Some(mut transfer) = self.tenure.transfers.remove(&key) else { continue };
             if transfer.is_caught_up() && transfer.may_cut_over() {
                 self.cut_over(&key, transfer);

@@ -18,6 +18,7 @@ use super::mail::Whereabouts;
 use super::object::Objects;
 use super::output_gate::{OutputGate, disown};
 use super::precopy::Transfer;
+use crate::codec::MAX_FRAME_BYTES;
 use crate::context::Context;
 use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId, Term};
 use crate::shard::{Leader, Shards};
@@ -26,6 +27,10 @@ use crate::time::{Instant, Now};
 
 /// A wall clock that parts from the monotonic one by this much has been set.
 const CLOCK_STEP: Duration = Duration::from_secs(5);
+
+/// An entry travels whole, so one that outgrew a frame would stop its shard for good. The rest of
+/// the frame is for the turn or record that passes this, which may hold a result twice.
+const FULL_ENTRY_BYTES: usize = MAX_FRAME_BYTES / 4;
 
 /// All that a leader holds beyond the shard's rows. None of it is needed to take over.
 pub(super) struct Tenure {
@@ -157,6 +162,11 @@ impl<'a> Owner<'a> {
             self.tenure.alarms.rewind();
         }
         self.tenure.last_flush = now;
+    }
+
+    /// Any number of records and slow turns can come in one batch, whether the log has room or not.
+    pub fn is_entry_full(&self) -> bool {
+        self.log.open_bytes() + self.tenure.attempts.open_bytes() >= FULL_ENTRY_BYTES
     }
 
     pub fn site(&self) -> SiteId {

@@ -46,6 +46,10 @@ pub(super) struct Serving {
 }
 
 impl OwnerTicket {
+    pub(crate) fn is_for_message(&self) -> bool {
+        matches!(&self.cause, Cause::Task(_, task) if matches!(**task, Task::Message { .. }))
+    }
+
     pub(super) fn into_delivery(self) -> Option<Delivery> {
         match self.cause {
             Cause::Request(serving) => Some(serving.delivery),
@@ -57,7 +61,7 @@ impl OwnerTicket {
 impl Owner<'_> {
     pub fn next_turn(&mut self) -> Option<Turn> {
         for _ in 0..STEPS_PER_CALL {
-            if !self.log.has_room() {
+            if !self.log.has_room() || self.is_entry_full() {
                 self.tenure.log_full = true;
                 break;
             }
@@ -178,7 +182,11 @@ impl Owner<'_> {
         }
     }
 
-    pub fn finish_turn(&mut self, ticket: OwnerTicket, result: Result<Completion, Failure>) {
+    pub fn finish_turn(
+        &mut self,
+        ticket: OwnerTicket,
+        result: Option<Result<Completion, Failure>>,
+    ) {
         let same_instance = |object: &Object| object.instance == ticket.instance;
         let objects = &mut self.tenure.objects;
         if ticket.term != self.tenure.term
@@ -189,14 +197,31 @@ impl Owner<'_> {
         }
         let mut object = objects.take(&ticket.object).expect("it was just found");
         object.running = false;
-        if let Err(Failure::Panicked(_)) = result {
+        if self.is_entry_full() {
+            // It runs again in a later entry.
+            self.put_back(object);
+            return ticket.into_delivery().into_iter().for_each(|delivery| self.admit(delivery));
+        }
+        if let Some(Err(Failure::Panicked(_))) = result {
             self.cx.counters.handler_panics += 1;
         }
-        match ticket.cause {
-            Cause::Request(serving) => {
+        match (ticket.cause, result) {
+            (Cause::Request(serving), Some(result)) => {
                 self.finish_request(&mut object, *serving, ticket.time, result)
             }
-            Cause::Task(id, task) => self.finish_task(&mut object, id, *task, ticket.time, result),
+            (Cause::Request(serving), None) => {
+                self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable))
+            }
+            (Cause::Task(id, task), result) => {
+                let skipped = || Err(Failure::Panicked("its turn could not be run".to_owned()));
+                self.finish_task(
+                    &mut object,
+                    id,
+                    *task,
+                    ticket.time,
+                    result.unwrap_or_else(skipped),
+                )
+            }
         }
         self.put_back(object);
     }

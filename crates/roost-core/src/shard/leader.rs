@@ -62,6 +62,11 @@ impl Leader<'_> {
             && !self.storage.is_behind()
     }
 
+    /// The size of what has been written to the open entry.
+    pub fn open_bytes(&self) -> usize {
+        self.leadership.open_bytes.unwrap_or(0) as usize
+    }
+
     /// The sites of all members, learners included. A member that the map lacks is given a site
     /// that the map lacks too, which no confinement allows.
     pub fn member_sites(&self, cx: &Context) -> Vec<SiteId> {

@@ -230,9 +230,18 @@ impl Snapshots {
         &mut self,
         cx: &mut Context,
         ticket: SnapshotTicket,
-        result: Result<Completion, Failure>,
+        result: Option<Result<Completion, Failure>>,
     ) {
-        let (turn, answer) = self.turns.finish(ticket, result);
+        let turn = self.turns.finish(ticket);
+        let Some(result) = result else {
+            // A watcher is still owed this version, so its next check runs the turn again.
+            if let Some(Asker::Reader(client)) = turn.asker {
+                decline(cx, client, Problem::Unavailable);
+            }
+            return;
+        };
+        let result = result.map(|completion| completion.result);
+        let answer = Answer { result, version: turn.version };
         match turn.asker {
             Some(Asker::Reader(client)) => {
                 self.turns.remember(turn.question, &answer);

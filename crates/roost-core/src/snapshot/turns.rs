@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_sdk::runtime::{Completion, Failure, Rows};
+use roost_sdk::runtime::Rows;
 
 use super::copy::LocalCopy;
 use crate::collections::Map;
@@ -89,16 +89,9 @@ impl Turns {
         Turn { object, call, caller, time: cx.now.wall, schema, rows, ticket }
     }
 
-    pub fn finish(
-        &mut self,
-        ticket: SnapshotTicket,
-        result: Result<Completion, Failure>,
-    ) -> (Running, Answer) {
+    pub fn finish(&mut self, ticket: SnapshotTicket) -> Running {
         let position = self.running.iter().position(|running| running.ticket == ticket.0);
-        let running = self.running.swap_remove(position.expect("a ticket is used once"));
-        let result = result.map(|completion| completion.result);
-        let answer = Answer { result, version: running.version };
-        (running, answer)
+        self.running.swap_remove(position.expect("a ticket is used once"))
     }
 
     pub fn remember(&mut self, question: Watch, answer: &Answer) {

@@ -13,7 +13,7 @@ use parking_lot::{Condvar, Mutex};
 use roost_core::ids::ObjectKey;
 use roost_core::time::Instant;
 use roost_core::turn::{FinishedTurn, Turn};
-use roost_sdk::runtime::{Classes, Failure};
+use roost_sdk::runtime::Classes;
 
 use super::Event;
 use crate::{Handle, clock};
@@ -22,7 +22,7 @@ const WATCHDOG_TICK: Duration = Duration::from_millis(20);
 /// A turn that takes this long is counted and logged.
 const SLOW: Duration = Duration::from_millis(10);
 const THREADS_PER_METHOD: usize = 4;
-/// How long every thread of a method may stay in one turn before its waiting turns fail.
+/// How long every thread of a method may stay in one turn before its waiting turns are skipped.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
 const LOG_EVERY: Duration = Duration::from_secs(10);
 
@@ -141,7 +141,7 @@ impl Turns {
         while !state.stopped {
             let begun = state.begun;
             self.watchdog.wait_for(&mut state, WATCHDOG_TICK);
-            state.aside.values_mut().for_each(|aside| aside.fail_if_stuck(node));
+            state.aside.values_mut().for_each(|aside| aside.skip_if_stuck(node));
             if state.begun != begun || state.stopped {
                 continue;
             }
@@ -190,18 +190,22 @@ impl Aside {
         if self.threads < THREADS_PER_METHOD {
             let node = node.clone();
             let work = move || node.shared().turns.work_aside(&node, method);
-            // If no thread can be had, the turn waits for one that exists, or fails as stuck.
+            // If no thread can be had, the turn waits for one that exists, or is skipped.
             self.threads +=
                 usize::from(thread::Builder::new().name("slow".into()).spawn(work).is_ok());
             self.last_begun = clock::instant();
         }
     }
 
-    fn fail_if_stuck(&mut self, node: &Handle) {
-        if clock::instant() - self.last_begun >= STUCK_AFTER {
-            for turn in self.waiting.drain(..) {
-                let failure = Failure::Panicked("this method has hung on other objects".into());
-                node.shared().inbox.push(Event::Turn(turn.fail(failure)));
+    fn skip_if_stuck(&mut self, node: &Handle) {
+        if clock::instant() - self.last_begun < STUCK_AFTER {
+            return;
+        }
+        for turn in std::mem::take(&mut self.waiting) {
+            if turn.may_be_skipped() {
+                node.shared().inbox.push(Event::Turn(turn.skip()));
+            } else {
+                self.waiting.push_back(turn);
             }
         }
     }

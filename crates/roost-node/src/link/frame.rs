@@ -2,13 +2,12 @@
 
 use anyhow::ensure;
 use bytes::Bytes;
-use roost_core::codec;
+use roost_core::codec::{self, MAX_FRAME_BYTES};
 use roost_core::io::PeerMessage;
 use roost_core::time::Instant;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub const MAX_FRAME_BYTES: usize = 64 << 20;
 pub const HEADER_BYTES: usize = 4;
 
 /// `M` is a reference on the way out.

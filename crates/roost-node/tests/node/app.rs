@@ -74,6 +74,10 @@ impl Counter {
         self.total.set(&millis);
     }
 
+    pub fn tell_to_stall(&mut self, turn: &mut Turn<Self>, id: String, millis: u64) {
+        turn.send(&id, Self::CALL.stall(millis));
+    }
+
     pub fn panic(&mut self) {
         self.total.set(&13);
         panic!("a secret of the object");

@@ -22,7 +22,7 @@ async fn handlers_that_hang_are_named_and_take_few_threads_and_nothing_else() {
         }
     };
     let (statuses, ()) = tokio::join!(join_all(ids.iter().map(hang)), bystander);
-    assert!(statuses.iter().all(|status| [500, 503].contains(status)), "{statuses:?}");
+    assert!(statuses.iter().all(|status| *status == 503), "{statuses:?}");
 
     for node in 0..5 {
         assert!(cluster.client(node).metric(STUCK_THREADS).await <= 4.0);
@@ -31,6 +31,27 @@ async fn handlers_that_hang_are_named_and_take_few_threads_and_nothing_else() {
     let named =
         |node| cluster.log(node).contains(r#"a handler is slow class="counter" method="stall""#);
     assert!((0..5).any(named));
+}
+
+#[tokio::test]
+async fn a_method_that_hangs_on_other_objects_loses_no_message_and_spends_no_key() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    let hung: Vec<_> = (0..4).map(|n| format!("hung{n}@a")).collect();
+    let ids = hung.iter().map(String::as_str).chain(["keyed@a", "told@a"]);
+    join_all(ids.map(|id| client.add(id, 1))).await;
+    for id in &hung {
+        let order = format!(r#"{{"id":"{id}","millis":4000}}"#);
+        client.call("sender@a/tell_to_stall", order).await.result();
+    }
+    eventually("all four hang", async || cluster.metric(STUCK_THREADS).await == 4.0).await;
+
+    client.call("sender@a/tell_to_stall", r#"{"id":"told@a","millis":2}"#).await.result();
+    let keyed = client.with("idempotency-key", "once");
+    let write = async || keyed.call("keyed@a/stall", r#"{"millis":3}"#).await.status == 200;
+    eventually("the keyed write applies", write).await;
+    let is_told = async || client.read("told@a/total").await.json["result"] == 2;
+    eventually("the message arrives", is_told).await;
 }
 
 #[tokio::test]

@@ -9,6 +9,7 @@ mod failover;
 mod holds;
 mod leases;
 mod lifetimes;
+mod limits;
 mod membership;
 mod moves;
 mod placement;
