@@ -9,7 +9,6 @@ import urllib.request
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import partial
 from math import inf
 from pathlib import Path
 from signal import SIGKILL, Signals
@@ -18,6 +17,7 @@ from socket import socket
 from record import Record, Span
 
 PATIENCE_S = 60
+NOT_STARTED = -1
 _STARTED = time.monotonic()
 
 
@@ -54,7 +54,7 @@ class Node:
     url: str
     data_dir: str
     command: list[str]
-    pid: int | None = None
+    pid: int = NOT_STARTED
 
     def is_healthy(self) -> bool:
         try:
@@ -114,18 +114,18 @@ class Cluster:
     def signal(self, nodes: list[Node], number: Signals) -> None:
         for node in nodes:
             self.mark_down(node)
-            if node.pid is None or self.has_gone(node.pid):
+            if not self.is_running(node):
                 raise Stuck(f"{node.name} ended by itself")
             os.kill(node.pid, number)
 
-    def has_gone(self, pid: int) -> bool:
-        if pid in self.children:
-            return self.children[pid].poll() is not None
-        return not Path(f"/proc/{pid}").exists()
+    def is_running(self, node: Node) -> bool:
+        if node.pid in self.children:
+            return self.children[node.pid].poll() is None
+        return node.pid != NOT_STARTED and Path(f"/proc/{node.pid}").exists()
 
     def kill(self, nodes: list[Node], number: Signals = SIGKILL) -> None:
         self.signal(nodes, number)
-        until("the nodes end", lambda: all(self.has_gone(n.pid) for n in nodes if n.pid))
+        until("the nodes end", lambda: not any(map(self.is_running, nodes)))
 
     def start(self, nodes: list[Node]) -> None:
         for node in nodes:
@@ -134,15 +134,13 @@ class Cluster:
     def settle(self) -> None:
         """Waits until every node is confirmed, which is when the next may be restarted."""
         for node in self.nodes:
-            until(f"{node.name} is healthy", partial(self.is_back, node))
+            until(f"{node.name} is healthy", node.is_healthy)
             if downtime := self.downtimes.pop(node.name, None):
                 downtime.ended = now()
 
-    def is_back(self, node: Node) -> bool:
-        """A node that finds its disk damaged ends itself, for its supervisor to start again."""
-        if node.name in self.downtimes and node.pid and self.has_gone(node.pid):
-            self.start([node])
-        return node.is_healthy()
+    def supervise(self, nodes: list[Node]) -> None:
+        """A node that finds its disk damaged may end itself, to be started again."""
+        self.start([node for node in nodes if not self.is_running(node)])
 
     def stop(self) -> None:
         for child in self.children.values():

@@ -198,6 +198,14 @@ class Faults:
                     flip_a_bit(file, self.dice)
         self.cluster.start(victims)
         self.ride_out(victims)
+        self.ask_late(victims)
+        for _ in range(30):
+            self.cluster.supervise(victims)
+            time.sleep(0.1)
+        # Damage that nothing has read yet would count against a later fault's two bad disks.
+        self.cluster.kill([node for node in victims if self.cluster.is_running(node)])
+        self.swap_disks(victims)
+        self.cluster.start(victims)
 
     def outvote_the_owner(self) -> None:
         """Two followers forget writes that the other two never saw, while the owner is down."""
@@ -293,7 +301,7 @@ def written(file: Path) -> bytes:
 
 def flip_a_bit(file: Path, dice: random.Random) -> None:
     content = written(file)
-    offset = dice.randrange(len(content))
+    offset = int(dice.random() * len(content))
     with file.open("r+b") as disk:
         disk.seek(offset)
         disk.write(bytes([content[offset] ^ 1 << dice.randrange(8)]))
