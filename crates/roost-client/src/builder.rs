@@ -8,6 +8,7 @@ use http::HeaderValue;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
+use crate::gateways::Gateways;
 use crate::http::Http;
 use crate::lanes::Lanes;
 use crate::{Client, Error};
@@ -35,8 +36,7 @@ pub struct Builder {
     protocol: Protocol,
     patience: Duration,
     retry: bool,
-    lanes: usize,
-    tenant: String,
+    lanes: Lanes,
 }
 
 impl Builder {
@@ -48,8 +48,7 @@ impl Builder {
             protocol: Protocol::default(),
             patience: Duration::from_secs(30),
             retry: true,
-            lanes: 1,
-            tenant: String::new(),
+            lanes: Lanes { count: 1, tenant: String::new() },
         }
     }
 
@@ -80,7 +79,8 @@ impl Builder {
     /// lanes. Each call then goes to the one that handles its object, which saves a hop. Objects'
     /// lanes differ by `tenant`, which is `default` unless the token names another.
     pub fn by_lane(self, nodes: usize, tenant: impl Into<String>) -> Self {
-        Self { lanes: nodes, tenant: tenant.into(), ..self }
+        let count = nodes.min(self.gateways.len());
+        Self { lanes: Lanes { count, tenant: tenant.into() }, ..self }
     }
 
     /// Returns the first error of each call instead of trying again.
@@ -92,8 +92,8 @@ impl Builder {
     /// Connections open on first use, on the Tokio runtime that makes the call.
     pub fn build(self) -> Result<Client, Error> {
         let http = Http::new(self.tls()?, self.protocol, self.authorization()?);
-        let lanes = Lanes::new(&self.gateways, self.lanes, self.tenant)?;
-        Ok(Client::new(lanes, http, self.protocol, self.patience, self.retry))
+        let gateways = Gateways::new(&self.gateways)?;
+        Ok(Client::new(gateways, self.lanes, http, self.protocol, self.patience, self.retry))
     }
 
     fn authorization(&self) -> Result<Option<HeaderValue>, Error> {

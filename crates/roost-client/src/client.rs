@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::call::{Call, Mode, ObjectKey, RawReply, encode};
-use crate::gateways::Gateway;
+use crate::gateways::{Gateway, Gateways};
 use crate::http::Http;
 use crate::keys::Keys;
 use crate::lanes::Lanes;
@@ -26,8 +26,9 @@ pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
 pub struct Client(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
+    pub gateways: Gateways,
     pub lanes: Lanes,
-    pub http: Http,
+    pub http: Arc<Http>,
     pub keys: Keys,
     pub protocol: Protocol,
     pub patience: Duration,
@@ -42,6 +43,7 @@ impl Client {
     }
 
     pub(crate) fn new(
+        gateways: Gateways,
         lanes: Lanes,
         http: Http,
         protocol: Protocol,
@@ -49,8 +51,8 @@ impl Client {
         retry: bool,
     ) -> Self {
         let session = Mutex::new(Session::new(Instant::now().into_std()));
-        let keys = Keys::new();
-        Self(Arc::new(Shared { lanes, http, keys, protocol, patience, retry, session }))
+        let (keys, http) = (Keys::new(), Arc::new(http));
+        Self(Arc::new(Shared { gateways, lanes, http, keys, protocol, patience, retry, session }))
     }
 
     /// Names an object, which need not exist yet.
@@ -102,7 +104,7 @@ impl Client {
         let by_socket = self.0.protocol == Protocol::WebSocket
             && !matches!(call.mode, Mode::Write { birth_site: Some(_), .. });
         let attempt = |gateway| async move {
-            let Gateway { url, socket, allowance }: &Gateway = gateway;
+            let Gateway { url, socket, allowance, .. }: &Gateway = gateway;
             allowance.take(Instant::now().into_std())?;
             let reply = if by_socket {
                 socket.send(http, url, call).await?.next(url).await
@@ -124,34 +126,29 @@ impl Client {
         attempt_timeout: Duration,
         attempt: impl Fn(&'a Gateway) -> F,
     ) -> Result<T, Error> {
-        let Shared { lanes, patience, retry, .. } = &*self.0;
-        let gateways = lanes.get(lane);
-        if gateways.should_probe_first() {
-            tokio::spawn(self.clone().probe_first_gateway(lane));
-        }
+        let Shared { gateways, http, retry, .. } = &*self.0;
         let repeat = if *retry { repeat } else { Repeat::Never };
-        let mut retries = Retries::new(gateways, repeat, *patience);
+        let mut retries = Retries::new(&self.0, lane, repeat);
         loop {
-            let gateway = gateways.get(retries.gateway);
+            let gateway = retries.gateway();
             let deadline = retries.deadline.min(Instant::now() + attempt_timeout);
-            let error = match tokio::time::timeout_at(deadline, attempt(gateway)).await {
-                Ok(Ok(answer)) => return Ok(answer),
-                Ok(Err(error)) => error,
-                Err(_) => Error::lost(&gateway.url, "timed out"),
+            let result = tokio::select! {
+                biased;
+                result = tokio::time::timeout_at(deadline, attempt(gateway)) => {
+                    result.unwrap_or_else(|_| Err(Error::lost(&gateway.url, "timed out")))
+                }
+                () = gateways.given_up(gateway, http), if repeat == Repeat::Harmless => {
+                    Err(Error::lost(&gateway.url, "it has fallen silent"))
+                }
             };
-            let pause = retries.after(error)?;
+            gateway.note(result.as_ref().err());
+            let pause = match result {
+                Ok(answer) => return Ok(answer),
+                Err(error) => retries.after(error)?,
+            };
             if !pause.is_zero() {
                 tokio::time::sleep(pause).await;
             }
-        }
-    }
-
-    async fn probe_first_gateway(self, lane: usize) {
-        let gateways = self.0.lanes.get(lane);
-        let (http, url) = (&self.0.http, &gateways.get(0).url);
-        let probe = http.exchange(url, http.request(Method::GET, url, "/healthz"), None);
-        if let Ok(Ok(_)) = tokio::time::timeout(ATTEMPT_TIMEOUT, probe).await {
-            gateways.return_to_first();
         }
     }
 

@@ -1,78 +1,136 @@
-//! The gateways of one client, best first, and which of them is in use.
+//! The gateways of one client, best first, and which of them are shunned for not answering.
+//!
+//! A gateway that is frozen or cut off closes no connection. So when one has answered nothing for
+//! a moment it is asked directly, and soon the others too: a whole site may have gone, and finding
+//! that out one timeout at a time would take half a minute.
 
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use http::Uri;
+use futures_util::future::join_all;
+use http::{Method, Uri};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Error;
 use crate::allowance::Allowance;
+use crate::http::Http;
 use crate::socket::SocketSlot;
 
-/// How often a client that has failed over asks whether its first gateway is back.
-const PROBE_PERIOD: Duration = Duration::from_secs(2);
+/// A gateway that has answered no call for this long is probed.
+const SILENCE: Duration = Duration::from_millis(500);
+/// The time that a suspect has to answer before the others are probed too.
+const HEAD_START: Duration = Duration::from_millis(250);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const MOST_PROBED: usize = 16;
+/// How often a shunned gateway is asked whether it is back.
+const PARDON_PERIOD: Duration = Duration::from_secs(2);
 
 pub(crate) struct Gateway {
     /// Scheme and authority, with no slash at the end.
     pub url: String,
     pub socket: SocketSlot,
     pub allowance: Allowance,
+    answers: AtomicU64,
+    shunned: AtomicBool,
+    /// When it was last asked whether it is back.
+    asked: Mutex<Instant>,
+}
+
+impl Gateway {
+    fn new(url: &str) -> Result<Self, Error> {
+        let (socket, allowance, answers, shunned) = Default::default();
+        let asked = Mutex::new(Instant::now());
+        Ok(Self { url: base_url(url)?, socket, allowance, answers, shunned, asked })
+    }
+
+    /// Notes how an attempt ended. Even an error, if it is the gateway's own, shows it alive.
+    pub fn note(&self, error: Option<&Error>) {
+        if let Some(Error::Unreachable { .. }) = error {
+            self.shunned.store(true, Relaxed);
+        } else {
+            self.answers.fetch_add(1, Relaxed);
+        }
+    }
+
+    pub fn is_shunned(&self) -> bool {
+        self.shunned.load(Relaxed)
+    }
+
+    /// Now and then asks a shunned gateway, in the background, whether it is healthy again.
+    pub fn consider_pardon(self: &Arc<Self>, http: &Arc<Http>) {
+        let mut asked = self.asked.lock().expect("nothing panics under this lock");
+        if asked.elapsed() >= PARDON_PERIOD {
+            *asked = Instant::now();
+            let (gateway, http) = (self.clone(), http.clone());
+            tokio::spawn(async move {
+                if gateway.probe(&http).await == Some(true) {
+                    gateway.shunned.store(false, Relaxed);
+                }
+            });
+        }
+    }
+
+    /// Whether it is healthy, or `None` if it gives no answer at all.
+    async fn probe(&self, http: &Http) -> Option<bool> {
+        let request = http.request(Method::GET, &self.url, "/healthz");
+        let response = timeout(PROBE_TIMEOUT, http.send(&self.url, request, None)).await.ok()?;
+        if let Err(Error::Unreachable { .. }) = response {
+            return None;
+        }
+        self.note(None);
+        Some(response.is_ok())
+    }
 }
 
 pub(crate) struct Gateways {
     /// Never empty.
-    all: Vec<Gateway>,
-    current: AtomicUsize,
-    probed: Mutex<Instant>,
+    pub all: Vec<Arc<Gateway>>,
+    roll_call: tokio::sync::Mutex<()>,
 }
 
 impl Gateways {
     pub fn new(urls: &[String]) -> Result<Self, Error> {
-        let gateway = |url| {
-            let (socket, allowance) = Default::default();
-            Ok(Gateway { url: base_url(url)?, socket, allowance })
-        };
-        let all = urls.iter().map(String::as_str).map(gateway).collect::<Result<_, Error>>()?;
-        Ok(Self { all, current: AtomicUsize::new(0), probed: Mutex::new(Instant::now()) })
-    }
-
-    pub fn count(&self) -> usize {
-        self.all.len()
-    }
-
-    pub fn get(&self, index: usize) -> &Gateway {
-        &self.all[index]
-    }
-
-    pub fn current(&self) -> usize {
-        self.current.load(Relaxed)
-    }
-
-    pub fn after(&self, index: usize) -> usize {
-        (index + 1) % self.all.len()
-    }
-
-    /// Sends later calls past a gateway that gave no answer, unless another call has done so.
-    pub fn abandon(&self, index: usize) {
-        let _ = self.current.compare_exchange(index, self.after(index), Relaxed, Relaxed);
-    }
-
-    /// True once in each period while the first gateway is out of use.
-    pub fn should_probe_first(&self) -> bool {
-        if self.current() == 0 {
-            return false;
+        if urls.is_empty() {
+            return Err(Error::Invalid("a client needs at least one gateway".to_owned()));
         }
-        let mut probed = self.probed.lock().expect("nothing panics under this lock");
-        let due = probed.elapsed() >= PROBE_PERIOD;
-        if due {
-            *probed = Instant::now();
-        }
-        due
+        let all = urls.iter().map(|url| Gateway::new(url).map(Arc::new));
+        Ok(Self { all: all.collect::<Result<_, _>>()?, roll_call: Default::default() })
     }
 
-    pub fn return_to_first(&self) {
-        self.current.store(0, Relaxed);
+    /// Returns once `gateway` is silent and there is another to turn to, which may be never.
+    pub async fn given_up(&self, gateway: &Gateway, http: &Http) {
+        loop {
+            let answers = gateway.answers.load(Relaxed);
+            let silent = || gateway.answers.load(Relaxed) == answers;
+            sleep(SILENCE).await;
+            if !silent() || self.all.len() == 1 {
+                continue;
+            }
+            // Of all the calls that wait on it, only the first needs to ask.
+            let _alone = self.roll_call.lock().await;
+            if silent() && !gateway.is_shunned() {
+                Box::pin(self.call_the_roll(gateway, http)).await;
+            }
+            if silent() && gateway.is_shunned() && self.all.iter().any(|it| !it.is_shunned()) {
+                return;
+            }
+        }
+    }
+
+    /// Shuns the gateways that do not answer, unless none does: then the fault may be our own.
+    async fn call_the_roll(&self, suspect: &Gateway, http: &Http) {
+        if let Ok(Some(_)) = timeout(HEAD_START, suspect.probe(http)).await {
+            return;
+        }
+        let in_use = self.all.iter().map(Arc::as_ref).filter(|it| !it.is_shunned());
+        let others = in_use.filter(|other| other.url != suspect.url);
+        let asked: Vec<_> = std::iter::once(suspect).chain(others).take(MOST_PROBED).collect();
+        let answers = join_all(asked.iter().map(|gateway| gateway.probe(http))).await;
+        if answers.iter().any(Option::is_some) {
+            let absent = asked.iter().zip(answers).filter(|(_, answer)| answer.is_none());
+            absent.for_each(|(gateway, _)| gateway.shunned.store(true, Relaxed));
+        }
     }
 }
 

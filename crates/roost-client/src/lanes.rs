@@ -4,43 +4,29 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Error;
-use crate::gateways::Gateways;
-
 /// A cluster spreads objects over this many slots in each site, and the slots over its nodes.
 const SPREAD: u64 = 240;
 
+/// The first `count` gateways are the nodes of one site.
+#[derive(Clone)]
 pub(crate) struct Lanes {
-    /// For each node of the client's site, the gateways in the order that begins with it.
-    gateways: Vec<Gateways>,
-    tenant: String,
+    pub count: usize,
+    pub tenant: String,
 }
 
 impl Lanes {
-    /// The first `count` of `urls` are one site's nodes.
-    pub fn new(urls: &[String], count: usize, tenant: String) -> Result<Self, Error> {
-        if urls.is_empty() {
-            return Err(Error::Invalid("a client needs at least one gateway".to_owned()));
-        }
-        let count = count.clamp(1, urls.len());
-        let beginning_with = |lane| {
-            let mut urls = urls.to_vec();
-            urls[..count].rotate_left(lane);
-            Gateways::new(&urls)
-        };
-        Ok(Self { gateways: (0..count).map(beginning_with).collect::<Result<_, _>>()?, tenant })
-    }
-
-    pub fn get(&self, lane: usize) -> &Gateways {
-        &self.gateways[lane]
-    }
-
     pub fn of(&self, class: &str, id: &str) -> usize {
-        if self.gateways.len() == 1 {
+        if self.count <= 1 {
             return 0;
         }
         let name = ["o", &self.tenant, "/", class, "/", id].concat();
-        (xxh3_64(name.as_bytes()) % SPREAD) as usize % self.gateways.len()
+        (xxh3_64(name.as_bytes()) % SPREAD) as usize % self.count
+    }
+
+    /// The gateway that a call in `lane` tries in the given turn: the site's own nodes, starting
+    /// with the lane's, and then the rest in order.
+    pub fn gateway(&self, lane: usize, turn: usize) -> usize {
+        if turn < self.count { (lane + turn) % self.count } else { turn }
     }
 }
 
@@ -53,12 +39,10 @@ mod tests {
 
     #[test]
     fn the_client_picks_the_lane_that_the_cluster_does() {
-        let urls: Vec<_> = (0..9).map(|node| format!("http://node-{node}.invalid")).collect();
-        let lanes = Lanes::new(&urls, 7, "shop".to_owned()).unwrap();
+        let lanes = Lanes { count: 7, tenant: "shop".to_owned() };
         for id in (0..100).map(|number| format!("{number}@nyc1")) {
             let slot = Slot::of(&ObjectKey::new("shop", "cart", &id).unwrap());
-            let first = &lanes.get(lanes.of("cart", &id)).get(0).url;
-            assert_eq!(*first, urls[usize::from(slot.spread) % 7]);
+            assert_eq!(lanes.of("cart", &id), usize::from(slot.spread) % 7);
         }
     }
 }

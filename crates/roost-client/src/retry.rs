@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::gateways::Gateways;
+use crate::client::Shared;
+use crate::gateways::Gateway;
 use crate::{Error, Outcome};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
@@ -20,27 +21,44 @@ pub(crate) enum Repeat {
 }
 
 pub(crate) struct Retries<'a> {
-    gateways: &'a Gateways,
+    client: &'a Shared,
+    lane: usize,
     repeat: Repeat,
     pub deadline: Instant,
-    /// The gateway for the next attempt.
-    pub gateway: usize,
+    /// How far along the lane's order of gateways the call has come.
+    turn: usize,
     failures: usize,
     backoff: Duration,
     in_doubt: bool,
 }
 
 impl<'a> Retries<'a> {
-    pub fn new(gateways: &'a Gateways, repeat: Repeat, patience: Duration) -> Self {
+    pub fn new(client: &'a Shared, lane: usize, repeat: Repeat) -> Self {
         Self {
-            gateways,
+            client,
+            lane,
             repeat,
-            deadline: Instant::now() + patience,
-            gateway: gateways.current(),
+            deadline: Instant::now() + client.patience,
+            turn: 0,
             failures: 0,
             backoff: FIRST_BACKOFF,
             in_doubt: false,
         }
+    }
+
+    /// The gateway for the next attempt: the next that is not shunned, or just the next if all are.
+    pub fn gateway(&mut self) -> &'a Gateway {
+        let Shared { gateways, lanes, http, .. } = self.client;
+        let (lane, count) = (self.lane, gateways.all.len());
+        let at = |turn| &gateways.all[lanes.gateway(lane, turn % count)];
+        for _ in 0..count {
+            if !at(self.turn).is_shunned() {
+                break;
+            }
+            at(self.turn).consider_pardon(http);
+            self.turn += 1;
+        }
+        at(self.turn)
     }
 
     /// The pause before the next attempt, or the call's final error.
@@ -63,15 +81,14 @@ impl<'a> Retries<'a> {
     fn choose_next(&mut self, error: &Error) -> Option<Duration> {
         match error {
             Error::Unreachable { .. } => {
-                self.gateways.abandon(self.gateway);
-                self.gateway = self.gateways.after(self.gateway);
-                let untried_gateway = self.failures < self.gateways.count();
+                self.turn += 1;
+                let untried_gateway = self.failures < self.client.gateways.all.len();
                 Some(if untried_gateway { Duration::ZERO } else { self.back_off(None) })
             }
             Error::Problem(problem) if problem.retryable => {
                 // Another gateway may have a path to the owner, but cannot make it less busy.
                 if problem.status != OVERLOADED {
-                    self.gateway = self.gateways.after(self.gateway);
+                    self.turn += 1;
                 }
                 Some(self.back_off(problem.retry_after))
             }

@@ -126,6 +126,18 @@ async fn a_gateway_that_hangs_up_is_passed_over() {
 }
 
 #[tokio::test]
+async fn a_frozen_site_is_passed_over_whole_and_not_one_timeout_at_a_time() {
+    // These accept connections and never read them. Waiting each out would outlast the patience.
+    let frozen = futures_util::future::join_all((0..8).map(|_| listen())).await;
+    let healthy = Gateway::start(vec![success(4)]).await;
+    for protocol in [Protocol::Http1, Protocol::Http2] {
+        let urls = frozen.iter().map(|(_, url)| url).chain([&healthy.url]);
+        let client = Client::builder(urls).by_lane(4, "shop").protocol(protocol).build().unwrap();
+        assert_eq!(client.object("cart", "c").call::<()>("add", &()).await.unwrap().version, 4);
+    }
+}
+
+#[tokio::test]
 async fn snapshot_reads_ask_for_the_highest_version_seen_of_that_object() {
     let gateway = Gateway::start(vec![success(9)]).await;
     let client = gateway.client();
