@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 
 use crate::app::panic_message;
 use crate::call::to_json;
+use crate::limits::RESULT_BYTES;
 
 /// The arguments of a piece of outside work. Its handler is set on the [`App`](crate::App).
 pub trait Effect: Serialize + DeserializeOwned + Send + 'static {
@@ -38,7 +39,7 @@ impl EffectHandlers {
     {
         let untyped = move |key, args: Bytes| {
             let attempt = serde_json::from_slice(&args).map(|effect| handler(key, effect));
-            async move { Ok(to_json(&attempt?.await?)) }.boxed()
+            async move { encode_output(&attempt?.await?) }.boxed()
         };
         self.0.insert(E::NAME, Arc::new(untyped));
     }
@@ -49,5 +50,38 @@ impl EffectHandlers {
         let attempt = async move { handler?(key, args).await.map_err(|error| error.to_string()) };
         let caught = AssertUnwindSafe(attempt).catch_unwind();
         caught.map(|ended| ended.unwrap_or_else(|panic| Err(panic_message(&*panic)))).boxed()
+    }
+}
+
+/// The output is stored and passed to a method, so it has the limit of any other result.
+fn encode_output(output: &impl Serialize) -> Result<Bytes, EffectError> {
+    match to_json(output) {
+        json if json.len() <= RESULT_BYTES => Ok(json),
+        _ => Err(format!("an effect may return at most {RESULT_BYTES} bytes").into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Serialize, serde::Deserialize)]
+    struct Download(usize);
+
+    impl Effect for Download {
+        const NAME: &'static str = "download";
+        type Output = String;
+    }
+
+    #[test]
+    fn an_output_too_large_to_store_fails_its_attempt() {
+        let mut handlers = EffectHandlers::default();
+        handlers.insert(|_key, Download(bytes)| async move { Ok("x".repeat(bytes)) });
+        let succeeds = |bytes| {
+            let attempt = handlers.attempt("download", "key".into(), to_json(&Download(bytes)));
+            attempt.now_or_never().expect("it waits for nothing").is_ok()
+        };
+        assert!(succeeds(RESULT_BYTES - 2));
+        assert!(!succeeds(RESULT_BYTES));
     }
 }

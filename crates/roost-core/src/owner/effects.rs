@@ -88,6 +88,9 @@ impl Owner<'_> {
 
     /// The result goes as mail, which finds the object even if it has moved meanwhile.
     pub fn on_effect_done(&mut self, ticket: EffectTicket, result: Result<Bytes, String>) {
+        if self.is_entry_full() {
+            return; // As if it had been lost: the effect runs again.
+        }
         self.deliver_locally(ticket.object.clone(), Contents::EffectResult(ticket, result));
     }
 
