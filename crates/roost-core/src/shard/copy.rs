@@ -29,7 +29,7 @@ const CHUNK_BYTES: usize = 32 << 10;
 /// What finding a space costs, counted as bytes, so that many tiny ones are paced too.
 const SPACE_COST_BYTES: usize = 256;
 
-const ROWS_PER_SCAN: usize = 32;
+const MOST_ROWS_PER_SCAN: usize = 32;
 
 /// Enough to use the budget across an ocean.
 const CHUNKS_IN_FLIGHT: usize = 64;
@@ -64,6 +64,8 @@ struct Source {
     base: Base,
     view: ShardView,
     chunks_read: u32,
+    /// Follows what fitted last, since a row that does not fit a chunk is read again for the next.
+    rows_per_scan: usize,
     /// The space to read next, and the last of its rows that was read. `None` at the end.
     cursor: Option<(Space, Option<Bytes>)>,
 }
@@ -72,7 +74,8 @@ impl Source {
     fn new(now: Instant, ledger: &Ledger, host: &Host) -> Self {
         let view = host.storage.shard_view(ledger.shard);
         let cursor = view.next_space(Bound::Unbounded).map(|space| (space, None));
-        Self { began: now, base: ledger.committed_base(), view, chunks_read: 0, cursor }
+        let base = ledger.committed_base();
+        Self { began: now, base, view, chunks_read: 0, rows_per_scan: 1, cursor }
     }
 
     fn is_exhausted(&self) -> bool {
@@ -87,8 +90,9 @@ impl Source {
         {
             let start = after.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
             let range = (start, Bound::Unbounded);
-            let rows = self.view.space(&space).scan(range, Direction::Ascending, ROWS_PER_SCAN);
-            let mut is_done = rows.len() < ROWS_PER_SCAN;
+            let rows =
+                self.view.space(&space).scan(range, Direction::Ascending, self.rows_per_scan);
+            let mut is_done = rows.len() < self.rows_per_scan;
             let mut patch = Patch::default();
             for (key, value) in rows {
                 if bytes >= CHUNK_BYTES {
@@ -98,6 +102,10 @@ impl Source {
                 bytes += key.len() + value.len();
                 patch.rows.insert(key, Some(value));
             }
+            self.rows_per_scan = match bytes < CHUNK_BYTES {
+                true => (2 * self.rows_per_scan).min(MOST_ROWS_PER_SCAN),
+                false => patch.rows.len().max(1),
+            };
             bytes += SPACE_COST_BYTES;
             self.cursor = match is_done {
                 true => self.view.next_space(Bound::Excluded(&space)).map(|next| (next, None)),

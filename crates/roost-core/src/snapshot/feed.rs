@@ -18,6 +18,7 @@ use super::letter::{
 use crate::context::Context;
 use crate::ids::{NodeId, ObjectKey, SiteId, Version};
 use crate::io::{Address, Letter};
+use crate::storage::successor;
 use crate::time::Instant;
 
 /// A subscription outlasts two lost renewals.
@@ -30,6 +31,7 @@ const HISTORY_BYTES: usize = 4 << 20;
 /// Reading a page holds up the node's requests, so pages are small and spaced out.
 const PAGE_BYTES: usize = 64 << 10;
 const PAGE_ROWS: usize = 1024;
+const MOST_ROWS_PER_SCAN: usize = 64;
 const PAUSE_PER_ROW: Duration = Duration::from_micros(2);
 const PAUSE_PER_KIB_SENT: Duration = Duration::from_micros(30);
 
@@ -219,19 +221,26 @@ fn steps_after(history: &VecDeque<(Instant, Arc<Step>)>, version: Version) -> Ve
     history.range(first..).map(|(_, step)| step.clone()).collect()
 }
 
-/// Reads a few rows at a time, since any of them may be large.
+/// Reads a few rows at a time, since any of them may be large, and ends with the one that fills it.
 fn read_page(source: &dyn Rows, start: &Bytes) -> Page {
     let mut page = Page { rows: Vec::new(), next: Some(start.clone()), bytes: 0 };
-    while let Some(start) = &page.next
-        && page.rows.len() < PAGE_ROWS
-        && page.bytes < PAGE_BYTES
-    {
-        let limit = page.rows.len().max(2);
-        let rows =
-            source.scan((Bound::Included(start), Bound::Unbounded), Direction::Ascending, limit);
-        page.next = rows.get(limit - 1).map(|(last, _)| [last, &[0][..]].concat().into());
-        page.bytes += rows.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>();
-        page.rows.extend(rows);
+    while let Some(start) = page.next.take() {
+        let limit = page.rows.len().clamp(2, MOST_ROWS_PER_SCAN);
+        let range = (Bound::Included(&start[..]), Bound::Unbounded);
+        let rows = source.scan(range, Direction::Ascending, limit);
+        page.next = rows.get(limit - 1).map(|(last, _)| successor(last));
+        let found = rows.len();
+        for (position, (key, value)) in rows.into_iter().enumerate() {
+            page.bytes += key.len() + value.len();
+            let is_full = page.rows.len() + 1 >= PAGE_ROWS || page.bytes >= PAGE_BYTES;
+            if is_full && position + 1 < found {
+                page.next = Some(successor(&key));
+            }
+            page.rows.push((key, value));
+            if is_full {
+                return page;
+            }
+        }
     }
     page
 }
@@ -269,5 +278,30 @@ impl<K: PartialEq + Clone> PageTurns<K> {
 
     pub fn wake_at(&self) -> Option<Instant> {
         (!self.waiting.is_empty()).then_some(self.next_at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn large_rows_after_many_small_ones_make_no_large_page() {
+        let large = Bytes::from(vec![0; 2 << 20]);
+        let row = |n: u16| {
+            let value = if n < 600 { Bytes::new() } else { large.clone() };
+            (Bytes::copy_from_slice(&n.to_be_bytes()), value)
+        };
+        let source: BTreeMap<_, _> = (0..700).map(row).collect();
+        let (mut next, mut keys) = (Some(Bytes::new()), Vec::new());
+        while let Some(start) = next {
+            let page = read_page(&source, &start);
+            assert!(page.bytes <= PAGE_BYTES + large.len());
+            keys.extend(page.rows.into_iter().map(|(key, _)| key));
+            next = page.next;
+        }
+        assert!(keys.iter().eq(source.keys()));
     }
 }

@@ -38,6 +38,7 @@ use self::generation::Generation;
 pub use self::memory::{MemoryDisk, MemoryStore};
 pub use self::patch::{Patch, Space, WriteSet};
 use self::schedule::Schedule;
+pub(crate) use self::span::successor;
 use self::staging::Staging;
 pub use self::store::StoreView;
 pub use self::tracker::Tracker;

@@ -83,6 +83,6 @@ impl Span {
 }
 
 /// The first key after `key`.
-fn successor(key: &[u8]) -> Bytes {
+pub(crate) fn successor(key: &[u8]) -> Bytes {
     [key, &[0]].concat().into()
 }
