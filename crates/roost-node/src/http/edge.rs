@@ -66,6 +66,10 @@ impl Objects for TenantObjects {
         Box::pin(async move { Ok(call::send(&node, request?).await?.result?.0) })
     }
 
+    fn writes(&self, asked: &ObjectCall) -> bool {
+        matches!(call::is_read_only(&self.node, &asked.to.class, &asked.call.method), Ok(false))
+    }
+
     fn mint_id(&self) -> String {
         call::mint_id(&self.node)
     }

@@ -3,6 +3,7 @@
 
 mod problem;
 mod router;
+mod writes;
 
 use std::sync::Arc;
 
@@ -27,6 +28,9 @@ pub type Response = http::Response<Bytes>;
 pub trait Objects: Send + Sync {
     /// The result is JSON.
     fn call(&self, call: ObjectCall) -> BoxFuture<'static, Result<Bytes, Problem>>;
+
+    /// Whether the call is of a method that can change its object.
+    fn writes(&self, call: &ObjectCall) -> bool;
 
     /// A fresh id whose object is born in this site.
     fn mint_id(&self) -> String;

@@ -9,8 +9,8 @@ use futures_util::future::BoxFuture;
 use http::{Method, StatusCode};
 use percent_encoding::percent_decode_str;
 
+use super::writes::CountedWrites;
 use super::{Edge, Objects, Problem, Response};
-use crate::app::panic_message;
 use crate::{Caller, Failure};
 
 const RESERVED_PREFIXES: [&str; 4] = ["v1", "healthz", "metrics", "console"];
@@ -82,15 +82,19 @@ impl Router {
         caller: Option<Caller>,
         objects: Arc<dyn Objects>,
     ) -> BoxFuture<'static, Response> {
+        let writes = Arc::new(CountedWrites::new(objects));
+        let objects = writes.clone();
         let found = self.find(Edge { request, path_parameters: Vec::new(), caller, objects });
         let handled = AssertUnwindSafe(async move {
             let (handler, edge) = found?;
             handler(edge).await
         });
-        Box::pin(handled.catch_unwind().map(|ended| {
+        Box::pin(handled.catch_unwind().map(move |ended| {
             ended
-                .unwrap_or_else(|panic| Err(Problem::handler_failed(panic_message(&*panic))))
-                .unwrap_or_else(Problem::into_response)
+                .unwrap_or_else(|_| {
+                    Err(Problem::handler_failed("the handler failed; see the node's log"))
+                })
+                .unwrap_or_else(|problem| writes.qualify(problem).into_response())
         }))
     }
 

@@ -58,6 +58,10 @@ impl Host {
         self.objects.contains_key(object)
     }
 
+    pub fn writes(&self, class: &str, method: &str) -> bool {
+        self.app.class(class).and_then(|class| class.method(method)).is_some_and(|it| !it.read_only)
+    }
+
     pub fn mint_id(&mut self) -> String {
         self.minted_ids += 1;
         format!("{}@test", self.minted_ids)

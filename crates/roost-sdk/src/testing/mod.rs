@@ -117,6 +117,10 @@ impl Objects for Mutex<Host> {
         Box::pin(future::ready(answer.map_err(Problem::from)))
     }
 
+    fn writes(&self, call: &ObjectCall) -> bool {
+        lock(self).writes(&call.to.class, &call.call.method)
+    }
+
     fn mint_id(&self) -> String {
         lock(self).mint_id()
     }

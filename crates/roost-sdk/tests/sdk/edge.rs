@@ -14,6 +14,10 @@ impl Wall {
         let position = self.words.push(&word);
         format!("{position}: {word}")
     }
+
+    pub fn length(&self) -> u64 {
+        self.words.len()
+    }
 }
 
 async fn write_as_caller(edge: Edge) -> Result<Response, Problem> {
@@ -25,6 +29,14 @@ async fn write_trusted(edge: Edge) -> Result<Response, Problem> {
     Ok(edge::json(&edge.call("a", Wall::CALL.write(edge.parameter("word"))).trusted().await?))
 }
 
+/// Writes first if the wall is empty, and then fails on a body that is not a word.
+async fn begin_then_write(edge: Edge) -> Result<Response, Problem> {
+    if edge.call("a", Wall::CALL.length()).await? == 0 {
+        edge.call("a", Wall::CALL.write("title")).await?;
+    }
+    write_as_caller(edge).await
+}
+
 fn world() -> World {
     World::new(
         App::new()
@@ -32,6 +44,7 @@ fn world() -> World {
             .with_route(Route::post("/write").users(), write_as_caller)
             .with_route(Route::post("/open/{word}").users(), write_trusted)
             .with_route(Route::post("/closed/{word}"), write_trusted)
+            .with_route(Route::post("/begin"), begin_then_write)
             .with_route(Route::post("/broken"), write_trusted),
     )
 }
@@ -59,6 +72,16 @@ fn bad_requests_and_panics_become_problems() {
     assert_eq!(post(&world, "/nowhere", "").0, 404);
     let (status, body) = post(&world, "/broken", "");
     assert!(status == 500 && body.contains(r#""outcome":"unknown""#), "{body}");
+    assert!(!body.contains("{word}"), "a panic's message may quote a secret");
+}
+
+#[test]
+fn handler_that_fails_after_a_write_does_not_claim_that_nothing_changed() {
+    let world = world();
+    for outcome in [r#""outcome":"unknown""#, r#""outcome":"not_applied""#] {
+        let (status, body) = post(&world, "/begin", "7");
+        assert!(status == 422 && body.contains(outcome), "{body}");
+    }
 }
 
 #[test]
