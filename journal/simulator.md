@@ -70,15 +70,15 @@ None lost a write or gave a wrong answer. We had expected otherwise.
 
 | Bug | How often | Cause | Fix |
 |---|---|---|---|
-| A shard never elects a leader on a healthy network | 5 of 1,000 seeds | With exactly three confirmed members, two stood in the same term, split the vote, and timed out in step for ever | Split votes are broken |
+| A shard never elects a leader on a healthy network | 5 of 1,000 seeds | With exactly three confirmed members, two stood in the same term, split the vote, and timed out in step for ever | The later in the succession withdraws, and votes time out at random |
 | An object is unreachable from some gateways for good | 1 of 30,000 | A shard that forwards requests had a stale idea of the next leader, and only the gateway was told so | The forwarder is told too |
 | A new node never becomes ready | 1 of 1,500 | Its shards were founded on nodes that had been declared lost | Founders skip absent nodes |
 | A confined object is copied outside its sites | 1 of 1,500 | Repair added a learner once the confinement was lifted in memory, and copied it the committed rows, which still held the object | Repair waits for that entry to commit |
-| An object crosses an ocean under even demand | 6 of 10 runs of 300 s | A fair coin passes any fixed lead in the end | See [placement](placement.md) |
+| An object crosses an ocean under even demand | 6 of 10 runs of 300 s | A fair coin passes any fixed lead in the end | The lead must grow with the challenges lost |
 
 The forwarding bug showed that one closing read of each object is a weak check of progress: it
 passes if any one path works. Now every call must be answered once the faults have ended, and
-during an outage of a site and one more machine. The same bug then failed 1 seed in 1,000.
+during an outage of a site and one more machine. The same bug then failed 3 seeds in 4,000.
 
 That stricter check also found two things that are limits, not bugs. A node whose disk hangs sheds
 load with a 429 once it is a checkpoint behind. And a write without a key ends as `unknown` if a

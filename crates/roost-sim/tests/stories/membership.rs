@@ -1,6 +1,9 @@
 //! Planned changes, and time itself, cost no request.
 
-use roost_sim::{Class, Object, Seed, Sim, Traffic, metros, ms, secs};
+use roost_core::request::{Operation, Placement};
+use roost_sim::{Class, Object, Seed, Sim, Traffic, metros, ms, plain_request, secs};
+
+use crate::put;
 
 fn busy_cluster() -> (Sim, Traffic) {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
@@ -57,5 +60,28 @@ fn half_an_hour_without_faults_has_no_election() {
     let elections = sim.total(|counters| counters.elections);
     traffic.run_for(&mut sim, secs(30 * 60));
     assert_eq!(sim.total(|counters| counters.elections), elections);
+    sim.finish();
+}
+
+#[test]
+fn repair_stays_within_a_confinement_until_its_lifting_is_committed() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[6]), 1);
+    let (register, owner) = (Object::new(Class::Register, "price@nyc1"), sim.node("nyc1"));
+    let confine = |sites| {
+        let placement = Placement { confine: Some(sites), ..Placement::default() };
+        plain_request(&register.key, Operation::Place(placement))
+    };
+    put(&mut sim, owner, &register, 1);
+    sim.request(owner, confine(sim.map().site_ids().take(5).collect()));
+    let [lost, outsider] = ["nyc5", "nyc6"].map(|site| sim.node(site));
+    sim.declare_lost(lost);
+    sim.run_for(secs(5));
+
+    sim.nodes().for_each(|id| sim.hang_disk(id));
+    sim.begin_request(owner, confine(Vec::new()));
+    sim.run_for(secs(1));
+    assert!(!sim.members(&register.key).contains(&outsider));
+    sim.heal();
+    assert!(sim.run_until(secs(5), |sim| sim.members(&register.key).contains(&outsider)));
     sim.finish();
 }
