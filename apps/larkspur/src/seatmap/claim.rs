@@ -23,6 +23,10 @@ pub enum Claim {
 }
 
 impl Claim {
+    pub fn is_kept_for(&self, holder: &str) -> bool {
+        matches!(self, Self::Held { buyer, .. } | Self::Locked { buyer, .. } if buyer == holder)
+    }
+
     /// `None` for a purchase.
     pub fn until(&self) -> Option<Timestamp> {
         match self {

@@ -15,6 +15,7 @@ use crate::DEFAULT_PAGE;
 
 /// Servers choose freely, but a user must not keep a hall to themselves.
 const LONGEST_USER_HOLD: Duration = Duration::from_mins(10);
+const MOST_USER_SEATS: usize = 10;
 /// Keeps a turn short when a whole hall lapses at once.
 const LAPSES_PER_TURN: usize = 256;
 
@@ -24,6 +25,8 @@ pub struct SeatMap {
     seats: Table<u64, Claim>,
     /// Every held seat, in the order in which the holds end.
     lapses: Table<(Timestamp, u64), ()>,
+    /// The seats that each user had after their last hold. Some may have been given up since.
+    user_seats: Table<String, Seats>,
     chart: chart::Pages,
 }
 
@@ -77,6 +80,8 @@ pub enum SeatRefusal {
     Taken(u64),
     #[error("the buyer has no live hold on seat {0}")]
     NotHeld(u64),
+    #[error("a user may hold {MOST_USER_SEATS} seats at once")]
+    TooManySeats,
 }
 
 type Result<T> = std::result::Result<T, SeatRefusal>;
@@ -93,7 +98,7 @@ impl SeatMap {
         Ok(())
     }
 
-    /// Keeps free seats for the buyer for `ttl_ms`, which for a user is cut to ten minutes.
+    /// Keeps free seats for the buyer for `ttl_ms`. A user gets ten seats and ten minutes at most.
     #[roost(user = buyer)]
     pub fn hold(
         &mut self,
@@ -104,6 +109,7 @@ impl SeatMap {
     ) -> Result<()> {
         let mut ttl = Duration::from_millis(ttl_ms);
         if let Caller::User(_) = turn.caller() {
+            self.ration(&buyer, &seats)?;
             ttl = ttl.min(LONGEST_USER_HOLD);
         }
         let until = turn.now() + ttl;
@@ -207,6 +213,18 @@ impl SeatMap {
             hall.wake_by(turn, until);
         }
         self.hall.set(&Some(hall));
+    }
+
+    /// Counts `seats` towards the user's limit, beside those that they still hold or are paying for.
+    fn ration(&mut self, user: &String, seats: &Seats) -> Result<()> {
+        let mut all = self.user_seats.get(user).unwrap_or_default();
+        all.retain(|seat| self.seats.get(seat).is_some_and(|claim| claim.is_kept_for(user)));
+        all.extend(seats);
+        if all.len() > MOST_USER_SEATS {
+            return Err(SeatRefusal::TooManySeats);
+        }
+        self.user_seats.insert(user, &all);
+        Ok(())
     }
 
     /// Gives each seat the claim `new`, if `allow` accepts its present one. A refusal part of the

@@ -120,6 +120,25 @@ fn user_holds_only_as_themselves_for_ten_minutes_and_cannot_skip_payment() {
 }
 
 #[test]
+fn user_holds_ten_seats_at_once_however_they_ask() {
+    let world = hall_of(100);
+    let (ann, seats) = (world.user("ann"), Seats::from_iter);
+    assert_refused(hold(&ann, "ann", seats(0..11), 1000), "too_many_seats");
+    hold(&ann, "ann", seats(0..6), 1000).unwrap();
+    hold(&ann, "ann", seats(6..10), 2000).unwrap();
+    assert_refused(hold(&ann, "ann", [10], 1000), "too_many_seats");
+    hold(&world.user("bob"), "bob", [10], 1000).unwrap();
+    hold(&world, "coach party", seats(50..100), 1000).unwrap();
+
+    // A seat that is released, bought or has lapsed makes room for another.
+    ann.call(HALL, SeatMap::CALL.release("ann", [6].into())).unwrap();
+    buy(&world, "ann", [7]).unwrap();
+    world.advance(Duration::from_secs(1));
+    hold(&ann, "ann", seats(20..28), 1000).unwrap();
+    assert_refused(hold(&ann, "ann", [28], 1000), "too_many_seats");
+}
+
+#[test]
 fn random_traffic_matches_a_plain_array_of_seats() {
     const SEATS: usize = 12;
     let world = hall_of(SEATS as u64);
