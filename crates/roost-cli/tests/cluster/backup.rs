@@ -1,9 +1,11 @@
 //! Objects leave one cluster in a file and enter another.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Writers};
+use crate::harness::{Cluster, Writers, roost};
 
 const LONDON: [&str; 5] = ["lon1", "lon2", "lon3", "lon4", "lon5"];
 
@@ -89,4 +91,35 @@ async fn a_cluster_under_load_exports_and_a_cut_file_imports_nothing() {
     };
     let (whole, backed_up) = (read(&old).await.result, read(&new).await.result);
     assert!(backed_up.len() >= 6 && whole.starts_with(&backed_up));
+}
+
+#[tokio::test]
+async fn every_export_is_whole_while_a_node_is_added_and_a_site_removed() {
+    let mut cluster = Cluster::dev().await;
+    let client = cluster.client("lon1-0");
+    let put = async |n: u32| {
+        let id = format!("{n}{}", ["", "@lon1", "@nyc2"][n as usize % 3]);
+        client.object("register", &id).call::<()>("put", &json!({"value": n})).await
+    };
+    assert!(join_all((0..600).map(put)).await.iter().all(Result::is_ok));
+    let whole = contents(&cluster.roost(&["export", "-"]).await.ok());
+    assert_eq!(whole.len(), 600);
+
+    let (dir, done) = (cluster.dir().to_str().unwrap().to_owned(), AtomicBool::new(false));
+    let exports = async {
+        while !done.load(Ordering::Relaxed) {
+            assert_eq!(contents(&roost(&["export", "--dir", &dir, "-"]).await.ok()), whole);
+        }
+    };
+    let changes = async {
+        let address = cluster.free_address();
+        cluster.roost(&["add", "nyc2", &address]).await.ok();
+        cluster.relist().await;
+        cluster.start(&["nyc2-1"]);
+        cluster.until_healthy(&["nyc2-1"]).await;
+        cluster.roost(&["remove", "--site", "lon1"]).await.ok();
+        done.store(true, Ordering::Relaxed);
+    };
+    tokio::join!(exports, changes);
+    assert_eq!(contents(&cluster.roost(&["export", "-"]).await.ok()), whole);
 }

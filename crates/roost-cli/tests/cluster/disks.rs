@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 
 use roost_client::Client;
@@ -13,7 +14,7 @@ use roost_sdk::runtime::{Call, Caller, Classes, Invocation};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, copy_folder, until};
+use crate::harness::{Cluster, NYC, Writers, copy_folder, until};
 
 const VICTIM: &str = "nyc3-0";
 
@@ -89,6 +90,53 @@ async fn a_node_stops_rather_than_answer_from_a_corrupt_store() {
     cluster.start(&[VICTIM]);
     cluster.until_healthy(&[VICTIM]).await;
     assert!(reason_set_aside(&cluster).contains("the store is corrupt"));
+}
+
+/// Under load, makes one system call of the victim fail until the victim has stopped. Then starts
+/// it again and loses two other members, so that every write needs it.
+async fn survive_failure_of(system_call: &str) -> Cluster {
+    let mut cluster = Cluster::production().await;
+    let library = cluster.dir().join("failing_disk.so");
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/failing_disk.c");
+    let compiled =
+        Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
+    assert!(compiled.unwrap().success());
+    let switch = cluster.dir().join("switch");
+    cluster.kill(&[VICTIM]).await;
+    cluster.environment = vec![
+        ("LD_PRELOAD", library.display().to_string()),
+        ("FAILING_CALL", system_call.to_owned()),
+        ("FAILING_WHILE", switch.display().to_string()),
+    ];
+    cluster.start(&[VICTIM]);
+    cluster.until_healthy(&NYC).await;
+    let writers = Writers::start(&cluster, &[VICTIM, "nyc5-0"]);
+    writers.make_progress(4).await;
+
+    fs::write(&switch, "").unwrap();
+    assert_eq!(cluster.exit_code(VICTIM).await, Some(74));
+    writers.make_progress(4).await;
+    fs::remove_file(&switch).unwrap();
+    cluster.start(&[VICTIM]);
+    cluster.until_healthy(&NYC).await;
+    cluster.kill(&NYC[..2]).await;
+    writers.make_progress(4).await;
+    writers.verify(&cluster.client(VICTIM)).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_failed_sync_stops_the_node_and_its_data_is_never_trusted_again() {
+    let cluster = survive_failure_of("fdatasync").await;
+    assert!(reason_set_aside(&cluster).starts_with("cannot sync the log"));
+}
+
+#[tokio::test]
+async fn a_full_disk_stops_the_node_which_says_why_and_keeps_its_data() {
+    let cluster = survive_failure_of("pwrite64").await;
+    let log = fs::read_to_string(cluster.dir().join(VICTIM).join("node.log")).unwrap();
+    assert!(log.contains("No space left on device"), "{log}");
+    assert!(!cluster.data_dir(VICTIM).join("set-aside").exists());
 }
 
 /// If this fails, clusters that exist can no longer start. Raise `DISK_FORMAT`, and keep reading 1.

@@ -12,3 +12,4 @@ mod on_sale;
 mod recovery;
 mod security;
 mod seeing_in;
+mod upgrade;

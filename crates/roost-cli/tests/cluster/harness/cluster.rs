@@ -202,14 +202,24 @@ impl Cluster {
             let folder = self.dir().join(name);
             let plain = [ROOST, "node", "--dir", folder.to_str().unwrap()].map(String::from).into();
             let command = self.node(name).process.clone().map_or(plain, |process| process.command);
-            let log = File::options().create(true).append(true).open(folder.join("node.log"));
-            let child = Command::new(&command[0])
-                .args(&command[1..])
-                .envs(self.environment.clone())
-                .stderr(log.unwrap())
-                .spawn();
-            assert!(self.started.insert(name.to_owned(), child.unwrap()).is_none(), "{name} runs");
+            self.start_as(name, Command::new(&command[0]).args(&command[1..]));
         }
+    }
+
+    /// Starts a node by any command.
+    pub fn start_as(&mut self, name: &str, command: &mut Command) {
+        let log = self.dir().join(name).join("node.log");
+        let log = File::options().create(true).append(true).open(log).unwrap();
+        let child = command.envs(self.environment.clone()).stderr(log).spawn().unwrap();
+        assert!(self.started.insert(name.to_owned(), child).is_none(), "{name} runs");
+    }
+
+    /// Waits for a node that this test started to end by itself.
+    pub async fn exit_code(&mut self, name: &str) -> Option<i32> {
+        let child = self.started.get_mut(name).expect("the test started the node");
+        let status = until("the node has ended", async || child.try_wait().unwrap()).await;
+        self.started.remove(name);
+        status.code()
     }
 
     /// Waits for `/healthz` to say 200 on each of these nodes.
