@@ -22,10 +22,10 @@ export interface DevCluster {
   stop(): Promise<void>;
 }
 
-/** Starts `binary dev`, and resolves once the cluster serves. */
-export async function startCluster(binary: string): Promise<DevCluster> {
+/** Starts `binary dev` with any further options, and resolves once the cluster serves. */
+export async function startCluster(binary: string, options: string[] = []): Promise<DevCluster> {
   const dir = await mkdtemp(join(tmpdir(), "roost-"));
-  const dev = spawn(binary, ["dev", "--port", "0", "--dir", dir], {
+  const dev = spawn(binary, ["dev", "--port", "0", "--dir", dir, ...options], {
     stdio: ["ignore", "ignore", "inherit"],
   });
   await once(dev, "spawn");
