@@ -7,7 +7,7 @@ export interface Api {
     buy: {
       args: { buyer: string; seats: Array<number> };
       result: null;
-      refusal: "exists" | "no_such_seat" | "taken" | "not_held";
+      refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats";
       readOnly: false;
     };
     /** A letter for each seat from `from` on: `.` is free, `h` held and `s` sold. It covers `limit` seats, 10,000 at most. */
@@ -27,28 +27,28 @@ export interface Api {
     create: {
       args: { seats: number };
       result: null;
-      refusal: "exists" | "no_such_seat" | "taken" | "not_held";
+      refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats";
       readOnly: false;
     };
-    /** Keeps free seats for the buyer for `ttl_ms`, which for a user is cut to ten minutes. */
+    /** Keeps free seats for the buyer for `ttl_ms`. A user gets ten seats and ten minutes at most. */
     hold: {
       args: { buyer: string; seats: Array<number>; ttl_ms: number };
       result: null;
-      refusal: "exists" | "no_such_seat" | "taken" | "not_held";
+      refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats";
       readOnly: false;
     };
     /** Frees seats that the buyer holds. */
     release: {
       args: { buyer: string; seats: Array<number> };
       result: null;
-      refusal: "exists" | "no_such_seat" | "taken" | "not_held";
+      refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats";
       readOnly: false;
     };
     /** One seat's state, and who has it. */
     seat: {
       args: { seat: number };
       result: Seat;
-      refusal: "exists" | "no_such_seat" | "taken" | "not_held";
+      refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats";
       readOnly: true;
     };
     /** The sold seats numbered `from` and up, in order: 10,000 unless `limit` says otherwise. */
