@@ -11,10 +11,13 @@ use crate::{Error, Outcome, Problem};
 /// The code with which a gateway refuses a call for its own overload, not an object's.
 const BUSY: &str = "gateway_busy";
 const CALLS_PER_ANSWER: f64 = 1.1;
+/// A late answer shows a backlog that the gateway may not see, which sending less works off.
+const CALLS_PER_LATE_ANSWER: f64 = 0.5;
+const LATE: Duration = Duration::from_millis(400);
 /// Sent whatever the gateway does.
 const CALLS_PER_SECOND: f64 = 100.0;
 /// A gateway that has refused nothing for this long is well again.
-const LASTS: Duration = Duration::from_millis(500);
+const LASTS: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Allowance(Mutex<Option<Credit>>);
@@ -41,11 +44,12 @@ impl Allowance {
     }
 
     /// Notes how a call that was sent has ended.
-    pub fn settle(&self, now: Instant, error: Option<&Error>) {
+    pub fn settle(&self, sent: Instant, now: Instant, error: Option<&Error>) {
         let mut state = self.0.lock().expect("nothing panics under this lock");
         let refusal = error.and_then(Error::problem).filter(|problem| problem.code == BUSY);
         match (&mut *state, refusal.cloned()) {
             (Some(credit), Some(_)) => credit.refused = now,
+            (Some(credit), None) if now - sent > LATE => credit.calls += CALLS_PER_LATE_ANSWER,
             (Some(credit), None) => credit.calls += CALLS_PER_ANSWER,
             (None, Some(refusal)) => {
                 *state = Some(Credit { calls: 0.0, counted: now, refused: now, refusal });
@@ -64,8 +68,8 @@ mod tests {
         let (allowance, now) = (Allowance::default(), Instant::now());
         let body = br#"{"code":"gateway_busy","detail":"","retryable":true,"outcome":"unknown"}"#;
         let refusal = Problem::from_response(http::StatusCode::TOO_MANY_REQUESTS, body);
-        allowance.settle(now, Some(&refusal.into()));
-        (0..95).for_each(|_| allowance.settle(now, None));
+        allowance.settle(now, now, Some(&refusal.into()));
+        (0..95).for_each(|_| allowance.settle(now, now, None));
 
         let sent = |now| (0..1000).filter(|_| allowance.take(now).is_ok()).count();
         assert_eq!(sent(now), 104);

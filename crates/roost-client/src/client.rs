@@ -105,13 +105,14 @@ impl Client {
             && !matches!(call.mode, Mode::Write { birth_site: Some(_), .. });
         let attempt = |gateway| async move {
             let Gateway { url, socket, allowance, .. }: &Gateway = gateway;
-            allowance.take(Instant::now().into_std())?;
+            let sent = Instant::now().into_std();
+            allowance.take(sent)?;
             let reply = if by_socket {
                 socket.send(http, url, call).await?.next(url).await
             } else {
                 http.call(url, call).await
             };
-            allowance.settle(Instant::now().into_std(), reply.as_ref().err());
+            allowance.settle(sent, Instant::now().into_std(), reply.as_ref().err());
             reply
         };
         let lane = self.0.lanes.of(call.class, call.id);

@@ -15,7 +15,7 @@ const CREDIT_PER_ACCEPTED: f64 = 1.2;
 const CREDIT_PER_SECOND: f64 = 200.0;
 const MAX_CREDIT: f64 = 1024.0;
 /// An object that has declined nothing for this long is well again.
-const LASTS: Duration = Duration::from_millis(250);
+const LASTS: Duration = Duration::from_secs(1);
 const MAX_OBJECTS: usize = 4096;
 
 #[derive(Default)]

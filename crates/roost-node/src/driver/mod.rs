@@ -18,7 +18,7 @@ pub use inbox::{Event, Inbox};
 use roost_core::Node;
 use roost_core::io::{ClientId, Input, Output};
 use roost_core::request::Response;
-use roost_core::time::Now;
+use roost_core::time::{Instant, Now};
 use roost_core::turn::Turn;
 pub use threads::drive;
 use tokio::sync::oneshot;
@@ -29,8 +29,11 @@ use crate::disk::Disks;
 use crate::link::Links;
 use crate::{Handle, tenant};
 
-/// A round runs turns for this long before it looks at links and clients again.
-const TURNS_PER_ROUND: Duration = Duration::from_micros(500);
+/// While turns wait, they get three times as long as the rest of the round took, within these bounds.
+/// With a fixed time, a flooded node would take requests in and shed them, and run hardly any.
+const TURNS_SHARE: u32 = 3;
+const LEAST_TURNS: Duration = Duration::from_micros(500);
+const MOST_TURNS: Duration = Duration::from_millis(20);
 
 pub struct Driver {
     node: Handle,
@@ -155,12 +158,13 @@ impl Driver {
     }
 }
 
-/// Runs turns, starting with `first`, for one round's time. Returns false if one of them took so
-/// long that another thread drives the node now.
-fn run_turns(node: &Handle, first: Turn) -> bool {
+/// Runs one round's turns, starting with `first`. `backlog` says since when turns have been left
+/// waiting. Returns false if one took so long that another thread drives the node now.
+fn run_turns(node: &Handle, first: Turn, backlog: &mut Option<Instant>) -> bool {
     let shared = node.shared();
     let mut started = clock::instant();
-    let round_ends = started + TURNS_PER_ROUND;
+    let waited = backlog.take().map_or(Duration::ZERO, |since| started - since);
+    let round_ends = started + (waited * TURNS_SHARE).clamp(LEAST_TURNS, MOST_TURNS);
     let mut next = Some(first);
     while let Some(turn) = next {
         let finished = match shared.turns.run(node, turn, started) {
@@ -176,5 +180,6 @@ fn run_turns(node: &Handle, first: Turn) -> bool {
         next = (now.instant < round_ends).then(|| core.next_turn(now)).flatten();
         started = now.instant;
     }
+    *backlog = Some(started).filter(|&now| now >= round_ends);
     true
 }

@@ -56,6 +56,7 @@ impl Engine {
     }
 
     fn run(&self) {
+        let mut backlog = None;
         loop {
             let batches = poll_fn(|cx| match self.driver.lock().as_mut() {
                 Some(driver) => driver.poll(cx),
@@ -64,7 +65,7 @@ impl Engine {
             let Pause::Turn(turn) = self.runtime.block_on(unconstrained(batches)) else {
                 return self.node.shared().turns.stop();
             };
-            if !run_turns(&self.node, turn) {
+            if !run_turns(&self.node, turn, &mut backlog) {
                 return;
             }
         }
