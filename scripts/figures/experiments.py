@@ -14,6 +14,8 @@ class Experiment:
     keep: Callable[[Report], Figures]
     sites: int = 10
     nodes_per_site: int = 1
+    # The cores that all the nodes share, if not the whole machine's.
+    cores: int | None = None
 
 
 def p99(report: Report, kind: str) -> float | None:
@@ -113,6 +115,7 @@ def soak(report: Report) -> Figures:
 
 
 LOSS = "site-loss --seconds 10 --lose-at 3 --slow-links 0 --rate 20000"
+CROWDED = "--objects 20000 --slow-links 0"
 MOVE = "large-object --seconds 8"
 FAR_READS = "far-reads --seconds 8"
 WATCHERS = "watchers --seconds 8 --warmup 5"
@@ -132,7 +135,12 @@ EXPERIMENTS: dict[str, Experiment] = {
     "hot-object-http2": Experiment("hot-object --seconds 6", groups),
     "far-reads-1": Experiment(f"{FAR_READS} --reading-sites 1", far_reads, sites=240),
     "far-reads-239": Experiment(f"{FAR_READS} --rate 12000", far_reads, sites=240),
-    "surge": Experiment("surge --seconds 12 --surge-rate 300000", surge),
+    "surge": Experiment(
+        f"surge {CROWDED} --seconds 12 --rate 5000 --surge-rate 190000", surge, cores=4
+    ),
+    "capacity": Experiment(
+        f"surge {CROWDED} --seconds 9 --rate 5000 --surge-rate 65000", surge, cores=4
+    ),
     "site-loss": Experiment(f"{LOSS} --sweep 5.5", second_by_second),
     "site-loss-sweep": Experiment(LOSS, findings, nodes_per_site=2),
     "second-loss": Experiment("site-loss --seconds 60 --lose-another-at 50", groups),
