@@ -7,11 +7,11 @@ use roost_sdk::runtime::{Direction, KeyRange, Rows};
 use serde::{Deserialize, Serialize};
 
 use super::agenda::TaskId;
-use super::layout::{DATA_PREFIX, HEADER_ROW, Typed, end_of};
+use super::layout::{DATA_PREFIX, HEADER_ROW, Typed};
 use crate::ids::{MoveNumber, SiteId, Version};
 use crate::placement::Patience;
 use crate::request::Location;
-use crate::storage::SpaceView;
+use crate::storage::{SpaceView, end_of};
 use crate::time::Timestamp;
 
 /// What an object's space in one shard says of the object. At most one shard says `Here`.

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 use crate::cluster::Slot;
 use crate::codec;
-use crate::storage::{Patch, Space};
+use crate::storage::{Patch, Space, end_of};
 
 // An object's space is named by its key. These are its rows, by prefix.
 
@@ -78,12 +78,6 @@ pub(super) fn number(bytes: &[u8]) -> u64 {
 /// Rows are checksummed on every path, so only our own bug can make one undecodable.
 pub(super) fn decode<T: DeserializeOwned>(value: &[u8]) -> T {
     codec::decode(value).expect("a row holds what its key says")
-}
-
-/// The least key above all that start with `prefix`, if there is one.
-pub(super) fn end_of(prefix: &[u8]) -> Option<Vec<u8>> {
-    let last = prefix.iter().rposition(|&byte| byte < u8::MAX)?;
-    Some([&prefix[..last], &[prefix[last] + 1]].concat())
 }
 
 pub(super) trait Typed: Rows {

@@ -29,10 +29,7 @@ impl Leader<'_> {
 
     /// Adds to the open entry and returns its index. Visible in [`Self::space`] at once.
     pub fn write(&mut self, space: &Space, patch: Patch) -> LogIndex {
-        let rows = patch.rows.iter();
-        let bytes: usize =
-            rows.map(|(key, row)| key.len() + row.as_ref().map_or(0, |it| it.len())).sum();
-        *self.leadership.open_bytes.get_or_insert(0) += (space.0.len() + bytes) as u64;
+        *self.leadership.open_bytes.get_or_insert(0) += (space.0.len() + patch.size()) as u64;
         let index = self.ledger.log().last_index().next();
         self.storage.stage(self.ledger.shard, index, space, patch);
         index

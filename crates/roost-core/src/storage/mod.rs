@@ -38,7 +38,7 @@ use self::generation::Generation;
 pub use self::memory::{MemoryDisk, MemoryStore};
 pub use self::patch::{Patch, Space, WriteSet};
 use self::schedule::Schedule;
-pub(crate) use self::span::successor;
+pub(crate) use self::span::{end_of, successor};
 use self::staging::Staging;
 pub use self::store::StoreView;
 pub use self::tracker::Tracker;
@@ -208,12 +208,6 @@ impl Storage {
             bytes += Arc::make_mut(&mut committed.current).edit(space, edits);
         });
         self.schedule.memory_bytes += bytes;
-    }
-
-    /// Puts rows straight into the committed state, for catching up from a copy. Like
-    /// [`Self::apply`] it logs nothing, so the rows are durable only after the next checkpoint.
-    pub fn install(&mut self, shard: ShardId, space: &Space, patch: Patch) {
-        self.apply(shard, LogIndex::default(), &WriteSet::of([(space, &patch)]));
     }
 
     /// Drops all rows of the shard, staged ones too.

@@ -56,12 +56,6 @@ impl Patch {
         self
     }
 
-    /// Makes this one patch with the effect of itself and then `later`.
-    pub fn absorb(&mut self, later: Self) {
-        later.cleared.into_iter().for_each(|prefix| self.wipe(prefix));
-        self.rows.extend(later.rows);
-    }
-
     /// The bytes of its keys and values.
     pub fn size(&self) -> usize {
         let row = |(key, value): (&Bytes, &Option<Bytes>)| {

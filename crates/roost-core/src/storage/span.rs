@@ -30,12 +30,7 @@ impl Span {
 
     /// Every key that begins with `prefix`.
     pub fn of_prefix(prefix: &Bytes) -> Self {
-        let end = prefix.iter().rposition(|&byte| byte != u8::MAX).map(|last| {
-            let mut end = prefix[..=last].to_vec();
-            end[last] += 1;
-            end.into()
-        });
-        Self { start: prefix.clone(), end }
+        Self { start: prefix.clone(), end: end_of(prefix).map(Bytes::from) }
     }
 
     /// The same keys with `prefix` before each.
@@ -80,6 +75,12 @@ impl Span {
             .map(|end| Self { start: end.max(&self.start).clone(), end: self.end.clone() });
         [Some(self.below(&hole.start)), after].into_iter().flatten().filter(|part| !part.is_empty())
     }
+}
+
+/// The least key above all that start with `prefix`, if there is one.
+pub(crate) fn end_of(prefix: &[u8]) -> Option<Vec<u8>> {
+    let last = prefix.iter().rposition(|&byte| byte < u8::MAX)?;
+    Some([&prefix[..last], &[prefix[last] + 1]].concat())
 }
 
 /// The first key after `key`.

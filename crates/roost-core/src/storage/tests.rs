@@ -72,6 +72,11 @@ fn replayed(disk: Disk) -> Result<Vec<String>, Damage> {
     Ok(replay.records.iter().map(|record| codec::decode(record).unwrap()).collect())
 }
 
+/// Puts rows straight into the committed state, as a copy does.
+fn install(storage: &mut Storage, patch: Patch) {
+    storage.apply(SHARD, LogIndex::default(), &WriteSet::of([(&space("s"), &patch)]));
+}
+
 #[test]
 fn one_sync_covers_every_record_logged_while_the_last_was_in_flight() {
     let mut rig = Rig::new();
@@ -207,10 +212,10 @@ fn writers_are_held_back_only_while_checkpoints_lag() {
     let mut rig = Rig::new();
     let megabyte = Patch::default().put("row", vec![1; 1 << 20]);
     assert_eq!(rig.storage.checkpoint_due_at(), None);
-    rig.storage.install(SHARD, &space("s"), megabyte.clone());
+    install(&mut rig.storage, megabyte.clone());
     assert!(rig.storage.wants_checkpoint(Instant(0)) && !rig.storage.is_behind());
     rig.storage.checkpoint(&mut rig.cx, Bytes::new());
-    rig.storage.install(SHARD, &space("s"), megabyte);
+    install(&mut rig.storage, megabyte);
     assert!(rig.storage.is_behind() && !rig.storage.wants_checkpoint(Instant(0)));
     rig.settle();
     assert!(!rig.storage.is_behind());
@@ -235,14 +240,14 @@ fn draining_a_stored_queue_does_not_step_over_its_removed_rows_again() {
     for direction in [Direction::Ascending, Direction::Descending] {
         let mut rig = Rig::new();
         let queue = (0..2000u32).fold(Patch::default(), |all, n| all.put(format!("{n:04}"), ""));
-        rig.storage.install(SHARD, &space("s"), queue);
+        install(&mut rig.storage, queue);
         rig.checkpoint();
         let store = Arc::new(CountingStore(rig.disk.open().store, AtomicUsize::new(0)));
         let disk = Disk { store: store.clone(), ..rig.disk.open() };
         let (mut storage, _) = Storage::open(&mut rig.cx, disk).unwrap();
         for _ in 0..2000 {
             let head = storage.latest(SHARD, &space("s")).scan(EVERYTHING, direction, 1).pop();
-            storage.install(SHARD, &space("s"), Patch::default().remove(head.unwrap().0));
+            install(&mut storage, Patch::default().remove(head.unwrap().0));
         }
         assert!(store.1.load(Ordering::Relaxed) < 10 * 2000);
     }
