@@ -10,6 +10,8 @@ use crate::runtime::{Call, Callback, Changes, Direction, Effect, KeyRange, Messa
 
 /// Counted for each row, timer, message and effect, so that tiny ones are limited too.
 const ITEM_OVERHEAD_BYTES: usize = 16;
+/// A message is logged with the full names of both ends, and a turn's messages must fit one entry.
+const ENVELOPE_BYTES: usize = 64;
 
 pub struct Draft {
     stored: Arc<dyn Rows>,
@@ -84,7 +86,7 @@ impl Draft {
     pub(crate) fn push_message(&self, message: Message) {
         let Message { to, call, reply } = &message;
         limits::enforce(to.id.len(), limits::KEY_BYTES, "an id may take");
-        self.count_write(to.id.len() + call_bytes(call) + callback_bytes(reply));
+        self.count_write(ENVELOPE_BYTES + to.id.len() + call_bytes(call) + callback_bytes(reply));
         self.changes.borrow_mut().messages.push(message);
     }
 

@@ -52,6 +52,10 @@ impl Account {
         Ok(())
     }
 
+    pub fn greet_all(&mut self, turn: &mut Turn<Self>, count: u32) {
+        (0..count).for_each(|id| turn.send(&id.to_string(), Self::CALL.deposit(0)));
+    }
+
     pub fn collect(&mut self, turn: &mut Turn<Self>, from: String, amount: u64) {
         turn.ask(&from, Self::CALL.pay(turn.id(), amount), Self::CALL.collected(&from));
     }
@@ -181,6 +185,7 @@ fn turn_stops_at_each_limit() {
         );
     };
     passed(world.call("ann", Account::CALL.scribble(u64::MAX, 0)).err(), limits::WRITE_BYTES);
+    passed(world.call("ann", Account::CALL.greet_all(50_000)).err(), limits::WRITE_BYTES);
     let long_tag = "x".repeat(limits::KEY_BYTES);
     passed(world.call("ann", Account::CALL.tag(&long_tag)).err(), limits::KEY_BYTES);
     assert!(!world.exists::<Account>("ann"));
