@@ -80,3 +80,29 @@ to 2.0 MiB. It was not timed by itself: runs on the busy machine could not resol
 A C probe of 2.5 kB appends took 69 to 72 µs of CPU for each sync through the page cache, 59 to 74 with
 `O_DIRECT`, and 53 to 69 with `O_DSYNC` too. At best that is 2% of a request, for aligned buffers and a
 file system that must support it.
+
+## Where it ended
+
+Commit `1cc99d0` beside the peers, in one sitting: 11,525 requests/s for each core on shape B, against
+etcd's 1,322 and bare hyper's 45,088. That is 8.7 times etcd, or 10.0 times with each held to a p99 of
+10 ms, and a quarter of hyper. It is not 21,500. That machine ran hyper at half, and etcd at 61%, of
+the rates from which the goal was set, and on the busy development machine Roost's own figure ranged
+from 12,000 to 15,500 within the hour. [The benchmarks](../docs/benchmarks.md) have the whole table.
+
+Shape A, which has the same path but no births and no store reads, gives 26,579. The profile of B is flat:
+
+| Share | Where |
+|---|---|
+| About 30% | Packets, syncs and wake-ups between nodes |
+| 12% | `send` to clients |
+| 10% | Checkpoints and compaction |
+| 8% | hyper and our HTTP code |
+| 5% | Applying entries, on five nodes |
+| 5% | Reads of the store, mostly for ids that do not exist yet |
+
+About a fifth of B's requests name such an id. Its registrar is usually another node, so all five nodes
+lead busy shards and each pays for batches of its own. More connections make larger batches: 256 gave
+20,400 for each core on the development machine, but at a p99 of 14 ms.
+
+Not tried: fat LTO, and syncing through `io_uring` to save the hand-offs to and from the log's thread,
+which are about 6% of the profile.
