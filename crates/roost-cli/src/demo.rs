@@ -4,7 +4,8 @@ use std::process::ExitCode;
 
 use anyhow::{Result, bail};
 
-use crate::dev::{self, LocalCluster, StopSignals};
+use crate::dev::{self, LocalCluster};
+use crate::signals::StopSignals;
 
 pub async fn run() -> Result<ExitCode> {
     let mut stop = StopSignals::listen()?;

@@ -18,6 +18,7 @@ mod objects;
 mod operator;
 mod remote;
 mod security;
+mod signals;
 mod status;
 mod table;
 mod top;

@@ -15,6 +15,7 @@ use super::format::Writer;
 use super::progress::Progress;
 use crate::objects::{Batch, Catalog, Filter};
 use crate::remote::{Gateways, Remote};
+use crate::signals::StopSignals;
 
 /// A large object's export starts again if it moves or fails over meanwhile.
 const ATTEMPTS: usize = 5;
@@ -44,7 +45,7 @@ pub async fn run(args: Args) -> Result<()> {
         (path.parent().unwrap_or(Path::new("/")), || format!("cannot write {}", path.display()));
     anyhow::ensure!(!path.exists() || path.is_file(), "{} is not a plain file", path.display());
     let draft = tempfile::NamedTempFile::new_in(folder).with_context(cannot_write)?;
-    let mut stop = crate::dev::StopSignals::listen()?;
+    let mut stop = StopSignals::listen()?;
     tokio::select! {
         exported = export(&remote, &filter, draft.as_file()) => exported?,
         () = stop.arrive() => bail!("interrupted; nothing was written"),

@@ -22,6 +22,7 @@ use self::ports::Ports;
 use self::processes::{Ended, Processes};
 use crate::founding;
 use crate::remote::Remote;
+use crate::signals::StopSignals;
 
 pub const DEFAULT_DIR: &str = ".roost";
 
@@ -67,23 +68,6 @@ pub async fn run(args: Args) -> Result<()> {
 /// Prints a line, if anyone still reads: a closed pipe must not end the cluster.
 fn say(line: String) {
     let _ = writeln!(std::io::stdout(), "{line}");
-}
-
-/// While this lives, these signals do not end the process, so it can clean up.
-pub struct StopSignals([Signal; 2]);
-
-impl StopSignals {
-    pub fn listen() -> Result<Self> {
-        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
-    }
-
-    pub async fn arrive(&mut self) {
-        let [interrupt, terminate] = &mut self.0;
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
-        }
-    }
 }
 
 /// Dropping it stops the nodes, and only then lets go of their ports and folder.
