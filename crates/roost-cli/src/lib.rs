@@ -16,11 +16,11 @@ mod new;
 mod node;
 mod objects;
 mod operator;
+mod output;
 mod remote;
 mod security;
 mod signals;
 mod status;
-mod table;
 mod top;
 
 use std::process::ExitCode;

@@ -10,8 +10,8 @@ use roost_client::{Method, Target};
 use roost_node::admin::activity::{Activity, HotObject, SlowLink};
 use serde::Serialize;
 
+use crate::output::{self, Table};
 use crate::remote::Remote;
-use crate::table::{self, Table};
 
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[2J";
 
@@ -61,12 +61,12 @@ pub async fn run(args: Args) -> Result<()> {
     let remote = Remote::connect(args.target).await?;
     let sample = async || Top::sample(&remote, args.limit).await;
     if args.json {
-        return table::print_json(&sample().await);
+        return output::print_json(&sample().await);
     } else if args.once || !std::io::stdout().is_terminal() {
-        return table::print(&sample().await);
+        return output::print(&sample().await);
     }
     loop {
-        table::print(&format!("{CLEAR_SCREEN}{}", sample().await))?;
+        output::print(&format!("{CLEAR_SCREEN}{}", sample().await))?;
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
 }

@@ -9,7 +9,7 @@ use roost_core::owner::Inspection;
 use roost_core::time::Timestamp;
 use serde::Deserialize;
 
-use crate::table::{self, Table};
+use crate::output::{self, Table};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,11 +31,11 @@ pub async fn run(args: Args) -> Result<()> {
     let client = crate::remote::any_gateway(args.target).await?;
     let report: Report = client.object(&args.class, &args.id).inspect().await?;
     if args.json {
-        table::print_json(&report.result)
+        output::print_json(&report.result)
     } else if report.result.exists {
-        table::print(&report)
+        output::print(&report)
     } else {
-        table::print(&format_args!("{}/{} does not exist.\n", args.class, args.id))
+        output::print(&format_args!("{}/{} does not exist.\n", args.class, args.id))
     }
 }
 

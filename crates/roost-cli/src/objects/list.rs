@@ -9,8 +9,8 @@ use roost_node::admin::catalog::Summary;
 use roost_node::config::DEFAULT_TENANT;
 
 use super::{Batch, Catalog, Filter};
+use crate::output::{print, printable};
 use crate::remote::{Gateways, Remote};
-use crate::table::{print, printable};
 
 const BATCHES_AT_ONCE: usize = 16;
 

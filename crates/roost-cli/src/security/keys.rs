@@ -9,8 +9,8 @@ use roost_node::config::{Amendment, TokenKey, files};
 use serde_json::Value;
 
 use crate::operator::TokenSigner;
+use crate::output::{self, Table};
 use crate::remote::Remote;
-use crate::table::Table;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -63,7 +63,7 @@ pub async fn run(args: Args) -> Result<()> {
         let note = if own.as_ref() == Some(id) { "in use" } else { "" };
         table.row([id, &tenant.as_deref().unwrap_or("any tenant, and admins"), &note]);
     }
-    table.print()
+    output::print(&table)
 }
 
 fn own_key(remote: &Remote) -> Option<String> {

@@ -4,8 +4,8 @@ use anyhow::Result;
 use roost_client::Target;
 use roost_node::config::{Amendment, Quota};
 
+use crate::output::{self, Table};
 use crate::remote::Remote;
-use crate::table::Table;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -47,5 +47,5 @@ pub async fn run(args: Args) -> Result<()> {
         let limit = quota.requests_per_second.map_or("no limit".to_owned(), |n| n.to_string());
         table.row([name, &limit]);
     }
-    table.print()
+    output::print(&table)
 }

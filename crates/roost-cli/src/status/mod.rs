@@ -16,8 +16,8 @@ use roost_node::config::Mode;
 use serde::Serialize;
 
 pub use self::survey::Survey;
+use crate::output::{self, Table};
 use crate::remote::Remote;
-use crate::table::{self, Table};
 
 /// In a larger cluster, only the nodes that need attention are listed.
 const MOST_NODES_LISTED: usize = 40;
@@ -73,7 +73,7 @@ struct Finding {
 pub async fn run(args: Args) -> Result<()> {
     let remote = Remote::connect(args.target).await?;
     let status = Status::of(&remote, &Survey::take(&remote).await);
-    if args.json { table::print_json(&status) } else { table::print(&status) }
+    if args.json { output::print_json(&status) } else { output::print(&status) }
 }
 
 impl Status {

@@ -22,10 +22,6 @@ impl<const COLUMNS: usize> Table<COLUMNS> {
     pub fn write_unless_empty(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if self.0.len() > 1 { write!(f, "\n{self}") } else { Ok(()) }
     }
-
-    pub fn print(&self) -> Result<()> {
-        print(self)
-    }
 }
 
 impl<const COLUMNS: usize> Display for Table<COLUMNS> {
