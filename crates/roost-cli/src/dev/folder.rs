@@ -29,30 +29,46 @@ pub fn prepare(
     topology: Option<Topology>,
     ports: &mut Ports,
 ) -> Result<Charter> {
-    let shape_file = dir.join(SHAPE_FILE);
-    if !shape_file.exists() {
-        let default = || Topology::parse(include_str!("world-10.json"));
-        let topology = topology.map_or_else(default, Ok)?;
-        let shape = Shape { topology, nodes_per_site: args.nodes_per_site.unwrap_or(1) };
-        let map = ClusterMap::found(&shape.topology, shape.nodes_per_site);
-        let addresses = ports.fresh(args.port, map.nodes.len())?;
-        let charter = founding::found(dir, Mode::Dev, map, addresses)?;
-        remove_if_present(&dir.join(founding::LISTING_FILE))?;
-        files::write(&shape_file, serde_json::to_vec(&shape)?)?;
-        return Ok(charter);
+    if !dir.join(SHAPE_FILE).exists() {
+        return found(dir, args, topology, ports);
     }
     remove_if_present(&dir.join(founding::LISTING_FILE))?;
-    let shape: Shape = serde_json::from_str(&files::read_text(&shape_file)?)?;
-    let (dir_name, founded) = (dir.display(), shape.nodes_per_site);
+    require_same_shape(dir, args, topology)?;
+    resume(dir, args.port, ports)
+}
+
+fn found(
+    dir: &Path,
+    args: &Args,
+    topology: Option<Topology>,
+    ports: &mut Ports,
+) -> Result<Charter> {
+    let default = || Topology::parse(include_str!("world-10.json"));
+    let topology = topology.map_or_else(default, Ok)?;
+    let shape = Shape { topology, nodes_per_site: args.nodes_per_site.unwrap_or(1) };
+    let map = ClusterMap::found(&shape.topology, shape.nodes_per_site);
+    let addresses = ports.fresh(args.port, map.nodes.len())?;
+    let charter = founding::found(dir, Mode::Dev, map, addresses)?;
+    // Not before founding, which refuses the folder of a real cluster and must leave it whole.
+    remove_if_present(&dir.join(founding::LISTING_FILE))?;
+    files::write(&dir.join(SHAPE_FILE), serde_json::to_vec(&shape)?)?;
+    Ok(charter)
+}
+
+/// An option that is left out agrees with whatever the cluster was founded with.
+fn require_same_shape(dir: &Path, args: &Args, topology: Option<Topology>) -> Result<()> {
+    const ADVICE: &str = "name another --dir, or delete it";
+    let shape: Shape = serde_json::from_str(&files::read_text(&dir.join(SHAPE_FILE))?)?;
+    let (dir, founded) = (dir.display(), shape.nodes_per_site);
     ensure!(
         topology.is_none_or(|topology| topology == shape.topology),
-        "{dir_name} holds a cluster with another topology; name another --dir, or delete it"
+        "{dir} holds a cluster with another topology; {ADVICE}"
     );
     ensure!(
         args.nodes_per_site.is_none_or(|asked| asked == founded),
-        "{dir_name} holds a cluster with --nodes-per-site {founded}; name another --dir, or delete it"
+        "{dir} holds a cluster with --nodes-per-site {founded}; {ADVICE}"
     );
-    resume(dir, args.port, ports)
+    Ok(())
 }
 
 fn resume(dir: &Path, first_port: Option<u16>, ports: &mut Ports) -> Result<Charter> {

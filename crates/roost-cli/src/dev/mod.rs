@@ -120,10 +120,8 @@ impl LocalCluster {
         tokio::select! {
             () = until_serving(&remote) => founding::write_listing(&self.dir, &self.nodes),
             Ended { log, status } = self.next_end() => {
-                let text = String::from_utf8_lossy(&fs::read(&log)?).into_owned();
-                let last_lines: Vec<_> = text.lines().rev().take(8).collect();
-                let tail: Vec<_> = last_lines.into_iter().rev().collect();
-                bail!("a node ended as it started ({status}). {}:\n{}", log.display(), tail.join("\n"))
+                let tail = last_lines(&log)?;
+                bail!("a node ended as it started ({status}). {}:\n{tail}", log.display())
             }
         }
     }
@@ -152,6 +150,13 @@ impl LocalCluster {
         ));
         say(format!("The console is at {}/console. Ctrl-C stops the cluster.", self.nodes[0].url));
     }
+}
+
+fn last_lines(log: &Path) -> Result<String> {
+    const SHOWN: usize = 8;
+    let text = String::from_utf8_lossy(&fs::read(log)?).into_owned();
+    let lines: Vec<_> = text.lines().collect();
+    Ok(lines[lines.len().saturating_sub(SHOWN)..].join("\n"))
 }
 
 async fn until_serving(remote: &Remote) {
