@@ -1,20 +1,18 @@
 //! `roost status`: what serves, what waits for what, and what to do about it.
 
+mod node_line;
 mod survey;
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::time::SystemTime;
 
 use anyhow::Result;
-use roost_client::{Error, Target};
-use roost_core::cluster::NodeState;
+use roost_client::Target;
 use roost_core::ids::{NodeId, ShardId};
-use roost_core::shard::ShardRole;
-use roost_node::admin::NodeReport;
 use roost_node::config::Mode;
 use serde::Serialize;
 
+use self::node_line::{NodeLine, State};
 pub use self::survey::Survey;
 use crate::output::{self, Table};
 use crate::remote::Remote;
@@ -46,19 +44,6 @@ struct Status {
     findings: Vec<Finding>,
     /// Things to do that concern no one shard.
     advice: Vec<String>,
-}
-
-#[derive(Serialize)]
-struct NodeLine {
-    name: String,
-    site: String,
-    url: String,
-    state: &'static str,
-    leads: usize,
-    member_of: usize,
-    release: Option<String>,
-    certificate_days_left: Option<i64>,
-    detail: Option<String>,
 }
 
 /// Shards that have the same trouble.
@@ -94,43 +79,6 @@ impl Status {
     }
 }
 
-impl NodeLine {
-    fn of(remote: &Remote, node: NodeId, answer: &Result<NodeReport, Error>) -> Self {
-        let (map, report) = (&remote.charter.map, answer.as_ref().ok());
-        let state = match report {
-            _ if map.is_joining(node) => "joining",
-            None => "down",
-            Some(report) if report.status.fault.is_some() => "failed",
-            _ if map.node(node).state == NodeState::Leaving => "leaving",
-            Some(report) if report.status.draining => "draining",
-            Some(report) if !report.healthy => "catching up",
-            Some(_) => "up",
-        };
-        let shards = report.map_or(&[][..], |report| &report.status.shards);
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
-        let expiry = report.and_then(|report| report.certificate_expiry);
-        Self {
-            name: remote.name(node).to_owned(),
-            site: map.site(map.node(node).site).name.clone(),
-            url: remote.charter.addresses_of(node).url.clone(),
-            state,
-            leads: shards.iter().filter(|shard| shard.role == ShardRole::Leader).count(),
-            member_of: shards.len(),
-            release: report.map(|report| report.release.clone()),
-            certificate_days_left: expiry.map(|expiry| (expiry - now) / (24 * 60 * 60)),
-            detail: match answer {
-                Ok(report) => report.status.fault.clone(),
-                Err(Error::Unreachable { cause, .. }) => Some(cause.clone()),
-                Err(error) => Some(error.to_string()),
-            },
-        }
-    }
-
-    fn is_up(&self) -> bool {
-        self.state == "up"
-    }
-}
-
 fn findings(remote: &Remote, survey: &Survey) -> Vec<Finding> {
     let mut alike: BTreeMap<_, Vec<ShardId>> = BTreeMap::new();
     for (&shard, view) in &survey.shards {
@@ -158,9 +106,8 @@ fn general_advice(remote: &Remote, nodes: &[NodeLine]) -> Vec<String> {
             "Declared lost: {names}. Add replacements, then run `roost remove {names}`."
         ));
     }
-    for NodeLine { name, .. } in
-        nodes.iter().filter(|it| it.state == "joining" && it.release.is_none())
-    {
+    let is_awaited = |node: &&NodeLine| node.state == State::Joining && !node.is_running();
+    for NodeLine { name, .. } in nodes.iter().filter(is_awaited) {
         advice.push(format!(
             "{name} was added but is not running. Start it, or `roost remove {name}`."
         ));
@@ -183,7 +130,7 @@ impl fmt::Display for Status {
             false if shards_serving == shards => "serving, but degraded",
             false => "NOT SERVING EVERYTHING",
         };
-        let running = nodes.iter().filter(|node| node.release.is_some()).count();
+        let running = nodes.iter().filter(|node| node.is_running()).count();
         writeln!(f, "Cluster {cluster} is {verdict}.")?;
         writeln!(
             f,

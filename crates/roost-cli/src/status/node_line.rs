@@ -1,0 +1,92 @@
+//! One node, as `roost status` lists it.
+
+use std::fmt;
+use std::time::SystemTime;
+
+use roost_client::Error;
+use roost_core::cluster::{ClusterMap, NodeState};
+use roost_core::ids::NodeId;
+use roost_core::shard::ShardRole;
+use roost_node::admin::NodeReport;
+use serde::Serialize;
+
+use crate::remote::Remote;
+
+#[derive(Serialize)]
+pub struct NodeLine {
+    pub name: String,
+    pub site: String,
+    pub url: String,
+    pub state: State,
+    pub leads: usize,
+    pub member_of: usize,
+    pub release: Option<String>,
+    pub certificate_days_left: Option<i64>,
+    pub detail: Option<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum State {
+    Joining,
+    Down,
+    Failed,
+    Leaving,
+    Draining,
+    #[serde(rename = "catching up")]
+    CatchingUp,
+    Up,
+}
+
+impl NodeLine {
+    pub fn of(remote: &Remote, node: NodeId, answer: &Result<NodeReport, Error>) -> Self {
+        let (map, report) = (&remote.charter.map, answer.as_ref().ok());
+        let shards = report.map_or(&[][..], |report| &report.status.shards);
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
+        let expiry = report.and_then(|report| report.certificate_expiry);
+        Self {
+            name: remote.name(node).to_owned(),
+            site: map.site(map.node(node).site).name.clone(),
+            url: remote.charter.addresses_of(node).url.clone(),
+            state: State::of(map, node, report),
+            leads: shards.iter().filter(|shard| shard.role == ShardRole::Leader).count(),
+            member_of: shards.len(),
+            release: report.map(|report| report.release.clone()),
+            certificate_days_left: expiry.map(|expiry| (expiry - now) / (24 * 60 * 60)),
+            detail: match answer {
+                Ok(report) => report.status.fault.clone(),
+                Err(Error::Unreachable { cause, .. }) => Some(cause.clone()),
+                Err(error) => Some(error.to_string()),
+            },
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.release.is_some()
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.state == State::Up
+    }
+}
+
+impl State {
+    fn of(map: &ClusterMap, node: NodeId, report: Option<&NodeReport>) -> Self {
+        match report {
+            _ if map.is_joining(node) => Self::Joining,
+            None => Self::Down,
+            Some(report) if report.status.fault.is_some() => Self::Failed,
+            _ if map.node(node).state == NodeState::Leaving => Self::Leaving,
+            Some(report) if report.status.draining => Self::Draining,
+            Some(report) if !report.healthy => Self::CatchingUp,
+            Some(_) => Self::Up,
+        }
+    }
+}
+
+/// The same word as in the JSON.
+impl fmt::Display for State {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
