@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use roost_client::{Error, Method, Target};
 use roost_core::ids::NodeId;
-use roost_node::config::{FAULTS_FILE, Mode, files};
+use roost_node::config::{FAULTS_FILE, files};
 use roost_node::{Faults, Partition, Slow};
 
 use crate::remote::Remote;
@@ -73,7 +73,7 @@ pub async fn run(args: Args) -> Result<()> {
 /// Leaves the change where a stopped or paused dev node will find it. On a test bed, such a node
 /// hears it from its peers instead.
 fn leave_for(remote: &Remote, node: NodeId, change: &Faults) -> Result<()> {
-    let Some(dir) = remote.dir().filter(|_| remote.charter.mode == Mode::Dev) else {
+    let Some(dir) = remote.dev_dir() else {
         return Ok(());
     };
     let path = dir.join(remote.name(node)).join(FAULTS_FILE);

@@ -91,7 +91,7 @@ impl<W: Write> Export<'_, W> {
                     None if record.is_void() => {}
                     None => self.writer.borrow_mut().write(&record)?,
                 }
-                self.progress.borrow_mut().advance(1);
+                self.progress.borrow_mut().count_one();
             }
         }
         Ok(())

@@ -163,7 +163,7 @@ impl Import<'_> {
             Imported::Exists => self.existing.update(|count| count + 1),
             Imported::Failed { detail, .. } => bail!("cannot import {}: {detail}", record.name),
         }
-        self.progress.borrow_mut().advance(1);
+        self.progress.borrow_mut().count_one();
         Ok(())
     }
 }

@@ -18,8 +18,8 @@ impl Progress {
         Self { verb, total, done: 0, began: now, shown: now, is_live }
     }
 
-    pub fn advance(&mut self, objects: u64) {
-        self.done += objects;
+    pub fn count_one(&mut self) {
+        self.done += 1;
         if self.shown.elapsed() < Duration::from_millis(if self.is_live { 200 } else { 5000 }) {
             return;
         }

@@ -6,7 +6,7 @@ use roost_client::{Method, Target};
 use roost_core::cluster::{MapChange, TopologySite};
 use roost_core::ids::{NodeId, SiteId};
 use roost_node::admin::INVITATION_LIFE;
-use roost_node::config::{Amendment, Mode};
+use roost_node::config::Amendment;
 
 use super::join::{self, JoinToken};
 use crate::founding::{Host, assign_ports};
@@ -33,8 +33,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut remote = Remote::connect_agreed(args.target).await?;
     let authority = remote.operator()?.authority()?;
     let charter = &remote.charter;
-    let is_trusted = charter.authorities.contains(&authority.0.certificate);
-    ensure!(is_trusted, "the cluster does not trust the authority in this folder");
+    ensure!(charter.trusts(&authority), "the cluster does not trust the authority in this folder");
     let (scheme, _) = charter.addresses[0].url.split_once("://").context("a URL has a scheme")?;
     let in_use = charter.nodes().map(|node| charter.addresses_of(node));
     let addresses = assign_ports(&[args.host], scheme, in_use)?.remove(0);
@@ -49,7 +48,7 @@ pub async fn run(args: Args) -> Result<()> {
     super::update_listing(&remote).await?;
 
     let (name, identity) = (remote.name(node), authority.issue(&remote.charter, node)?);
-    if let Some(dir) = remote.dir().filter(|_| remote.charter.mode == Mode::Dev) {
+    if let Some(dir) = remote.dev_dir() {
         let folder = dir.join(name);
         join::write_folder(&folder, &remote.charter, node, &identity)?;
         println!("Added {name}. Start it with: roost node --dir {}", folder.display());

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use roost_client::{Method, Target};
-use roost_core::cluster::MapChange;
+use roost_core::cluster::{MEMBERS, MapChange};
 use roost_core::ids::NodeId;
 use roost_node::config::Amendment;
 
@@ -98,7 +98,7 @@ async fn stop(remote: &Remote, node: NodeId) -> Result<()> {
 /// Needs no shard to serve, since that is when it is needed.
 pub async fn declare_lost(args: DeclareLostArgs) -> Result<()> {
     /// A write is on three of five disks, so two can be lost.
-    const MOST_LOST: usize = 2;
+    const MOST_LOST: usize = MEMBERS / 2;
 
     let mut remote = Remote::connect(args.target).await?;
     let nodes = named(&remote, &args.nodes)?;
@@ -108,8 +108,8 @@ pub async fn declare_lost(args: DeclareLostArgs) -> Result<()> {
             let lost: Vec<_> = view.members.iter().filter(is_lost).collect();
             if lost.len() > MOST_LOST {
                 bail!(
-                    "shard {shard} would have lost {}, more than two of its members, and could never \
-                     recover. Bring one back if you can; --force fences them all the same",
+                    "shard {shard} would have lost {}, more than two of its members, and could \
+                     never recover. Bring one back if you can; --force fences them all the same",
                     remote.names(lost)
                 );
             }

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, stream};
 use roost_client::{Builder, Client, Error, Method, Target};
 use roost_core::ids::{NodeId, SiteId};
 use roost_node::admin::{NodeReport, Proposal};
-use roost_node::config::{Amendment, Charter, Edition};
+use roost_node::config::{Amendment, Charter, Edition, Mode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
@@ -99,6 +99,11 @@ impl Remote {
     /// The folder that the cluster was named by.
     pub fn dir(&self) -> Option<&Path> {
         self.target.dir.as_deref()
+    }
+
+    /// The folder of a `roost dev` cluster, which holds its nodes' folders too.
+    pub fn dev_dir(&self) -> Option<&Path> {
+        self.dir().filter(|_| self.charter.mode == Mode::Dev)
     }
 
     /// A client that retries, and may use any node.

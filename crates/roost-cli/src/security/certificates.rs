@@ -49,8 +49,7 @@ pub async fn run(args: Args) -> Result<()> {
 fn reissue(authority: &Authority, folder: &Path) -> Result<()> {
     let (name, charter) =
         (Settings::load(folder)?.name, Charter::load(&folder.join(CHARTER_FILE))?);
-    let is_trusted = charter.authorities.contains(&authority.0.certificate);
-    ensure!(is_trusted, "{name} does not trust this operator's authority");
+    ensure!(charter.trusts(authority), "{name} does not trust this operator's authority");
     let node =
         charter.map.node_named(&name).with_context(|| format!("no node is named {name:?}"))?;
     let _not_running = files::lock_folder(folder)?;

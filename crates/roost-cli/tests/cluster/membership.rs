@@ -165,12 +165,7 @@ async fn a_join_token_works_once_and_the_node_that_was_replaced_is_shut_out() {
     cluster.kill(&["nyc1-0"]).await;
     cluster.roost(&["remove", "nyc1-0"]).await.ok();
     cluster.start(&["nyc1-0"]);
-    let revoked = cluster.builder("nyc1-0").without_retries().build().unwrap();
-    let refusal = until("the removed node answers", async || {
-        let reply = revoked.object("log", "shared").read::<Value>("read", &()).await;
-        reply.expect_err("no peer will talk to it").problem().cloned()
-    });
-    assert_eq!(refusal.await.status, 503);
+    assert_eq!(cluster.status_from_outcast("nyc1-0", ["log", "shared", "read"]).await, 503);
     writers.make_progress(4).await;
     writers.verify(&cluster.client("nyc1-1")).await;
 }

@@ -6,7 +6,7 @@ use roost_client::{Error, Method};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, NYC, Writers, roost, until};
+use crate::harness::{Cluster, NYC, Writers, roost};
 
 /// Reads one register with this token.
 async fn get(cluster: &Cluster, token: Option<&str>) -> Result<Value, u16> {
@@ -80,12 +80,7 @@ async fn a_node_of_another_cluster_is_refused_though_it_has_the_same_name_and_ad
 
     cluster.kill(&["nyc3-0"]).await;
     other.start(&["nyc3-0"]);
-    let stranger = other.builder("nyc3-0").without_retries().build().unwrap();
-    let refusal = until("the stranger answers", async || {
-        let reply = stranger.object("register", "secret").read::<Value>("get", &()).await;
-        reply.expect_err("it has no part in the cluster").problem().cloned()
-    });
-    assert_eq!(refusal.await.status, 503);
+    assert_eq!(other.status_from_outcast("nyc3-0", ["register", "secret", "get"]).await, 503);
     let log = std::fs::read_to_string(other.dir().join("nyc3-0/node.log")).unwrap();
     assert!(log.contains("certificate"), "{log}");
 }

@@ -102,6 +102,10 @@ pub fn expiry_of(certificate: &str) -> Result<i64> {
 }
 
 impl Charter {
+    pub fn trusts(&self, authority: &Authority) -> bool {
+        self.authorities.contains(&authority.0.certificate)
+    }
+
     /// The name that the node's certificate must bear.
     pub fn server_name(&self, node: NodeId) -> ServerName<'static> {
         self.dns_name(node).try_into().expect("numbers and hex make a valid name")

@@ -222,6 +222,16 @@ impl Cluster {
         status.code()
     }
 
+    /// The HTTP status with which a node that the cluster has shut out fails a read.
+    pub async fn status_from_outcast(&self, name: &str, [class, id, method]: [&str; 3]) -> u16 {
+        let client = self.builder(name).without_retries().build().unwrap();
+        let status = async || {
+            let reply = client.object(class, id).read::<serde_json::Value>(method, &()).await;
+            reply.expect_err("no peer will talk to it").problem().map(|problem| problem.status)
+        };
+        until(&format!("{name} answers"), status).await
+    }
+
     /// Waits for `/healthz` to say 200 on each of these nodes.
     pub async fn until_healthy(&self, names: &[impl AsRef<str>]) {
         for name in names.iter().map(AsRef::as_ref) {
