@@ -218,29 +218,20 @@ impl Charter {
                 super::tls::roots(authorities)?;
                 self.authorities.clone_from(authorities);
             }
-            Amendment::AddTokenKey(key) => {
-                let is_taken = self.token_keys.iter().any(|other| other.id == key.id);
-                ensure!(!is_taken, "there is already a token key with the id {:?}", key.id);
-                key.tenant.iter().try_for_each(|tenant| self.require_tenant(tenant))?;
-                self.token_keys.push(key.clone());
-            }
+            Amendment::AddTokenKey(key) => self.add_token_key(key)?,
             Amendment::RemoveTokenKey(id) => self.remove_token_key(id)?,
-            Amendment::SetTenant { name, quota } => {
-                let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
-                let is_usable = name.starts_with(|first: char| first.is_ascii_alphanumeric())
-                    && name.len() <= 48
-                    && name.bytes().all(is_plain);
-                ensure!(is_usable, "a tenant's name has 1 to 48 letters, digits, `-` or `_`");
-                self.tenants.insert(name.clone(), quota.clone());
-            }
-            Amendment::RemoveTenant(name) => {
-                self.require_tenant(name)?;
-                ensure!(name != DEFAULT_TENANT, "admins' tokens name the {name} tenant");
-                self.tenants.remove(name);
-                self.token_keys.retain(|key| key.tenant.as_ref() != Some(name));
-            }
+            Amendment::SetTenant { name, quota } => self.set_tenant(name, quota)?,
+            Amendment::RemoveTenant(name) => self.remove_tenant(name)?,
         }
         self.amendments.push(amendment);
+        Ok(())
+    }
+
+    fn add_token_key(&mut self, key: &TokenKey) -> Result<()> {
+        let is_taken = self.token_keys.iter().any(|other| other.id == key.id);
+        ensure!(!is_taken, "there is already a token key with the id {:?}", key.id);
+        key.tenant.iter().try_for_each(|tenant| self.require_tenant(tenant))?;
+        self.token_keys.push(key.clone());
         Ok(())
     }
 
@@ -249,6 +240,25 @@ impl Charter {
         let admins_remain = self.token_keys.iter().any(|key| key.id != id && key.tenant.is_none());
         ensure!(admins_remain, "{id} is the last key that admin tokens can be signed with");
         self.token_keys.retain(|key| key.id != id);
+        Ok(())
+    }
+
+    fn set_tenant(&mut self, name: &str, quota: &Quota) -> Result<()> {
+        const MAX_NAME_BYTES: usize = 48;
+        let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+        let is_usable = name.starts_with(|first: char| first.is_ascii_alphanumeric())
+            && name.len() <= MAX_NAME_BYTES
+            && name.bytes().all(is_plain);
+        ensure!(is_usable, "a tenant's name has 1 to {MAX_NAME_BYTES} letters, digits, `-` or `_`");
+        self.tenants.insert(name.to_owned(), quota.clone());
+        Ok(())
+    }
+
+    fn remove_tenant(&mut self, name: &str) -> Result<()> {
+        self.require_tenant(name)?;
+        ensure!(name != DEFAULT_TENANT, "admins' tokens name the {name} tenant");
+        self.tenants.remove(name);
+        self.token_keys.retain(|key| key.tenant.as_deref() != Some(name));
         Ok(())
     }
 
