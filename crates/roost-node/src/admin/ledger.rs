@@ -87,9 +87,9 @@ pub async fn amend(node: &Handle, after: usize, amendment: Amendment) -> Result<
     let mut trial = Charter::clone(&node.folder().charter());
     let text = serde_json::to_string(&amendment).expect("an amendment has string keys");
     match trial.edition().amendments {
-        known if known == after => trial
-            .amend(amendment)
-            .map_err(|error| Problem::new(422, "bad_amendment", format!("{error:#}")))?,
+        known if known == after => {
+            trial.amend(amendment).map_err(super::unusable("bad_amendment"))?
+        }
         // The ledger takes nothing new at an earlier place, but it knows a repeat.
         known if known > after => {}
         _ => return Err(Problem::new(409, "overtaken", LedgerRefusal::Overtaken)),

@@ -21,14 +21,13 @@ use roost_core::request::{Operation, Request};
 use roost_sdk::App;
 use roost_sdk::runtime::Caller;
 use rustix::process::{Signal, getpid, kill_process};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::ledger::INVITATION_LIFE;
 pub use self::report::NodeReport;
 use crate::Handle;
 use crate::config::{Amendment, Charter};
-use crate::http::{Problem, Response, json, public_key};
+use crate::http::{Problem, Response, json, parse, public_key};
 
 /// An amendment to the charter that has `after` of them.
 #[derive(Serialize, Deserialize)]
@@ -69,52 +68,49 @@ pub(crate) async fn serve(
     node: Handle,
     request: http::Request<Bytes>,
 ) -> Result<Response, Problem> {
-    let (node, folder) = (&node, node.folder());
+    let (node, folder, body) = (&node, node.folder(), request.body());
     Ok(match (request.method().as_str(), request.uri().path()) {
         ("GET", "/v1/cluster") => json(&report::describe(&folder.charter())),
         ("GET", "/v1/admin/node") => json(&NodeReport::of(node)),
         ("GET", "/v1/admin/activity") => json(&activity::Activity::sample(node).await),
-        ("POST", "/v1/admin/list") => json(&catalog::list(node, body(&request)?)?),
-        ("PUT", "/v1/admin/summaries") => json(&catalog::summarize(node, body(&request)?).await?),
-        ("PUT", "/v1/admin/export") => json(&backup::export(node, body(&request)?).await?),
-        ("PUT" | "POST", "/v1/admin/import") => json(&backup::import(node, body(&request)?).await),
+        ("POST", "/v1/admin/list") => json(&catalog::list(node, parse(body)?)?),
+        ("PUT", "/v1/admin/summaries") => json(&catalog::summarize(node, parse(body)?).await?),
+        ("PUT", "/v1/admin/export") => json(&backup::export(node, parse(body)?).await?),
+        ("PUT" | "POST", "/v1/admin/import") => json(&backup::import(node, parse(body)?).await),
         ("GET", "/v1/admin/charter") => json(&*folder.charter()),
         ("GET", "/v1/admin/charter/agreed") => {
             ledger::refresh(node).await?;
             json(&*folder.charter())
         }
-        ("PUT", "/v1/admin/amendments") => {
-            let Proposal { after, amendment } = body(&request)?;
-            if let Amendment::AddTokenKey(key) = &amendment {
-                let detail = "that is not the JWK of a public key for EdDSA, ES256 or RS256";
-                public_key(key).map_err(|_| Problem::new(422, "bad_key", detail))?;
-            }
-            json(&ledger::amend(node, after, amendment).await?)
-        }
-        ("PUT", "/v1/admin/news") => json(
-            &folder
-                .learn(request.body())
-                .map_err(|error| Problem::new(422, "bad_news", format!("{error:#}")))?,
-        ),
-        ("PUT", "/v1/admin/drain") => {
-            node.input(Input::Drain);
-            json(&NodeReport::of(node))
-        }
+        ("PUT", "/v1/admin/amendments") => json(&propose(node, parse(body)?).await?),
+        ("PUT", "/v1/admin/news") => json(&folder.learn(body).map_err(unusable("bad_news"))?),
+        ("PUT", "/v1/admin/drain") => json(&drain(node)),
         ("PUT", "/v1/admin/leave") => json(&leave(node)?),
         ("GET", "/v1/admin/certificate") => json(&folder.certificate()),
-        ("PUT", "/v1/admin/certificate") => json(
-            &folder
-                .replace_certificate(body(&request)?)
-                .map_err(|error| Problem::new(422, "bad_certificate", format!("{error:#}")))?,
-        ),
+        ("PUT", "/v1/admin/certificate") => {
+            json(&folder.replace_certificate(parse(body)?).map_err(unusable("bad_certificate"))?)
+        }
         ("PUT", "/v1/admin/invitations") => {
-            let Invitation { id, sealed } = body(&request)?;
+            let Invitation { id, sealed } = parse(body)?;
             json(&ledger::invite(node, &id, &sealed).await?)
         }
-        ("POST", "/v1/admin/join") => json(&welcome(node, body(&request)?).await?),
+        ("POST", "/v1/admin/join") => json(&welcome(node, parse(body)?).await?),
         ("GET", path) => console::file(path).ok_or_else(Problem::not_found)?,
         _ => return Err(Problem::not_found()),
     })
+}
+
+async fn propose(node: &Handle, Proposal { after, amendment }: Proposal) -> Result<(), Problem> {
+    if let Amendment::AddTokenKey(key) = &amendment {
+        let detail = "that is not the JWK of a public key for EdDSA, ES256 or RS256";
+        public_key(key).map_err(|_| Problem::new(422, "bad_key", detail))?;
+    }
+    ledger::amend(node, after, amendment).await
+}
+
+fn drain(node: &Handle) -> NodeReport {
+    node.input(Input::Drain);
+    NodeReport::of(node)
 }
 
 /// Stops a node that has been replaced, as SIGTERM does, so its clients go elsewhere undelayed.
@@ -143,9 +139,7 @@ fn own_request(object: ObjectKey, operation: Operation) -> Request {
     Request { object, operation, caller: Caller::Itself, key: None, birth_site: None }
 }
 
-fn body<T: DeserializeOwned>(request: &http::Request<Bytes>) -> Result<T, Problem> {
-    serde_json::from_slice(request.body()).map_err(|error| match error.is_data() {
-        true => Problem::new(422, "bad_arguments", error),
-        false => Problem::new(400, "not_json", error),
-    })
+/// A 422 that gives the error's whole chain of causes.
+fn unusable(code: &'static str) -> impl FnOnce(anyhow::Error) -> Problem {
+    move |error| Problem::new(422, code, format!("{error:#}"))
 }

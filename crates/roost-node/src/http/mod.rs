@@ -22,6 +22,7 @@ mod upload;
 mod watching;
 
 pub use access::Limits;
+pub(crate) use objects::parse;
 pub use reply::{Body, Problem, Response, json, response, stream};
 pub(crate) use routes::is_healthy;
 pub(crate) use server::serve;

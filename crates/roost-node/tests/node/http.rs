@@ -43,6 +43,16 @@ async fn a_write_through_one_node_is_read_through_another_in_either_protocol() {
 }
 
 #[tokio::test]
+async fn an_admin_call_reads_its_body_as_any_other_call_does() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    let broken = client.send("PUT", "/v1/admin/summaries", "[").await;
+    assert_eq!(broken.refusal(), (400, "bad_json"));
+    let saved_on_windows = client.send("PUT", "/v1/admin/summaries", "\u{feff}[]\r\n").await;
+    assert_eq!((saved_on_windows.status, saved_on_windows.json), (200, json!([])));
+}
+
+#[tokio::test]
 async fn bad_input_gets_its_own_error_and_changes_nothing() {
     let cluster = Cluster::start().await;
     let (deep, huge) = ("[".repeat(100_000), "x".repeat(8 << 20));
