@@ -145,7 +145,7 @@ pub fn any<T>() -> T {
 }
 
 pub fn refused(refusal: impl Refusal) -> Failure {
-    Failure::Refused { code: refusal.code().into(), detail: refusal.to_string() }
+    Failure::refused(refusal.code(), refusal.to_string())
 }
 
 pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Failure> {

@@ -221,6 +221,15 @@ pub enum Failure {
 }
 
 impl Failure {
+    pub fn refused(code: &str, detail: impl Into<String>) -> Self {
+        Self::Refused { code: code.to_owned(), detail: detail.into() }
+    }
+
+    /// What a callback hears of an effect that has used up its attempts.
+    pub fn effect_failed(last_error: impl Into<String>) -> Self {
+        Self::refused("effect_failed", last_error)
+    }
+
     /// The code of a refusal.
     pub fn refusal(&self) -> Option<&str> {
         match self {

@@ -123,10 +123,6 @@ fn is_portable(row: &[u8]) -> bool {
     PORTABLE.iter().any(|prefix| row.starts_with(prefix))
 }
 
-fn refusal(code: &str, detail: &str) -> Failure {
-    Failure::Refused { code: code.to_owned(), detail: detail.to_owned() }
-}
-
 impl Owner<'_> {
     pub(super) fn export(&mut self, object: &mut Object, serving: Serving) {
         let Operation::Export(cursor) = &serving.delivery.request.operation else {
@@ -145,7 +141,7 @@ impl Owner<'_> {
         let exports = &mut self.tenure.exports.0;
         let (export, view) = match cursor {
             Some(cursor) => {
-                let lapsed = || refusal("export_lapsed", "start this object again");
+                let lapsed = || Failure::refused("export_lapsed", "start this object again");
                 (cursor.export, exports.get(&cursor.export).ok_or_else(lapsed)?.0.clone())
             }
             None => (self.cx.random.u64(..), self.log.space(&object.space)),
@@ -236,9 +232,9 @@ fn check_import(header: &Header, page: &Page) -> Result<(), Failure> {
     } else if page.version.0.max(page.serial) > HIGHEST_COUNT {
         Err(Failure::BadArguments("the page's version or serial is too high".to_owned()))
     } else if is_in_use && !header.importing {
-        Err(refusal("exists", "an import never overwrites an object"))
+        Err(Failure::refused("exists", "an import never overwrites an object"))
     } else if !page.first && !header.importing {
-        Err(refusal("import_lapsed", "start this object again"))
+        Err(Failure::refused("import_lapsed", "start this object again"))
     } else {
         Ok(())
     }

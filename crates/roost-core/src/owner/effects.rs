@@ -126,8 +126,7 @@ impl Owner<'_> {
         result: Result<Bytes, String>,
     ) {
         if let Some(callback) = &record.effect.then {
-            let refusal = |detail| Failure::Refused { code: "effect_failed".to_owned(), detail };
-            let call = callback.call(result.clone().map_err(refusal).as_deref());
+            let call = callback.call(result.clone().map_err(Failure::effect_failed).as_deref());
             self.schedule_now(object, &Task::callback(call));
         }
         let mut patch = Patch::default().without(effect_row(id));

@@ -19,6 +19,8 @@ use crate::storage::Patch;
 const SET_UP_TIME: Duration = Duration::from_secs(3600);
 
 const MOST_ORDERS: usize = 16;
+const NO_PLACE: &str = "an object's five copies lie in its site and the four nearest, which must \
+                        exist and be within its confinement";
 
 /// The object's shard in `site`, if the site exists and the shard lies within `confined_to`.
 pub(super) fn shard_in(
@@ -161,10 +163,7 @@ impl Owner<'_> {
             Some(site) => shard_for(site).filter(|&shard| shard != self.shard),
             None => map.site(here).nearest.iter().find_map(|&site| shard_for(site)),
         };
-        let shard = shard.ok_or_else(|| Failure::Refused {
-            code: "no_place".to_owned(),
-            detail: "an object's five copies lie in its site and the four nearest, which must exist and be within its confinement".to_owned(),
-        })?;
+        let shard = shard.ok_or_else(|| Failure::refused("no_place", NO_PLACE))?;
         let pinned = placement.pin.unwrap_or(object.header.pinned);
         Ok(Destination { shard, reason: Reason::Order, pinned, confined_to })
     }

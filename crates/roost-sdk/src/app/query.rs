@@ -19,11 +19,10 @@ impl App {
         let (_, method) = self.find(class, method)?;
         let parameters = || method.signature.iter().flat_map(|signature| &signature.parameters);
         let mut arguments = Members::default();
-        for (name, text) in form_urlencoded::parse(query.as_bytes()) {
+        let pairs = form_urlencoded::parse(query.as_bytes());
+        for (name, text) in pairs.filter(|(name, _)| name != "access_token") {
             let textual = parameters().any(|known| known.name == name && known.textual);
-            if name == "access_token" {
-                continue;
-            } else if !textual && serde_json::from_str::<IgnoredAny>(&text).is_ok() {
+            if !textual && serde_json::from_str::<IgnoredAny>(&text).is_ok() {
                 arguments = arguments.with_json(&name, text.as_bytes());
             } else {
                 arguments = arguments.with(&name, &text);

@@ -100,8 +100,7 @@ impl<E: Effect> StartedEffect<E> {
 
     /// Ends the effect as if all of its attempts had failed.
     pub fn give_up(self) {
-        let (code, detail) = ("effect_failed".into(), "the test gave up on it".into());
-        self.finish(Err(&Failure::Refused { code, detail }));
+        self.finish(Err(&Failure::effect_failed("the test gave up on it")));
     }
 
     fn finish(self, outcome: Result<&[u8], &Failure>) {
