@@ -78,7 +78,7 @@ impl Top {
         for (node, answer) in
             remote.call_each(charter.nodes(), Method::GET, "/v1/admin/activity", &()).await
         {
-            let site = &charter.map.site(charter.map.node(node).site).name;
+            let site = &charter.map.site_of(node).name;
             top.total.add(answer.as_ref().ok());
             sites.entry(site.clone()).or_default().add(answer.as_ref().ok());
             if let Ok(Activity { hot_objects, slow_links, .. }) = answer {

@@ -51,7 +51,7 @@ pub async fn run(args: Args) -> Result<()> {
     let Welcome { sealed, charter } =
         client.request(Method::POST, "/v1/admin/join", &token.id()).await?;
     let (node, identity) = token.unseal(&sealed)?;
-    ensure!((node.0 as usize) < charter.map.nodes.len(), "the cluster does not know the node");
+    ensure!(charter.map.has_node(node), "the cluster does not know the node");
     write_folder(&args.dir, &charter, node, &identity)?;
     let name = &charter.map.node(node).name;
     println!("This is {name}. Start it with: roost node --dir {}", args.dir.display());

@@ -46,7 +46,7 @@ impl NodeLine {
         let expiry = report.and_then(|report| report.certificate_expiry);
         Self {
             name: remote.name(node).to_owned(),
-            site: map.site(map.node(node).site).name.clone(),
+            site: map.site_of(node).name.clone(),
             url: remote.charter.addresses_of(node).url.clone(),
             state: State::of(map, node, report),
             leads: shards.iter().filter(|shard| shard.role == ShardRole::Leader).count(),

@@ -79,6 +79,29 @@ impl ClusterMap {
         &self.shards[shard.0 as usize]
     }
 
+    /// The node's site.
+    pub fn site_of(&self, node: NodeId) -> &SiteInfo {
+        self.site(self.node(node).site)
+    }
+
+    /// For an id that came from a peer, whose map may be newer than this one.
+    pub fn find_node(&self, node: NodeId) -> Option<&NodeInfo> {
+        self.nodes.get(node.0 as usize)
+    }
+
+    /// Whether this map is new enough to know the site.
+    pub fn has_site(&self, site: SiteId) -> bool {
+        usize::from(site.0) < self.sites.len()
+    }
+
+    pub fn has_node(&self, node: NodeId) -> bool {
+        self.find_node(node).is_some()
+    }
+
+    pub fn has_shard(&self, shard: ShardId) -> bool {
+        (shard.0 as usize) < self.shards.len()
+    }
+
     pub fn site_ids(&self) -> impl Iterator<Item = SiteId> + use<> {
         (0..self.sites.len() as u16).map(SiteId)
     }
@@ -128,7 +151,7 @@ impl ClusterMap {
     /// The anchor and then its counterparts, nearest first: the nodes that its shards would choose
     /// as members, and so the order in which to look for their leaders.
     pub fn candidates(&self, anchor: NodeId) -> impl Iterator<Item = NodeId> {
-        let nearest = self.site(self.node(anchor).site).nearest.iter();
+        let nearest = self.site_of(anchor).nearest.iter();
         std::iter::once(anchor)
             .chain(nearest.filter_map(move |&site| self.counterpart(anchor, site)))
     }

@@ -107,7 +107,7 @@ impl ClusterMap {
 
     /// Whether requests, slots and new members of shards go to the node.
     pub fn is_in_service(&self, node: NodeId) -> bool {
-        self.site(self.node(node).site).nodes.contains(&node)
+        self.site_of(node).nodes.contains(&node)
     }
 
     /// Whether the node was added and has yet to be enlisted. Until then its shards are empty, and
@@ -242,7 +242,7 @@ impl ClusterMap {
     /// Founding needs every founder that is not declared lost, so an absent node is a last resort.
     fn push_shard(&mut self, anchor: NodeId, absent: &[NodeId]) -> ShardId {
         let or_sibling = |node: NodeId| {
-            let siblings = self.site(self.node(node).site).nodes.iter().copied();
+            let siblings = self.site_of(node).nodes.iter().copied();
             std::iter::once(node).chain(siblings).find(|it| !absent.contains(it))
         };
         let present = self.candidates(anchor).filter_map(or_sibling);
@@ -270,11 +270,11 @@ impl ClusterMap {
     }
 
     fn require_site(&self, site: SiteId) -> Result<(), MembershipError> {
-        self.sites.get(usize::from(site.0)).map(drop).ok_or(MembershipError::Misfit)
+        self.has_site(site).then_some(()).ok_or(MembershipError::Misfit)
     }
 
     fn require_node(&self, node: NodeId) -> Result<&NodeInfo, MembershipError> {
-        self.nodes.get(node.0 as usize).ok_or(MembershipError::Misfit)
+        self.find_node(node).ok_or(MembershipError::Misfit)
     }
 
     fn site_mut(&mut self, site: SiteId) -> &mut SiteInfo {

@@ -187,7 +187,7 @@ impl Owner<'_> {
     }
 
     fn shard_site_name(&self, shard: ShardId) -> String {
-        if self.knows(shard) {
+        if self.cx.map.has_shard(shard) {
             self.site_name(self.cx.map.shard_site(shard))
         } else {
             format!("shard {shard}")

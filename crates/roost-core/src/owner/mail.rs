@@ -201,7 +201,8 @@ impl Owner<'_> {
         let was_unborn = object.life == Life::Unborn;
         self.save(object, Patch::default());
         if was_unborn {
-            let origin = self.knows(sender.shard).then(|| self.cx.map.shard_site(sender.shard));
+            let map = &self.cx.map;
+            let origin = map.has_shard(sender.shard).then(|| map.shard_site(sender.shard));
             self.go_to_birth_site(object, origin, None, true);
         }
     }

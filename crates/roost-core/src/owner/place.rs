@@ -29,14 +29,16 @@ pub(super) fn shard_in(
     key: &ObjectKey,
     confined_to: &[SiteId],
 ) -> Option<ShardId> {
-    map.sites.get(usize::from(site.0))?;
+    if !map.has_site(site) {
+        return None;
+    }
     map.home_shard(site, key).filter(|&shard| would_lie_within(map, shard, confined_to))
 }
 
 impl Owner<'_> {
     /// The site where a request came in, unless this node's map is too old to know it.
     pub fn origin(&self, delivery: &Delivery) -> Option<SiteId> {
-        self.cx.map.nodes.get(delivery.reply_to.gateway.0 as usize).map(|node| node.site)
+        self.cx.map.find_node(delivery.reply_to.gateway).map(|node| node.site)
     }
 
     /// An empty object has just been written. It belongs in the hinted site, or else in the one

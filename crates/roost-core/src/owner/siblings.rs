@@ -21,10 +21,7 @@ impl Owner<'_> {
             return; // The shard is only a guest here, and takes its load home with it.
         }
         let siblings = || {
-            map.site(map.node(anchor).site)
-                .shards
-                .iter()
-                .filter(|&&shard| map.shard(shard).anchor != anchor)
+            map.site_of(anchor).shards.iter().filter(|&&shard| map.shard(shard).anchor != anchor)
         };
         for hot in leaving {
             let Some(object) = self.tenure.objects.take(&hot.object) else { continue };

@@ -173,15 +173,10 @@ impl<'a> Owner<'a> {
         self.cx.map.shard_site(self.shard)
     }
 
-    /// Whether this node's map is new enough to know the shard.
-    pub fn knows(&self, shard: ShardId) -> bool {
-        (shard.0 as usize) < self.cx.map.shards.len()
-    }
-
     /// How long to wait for another shard to commit and answer before sending again.
     pub fn resend_timeout(&self, peer: ShardId) -> Duration {
         let map = &self.cx.map;
-        let round_trip = self.knows(peer).then(|| map.rtt(self.site(), map.shard_site(peer)));
+        let round_trip = map.has_shard(peer).then(|| map.rtt(self.site(), map.shard_site(peer)));
         round_trip.unwrap_or_default().mul_f32(1.5) + Duration::from_millis(100)
     }
 

@@ -13,7 +13,7 @@ const NEAR_MARGIN: Duration = Duration::from_millis(5);
 const UNKNOWN_RTT: Duration = Duration::from_millis(100);
 
 fn state(map: &ClusterMap, node: NodeId) -> Option<NodeState> {
-    map.nodes.get(node.0 as usize).map(|info| info.state)
+    map.find_node(node).map(|info| info.state)
 }
 
 /// Whether messages may pass to and from the node.
@@ -30,11 +30,11 @@ pub fn is_lost(map: &ClusterMap, node: NodeId) -> bool {
 }
 
 pub fn site(map: &ClusterMap, node: NodeId) -> Option<SiteId> {
-    map.nodes.get(node.0 as usize).map(|info| info.site)
+    map.find_node(node).map(|info| info.site)
 }
 
 pub fn name(map: &ClusterMap, node: NodeId) -> String {
-    map.nodes.get(node.0 as usize).map_or_else(|| format!("#{node}"), |info| info.name.clone())
+    map.find_node(node).map_or_else(|| format!("#{node}"), |info| info.name.clone())
 }
 
 pub fn rtt(map: &ClusterMap, from: NodeId, to: NodeId) -> Duration {

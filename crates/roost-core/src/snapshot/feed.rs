@@ -101,7 +101,7 @@ impl Feed {
     /// Begins or renews a subscription, and answers it.
     pub fn subscribe(&mut self, cx: &mut Context, request: Subscribe, offer: &Offer) {
         let Subscribe { object, from: node, stamp, position, is_lost, budget_bytes, .. } = request;
-        let Some(site) = cx.map.nodes.get(node.0 as usize).map(|node| node.site) else { return };
+        let Some(site) = cx.map.find_node(node).map(|node| node.site) else { return };
         let known = self.subscribers.iter().position(|subscriber| subscriber.node == node);
         let known = known.and_then(|known| self.subscribers.remove(known));
         let sent = known.filter(|known| !is_lost && known.stamp.start == stamp.start);

@@ -77,13 +77,17 @@ impl Activity {
 
 impl SlowLink {
     fn of(map: &ClusterMap, link: &LinkHealth) -> Option<Self> {
-        let site_of = |node| map.site(map.node(node).site).name.clone();
+        let site_name = |node| map.site_of(node).name.clone();
         let state = match link.state {
             LinkState::Healthy => return None,
             LinkState::Slow => format!("slow: {} ms", link.round_trip.as_millis()),
-            LinkState::Detoured(relay) => format!("detoured through {}", site_of(relay)),
+            LinkState::Detoured(relay) => format!("detoured through {}", site_name(relay)),
             LinkState::Silent => "silent".to_owned(),
         };
-        Some(Self { to: site_of(link.peer), state, expected_ms: link.expected.as_secs_f64() * 1e3 })
+        Some(Self {
+            to: site_name(link.peer),
+            state,
+            expected_ms: link.expected.as_secs_f64() * 1e3,
+        })
     }
 }

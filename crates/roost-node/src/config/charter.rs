@@ -160,7 +160,7 @@ impl Charter {
     /// False once the node is removed or declared lost, whatever certificate it shows. A node that
     /// is newer than this charter is let in, since it brings the news of itself.
     pub fn admits(&self, node: NodeId) -> bool {
-        self.map.nodes.get(node.0 as usize).is_none_or(|info| info.state != NodeState::Gone)
+        self.map.find_node(node).is_none_or(|info| info.state != NodeState::Gone)
     }
 
     pub fn edition(&self) -> Edition {
@@ -195,7 +195,7 @@ impl Charter {
     }
 
     pub fn declare_lost(&mut self, node: NodeId) -> Result<()> {
-        ensure!((node.0 as usize) < self.map.nodes.len(), "there is no node {node}");
+        ensure!(self.map.has_node(node), "there is no node {node}");
         if self.lost.insert(node) {
             Arc::make_mut(&mut self.map).fence(node);
         }
