@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::cargo::Cargo;
 use super::directory::{Floor, SlotTransfer};
 use super::mail::Parcel;
-use super::moves::{Arrival, Cargo};
+use super::moves::Arrival;
 use super::staging::{Invitation, Progress, TransferId};
 use super::tenure::Owner;
 use crate::ids::{ChannelSeq, ObjectKey, ShardId};

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::attempts::Attempt;
+use super::cargo::Cargo;
 use super::directory::Floor;
 use super::header::{Header, Presence};
 use super::keys::LEAST_LIFETIME;
-use super::layout::{Edit, HEADER_ROW, JOURNEY_ROW, Typed, row_bytes};
+use super::layout::{Edit, HEADER_ROW, JOURNEY_ROW, Typed};
 use super::letters::Record;
 use super::object::{Life, Object};
 use super::staging::TransferId;
@@ -25,20 +25,6 @@ use crate::time::Timestamp;
 const POINTER_LIFETIME: Duration = Duration::from_secs(60);
 
 const JOURNEY_KEPT: usize = 16;
-
-/// Part of an object on its way to another shard. Never the header, which would make it live.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Cargo {
-    pub patch: Patch,
-    pub attempts: Vec<Attempt>,
-}
-
-impl Cargo {
-    pub fn bytes(&self) -> usize {
-        let rows = self.patch.rows.iter().map(|(key, value)| row_bytes(key, value.as_ref()));
-        rows.chain(self.attempts.iter().map(Attempt::bytes)).sum()
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Reason {
@@ -178,8 +164,8 @@ impl Owner<'_> {
         if reason != Reason::Birth {
             let mut journey: Vec<Leg> = self.read(&object.space, JOURNEY_ROW).unwrap_or_default();
             journey.push(Leg { at: now, from, to: self.shard, reason });
-            patch = patch
-                .with(JOURNEY_ROW.into(), &&journey[journey.len().saturating_sub(JOURNEY_KEPT)..]);
+            journey.drain(..journey.len().saturating_sub(JOURNEY_KEPT));
+            patch = patch.with(JOURNEY_ROW.into(), &journey);
         }
         self.save(&mut object, patch);
         self.put_back(object);

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use super::header::{Header, Presence};
 use super::input_gate::Waiting;
 use super::layout::{Edit, HEADER_ROW};
+use super::rate::Rate;
 use super::tenure::Owner;
 use crate::collections::Map;
 use crate::ids::{LogIndex, ObjectKey, ShardId};
@@ -91,40 +92,6 @@ impl Object {
     fn has_work(&self, wall: Timestamp) -> bool {
         !self.waiting.is_empty() || self.has_due_task(wall) || self.alarm_has_rung(wall)
     }
-}
-
-/// Counts an object's turns by whole seconds.
-#[derive(Default)]
-pub(super) struct Rate {
-    second: u64,
-    current: u32,
-    previous: u32,
-}
-
-impl Rate {
-    pub fn count(&mut self, now: Instant) {
-        if second_of(now) != self.second {
-            *self = Self { second: second_of(now), current: 0, previous: self.per_second(now) };
-        }
-        self.current += 1;
-    }
-
-    /// In the last whole second.
-    pub fn per_second(&self, now: Instant) -> u32 {
-        match second_of(now).saturating_sub(self.second) {
-            0 => self.previous,
-            1 => self.current,
-            _ => 0,
-        }
-    }
-
-    fn idle_for(&self, now: Instant) -> Duration {
-        Duration::from_secs(second_of(now).saturating_sub(self.second))
-    }
-}
-
-fn second_of(now: Instant) -> u64 {
-    (now - Instant::default()).as_secs()
 }
 
 #[derive(Default)]

@@ -10,9 +10,10 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::attempts::Attempt;
+use super::cargo::Cargo;
 use super::layout::{Edit, HEADER_ROW, TRANSFERS, Typed, decode, row_bytes};
 use super::letters::{Body, Record};
-use super::moves::{Cargo, Destination};
+use super::moves::Destination;
 use super::object::Object;
 use super::output_gate::Held;
 use super::staging::{Invitation, Progress, TransferId};
@@ -91,7 +92,7 @@ impl Transfer {
 
     /// Whether the target has committed everything but `changes`.
     fn is_caught_up(&self) -> bool {
-        let round_sent = matches!(&self.phase, Phase::Round(rest) if is_empty(rest));
+        let round_sent = matches!(&self.phase, Phase::Round(rest) if rest.is_empty());
         round_sent && self.unstored.is_empty()
     }
 
@@ -111,29 +112,6 @@ impl Transfer {
             || self.rounds > MOST_ROUNDS
             || self.changed_bytes > MOST_CHANGED_BYTES
     }
-}
-
-fn is_empty(cargo: &Cargo) -> bool {
-    cargo.patch.cleared.is_empty() && cargo.patch.rows.is_empty() && cargo.attempts.is_empty()
-}
-
-/// Takes about a chunk's worth from `rest`. Cleared prefixes go first, as they must.
-fn split_off_chunk(rest: &mut Cargo) -> Cargo {
-    let mut chunk = Cargo::default();
-    chunk.patch.cleared = std::mem::take(&mut rest.patch.cleared);
-    let mut bytes = 0;
-    while bytes < CHUNK_BYTES {
-        if let Some((key, value)) = rest.patch.rows.pop_first() {
-            bytes += row_bytes(&key, value.as_ref());
-            chunk.patch.rows.insert(key, value);
-        } else if let Some(attempt) = rest.attempts.pop() {
-            bytes += attempt.bytes();
-            chunk.attempts.push(attempt);
-        } else {
-            break;
-        }
-    }
-    chunk
 }
 
 impl Owner<'_> {
@@ -307,9 +285,11 @@ impl Owner<'_> {
                     (bytes, *after) = (bytes + attempt.bytes(), Some(attempt.id));
                     chunk.attempts.push(attempt);
                 }
-                Some(chunk).filter(|chunk| !is_empty(chunk))
+                Some(chunk).filter(|chunk| !chunk.is_empty())
             }
-            Phase::Round(rest) => Some(split_off_chunk(rest)).filter(|chunk| !is_empty(chunk)),
+            Phase::Round(rest) => {
+                Some(rest.split_off(CHUNK_BYTES)).filter(|chunk| !chunk.is_empty())
+            }
         }
     }
 }

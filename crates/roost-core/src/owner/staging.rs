@@ -5,10 +5,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::cargo::Cargo;
 use super::header::{Header, Presence};
 use super::layout::{Edit, HEADER_ROW, STAGING_ROW};
 use super::letters::Body;
-use super::moves::{Cargo, Reason};
+use super::moves::Reason;
 use super::output_gate::Held;
 use super::tenure::Owner;
 use crate::ids::{ChannelSeq, MoveNumber, ObjectKey, ShardId, SiteId};
