@@ -22,11 +22,10 @@ use super::layout::{
 use super::mail::Item;
 use super::object::Object;
 use super::tenure::Owner;
-use super::turns::{Applied, NULL, Serving};
+use super::turns::Applied;
 use crate::cluster::Slot;
 use crate::codec;
 use crate::ids::{ObjectKey, SiteId, Version};
-use crate::request::Operation;
 use crate::storage::{Patch, ShardView, SpaceView};
 use crate::time::{Instant, Timestamp};
 
@@ -124,20 +123,11 @@ fn is_portable(row: &[u8]) -> bool {
 }
 
 impl Owner<'_> {
-    pub(super) fn export(&mut self, object: &mut Object, serving: Serving) {
-        let Operation::Export(cursor) = &serving.delivery.request.operation else {
-            unreachable!("the caller matched on it")
-        };
-        let result =
-            self.export_page(object, cursor.as_ref()).map(|exported| codec::encode(&exported));
-        self.conclude(object, serving, result, None);
-    }
-
-    fn export_page(
+    pub(super) fn export(
         &mut self,
         object: &Object,
         cursor: Option<&Cursor>,
-    ) -> Result<Exported, Failure> {
+    ) -> Result<Bytes, Failure> {
         let exports = &mut self.tenure.exports.0;
         let (export, view) = match cursor {
             Some(cursor) => {
@@ -170,18 +160,13 @@ impl Owner<'_> {
             rows,
         };
         let next = after.map(|after| Cursor { export, after });
-        Ok(Exported { page, next, pinned: header.pinned, confined_to: header.confined_to })
+        let Header { pinned, confined_to, .. } = header;
+        Ok(codec::encode(&Exported { page, next, pinned, confined_to }))
     }
 
     /// Calls get a retryable error from an import's first page until its last.
-    pub(super) fn import(&mut self, object: &mut Object, serving: Serving) {
-        let request = &serving.delivery.request;
-        let Operation::Import(page) = &request.operation else {
-            unreachable!("the caller matched on it")
-        };
-        if let Err(failure) = check_import(&object.header, page) {
-            return self.conclude(object, serving, Err(failure), None);
-        }
+    pub(super) fn import(&mut self, object: &mut Object, page: &Page) -> Result<Applied, Failure> {
+        check_import(&object.header, page)?;
         if page.first {
             self.discard_import(object);
         }
@@ -194,8 +179,7 @@ impl Owner<'_> {
             object.header.schema = page.schema;
             self.resume_imported_work(object);
         }
-        let applied = Applied { filled: page.last, ..Applied::default() };
-        self.conclude(object, serving, Ok(NULL), Some(applied));
+        Ok(Applied { filled: page.last, ..Applied::default() })
     }
 
     fn resume_imported_work(&mut self, object: &mut Object) {

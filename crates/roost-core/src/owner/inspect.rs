@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::agenda::{Task, TaskId};
@@ -11,7 +12,6 @@ use super::layout::{DATA_PREFIX, EFFECT, FAILED_EFFECTS_ROW, JOURNEY_ROW, TASK, 
 use super::moves::{Leg, Reason};
 use super::object::Object;
 use super::tenure::{Owner, Tenure};
-use super::turns::Serving;
 use crate::ids::{ObjectKey, ShardId, SiteId, Version};
 use crate::placement::Grounds;
 use crate::time::{Instant, Timestamp};
@@ -110,9 +110,9 @@ pub struct MoveReport {
 }
 
 impl Owner<'_> {
-    pub fn inspect(&mut self, object: &mut Object, serving: Serving) {
-        let json = serde_json::to_vec(&self.inspection(object)).expect("it is plain data");
-        self.conclude(object, serving, Ok(json.into()), None);
+    /// The object's [`Inspection`], as JSON.
+    pub fn inspect(&self, object: &Object) -> Bytes {
+        serde_json::to_vec(&self.inspection(object)).expect("it is plain data").into()
     }
 
     fn inspection(&self, object: &Object) -> Inspection {

@@ -12,7 +12,7 @@ use super::turns::{Applied, NULL, Serving};
 use crate::cluster::ClusterMap;
 use crate::ids::{ObjectKey, ShardId, SiteId};
 use crate::placement::{Advice, Grounds, Situation};
-use crate::request::{Delivery, Operation, Placement, Problem, Verdict};
+use crate::request::{Delivery, Placement, Problem, Verdict};
 use crate::storage::Patch;
 
 /// How long the site that created an object elsewhere may work on it without drawing it back.
@@ -118,10 +118,7 @@ impl Owner<'_> {
     }
 
     /// An order waits for the move, follows the object, and is answered where it finds it in place.
-    pub fn place(&mut self, object: &mut Object, serving: Serving) {
-        let Operation::Place(placement) = &serving.delivery.request.operation else {
-            unreachable!("the caller matched on it")
-        };
+    pub fn place(&mut self, object: &mut Object, placement: Placement, serving: Serving) {
         // Orders take turns. If each replaced the last, their retries would undo one another.
         let transfer = self.tenure.transfers.get(&object.key);
         if transfer.is_some_and(|transfer| transfer.destination.reason == Reason::Order) {
@@ -151,9 +148,9 @@ impl Owner<'_> {
         self.fail_orders(oldest);
     }
 
-    fn destination(&self, object: &Object, placement: &Placement) -> Result<Destination, Failure> {
+    fn destination(&self, object: &Object, placement: Placement) -> Result<Destination, Failure> {
         let mut confined_to =
-            placement.confine.clone().unwrap_or_else(|| object.header.confined_to.clone());
+            placement.confine.unwrap_or_else(|| object.header.confined_to.clone());
         confined_to.sort_unstable();
         confined_to.dedup();
         let (map, here) = (&self.cx.map, self.site());

@@ -104,31 +104,28 @@ impl Owner<'_> {
             return None;
         }
         match &request.operation {
-            Operation::Inspect => self.inspect(object, serving),
-            Operation::Import(_) => self.import(object, serving),
+            Operation::Inspect => self.conclude(object, serving, Ok(self.inspect(object)), None),
+            Operation::Import(page) => match self.import(object, page) {
+                Ok(applied) => self.conclude(object, serving, Ok(NULL), Some(applied)),
+                Err(failure) => self.conclude(object, serving, Err(failure), None),
+            },
             Operation::Delete => {
                 let changes = Changes { delete: true, ..Changes::default() };
-                let time = object.time(self.cx.now.wall);
-                self.finish_request(
-                    object,
-                    serving,
-                    time,
-                    Ok(Completion { result: NULL, changes }),
-                );
+                let completion = Completion { result: NULL, changes };
+                self.finish_request(object, serving, object.time(self.cx.now.wall), Ok(completion));
             }
-            Operation::Export(_) if !object.header.importing => self.export(object, serving),
+            Operation::Export(cursor) if !object.header.importing => {
+                let exported = self.export(object, cursor.as_ref());
+                self.conclude(object, serving, exported, None);
+            }
             _ if !object.can_run() => {
                 self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable));
             }
-            Operation::Place(_) => self.place(object, serving),
+            Operation::Place(placement) => self.place(object, placement.clone(), serving),
             operation => {
                 let (call, caller) = (operation.call()?.clone(), request.caller.clone());
-                return Some(self.start_turn(
-                    object,
-                    call,
-                    caller,
-                    Cause::Request(Box::new(serving)),
-                ));
+                let cause = Cause::Request(Box::new(serving));
+                return Some(self.start_turn(object, call, caller, cause));
             }
         }
         None
