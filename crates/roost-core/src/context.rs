@@ -9,6 +9,7 @@ use serde::Serialize;
 use crate::cluster::ClusterMap;
 use crate::ids::{Incarnation, NodeId, SiteId};
 use crate::io::{Address, Letter, Output, PeerMessage};
+use crate::request::{ReplyTo, Verdict};
 use crate::time::Now;
 
 pub struct Context {
@@ -58,6 +59,11 @@ impl Context {
     /// Sends by way of the router, which also delivers within this node.
     pub fn post(&mut self, to: Address, letter: Letter) {
         self.letters.push_back((to, letter));
+    }
+
+    /// Tells a gateway what became of one copy of its request.
+    pub(crate) fn post_verdict(&mut self, to: ReplyTo, verdict: Verdict) {
+        self.post(Address::Node(to.gateway), Letter::verdict(to.copy, verdict));
     }
 }
 

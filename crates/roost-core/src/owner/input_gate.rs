@@ -10,7 +10,6 @@ use super::directory::Found;
 use super::object::Object;
 use super::output_gate::Held;
 use super::tenure::Owner;
-use crate::io::{Address, Letter};
 use crate::request::{Delivery, Location, Problem, ReplyTo, Verdict};
 use crate::time::Instant;
 
@@ -176,6 +175,6 @@ impl Owner<'_> {
 
     /// Replies at once, so `verdict` must reveal nothing of the object's state.
     pub fn decline(&mut self, reply_to: ReplyTo, verdict: Verdict) {
-        self.cx.post(Address::Node(reply_to.gateway), Letter::verdict(reply_to.copy, verdict));
+        self.cx.post_verdict(reply_to, verdict);
     }
 }

@@ -5,14 +5,13 @@
 
 use std::collections::VecDeque;
 
+use super::letters::ShardLetter;
 use crate::bugs::Bug;
 use crate::context::Context;
 use crate::ids::{LogIndex, NodeId, ShardId};
 use crate::io::{Address, EffectRun, Letter, Output};
 use crate::request::{Delivery, Reply, ReplyTo, Timing, Verdict};
 use crate::time::Instant;
-
-use super::letters::ShardLetter;
 
 pub(super) enum Held {
     Reply(HeldReply),
@@ -102,10 +101,7 @@ impl OutputGate {
         for held in self.unleased.into_iter().chain(self.held.into_iter().map(|(_, held)| held)) {
             match held {
                 Held::Reply(HeldReply { to, logged: true, .. }) => {
-                    cx.post(
-                        Address::Node(to.gateway),
-                        Letter::verdict(to.copy, Verdict::Unknown { shard }),
-                    );
+                    cx.post_verdict(to, Verdict::Unknown { shard });
                 }
                 Held::Reply(reply) => disown(cx, shard, leader, reply.to),
                 Held::Forward(_, delivery) => disown(cx, shard, leader, delivery.reply_to),
@@ -118,8 +114,5 @@ impl OutputGate {
 
 /// Tells a gateway that its copy changed nothing, and to look for the leader.
 pub(super) fn disown(cx: &mut Context, shard: ShardId, leader: Option<NodeId>, to: ReplyTo) {
-    cx.post(
-        Address::Node(to.gateway),
-        Letter::verdict(to.copy, Verdict::NotLeader { shard, leader }),
-    );
+    cx.post_verdict(to, Verdict::NotLeader { shard, leader });
 }

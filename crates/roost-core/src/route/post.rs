@@ -360,7 +360,6 @@ fn give_verdict(cx: &mut Context, envelope: &Envelope, verdict: Verdict) -> bool
     let Content::Letter(Letter::Delivery(delivery)) = &envelope.content else {
         return false;
     };
-    let reply_to = delivery.reply_to;
-    cx.post(Address::Node(reply_to.gateway), Letter::verdict(reply_to.copy, verdict));
+    cx.post_verdict(delivery.reply_to, verdict);
     true
 }
