@@ -37,3 +37,8 @@ pub struct Now {
     /// May step either way. Nothing's safety rests on it.
     pub wall: Timestamp,
 }
+
+/// Brings a deadline forward to `other`, or sets it if there is none.
+pub(crate) fn earliest<T: Ord>(deadline: Option<T>, other: T) -> Option<T> {
+    deadline.into_iter().chain([other]).min()
+}

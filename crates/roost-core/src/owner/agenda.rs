@@ -14,7 +14,7 @@ use super::tenure::Owner;
 use super::turns::Cause;
 use crate::ids::ObjectKey;
 use crate::storage::Patch;
-use crate::time::Timestamp;
+use crate::time::{Timestamp, earliest};
 use crate::turn::Turn;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
@@ -85,7 +85,7 @@ impl Owner<'_> {
             patch = patch.with(timer_row(name), &id);
         }
         self.write(object, patch);
-        object.header.next_task = Some(object.header.next_task.map_or(id, |next| next.min(id)));
+        object.header.next_task = earliest(object.header.next_task, id);
         id
     }
 

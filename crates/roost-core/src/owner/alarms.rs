@@ -8,7 +8,7 @@ use super::layout::{ALARMS, Typed, number, row};
 use super::object::Object;
 use super::tenure::Owner;
 use crate::ids::ObjectKey;
-use crate::time::Timestamp;
+use crate::time::{Timestamp, earliest};
 
 /// Alarms ring only while fewer objects than this wait, so a backlog cannot delay requests much.
 const MOST_RINGING: usize = 64;
@@ -70,7 +70,7 @@ impl Owner<'_> {
         // One that is due already needs no ringing: its object is in hand, and will be queued.
         if at > self.cx.now.wall {
             alarms.rung_through.take_if(|rung| *rung >= row);
-            alarms.next = Some(alarms.next.map_or(at, |next| next.min(at)));
+            alarms.next = earliest(alarms.next, at);
         }
         self.put(&ALARMS, row, &());
     }
@@ -87,8 +87,7 @@ impl Owner<'_> {
         for (position, (row, _)) in rows.into_iter().enumerate() {
             let at = Timestamp(number(&row));
             if at > wall || position == room {
-                let next = &mut self.tenure.alarms.next;
-                *next = Some(next.map_or(at, |next| next.min(at)));
+                self.tenure.alarms.next = earliest(self.tenure.alarms.next, at);
                 break;
             }
             self.tenure.alarms.rung_through = Some(row.clone());

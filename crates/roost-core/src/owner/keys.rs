@@ -13,7 +13,7 @@ use super::tenure::Owner;
 use crate::codec;
 use crate::request::{Answer, IdempotencyKey, Operation, Problem, Request};
 use crate::storage::Patch;
-use crate::time::Timestamp;
+use crate::time::{Timestamp, earliest};
 
 /// Whatever a method says and whatever the wall clocks do, a key is kept at least this long.
 pub(super) const LEAST_LIFETIME: Duration = Duration::from_secs(15 * 60);
@@ -124,8 +124,4 @@ impl Owner<'_> {
             }
         }
     }
-}
-
-fn earliest(known: Option<Timestamp>, other: Timestamp) -> Option<Timestamp> {
-    Some(known.map_or(other, |known| known.min(other)))
 }
