@@ -64,7 +64,11 @@ pub(super) enum Task {
 
 impl Task {
     pub fn callback(call: Call) -> Self {
-        Self::Own { timer: None, call, failures: 0, last_failure: None }
+        Self::first_try(None, call)
+    }
+
+    fn first_try(timer: Option<String>, call: Call) -> Self {
+        Self::Own { timer, call, failures: 0, last_failure: None }
     }
 }
 
@@ -110,11 +114,7 @@ impl Owner<'_> {
             self.unschedule(object, id);
         }
         if let Some(Timer { at, call }) = timer {
-            self.schedule(
-                object,
-                at,
-                &Task::Own { timer: Some(name), call, failures: 0, last_failure: None },
-            );
+            self.schedule(object, at, &Task::first_try(Some(name), call));
         }
     }
 
@@ -169,7 +169,10 @@ impl Owner<'_> {
             (Task::Own { timer, call, failures, .. }, Err(failure)) => {
                 self.cx.counters.timer_failures += 1;
                 let failures = failures.saturating_add(1);
-                tracing::warn!(object = ?object.key, method = call.method, failures, ?failure, "a timer or callback failed");
+                tracing::warn!(
+                    object = ?object.key, method = call.method, failures, ?failure,
+                    "a timer or callback failed"
+                );
                 let retry = Task::Own { timer, call, failures, last_failure: Some(failure) };
                 self.schedule(object, time + backoff(failures), &retry);
             }

@@ -131,7 +131,10 @@ impl Owner<'_> {
         }
         let mut patch = Patch::default().without(effect_row(id));
         if let Err(error) = result {
-            tracing::warn!(object = ?object.key, effect = record.effect.name, error, "an effect failed for good");
+            tracing::warn!(
+                object = ?object.key, effect = record.effect.name, error,
+                "an effect failed for good"
+            );
             record.last_error = Some(error);
             let mut failed: Vec<EffectRecord> =
                 self.read(&object.space, FAILED_EFFECTS_ROW).unwrap_or_default();

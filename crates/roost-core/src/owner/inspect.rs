@@ -14,6 +14,7 @@ use super::object::Object;
 use super::tenure::{Owner, Tenure};
 use crate::ids::{ObjectKey, ShardId, SiteId, Version};
 use crate::placement::Grounds;
+use crate::storage::SpaceView;
 use crate::time::{Instant, Timestamp};
 
 /// Counting a larger object's rows would hold up the node.
@@ -120,16 +121,8 @@ impl Owner<'_> {
         let data = space.page(DATA_PREFIX, None, MOST_BYTES_COUNTED);
         let last = data.last().map(|(row, _)| &row[..]);
         let names = |sites: &[SiteId]| sites.iter().map(|&site| self.site_name(site)).collect();
-        let pending = space
-            .under(EFFECT, None, MOST_LISTED)
-            .into_iter()
-            .map(|(_, record)| (decode(&record), false));
-        let failed = space
-            .read::<Vec<EffectRecord>>(FAILED_EFFECTS_ROW)
-            .into_iter()
-            .flatten()
-            .map(|record| (record, true));
-        let tasks = space.under(TASK, None, MOST_LISTED).into_iter();
+        let size = |(row, value): &(Bytes, Bytes)| row.len() - DATA_PREFIX.len() + value.len();
+        let target = self.tenure.transfers.get(&object.key).map(|it| it.destination.shard);
         let journey: Vec<Leg> = space.read(JOURNEY_ROW).unwrap_or_default();
         let mut demand = BTreeMap::new();
         for (site, count) in object.demand.sources() {
@@ -146,23 +139,14 @@ impl Owner<'_> {
             pinned: header.pinned,
             confined_to: names(&header.confined_to),
             rows: data.len(),
-            bytes: data
-                .iter()
-                .map(|(row, value)| row.len() - DATA_PREFIX.len() + value.len())
-                .sum(),
+            bytes: data.iter().map(size).sum(),
             size_is_exact: space.under(DATA_PREFIX, last, 1).is_empty(),
             turns_per_second: object.rate.per_second(self.cx.now.instant),
             demand,
-            timers: tasks
-                .filter_map(|(row, task)| timer_report(TaskId::of_row(&row), decode(&task)))
-                .collect(),
-            effects: pending.chain(failed).map(effect_report).collect(),
+            timers: timer_reports(&space),
+            effects: effect_reports(&space),
             unsent_messages: header.unsent,
-            moving_to: self
-                .tenure
-                .transfers
-                .get(&object.key)
-                .map(|transfer| self.shard_site_name(transfer.destination.shard)),
+            moving_to: target.map(|shard| self.shard_site_name(shard)),
             moves: journey.into_iter().map(|leg| self.move_report(leg)).collect(),
         }
     }
@@ -195,13 +179,26 @@ impl Owner<'_> {
     }
 }
 
+fn timer_reports(space: &SpaceView) -> Vec<TimerReport> {
+    let tasks = space.under(TASK, None, MOST_LISTED).into_iter();
+    tasks.filter_map(|(row, task)| timer_report(TaskId::of_row(&row), decode(&task))).collect()
+}
+
 fn timer_report(id: TaskId, task: Task) -> Option<TimerReport> {
     let Task::Own { timer, call, failures, last_failure } = task else { return None };
     let last_failure = last_failure.map(|failure| format!("{failure:?}"));
     Some(TimerReport { name: timer, method: call.method, due: id.due, failures, last_failure })
 }
 
-fn effect_report((record, failed): (EffectRecord, bool)) -> EffectReport {
+/// The pending ones, then those that failed for good.
+fn effect_reports(space: &SpaceView) -> Vec<EffectReport> {
+    let pending = space.under(EFFECT, None, MOST_LISTED).into_iter();
+    let pending = pending.map(|(_, record)| effect_report(decode(&record), false));
+    let failed: Vec<EffectRecord> = space.read(FAILED_EFFECTS_ROW).unwrap_or_default();
+    pending.chain(failed.into_iter().map(|record| effect_report(record, true))).collect()
+}
+
+fn effect_report(record: EffectRecord, failed: bool) -> EffectReport {
     let EffectRecord { effect, key, runs, last_error, .. } = record;
     EffectReport { name: effect.name, key, runs, failed, last_error }
 }

@@ -57,9 +57,7 @@ impl Owner<'_> {
 
     /// Removes the tenant's rows, the timers and the wishes about placement.
     pub fn erase(&mut self, object: &mut Object) {
-        if object.header.importing {
-            self.discard_import(object);
-        }
+        self.discard_import(object);
         self.abort_transfer(&object.key);
         self.cancel_all_timers(object);
         self.write(object, Patch::clearing(DATA_PREFIX).without(FAILED_EFFECTS_ROW.into()));

@@ -106,7 +106,10 @@ impl Owner<'_> {
             }
             (None, Ok(_) | Err(Failure::Refused { .. })) => {}
             (None, Err(failure)) => {
-                tracing::warn!(object = ?object.key, ?from, method = message.call.method, ?failure, "a message failed");
+                tracing::warn!(
+                    object = ?object.key, ?from, method = message.call.method, ?failure,
+                    "a message failed"
+                );
             }
         }
     }

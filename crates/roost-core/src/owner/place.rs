@@ -100,11 +100,8 @@ impl Owner<'_> {
                 }
             }
             Advice::Stay => {
-                let reason = self
-                    .tenure
-                    .transfers
-                    .get(&object.key)
-                    .map(|transfer| transfer.destination.reason);
+                let transfer = self.tenure.transfers.get(&object.key);
+                let reason = transfer.map(|transfer| transfer.destination.reason);
                 if let Some(Reason::Demand(Grounds { follows: true, .. })) = reason {
                     self.abort_transfer(&object.key);
                 }

@@ -20,19 +20,16 @@ impl Owner<'_> {
         if anchor != self.cx.me {
             return; // The shard is only a guest here, and takes its load home with it.
         }
-        let siblings = || {
-            map.site_of(anchor).shards.iter().filter(|&&shard| map.shard(shard).anchor != anchor)
-        };
+        let shards = map.site_of(anchor).shards.iter().copied();
+        let siblings: Vec<_> = shards.filter(|&shard| map.shard(shard).anchor != anchor).collect();
         for hot in leaving {
             let Some(object) = self.tenure.objects.take(&hot.object) else { continue };
-            let sibling = self.cx.random.choice(siblings().copied().collect::<Vec<_>>());
+            let sibling = self.cx.random.choice(&siblings).copied();
             if let Some(shard) =
                 sibling.filter(|_| object.life == Life::Here && self.may_move(&object))
             {
-                self.begin_transfer(
-                    &object,
-                    Destination::new(shard, Reason::Overload, &object.header),
-                );
+                let destination = Destination::new(shard, Reason::Overload, &object.header);
+                self.begin_transfer(&object, destination);
             }
             self.put_back(object);
         }

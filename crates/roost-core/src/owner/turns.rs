@@ -145,8 +145,12 @@ impl Owner<'_> {
             (None, None) => return None,
         };
         let location = object.location(self.shard);
-        let repeat = |answer| Verdict::Answered { answer, recorded: true, location };
-        earlier.map_or_else(Some, |answer| answer.map(repeat))
+        match earlier {
+            Ok(answer) => {
+                answer.map(|answer| Verdict::Answered { answer, recorded: true, location })
+            }
+            Err(verdict) => Some(verdict),
+        }
     }
 
     pub fn start_turn(
@@ -237,26 +241,26 @@ impl Owner<'_> {
         if !changes.messages.is_empty() && !self.has_room_for_mail(object) {
             return self.shed(serving.delivery.reply_to);
         }
-        let patch = self.apply(object, changes, time);
-        self.conclude(object, serving, result, patch);
+        let applied = self.apply(object, changes, time);
+        self.conclude(object, serving, result, applied);
     }
 
-    /// Records the answer if it must hold for other copies, saves `patch`, and replies.
+    /// Records the answer if it must hold for other copies, saves what was applied, and replies.
     pub fn conclude(
         &mut self,
         object: &mut Object,
         serving: Serving,
         result: Result<Bytes, Failure>,
-        patch: Option<Applied>,
+        applied: Option<Applied>,
     ) {
         let delivery = &serving.delivery;
         let request = &delivery.request;
         let answer = Answer { result, version: object.header.version };
         let may_repeat = request.key.is_some() || delivery.has_twin;
-        let recorded = request.operation.writes() && (patch.is_some() || may_repeat);
-        let logged = recorded || patch.is_some();
+        let recorded = request.operation.writes() && (applied.is_some() || may_repeat);
+        let logged = recorded || applied.is_some();
         let was_unborn = object.life == Life::Unborn;
-        let Applied { mut patch, filled } = patch.unwrap_or_default();
+        let Applied { mut patch, filled } = applied.unwrap_or_default();
         if recorded {
             object.header.time = object.time(self.cx.now.wall);
             if let Some(key) = &request.key {
