@@ -66,7 +66,7 @@ pub struct EffectRun {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerMessage {
-    /// Between members of a shard, which are always linked directly.
+    /// Between members of a shard, on their direct link. The router carries it round a slow one.
     Shard(ShardMessage),
     Route(RouteMessage),
 }

@@ -71,10 +71,12 @@ impl Node {
             Input::Watch(client, watch) => snapshots.on_watch(cx, shards, router, client, watch),
             Input::Unwatch(client) => snapshots.on_unwatch(client),
             Input::Peer(from, PeerMessage::Shard(message)) => shards.on_message(cx, from, message),
-            Input::Peer(from, PeerMessage::Route(message)) => {
-                router.on_message(cx, shards, from, message);
+            Input::Peer(_, PeerMessage::Route(message)) => {
+                if let Some((from, message)) = router.on_message(cx, message) {
+                    shards.on_message(cx, from, message);
+                }
             }
-            Input::LinkDown(peer) => router.on_link_down(cx, shards, peer),
+            Input::LinkDown(peer) => router.on_link_down(cx, peer),
             Input::Disk(event) => shards.on_disk(cx, event),
             Input::EffectDone(ticket, result) => owners.on_effect_done(cx, shards, ticket, result),
             Input::Map(map) if map.version > cx.map.version => {

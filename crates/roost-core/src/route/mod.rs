@@ -22,7 +22,7 @@ use crate::context::Context;
 use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
 use crate::io::{Address, ClientId, Letter};
 use crate::request::{Location, Reply, Request};
-use crate::shard::Shards;
+use crate::shard::{ShardMessage, Shards};
 use crate::time::Instant;
 use envelope::Note;
 use farewell::Farewell;
@@ -55,17 +55,16 @@ impl Router {
         self.gateway.on_reply(cx, shards, &mut self.post, reply);
     }
 
+    /// Returns any replication that came by a detour, and its sender.
     pub fn on_message(
         &mut self,
         cx: &mut Context,
-        _shards: &Shards,
-        _from: NodeId,
         message: RouteMessage,
-    ) {
-        self.post.on_message(cx, message);
+    ) -> Option<(NodeId, ShardMessage)> {
+        self.post.on_message(cx, message)
     }
 
-    pub fn on_link_down(&mut self, cx: &mut Context, _shards: &Shards, peer: NodeId) {
+    pub fn on_link_down(&mut self, cx: &mut Context, peer: NodeId) {
         self.post.on_link_down(cx, peer);
     }
 

@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
 use crate::io::{Address, Letter};
 use crate::request::{Location, Verdict};
-use crate::shard::Shards;
+use crate::shard::{ShardMessage, Shards};
 use crate::time::Instant;
 
 /// Two to reach a node, and room for a few that no longer lead.
@@ -82,8 +82,12 @@ impl Post {
         self.unsorted.push_back(seal(cx, Address::Node(to), Content::Note(note)));
     }
 
-    pub fn on_message(&mut self, cx: &mut Context, message: RouteMessage) {
-        self.links.on_message(cx, message, &mut self.unsorted);
+    pub fn on_message(
+        &mut self,
+        cx: &mut Context,
+        message: RouteMessage,
+    ) -> Option<(NodeId, ShardMessage)> {
+        self.links.on_message(cx, message, &mut self.unsorted)
     }
 
     pub fn on_link_down(&mut self, cx: &mut Context, peer: NodeId) {
@@ -266,11 +270,14 @@ impl Post {
         // Hearsay could send an envelope in circles, so one who was taken for the leader passes it
         // on only by what it knows as a member.
         let was_mistaken = envelope.hops > 0 && envelope.target == cx.me;
-        let guesses: Vec<_> = self.others_who_may_lead(cx, shards, shard).collect();
-        let leader = guesses
-            .into_iter()
-            .filter(|&node| !was_mistaken || Some(node) == as_member)
-            .find(|&node| !self.is_dead(cx, node));
+        let mut guesses: Vec<_> = self.others_who_may_lead(cx, shards, shard).collect();
+        guesses.retain(|&node| !was_mistaken || Some(node) == as_member);
+        // A drained node leads again if no other can, so it is the last guess and not ruled out.
+        let staying = guesses.iter().copied().find(|&node| !self.is_dead(cx, node));
+        let is_leaving = |&node: &NodeId| {
+            cx.map.node(node).state != NodeState::Gone && !self.links.is_silent(node)
+        };
+        let leader = staying.or_else(|| guesses.into_iter().find(is_leaving));
         let Some(leader) = leader else {
             if was_mistaken || self.is_lost(shard) {
                 return self.strand(cx, shard, envelope);

@@ -20,6 +20,13 @@ pub struct ShardMessage {
 }
 
 impl ShardMessage {
+    /// Whether it may go round a slow link. Elections may not, so that whoever wins one can reach
+    /// its quorum directly, and copies are too large to pass through a third site.
+    pub fn may_detour(&self) -> bool {
+        let elects = |note: &Note| matches!(note.body, Body::Canvass(_) | Body::Ballot(_));
+        self.priority() != Priority::Bulk && !self.notes.iter().any(elects)
+    }
+
     pub fn priority(&self) -> Priority {
         self.notes.first().map_or(Priority::Lease, |note| note.body.priority())
     }

@@ -137,6 +137,32 @@ fn a_link_that_has_just_turned_slow_delays_one_write_a_little() {
 }
 
 #[test]
+fn a_commit_goes_round_when_three_of_its_four_links_are_slow() {
+    let (mut sim, register, owner) = cluster_with_register();
+    put(&mut sim, owner, &register, 2);
+    sim.run_for(secs(1));
+    for site in ["nyc2", "nyc3", "nyc4"] {
+        sim.slow_link(owner, sim.node(site), ms(200));
+    }
+    let times: Vec<_> = (3..200).map(|n| time_to_put(&mut sim, owner, &register, n)).collect();
+    assert!(times[5..].iter().all(|&time| time < ms(10)), "{times:?}");
+    sim.finish();
+}
+
+#[test]
+fn a_drained_node_that_has_to_lead_again_is_reached() {
+    let (mut sim, register, _) = cluster_with_register();
+    let gateway = sim.node("lon1");
+    for member in sim.members(&register.key) {
+        put(&mut sim, gateway, &register, 2);
+        sim.drain(member);
+        sim.run_for(secs(2));
+    }
+    assert_eq!(get(&mut sim, gateway, &register), holds(2));
+    sim.finish();
+}
+
+#[test]
 fn a_first_request_for_a_nearby_object_does_not_wait_for_its_distant_registrar() {
     let mut sim = Sim::in_world(Seed(7), &metros(&[9, 5]), 2);
     let lon1 = sim.site("lon1");

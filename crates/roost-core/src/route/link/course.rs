@@ -44,6 +44,8 @@ pub(super) struct Course {
     slow_trips: u8,
     /// Paths given up since the last acknowledgement.
     strikes: usize,
+    /// Those paths, if there are any.
+    tried: Vec<Path>,
     taken_at: Instant,
     acked_at: Instant,
     lateness: Lateness,
@@ -65,6 +67,7 @@ impl Course {
             round_trip: Duration::ZERO,
             slow_trips: 0,
             strikes: 0,
+            tried: Vec::new(),
             taken_at: Instant::default(),
             acked_at: Instant::default(),
             lateness: Lateness::default(),
@@ -88,7 +91,7 @@ impl Course {
     pub fn ack_delay(&self, cx: &Context, urgency: Urgency) -> Option<Duration> {
         match urgency {
             Urgency::Lazy => None,
-            Urgency::Hedge => Some(Duration::ZERO),
+            Urgency::Hedge { .. } => Some(Duration::ZERO),
             Urgency::Prompt if !self.may_hedge(cx) => Some(FAR_ACK_DELAY),
             Urgency::Prompt => Some(NEAR_ACK_DELAY.max(self.expected(cx, Path::Direct) / 2)),
         }
@@ -122,6 +125,14 @@ impl Course {
         self.path != Path::Direct && now - self.taken_at < LAST_PROBE_GAP
     }
 
+    /// Whether the path is a proven detour that is short enough to commit by.
+    pub fn suits_replication(&self, cx: &Context) -> bool {
+        self.path != Path::Direct
+            && !self.is_on_trial()
+            && self.may_hedge(cx)
+            && self.expected(cx, self.path) <= 2 * LONGEST_HEDGED
+    }
+
     pub fn is_troubled(&self) -> bool {
         self.is_silent || self.strikes > 0 || self.path != Path::Direct || self.is_sluggish()
     }
@@ -143,18 +154,19 @@ impl Course {
 
     /// Gives up the present path. Returns whether there is another that is worth a second copy.
     pub fn strike(&mut self, now: Instant, relays: &[NodeId]) -> bool {
-        let mut untried = relays.iter().take(MAX_HEDGES).map(|&relay| Path::Relay(relay));
-        let next = if self.strikes == 0 {
-            untried.find(|&path| path != self.path)
-        } else {
-            untried.skip_while(|&path| path != self.path).nth(1)
-        };
+        if self.strikes == 0 {
+            self.tried.clear();
+        }
+        self.tried.push(self.path);
+        let mut untried = relays.iter().map(|&relay| Path::Relay(relay));
+        let next = untried.find(|path| self.strikes < MAX_HEDGES && !self.tried.contains(path));
         self.take(now, next.unwrap_or(Path::Direct));
         self.strikes = if next.is_some() { self.strikes + 1 } else { MAX_HEDGES + 1 };
         next.is_some()
     }
 
     pub fn take(&mut self, now: Instant, path: Path) {
+        tracing::debug!(peer = %self.peer, ?path, "a link changes its path");
         (self.path, self.taken_at, self.grace_ends) = (path, now, None);
         (self.probe_at, self.probe_gap) = (now + 2 * FIRST_PROBE_GAP, FIRST_PROBE_GAP);
     }

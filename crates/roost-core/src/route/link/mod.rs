@@ -20,10 +20,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::envelope::{Envelope, has_node};
+use crate::cluster::NodeState;
 use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::NodeId;
-use crate::io::{Output, PeerMessage};
+use crate::io::{Output, PeerMessage, Priority};
+use crate::shard::ShardMessage;
 use crate::time::Instant;
 pub use packet::RouteMessage;
 use packet::{Epoch, Path};
@@ -111,6 +113,10 @@ impl Links {
         is_gone
     }
 
+    pub fn is_silent(&self, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|entry| entry.link.course.is_silent)
+    }
+
     /// From now on every packet says that this node is about to stop. Returns whom to tell.
     pub fn say_farewell(&mut self) -> Vec<NodeId> {
         self.is_leaving = true;
@@ -119,30 +125,33 @@ impl Links {
         alive.map(|(&peer, _)| peer).collect()
     }
 
-    /// Relays the packet, or appends its envelopes to `to`.
+    /// Relays the packet, appends its envelopes to `to`, or returns the replication that it carries.
     pub fn on_message(
         &mut self,
         cx: &mut Context,
         packet: RouteMessage,
         to: &mut VecDeque<Envelope>,
-    ) {
-        let is_known = |node| has_node(&cx.map, node);
+    ) -> Option<(NodeId, ShardMessage)> {
+        let is_known = |node| has_node(&cx.map, node) && cx.map.node(node).state != NodeState::Gone;
         let relay = match packet.path {
             Path::Direct => None,
             Path::Relay(relay) => Some(relay),
         };
-        if ![packet.from, packet.to].into_iter().chain(relay).all(is_known) {
-            return;
+        let from = packet.from;
+        if ![from, packet.to].into_iter().chain(relay).all(is_known) {
+            return None;
         }
-        if packet.to == cx.me && packet.from != cx.me {
-            self.receive(cx, packet, to);
-        } else if packet.to != cx.me && relay == Some(cx.me) {
+        if packet.to == cx.me && from != cx.me {
+            return self.receive(cx, packet, to).map(|message| (from, message));
+        }
+        if packet.to != cx.me && relay == Some(cx.me) {
             cx.counters.relayed += 1;
             if self.is_leaving {
-                self.touch(packet.from).link.nudge();
+                self.touch(from).link.nudge();
             }
             cx.send(packet.to, PeerMessage::Route(packet));
         }
+        None
     }
 
     pub fn on_link_down(&mut self, cx: &Context, peer: NodeId) -> Option<Silence> {
@@ -167,6 +176,7 @@ impl Links {
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
+        self.escort_replication(cx);
         self.find_rides(cx);
         for peer in self.touched.drain(..) {
             let entry = self.links.get_mut(&peer).expect("only links are touched");
@@ -205,12 +215,17 @@ impl Links {
         health
     }
 
-    fn receive(&mut self, cx: &mut Context, packet: RouteMessage, to: &mut VecDeque<Envelope>) {
+    fn receive(
+        &mut self,
+        cx: &mut Context,
+        packet: RouteMessage,
+        to: &mut VecDeque<Envelope>,
+    ) -> Option<ShardMessage> {
         let (peer, now) = (packet.from, cx.now.instant);
         let link = &mut self.touch(peer).link;
         let (was_alarmed, was_leaving) =
             (link.course.is_on_new_detour(now), link.course.is_leaving);
-        link.receive(cx, packet, to);
+        let carried = link.receive(cx, packet, to);
         let has_said_farewell = link.course.is_leaving && !was_leaving;
         if was_alarmed && link.course.path == Path::Direct {
             self.restraint.on_false_alarm(now);
@@ -219,6 +234,35 @@ impl Links {
             let courses = self.links.values_mut().map(|entry| &mut entry.link.course);
             for course in courses.filter(|course| course.path == Path::Relay(peer)) {
                 course.take(now, Path::Direct);
+            }
+        }
+        carried
+    }
+
+    /// Checks the links on which entries are going out, and sends replication by their detours.
+    fn escort_replication(&mut self, cx: &mut Context) {
+        let mut detoured = Vec::new();
+        for output in &cx.outputs {
+            let Output::Send(peer, PeerMessage::Shard(message)) = output else { continue };
+            let link = self.links.get(peer).map(|entry| &entry.link);
+            let takes_detour = link.is_some_and(|link| link.course.suits_replication(cx));
+            let is_watched = takes_detour || message.priority() == Priority::Request;
+            if is_watched && has_node(&cx.map, *peer) && link.is_none_or(|it| it.wants_check(cx)) {
+                self.touch(*peer).link.check(cx.now.instant);
+            }
+            detoured.extend(takes_detour.then_some(*peer));
+        }
+        if detoured.is_empty() {
+            return;
+        }
+        for output in std::mem::take(&mut cx.outputs) {
+            match output {
+                Output::Send(peer, PeerMessage::Shard(message))
+                    if detoured.contains(&peer) && message.may_detour() =>
+                {
+                    self.touch(peer).link.carry(cx, message);
+                }
+                output => cx.outputs.push(output),
             }
         }
     }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::ids::NodeId;
 use crate::io::Priority;
 use crate::route::envelope::Envelope;
+use crate::shard::ShardMessage;
 use crate::time::Instant;
 
 /// A short name for one start of one node.
@@ -46,8 +47,11 @@ pub(super) enum Urgency {
     /// For ever: its sender does not watch it, since the peer's own parcels watch the link.
     Lazy,
     Prompt,
-    /// Not at all: it was sent before by another path, on which it is overdue.
-    Hedge,
+    /// Not at all: it was sent before by another path, on which it is overdue. The rounds of
+    /// second copies are counted, so that one which itself came late can be told.
+    Hedge {
+        round: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +64,8 @@ pub(super) enum Body {
     },
     /// Neither numbered nor hedged: it may wait behind all else, and its sender repeats it.
     Bulk(Box<Envelope>),
+    /// Replication, which takes a detour too. It repeats and orders its own messages.
+    Shard(Box<ShardMessage>),
     Probe(Instant),
     /// Returns by the path that its probe took.
     Echo(Instant),
@@ -67,8 +73,9 @@ pub(super) enum Body {
 
 impl RouteMessage {
     pub fn priority(&self) -> Priority {
-        match self.body {
+        match &self.body {
             Body::Bulk(_) => Priority::Bulk,
+            Body::Shard(message) => message.priority(),
             _ => Priority::Request,
         }
     }

@@ -14,12 +14,15 @@ use crate::context::Context;
 use crate::ids::NodeId;
 use crate::io::PeerMessage;
 use crate::route::envelope::Envelope;
+use crate::shard::ShardMessage;
 use crate::time::Instant;
 
 /// A parcel is closed once it is this large.
 const PARCEL_BYTES: usize = 64 << 10;
 /// Answers to a peer that was heard this lately need no acknowledgement.
 const JUST_HEARD: Duration = Duration::from_millis(100);
+/// How often replication checks its link, with an empty parcel in a packet that it sends anyway.
+const CHECK_EVERY: Duration = Duration::from_millis(20);
 /// A link is probed only for this long after a letter needed it.
 const IN_USE: Duration = Duration::from_secs(1);
 /// A peer that went while in use is probed this long, so its connection is open when it is needed.
@@ -38,8 +41,12 @@ pub(super) struct Link {
     last_acked: u64,
     unacked: Unacked,
     heard_at: Option<Instant>,
+    checked_at: Instant,
     arrived: Arrived,
     owed: Option<OwedAck>,
+    /// Of second copies, from each end.
+    rounds: u64,
+    peer_rounds: u64,
     /// Seen since the last flush.
     hedged: Option<Hedged>,
     /// This node is about to stop, which every packet then says.
@@ -77,8 +84,11 @@ impl Link {
             last_acked: 0,
             unacked: Unacked::default(),
             heard_at: None,
+            checked_at: Instant::default(),
             arrived: Arrived::default(),
             owed: None,
+            rounds: 0,
+            peer_rounds: 0,
             hedged: None,
             says_farewell,
         }
@@ -100,6 +110,23 @@ impl Link {
     /// Sends a parcel in the next flush, if only an empty one.
     pub fn nudge(&mut self) {
         self.outbox.get_or_insert_default();
+    }
+
+    /// Whether replication that is going out should take a parcel along.
+    pub fn wants_check(&self, cx: &Context) -> bool {
+        cx.now.instant - self.checked_at >= CHECK_EVERY && self.course.may_hedge(cx)
+    }
+
+    pub fn check(&mut self, now: Instant) {
+        self.checked_at = now;
+        self.nudge();
+        if !self.course.is_silent {
+            self.used_at = Some(now);
+        }
+    }
+
+    pub fn carry(&mut self, cx: &mut Context, message: ShardMessage) {
+        self.emit(cx, self.course.path, Body::Shard(Box::new(message)));
     }
 
     /// With `has_ride`, a packet is going to the peer anyway.
@@ -138,7 +165,13 @@ impl Link {
         self.owed.is_some_and(|owed| owed.due.is_some())
     }
 
-    pub fn receive(&mut self, cx: &mut Context, packet: RouteMessage, to: &mut VecDeque<Envelope>) {
+    /// Appends the packet's envelopes to `to`, or returns the replication that it carries.
+    pub fn receive(
+        &mut self,
+        cx: &mut Context,
+        packet: RouteMessage,
+        to: &mut VecDeque<Envelope>,
+    ) -> Option<ShardMessage> {
         let RouteMessage { from_epoch, is_leaving, to_epoch, path, ack, body, .. } = packet;
         if self.peer_epoch != Some(from_epoch) {
             self.meet(cx, from_epoch, path);
@@ -150,7 +183,7 @@ impl Link {
             if !matches!(body, Body::Empty | Body::Echo(_)) {
                 self.emit(cx, path, Body::Probe(cx.now.instant));
             }
-            return;
+            return None;
         }
         if let Some(ack) = ack {
             self.on_ack(cx, ack, path);
@@ -165,7 +198,9 @@ impl Link {
             Body::Bulk(envelope) => to.push_back(*envelope),
             Body::Probe(sent_at) => self.emit(cx, path, Body::Echo(sent_at)),
             Body::Echo(sent_at) => self.course.on_echo(cx, path, sent_at),
+            Body::Shard(message) => return Some(*message),
         }
+        None
     }
 
     /// The connection broke. If the peer has only now fallen silent, returns what may be lost.
@@ -240,7 +275,7 @@ impl Link {
         if self.peer_epoch.replace(epoch).is_some() {
             self.unacked = Unacked::default();
         }
-        (self.owed, self.hedged, self.course.is_leaving) = (None, None, false);
+        (self.owed, self.hedged, self.peer_rounds, self.course.is_leaving) = (None, None, 0, false);
         if self.course.is_silent {
             self.course.revive(cx.now.instant, path);
         }
@@ -265,7 +300,11 @@ impl Link {
     ) -> bool {
         let (is_new, now) = (self.arrived.admit(epoch, seq), cx.now.instant);
         let highest = self.arrived.highest(epoch);
-        if urgency == Urgency::Hedge {
+        if let Urgency::Hedge { round } = urgency {
+            if round < self.peer_rounds {
+                return is_new;
+            }
+            self.peer_rounds = round;
             self.hedged =
                 Some(Hedged { seq: highest, path, is_earned: is_new || !self.owes_ack() });
             return is_new;
@@ -309,7 +348,8 @@ impl Link {
         let (seq, at, envelopes) = (self.last_sent, cx.now.instant, Arc::new(envelopes));
         let was_just_heard = self.heard_at.is_some_and(|heard| at - heard < JUST_HEARD);
         let is_watched = |it: &Envelope| it.is_question() || !(was_just_heard || it.is_hearsay());
-        let is_prompt = envelopes.is_empty() || envelopes.iter().any(is_watched);
+        let is_check = envelopes.is_empty() || self.checked_at == at;
+        let is_prompt = is_check || envelopes.iter().any(is_watched);
         let urgency = if is_prompt { Urgency::Prompt } else { Urgency::Lazy };
         if !self.course.is_silent && (is_prompt || self.course.may_hedge(cx)) {
             let (envelopes, is_cold) = (Arc::clone(&envelopes), self.peer_epoch.is_none());
@@ -325,13 +365,11 @@ impl Link {
 
     /// Sends the unacknowledged parcels again, by the present path.
     fn hedge(&mut self, cx: &mut Context) {
+        self.rounds += 1;
+        let urgency = Urgency::Hedge { round: self.rounds };
         for (seq, envelopes) in self.unacked.resend(cx.now.instant) {
             cx.counters.hedges += 1;
-            self.emit(
-                cx,
-                self.course.path,
-                Body::Parcel { seq, urgency: Urgency::Hedge, envelopes },
-            );
+            self.emit(cx, self.course.path, Body::Parcel { seq, urgency, envelopes });
         }
     }
 
