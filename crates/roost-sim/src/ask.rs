@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use roost_check::{Call, Class, Micros, Mode, Outcome, Reply};
-use roost_core::ids::ObjectKey;
+use roost_core::ids::{ObjectKey, SiteId};
 use roost_core::request::{Answer, Operation, Request};
 use roost_sdk::runtime::{self, Caller, Failure};
 
@@ -33,11 +33,19 @@ pub struct Ask {
     pub session: Option<u32>,
     /// The key's name and sequence number.
     pub key: Option<(u32, u32)>,
+    pub birth_site: Option<SiteId>,
 }
 
 impl Ask {
     pub fn new(object: &Object, call: Call) -> Self {
-        Self { object: object.clone(), call, mode: Mode::Linearizable, session: None, key: None }
+        Self {
+            object: object.clone(),
+            call,
+            mode: Mode::Linearizable,
+            session: None,
+            key: None,
+            birth_site: None,
+        }
     }
 
     pub fn keyed(self, name: u32) -> Self {

@@ -111,7 +111,11 @@ impl Sim {
             text: name.to_string(),
             sequence: sequence.into(),
         });
-        let request = Request { key, ..plain_request(&ask.object.key, operation) };
+        let request = Request {
+            key,
+            birth_site: ask.birth_site,
+            ..plain_request(&ask.object.key, operation)
+        };
         self.submit(gateway, request, Some(ask))
     }
 

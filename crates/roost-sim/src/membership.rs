@@ -1,6 +1,7 @@
 //! What an operator does. Each node hears of a new map in its own time.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use roost_core::cluster::{MapChange, NodeState, TopologySite};
 use roost_core::ids::{NodeId, SiteId};
@@ -41,6 +42,13 @@ impl Sim {
     pub fn retire(&mut self, id: NodeId) {
         let retired = self.try_change_map(&MapChange::Retire(vec![id]));
         self.tally.add("nodes retired", retired.into());
+    }
+
+    /// Changes the round trip between two sites, and with it who is nearest to whom.
+    pub fn reroute(&mut self, from: SiteId, to: SiteId, round_trip: Duration) {
+        let rtt_micros = vec![(to, round_trip.as_micros() as u32)];
+        self.change_map(&MapChange::RoundTrips { from, rtt_micros });
+        self.tally.note("round trips changed");
     }
 
     /// Makes the node hand over all that it leads, until its next start.

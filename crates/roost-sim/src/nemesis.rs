@@ -36,9 +36,10 @@ enum Fault {
     Growth,
     Retirement,
     LossForGood,
+    Rerouting,
 }
 
-const FAULTS: [Fault; 18] = [
+const FAULTS: [Fault; 19] = [
     Fault::Crash,
     Fault::CrashInMidStep,
     Fault::CrashInMidMove,
@@ -57,6 +58,7 @@ const FAULTS: [Fault; 18] = [
     Fault::Growth,
     Fault::Retirement,
     Fault::LossForGood,
+    Fault::Rerouting,
 ];
 
 enum Repair {
@@ -216,6 +218,10 @@ impl Nemesis {
             Fault::Drain => {
                 sim.drain(victim);
                 self.repair_later(sim, Repair::Restart(victim));
+            }
+            Fault::Rerouting => {
+                let round_trip = sim.dice.span(us(500)..ms(160));
+                sim.reroute(sim.site_of(victim), sim.site_of(copied), round_trip);
             }
             Fault::Growth => self.grow(sim, anyone),
             Fault::Retirement => {

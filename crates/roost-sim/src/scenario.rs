@@ -20,6 +20,9 @@ const WORLDS: [(&[usize], u16); 8] = [
     (&[5], 2),
 ];
 
+/// Worlds with relays between regions and with lanes across them, for one seed in twenty.
+const WIDE_WORLDS: [(&[usize], u16); 3] = [(&[5, 5, 5], 1), (&[5, 3], 2), (&[2, 2, 1], 3)];
+
 /// Long enough for idempotency keys to expire, and for deleted objects to be forgotten.
 const LULL: Duration = Duration::from_mins(35);
 
@@ -30,7 +33,8 @@ const LULL: Duration = Duration::from_mins(35);
 /// If one is broken.
 pub fn run_seed(seed: Seed) -> Tally {
     let mut dice = Dice::new(Seed(!seed.0));
-    let (sites, nodes_per_site) = dice.pick(&WORLDS);
+    let (sites, nodes_per_site) =
+        if dice.chance(0.05) { dice.pick(&WIDE_WORLDS) } else { dice.pick(&WORLDS) };
     let mut sim = Sim::cold(seed, &metros(sites), nodes_per_site);
     let mut traffic = Traffic::random(&mut sim);
     if dice.chance(0.15) {

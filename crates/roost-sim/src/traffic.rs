@@ -24,7 +24,7 @@ pub struct Mix {
     pub deletes: f64,
     pub errands: f64,
     pub watches: f64,
-    /// Of the moves: those that also pin or confine the object, or lift that.
+    /// Of the moves, those that pin, confine or free the object. Of the calls, those with a hint.
     pub wishes: f64,
     /// The chance that an act is followed at once by another.
     pub bursts: f64,
@@ -160,7 +160,11 @@ impl Traffic {
         if sim.dice.chance(self.mix.moves) {
             let (key, site) = (self.movable(&mut sim.dice), sim.site_of(anywhere));
             let gateway = sim.any_gateway();
-            let order = Operation::Place(placement(self.mix, site, sim));
+            let order = match sim.dice.u32(..10) {
+                0 => Operation::Inspect,
+                1 => Operation::Export(None),
+                _ => Operation::Place(placement(self.mix, site, sim)),
+            };
             self.in_flight.push((sim.begin_request(gateway, plain_request(&key, order)), None));
         } else if sim.dice.chance(self.mix.errands) {
             let (diarist, errand) = (sim.dice.pick(&DIARISTS), errand(self.mix, &mut sim.dice));
@@ -172,7 +176,8 @@ impl Traffic {
             let call = read(object.class, &mut sim.dice);
             self.watches.push(sim.watch(anywhere, &object, call));
         } else {
-            let ask = self.ask(&object, &mut sim.dice);
+            let birth_site = sim.dice.chance(self.mix.wishes).then(|| sim.site_of(anywhere));
+            let ask = Ask { birth_site, ..self.ask(&object, &mut sim.dice) };
             let rereads = if ask.mode == Mode::Snapshot { self.mix.rereads } else { 0 };
             (0..=rereads).for_each(|_| self.send(sim, gateway, ask.clone()));
         }
