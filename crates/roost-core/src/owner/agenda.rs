@@ -8,7 +8,7 @@ use bytes::Bytes;
 use roost_sdk::runtime::{Call, Caller, Completion, Failure, Message, Timer};
 use serde::{Deserialize, Serialize};
 
-use super::layout::{Edit, TASK, TIMER, Typed, number, row};
+use super::layout::{Edit, TASK, TIMER, Typed, decode, number, row};
 use super::object::Object;
 use super::tenure::Owner;
 use super::turns::Cause;
@@ -19,6 +19,7 @@ use crate::turn::Turn;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(600);
+const TIMERS_REMOVED_AT_ONCE: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct TaskId {
@@ -118,17 +119,27 @@ impl Owner<'_> {
         }
     }
 
+    /// Takes bounded time. Past the first few, timers only lose their names, and their tasks are
+    /// dropped as they come due.
     pub fn cancel_all_timers(&mut self, object: &mut Object) {
-        for (row, _) in self.log.space(&object.space).under(TIMER, None, usize::MAX) {
-            self.set_timer(object, String::from_utf8_lossy(&row[TIMER.len()..]).into_owned(), None);
+        let timers = self.log.space(&object.space).under(TIMER, None, TIMERS_REMOVED_AT_ONCE);
+        if !timers.is_empty() {
+            self.write(object, Patch::clearing(TIMER));
         }
+        timers.iter().for_each(|(_, id)| self.unschedule(object, decode(id)));
     }
 
     pub fn start_task(&mut self, object: &mut Object) -> Option<Turn> {
         let id = object.header.next_task?;
         let task: Task =
             self.read(&object.space, &id.row()).expect("the header names a task that exists");
+        let is_cancelled = |name| self.read(&object.space, &timer_row(name)) != Some(id);
         let (call, caller) = match &task {
+            Task::Own { timer: Some(name), .. } if is_cancelled(name) => {
+                self.unschedule(object, id);
+                self.save(object, Patch::default());
+                return None;
+            }
             Task::Own { call, .. } => (call.clone(), Caller::Itself),
             Task::Message { from, message } => {
                 (message.call.clone(), Caller::Object(from.address()))

@@ -140,3 +140,19 @@ fn a_timer_that_keeps_failing_backs_off_and_is_visible_until_it_succeeds() {
     sim.run_for(secs(14));
     assert!(inspect(&mut sim, &diarist).timers.is_empty());
 }
+
+#[test]
+fn none_of_a_deleted_objects_many_timers_rings_in_its_next_life() {
+    let (mut sim, diarist) = (Sim::new(Seed(7)), object_key("diarist", "ann@nyc1"));
+    let home = sim.node("nyc1");
+    let alarm = |token, after_ms| json!({"token": token, "after_ms": after_ms, "to": "bob@nyc1"});
+    for token in 0..1500 {
+        write(&mut sim, home, &diarist, "alarm", alarm(token, 20_000));
+    }
+    answer(&mut sim, home, plain_request(&diarist, Operation::Delete));
+    // By name it is among the last, which outlive the delete as tasks.
+    write(&mut sim, home, &diarist, "alarm", alarm(999, 60_000));
+    sim.run_for(secs(30));
+    assert_eq!(read(&mut sim, home, &diarist, "diary", json!({})).as_array().unwrap().len(), 1);
+    assert_eq!(inspect(&mut sim, &diarist).timers.len(), 1);
+}
