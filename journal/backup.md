@@ -26,7 +26,7 @@ its shard's numbers, which must not have changed. The cost is that an export can
 - A large object's pages go to another temporary file until the last has come, because a move or failover ends the
   view that they come from, and a stream cannot be taken back.
 
-With `scripts/drills backup`, once each, on ten local nodes of a machine busy with other work:
+With `scripts/drills backup`, once each, on ten local nodes of a busy machine:
 
 | Objects | Export | Import | The command's peak memory, export and import |
 |---|---|---|---|

@@ -43,4 +43,5 @@ with ten attempts the doubling wait reaches a minute. A refund now starts afresh
 
 Admission is checked at checkout, not at `hold`, because the queue and the seat map are two objects
 and a hold must stay one local turn. A user who skips the queue can hold seats, ten minutes at a time,
-but cannot buy them.
+but cannot buy them. At first that could be the whole hall, so a user now gets ten. The seat map keeps one row
+for each user and checks it at their next hold, which leaves lapses, sales and servers' holds as cheap as they were.

@@ -8,7 +8,7 @@ packets and syncs. The obvious start was the `raft` crate (0.7), the only mature
 
 ## The choice was made from a list, not from a trial
 
-We had a list of ten known traps in that crate. Eight of them lie on our path: its lease read checks no
+Eight of that crate's known traps lie on our path: its lease read checks no
 clock, a restarted voter votes at once, a follower with a shorter log than it once acknowledged panics,
 priority panics with pre-vote, a leader that removes itself panics, timeouts use an unseeded generator
 (so no seed repeats a run), heartbeats are not merged, and it has no unconfirmed member. A wrapper would

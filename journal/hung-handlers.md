@@ -31,7 +31,7 @@ and leak a thread each time. So the first takeover sets the *method* aside. Its 
 four threads of its own, and are skipped after 2 s if all four are stuck. A test hangs one method on thirty
 objects, and checks the thread count and a bystander's writes.
 
-At first a skipped turn ended as a panic would. That was wrong, as a review found: the 500 was kept
+At first a skipped turn ended as a panic would. That was wrong: the 500 was kept
 under the write's idempotency key, and a message, which has one try, was lost, all for a hang on some
 other object. A skipped call now gets a 503 that nothing records, and a message's turn is never skipped.
 

@@ -8,7 +8,7 @@ future, which tokio polls after every 256 tasks however long the queue is. So li
 that the driver polls, each with a waker that notes its peer on a list. Only handshakes are tasks.
 
 That also made "one write to each peer for each batch" a loop at the end of the batch, with no channel
-or wake-up in between. rustls is driven by hand after the handshake, so hundreds of links share one
+or wake-up in between. The driver feeds rustls itself after the handshake, so hundreds of links share one
 read buffer.
 
 ## One connection for each pair

@@ -67,7 +67,7 @@ gives it out once.
   delay, and only then goes to the owner. The wait allowed half a round trip that news of the version had already
   spent. Without that, three runs at 10,000 requests/s gave 161, 167 and 182 ms, where one before gave 207 ms.
 
-Except where said, the drills ran at 4,000 requests/s, on a machine busy with other work.
+Except where said, the drills ran at 4,000 requests/s, on a busy machine.
 
 ## What is left
 

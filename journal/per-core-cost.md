@@ -1,6 +1,6 @@
 # What a request costs, and what was done about it
 
-The goal was 21,500 requests/s for each server core on shape B: 100,000 registers by a Zipf law, a
+The goal was 21,500 requests/s for each server core on the *register load*: 100,000 registers by a Zipf law, a
 quarter writes, five copies, TLS and fsync on. That is 46 µs of CPU for each request, over all five
 nodes. The load is wrk on 64 connections to one node of `topologies/one-room.json`.
 
@@ -37,7 +37,7 @@ It applies only where the usual batch has four requests or more. The on-sale at 
 its latency is the figure that matters most.
 
 Spacing log entries by a timer had been tried before and saved little (see
-[two-followers-first.md](two-followers-first.md)). On shape B, on a busy machine, 2 ms of spacing gave
+[two-followers-first.md](two-followers-first.md)). On the register load, on a busy machine, 2 ms of spacing gave
 12,100 against 10,100. It leaves forwarded requests and acknowledgements unbatched, and sleeps.
 
 ## Lingering for more requests: dropped
@@ -60,7 +60,7 @@ machine, medians of three:
 | 300 µs | 3,241 | 6.4 | 5.58 | 8.7 |
 
 A write visits nodes about six times and pays at each. Packets hardly merge, because one peer gets only
-about 400 a second. On shape B it gained nothing (11,722 against 12,242).
+about 400 a second. On the register load it gained nothing (11,722 against 12,242).
 
 ## Setting the alarm exactly: kept
 

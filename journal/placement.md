@@ -13,7 +13,7 @@ last two a dull one.
 world. A request costs its round trip to the owner plus the owner's commit. A move takes two round
 trips to prepare and sends requests through both owners for one more. *Hindsight* is the cheapest
 schedule by dynamic programming, with a move charged a round trip for 100 ms of requests. Cells are
-mean latency, with moves in brackets. This is a model; real runs are in the benchmarks page.
+mean latency, with moves in brackets. This is a model; real runs are in [benchmarks](../docs/benchmarks.md).
 
 | Trace | Never | Majority, 1 s | Majority, 5 s | Roost | Best fixed | Hindsight |
 |---|---|---|---|---|---|---|

@@ -25,7 +25,7 @@ the outbox, the recent attempts, the unfinished transfers and the first alarm, a
 feature is atomic with the turn that caused it for free, as all writes of a batch are one entry.
 
 The sign that it was right: timers, messages, effects, moves and the directory were written in one
-go, against consensus that was being written at the same time, and 995 of the first 1,000 simulator
+go, before consensus was there to run them on, and 995 of the first 1,000 simulator
 seeds passed. The other five were one fault in elections.
 
 ## What it costs

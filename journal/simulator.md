@@ -2,7 +2,7 @@
 
 ## The problem
 
-The core was written in parallel parts that had never run together, and its hardest promises break
+The core's parts had never run together, and its hardest promises break
 only in windows of a millisecond. A simulator that passes proves little by itself: it may simply
 never go where the bugs are. So most of the work was measuring the simulator.
 
@@ -34,7 +34,7 @@ leader's log after every step instead of every 200 ms. They were not measured ap
 We had expected a reply before the sync to be caught in nearly every seed with a power cut. It is
 not, because a sync takes half a millisecond, and three of five must be lost at once.
 
-The one-round recovery needed a story written by hand: a candidate freezes with all five votes in
+The one-round recovery needed a scripted story: a candidate freezes with all five votes in
 its inbox, and thaws after the others have moved on. Even then every check passed. The node had
 committed an entry that nobody else had, but no client had seen it. That added the check that
 members agree on what is committed.

@@ -16,7 +16,7 @@ const DISCOVERY_PATIENCE: Duration = Duration::from_secs(10);
 #[cfg_attr(feature = "clap", derive(clap::Args))]
 #[cfg_attr(feature = "clap", command(about = None, long_about = None))]
 pub struct Target {
-    /// The folder of a `roost dev` cluster
+    /// The folder of `roost dev` or `roost init`
     #[cfg_attr(feature = "clap", arg(long))]
     pub dir: Option<PathBuf>,
     /// Any node of a real cluster, such as https://host:7100

@@ -43,3 +43,8 @@ pub use cluster::{Cluster, Node, Process, Target};
 pub use error::{Error, Outcome, Problem};
 pub use object::{Object, Placement};
 pub use watch::Watch;
+
+/// Compiles the manual's example as a test.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/rust-client.md")]
+struct Manual;

@@ -1,6 +1,6 @@
 //! One TLS connection to a peer, after its handshake. Nothing here ever waits.
 //!
-//! rustls is driven by hand so that all of a node's links read through one buffer, and so that a
+//! rustls is driven directly so that all of a node's links read through one buffer, and so that a
 //! batch is one system call each way.
 
 use std::io::{self, BufRead, ErrorKind, IoSlice, Write};

@@ -1,0 +1,38 @@
+# Journal
+
+Why Roost is built as it is: each entry has a problem, the options, what was measured and what went wrong.
+Entries describe their own day. The present is in [docs/](../docs).
+
+| Entry | Decides |
+|---|---|
+| **Objects** | |
+| [rows-not-objects](rows-not-objects.md) | A shard replicates rows, and an object is never loaded |
+| [birth](birth.md) | The registrar runs an object's first write |
+| [once-only](once-only.md) | Stamps and one horizon make a write apply once; messages go a batch at a time |
+| [placement](placement.md) | Follow gathered demand, settle amid scattered demand: four policies against hindsight |
+| [snapshot-feed](snapshot-feed.md) | Snapshot copies are pushed to, and a version is their only position |
+| **Replication and storage** | |
+| [consensus](consensus.md) | A Raft of our own, and what it costs beside the `raft` crate |
+| [leases-and-handover](leases-and-handover.md) | Lease lengths, the order of succession, and a handover that cannot abort |
+| [two-followers-first](two-followers-first.md) | Entries go to two followers first, not all four |
+| [write-ahead-log](write-ahead-log.md) | The log goes by record numbers, so that files can be reused |
+| [layered-rows](layered-rows.md) | Only changes live in memory |
+| [store](store.md) | A merge tree, measured against a B-tree |
+| **The node** | |
+| [links](links.md) | Links are served ahead of clients, on one connection for each pair |
+| [hung-handlers](hung-handlers.md) | A handler that hangs loses its thread, and costs no lease |
+| [membership](membership.md) | Changes to the cluster are a log of amendments, carried by the links |
+| [backup](backup.md) | An export lists objects by their registrars, so that moves hide none |
+| **For tenants** | |
+| [sdk](sdk.md) | The shape of a class |
+| [checkout](checkout.md) | Each charge ends in one sale or one refund, with no transaction |
+| [client-sessions](client-sessions.md) | The Rust client's keys and versions, in bounded memory |
+| [typescript-client](typescript-client.md) | Watches share one WebSocket, and calls stay on HTTP |
+| **Checking** | |
+| [history-checker](history-checker.md) | Histories are sorted by version, not searched |
+| [simulator](simulator.md) | How we know that the simulator looks in the right places, and the bugs that it found |
+| [audit](audit.md) | A second checker that shares no code with the first |
+| **Speed** | |
+| [load-generator](load-generator.md) | A load generator whose figures can be trusted |
+| [baseline](baseline.md) | The first commit that did the whole job, and its figures |
+| [per-core-cost](per-core-cost.md) | What a request costs, and each attempt to lower it |
