@@ -22,7 +22,7 @@ def must_raise_version(call: Call, answer: Send) -> bool:
 
 
 def real_time_order(record: Record) -> Iterator[str]:
-    """P2, P3: nothing that anyone was shown is missing from a later call at the owner."""
+    """No early output: nothing that anyone was shown is missing from a later call at the owner."""
     for pairs in record.answered().values():
         newest = newest_before(pairs)
         for call, answer in pairs:
@@ -33,7 +33,7 @@ def real_time_order(record: Record) -> Iterator[str]:
 
 
 def one_history(record: Record) -> Iterator[str]:
-    """P2: a version is made by one write, and always reads the same."""
+    """Linearizable: a version is made by one write, and always reads the same."""
     for pairs in record.answered().values():
         writes: dict[int, Call] = {}
         reads: dict[tuple[int, str, str], Send] = {}
@@ -48,7 +48,7 @@ def one_history(record: Record) -> Iterator[str]:
 
 
 def fresh_snapshots(record: Record) -> Iterator[str]:
-    """P4: a snapshot is at most 2 s stale."""
+    """Fresh snapshots: a snapshot is at most 2 s stale."""
     for pairs in record.answered().values():
         newest = newest_before(pairs)
         for call, answer in pairs:
@@ -57,14 +57,14 @@ def fresh_snapshots(record: Record) -> Iterator[str]:
 
 
 def sessions_never_go_back(record: Record) -> Iterator[str]:
-    """P4: no answer is older than `Roost-Min-Version`."""
+    """Fresh snapshots: no answer is older than `Roost-Min-Version`."""
     for call in record.calls:
         if (answer := call.answer) and answer.version < call.min_version:
             yield f"asked for version {call.min_version}: {call}"
 
 
 def keys_repeat_answers(record: Record) -> Iterator[str]:
-    """P6: every repeat of a key gets the first answer, a refusal too."""
+    """Once only: every repeat of a key gets the first answer, a refusal too."""
     for call in record.calls:
         answers = [(s.status, s.version, s.outcome) for s in call.sends if s.is_definite]
         if call.key and any(answer != answers[0] for answer in answers):

@@ -20,7 +20,7 @@ def is_denied(call: Call) -> bool:
 
 
 def writes_survive(record: Record) -> Iterator[str]:
-    """P1, P7: each acknowledged append is still at the position that it was given."""
+    """Durable: each acknowledged append is still at the position that it was given."""
     logs = final_logs(record)
     for call in appends(record):
         if (answer := call.answer) and logs[call.target][answer.outcome :][:1] != [
@@ -30,7 +30,7 @@ def writes_survive(record: Record) -> Iterator[str]:
 
 
 def writes_apply_once(record: Record) -> Iterator[str]:
-    """P6: a log holds only what was sent to it, and nothing twice."""
+    """Once only: a log holds only what was sent to it, and nothing twice."""
     sent = {(call.target, call.args["value"]) for call in appends(record)}
     for log, values in final_logs(record).items():
         for value, count in Counter(values).items():
@@ -39,7 +39,7 @@ def writes_apply_once(record: Record) -> Iterator[str]:
 
 
 def not_applied_is_true(record: Record) -> Iterator[str]:
-    """P6: a write that was answered `not_applied` never appears."""
+    """Once only: a write that was answered `not_applied` never appears."""
     logs = {log: set(values) for log, values in final_logs(record).items()}
     for call in appends(record):
         if is_denied(call) and call.args["value"] in logs[call.target]:
@@ -47,7 +47,7 @@ def not_applied_is_true(record: Record) -> Iterator[str]:
 
 
 def reads_show_durable_state(record: Record) -> Iterator[str]:
-    """P3: a read of a log shows all the appends up to its version, and only ones that lasted."""
+    """No early output: a read of a log shows every append up to its version, all durable."""
     logs = final_logs(record)
     for log, pairs in record.answered("log/").items():
         length = 0
@@ -67,7 +67,7 @@ def reads_show_durable_state(record: Record) -> Iterator[str]:
 
 
 def registers_replay(record: Record) -> Iterator[str]:
-    """P1, P2: puts, swaps, deletes and reads fit one sequence, and deleted data never returns."""
+    """Linearizable: puts, swaps, deletes and reads fit one order; deleted data never returns."""
     for pairs in record.answered("register/").values():
         value = None
         for call, answer in pairs:

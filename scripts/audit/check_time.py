@@ -29,7 +29,7 @@ def gateways_answer(record: Record) -> Iterator[str]:
 
 
 def errors_are_retryable(record: Record) -> Iterator[str]:
-    """P5: a sound request that is not served gets a 429 or 503 that says to try again."""
+    """Failover: a sound request that is not served gets a 429 or 503 that says to try again."""
     for name, send in exchanges(record):
         if send.status not in (NO_ANSWER, 200):
             is_well_formed = (
@@ -43,7 +43,7 @@ def errors_are_retryable(record: Record) -> Iterator[str]:
 
 
 def objects_recover(record: Record) -> Iterator[str]:
-    """P5: with two sites dead, paused or cut off, every object answers again within 5 s."""
+    """Failover: with two sites dead, paused or cut off, every object answers again within 5 s."""
     return overdue(record, record.outages)
 
 
