@@ -125,7 +125,8 @@ impl<'a> Object<'a> {
     /// The object's owner, size, timers, demand and moves. Needs an admin token.
     pub async fn inspect<R: DeserializeOwned>(&self) -> Result<R, Error> {
         let path = path_of("/v1/admin/objects", &[self.class, self.id]);
-        self.client.request(Method::GET, &path, &()).await
+        let reply: Reply<R> = self.client.request(Method::GET, &path, &()).await?;
+        Ok(reply.result)
     }
 
     async fn send<R: DeserializeOwned>(

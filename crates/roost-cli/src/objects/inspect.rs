@@ -23,16 +23,14 @@ pub struct Args {
 }
 
 #[derive(Deserialize)]
-struct Report {
-    result: Inspection,
-}
+struct Report(Inspection);
 
 pub async fn run(args: Args) -> Result<()> {
     let client = crate::remote::any_gateway(args.target).await?;
     let report: Report = client.object(&args.class, &args.id).inspect().await?;
     if args.json {
-        output::print_json(&report.result)
-    } else if report.result.exists {
+        output::print_json(&report.0)
+    } else if report.0.exists {
         output::print(&report)
     } else {
         output::print(&format_args!("{}/{} does not exist.\n", args.class, args.id))
@@ -42,7 +40,7 @@ pub async fn run(args: Args) -> Result<()> {
 impl Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.write_facts(f)?;
-        let Inspection { timers, effects, moves, .. } = &self.result;
+        let Inspection { timers, effects, moves, .. } = &self.0;
 
         let mut table = Table::new(["TIMER", "CALLS", "DUE", "FAILURES", ""]);
         for timer in timers {
@@ -74,7 +72,7 @@ impl Display for Report {
 
 impl Report {
     fn write_facts(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let it = &self.result;
+        let it = &self.0;
         let pin = if it.pinned { ", pinned" } else { "" };
         let at_least = if it.size_is_exact { "" } else { "more than " };
         let mut demand: Vec<_> = it.demand.iter().collect();

@@ -1,8 +1,12 @@
 //! What an operator can see of a running cluster.
 
+use std::collections::BTreeSet;
+
+use roost_client::Method;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Writers, until};
+use crate::harness::{Cluster, NYC, Writers, until};
 
 #[tokio::test]
 async fn top_shows_a_hot_object_a_slow_link_and_a_site_that_is_down() {
@@ -56,4 +60,57 @@ async fn list_and_inspect_find_objects_wherever_they_have_moved_and_say_why() {
     cluster.roost(&["move", "cart", "a", "--unpin"]).await.ok();
     assert_eq!(cluster.roost(&["inspect", "cart", "a", "--json"]).await.json()["pinned"], false);
     assert!(cluster.roost(&["inspect", "cart", "gone"]).await.ok().contains("does not exist"));
+}
+
+#[tokio::test]
+async fn an_object_is_born_where_its_hint_says_and_stays_within_its_confinement() {
+    let cluster = Cluster::dev().await;
+    let office = cluster.client("nyc1-0");
+    let hall = office.object("seatmap", "hall").born_in("lon2");
+    hall.call::<()>("create", &json!({"seats": 10})).await.unwrap();
+    let site = async || hall.inspect::<Value>().await.unwrap()["site"].clone();
+    assert_eq!(site().await, "lon2");
+
+    let order =
+        async |args: &[&str]| cluster.roost(&[&["move", "seatmap", "hall"], args].concat()).await;
+    order(&["--confine", "lon1,lon2,lon3,lon4,lon5"]).await.ok();
+    assert!(order(&["nyc1"]).await.error().contains("no_place"));
+    assert_eq!(site().await, "lon2");
+    order(&["nyc1", "--unconfine"]).await.ok();
+    assert_eq!(site().await, "nyc1");
+}
+
+fn metrics_named_in(text: &str) -> BTreeSet<&str> {
+    let words = text.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
+    words.filter(|word| word.starts_with("roost_") || word.starts_with("process_")).collect()
+}
+
+#[tokio::test]
+async fn the_manual_and_the_alerts_name_the_metrics_that_a_node_serves() {
+    let cluster = Cluster::production().await;
+    let page = cluster.client("nyc1-0").request_bytes(Method::GET, "/metrics", &()).await.unwrap();
+    let lines = str::from_utf8(&page).unwrap().lines();
+    let served: BTreeSet<_> =
+        lines.filter(|line| line.starts_with("# TYPE")).flat_map(metrics_named_in).collect();
+    assert_eq!(metrics_named_in(include_str!("../../../../docs/metrics.md")), served);
+    assert!(metrics_named_in(include_str!("../../../../deploy/alerts.yml")).is_subset(&served));
+}
+
+#[tokio::test]
+async fn a_json_log_has_one_object_on_each_line_and_no_token() {
+    let mut cluster = Cluster::empty();
+    cluster.environment = vec![("ROOST_LOG_FORMAT", "json".into()), ("ROOST_LOG", "debug".into())];
+    cluster.init(&[]).await;
+    cluster.start(&NYC);
+    let token = cluster.token(&["server", "test"]).await;
+    cluster.target.token = Some(token.clone());
+    cluster.until_healthy(&NYC).await;
+    let client = cluster.client("nyc1-0");
+    client.object("register", "r").call::<()>("put", &json!({"value": 1})).await.unwrap();
+    cluster.end(&["nyc1-0"], Signal::TERM).await;
+
+    let log = std::fs::read_to_string(cluster.dir().join("nyc1-0/node.log")).unwrap();
+    let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert!(lines.iter().any(|line| line["message"] == "started" && line["node"] == "nyc1-0"));
+    assert!(!log.contains(&token));
 }
