@@ -1,14 +1,13 @@
 //! Opening connections. A peer is who its certificate says, and is refused unless it belongs to
 //! this cluster and can work with this build.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use roost_core::codec::{self, WIRE_VERSION};
 use roost_core::ids::NodeId;
 use roost_core::time::Instant;
-use roost_sdk::runtime::Classes;
 use rustix::net::sockopt::set_tcp_user_timeout;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -34,12 +33,14 @@ const SILENCE_IF_CONGESTED: Duration = Duration::from_secs(15);
 const HANDSHAKES_AT_ONCE: usize = 1024;
 const MAX_HELLO_BYTES: u32 = 1 << 20;
 
+/// Each class's schema version, by its name.
+type Schemas = BTreeMap<String, u32>;
+
 /// Follows the wire version, which alone has the same encoding in every release.
 #[derive(Serialize, Deserialize)]
 pub struct Hello {
     pub edition: Edition,
-    /// Each class's name and schema version.
-    schemas: Vec<(String, u32)>,
+    schemas: Schemas,
     pub faults: FaultsInForce,
 }
 
@@ -106,9 +107,11 @@ async fn greet(
     let peer = peer.context("its certificate names no node of this cluster")?;
     ensure!(charter.admits(peer) && peer != node.me(), "node {peer} is not admitted");
 
-    let schemas = node.app().classes().map(|class| (class.name.into(), class.schema)).collect();
+    let schemas: Schemas =
+        node.app().classes().map(|class| (class.name.into(), class.schema)).collect();
     let faults = node.shared().faults.lock().clone();
-    let hello = codec::encode(&Hello { edition: charter.edition(), schemas, faults });
+    let hello =
+        codec::encode(&Hello { edition: charter.edition(), schemas: schemas.clone(), faults });
     let length = (hello.len() as u32).to_le_bytes();
     stream.write_all(&[&WIRE_VERSION.to_le_bytes(), &length[..], &hello].concat()).await?;
     stream.flush().await?;
@@ -120,7 +123,7 @@ async fn greet(
     let mut hello = vec![0; length as usize];
     stream.read_exact(&mut hello).await?;
     let hello: Hello = codec::decode(&hello)?;
-    check_schemas(node.app(), peer, &hello.schemas)?;
+    check_schemas(peer, &schemas, &hello.schemas)?;
     let silence = (4 * (clock::instant() - began)).clamp(SILENCE, SILENCE_IF_CONGESTED);
     set_tcp_user_timeout(stream.get_ref().0, silence.as_millis() as u32)?;
     Ok(Box::new(Connection::new(stream, node.me(), peer, hello)?))
@@ -128,9 +131,9 @@ async fn greet(
 
 /// A rolling upgrade needs neighbouring schema versions to run side by side. A wider gap is a node
 /// that missed an upgrade, and it could serve none of the objects that it came to own.
-fn check_schemas(app: &impl Classes, peer: NodeId, theirs: &[(String, u32)]) -> anyhow::Result<()> {
+fn check_schemas(peer: NodeId, ours: &Schemas, theirs: &Schemas) -> anyhow::Result<()> {
     for (class, theirs) in theirs {
-        let Some(ours) = app.class(class).map(|class| class.schema) else { continue };
+        let Some(ours) = ours.get(class) else { continue };
         match ours.abs_diff(*theirs) {
             0 => {}
             1 => tracing::info!(%peer, class, ours, theirs, "a peer runs another schema version"),
@@ -138,4 +141,20 @@ fn check_schemas(app: &impl Classes, peer: NodeId, theirs: &[(String, u32)]) -> 
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_peer_may_be_one_schema_version_away_and_no_more() {
+        let with = |class: &str, version| Schemas::from([(class.to_owned(), version)]);
+        let check = |theirs| check_schemas(NodeId(7), &with("cart", 3), &theirs);
+        assert!(
+            [with("cart", 2), with("cart", 4), with("new", 9)].map(check).iter().all(Result::is_ok)
+        );
+        let refusal = check(with("cart", 1)).unwrap_err().to_string();
+        assert_eq!(refusal, "node 7 has schema 1 of `cart`, and this node has 3");
+    }
 }
