@@ -1,6 +1,7 @@
 # What a request costs, and what was done about it
 
-The goal was 21,500 requests/s for each server core on the *register load*: 100,000 registers by a Zipf law, a
+The goal was 21,500 requests/s for each server core on the *register load* (the benchmarks' shape B):
+100,000 registers by a Zipf law, a
 quarter writes, five copies, TLS and fsync on. That is 46 µs of CPU for each request, over all five
 nodes. The load is wrk on 64 connections to one node of `topologies/one-room.json`.
 
@@ -83,13 +84,14 @@ file system that must support it.
 
 ## Where it ended
 
-Commit `1cc99d0` beside the peers, in one sitting: 11,525 requests/s for each core on shape B, against
+Commit `1cc99d0` beside the peers, in one sitting: 11,525 requests/s for each core on the register load, against
 etcd's 1,322 and bare hyper's 45,088. That is 8.7 times etcd, or 10.0 times with each held to a p99 of
 10 ms, and a quarter of hyper. It is not 21,500. That machine ran hyper at half, and etcd at 61%, of
 the rates from which the goal was set, and on the busy development machine Roost's own figure ranged
 from 12,000 to 15,500 within the hour. [The benchmarks](../docs/benchmarks.md) have the whole table.
 
-Shape A, which has the same path but no births and no store reads, gives 26,579. The profile of B is flat:
+Shape A of the benchmarks, which has the same path but no births and no store reads, gives 26,579. The
+profile of the register load is flat:
 
 | Share | Where |
 |---|---|
@@ -100,7 +102,7 @@ Shape A, which has the same path but no births and no store reads, gives 26,579.
 | 5% | Applying entries, on five nodes |
 | 5% | Reads of the store, mostly for ids that do not exist yet |
 
-About a fifth of B's requests name such an id. Its registrar is usually another node, so all five nodes
+About a fifth of its requests name such an id. Its registrar is usually another node, so all five nodes
 lead busy shards and each pays for batches of its own. More connections make larger batches: 256 gave
 20,400 for each core on the development machine, but at a p99 of 14 ms.
 

@@ -17,6 +17,9 @@ pub struct Args {
     target: Target,
     class: String,
     id: String,
+    /// The object's tenant [default: the token's, or `default`]
+    #[arg(long)]
+    tenant: Option<String>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -26,7 +29,7 @@ pub struct Args {
 struct Report(Inspection);
 
 pub async fn run(args: Args) -> Result<()> {
-    let client = crate::remote::any_gateway(args.target).await?;
+    let client = crate::remote::any_gateway(args.target, args.tenant.as_deref()).await?;
     let report: Report = client.object(&args.class, &args.id).inspect().await?;
     if args.json {
         output::print_json(&report.0)

@@ -9,6 +9,9 @@ pub struct Args {
     target: Target,
     class: String,
     id: String,
+    /// The object's tenant [default: the token's, or `default`]
+    #[arg(long)]
+    tenant: Option<String>,
     /// Where to move it. Leave it out to only pin, unpin or confine
     site: Option<String>,
     /// Keep it there, whatever its demand, through failovers and drains
@@ -26,7 +29,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { target, class, id, site, pin, unpin, confine, unconfine } = args;
+    let Args { target, class, id, tenant, site, pin, unpin, confine, unconfine } = args;
     let placement = Placement {
         site,
         pin: (pin || unpin).then_some(pin),
@@ -37,7 +40,7 @@ pub async fn run(args: Args) -> Result<()> {
         !outcome.is_empty(),
         "name a site, or one of --pin, --unpin, --confine and --unconfine"
     );
-    let client = crate::remote::any_gateway(target).await?;
+    let client = crate::remote::any_gateway(target, tenant.as_deref()).await?;
     client.object(&class, &id).place(&placement).await?;
     println!("{class}/{id} is {}.", outcome.join(", "));
     Ok(())

@@ -3,12 +3,12 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use futures_util::{StreamExt, stream};
-use roost_client::{Builder, Client, Cluster, Error, Method, Target};
+use roost_client::{Builder, Client, Error, Method, Node, Target};
 use roost_node::config::DEFAULT_TENANT;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use crate::dev::DEFAULT_DIR;
 use crate::operator::{Operator, Role};
@@ -19,12 +19,32 @@ const TRIED_AT_ONCE: usize = 8;
 /// Long enough for the slowest command, a large export. It never leaves the process's memory.
 const OWN_TOKEN_LIFE: Duration = Duration::from_hours(24);
 
-/// A client for calls that need no more than a tenant's token.
-pub async fn any_gateway(target: Target) -> Result<Client> {
+#[derive(Deserialize)]
+struct Description {
+    nodes: Vec<Node>,
+    /// Also true under `roost dev`.
+    test_bed: bool,
+}
+
+/// A client for calls that need no more than a tenant's token. `tenant` is for the operator, whose
+/// keys can act for any.
+pub async fn any_gateway(mut target: Target, tenant: Option<&str>) -> Result<Client> {
     /// Enough for a large object to cross an ocean.
     const PATIENCE: Duration = Duration::from_mins(2);
 
-    let (target, cluster): (_, Cluster) = first_answer(target, "/v1/cluster").await?;
+    if let Some(tenant) = tenant {
+        let had_token = target.token.is_some();
+        complete_for(&mut target, tenant)?;
+        ensure!(
+            !had_token && target.token.is_some(),
+            "--tenant needs the operator's folder as --dir, and no token: a token names its own tenant"
+        );
+    }
+    let (target, cluster): (_, Description) = first_answer(target, "/v1/cluster").await?;
+    ensure!(
+        !cluster.test_bed || tenant.is_none_or(|tenant| tenant == DEFAULT_TENANT),
+        "this cluster reads no tokens, so its calls reach only the tenant `{DEFAULT_TENANT}`"
+    );
     let urls = target.url.iter().chain(cluster.nodes.iter().map(|node| &node.url));
     Ok(target.client(urls).patience(PATIENCE).build()?)
 }
@@ -54,6 +74,10 @@ pub async fn first_answer<R: DeserializeOwned>(
 
 /// Fills in what the operator did not have to say: the default folder, and the keys in a folder.
 pub fn complete(target: &mut Target) -> Result<()> {
+    complete_for(target, DEFAULT_TENANT)
+}
+
+fn complete_for(target: &mut Target, tenant: &str) -> Result<()> {
     if target.url.is_none() && Path::new(DEFAULT_DIR).exists() {
         target.dir.get_or_insert(DEFAULT_DIR.into());
     }
@@ -61,8 +85,7 @@ pub fn complete(target: &mut Target) -> Result<()> {
         target.authority.get_or_insert(operator.trusted_file());
         if target.token.is_none() {
             let signer = operator.token_signer()?;
-            target.token =
-                Some(signer.mint(Role::Admin, DEFAULT_TENANT, "operator", OWN_TOKEN_LIFE)?);
+            target.token = Some(signer.mint(Role::Admin, tenant, "operator", OWN_TOKEN_LIFE)?);
         }
     }
     Ok(())

@@ -115,3 +115,21 @@ async fn the_authority_and_the_token_key_are_replaced_while_the_cluster_serves()
     writers.make_progress(4).await;
     writers.verify(&cluster.client("nyc2-0")).await;
 }
+
+#[tokio::test]
+async fn the_operator_moves_and_inspects_the_objects_of_any_tenant() {
+    let cluster = Cluster::production().await;
+    cluster.roost(&["tenant", "set", "rival"]).await.ok();
+    let token = cluster.token(&["server", "shop", "--tenant", "rival"]).await;
+    let client = cluster.builder("nyc1-0").token(token.clone()).build().unwrap();
+    client.object("register", "r").call::<()>("put", &json!({"value": 1})).await.unwrap();
+
+    cluster.roost(&["move", "register", "r", "nyc4", "--tenant", "rival"]).await.ok();
+    let inspect = async |options: &[&str]| {
+        cluster.roost(&[&["inspect", "register", "r", "--json"], options].concat()).await
+    };
+    assert_eq!(inspect(&["--tenant", "rival"]).await.json()["site"], "nyc4");
+    assert_eq!(inspect(&[]).await.json()["exists"], false);
+    let both = inspect(&["--tenant", "default", "--token", &token]).await.error();
+    assert!(both.contains("names its own tenant"), "{both}");
+}

@@ -60,6 +60,8 @@ async fn list_and_inspect_find_objects_wherever_they_have_moved_and_say_why() {
     cluster.roost(&["move", "cart", "a", "--unpin"]).await.ok();
     assert_eq!(cluster.roost(&["inspect", "cart", "a", "--json"]).await.json()["pinned"], false);
     assert!(cluster.roost(&["inspect", "cart", "gone"]).await.ok().contains("does not exist"));
+    let rival = cluster.roost(&["inspect", "cart", "a", "--tenant", "rival"]).await.error();
+    assert!(rival.contains("only the tenant `default`"), "{rival}");
 }
 
 #[tokio::test]
