@@ -42,6 +42,7 @@ pub struct Gate {
     tokens: Mutex<Tokens>,
     callers: Mutex<Rates<Arc<Identity>>>,
     tenants: Mutex<Rates<String>>,
+    joins: Mutex<Rates<()>>,
     watches: Mutex<HashMap<Arc<Identity>, usize>>,
 }
 
@@ -52,6 +53,7 @@ impl Default for Gate {
             tokens: Mutex::default(),
             callers: Mutex::default(),
             tenants: Mutex::default(),
+            joins: Mutex::default(),
             watches: Mutex::default(),
         }
     }
@@ -115,6 +117,15 @@ pub fn charge(node: &Handle, identity: &Arc<Identity>) -> Result<(), Problem> {
         }
         _ => Ok(()),
     }
+}
+
+/// Anyone may ask to join, and only the cluster's ledger can tell a good join token.
+pub fn charge_join(node: &Handle) -> Result<(), Problem> {
+    const JOINS_PER_SECOND: u32 = 20;
+    let admitted =
+        node.shared().clients.gate.joins.lock().admit(&(), JOINS_PER_SECOND, clock::instant());
+    let detail = || format!("a node takes {JOINS_PER_SECOND} requests to join a second");
+    admitted.then_some(()).ok_or_else(|| Problem::new(429, "rate_limited", detail()))
 }
 
 /// One of a caller's watches, until it is dropped.

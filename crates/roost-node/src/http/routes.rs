@@ -7,6 +7,7 @@ use hyper::body::Incoming;
 use serde_json::json as object;
 
 use super::connections::Place;
+use super::server::MAX_HEAD_BYTES;
 use super::token::Grant;
 use super::upload::{MAX_BODY_BYTES, Upload};
 use super::{Problem, Response, access, call, cors, edge, json, objects, response, socket};
@@ -68,7 +69,12 @@ pub async fn respond(node: Handle, place: Place, request: Request<Incoming>) -> 
 }
 
 async fn route(exchange: &mut Exchange) -> Result<Response, Problem> {
-    if let Some(answer) = cors::preflight(&exchange.head) {
+    // hyper checks an HTTP/1.1 head only while it is incomplete.
+    let fields =
+        exchange.head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
+    if fields.sum::<usize>() > MAX_HEAD_BYTES {
+        Err(Problem::new(431, "too_large", format!("headers have at most {MAX_HEAD_BYTES} bytes")))
+    } else if let Some(answer) = cors::preflight(&exchange.head) {
         Ok(answer)
     } else if exchange.head.uri.path().starts_with(objects::CALLS) {
         objects::call(exchange).await
@@ -100,7 +106,10 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
             administer(exchange, 0).await
         }
         // The page holds no data, and a joining node shows a token of another kind.
-        "/v1/admin/join" => administer(exchange, MAX_BODY_BYTES).await,
+        "/v1/admin/join" => {
+            access::charge_join(node)?;
+            administer(exchange, MAX_BODY_BYTES).await
+        }
         path if path == "/console" || path.starts_with("/console/") => {
             administer(exchange, 0).await
         }

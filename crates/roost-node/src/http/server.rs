@@ -21,7 +21,7 @@ use super::connections::Place;
 use super::routes;
 use crate::{Handle, clock, net};
 
-const MAX_HEAD_BYTES: usize = 64 << 10;
+pub const MAX_HEAD_BYTES: usize = 64 << 10;
 const STREAMS_PER_CONNECTION: u32 = 16_384;
 /// What one HTTP/2 connection may have sent and the node not yet read.
 const WINDOW_BYTES: u32 = 4 << 20;

@@ -25,6 +25,7 @@ use outbox::Outbox;
 use parking_lot::Mutex;
 use peer::Link;
 use redial::Redials;
+use roost_core::codec;
 use roost_core::ids::NodeId;
 use roost_core::io::{Input, PeerMessage, Priority};
 use roost_core::time::Instant;
@@ -32,6 +33,7 @@ use roost_core::time::Instant;
 use crate::config::Charter;
 use crate::{Handle, clock};
 
+const LARGE_BYTES: usize = 512 << 10;
 const READ_BYTES: usize = 256 << 10;
 /// Over all links. Past it only what keeps leases is queued.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
@@ -232,7 +234,7 @@ impl Links {
 
     /// Queues a message for [`Self::transmit`].
     pub fn send(&mut self, now: Instant, peer: NodeId, message: &PeerMessage) {
-        let priority = message.priority();
+        let priority = queue_for(message);
         let has_room = priority == Priority::Lease || self.queued_bytes < MAX_QUEUED_BYTES;
         if !self.charter.admits(peer) {
             return;
@@ -296,6 +298,14 @@ impl Links {
         let open = self.links.iter().filter(|(_, link)| link.open().is_some());
         open.map(|(&peer, link)| LinkReport { peer, rtt: link.real_rtt().unwrap_or_default() })
             .collect()
+    }
+}
+
+/// Large calls and replies wait with bulk, so that they cannot crowd out log entries.
+fn queue_for(message: &PeerMessage) -> Priority {
+    match message {
+        PeerMessage::Route(packet) if codec::encoded_len(packet) > LARGE_BYTES => Priority::Bulk,
+        _ => message.priority(),
     }
 }
 

@@ -1,3 +1,4 @@
+use futures_util::future::join_all;
 use roost_node::config::Mode;
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -91,10 +92,22 @@ async fn bad_input_gets_its_own_error_and_changes_nothing() {
         }
         assert_eq!(client.call("c/write_note", &b"{\"note\":\"\xff\"}"[..]).await.status, 400);
     }
+    let padded = cluster.client(0).with("padding", "x".repeat(66_000));
+    assert_eq!(padded.read("c/total").await.status, 431);
     assert_eq!(cluster.metric("roost_births_total").await, 0.0);
 
     let as_an_editor_saves_it = "\u{feff}{\r\n  \"amount\": 2\r\n}\r\n";
     assert_eq!(cluster.client(0).call("c/add", as_an_editor_saves_it).await.result(), 2);
+}
+
+#[tokio::test]
+async fn large_calls_and_replies_cross_links_whole() {
+    let cluster = Cluster::start().await;
+    let (client, note) = (cluster.client(1), "x".repeat(1 << 20));
+    client.call("c@a/write_note", json!({ "note": note }).to_string()).await.result();
+    for reply in join_all((0..4).map(|_| client.read("c@a/note"))).await {
+        assert!(*reply.result() == note);
+    }
 }
 
 #[tokio::test]

@@ -147,6 +147,13 @@ async fn callers_and_tenants_are_held_to_their_own_limits() {
     assert_eq!(refused.json["outcome"], "unknown", "another send of it may have applied");
     assert_eq!(caller(1, "user", "bob", "default").read("c@a/total").await.status, 200);
 
+    let stranger = cluster.client(3);
+    let join = || stranger.send("POST", "/v1/admin/join", "{}");
+    eventually("joins are refused", async || {
+        join_all((0..40).map(|_| join())).await.iter().any(|reply| reply.status == 429)
+    })
+    .await;
+
     let ann = caller(2, "user", "ann", "default");
     let _first = Events::open(&ann, "c@a/total").await;
     let second = ann.with("accept", "text/event-stream").read("d@a/total").await;
