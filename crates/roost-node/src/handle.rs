@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 use crate::config::NodeFolder;
 use crate::driver::{Event, Inbox, Turns};
 use crate::http::Clients;
-use crate::link::{FaultsInForce, LinkReport};
+use crate::link::FaultsInForce;
 use crate::metrics::Metrics;
 use crate::tenant::Tenant;
 use crate::watch::Watches;
@@ -114,9 +114,9 @@ impl Handle {
         result
     }
 
-    pub async fn links(&self) -> Vec<LinkReport> {
-        let (asker, report) = oneshot::channel();
-        self.0.inbox.push(Event::ReportLinks(asker));
-        report.await.unwrap_or_default()
+    pub async fn open_links(&self) -> usize {
+        let (asker, count) = oneshot::channel();
+        self.0.inbox.push(Event::CountLinks(asker));
+        count.await.unwrap_or(0)
     }
 }

@@ -9,7 +9,7 @@ pub mod config;
 pub mod disk;
 mod driver;
 mod handle;
-pub mod http;
+mod http;
 mod link;
 mod metrics;
 mod net;
@@ -17,6 +17,6 @@ mod run;
 mod tenant;
 mod watch;
 
-pub use handle::Handle;
-pub use link::{Faults, LinkReport, Partition, Slow};
+use handle::Handle;
+pub use link::{Faults, Partition, Slow};
 pub use run::run;

@@ -77,7 +77,7 @@ pub async fn render(node: &Handle) -> String {
     let mut page = Page::default();
     page.process();
     page.core(node);
-    page.links(node, node.links().await.len());
+    page.links(node, node.open_links().await);
     page.clients(node);
     page.handlers(node);
     page.0

@@ -9,7 +9,7 @@ use roost_core::request::{Request, Response};
 use roost_core::turn::FinishedTurn;
 use tokio::sync::oneshot;
 
-use crate::link::{Connection, LinkReport};
+use crate::link::Connection;
 
 pub enum Event {
     Input(Input),
@@ -20,7 +20,7 @@ pub enum Event {
     Dialled(NodeId, anyhow::Result<Box<Connection>>),
     /// The faults in force have changed.
     Faults,
-    ReportLinks(oneshot::Sender<Vec<LinkReport>>),
+    CountLinks(oneshot::Sender<usize>),
     /// The core or the charter has changed between batches.
     Wake,
     Stop,

@@ -23,7 +23,7 @@ mod watching;
 
 pub use access::Limits;
 pub(crate) use objects::parse;
-pub use reply::{Body, Problem, Response, json, response, stream};
+pub use reply::{Problem, Response, json, response};
 pub(crate) use routes::is_healthy;
 pub(crate) use server::serve;
 pub(crate) use token::public_key;

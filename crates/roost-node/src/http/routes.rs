@@ -134,9 +134,8 @@ pub fn is_healthy(node: &Handle) -> bool {
 
 async fn administer(exchange: &mut Exchange, max_bytes: usize) -> Result<Response, Problem> {
     let request = exchange.take_request(max_bytes).await?;
-    let busy = exchange.place.busy();
-    let response = admin::serve(exchange.node.clone(), request).await?;
-    Ok(super::reply::keep_until_sent(response, busy))
+    let _busy = exchange.place.busy();
+    admin::serve(exchange.node.clone(), request).await
 }
 
 /// The driver takes up the change before it next sends anything.

@@ -40,14 +40,6 @@ const MAX_QUEUED_BYTES: usize = 256 << 20;
 const CLOSE_AFTER_IDLE: Duration = Duration::from_secs(300);
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
 
-/// An open link.
-#[derive(Clone, Debug)]
-pub struct LinkReport {
-    pub peer: NodeId,
-    /// As measured, without emulated delay. Zero within one machine, and before the first sample.
-    pub rtt: Duration,
-}
-
 pub struct Links {
     node: Handle,
     charter: Arc<Charter>,
@@ -294,10 +286,8 @@ impl Links {
         });
     }
 
-    pub fn report(&self) -> Vec<LinkReport> {
-        let open = self.links.iter().filter(|(_, link)| link.open().is_some());
-        open.map(|(&peer, link)| LinkReport { peer, rtt: link.real_rtt().unwrap_or_default() })
-            .collect()
+    pub fn count_open(&self) -> usize {
+        self.links.values().filter(|link| link.open().is_some()).count()
     }
 }
 

@@ -99,7 +99,7 @@ impl Link {
     }
 
     /// The real link's round trip. The least sample is the one that waited in no queue.
-    pub fn real_rtt(&self) -> Option<Duration> {
+    fn real_rtt(&self) -> Option<Duration> {
         self.rtts.iter().copied().min()
     }
 
