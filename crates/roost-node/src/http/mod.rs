@@ -31,6 +31,11 @@ pub(crate) use watching::Update;
 
 use crate::config::NodeFolder;
 
+const MAX_CALLS: usize = 50_000;
+const MAX_BYTES: usize = 256 << 20;
+const MAX_HANDLERS: usize = 10_000;
+const MAX_STREAMS: usize = 250_000;
+
 /// What the node keeps of all its clients together.
 pub(crate) struct Clients {
     pub connections: connections::Connections,
@@ -54,11 +59,11 @@ impl Clients {
         Self {
             connections: connections::Connections::new(limits.connections),
             gate: access::Gate::default(),
-            calls: budget::Budget::new(50_000),
+            calls: budget::Budget::new(MAX_CALLS),
             strain: strain::Strain::default(),
-            bytes: budget::Budget::new(256 << 20),
-            handlers: budget::Budget::new(10_000),
-            streams: budget::Budget::new(250_000),
+            bytes: budget::Budget::new(MAX_BYTES),
+            handlers: budget::Budget::new(MAX_HANDLERS),
+            streams: budget::Budget::new(MAX_STREAMS),
             stopping: Default::default(),
         }
     }
