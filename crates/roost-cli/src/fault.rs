@@ -77,13 +77,12 @@ fn leave_for(remote: &Remote, node: NodeId, change: &Faults) -> Result<()> {
         return Ok(());
     };
     let path = dir.join(remote.name(node)).join(FAULTS_FILE);
-    let old: Faults = match path.exists() {
+    let mut faults: Faults = match path.exists() {
         true => serde_json::from_str(&files::read_text(&path)?)?,
         false => Faults::default(),
     };
-    let Faults { partition, slow } = change.clone();
-    let new = Faults { partition: partition.or(old.partition), slow: slow.or(old.slow) };
-    files::write(&path, serde_json::to_vec(&new)?)
+    faults.apply(change.clone());
+    files::write(&path, serde_json::to_vec(&faults)?)
 }
 
 impl Fault {

@@ -57,6 +57,12 @@ pub struct Path {
 }
 
 impl Faults {
+    /// A part that `change` leaves out stays as it is.
+    pub fn apply(&mut self, change: Self) {
+        self.partition = change.partition.or(self.partition.take());
+        self.slow = change.slow.or(self.slow.take());
+    }
+
     pub fn check(&self, map: &ClusterMap) -> Result<(), String> {
         let cut = self.partition.iter().flat_map(|cut| cut.from.iter().chain(&cut.to));
         let slow = self.slow.iter().flat_map(|slow| &slow.links).flat_map(|(a, b)| [a, b]);
@@ -144,10 +150,8 @@ impl FaultsInForce {
         Ok(Self { faults, set_at: Timestamp(0) + modified, told: false })
     }
 
-    /// A part that `change` leaves out stays as it is.
     pub fn change(&mut self, change: Faults, now: Timestamp) {
-        self.faults.partition = change.partition.or(self.faults.partition.take());
-        self.faults.slow = change.slow.or(self.faults.slow.take());
+        self.faults.apply(change);
         (self.set_at, self.told) = (now, true);
     }
 
