@@ -84,9 +84,9 @@ impl Envelope {
     pub fn fits(&self, map: &ClusterMap) -> bool {
         let to_is_known = match self.to {
             Address::Node(node) => node == self.target,
-            Address::Shard(shard) => has_shard(map, shard),
+            Address::Shard(shard) => map.has_shard(shard),
         };
-        to_is_known && has_node(map, self.target)
+        to_is_known && map.has_node(self.target)
     }
 }
 
@@ -98,12 +98,4 @@ pub(super) fn answering_shard(letter: &Letter) -> Option<ShardId> {
         }
         _ => None,
     }
-}
-
-pub(super) fn has_node(map: &ClusterMap, node: NodeId) -> bool {
-    (node.0 as usize) < map.nodes.len()
-}
-
-pub(super) fn has_shard(map: &ClusterMap, shard: ShardId) -> bool {
-    (shard.0 as usize) < map.shards.len()
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::envelope::{Note, has_shard};
+use super::envelope::Note;
 use super::errand::{COPY_BITS, Errand, Lead, Next, Stage};
 use super::locations::Locations;
 use super::post::Post;
@@ -132,7 +132,7 @@ impl Gateway {
         location: Location,
     ) {
         if self.errands.get(&id).is_some_and(|errand| errand.lead == Lead::Cold)
-            && has_shard(&cx.map, location.shard)
+            && cx.map.has_shard(location.shard)
             && let Some(mut errand) = self.errands.remove(&id)
         {
             self.locations.learn(cx, &errand.request.object, Some(location));

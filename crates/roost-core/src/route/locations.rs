@@ -2,7 +2,6 @@
 
 use std::mem;
 
-use super::envelope::has_shard;
 use super::replicas;
 use crate::collections::Map;
 use crate::context::Context;
@@ -23,14 +22,14 @@ pub(super) struct Locations {
 impl Locations {
     pub fn find(&self, cx: &Context, shards: &Shards, object: &ObjectKey) -> Option<Location> {
         self.get(object.stable_hash()).or_else(|| {
-            replicas::find(cx, shards, object).filter(|found| has_shard(&cx.map, found.shard))
+            replicas::find(cx, shards, object).filter(|found| cx.map.has_shard(found.shard))
         })
     }
 
     /// Keeps the newer of this location and the one that it has. `None` forgets the object.
     pub fn learn(&mut self, cx: &Context, object: &ObjectKey, location: Option<Location>) {
         let hash = object.stable_hash();
-        let Some(location) = location.filter(|location| has_shard(&cx.map, location.shard)) else {
+        let Some(location) = location.filter(|location| cx.map.has_shard(location.shard)) else {
             self.young.remove(&hash);
             self.old.remove(&hash);
             return;

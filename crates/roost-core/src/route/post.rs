@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::envelope::{Content, Envelope, Note, answering_shard, has_node, has_shard};
+use super::envelope::{Content, Envelope, Note, answering_shard};
 use super::farewell::Farewell;
 use super::lanes::{Lanes, forwarders};
 use super::leaders::Leaders;
@@ -152,14 +152,14 @@ impl Post {
     }
 
     pub fn search(&mut self, cx: &Context, shard: ShardId) {
-        if has_shard(&cx.map, shard) {
+        if cx.map.has_shard(shard) {
             self.leaders.search(cx.now.instant, shard);
         }
     }
 
     pub fn learn_leader(&mut self, cx: &Context, shard: ShardId, leader: NodeId) {
-        if has_shard(&cx.map, shard)
-            && has_node(&cx.map, leader)
+        if cx.map.has_shard(shard)
+            && cx.map.has_node(leader)
             && let Some(is_new) = self.leaders.learn(cx, shard, leader)
         {
             let released = self.held.extract_if(.., |held| held.shard == shard);
@@ -212,8 +212,8 @@ impl Post {
         shards: &Shards,
         shard: ShardId,
     ) -> impl Iterator<Item = NodeId> {
-        let guesses = has_shard(&cx.map, shard).then(|| self.leaders.guesses(cx, shards, shard));
-        guesses.into_iter().flatten().filter(|&node| node != cx.me && has_node(&cx.map, node))
+        let guesses = cx.map.has_shard(shard).then(|| self.leaders.guesses(cx, shards, shard));
+        guesses.into_iter().flatten().filter(|&node| node != cx.me && cx.map.has_node(node))
     }
 
     fn sort(&mut self, cx: &mut Context, shards: &Shards, envelope: Envelope) {
@@ -247,7 +247,7 @@ impl Post {
                 Arrival::Sighted { errand, location }
             }
             Content::Note(note @ Note::WhoLeads { shard, asker }) => {
-                if has_shard(&cx.map, shard)
+                if cx.map.has_shard(shard)
                     && let Some(leader) = self.leaders.on_question(cx, shards, shard, asker)
                     && asker == envelope.origin
                 {

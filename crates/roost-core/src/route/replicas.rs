@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::envelope::has_shard;
 use crate::cluster::{ClusterMap, MEMBERS, Slot};
 use crate::context::Context;
 use crate::ids::{ObjectKey, ShardId, SiteId};
@@ -20,7 +19,7 @@ const MOST_WITNESSES: usize = 5;
 pub(super) fn find(cx: &Context, shards: &Shards, object: &ObjectKey) -> Option<Location> {
     let slot = Slot::of(object);
     let is_usual = |&shard: &ShardId| {
-        has_shard(&cx.map, shard)
+        cx.map.has_shard(shard)
             && slot.pick(&cx.map.site(cx.map.shard_site(shard)).shards) == Some(shard)
     };
     let space = Space::from(object);

@@ -98,7 +98,7 @@ impl Shards {
             health: Health::default(),
         };
         for (shard, ledger) in restored.ledgers {
-            if shard.0 as usize >= cx.map.shards.len() {
+            if !cx.map.has_shard(shard) {
                 return Err(Damage(format!("it holds shard {shard}, which the cluster lacks")));
             }
             shards.replicas.insert(shard, Replica::new(cx, &shards.host, ledger));

@@ -53,7 +53,7 @@ impl Reads {
 
     /// Keeps a read until its copy next changes. Hands it back if it should go to the owner.
     pub fn hold(&mut self, cx: &Context, read: Read, owner: SiteId) -> Option<Read> {
-        let is_known = usize::from(owner.0) < cx.map.sites.len();
+        let is_known = cx.map.has_site(owner);
         let round_trip = if is_known { cx.map.rtt(cx.site(), owner) } else { Duration::ZERO };
         // News of the version has already made the journey that the push makes.
         let deadline = read.arrived + PUSH_EVERY + RELAY_DELAY;

@@ -38,7 +38,7 @@ impl Relays {
             self.map_version = map.version;
         }
         // An owner that was its own region's relay would pay for each of that region's readers.
-        let owner = map.shards.get(shard.0 as usize).map(|shard| map.node(shard.anchor).site);
+        let owner = map.has_shard(shard).then(|| map.shard_site(shard));
         // The hash's low bits pick the lane.
         let first = (object.stable_hash() >> 32) as usize % self.region.len();
         let sites = self.region[first..].iter().chain(&self.region[..first]);

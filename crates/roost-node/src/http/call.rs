@@ -92,7 +92,7 @@ pub fn wants_snapshot(read: Option<&str>) -> Result<bool, Problem> {
 /// A fresh id whose object is born in this site.
 pub fn mint_id(node: &Handle) -> String {
     let map = node.map();
-    format!("{:032x}@{}", crate::run::random(), map.site(map.node(node.me()).site).name)
+    format!("{:032x}@{}", crate::run::random(), map.site_of(node.me()).name)
 }
 
 pub struct Ended {

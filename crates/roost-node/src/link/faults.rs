@@ -76,7 +76,7 @@ impl Faults {
     }
 
     pub fn path(&self, map: &ClusterMap, me: NodeId, peer: NodeId) -> Path {
-        let Some(peer) = map.nodes.get(peer.0 as usize) else { return Path::default() };
+        let Some(peer) = map.find_node(peer) else { return Path::default() };
         let my_site = map.node(me).site;
         let (here, there) = (&map.site(my_site).name, &map.site(peer.site).name);
         let is_this =

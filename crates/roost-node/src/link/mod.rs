@@ -109,7 +109,7 @@ impl Links {
             frames.drain(..).for_each(|frame| self.on_frame(peer, frame, inputs));
             self.frames = frames;
         }
-        let known = |peer: &NodeId| (peer.0 as usize) < self.charter.map.nodes.len();
+        let known = |&peer: &NodeId| self.charter.map.has_node(peer);
         inputs.extend(self.down.drain(..).filter(known).map(Input::LinkDown));
     }
 
@@ -141,7 +141,7 @@ impl Links {
         let Some(link) = self.links.get_mut(&peer) else { return };
         match frame {
             Frame::Message(message) => {
-                if !link.path.loses_received && (peer.0 as usize) < self.charter.map.nodes.len() {
+                if !link.path.loses_received && self.charter.map.has_node(peer) {
                     inputs.push(Input::Peer(peer, message));
                 }
             }
@@ -213,7 +213,7 @@ impl Links {
     fn on_broken(&mut self, peer: NodeId, why: &anyhow::Error) {
         let Some(link) = self.links.get_mut(&peer) else { return };
         if link.failures == 0 {
-            let name = self.charter.map.nodes.get(peer.0 as usize).map(|node| node.name.as_str());
+            let name = self.charter.map.find_node(peer).map(|node| node.name.as_str());
             tracing::info!(peer = name, %why, "a link is down");
         }
         link.connections.retain(|connection| !connection.is_open());

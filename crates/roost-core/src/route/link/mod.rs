@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::envelope::{Envelope, has_node};
+use super::envelope::Envelope;
 use crate::cluster::NodeState;
 use crate::collections::Map;
 use crate::context::Context;
@@ -132,7 +132,7 @@ impl Links {
         packet: RouteMessage,
         to: &mut VecDeque<Envelope>,
     ) -> Option<(NodeId, ShardMessage)> {
-        let is_known = |node| has_node(&cx.map, node) && cx.map.node(node).state != NodeState::Gone;
+        let is_known = |node| cx.map.has_node(node) && cx.map.node(node).state != NodeState::Gone;
         let relay = match packet.path {
             Path::Direct => None,
             Path::Relay(relay) => Some(relay),
@@ -155,7 +155,7 @@ impl Links {
     }
 
     pub fn on_link_down(&mut self, cx: &Context, peer: NodeId) -> Option<Silence> {
-        let link = &mut has_node(&cx.map, peer).then(|| self.touch(peer))?.link;
+        let link = &mut cx.map.has_node(peer).then(|| self.touch(peer))?.link;
         link.on_down(cx.now.instant).map(|in_doubt| Silence { peer, in_doubt })
     }
 
@@ -247,7 +247,7 @@ impl Links {
             let link = self.links.get(peer).map(|entry| &entry.link);
             let takes_detour = link.is_some_and(|link| link.course.suits_replication(cx));
             let is_watched = takes_detour || message.priority() == Priority::Request;
-            if is_watched && has_node(&cx.map, *peer) && link.is_none_or(|it| it.wants_check(cx)) {
+            if is_watched && cx.map.has_node(*peer) && link.is_none_or(|it| it.wants_check(cx)) {
                 self.touch(*peer).link.check(cx.now.instant);
             }
             detoured.extend(takes_detour.then_some(*peer));
