@@ -188,7 +188,7 @@ impl Replica {
     /// The entry that names this incarnation was made after every earlier incarnation had ended, and
     /// was committed without this one. So the log through it holds all that they helped to commit,
     /// and no election that they voted in can still be won.
-    pub fn check_confirmation(&mut self, cx: &Context) {
+    fn check_confirmation(&mut self, cx: &Context) {
         if self.confirmed {
             return;
         }

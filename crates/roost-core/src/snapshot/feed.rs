@@ -126,7 +126,7 @@ impl Feed {
         });
     }
 
-    pub fn has_pages_to_send(&self) -> bool {
+    fn has_pages_to_send(&self) -> bool {
         self.subscribers.iter().any(|subscriber| subscriber.wanted_page().is_some())
     }
 

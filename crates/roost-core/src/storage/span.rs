@@ -54,7 +54,7 @@ impl Span {
         *self.start <= *key && self.ends_after(key)
     }
 
-    pub fn ends_after(&self, key: &[u8]) -> bool {
+    fn ends_after(&self, key: &[u8]) -> bool {
         self.end.as_deref().is_none_or(|end| key < end)
     }
 
