@@ -113,6 +113,13 @@ pub struct Response {
     pub timing: Timing,
 }
 
+impl Response {
+    /// For a request that got no answer from its object.
+    pub fn failed(problem: Problem, outcome: Outcome) -> Self {
+        Self { answer: Err((problem, outcome)), owner: None, timing: Timing::default() }
+    }
+}
+
 /// Where a request's time went at the node that answered it.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Timing {

@@ -7,7 +7,7 @@ use roost_core::Node;
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::NodeId;
 use roost_core::io::Input;
-use roost_core::request::{Outcome, Problem, Request, Response, Timing};
+use roost_core::request::{Outcome, Problem, Request, Response};
 use roost_sdk::App;
 use tokio::sync::oneshot;
 
@@ -95,11 +95,7 @@ impl Handle {
     pub async fn request(&self, request: Request) -> Response {
         let (client, response) = oneshot::channel();
         self.0.inbox.push(Event::Request(request, client));
-        response.await.unwrap_or(Response {
-            answer: Err((Problem::Unavailable, Outcome::Unknown)),
-            owner: None,
-            timing: Timing::default(),
-        })
+        response.await.unwrap_or(Response::failed(Problem::Unavailable, Outcome::Unknown))
     }
 
     /// Hands the core an input in its next batch.

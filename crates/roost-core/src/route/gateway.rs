@@ -16,9 +16,7 @@ use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::{NodeId, ShardId, SiteId};
 use crate::io::{Address, ClientId, Letter, Output};
-use crate::request::{
-    AttemptId, Location, Problem, Reply, ReplyTo, Request, Response, Timing, Verdict,
-};
+use crate::request::{AttemptId, Location, Problem, Reply, ReplyTo, Request, Response, Verdict};
 use crate::shard::Shards;
 use crate::time::{Instant, Timestamp};
 
@@ -320,8 +318,8 @@ impl Gateway {
     }
 
     fn fail(&mut self, cx: &mut Context, errand: Errand, problem: Problem) {
-        let answer = Err((problem, errand.outcome(problem)));
-        self.respond(cx, errand, Response { answer, owner: None, timing: Timing::default() });
+        let response = Response::failed(problem, errand.outcome(problem));
+        self.respond(cx, errand, response);
     }
 
     fn respond(&mut self, cx: &mut Context, errand: Errand, response: Response) {

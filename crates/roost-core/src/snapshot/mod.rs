@@ -312,7 +312,5 @@ fn respond(
 }
 
 fn decline(cx: &mut Context, client: ClientId, problem: Problem) {
-    let answer = Err((problem, Outcome::NotApplied));
-    cx.outputs
-        .push(Output::Respond(client, Response { answer, owner: None, timing: Timing::default() }));
+    cx.outputs.push(Output::Respond(client, Response::failed(problem, Outcome::NotApplied)));
 }
