@@ -1,5 +1,6 @@
-//! Time as the driver reports it.
+//! Time as the driver reports it, and deadlines in it.
 
+use std::collections::BTreeSet;
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
@@ -41,4 +42,10 @@ pub struct Now {
 /// Brings a deadline forward to `other`, or sets it if there is none.
 pub(crate) fn earliest<T: Ord>(deadline: Option<T>, other: T) -> Option<T> {
     deadline.into_iter().chain([other]).min()
+}
+
+/// Takes the earliest of the timers, if it is due.
+pub(crate) fn pop_due<K: Ord>(timers: &mut BTreeSet<(Instant, K)>, now: Instant) -> Option<K> {
+    timers.first().filter(|(at, _)| *at <= now)?;
+    timers.pop_first().map(|(_, key)| key)
 }

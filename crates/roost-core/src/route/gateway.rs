@@ -18,7 +18,7 @@ use crate::ids::{NodeId, ShardId, SiteId};
 use crate::io::{Address, ClientId, Letter, Output};
 use crate::request::{AttemptId, Location, Problem, Reply, ReplyTo, Request, Response, Verdict};
 use crate::shard::Shards;
-use crate::time::{Instant, Timestamp};
+use crate::time::{Instant, Timestamp, earliest};
 
 /// Leaves room within the promised 5 s for a slow clock and a busy node.
 const DEADLINE: Duration = Duration::from_millis(4400);
@@ -189,8 +189,8 @@ impl Gateway {
             }
         }
         self.errands.shrink_to(4 * self.errands.len() + 1024);
-        let earliest = self.errands.values().map(|errand| errand.due).min();
-        self.sweep_at = earliest.map(|due| due.max(now + SWEEP_GAP));
+        let next_due = self.errands.values().map(|errand| errand.due).min();
+        self.sweep_at = next_due.map(|due| due.max(now + SWEEP_GAP));
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
@@ -302,7 +302,7 @@ impl Gateway {
 
     fn wait(&mut self, cx: &Context, id: u64, mut errand: Errand, stage: Stage, span: Duration) {
         (errand.stage, errand.due) = (stage, errand.deadline.min(cx.now.instant + span));
-        self.sweep_at = Some(self.sweep_at.map_or(errand.due, |at| at.min(errand.due)));
+        self.sweep_at = earliest(self.sweep_at, errand.due);
         self.keep(id, errand);
     }
 

@@ -6,12 +6,12 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::source::{PUSH_EVERY, pop_due};
+use super::source::PUSH_EVERY;
 use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::{ObjectKey, SiteId, Version};
 use crate::io::{ClientId, Watch};
-use crate::time::Instant;
+use crate::time::{Instant, pop_due};
 
 /// Beyond this a node is overloaded by reads, and sheds them.
 const MAX_READS: usize = 8192;

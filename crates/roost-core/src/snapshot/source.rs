@@ -17,7 +17,7 @@ use crate::owner::{DATA_PREFIX, Header, Standing, TenantRows};
 use crate::request::Location;
 use crate::shard::Shards;
 use crate::storage::Space;
-use crate::time::Instant;
+use crate::time::{Instant, pop_due};
 
 /// A change to a quiet object goes out at once. Those that follow are merged for this long.
 pub const PUSH_EVERY: Duration = Duration::from_millis(50);
@@ -148,9 +148,4 @@ impl Source {
         self.tracked_from = None;
         Some(Offer::Only(news))
     }
-}
-
-pub fn pop_due<K: Ord>(timers: &mut BTreeSet<(Instant, K)>, now: Instant) -> Option<K> {
-    timers.first().filter(|(at, _)| *at <= now)?;
-    timers.pop_first().map(|(_, key)| key)
 }

@@ -7,7 +7,6 @@ use super::feed::PageTurns;
 use super::freshness::next_renewal;
 use super::letter::{News, Subscribe};
 use super::relays::Relays;
-use super::source::pop_due;
 use super::subscription::Subscription;
 use super::watches::Watches;
 use crate::collections::Map;
@@ -15,7 +14,7 @@ use crate::context::Context;
 use crate::ids::{NodeId, ObjectKey};
 use crate::request::Location;
 use crate::shard::Shards;
-use crate::time::Instant;
+use crate::time::{Instant, pop_due};
 
 /// For all copies together.
 const MAX_HELD_BYTES: usize = 256 << 20;
