@@ -101,7 +101,7 @@ impl Owner<'_> {
     }
 
     pub fn unschedule(&mut self, object: &mut Object, id: TaskId) {
-        self.write(object, Patch::default().without(id.row()));
+        self.write(object, Patch::default().remove(id.row()));
         if object.header.next_task == Some(id) {
             let next = self.log.space(&object.space).under(TASK, Some(&id.row()), 1);
             object.header.next_task = next.first().map(|(row, _)| TaskId::of_row(row));
@@ -111,7 +111,7 @@ impl Owner<'_> {
     /// Replaces or cancels the timer of that name.
     pub fn set_timer(&mut self, object: &mut Object, name: String, timer: Option<Timer>) {
         if let Some(id) = self.read(&object.space, &timer_row(&name)) {
-            self.write(object, Patch::default().without(timer_row(&name)));
+            self.write(object, Patch::default().remove(timer_row(&name)));
             self.unschedule(object, id);
         }
         if let Some(Timer { at, call }) = timer {
@@ -169,7 +169,7 @@ impl Owner<'_> {
     ) {
         self.unschedule(object, id);
         if let Task::Own { timer: Some(name), .. } = &task {
-            self.write(object, Patch::default().without(timer_row(name)));
+            self.write(object, Patch::default().remove(timer_row(name)));
         }
         object.header.time = object.header.time.max(time);
         let (outcome, applied) = match result {

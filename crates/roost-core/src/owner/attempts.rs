@@ -148,7 +148,7 @@ impl Attempts {
             self.push_batch(number, &open, encoded);
         }
         while let Some(number) = self.forget_oldest(wall) {
-            patch = patch.without(row(&[&number.to_be_bytes()]));
+            patch = patch.remove(row(&[&number.to_be_bytes()]));
         }
         if std::mem::take(&mut self.horizon_unsaved) {
             patch = patch.with(HORIZON_ROW, &self.horizon);

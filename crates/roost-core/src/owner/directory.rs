@@ -238,7 +238,7 @@ impl Owner<'_> {
                     version: floor.version.max(last.version),
                     move_number: floor.move_number.max(last.move_number),
                 };
-                let patch = Patch::default().without(object.as_bytes().clone());
+                let patch = Patch::default().remove(object.as_bytes().clone());
                 self.log.write(
                     &slot_space(slot),
                     patch.with(HEADER_ROW.into(), &SlotState::Held(floor)),

@@ -129,7 +129,7 @@ impl Owner<'_> {
             let call = callback.call(result.clone().map_err(Failure::effect_failed).as_deref());
             self.schedule_now(object, &Task::callback(call));
         }
-        let mut patch = Patch::default().without(effect_row(id));
+        let mut patch = Patch::default().remove(effect_row(id));
         if let Err(error) = result {
             tracing::warn!(
                 object = ?object.key, effect = record.effect.name, error,

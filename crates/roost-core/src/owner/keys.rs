@@ -111,7 +111,7 @@ impl Owner<'_> {
         let mut patch = Patch::default();
         for (row, value) in &rows {
             match decode::<KeyRecord>(value).expires {
-                expires if expires <= now.wall => patch = patch.without(row.clone()),
+                expires if expires <= now.wall => patch = patch.remove(row.clone()),
                 expires => kept = earliest(kept, expires),
             }
         }

@@ -125,26 +125,19 @@ pub(super) fn row_bytes(key: &[u8], value: Option<&Bytes>) -> usize {
 pub(super) trait Edit {
     #[must_use]
     fn with(self, row: Bytes, value: &impl Serialize) -> Self;
-    #[must_use]
-    fn without(self, row: Bytes) -> Self;
+
     /// Starts by dropping every row with this prefix.
     fn clearing(prefix: &'static [u8]) -> Self;
     fn of_rows(rows: Vec<(Bytes, Bytes)>) -> Self;
 }
 
 impl Edit for Patch {
-    fn with(mut self, row: Bytes, value: &impl Serialize) -> Self {
-        self.rows.insert(row, Some(codec::encode(value)));
-        self
-    }
-
-    fn without(mut self, row: Bytes) -> Self {
-        self.rows.insert(row, None);
-        self
+    fn with(self, row: Bytes, value: &impl Serialize) -> Self {
+        self.put(row, codec::encode(value))
     }
 
     fn clearing(prefix: &'static [u8]) -> Self {
-        Self { cleared: vec![prefix.into()], ..Self::default() }
+        Self::default().clear(prefix)
     }
 
     fn of_rows(rows: Vec<(Bytes, Bytes)>) -> Self {

@@ -60,7 +60,7 @@ impl Owner<'_> {
         self.discard_import(object);
         self.abort_transfer(&object.key);
         self.cancel_all_timers(object);
-        self.write(object, Patch::clearing(DATA_PREFIX).without(FAILED_EFFECTS_ROW.into()));
+        self.write(object, Patch::clearing(DATA_PREFIX).remove(FAILED_EFFECTS_ROW));
         self.set_confinement(object, Vec::new());
         let header = &mut object.header;
         (header.schema, header.pinned, header.placed, header.set_up_from) =

@@ -139,7 +139,7 @@ impl Owner<'_> {
         let mut patch = Patch::default();
         if rows.is_empty() {
             object.header.awaited -= 1;
-            patch = patch.without(awaited_row(to));
+            patch = patch.remove(awaited_row(to));
         } else {
             object.header.unsent -= rows.len() as u32;
             let items = rows.iter().map(|(_, item)| decode(item)).collect();

@@ -189,6 +189,6 @@ impl<'a> Owner<'a> {
     }
 
     pub fn remove(&mut self, space: &Space, row: bytes::Bytes) -> LogIndex {
-        self.log.write(space, Patch::default().without(row))
+        self.log.write(space, Patch::default().remove(row))
     }
 }
