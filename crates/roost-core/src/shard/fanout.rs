@@ -40,7 +40,7 @@ impl Leadership {
     /// Who gets new entries now. Also sets the time at which that becomes everyone.
     pub fn entry_audience(&mut self, cx: &mut Context, peers: &Peers, ledger: &Ledger) -> Audience {
         let was_on_time = self.hedge_at.take().is_some();
-        if ledger.log().membership_index() > ledger.commit() || self.handover.is_some() {
+        if !ledger.is_settled() || self.handover.is_some() {
             return Audience::Everyone;
         }
         let Some(&oldest) = self.uncommitted.front() else { return Audience::Nobody };

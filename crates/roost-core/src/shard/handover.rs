@@ -59,8 +59,8 @@ impl Replica {
             let is_fit = !follower.draining && follower.is_fit(now, log);
             follower.fit_since = is_fit.then(|| follower.fit_since.unwrap_or(now));
         }
-        let is_settled = log.membership_index() <= self.ledger.commit();
-        if !leadership.is_serving || leadership.handover.is_some() || !is_settled {
+
+        if !leadership.is_serving || leadership.handover.is_some() || !self.ledger.is_settled() {
             return;
         }
 

@@ -135,6 +135,11 @@ impl Ledger {
         self.commit
     }
 
+    /// Whether the membership in force is committed.
+    pub fn is_settled(&self) -> bool {
+        self.log.membership_index() <= self.commit
+    }
+
     pub fn committed_base(&self) -> Base {
         self.log.base_at(self.commit)
     }

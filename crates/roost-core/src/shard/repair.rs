@@ -60,7 +60,7 @@ impl Replica {
     ) -> Option<Membership> {
         let log = self.ledger.log();
         let current = log.membership();
-        let is_settled = log.membership_index().max(leadership.confined_by) <= self.ledger.commit();
+        let is_settled = self.ledger.is_settled() && leadership.confined_by <= self.ledger.commit();
         if !leadership.is_serving || !is_settled || leadership.handover.is_some() {
             return None;
         }
