@@ -35,7 +35,8 @@ pub enum Operation {
     Place(Placement),
     /// Answered with the JSON of an [`Inspection`](crate::owner::Inspection).
     Inspect,
-    /// Answered with an [`Exported`](crate::owner::backup::Exported). `None` asks for the first page.
+    /// Answered with an [`Exported`](crate::owner::backup::Exported). `None` asks for the first
+    /// page.
     Export(Option<Cursor>),
     Import(Box<Page>),
 }

@@ -48,7 +48,8 @@ impl Turn {
         FinishedTurn { ticket: self.ticket, result: Some(result) }
     }
 
-    /// A message has one try, and later ones may not pass it, so its turn must wait until it can run.
+    /// A message has one try, and later ones may not pass it, so its turn must wait until it can
+    /// run.
     pub fn may_be_skipped(&self) -> bool {
         !matches!(&self.ticket, Ticket::Owner(ticket) if ticket.is_for_message())
     }

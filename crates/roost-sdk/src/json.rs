@@ -38,7 +38,8 @@ impl PartialEq for Json {
 impl<'de> Deserialize<'de> for Json {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut raw = Box::<RawValue>::deserialize(deserializer)?;
-        // Raw text skips the checks of nesting and escapes, which would fail those who read it later.
+        // Raw text skips the checks of nesting and escapes, which would fail those who read it
+        // later.
         serde_json::from_str::<Value>(raw.get()).map_err(D::Error::custom)?;
         // A line break would end an event of a watch. In JSON it can only be spacing.
         if raw.get().contains(['\n', '\r']) {

@@ -215,7 +215,8 @@ impl SeatMap {
         self.hall.set(&Some(hall));
     }
 
-    /// Counts `seats` towards the user's limit, beside those that they still hold or are paying for.
+    /// Counts `seats` towards the user's limit, beside those that they still hold or are paying
+    /// for.
     fn ration(&mut self, user: &String, seats: &Seats) -> Result<()> {
         let mut all = self.user_seats.get(user).unwrap_or_default();
         all.retain(|seat| self.seats.get(seat).is_some_and(|claim| claim.is_kept_for(user)));

@@ -28,7 +28,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 pub struct Args {
     #[command(flatten)]
     target: Target,
-    /// From `roost export`, or - for standard input. A file is checked whole before any of it is used
+    /// From `roost export`, or - for standard input. A file is checked whole before any of it is
+    /// used
     file: PathBuf,
 }
 
@@ -80,7 +81,8 @@ impl Import<'_> {
         while let Some(record) = reader.next()? {
             let node = self.registrar(&record)?;
             if !record.last {
-                // Calls in flight would otherwise sit unread, and time out, while a large one loads.
+                // Calls in flight would otherwise sit unread, and time out, while a large one
+                // loads.
                 while sent.next().await.transpose()?.is_some() {}
                 self.large(node, record, &mut reader).await?;
                 continue;

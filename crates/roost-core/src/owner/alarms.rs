@@ -1,4 +1,5 @@
-//! The shard's index of which object has work when, so that a sleeping object's timers cost nothing.
+//! The shard's index of which object has work when, so that a sleeping object's timers cost
+//! nothing.
 //!
 //! An alarm's row stays until its object's work is in the log, so a failover loses none.
 

@@ -80,7 +80,8 @@ impl Attempts {
         attempts
     }
 
-    /// The earlier answer, `None` if the attempt is surely new, or a verdict if there is no telling.
+    /// The earlier answer, `None` if the attempt is surely new, or a verdict if there is no
+    /// telling.
     pub fn recall(
         &self,
         object: &ObjectKey,

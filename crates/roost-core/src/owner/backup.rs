@@ -224,7 +224,8 @@ fn check_import(header: &Header, page: &Page) -> Result<(), Failure> {
     }
 }
 
-/// A file can be edited, and a row that the owner could not decode or store would stop every owner in turn.
+/// A file can be edited, and a row that the owner could not decode or store would stop every owner
+/// in turn.
 fn is_well_formed(row: &[u8], value: &[u8]) -> bool {
     fn holds<T: serde::de::DeserializeOwned>(value: &[u8]) -> bool {
         codec::decode::<T>(value).is_ok()

@@ -103,7 +103,8 @@ impl Standing {
             }
             Err(toward_slot) => {
                 // A pointer may lead to a shard that has dropped its own and sends callers to the
-                // registrar. So the way from there to the slot follows none, or it could be a circle.
+                // registrar. So the way from there to the slot follows none, or it could be a
+                // circle.
                 if toward_slot.via.is_some() || map.registrar(slot) == shard {
                     return Self::Elsewhere(toward_slot);
                 }

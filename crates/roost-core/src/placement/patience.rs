@@ -71,7 +71,8 @@ impl Patience {
         self.last_move != LastMove::Settled || now.since(self.arrived) >= SETTLED
     }
 
-    /// How long a challenge must last, given when demand first turned elsewhere after the last move.
+    /// How long a challenge must last, given when demand first turned elsewhere after the last
+    /// move.
     ///
     /// Against demand that swings, staying put serves half of it from nearby. So a move paid only
     /// if its demand stayed for longer than the object took to come. If it did not, the object

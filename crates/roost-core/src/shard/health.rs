@@ -1,5 +1,5 @@
-//! Whether a node is fit to take part in its shards. One that is not falls silent, and they treat it
-//! as dead.
+//! Whether a node is fit to take part in its shards. One that is not falls silent, and they treat
+//! it as dead.
 
 use super::roster;
 use super::timing::{CHECKPOINT_TIMEOUT, DISK_TIMEOUT};

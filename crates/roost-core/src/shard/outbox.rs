@@ -9,8 +9,8 @@ use crate::ids::NodeId;
 use crate::io::{PeerMessage, Priority};
 use crate::storage::RecordSeq;
 
-/// A message takes no more notes once it is this large, or the backlog of many shards together could
-/// outgrow a link's frame.
+/// A message takes no more notes once it is this large, or the backlog of many shards together
+/// could outgrow a link's frame.
 const MESSAGE_BYTES: u64 = 256 << 10;
 
 #[derive(Default)]

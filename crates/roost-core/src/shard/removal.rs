@@ -34,7 +34,8 @@ impl Replica {
             Holding::Tombstone => true,
         };
         if is_news {
-            // It travels with any ballot, so no candidate counts a tombstone's without knowing this.
+            // It travels with any ballot, so no candidate counts a tombstone's without knowing
+            // this.
             host.outbox.send_once_synced(self.term_record, node, self.note(Body::Removal(base)));
         }
     }

@@ -185,9 +185,9 @@ impl Replica {
         has_members
     }
 
-    /// The entry that names this incarnation was made after every earlier incarnation had ended, and
-    /// was committed without this one. So the log through it holds all that they helped to commit,
-    /// and no election that they voted in can still be won.
+    /// The entry that names this incarnation was made after every earlier incarnation had ended,
+    /// and was committed without this one. So the log through it holds all that they helped to
+    /// commit, and no election that they voted in can still be won.
     fn check_confirmation(&mut self, cx: &Context) {
         if self.confirmed {
             return;

@@ -34,7 +34,8 @@ pub const LAZY_DELAY: Duration = Duration::from_millis(20);
 /// A sync that takes this long has hung.
 pub const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A node that has had to refuse writes for this long, for want of a checkpoint, has a hung disk too.
+/// A node that has had to refuse writes for this long, for want of a checkpoint, has a hung disk
+/// too.
 pub const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a member may be silent before it is replaced. A restart takes less.

@@ -61,11 +61,8 @@ impl Watches {
 
     pub fn recheck(&mut self, clients: &BTreeSet<ClientId>) {
         for &client in clients {
-            if self
-                .watchers
-                .get_mut(&client)
-                .is_some_and(|each| !std::mem::replace(&mut each.is_due, true))
-            {
+            let Some(watcher) = self.watchers.get_mut(&client) else { continue };
+            if !std::mem::replace(&mut watcher.is_due, true) {
                 self.to_check.push_back(client);
             }
         }
@@ -145,7 +142,10 @@ impl Watches {
         if self.polls.is_empty() {
             return;
         }
-        let is_ours = |output: &mut Output| matches!(output, Output::Respond(id, _) if self.polls.contains_key(id));
+        let is_ours = |output: &mut Output| match output {
+            Output::Respond(id, _) => self.polls.contains_key(id),
+            _ => false,
+        };
         for output in cx.outputs.extract_if(.., is_ours).collect::<Vec<_>>() {
             if let Output::Respond(poll, response) = output
                 && let Some((client, question)) = self.polls.remove(&poll)

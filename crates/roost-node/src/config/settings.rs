@@ -85,7 +85,8 @@ impl Settings {
             settings.data_dir
         );
         for origin in &settings.cors_origins {
-            // Browsers send exactly a scheme and a host, so anything else would silently never match.
+            // Browsers send exactly a scheme and a host, so anything else would silently never
+            // match.
             let host = origin.strip_prefix("https://").or(origin.strip_prefix("http://"));
             ensure!(
                 origin == "*" || host.is_some_and(|host| !host.is_empty() && !host.contains('/')),

@@ -35,7 +35,10 @@ const CHECKPOINT_BYTES: usize = 32 << 20;
 pub enum DiskError {
     #[error("{} is in use by another process", .0.display())]
     Locked(PathBuf),
-    #[error("{} has disk format {found}, and this version of Roost knows only format {DISK_FORMAT}", .path.display())]
+    #[error(
+        "{} has disk format {found}, and this version of Roost knows only format {DISK_FORMAT}",
+        .path.display()
+    )]
     UnknownFormat { path: PathBuf, found: u64 },
     #[error("{} already holds data, so it cannot found a cluster", .0.display())]
     NotEmpty(PathBuf),

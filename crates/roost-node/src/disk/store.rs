@@ -1,7 +1,8 @@
 //! The store: a log-structured merge tree that checkpoints add whole sorted runs to.
 //!
 //! Every block is checked against its checksum when it is read from the disk. A view holds its
-//! own list of tables, because the tree's readers wait on a lock that a writer holds while it syncs.
+//! own list of tables, because the tree's readers wait on a lock that a writer holds while it
+//! syncs.
 
 use std::fs;
 use std::io::{self, ErrorKind};
@@ -165,6 +166,7 @@ fn overlapping<'a>(run: &'a [Table], (start, end): KeyRange<'_>) -> &'a [Table] 
     };
     let (start, end): (Option<&[u8]>, Option<&[u8]>) = (key(start), key(end));
     let run = &run[run.partition_point(|table| Some(&**table.metadata.key_range.max()) < start)..];
-    &run[..run
-        .partition_point(|table| end.is_none_or(|end| **table.metadata.key_range.min() <= *end))]
+    let begins_in_time =
+        |table: &Table| end.is_none_or(|end| **table.metadata.key_range.min() <= *end);
+    &run[..run.partition_point(begins_in_time)]
 }

@@ -1,8 +1,9 @@
 //! When a batch ends.
 //!
 //! Ending one costs a packet to each peer and a sync in three sites, whatever it holds. So on a
-//! crowded node it stays open for as long as each round brings more requests, and reads are answered
-//! all along. Any other node ends its batch with every round, and pays no latency for this.
+//! crowded node it stays open for as long as each round brings more requests, and reads are
+//! answered all along. Any other node ends its batch with every round, and pays no latency for
+//! this.
 
 use std::time::Duration;
 

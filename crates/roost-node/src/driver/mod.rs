@@ -29,8 +29,9 @@ use crate::disk::Disks;
 use crate::link::Links;
 use crate::{Handle, tenant};
 
-/// While turns wait, they get three times as long as the rest of the round took, within these bounds.
-/// With a fixed time, a flooded node would take requests in and shed them, and run hardly any.
+/// While turns wait, they get three times as long as the rest of the round took, within these
+/// bounds. With a fixed time, a flooded node would take requests in and shed them, and run hardly
+/// any.
 const TURNS_SHARE: u32 = 3;
 const LEAST_TURNS: Duration = Duration::from_micros(500);
 const MOST_TURNS: Duration = Duration::from_millis(20);

@@ -57,7 +57,9 @@ impl Events {
         let chunk = tokio::select! {
             biased;
             _ = self.stopping.wait_for(|&stopping| stopping) => None,
-            update = self.watching.next() => Some(update.event.get_or_init(|| encode(&update)).clone()),
+            update = self.watching.next() => {
+                Some(update.event.get_or_init(|| encode(&update)).clone())
+            }
             _ = self.keepalives.tick() => Some(Bytes::from_static(b":\n\n")),
         };
         self.grant.check(&self.node.folder().charter(), clock::wall()).ok()?;

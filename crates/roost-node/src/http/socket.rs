@@ -61,7 +61,11 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
             updates: SelectAll::new(),
             watches: HashMap::default(),
         };
-        tokio::select! { biased; ended = session.run(socket) => ended.ok(), () = place.lost() => None }
+        tokio::select! {
+            biased;
+            ended = session.run(socket) => ended.ok(),
+            () = place.lost() => None,
+        }
     });
     Ok(accepted)
 }
@@ -121,7 +125,9 @@ impl Session {
             let first = tokio::select! {
                 biased;
                 _ = stopping.wait_for(|&stopping| stopping) => None,
-                _ = keepalives.tick() => self.check_token().ok().map(|()| Message::Ping(Bytes::new())),
+                _ = keepalives.tick() => {
+                    self.check_token().ok().map(|()| Message::Ping(Bytes::new()))
+                }
                 next = self.next_to_send(&mut socket) => next,
             };
             if !self.send_batch(&mut socket, first).await? {

@@ -14,7 +14,8 @@ use crate::clock;
 
 /// A call that has waited longer than this for the node's thread is late.
 const LATE: Duration = Duration::from_millis(20);
-/// Calls are refused once they have been late for this long. Catching up after a failover is quicker.
+/// Calls are refused once they have been late for this long. Catching up after a failover is
+/// quicker.
 const STANDING: Duration = Duration::from_millis(500);
 /// After that, any late call is refused until none has been late for this long.
 const WARY: Duration = Duration::from_secs(1);

@@ -52,12 +52,9 @@ pub async fn dial(node: Handle, peer: NodeId) {
         socket.set_nodelay(true)?;
         let connector = TlsConnector::from(node.folder().tls().peer_client.clone());
         let handshake = async {
-            greet(
-                &node,
-                clock::instant(),
-                connector.connect(charter.server_name(peer), socket).await?.into(),
-            )
-            .await
+            let began = clock::instant();
+            let stream = connector.connect(charter.server_name(peer), socket).await?;
+            greet(&node, began, stream.into()).await
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     };
