@@ -21,8 +21,9 @@ const LONGEST_HEDGED: Duration = Duration::from_millis(20);
 const LEAST_SLACK: Duration = Duration::from_micros(250);
 /// A detour costs packets, so the direct path may be this much slower and still be preferred.
 const RETURN_MARGIN: Duration = Duration::from_millis(1);
-/// Relays that get a copy of an overdue parcel, one after the other.
-const MAX_HEDGES: usize = 3;
+/// Relays that get a copy of an overdue parcel, one after the other. The best few are the peer's
+/// nearest neighbours, whose links to it may well be slow together.
+const MAX_HEDGES: usize = 6;
 /// Beyond any slow link, and well within an election.
 const SILENCE: Duration = Duration::from_millis(300);
 const FIRST_PROBE_GAP: Duration = Duration::from_millis(5);
