@@ -133,6 +133,13 @@ async fn a_node_that_never_joins_holds_nothing_up_and_can_be_removed() {
     cluster.end(&["nyc5-0"], Signal::TERM).await;
     cluster.start(&["nyc5-0"]);
     cluster.until_healthy(&NYC).await;
+    // Each shard is without a leader for a moment as it is handed back.
+    until("nyc5-0 serves its own shards again", async || {
+        let status = cluster.roost(&["status", "--json"]).await.json();
+        let node = status["nodes"].as_array()?.iter().find(|node| node["name"] == "nyc5-0")?;
+        (node["leads"] == 4 && status["shards_serving"] == status["shards"]).then_some(())
+    })
+    .await;
     let status = cluster.roost(&["status"]).await.ok();
     assert!(status.contains("roost remove bos-0") && !status.contains("Waiting"), "{status}");
     assert_eq!(cluster.roost(&["list", "--json"]).await.json(), json!([]));
