@@ -78,3 +78,21 @@ impl Throttle {
         self.credit = (self.credit + credit).min(MAX_CREDIT);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_overloaded_object_gets_little_more_than_it_accepts_and_its_neighbour_gets_all() {
+        let [hot, neighbour] = ["hot", "cool"].map(|id| ObjectKey::new("t", "queue", id).unwrap());
+        let (mut throttles, now) = (Throttles::default(), Instant(0));
+        throttles.on_declined(now, &hot);
+        (0..101).for_each(|_| throttles.on_accepted(now, &hot));
+
+        let mut admitted = |now, object| (0..1000).filter(|_| throttles.admit(now, object)).count();
+        assert_eq!(admitted(now, &hot), 121);
+        assert_eq!(admitted(now, &neighbour), 1000);
+        assert_eq!(admitted(now + LASTS, &hot), 1000);
+    }
+}

@@ -1,13 +1,14 @@
 //! Carries envelopes to a neighbouring node, at most once, by the quickest path that works.
 //!
 //! All that goes to a peer in one flush is one numbered parcel. If its acknowledgement is overdue,
-//! a second copy goes through a third site and later parcels follow it, until a probe finds the
-//! direct path well again. The far end drops repeats, so an owner never sees a hedge. A peer that
-//! no path reaches falls silent, which is how the post learns of a death.
+//! a second copy goes through a third site, and later parcels and replication follow it until a
+//! probe finds the direct path well again. The far end drops repeats, so an owner never sees a
+//! hedge. A peer that no path reaches falls silent, which is how the post learns of a death.
 
 mod course;
 mod packet;
 mod peer;
+mod receipts;
 mod restraint;
 #[cfg(test)]
 mod tests;

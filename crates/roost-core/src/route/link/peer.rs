@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use super::course::Course;
 use super::packet::{Ack, Body, Epoch, Path, RouteMessage, Urgency};
+use super::receipts::{Hedged, Label, Receipts};
 use super::restraint::Restraint;
 use super::unacked::{Sent, Unacked};
-use super::window::Arrived;
 use crate::codec;
 use crate::context::Context;
 use crate::ids::NodeId;
@@ -42,33 +42,11 @@ pub(super) struct Link {
     unacked: Unacked,
     heard_at: Option<Instant>,
     checked_at: Instant,
-    arrived: Arrived,
-    owed: Option<OwedAck>,
-    /// Of second copies, from each end.
+    /// Of second copies.
     rounds: u64,
-    peer_rounds: u64,
-    /// Seen since the last flush.
-    hedged: Option<Hedged>,
+    receipts: Receipts,
     /// This node is about to stop, which every packet then says.
     pub says_farewell: bool,
-}
-
-/// A second copy has come.
-#[derive(Clone, Copy)]
-struct Hedged {
-    seq: u64,
-    path: Path,
-    /// Its first copy has not come, or that one's acknowledgement has left in vain.
-    is_earned: bool,
-}
-
-#[derive(Clone, Copy)]
-struct OwedAck {
-    seq: u64,
-    path: Path,
-    arrived: Instant,
-    /// When it goes alone, if ever.
-    due: Option<Instant>,
 }
 
 impl Link {
@@ -85,11 +63,8 @@ impl Link {
             unacked: Unacked::default(),
             heard_at: None,
             checked_at: Instant::default(),
-            arrived: Arrived::default(),
-            owed: None,
             rounds: 0,
-            peer_rounds: 0,
-            hedged: None,
+            receipts: Receipts::default(),
             says_farewell,
         }
     }
@@ -131,7 +106,7 @@ impl Link {
 
     /// With `has_ride`, a packet is going to the peer anyway.
     pub fn flush(&mut self, cx: &mut Context, has_ride: bool, restraint: &mut Restraint) {
-        let (hedged, now) = (self.hedged.take(), cx.now.instant);
+        let (hedged, now) = (self.receipts.take_hedged(), cx.now.instant);
         if let Some(Hedged { path, is_earned: true, .. }) = hedged {
             self.follow(cx, path, restraint);
         }
@@ -139,17 +114,15 @@ impl Link {
             restraint.on_parcel();
         }
         self.close_parcel(cx);
-        if let Some(owed) = self.owed
-            && (owed.due.is_some_and(|due| due <= now)
-                || hedged.is_some()
-                || has_ride && owed.path == Path::Direct)
+        let is_due = hedged.is_some() || self.receipts.due().is_some_and(|due| due <= now);
+        if let Some(path) = self.receipts.owed_by()
+            && (is_due || has_ride && path == Path::Direct)
         {
-            self.emit(cx, owed.path, Body::Empty);
+            self.emit(cx, path, Body::Empty);
         }
         // Acknowledgements race by both paths, since either direction may be at fault.
         if let Some(Hedged { seq, path, .. }) = hedged {
-            self.owed = Some(OwedAck { seq, path, arrived: now, due: None });
-            self.emit(cx, path, Body::Empty);
+            self.emit_with(cx, path, Some(Ack { seq, waited_micros: 0 }), Body::Empty);
         }
     }
 
@@ -162,7 +135,7 @@ impl Link {
     }
 
     pub fn owes_ack(&self) -> bool {
-        self.owed.is_some_and(|owed| owed.due.is_some())
+        self.receipts.due().is_some()
     }
 
     /// Appends the packet's envelopes to `to`, or returns the replication that it carries.
@@ -191,7 +164,7 @@ impl Link {
         match body {
             Body::Empty => {}
             Body::Parcel { seq, urgency, envelopes } => {
-                if self.on_parcel(cx, from_epoch, seq, urgency, path) {
+                if self.on_parcel(cx, Label { epoch: from_epoch, seq, urgency, path }) {
                     to.extend(Arc::unwrap_or_clone(envelopes));
                 }
             }
@@ -208,7 +181,8 @@ impl Link {
         if self.course.path != Path::Direct {
             return None;
         }
-        (self.peer_epoch, self.owed, self.hedged) = (None, None, None);
+        self.peer_epoch = None;
+        self.receipts.owe_nothing();
         (!self.course.is_silent).then(|| self.fall_silent(now))
     }
 
@@ -247,8 +221,7 @@ impl Link {
     }
 
     pub fn wake_at(&self, cx: &Context) -> Option<Instant> {
-        let ack_at = self.owed.and_then(|owed| owed.due);
-        [ack_at, self.hedge_at(cx), self.silent_at(cx), self.probe_at(cx)]
+        [self.receipts.due(), self.hedge_at(cx), self.silent_at(cx), self.probe_at(cx)]
             .into_iter()
             .flatten()
             .min()
@@ -275,7 +248,8 @@ impl Link {
         if self.peer_epoch.replace(epoch).is_some() {
             self.unacked = Unacked::default();
         }
-        (self.owed, self.hedged, self.peer_rounds, self.course.is_leaving) = (None, None, 0, false);
+        self.receipts.owe_nothing();
+        self.course.is_leaving = false;
         if self.course.is_silent {
             self.course.revive(cx.now.instant, path);
         }
@@ -290,40 +264,12 @@ impl Link {
     }
 
     /// Returns whether the parcel is new.
-    fn on_parcel(
-        &mut self,
-        cx: &Context,
-        epoch: Epoch,
-        seq: u64,
-        urgency: Urgency,
-        path: Path,
-    ) -> bool {
-        let (is_new, now) = (self.arrived.admit(epoch, seq), cx.now.instant);
-        let highest = self.arrived.highest(epoch);
-        if let Urgency::Hedge { round } = urgency {
-            if round < self.peer_rounds {
-                return is_new;
-            }
-            self.peer_rounds = round;
-            self.hedged =
-                Some(Hedged { seq: highest, path, is_earned: is_new || !self.owes_ack() });
-            return is_new;
+    fn on_parcel(&mut self, cx: &Context, label: Label) -> bool {
+        let now = cx.now.instant;
+        let is_new = self.receipts.admit(now, label, self.course.ack_delay(cx, label.urgency));
+        if is_new && label.urgency == Urgency::Prompt && self.receipts.is_latest(label) {
+            self.course.on_question_by(now, label.path);
         }
-        if is_new && seq == highest && urgency == Urgency::Prompt {
-            self.course.on_question_by(now, path);
-        }
-        let has_caught_up = path == Path::Direct && seq == highest && self.hedged.is_some();
-        if has_caught_up {
-            self.hedged = self.hedged.map(|hedged| Hedged { is_earned: false, ..hedged });
-        }
-        let due = self.course.ack_delay(cx, urgency).map(|delay| now + delay);
-        let due = self.owed.and_then(|owed| owed.due).or(due);
-        self.owed = match self.owed {
-            _ if seq == highest && (is_new || has_caught_up) => {
-                Some(OwedAck { seq, path, arrived: now, due })
-            }
-            owed => owed.map(|owed| OwedAck { due, ..owed }),
-        };
         is_new
     }
 
@@ -379,6 +325,13 @@ impl Link {
     }
 
     fn emit(&mut self, cx: &mut Context, path: Path, body: Body) {
+        // Bulk may wait behind all else, so nothing rides on it.
+        let is_bulk = matches!(body, Body::Bulk(_));
+        let ack = if is_bulk { None } else { self.receipts.take_ack(cx.now.instant, path) };
+        self.emit_with(cx, path, ack, body);
+    }
+
+    fn emit_with(&self, cx: &mut Context, path: Path, ack: Option<Ack>, body: Body) {
         let packet = RouteMessage {
             from: cx.me,
             from_epoch: self.my_epoch,
@@ -386,16 +339,7 @@ impl Link {
             to: self.peer,
             to_epoch: self.peer_epoch,
             path,
-            ack: match body {
-                Body::Bulk(_) => None,
-                _ => self.owed.take_if(|owed| owed.path == path).map(|owed| Ack {
-                    seq: owed.seq,
-                    waited_micros: (cx.now.instant - owed.arrived)
-                        .as_micros()
-                        .try_into()
-                        .unwrap_or(u32::MAX),
-                }),
-            },
+            ack,
             body,
         };
         let first = match path {

@@ -77,3 +77,20 @@ impl Restraint {
         has_some
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn however_much_is_overdue_extras_stay_a_small_share_of_parcels() {
+        let (mut restraint, mut extras) = (Restraint::default(), 0);
+        for millis in 0..10_000 {
+            let now = Instant(0) + Duration::from_millis(millis);
+            restraint.on_parcel();
+            extras +=
+                u32::from(restraint.allows_probe(now)) + u32::from(restraint.allows_hedge(now));
+        }
+        assert!((300..400).contains(&extras), "{extras} for 10,000 parcels in 10 s");
+    }
+}
