@@ -181,7 +181,7 @@ impl Report {
     }
 
     fn write_costs(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        if let Some(Costs { usage, .. }) = &self.costs {
+        if let Some(costs @ Costs { usage, .. }) = &self.costs {
             let (nodes, seconds) = (usage.nodes as f64, f64::from(self.setting.measured_seconds));
             writeln!(
                 f,
@@ -194,8 +194,6 @@ impl Report {
                 usage.links / nodes,
                 usage.elections,
             )?;
-        }
-        if let Some(costs) = &self.costs {
             writeln!(
                 f,
                 "{:.0} requests/s for each server core; {:.2} packets and {:.2} fsyncs for each write",

@@ -75,15 +75,6 @@ fn written_log() -> (MemoryDisk, Vec<Bytes>) {
 fn context() -> Context {
     static MAP: LazyLock<Arc<ClusterMap>> =
         LazyLock::new(|| Arc::new(ClusterMap::found(&metros(&[5]), 1)));
-    Context {
-        me: Default::default(),
-        incarnation: Default::default(),
-        now: Default::default(),
-        map: MAP.clone(),
-        classes: Arc::new(roost_sdk::App::new()),
-        random: fastrand::Rng::with_seed(0),
-        counters: Default::default(),
-        outputs: Vec::new(),
-        letters: Default::default(),
-    }
+    let (me, incarnation, now) = Default::default();
+    Context::new(me, incarnation, now, MAP.clone(), Arc::new(roost_sdk::App::new()))
 }

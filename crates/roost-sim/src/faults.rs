@@ -79,7 +79,7 @@ impl Sim {
         self.fault(id, "fault: disk hung");
     }
 
-    pub fn free_disk(&mut self, id: NodeId) {
+    fn free_disk(&mut self, id: NodeId) {
         self.machines[id.0 as usize].disk_hung = false;
         self.finish_writing(id);
     }

@@ -57,7 +57,7 @@ impl Sim {
         }
     }
 
-    pub fn check_history(&self) -> Report {
+    fn check_history(&self) -> Report {
         let limits = Limits { clock_error: self.clock_error(), ..Limits::default() };
         roost_check::check(&self.clients.history_at(self.now), limits)
     }

@@ -62,5 +62,5 @@ impl Sim {
 }
 
 fn is_fenced(map: &ClusterMap, peer: NodeId) -> bool {
-    map.nodes.get(peer.0 as usize).is_some_and(|node| node.state == NodeState::Gone)
+    map.find_node(peer).is_some_and(|node| node.state == NodeState::Gone)
 }

@@ -74,7 +74,7 @@ impl Processes {
     }
 
     /// Takes away the disk of a node that was killed.
-    pub fn empty_disk(&self, node: usize) -> Result<()> {
+    fn empty_disk(&self, node: usize) -> Result<()> {
         let Handle { name, process, .. } = &self.0[node];
         fs::remove_dir_all(&process.data_dir)
             .and_then(|()| fs::create_dir(&process.data_dir))
@@ -103,8 +103,7 @@ impl Handle {
         let pidfd = pidfd_open(pid, PidfdFlags::empty()).with_context(gone)?;
         let running =
             fs::read_to_string(format!("/proc/{}/cmdline", process.pid)).with_context(gone)?;
-        // `roost dev` adds arguments of its own to the listed ones.
-        let running = running.split_terminator('\0').take(process.command.len());
+        let running = running.split_terminator('\0');
         ensure!(!process.command.is_empty() && running.eq(&process.command), gone());
         Ok(Self { name, process, pidfd, child: None })
     }
