@@ -8,6 +8,7 @@ use roost_core::cluster::ClusterMap;
 use roost_core::ids::NodeId;
 use roost_core::io::Input;
 use roost_core::request::{Outcome, Problem, Request, Response};
+use roost_core::time::Timestamp;
 use roost_sdk::App;
 use tokio::sync::oneshot;
 
@@ -36,6 +37,7 @@ pub(crate) struct Shared {
     pub clients: Clients,
     pub tenant: Tenant,
     pub metrics: Metrics,
+    pub started: Timestamp,
 }
 
 impl Handle {
@@ -63,6 +65,7 @@ impl Handle {
             faults: Mutex::new(faults),
             tenant: Tenant::default(),
             metrics: Metrics::default(),
+            started: crate::clock::wall(),
         })))
     }
 

@@ -75,7 +75,7 @@ impl Metrics {
 
 pub async fn render(node: &Handle) -> String {
     let mut page = Page::default();
-    page.process();
+    page.process(node);
     page.core(node);
     page.links(node, node.open_links().await);
     page.clients(node);
@@ -87,7 +87,8 @@ pub async fn render(node: &Handle) -> String {
 struct Page(String);
 
 impl Page {
-    fn process(&mut self) {
+    fn process(&mut self, node: &Handle) {
+        self.one("process_start_time_seconds", node.shared().started.0 as f64 / 1e3);
         let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
         self.one("process_cpu_seconds_total", cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);
         let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();

@@ -54,6 +54,19 @@ async fn an_admin_call_reads_its_body_as_any_other_call_does() {
 }
 
 #[tokio::test]
+async fn the_metrics_show_that_a_node_has_restarted() {
+    const STARTED: &str = "process_start_time_seconds";
+    let mut cluster = Cluster::start().await;
+    let first = cluster.client(0).metric(STARTED).await;
+    assert_eq!(cluster.client(0).metric(STARTED).await, first);
+
+    assert!(cluster.stop(0).await);
+    cluster.spawn(0);
+    cluster.until_healthy(0).await;
+    assert!(cluster.client(0).metric(STARTED).await > first);
+}
+
+#[tokio::test]
 async fn bad_input_gets_its_own_error_and_changes_nothing() {
     let cluster = Cluster::start().await;
     let (deep, huge) = ("[".repeat(100_000), "x".repeat(8 << 20));
