@@ -149,11 +149,6 @@ impl Sim {
         self.fault(a, "fault: slow link");
     }
 
-    /// Lets each node send so many packets a second, and queues the rest.
-    pub fn cap_packets(&mut self, per_second: u32) {
-        self.network.packet_gap = Duration::from_secs(1) / per_second;
-    }
-
     pub fn set_weather(&mut self, weather: Weather) {
         self.network.weather = weather;
     }

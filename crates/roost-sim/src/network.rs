@@ -30,9 +30,6 @@ pub struct Network {
     pub cuts: Set<Link>,
     /// The one-way delay of each link that is slow.
     pub slow: Map<Link, Duration>,
-    /// The least time between two packets of one node. The rest queue, without bound.
-    pub packet_gap: Duration,
-    uplinks_free: Map<NodeId, Duration>,
     /// Keeps the packets of a link in order, as TCP does.
     last_arrivals: Map<Link, Duration>,
 }
@@ -60,9 +57,7 @@ impl Network {
         }
         let usual = || map.rtt(map.node(from).site, map.node(to).site) / 2;
         let delay = self.slow.get(&(from, to)).copied().unwrap_or_else(usual);
-        let leaves = self.uplinks_free.entry(from).or_default();
-        *leaves = now.max(*leaves) + self.packet_gap;
-        let mut arrival = *leaves + delay + us(dice.u64(20..120));
+        let mut arrival = now + delay + us(dice.u64(20..120));
         if dice.chance(self.weather.reordering) {
             tally.note("fault: packet reordered");
             arrival += dice.span(us(200)..secs(2));
