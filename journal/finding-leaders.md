@@ -14,7 +14,8 @@ In the simulator (`ae60ca9`, 30 sites of four nodes, three seeds), a site and on
 silently and 35,000 cold orphans were each written within the next second. The first answered after 0.79 s,
 90% within 0.98 s and 99% within 1.38 s, with 1.5 retries each. The last took 3.1 s, through far
 gateways. Most likely a registrar had passed their requests on to a dead node over a link that it had never used. Since then a node
-that loses a peer tells the gateways whose requests it had sent there.
+that loses a peer tells the gateways whose requests it had sent there, and gives a new link less
+time. The last now answers after 1.6 to 1.8 s (`a0b237f`), with 0.9 retries each.
 
 On real processes (20 nodes at 40,000 requests/s, three runs), every orphan had answered after 2.36 to
 2.43 s at first. The delays matched a refusal by [my own overload guard](overload.md) and its retry. With that

@@ -31,13 +31,19 @@ turns' share, three runs) they answered 34,000, 38,000 and 57,000 a second, and 
 or more. Memory rose from 0.4 to 1.4 GiB for all ten. One run lost leases, with 23 elections. That was a
 miss on three counts.
 
+With the turns' share, and clients that send less after a late answer (`2cfa426`, 190,000 requests/s, three
+runs), they answered 49,000, 68,000 and 69,000 a second, in 0.8 to 1.0 GiB and with no election. The p99
+of near writes was back under 1.5 times its earlier value after 1 s in one run, and not within 4 s in the
+other two. The load generator was itself 55 to 174 ms late.
+
 ## The hot object
 
 The owner's thread is the limit. A join cost it about 15 µs on a crowded machine: 38% HTTP for its own
 site's clients, 32% the turn, and 25% the driver, which is links and applying the entry. One queue fell
 behind at 60,000 joins/s over HTTP/2 (`069a31c`), and at 75,000 over WebSocket
 (`960a4a2`). I expected four nodes to a site to help, by taking three quarters of the HTTP off the owner.
-It fell behind at 75,000 too.
+It fell behind at 75,000 too. With the turns' share (`2cfa426`) it answers 86,000 to 89,000 of 100,000 a
+second over WebSocket, and its node refuses its neighbours' calls as well.
 
 Reaching 100,000 needs 10 µs a join in all. What is left to try: keep clients off a hot owner altogether,
 decode requests without copying them, and run a batch of one object's turns against one draft.

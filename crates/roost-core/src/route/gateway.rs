@@ -91,10 +91,12 @@ impl Gateway {
             return;
         };
         self.learn(cx, post, &mut errand, &reply.verdict);
+        // A copy that was passed on may have met a lost shard which this gateway would not pick.
         let leaderless = match reply.verdict {
-            Verdict::NotLeader { shard, leader: None } if post.is_lost(shard) => Some(shard),
+            Verdict::NotLeader { shard, leader: None } if shard != errand.shard => Some(shard),
             _ => None,
         };
+        let leaderless = leaderless.filter(|&shard| post.is_lost(shard));
         match errand.on_verdict((reply.copy - id) as u32, reply.verdict) {
             Next::Answer(answer, location) => {
                 let owner = location.and_then(|at| post.leading_site(cx, shards, at.shard));
@@ -231,6 +233,9 @@ impl Gateway {
         mut errand: Errand,
     ) {
         let object = &errand.request.object;
+        if post.is_searching() {
+            self.locations.recheck(cx, shards, object);
+        }
         // A replica that lags could mislead for ever, so in the end only the registrar is asked.
         let location = self.locations.find(cx, shards, object).filter(|at| match errand.lead {
             Lead::Misled(shard) => at.shard != shard && errand.setbacks < 2,

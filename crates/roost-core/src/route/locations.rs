@@ -26,6 +26,13 @@ impl Locations {
         })
     }
 
+    /// While leaders are missing, a stale hint costs an election and not a hop, so replicas get a say.
+    pub fn recheck(&mut self, cx: &Context, shards: &Shards, object: &ObjectKey) {
+        if let Some(location) = replicas::find(cx, shards, object) {
+            self.learn(cx, object, Some(location));
+        }
+    }
+
     /// Keeps the newer of this location and the one that it has. `None` forgets the object.
     pub fn learn(&mut self, cx: &Context, object: &ObjectKey, location: Option<Location>) {
         let hash = object.stable_hash();

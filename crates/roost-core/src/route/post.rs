@@ -151,6 +151,10 @@ impl Post {
         self.leaders.is_lost(shard)
     }
 
+    pub fn is_searching(&self) -> bool {
+        self.leaders.is_searching()
+    }
+
     pub fn search(&mut self, cx: &Context, shard: ShardId) {
         if cx.map.has_shard(shard) {
             self.leaders.search(cx.now.instant, shard);

@@ -47,6 +47,19 @@ fn orphans_of_a_silently_lost_site_answer_within_two_seconds_for_a_retry_or_two_
 }
 
 #[test]
+fn an_object_that_left_a_site_before_its_loss_does_not_wait_for_the_election() {
+    let (mut sim, moved, owner) = cluster_with_register();
+    let gateway = sim.node("nyc5");
+    put(&mut sim, gateway, &moved, 2);
+    let moving = sim.begin_move(owner, &moved.key, sim.site("nyc4"));
+    assert!(sim.wait_for(moving).unwrap().answer.is_ok());
+    sim.run_for(secs(1));
+    sim.kill(owner);
+    assert!(time_to_put(&mut sim, gateway, &moved, 3) < ms(50));
+    sim.finish();
+}
+
+#[test]
 fn a_reply_names_the_site_that_leads_now() {
     let (mut sim, register, owner) = cluster_with_register();
     sim.crash(owner);
