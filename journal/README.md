@@ -18,6 +18,10 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [write-ahead-log](write-ahead-log.md) | The log goes by record numbers, so that files can be reused |
 | [layered-rows](layered-rows.md) | Only changes live in memory |
 | [store](store.md) | A merge tree, measured against a B-tree |
+| **Routing** | |
+| [finding-leaders](finding-leaders.md) | Objects and leaders are found without a flood |
+| [slow-links](slow-links.md) | A hedge first, then a detour, round a slow link |
+| [overload](overload.md) | Where to shed, and what one hot object can take |
 | **The node** | |
 | [links](links.md) | Links are served ahead of clients, on one connection for each pair |
 | [hung-handlers](hung-handlers.md) | A handler that hangs loses its thread, and costs no lease |
