@@ -74,6 +74,7 @@ None lost a write or gave a wrong answer. We had expected otherwise.
 | An object is unreachable from some gateways for good | 1 of 30,000 | A shard that forwards requests had a stale idea of the next leader, and only the gateway was told so | The forwarder is told too |
 | A new node never becomes ready | 1 of 1,500 | Its shards were founded on nodes that had been declared lost | Founders skip absent nodes |
 | A confined object is copied outside its sites | 1 of 1,500 | Repair added a learner once the confinement was lifted in memory, and copied it the committed rows, which still held the object | Repair waits for that entry to commit |
+| A shard serves, but no request reaches it | 16 of 70,000 | A drained node had told its peers to avoid it, and then had to lead again | A node that is leaving is still a last resort |
 | An object crosses an ocean under even demand | 6 of 10 runs of 300 s | A fair coin passes any fixed lead in the end | The lead must grow with the challenges lost |
 
 The forwarding bug showed that one closing read of each object is a weak check of progress: it
