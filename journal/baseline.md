@@ -31,3 +31,21 @@ yet: the owner answers those reads.
 One surprise. On a machine that was swamped by compilers, the same commit served 6,100 requests/s for each core, at half
 the rate. A node that has to wait for a core finds more to do each time it wakes. That suggests that at 2,000 requests/s a
 node pays mostly for waking up, and that the figure for each core must be read together with the load on the node.
+
+## The last comparison
+
+Commit `f5ff2d5` against the baseline, alternating, three runs each, on one machine of the same kind.
+
+| With slow links | Baseline | `f5ff2d5` | Ratio |
+|---|---|---|---|
+| Near writes, p99 | 8.76 ms (8.29–9.62) | 9.46 ms (9.29–9.51) | 1.08, inside the baseline's range |
+| Near writes, p99.9 | 71.2 ms (14.4–71.6) | 17.0 ms (13.7–28.2) | 0.24, with overlapping ranges |
+| Requests/s for each core | 2,595 (2,567–2,608) | 2,727 (2,707–2,740) | 1.05 |
+| Packets for each write | 8.86 | 6.88 | 0.78 |
+| Moves for each 100,000 objects | 496 | 5 | 0.01 |
+| Calm: near writes, p99 | 8.41 ms (8.05–8.93) | 8.01 ms (7.83–8.68) | 0.95, with overlapping ranges |
+
+At peak the headline did not improve. The baseline itself met 10 ms on this machine after missing it on the first, so the
+difference between two machines is larger than anything that we gained here. The guess about waking up held: the same ten
+nodes serve 2,067 requests/s for each core at 10,000 a second, and 10,724 at 120,000. The later work went into what this
+run does not show: overload, hot objects, failover and links that are slow where it hurts.
