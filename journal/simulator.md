@@ -84,3 +84,11 @@ during an outage of a site and one more machine. The same bug then failed 3 seed
 That stricter check also found two things that are limits, not bugs. A node whose disk hangs sheds
 load with a 429 once it is a checkpoint behind. And a write without a key ends as `unknown` if a
 copy is lost while wall clocks are more than 5 s apart.
+
+## Still open
+
+Of the last 200,000 seeds one failed: 2007228 at commit ed6cdcc. A site and one more machine were
+out, and the object was moving. Five copies of one read in a row got no answer, the gateway doubled
+its patience after each silence, and its 4.4 s ran out before a sixth. The client got a retryable
+503, while later requests through the same gateway were answered. A lower cap on that patience would
+probably help, at the price of more copies under overload. It has not been tried.
