@@ -86,3 +86,16 @@ we first wrote it for 20/s too, with Poisson arrivals, and could not meet that.
 
 The caution costs the lone traveller four far requests after each journey, where the majority rule
 pays one or two.
+
+## Copying more gently did not help
+
+A 64 MiB move takes bystanders' p99 past 10 ms, and we blamed the pace. Halving it to 12 MiB/s, with
+chunks of 32 KiB, gave no gain beyond the spread of three alternating runs, so the pace stays.
+
+| Bystanders' p99, ms | 24 MiB/s | 12 MiB/s |
+|---|---|---|
+| To the next site | 9.5, 14, 22 | 12, 18, 15 |
+| Across an ocean | 9.3, 12, 21 | 8.4, 9.9, 13 |
+
+The host was contended in the third pair. Checkpoints of the copied rows on the one shared disk are
+the next suspect.
