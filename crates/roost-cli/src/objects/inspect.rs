@@ -4,22 +4,17 @@ use std::fmt::{self, Display};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use roost_client::Target;
 use roost_core::owner::Inspection;
 use roost_core::time::Timestamp;
 use serde::Deserialize;
 
+use super::named::Named;
 use crate::output::{self, Table};
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    target: Target,
-    class: String,
-    id: String,
-    /// The object's tenant [default: the token's, or `default`]
-    #[arg(long)]
-    tenant: Option<String>,
+    object: Named,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -29,14 +24,14 @@ pub struct Args {
 struct Report(Inspection);
 
 pub async fn run(args: Args) -> Result<()> {
-    let client = crate::remote::any_gateway(args.target, args.tenant.as_deref()).await?;
-    let report: Report = client.object(&args.class, &args.id).inspect().await?;
+    let client = args.object.connect().await?;
+    let report: Report = args.object.on(&client).inspect().await?;
     if args.json {
         output::print_json(&report.0)
     } else if report.0.exists {
         output::print(&report)
     } else {
-        output::print(&format_args!("{}/{} does not exist.\n", args.class, args.id))
+        output::print(&format_args!("{} does not exist.\n", args.object))
     }
 }
 

@@ -3,6 +3,7 @@
 mod catalog;
 pub mod inspect;
 pub mod list;
+mod named;
 pub mod placement;
 
 pub use catalog::{Batch, Catalog, Filter};

@@ -1,17 +1,14 @@
 //! `roost move`: says where an object should be, and returns once it is there.
 
 use anyhow::{Result, ensure};
-use roost_client::{Placement, Target};
+use roost_client::Placement;
+
+use super::named::Named;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    target: Target,
-    class: String,
-    id: String,
-    /// The object's tenant [default: the token's, or `default`]
-    #[arg(long)]
-    tenant: Option<String>,
+    object: Named,
     /// Where to move it. Leave it out to only pin, unpin or confine
     site: Option<String>,
     /// Keep it there, whatever its demand, through failovers and drains
@@ -29,7 +26,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { target, class, id, tenant, site, pin, unpin, confine, unconfine } = args;
+    let Args { object, site, pin, unpin, confine, unconfine } = args;
     let placement = Placement {
         site,
         pin: (pin || unpin).then_some(pin),
@@ -40,9 +37,9 @@ pub async fn run(args: Args) -> Result<()> {
         !outcome.is_empty(),
         "name a site, or one of --pin, --unpin, --confine and --unconfine"
     );
-    let client = crate::remote::any_gateway(target, tenant.as_deref()).await?;
-    client.object(&class, &id).place(&placement).await?;
-    println!("{class}/{id} is {}.", outcome.join(", "));
+    let client = object.connect().await?;
+    object.on(&client).place(&placement).await?;
+    println!("{object} is {}.", outcome.join(", "));
     Ok(())
 }
 

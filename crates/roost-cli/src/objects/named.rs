@@ -1,0 +1,33 @@
+//! How a command names one object.
+
+use std::fmt;
+
+use anyhow::Result;
+use roost_client::{Client, Object, Target};
+
+#[derive(clap::Args)]
+pub struct Named {
+    #[command(flatten)]
+    target: Target,
+    class: String,
+    id: String,
+    /// The object's tenant [default: the token's, or `default`]
+    #[arg(long)]
+    tenant: Option<String>,
+}
+
+impl Named {
+    pub async fn connect(&self) -> Result<Client> {
+        crate::remote::any_gateway(self.target.clone(), self.tenant.as_deref()).await
+    }
+
+    pub fn on<'a>(&'a self, client: &'a Client) -> Object<'a> {
+        client.object(&self.class, &self.id)
+    }
+}
+
+impl fmt::Display for Named {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.class, self.id)
+    }
+}
