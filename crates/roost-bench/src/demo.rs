@@ -22,7 +22,7 @@ use crate::world::Site;
 
 const SECONDS: u32 = 14;
 const RATE_PER_CORE: u32 = 250;
-const MOST_RATE: u32 = 5_000;
+const MAX_RATE: u32 = 5_000;
 const SEATS: u32 = 600;
 const BUYERS_PER_SEAT: u64 = 3;
 /// The hall should be sold out with time to spare.
@@ -37,7 +37,7 @@ pub fn demo(dir: &Path) -> Result<bool> {
     let cores = std::thread::available_parallelism()?.get() as u32;
     let options = Options {
         target: Target::dev(dir),
-        rate: Some(MOST_RATE.min(RATE_PER_CORE * cores)),
+        rate: Some(MAX_RATE.min(RATE_PER_CORE * cores)),
         seconds: SECONDS,
         warmup: 1,
         seed: None,

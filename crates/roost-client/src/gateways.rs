@@ -22,7 +22,7 @@ const SILENCE: Duration = Duration::from_millis(500);
 /// The time that a suspect has to answer before the others are probed too.
 const HEAD_START: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-const MOST_PROBED: usize = 16;
+const MAX_PROBED: usize = 16;
 /// How often a shunned gateway is asked whether it is back.
 const PARDON_PERIOD: Duration = Duration::from_secs(2);
 
@@ -125,7 +125,7 @@ impl Gateways {
         }
         let in_use = self.all.iter().map(Arc::as_ref).filter(|it| !it.is_shunned());
         let others = in_use.filter(|other| other.url != suspect.url);
-        let asked: Vec<_> = std::iter::once(suspect).chain(others).take(MOST_PROBED).collect();
+        let asked: Vec<_> = std::iter::once(suspect).chain(others).take(MAX_PROBED).collect();
         let answers = join_all(asked.iter().map(|gateway| gateway.probe(http))).await;
         if answers.iter().any(Option::is_some) {
             let absent = asked.iter().zip(answers).filter(|(_, answer)| answer.is_none());

@@ -15,7 +15,7 @@ use crate::DEFAULT_PAGE;
 
 /// Servers choose freely, but a user must not keep a hall to themselves.
 const LONGEST_USER_HOLD: Duration = Duration::from_mins(10);
-const MOST_USER_SEATS: usize = 10;
+const MAX_USER_SEATS: usize = 10;
 /// Keeps a turn short when a whole hall lapses at once.
 const LAPSES_PER_TURN: usize = 256;
 
@@ -80,7 +80,7 @@ pub enum SeatRefusal {
     Taken(u64),
     #[error("the buyer has no live hold on seat {0}")]
     NotHeld(u64),
-    #[error("a user may hold {MOST_USER_SEATS} seats at once")]
+    #[error("a user may hold {MAX_USER_SEATS} seats at once")]
     TooManySeats,
 }
 
@@ -221,7 +221,7 @@ impl SeatMap {
         let mut all = self.user_seats.get(user).unwrap_or_default();
         all.retain(|seat| self.seats.get(seat).is_some_and(|claim| claim.is_kept_for(user)));
         all.extend(seats);
-        if all.len() > MOST_USER_SEATS {
+        if all.len() > MAX_USER_SEATS {
             return Err(SeatRefusal::TooManySeats);
         }
         self.user_seats.insert(user, &all);

@@ -28,7 +28,7 @@ use crate::job::{Object, Sample};
 use crate::plan::{Evidence, Findings, Study};
 use crate::world::Geography;
 
-const MOST_THREADS: usize = 8;
+const MAX_THREADS: usize = 8;
 
 #[derive(Clone, Copy)]
 pub struct Analysis<'a> {
@@ -70,7 +70,7 @@ impl Analysis<'_> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let checks: Vec<_> = std::thread::scope(|scope| {
             let start = |_| scope.spawn(|| self.work(&parts, &totals));
-            let threads: Vec<_> = (0..cores.min(MOST_THREADS)).map(start).collect();
+            let threads: Vec<_> = (0..cores.min(MAX_THREADS)).map(start).collect();
             threads.into_iter().map(|it| it.join().expect("the analysis does not panic")).collect()
         });
         let mut check = roost_check::Report::default();

@@ -25,7 +25,7 @@ use crate::world::Site;
 /// A rate at which a thread is mostly idle, and so sends on time.
 const RATE_PER_THREAD: f64 = 5_000.0;
 /// Requests that one thread keeps in flight at most. Beyond it they are recorded as unanswered.
-const MOST_IN_FLIGHT: usize = 50_000;
+const MAX_IN_FLIGHT: usize = 50_000;
 /// Requests in flight for each client while objects are set up or read back.
 const BULK_IN_FLIGHT: usize = 64;
 const BATCH_JOBS: usize = 256;
@@ -190,7 +190,7 @@ impl Worker<'_> {
         }
         if job.mode == Mode::Watch {
             self.watches.spawn_local(async move { caller.watch(job).await });
-        } else if self.calls.len() < MOST_IN_FLIGHT {
+        } else if self.calls.len() < MAX_IN_FLIGHT {
             self.calls.spawn_local(async move { caller.perform(job, due).await });
         } else {
             caller.give_up(&job, due);

@@ -19,7 +19,7 @@ use super::tape::Part;
 use crate::args::FleetOptions;
 use crate::world::{Geography, Site};
 
-const MOST_MESSAGE_BYTES: u32 = 1 << 20;
+const MAX_MESSAGE_BYTES: u32 = 1 << 20;
 const CLOCK_PROBES: usize = 20;
 const JOIN_PATIENCE: Duration = Duration::from_secs(120);
 const HELLO_PATIENCE: Duration = Duration::from_secs(10);
@@ -180,7 +180,7 @@ impl Peer {
         let mut length = [0; 4];
         self.0.read_exact(&mut length).context("lost another generator")?;
         let length = u32::from_be_bytes(length);
-        ensure!(length <= MOST_MESSAGE_BYTES, "the other end is not a generator");
+        ensure!(length <= MAX_MESSAGE_BYTES, "the other end is not a generator");
         let mut body = vec![0; length as usize];
         self.0.read_exact(&mut body).context("lost another generator")?;
         Ok(postcard::from_bytes(&body)?)

@@ -40,7 +40,7 @@ use crate::world::{Geography, Site};
 
 const OVERSEAS_SHARE: f64 = 0.1;
 const WRITE_SHARE: f64 = 0.25;
-const MOST_CONTINENTS: usize = 5;
+const MAX_CONTINENTS: usize = 5;
 
 /// Where a sale's buyers enter: in its home metro, except for a tenth who are overseas.
 struct Crowd {
@@ -78,7 +78,7 @@ fn continents(map: &Geography, rng: &mut Rng) -> Vec<Vec<Site>> {
             centres.push(site);
         }
     }
-    centres.into_iter().take(MOST_CONTINENTS).map(|centre| map.metro(centre)).collect()
+    centres.into_iter().take(MAX_CONTINENTS).map(|centre| map.metro(centre)).collect()
 }
 
 /// A register with a minted id, and the put that makes it.

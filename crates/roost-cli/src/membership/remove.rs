@@ -98,7 +98,7 @@ async fn stop(remote: &Remote, node: NodeId) -> Result<()> {
 /// Needs no shard to serve, since that is when it is needed.
 pub async fn declare_lost(args: DeclareLostArgs) -> Result<()> {
     /// A write is on three of five disks, so two can be lost.
-    const MOST_LOST: usize = MEMBERS / 2;
+    const MAX_LOST: usize = MEMBERS / 2;
 
     let mut remote = Remote::connect(args.target).await?;
     let nodes = named(&remote, &args.nodes)?;
@@ -106,7 +106,7 @@ pub async fn declare_lost(args: DeclareLostArgs) -> Result<()> {
         for (shard, view) in Survey::take(&remote).await.shards {
             let is_lost = |node: &&NodeId| nodes.contains(node) || !remote.charter.admits(**node);
             let lost: Vec<_> = view.members.iter().filter(is_lost).collect();
-            if lost.len() > MOST_LOST {
+            if lost.len() > MAX_LOST {
                 bail!(
                     "shard {shard} would have lost {}, more than two of its members, and could \
                      never recover. Bring one back if you can; --force fences them all the same",

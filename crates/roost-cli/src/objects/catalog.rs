@@ -14,7 +14,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_client::{Client, Method};
 use roost_core::ids::{NodeId, ShardId};
 use roost_core::owner::backup::SlotTraffic;
-use roost_node::admin::catalog::{ListQuery, Listing, MOST_LISTED, Name};
+use roost_node::admin::catalog::{ListQuery, Listing, MAX_LISTED, Name};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
@@ -96,7 +96,7 @@ impl<'a> Gathering<'a> {
     async fn read(&self, shard: ShardId, traffic: SlotTraffic) -> Result<()> {
         let mut after = None;
         loop {
-            let mut page = self.page(shard, after, MOST_LISTED).await?;
+            let mut page = self.page(shard, after, MAX_LISTED).await?;
             ensure!(page.traffic == traffic, MOVING);
             page.objects.retain(|name| self.filter.admits(name));
             if !page.objects.is_empty() {

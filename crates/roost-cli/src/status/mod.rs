@@ -18,8 +18,8 @@ use crate::output::{self, Table};
 use crate::remote::Remote;
 
 /// In a larger cluster, only the nodes that need attention are listed.
-const MOST_NODES_LISTED: usize = 40;
-const MOST_SHARDS_NAMED: usize = 8;
+const MAX_NODES_LISTED: usize = 40;
+const MAX_SHARDS_NAMED: usize = 8;
 const RENEW_WITHIN_DAYS: i64 = 60;
 
 #[derive(clap::Args)]
@@ -139,7 +139,7 @@ impl fmt::Display for Status {
         )?;
 
         let mut table = Table::new(["NODE", "STATE", "LEADS", "MEMBER OF", "RELEASE", "URL", ""]);
-        for node in nodes.iter().filter(|node| nodes.len() <= MOST_NODES_LISTED || !node.is_up()) {
+        for node in nodes.iter().filter(|node| nodes.len() <= MAX_NODES_LISTED || !node.is_up()) {
             let [release, detail] =
                 [&node.release, &node.detail].map(|it| it.as_deref().unwrap_or(""));
             table.row([
@@ -161,7 +161,7 @@ impl fmt::Display for Status {
 impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let named: Vec<_> =
-            self.shards.iter().take(MOST_SHARDS_NAMED).map(ShardId::to_string).collect();
+            self.shards.iter().take(MAX_SHARDS_NAMED).map(ShardId::to_string).collect();
         let more = match self.shards.len() - named.len() {
             0 => String::new(),
             more => format!(" and {more} more"),

@@ -12,7 +12,7 @@ use crate::ids::ObjectKey;
 use crate::time::{Timestamp, earliest};
 
 /// Alarms ring only while fewer objects than this wait, so a backlog cannot delay requests much.
-const MOST_RINGING: usize = 64;
+const MAX_RINGING: usize = 64;
 
 pub(super) struct Alarms {
     /// Every alarm up to this row has rung in this tenure.
@@ -78,7 +78,7 @@ impl Owner<'_> {
 
     pub fn ring_alarms(&mut self) {
         let wall = self.cx.now.wall;
-        let room = MOST_RINGING.saturating_sub(self.tenure.objects.ready());
+        let room = MAX_RINGING.saturating_sub(self.tenure.objects.ready());
         if room == 0 || self.tenure.alarms.next.is_none_or(|next| next > wall) {
             return;
         }

@@ -24,10 +24,10 @@ use crate::time::Timestamp;
 const RETENTION: Duration = Duration::from_secs(7);
 
 /// A stamp further ahead would, once forgotten, put the horizon ahead of honest gateways.
-const MOST_AHEAD: Duration = Duration::from_secs(5);
+const MAX_AHEAD: Duration = Duration::from_secs(5);
 
 /// Beyond this many encoded bytes in a shard, the oldest attempts are forgotten early.
-const MOST_BYTES: usize = 32 << 20;
+const MAX_BYTES: usize = 32 << 20;
 
 const HORIZON_ROW: Bytes = Bytes::new();
 
@@ -92,7 +92,7 @@ impl Attempts {
             return Ok(Some(answer.clone()));
         }
         let shard_time = wall.max(self.horizon + Duration::from_secs(1));
-        if id.stamp <= self.horizon || id.stamp > shard_time + MOST_AHEAD {
+        if id.stamp <= self.horizon || id.stamp > shard_time + MAX_AHEAD {
             return Err(Verdict::BadStamp { shard_time });
         }
         Ok(None)
@@ -164,7 +164,7 @@ impl Attempts {
     }
 
     fn forget_oldest(&mut self, wall: Timestamp) -> Option<u64> {
-        let crowded = self.sealed_bytes > MOST_BYTES;
+        let crowded = self.sealed_bytes > MAX_BYTES;
         let batch = self.sealed.pop_front_if(|batch| crowded || batch.newest + RETENTION < wall)?;
         self.sealed_bytes -= batch.encoded.len();
         self.raise_horizon(batch.newest);

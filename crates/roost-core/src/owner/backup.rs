@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::agenda::{Task, TaskId};
 use super::effects::EffectRecord;
 use super::header::{Header, Presence};
-use super::keys::{KeyRecord, LEAST_LIFETIME};
+use super::keys::{KeyRecord, MIN_LIFETIME};
 use super::layout::{
     AWAITED, BEFORE_SLOTS, DATA_PREFIX, EFFECT, Edit, FAILED_EFFECTS_ROW, KEY, SLOT_TRAFFIC, TASK,
     TIMER, Typed, UNSENT, row_bytes, slot_space,
@@ -31,7 +31,7 @@ use crate::time::{Instant, Timestamp};
 
 const PAGE_BYTES: usize = 256 << 10;
 const EXPORT_IDLE: Duration = Duration::from_secs(30);
-const MOST_EXPORTS: usize = 64;
+const MAX_EXPORTS: usize = 64;
 /// Above any that a turn can write, and far below what the store can hold.
 const LONGEST_ROW_KEY: usize = 2 * limits::KEY_BYTES;
 /// Leaves an imported version or serial room to rise for ever.
@@ -144,7 +144,7 @@ impl Owner<'_> {
         let after = rows.last().map(|(row, _)| row.clone());
         let after = after.filter(|after| !view.under(b"", Some(after), 1).is_empty());
         if after.is_some() {
-            if exports.len() >= MOST_EXPORTS && cursor.is_none() {
+            if exports.len() >= MAX_EXPORTS && cursor.is_none() {
                 exports.pop_first();
             }
             exports.insert(export, (view, self.cx.now.instant));
@@ -251,6 +251,6 @@ fn count_imported_rows(header: &mut Header, page: &Page, wall: Timestamp) {
     header.time = header.time.max(page.time).max(wall);
     header.serial = header.serial.max(page.serial);
     if count(KEY) > 0 {
-        header.sweep_at = Some(wall + LEAST_LIFETIME);
+        header.sweep_at = Some(wall + MIN_LIFETIME);
     }
 }

@@ -10,7 +10,7 @@ use crate::ids::ShardId;
 use crate::time::Instant;
 
 /// Moves in flight from one node, not counting those that a person asked for.
-const MOST_TRANSFERS: usize = 32;
+const MAX_TRANSFERS: usize = 32;
 
 /// The pace of all copies from one node together.
 const COPY_BYTES_PER_SECOND: u64 = 24 << 20;
@@ -46,7 +46,7 @@ impl Capacity {
     }
 
     pub fn has_room_for_transfer(&self) -> bool {
-        self.transfers < MOST_TRANSFERS
+        self.transfers < MAX_TRANSFERS
     }
 
     pub fn may_rebalance(&self, now: Instant) -> bool {
@@ -90,7 +90,7 @@ impl Capacity {
             return None;
         }
         let mut excess = i64::from(self.load - BUSY / 2);
-        let leaving = hottest(tenures, cx.now.instant, MOST_TRANSFERS).into_iter().skip(1);
+        let leaving = hottest(tenures, cx.now.instant, MAX_TRANSFERS).into_iter().skip(1);
         let leaving = leaving.take_while(|hot| {
             let is_needed = excess > 0;
             excess -= i64::from(hot.turns_per_second);

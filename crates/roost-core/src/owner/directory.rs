@@ -25,9 +25,9 @@ use crate::time::{Instant, Timestamp};
 const SLOT_PACE: Duration = Duration::from_millis(20);
 
 /// A slot with more entries would not fit one record, so it stays, and costs a hop.
-const MOST_ENTRIES_MOVED: usize = 10_000;
+const MAX_ENTRIES_MOVED: usize = 10_000;
 
-const MOST_STRAY_SLOTS: usize = 1024;
+const MAX_STRAY_SLOTS: usize = 1024;
 
 pub(super) enum Found {
     /// It is here, or would be born here. The caller hands it to [`Owner::put_back`].
@@ -184,7 +184,7 @@ impl Owner<'_> {
     fn notice_if_stray(&mut self, slot: Slot) {
         let is_stray = self.cx.map.registrar(slot) != self.shard && self.floor(slot).is_ok();
         let strays = &mut self.tenure.stray_slots.queue;
-        if is_stray && strays.len() < MOST_STRAY_SLOTS {
+        if is_stray && strays.len() < MAX_STRAY_SLOTS {
             strays.entry(slot).or_default();
         }
     }
@@ -275,11 +275,11 @@ impl Owner<'_> {
 
     fn send_slot(&mut self, slot: Slot, space: &Space, target: ShardId) {
         let Ok(floor) = self.floor(slot) else { return };
-        let entries = self.log.space(space).under(&[ObjectKey::TAG], None, MOST_ENTRIES_MOVED + 1);
+        let entries = self.log.space(space).under(&[ObjectKey::TAG], None, MAX_ENTRIES_MOVED + 1);
         // An unborn instance rests on this shard's right to bear it.
         let is_unborn_here =
             |object: &Object| object.life == Life::Unborn && Slot::of(&object.key) == slot;
-        if entries.len() > MOST_ENTRIES_MOVED || self.tenure.objects.iter().any(is_unborn_here) {
+        if entries.len() > MAX_ENTRIES_MOVED || self.tenure.objects.iter().any(is_unborn_here) {
             return;
         }
         let transfer =

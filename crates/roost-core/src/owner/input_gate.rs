@@ -27,7 +27,7 @@ const LONGEST_WAIT_IN_A_CROWD: Duration = Duration::from_millis(100);
 const CROWD: usize = 256;
 
 /// After this many shards the gateway is told, so that it can learn and decide.
-const MOST_FORWARDS: u8 = 4;
+const MAX_FORWARDS: u8 = 4;
 
 pub(super) struct Waiting {
     pub delivery: Delivery,
@@ -158,7 +158,7 @@ impl Owner<'_> {
         // Waiting for the commit keeps the request behind its object, and keeps a move that may
         // yet be lost out of gateways' caches.
         let index = self.last_write_about(&delivery.request.object);
-        let held = if delivery.forwards < MOST_FORWARDS {
+        let held = if delivery.forwards < MAX_FORWARDS {
             delivery.forwards += 1;
             delivery.via = location.via;
             Held::Forward(location.shard, Box::new(delivery))

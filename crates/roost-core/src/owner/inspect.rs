@@ -18,9 +18,9 @@ use crate::storage::SpaceView;
 use crate::time::{Instant, Timestamp};
 
 /// Counting a larger object's rows would hold up the node.
-const MOST_BYTES_COUNTED: usize = 1 << 20;
+const MAX_BYTES_COUNTED: usize = 1 << 20;
 
-const MOST_LISTED: usize = 100;
+const MAX_LISTED: usize = 100;
 
 #[derive(Clone, Debug)]
 pub struct HotObject {
@@ -118,7 +118,7 @@ impl Owner<'_> {
 
     fn inspection(&self, object: &Object) -> Inspection {
         let (header, space) = (&object.header, self.log.space(&object.space));
-        let data = space.page(DATA_PREFIX, None, MOST_BYTES_COUNTED);
+        let data = space.page(DATA_PREFIX, None, MAX_BYTES_COUNTED);
         let last = data.last().map(|(row, _)| &row[..]);
         let names = |sites: &[SiteId]| sites.iter().map(|&site| self.site_name(site)).collect();
         let size = |(row, value): &(Bytes, Bytes)| row.len() - DATA_PREFIX.len() + value.len();
@@ -180,7 +180,7 @@ impl Owner<'_> {
 }
 
 fn timer_reports(space: &SpaceView) -> Vec<TimerReport> {
-    let tasks = space.under(TASK, None, MOST_LISTED).into_iter();
+    let tasks = space.under(TASK, None, MAX_LISTED).into_iter();
     tasks.filter_map(|(row, task)| timer_report(TaskId::of_row(&row), decode(&task))).collect()
 }
 
@@ -192,7 +192,7 @@ fn timer_report(id: TaskId, task: Task) -> Option<TimerReport> {
 
 /// The pending ones, then those that failed for good.
 fn effect_reports(space: &SpaceView) -> Vec<EffectReport> {
-    let pending = space.under(EFFECT, None, MOST_LISTED).into_iter();
+    let pending = space.under(EFFECT, None, MAX_LISTED).into_iter();
     let pending = pending.map(|(_, record)| effect_report(decode(&record), false));
     let failed: Vec<EffectRecord> = space.read(FAILED_EFFECTS_ROW).unwrap_or_default();
     pending.chain(failed.into_iter().map(|record| effect_report(record, true))).collect()

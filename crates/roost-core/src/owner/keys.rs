@@ -16,7 +16,7 @@ use crate::storage::Patch;
 use crate::time::{Timestamp, earliest};
 
 /// Whatever a method says and whatever the wall clocks do, a key is kept at least this long.
-pub(super) const LEAST_LIFETIME: Duration = Duration::from_secs(15 * 60);
+pub(super) const MIN_LIFETIME: Duration = Duration::from_secs(15 * 60);
 
 /// Covers the difference between two owners' clocks.
 const MARGIN: Duration = Duration::from_secs(60);
@@ -79,8 +79,7 @@ impl Owner<'_> {
         let method = class
             .zip(request.operation.call())
             .and_then(|(class, call)| class.method(&call.method));
-        let lifetime =
-            method.map_or(LEAST_LIFETIME, |method| method.key_lifetime.max(LEAST_LIFETIME));
+        let lifetime = method.map_or(MIN_LIFETIME, |method| method.key_lifetime.max(MIN_LIFETIME));
         let expires = object.header.time + lifetime + MARGIN;
         object.header.sweep_at = earliest(object.header.sweep_at, expires);
         if let Some((_, kept)) = &mut object.sweep {
@@ -100,7 +99,7 @@ impl Owner<'_> {
         let now = self.cx.now;
         // A new leader's clock, or one that was just set, may be far ahead of the one that
         // stamped the keys. Only time that this leader has seen pass is sure.
-        let unsure = LEAST_LIFETIME.saturating_sub(now.instant - self.tenure.clock_steady_since);
+        let unsure = MIN_LIFETIME.saturating_sub(now.instant - self.tenure.clock_steady_since);
         if !unsure.is_zero() {
             (object.sweep, object.header.sweep_at) = (None, Some(now.wall + unsure + MARGIN));
             return;
@@ -119,9 +118,7 @@ impl Owner<'_> {
         match rows.get(KEYS_PER_STEP - 1) {
             Some((last, _)) => object.sweep = Some((last.clone(), kept)),
             // Each sweep reads every key, so they are spaced to read each only a few times.
-            None => {
-                object.header.sweep_at = kept.map(|kept| kept.max(now.wall + LEAST_LIFETIME / 2))
-            }
+            None => object.header.sweep_at = kept.map(|kept| kept.max(now.wall + MIN_LIFETIME / 2)),
         }
     }
 }

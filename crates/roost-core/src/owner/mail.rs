@@ -23,7 +23,7 @@ use crate::storage::Patch;
 const BATCH_BYTES: usize = 64 << 10;
 
 /// While an object has this many messages waiting, requests that would add more are shed.
-const MOST_UNSENT: u32 = 100_000;
+const MAX_UNSENT: u32 = 100_000;
 
 const WHEREABOUTS_KEPT: usize = 16_384;
 
@@ -77,7 +77,7 @@ fn unsent_prefix(receiver: &ObjectKey) -> Bytes {
 
 impl Owner<'_> {
     pub fn has_room_for_mail(&self, object: &Object) -> bool {
-        object.header.unsent < MOST_UNSENT && !self.tenure.channels.is_full()
+        object.header.unsent < MAX_UNSENT && !self.tenure.channels.is_full()
     }
 
     pub fn send_message(&mut self, object: &mut Object, message: Message) {

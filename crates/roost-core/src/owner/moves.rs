@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::cargo::Cargo;
 use super::directory::Floor;
 use super::header::{Header, Presence};
-use super::keys::LEAST_LIFETIME;
+use super::keys::MIN_LIFETIME;
 use super::layout::{Edit, HEADER_ROW, JOURNEY_ROW, Typed};
 use super::letters::Record;
 use super::object::{Life, Object};
@@ -151,7 +151,7 @@ impl Owner<'_> {
         self.tenure.attempts.raise_horizon(horizon);
         let now = self.cx.now.wall;
         // This node's clock may be ahead of the one that stamped the keys.
-        header.sweep_at = header.sweep_at.map(|at| at.max(now + LEAST_LIFETIME));
+        header.sweep_at = header.sweep_at.map(|at| at.max(now + MIN_LIFETIME));
         header.patience = match reason {
             Reason::Demand(grounds) => Patience::after(grounds, now),
             Reason::Order => Patience::after_order(now),

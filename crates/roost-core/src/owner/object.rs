@@ -26,7 +26,7 @@ const IDLE: Duration = Duration::from_secs(30);
 const IDLE_WHILE_CHALLENGED: Duration = Duration::from_secs(600);
 
 /// For each shard. Beyond this, instances leave before they have been idle for long.
-const MOST_LIVE: usize = 32_768;
+const MAX_LIVE: usize = 32_768;
 
 const EVICTIONS_PER_FLUSH: usize = 128;
 
@@ -201,7 +201,7 @@ impl Owner<'_> {
         let now = self.cx.now.instant;
         let objects = &mut self.tenure.objects;
         for _ in 0..EVICTIONS_PER_FLUSH {
-            let crowded = objects.checks.len() > MOST_LIVE;
+            let crowded = objects.checks.len() > MAX_LIVE;
             let due = |(checked, ..): &mut (Instant, _, _)| crowded || now - *checked >= IDLE;
             let Some((_, key, instance)) = objects.checks.pop_front_if(due) else { break };
             let Some(object) = objects.get(&key).filter(|object| object.instance == instance)

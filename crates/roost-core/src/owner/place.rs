@@ -18,7 +18,7 @@ use crate::storage::Patch;
 /// How long the site that created an object elsewhere may work on it without drawing it back.
 const SET_UP_TIME: Duration = Duration::from_secs(3600);
 
-const MOST_ORDERS: usize = 16;
+const MAX_ORDERS: usize = 16;
 const NO_PLACE: &str = "an object's five copies lie in its site and the four nearest, which must \
                         exist and be within its confinement";
 
@@ -141,7 +141,7 @@ impl Owner<'_> {
         let transfer = self.tenure.transfers.get_mut(&order.request.object);
         let orders = &mut transfer.expect("an order waits for a transfer").orders;
         orders.push(order);
-        let oldest = orders.drain(..orders.len().saturating_sub(MOST_ORDERS)).collect();
+        let oldest = orders.drain(..orders.len().saturating_sub(MAX_ORDERS)).collect();
         self.fail_orders(oldest);
     }
 

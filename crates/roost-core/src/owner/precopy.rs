@@ -32,11 +32,11 @@ const WINDOW: usize = 64;
 /// What may be left for the cut-over after the first round. It doubles with each further one, so
 /// that an object which changes quickly still gets away.
 const FIRST_REMAINDER_BYTES: usize = 64 << 10;
-const MOST_REMAINDER_BYTES: usize = 4 << 20;
+const MAX_REMAINDER_BYTES: usize = 4 << 20;
 
 /// A transfer whose changes pile up beyond this cannot catch up.
-const MOST_CHANGED_BYTES: usize = 128 << 20;
-const MOST_ROUNDS: u32 = 24;
+const MAX_CHANGED_BYTES: usize = 128 << 20;
+const MAX_ROUNDS: u32 = 24;
 const STALL: Duration = Duration::from_secs(4);
 
 pub(super) struct Transfer {
@@ -97,8 +97,7 @@ impl Transfer {
     }
 
     fn may_cut_over(&self) -> bool {
-        self.changed_bytes
-            <= (FIRST_REMAINDER_BYTES << self.rounds.min(8)).min(MOST_REMAINDER_BYTES)
+        self.changed_bytes <= (FIRST_REMAINDER_BYTES << self.rounds.min(8)).min(MAX_REMAINDER_BYTES)
     }
 
     fn begin_round(&mut self) {
@@ -109,8 +108,8 @@ impl Transfer {
 
     fn is_hopeless(&self, now: Instant) -> bool {
         now - self.progress_at > STALL
-            || self.rounds > MOST_ROUNDS
-            || self.changed_bytes > MOST_CHANGED_BYTES
+            || self.rounds > MAX_ROUNDS
+            || self.changed_bytes > MAX_CHANGED_BYTES
     }
 }
 

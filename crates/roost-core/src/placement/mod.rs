@@ -27,7 +27,7 @@ const SLICE: Duration = Duration::from_millis(100);
 
 /// The lead that wins a challenge from one site if demand has never been mixed, and what a crowd
 /// of sites and full doubt add to it.
-const LEAST_LEAD: f32 = 4.0;
+const MIN_LEAD: f32 = 4.0;
 const LEAD_FOR_CROWD: usize = 6;
 const LEAD_FOR_DOUBT: f32 = 32.0;
 
@@ -43,7 +43,7 @@ const DOUBT_NEXT_DOOR: f32 = 0.4;
 const DOUBT_MEMORY: f32 = 0.96;
 
 /// No move is worth saving each request less than this.
-const LEAST_SAVING: Duration = Duration::from_millis(2);
+const MIN_SAVING: Duration = Duration::from_millis(2);
 
 /// The least sample that settles an object, in requests and in time.
 const SAMPLE_REQUESTS: u64 = 48;
@@ -141,7 +141,7 @@ impl Demand {
         let doubt = self.doubt.unwrap_or(patience.doubt());
         let tally = &self.challenge;
         let leads = |rival| {
-            tally.lead(map, site, rival) > 0.0 && tally.saving(map, site, rival) >= LEAST_SAVING
+            tally.lead(map, site, rival) > 0.0 && tally.saving(map, site, rival) >= MIN_SAVING
         };
         let Some(rival) = tally.cheapest(map, site, &|rival| allows(rival) && leads(rival)) else {
             let kept = DOUBT_MEMORY.powf(tally.requests() as f32);
@@ -156,7 +156,7 @@ impl Demand {
         // Squared, since a few strays are no threat and should not slow a real shift.
         let for_losses = LEAD_FOR_LOSSES * caution * caution * self.lost_challenges.ln_1p();
         let convincing = tally.lead(map, site, rival)
-            >= LEAST_LEAD + crowd + LEAD_FOR_DOUBT * caution + for_losses;
+            >= MIN_LEAD + crowd + LEAD_FOR_DOUBT * caution + for_losses;
         if convincing {
             self.contested_at.get_or_insert(since);
         }
@@ -183,7 +183,7 @@ impl Demand {
         if !patience.may_settle(now) || sample.share_far_from(map, site) < SCATTERED {
             return None;
         }
-        let least = sample.mean_cost(map, site).mul_f32(SETTLING_MARGIN).max(LEAST_SAVING);
+        let least = sample.mean_cost(map, site).mul_f32(SETTLING_MARGIN).max(MIN_SAVING);
         // The second term is about two standard errors of the saving.
         let share = SETTLING_DISTANCE_MARGIN + 1.5 / (sample.requests() as f32).sqrt();
         let pays = |rival| {

@@ -112,7 +112,7 @@ impl Tally {
         qualifies: &dyn Fn(SiteId) -> bool,
     ) -> Option<SiteId> {
         let is_worth_trying =
-            |&(source, _): &(SiteId, u32)| map.rtt(source, site) >= super::LEAST_SAVING / 2;
+            |&(source, _): &(SiteId, u32)| map.rtt(source, site) >= super::MIN_SAVING / 2;
         let mut sources: Vec<_> = self.sources().filter(is_worth_trying).collect();
         sources.sort_by_key(|&(_, count)| Reverse(count));
         // An isolated site commits slowly, and a barred one not at all, so try its neighbour too.

@@ -20,7 +20,7 @@ const FIRST_ASK_GAP: Duration = Duration::from_millis(400);
 const SEARCH_LINGERS: Duration = Duration::from_secs(2);
 const QUESTION_LASTS: Duration = Duration::from_secs(3);
 /// Repair picks members beyond the nearest, so each round of a search asks more, up to this many.
-const MOST_ASKED: usize = 16;
+const MAX_ASKED: usize = 16;
 /// Full rounds are rationed to five a second, after a burst that covers a few lost sites.
 const ROUND_COST: Duration = Duration::from_millis(200);
 const BURST_ROUNDS: u32 = 48;
@@ -154,6 +154,6 @@ fn spend(asked_until: &mut Instant, now: Instant) -> bool {
 fn asked(map: &ClusterMap, shard: ShardId, round: usize) -> impl Iterator<Item = NodeId> {
     let ShardInfo { anchor, founders, .. } = map.shard(shard);
     map.candidates(*anchor)
-        .take((MEMBERS + 2 * round).min(MOST_ASKED))
+        .take((MEMBERS + 2 * round).min(MAX_ASKED))
         .chain(founders.iter().copied())
 }

@@ -13,7 +13,7 @@ use crate::storage::Space;
 /// An object further off than this cannot be written at local speed anyway.
 const NEARBY: Duration = Duration::from_millis(7);
 
-const MOST_WITNESSES: usize = 5;
+const MAX_WITNESSES: usize = 5;
 
 /// Where this node's replicas last saw the object. It looks only in the object's usual shards.
 pub(super) fn find(cx: &Context, shards: &Shards, object: &ObjectKey) -> Option<Location> {
@@ -53,7 +53,7 @@ pub(super) fn witnesses(map: &ClusterMap, home: SiteId) -> Vec<SiteId> {
     let near: Vec<_> = map.site(home).nearest.iter().copied().filter(|&s| is_near(s)).collect();
     let (mut witnesses, mut unseen) = (vec![home], near.clone());
     unseen.retain(|&site| !holds(home, site));
-    while witnesses.len() < MOST_WITNESSES {
+    while witnesses.len() < MAX_WITNESSES {
         let sees =
             |witness: &&SiteId| unseen.iter().filter(|&&site| holds(**witness, site)).count();
         // Of equals, the last is taken, so the nearest goes last.

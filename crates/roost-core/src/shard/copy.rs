@@ -29,7 +29,7 @@ const CHUNK_BYTES: usize = 32 << 10;
 /// What finding a space costs, counted as bytes, so that many tiny ones are paced too.
 const SPACE_COST_BYTES: usize = 256;
 
-const MOST_ROWS_PER_SCAN: usize = 32;
+const MAX_ROWS_PER_SCAN: usize = 32;
 
 /// Enough to use the budget across an ocean.
 const CHUNKS_IN_FLIGHT: usize = 64;
@@ -103,7 +103,7 @@ impl Source {
                 patch.rows.insert(key, Some(value));
             }
             self.rows_per_scan = match bytes < CHUNK_BYTES {
-                true => (2 * self.rows_per_scan).min(MOST_ROWS_PER_SCAN),
+                true => (2 * self.rows_per_scan).min(MAX_ROWS_PER_SCAN),
                 false => patch.rows.len().max(1),
             };
             bytes += SPACE_COST_BYTES;

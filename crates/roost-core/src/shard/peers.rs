@@ -20,8 +20,8 @@ const TYPICAL_SYNC: Duration = Duration::from_micros(500);
 
 /// Bounds on how much longer than usual an ack may take. The upper one is what a link that has just
 /// turned slow can cost, beyond the round trip to another member.
-const LEAST_SLACK: Duration = Duration::from_micros(750);
-const MOST_SLACK: Duration = Duration::from_millis(2);
+const MIN_SLACK: Duration = Duration::from_micros(750);
+const MAX_SLACK: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reach {
@@ -100,7 +100,7 @@ impl Peers {
     pub fn patience(&self, cx: &Context, node: NodeId) -> Duration {
         let usual = self.latency(cx, node);
         let jitter = self.0.get(&node).map_or(Duration::ZERO, |peer| peer.jitter);
-        usual + (usual / 4 + jitter * 4).clamp(LEAST_SLACK, MOST_SLACK)
+        usual + (usual / 4 + jitter * 4).clamp(MIN_SLACK, MAX_SLACK)
     }
 
     /// Whether the node hears and answers. It is pinged for as long as somebody keeps asking.

@@ -31,7 +31,7 @@ const HISTORY_BYTES: usize = 4 << 20;
 /// Reading a page holds up the node's requests, so pages are small and spaced out.
 const PAGE_BYTES: usize = 64 << 10;
 const PAGE_ROWS: usize = 1024;
-const MOST_ROWS_PER_SCAN: usize = 64;
+const MAX_ROWS_PER_SCAN: usize = 64;
 const PAUSE_PER_ROW: Duration = Duration::from_micros(2);
 const PAUSE_PER_KIB_SENT: Duration = Duration::from_micros(30);
 
@@ -225,7 +225,7 @@ fn steps_after(history: &VecDeque<(Instant, Arc<Step>)>, version: Version) -> Ve
 fn read_page(source: &dyn Rows, start: &Bytes) -> Page {
     let mut page = Page { rows: Vec::new(), next: Some(start.clone()), bytes: 0 };
     while let Some(start) = page.next.take() {
-        let limit = page.rows.len().clamp(2, MOST_ROWS_PER_SCAN);
+        let limit = page.rows.len().clamp(2, MAX_ROWS_PER_SCAN);
         let range = (Bound::Included(&start[..]), Bound::Unbounded);
         let rows = source.scan(range, Direction::Ascending, limit);
         page.next = rows.get(limit - 1).map(|(last, _)| successor(last));

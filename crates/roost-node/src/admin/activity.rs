@@ -12,7 +12,7 @@ use crate::{Handle, clock};
 
 /// Rates come from two readings this far apart, so a node keeps no history for them.
 const WINDOW: Duration = Duration::from_millis(500);
-const MOST_HOT_OBJECTS: usize = 20;
+const MAX_HOT_OBJECTS: usize = 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Activity {
@@ -53,7 +53,7 @@ impl Activity {
         let rate = |before: u64, after: u64| ((after - before) as f64 / seconds).round();
         node.with_node(|core| {
             let (cx, owners) = (core.context(), core.owners());
-            let hottest = owners.hot_objects(clock::now().instant, MOST_HOT_OBJECTS).into_iter();
+            let hottest = owners.hot_objects(clock::now().instant, MAX_HOT_OBJECTS).into_iter();
             let links = core.router().link_health(cx).into_iter();
             Self {
                 healthy: core.shards().healthy(cx),

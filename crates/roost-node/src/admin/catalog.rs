@@ -12,7 +12,7 @@ use crate::http::Problem;
 use crate::{Handle, clock};
 
 /// The node does nothing else while it reads a page.
-pub const MOST_LISTED: usize = 500;
+pub const MAX_LISTED: usize = 500;
 const INSPECTIONS_AT_ONCE: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,7 +78,7 @@ pub(super) fn list(node: &Handle, query: ListQuery) -> Result<Listing, Problem> 
     });
     let view =
         view.ok_or_else(|| Problem::new(503, "not_leader", "another node leads the shard"))?;
-    let (after, limit) = (after.as_ref().map(Name::key).transpose()?, limit.min(MOST_LISTED));
+    let (after, limit) = (after.as_ref().map(Name::key).transpose()?, limit.min(MAX_LISTED));
     let keys = registered(&view, after.as_ref(), limit);
     Ok(Listing {
         objects: keys.iter().filter(|key| key.tenant() != SYSTEM_TENANT).map(Name::from).collect(),

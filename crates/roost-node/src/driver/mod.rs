@@ -33,8 +33,8 @@ use crate::{Handle, tenant};
 /// bounds. With a fixed time, a flooded node would take requests in and shed them, and run hardly
 /// any.
 const TURNS_SHARE: u32 = 3;
-const LEAST_TURNS: Duration = Duration::from_micros(500);
-const MOST_TURNS: Duration = Duration::from_millis(20);
+const MIN_TURNS: Duration = Duration::from_micros(500);
+const MAX_TURNS: Duration = Duration::from_millis(20);
 
 pub struct Driver {
     node: Handle,
@@ -165,7 +165,7 @@ fn run_turns(node: &Handle, first: Turn, backlog: &mut Option<Instant>) -> bool 
     let shared = node.shared();
     let mut started = clock::instant();
     let waited = backlog.take().map_or(Duration::ZERO, |since| started - since);
-    let round_ends = started + (waited * TURNS_SHARE).clamp(LEAST_TURNS, MOST_TURNS);
+    let round_ends = started + (waited * TURNS_SHARE).clamp(MIN_TURNS, MAX_TURNS);
     let mut next = Some(first);
     while let Some(turn) = next {
         let finished = match shared.turns.run(node, turn, started) {

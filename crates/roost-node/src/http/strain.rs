@@ -21,7 +21,7 @@ const STANDING: Duration = Duration::from_millis(500);
 const WARY: Duration = Duration::from_secs(1);
 const SAMPLE_EVERY: Duration = Duration::from_millis(2);
 /// Enough to clear the backlog that builds up before clients hear of it.
-const MOST_REFUSALS: f64 = 20_000.0;
+const MAX_REFUSALS: f64 = 20_000.0;
 const REFUSALS_PER_ANSWER: f64 = 0.3;
 
 #[derive(Default)]
@@ -82,7 +82,7 @@ impl Gauge {
 
     fn admits(&mut self, now: Instant) -> bool {
         let is_late = self.wait > LATE && now < self.strained_until;
-        let refuses = is_late && self.refusals_spent < MOST_REFUSALS;
+        let refuses = is_late && self.refusals_spent < MAX_REFUSALS;
         let cost = if refuses { 1.0 } else { -REFUSALS_PER_ANSWER };
         self.refusals_spent = (self.refusals_spent + cost).max(0.0);
         !refuses

@@ -18,7 +18,7 @@ const NEAR_ACK_DELAY: Duration = Duration::from_millis(3);
 const FAR_ACK_DELAY: Duration = Duration::from_millis(30);
 /// Longer links are many and little used, and a detour gains them little. They wait for a probe.
 const LONGEST_HEDGED: Duration = Duration::from_millis(20);
-const LEAST_SLACK: Duration = Duration::from_micros(250);
+const MIN_SLACK: Duration = Duration::from_micros(250);
 /// A detour costs packets, so the direct path may be this much slower and still be preferred.
 const RETURN_MARGIN: Duration = Duration::from_millis(1);
 /// Relays that get a copy of an overdue parcel, one after the other. The best few are the peer's
@@ -277,7 +277,7 @@ impl Course {
     }
 
     fn slack(&self, at: Instant) -> Duration {
-        LEAST_SLACK + 2 * self.lateness.get(at)
+        MIN_SLACK + 2 * self.lateness.get(at)
     }
 }
 

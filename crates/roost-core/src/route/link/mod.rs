@@ -36,7 +36,7 @@ use restraint::Restraint;
 /// How long a link is reported after its last use.
 const REPORTED_FOR: Duration = Duration::from_secs(5);
 /// More links than a lost site and a few slow ones account for, unless it is under an eighth.
-const MOST_TROUBLED: usize = 16;
+const MAX_TROUBLED: usize = 16;
 const SURVEY_EVERY: Duration = Duration::from_millis(50);
 
 /// A peer has fallen silent.
@@ -286,7 +286,7 @@ impl Links {
         if now - self.surveyed_at >= SURVEY_EVERY {
             let in_use = self.links.values().map(|it| &it.link).filter(|it| it.is_in_use(now));
             let troubled = in_use.clone().filter(|link| link.course.is_troubled()).count();
-            self.restraint.is_swamped = troubled > MOST_TROUBLED.max(in_use.count() / 8);
+            self.restraint.is_swamped = troubled > MAX_TROUBLED.max(in_use.count() / 8);
             self.surveyed_at = now;
         }
     }

@@ -26,12 +26,12 @@ impl Lateness {
     }
 }
 
-const LEAST_GRACE: Duration = Duration::from_micros(500);
-const MOST_GRACE: Duration = Duration::from_millis(32);
+const MIN_GRACE: Duration = Duration::from_micros(500);
+const MAX_GRACE: Duration = Duration::from_millis(32);
 /// Extra packets are earned by first copies, and a few by time, so that a quiet node has some.
 const EXTRAS_PER_PARCEL: f64 = 0.02;
 const EXTRAS_PER_SECOND: f64 = 10.0;
-const MOST_EXTRAS: f64 = 48.0;
+const MAX_EXTRAS: f64 = 48.0;
 
 /// Shared by all of a node's links.
 #[derive(Default)]
@@ -48,11 +48,11 @@ impl Restraint {
     /// What an overdue acknowledgement gets on top. It doubles with each false alarm, so those come
     /// a few times a second at most, however many links there are.
     pub fn grace(&self, now: Instant) -> Duration {
-        self.grace.get(now).max(LEAST_GRACE)
+        self.grace.get(now).max(MIN_GRACE)
     }
 
     pub fn on_false_alarm(&mut self, now: Instant) {
-        self.grace.raise(now, (2 * self.grace(now)).min(MOST_GRACE));
+        self.grace.raise(now, (2 * self.grace(now)).min(MAX_GRACE));
     }
 
     pub fn on_parcel(&mut self) {
@@ -61,12 +61,12 @@ impl Restraint {
 
     /// Whether one round of second copies may be sent. They leave in one packet.
     pub fn allows_hedge(&mut self, now: Instant) -> bool {
-        !self.is_swamped && self.spend(now, MOST_EXTRAS)
+        !self.is_swamped && self.spend(now, MAX_EXTRAS)
     }
 
     /// Probes can wait, so they leave half for second copies.
     pub fn allows_probe(&mut self, now: Instant) -> bool {
-        self.spend(now, MOST_EXTRAS / 2.0)
+        self.spend(now, MAX_EXTRAS / 2.0)
     }
 
     fn spend(&mut self, now: Instant, limit: f64) -> bool {

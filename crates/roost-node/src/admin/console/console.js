@@ -17,8 +17,8 @@ const PAUSE_MS = 500;
 const PATIENCE_MS = 4000;
 const CALLS_AT_ONCE = 100;
 const ROUNDS_PER_LISTING = 10;
-const MOST_OBJECTS = 8;
-const MOST_ROWS = 12;
+const MAX_OBJECTS = 8;
+const MAX_ROWS = 12;
 
 /** Kept only in memory, so it ends with the page. */
 let token = "";
@@ -102,7 +102,7 @@ function announce(health, text) {
 function fill(id, rows) {
   const body = /** @type {HTMLTableSectionElement} */ (element(id));
   body.replaceChildren();
-  for (const cells of rows.slice(0, MOST_ROWS)) {
+  for (const cells of rows.slice(0, MAX_ROWS)) {
     const row = body.insertRow();
     for (const cell of cells) row.insertCell().textContent = cell;
   }
@@ -155,9 +155,9 @@ function showObjects(readings) {
     ...remembered,
     ...latest.map(({ name, site }) => /** @type {const} */ ([name, site])),
   ]);
-  moves = moves.slice(0, MOST_OBJECTS);
+  moves = moves.slice(0, MAX_OBJECTS);
 
-  const hottest = latest.slice(0, MOST_OBJECTS);
+  const hottest = latest.slice(0, MAX_OBJECTS);
   map.showObjects(hottest);
   fill(
     "hot-rows",

@@ -7,7 +7,7 @@
  */
 
 /** Beyond this many sites, names show only on hover. */
-const MOST_LABELS = 40;
+const MAX_LABELS = 40;
 
 /**
  * @param {string} tag @param {Record<string, string | number>} attributes
@@ -53,7 +53,7 @@ export class WorldMap {
       this.#layOut(sites);
     }
     const busiest = Math.max(1000, ...sites.map(({ turns }) => turns));
-    const isRoomy = sites.length <= MOST_LABELS;
+    const isRoomy = sites.length <= MAX_LABELS;
     const radius = isRoomy ? 0.6 : 0.3;
     const marks = sites.map(({ name, health, turns }) => {
       const label = `${name} is ${health}`;
@@ -117,7 +117,7 @@ export class WorldMap {
     const view = [(left + right - width) / 2, (top + bottom - height) / 2, width, height];
     layer("map").setAttribute("viewBox", view.join(" "));
     this.#unit = width / 100;
-    spread(points, this.#unit * (sites.length <= MOST_LABELS ? 4 : 0.8));
+    spread(points, this.#unit * (sites.length <= MAX_LABELS ? 4 : 0.8));
   }
 
   /** @param {SVGElement} mark @param {string} site @param {Point} offset */
