@@ -1,7 +1,7 @@
 """Checks Roost's promises from outside, against what clients saw while faults were inflicted.
 
 cargo build --release
-python3 scripts/audit --seed 7
+python3 scripts/audit --seed 7    # ROOST=... names another binary
 
 It exits 0 only if every promise held, and every check noticed its doctored records.
 """
@@ -14,11 +14,15 @@ import tempfile
 from collections import Counter
 from dataclasses import replace
 from pathlib import Path
+from signal import SIGKILL
+
+sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import payments
 from check_state import appends, is_denied
-from cluster import Cluster, Stuck
+from cluster import Cluster
 from forgeries import CHECKS
+from local_cluster import Stuck
 from record import Record
 from session import Session
 
@@ -26,7 +30,6 @@ BREACHES_SHOWN = 5
 
 
 def parse_options() -> argparse.Namespace:
-    built = Path(__file__).resolve().parents[2] / "target/release/roost"
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
@@ -35,16 +38,15 @@ def parse_options() -> argparse.Namespace:
         "--seconds", type=float, default=0, help="after one of each fault, draw more for this long"
     )
     parser.add_argument("--nodes-per-site", type=int, default=1)
-    parser.add_argument("--roost", type=Path, default=built, help="the binary to check")
     return parser.parse_args()
 
 
 def record_run(options: argparse.Namespace, folder: Path) -> Record:
     record = Record()
     payment_url = payments.serve(record, options.seed)
-    cluster = Cluster(options.roost, folder / "cluster", record, payment_url)
+    cluster = Cluster(folder / "cluster", record, payment_url)
     try:
-        cluster.found(options.nodes_per_site)
+        cluster.found("--nodes-per-site", options.nodes_per_site)
         Session(cluster, options.seed).run(options.seconds)
         # The watchers still run, and will soon find their streams cut.
         streams = [replace(stream) for stream in record.streams]
@@ -54,7 +56,7 @@ def record_run(options: argparse.Namespace, folder: Path) -> Record:
         record.save(folder / "record.jsonl")
         sys.exit(f"FAILED: {stuck}\nThe record, logs and disks are in {folder}")
     finally:
-        cluster.stop()
+        cluster.stop(SIGKILL)
 
 
 def summarize(record: Record) -> None:

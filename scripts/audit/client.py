@@ -5,7 +5,8 @@ import select
 from http.client import HTTPConnection, HTTPException
 from urllib.parse import urlencode, urlsplit
 
-from cluster import Node, now
+from cluster import now
+from local_cluster import Node
 from record import NO_ANSWER, Call, Json, Record, Send
 
 TIMEOUT_S = 20

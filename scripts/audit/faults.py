@@ -1,6 +1,5 @@
 """The faults. Each starts from a healthy cluster, and stays within what Roost says it survives."""
 
-import json
 import random
 import shutil
 import time
@@ -10,7 +9,8 @@ from pathlib import Path
 from signal import SIGCONT, SIGSTOP, SIGTERM
 
 from client import Client
-from cluster import Cluster, Node, now, until
+from cluster import Cluster, now
+from local_cluster import Node, until
 from record import Call, Span
 from users import HALL, REGISTERS, ROAMING_LOGS, unique
 
@@ -241,7 +241,7 @@ class Faults:
         self.swap_disks(first)
         self.cluster.start(first + second + third)
         self.cluster.settle()
-        self.wait_for_repair()
+        self.cluster.wait_for_repair()
 
     def storm(self) -> None:
         """Restarts, pauses and cuts overlap, with no time to recover between them."""
@@ -263,15 +263,15 @@ class Faults:
         self.cluster.run("fault", "heal")
 
     def add_a_site(self) -> None:
-        self.cluster.add("lon6", "--lat", "51.5", "--lon", "0.1")
-        self.wait_for_repair()
+        self.cluster.add("lon6", lat=51.5, lon=0.1)
+        self.cluster.wait_for_repair()
 
     def remove(self, site: list[Node]) -> None:
         for node in site:
             self.cluster.mark_down(node)
         self.cluster.run("remove", "--site", site[0].site)
         self.cluster.nodes = self.others(site)
-        self.wait_for_repair()
+        self.cluster.wait_for_repair()
 
     def remove_a_site(self) -> None:
         self.remove(self.neighbours(1)[0])
@@ -285,9 +285,6 @@ class Faults:
         self.cluster.run("declare-lost", *(node.name for node in lost))
         self.ride_out(lost + second + third)
         self.remove(lost)
-
-    def wait_for_repair(self) -> None:
-        until("all is well", lambda: json.loads(self.cluster.run("status", "--json"))["healthy"])
 
 
 def sites(nodes: list[Node]) -> str:

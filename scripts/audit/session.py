@@ -8,8 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 
-from cluster import Cluster, Stuck, now, until
+from cluster import Cluster, now
 from faults import Faults
+from local_cluster import Stuck, until
 from record import Call, Json, Record, Span
 from users import HALL, HALL_SEATS, REGISTERS, ROAMING_LOGS, SALE, User, pinned_log
 from watcher import watch

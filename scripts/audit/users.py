@@ -6,7 +6,8 @@ import time
 from collections import defaultdict
 
 from client import Client
-from cluster import Cluster, Node, now, until
+from cluster import Cluster, now
+from local_cluster import Node, until
 from record import Call, Json, Mode, Send
 
 HALL, HALL_SEATS = "seatmap/hall", 100_000

@@ -7,7 +7,8 @@ from collections.abc import Iterator
 from http.client import HTTPException, HTTPResponse
 
 from client import connect
-from cluster import Cluster, Node, now
+from cluster import Cluster, now
+from local_cluster import Node
 from record import Call, Send, Stream
 
 

@@ -8,7 +8,7 @@ import type { Api } from "../src/api.js";
 export let cluster: DevCluster;
 
 before(async () => {
-  cluster = await startCluster(process.env.ROOST_BINARY ?? "../../../target/debug/roost");
+  cluster = await startCluster(process.env.ROOST ?? "../../../target/debug/roost");
 });
 after(() => cluster.stop());
 

@@ -10,7 +10,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
-const BINARY = process.env.ROOST_BINARY ?? "../../../target/debug/roost";
+const BINARY = process.env.ROOST ?? "../../../target/debug/roost";
 const SITES = ["a", "b", "c", "d", "e"];
 
 /** The first of `count` free ports, below those that the kernel hands to outgoing connections. */
