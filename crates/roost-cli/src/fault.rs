@@ -1,23 +1,15 @@
 //! `roost fault`: cuts and slows emulated links. Every running node has the fault when it returns.
 
 use anyhow::{Context, Result, bail, ensure};
-use roost_client::{Error, Method, Target};
+use roost_client::{Error, Method};
 use roost_core::ids::NodeId;
 use roost_node::config::{FAULTS_FILE, files};
 use roost_node::{Faults, Partition, Slow};
 
-use crate::remote::Remote;
-
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(flatten)]
-    target: Target,
-    #[command(subcommand)]
-    fault: Fault,
-}
+use crate::remote::{Remote, Targeted};
 
 #[derive(clap::Subcommand)]
-enum Fault {
+pub enum Fault {
     /// Cut the first sites from the second, in place of any earlier partition
     Partition {
         #[arg(value_name = "A,B")]
@@ -40,8 +32,8 @@ enum Fault {
     Heal,
 }
 
-pub async fn run(args: Args) -> Result<()> {
-    let change = args.fault.into_change()?;
+pub async fn run(args: Targeted<Fault>) -> Result<()> {
+    let change = args.action.into_change()?;
     let remote = Remote::connect(args.target).await?;
     let charter = &remote.charter;
     ensure!(charter.mode.is_open(), "only `roost dev` and a test bed allow faults");

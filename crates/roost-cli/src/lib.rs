@@ -29,6 +29,8 @@ use anyhow::Result;
 use clap::Parser;
 use roost_sdk::App;
 
+use crate::remote::Targeted;
+
 /// A request allocates a few dozen times, which the system's allocator makes a tenth of its cost.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -58,7 +60,7 @@ enum Command {
     /// Put load on a cluster, check every answer, and report the latencies
     Bench(roost_bench::BenchArgs),
     /// Cut or slow the links of a dev cluster or a test bed
-    Fault(fault::Args),
+    Fault(Targeted<fault::Fault>),
     /// Move, pin or confine an object
     Move(objects::placement::Args),
     /// Hand over all that a node leads, so that it can be stopped
@@ -78,11 +80,11 @@ enum Command {
     /// Print a token for an admin, a server or a user
     Token(security::token::Args),
     /// List, rotate, add or remove the keys that sign tokens
-    Key(security::keys::Args),
+    Key(Targeted<security::keys::Action>),
     /// List, add or remove tenants, and set their quotas
-    Tenant(security::tenants::Args),
+    Tenant(Targeted<security::tenants::Action>),
     /// Renew the nodes' certificates, or replace their authority
-    Certs(security::certificates::Args),
+    Certs(Targeted<security::certificates::Action>),
 }
 
 /// Runs the command line of this process, with `app` as what its nodes serve.
@@ -146,4 +148,19 @@ fn raise_file_limit() {
 fn nodes_per_site() -> impl clap::builder::TypedValueParser<Value = u16> {
     // A site has 240 slots to a group, so a node past the sixtieth would get none for its shards.
     clap::value_parser!(u16).range(1..=60)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cluster_may_be_named_before_an_action_or_after_it() {
+        for line in ["roost fault --dir bed heal", "roost fault heal --dir bed"] {
+            let Command::Fault(args) = Command::try_parse_from(line.split(' ')).unwrap() else {
+                panic!("that is another command");
+            };
+            assert_eq!(args.target.dir, Some("bed".into()));
+        }
+    }
 }

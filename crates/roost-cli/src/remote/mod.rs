@@ -2,6 +2,7 @@
 
 mod contact;
 mod gateways;
+mod targeted;
 
 use std::path::Path;
 
@@ -17,6 +18,7 @@ use serde_json::value::RawValue;
 
 pub use self::contact::{any_gateway, complete};
 pub use self::gateways::Gateways;
+pub use self::targeted::Targeted;
 use crate::operator::Operator;
 
 const CALLS_AT_ONCE: usize = 128;

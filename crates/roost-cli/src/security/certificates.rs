@@ -7,25 +7,17 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use roost_client::{Method, Target};
+use roost_client::Method;
 use roost_core::ids::NodeId;
 use roost_node::config::{
     Amendment, Authority, CHARTER_FILE, Charter, NodeFolder, Settings, files,
 };
 
 use crate::operator::Operator;
-use crate::remote::Remote;
-
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(flatten)]
-    target: Target,
-    #[command(subcommand)]
-    action: Action,
-}
+use crate::remote::{Remote, Targeted};
 
 #[derive(clap::Subcommand)]
-enum Action {
+pub enum Action {
     /// Make a new authority, and trust it beside the old. Nodes keep their certificates
     NewAuthority,
     /// Give every node a fresh certificate from the newest authority, and stop trusting any other
@@ -34,7 +26,7 @@ enum Action {
     Reissue { folder: PathBuf },
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(args: Targeted<Action>) -> Result<()> {
     match args.action {
         Action::NewAuthority => new_authority(Remote::connect_agreed(args.target).await?).await,
         Action::Renew => renew(Remote::connect_agreed(args.target).await?).await,

@@ -4,24 +4,15 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use roost_client::Target;
 use roost_node::config::{Amendment, TokenKey, files};
 use serde_json::Value;
 
 use crate::operator::TokenSigner;
 use crate::output::{self, Table};
-use crate::remote::Remote;
-
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(flatten)]
-    target: Target,
-    #[command(subcommand)]
-    action: Action,
-}
+use crate::remote::{Remote, Targeted};
 
 #[derive(clap::Subcommand)]
-enum Action {
+pub enum Action {
     /// List the keys
     List,
     /// Sign with a new key from now on. The old one's tokens work until it is removed
@@ -36,7 +27,7 @@ enum Action {
     Remove { id: String },
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(args: Targeted<Action>) -> Result<()> {
     let mut remote = Remote::connect_agreed(args.target).await?;
     match args.action {
         Action::List => {}

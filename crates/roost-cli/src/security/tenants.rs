@@ -1,22 +1,13 @@
 //! `roost tenant`: separate namespaces of objects, each with its own tokens and quota.
 
 use anyhow::Result;
-use roost_client::Target;
 use roost_node::config::{Amendment, Quota};
 
 use crate::output::{self, Table};
-use crate::remote::Remote;
-
-#[derive(clap::Args)]
-pub struct Args {
-    #[command(flatten)]
-    target: Target,
-    #[command(subcommand)]
-    action: Action,
-}
+use crate::remote::{Remote, Targeted};
 
 #[derive(clap::Subcommand)]
-enum Action {
+pub enum Action {
     /// List the tenants
     List,
     /// Add a tenant, or replace its quota
@@ -30,7 +21,7 @@ enum Action {
     Remove { name: String },
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(args: Targeted<Action>) -> Result<()> {
     let mut remote = Remote::connect_agreed(args.target).await?;
     let amendment = match args.action {
         Action::List => None,
