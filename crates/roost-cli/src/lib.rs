@@ -11,6 +11,7 @@ mod demo;
 mod dev;
 mod fault;
 mod founding;
+mod listing;
 mod membership;
 mod new;
 mod node;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Args;
 use super::ports::Ports;
-use crate::founding;
+use crate::{founding, listing};
 
 /// Written last, so a folder that has it was founded whole.
 const SHAPE_FILE: &str = "dev.json";
@@ -32,7 +32,7 @@ pub fn prepare(
     if !dir.join(SHAPE_FILE).exists() {
         return found(dir, args, topology, ports);
     }
-    remove_if_present(&dir.join(founding::LISTING_FILE))?;
+    remove_if_present(&dir.join(listing::FILE))?;
     require_same_shape(dir, args, topology)?;
     resume(dir, args.port, ports)
 }
@@ -50,7 +50,7 @@ fn found(
     let addresses = ports.fresh(args.port, map.nodes.len())?;
     let charter = founding::found(dir, Mode::Dev, map, addresses)?;
     // Not before founding, which refuses the folder of a real cluster and must leave it whole.
-    remove_if_present(&dir.join(founding::LISTING_FILE))?;
+    remove_if_present(&dir.join(listing::FILE))?;
     files::write(&dir.join(SHAPE_FILE), serde_json::to_vec(&shape)?)?;
     Ok(charter)
 }

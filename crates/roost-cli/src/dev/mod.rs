@@ -20,9 +20,9 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use self::ports::Ports;
 use self::processes::{Ended, Processes};
-use crate::founding;
 use crate::remote::Remote;
 use crate::signals::StopSignals;
+use crate::{founding, listing};
 
 pub const DEFAULT_DIR: &str = ".roost";
 
@@ -96,7 +96,7 @@ impl LocalCluster {
         let charter = folder::prepare(&dir, args, topology, &mut ports)?;
 
         let child_ended = signal(SignalKind::child())?;
-        let (mut processes, mut nodes) = (Processes::default(), founding::listing(&charter));
+        let (mut processes, mut nodes) = (Processes::default(), listing::of(&charter));
         for node in &mut nodes {
             node.process = Some(processes.start(&dir.join(&node.name))?);
         }
@@ -118,7 +118,7 @@ impl LocalCluster {
     pub async fn publish_once_serving(&mut self) -> Result<()> {
         let remote = Remote::new(Target::default(), self.charter.clone());
         tokio::select! {
-            () = until_serving(&remote) => founding::write_listing(&self.dir, &self.nodes),
+            () = until_serving(&remote) => listing::write(&self.dir, &self.nodes),
             Ended { log, status } = self.next_end() => {
                 let tail = last_lines(&log)?;
                 bail!("a node ended as it started ({status}). {}:\n{tail}", log.display())
@@ -144,10 +144,7 @@ impl LocalCluster {
         for node in self.nodes.iter().take(SHOWN) {
             say(format!("  {:<12} {}", node.name, node.url));
         }
-        say(format!(
-            "\nEvery node is listed in {}.",
-            self.dir.join(founding::LISTING_FILE).display()
-        ));
+        say(format!("\nEvery node is listed in {}.", self.dir.join(listing::FILE).display()));
         say(format!("The console is at {}/console. Ctrl-C stops the cluster.", self.nodes[0].url));
     }
 }

@@ -7,6 +7,7 @@ use roost_core::cluster::{ClusterMap, Topology};
 use roost_node::config::{Mode, files};
 
 use super::machines::{self, Host, Machine};
+use crate::{listing, output};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("machines").required(true))]
@@ -51,22 +52,18 @@ pub fn run(args: Args) -> Result<()> {
 
     let charter =
         super::found(&args.dir, mode, ClusterMap::found_with(&topology, &counts), addresses)?;
-    let nodes = super::listing(&charter);
-    super::write_listing(&args.dir, &nodes)?;
+    let nodes = listing::of(&charter);
+    listing::write(&args.dir, &nodes)?;
 
-    let dir = args.dir.display();
-    println!(
-        "Founded cluster {} with {} nodes in {} sites.\n",
-        charter.id,
-        nodes.len(),
-        counts.len()
-    );
-    for node in &nodes {
-        println!("  {dir}/{:<12} {}", node.name, node.url);
-    }
-    println!("\nMove each folder to its machine, and run there: roost node --dir FOLDER");
-    println!("Keep {dir}/operator private and backed up. Then: roost status --dir {dir}");
-    Ok(())
+    let (dir, id, sites) = (args.dir.display(), &charter.id, counts.len());
+    let folders: String =
+        nodes.iter().map(|node| format!("  {dir}/{:<12} {}\n", node.name, node.url)).collect();
+    output::print(&format_args!(
+        "Founded cluster {id} with {} nodes in {sites} sites.\n\n{folders}\n\
+         Move each folder to its machine, and run there: roost node --dir FOLDER\n\
+         Keep {dir}/operator private and backed up. Then: roost status --dir {dir}\n",
+        nodes.len()
+    ))
 }
 
 impl Args {

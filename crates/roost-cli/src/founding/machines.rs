@@ -1,6 +1,7 @@
 //! Where a real cluster's nodes run, as an operator writes it down.
 
 use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::str::FromStr;
 
 use anyhow::{Context, Error, Result, bail, ensure};
@@ -27,7 +28,7 @@ impl FromStr for Host {
         };
         let is_dns = |byte: u8| byte.is_ascii_alphanumeric() || b"-.".contains(&byte);
         let is_usable = match name.strip_prefix('[').and_then(|name| name.strip_suffix(']')) {
-            Some(ipv6) => ipv6.parse::<std::net::Ipv6Addr>().is_ok(),
+            Some(ipv6) => ipv6.parse::<Ipv6Addr>().is_ok(),
             None => !name.is_empty() && name.bytes().all(is_dns),
         };
         ensure!(
@@ -102,6 +103,21 @@ pub fn assign_ports<'a>(
     let assigned =
         hosts.iter().zip(named).map(|(host, named)| named.or_else(|| first_free(&host.name)));
     assigned.collect::<Option<_>>().context("a machine has run out of ports")
+}
+
+/// Where a node with these addresses listens, for clients and for peers: on every interface, unless
+/// it is known by a loopback address.
+pub fn listeners(addresses: &Addresses) -> Result<(SocketAddr, SocketAddr)> {
+    let listener = |address: &str| -> Result<SocketAddr> {
+        let Host { name, port } = address.parse()?;
+        let interface = match name.trim_matches(['[', ']']).parse::<IpAddr>() {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        Ok(SocketAddr::new(interface, port.context("a node's address has a port")?))
+    };
+    Ok((listener(addresses.client())?, listener(&addresses.peer)?))
 }
 
 #[cfg(test)]

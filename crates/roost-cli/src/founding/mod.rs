@@ -5,20 +5,16 @@ pub mod init;
 mod machines;
 
 use std::fs;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-pub use machines::{Host, assign_ports};
+pub use machines::{Host, assign_ports, listeners};
 use roost_core::cluster::{ClusterMap, Topology, TopologyError};
 use roost_core::ids::NodeId;
 use roost_node::config::{Addresses, Authority, CHARTER_FILE, Charter, Identity, Mode};
 use roost_node::config::{NodeFolder, Settings, files};
 
 use crate::operator::{Operator, TokenSigner, hex, random_bytes};
-
-/// Lists the nodes, for `--dir`.
-pub const LISTING_FILE: &str = "cluster.json";
 
 /// Founding mostly waits for syncs, so it pays to overlap more of them than there are cores.
 const WRITERS: usize = 32;
@@ -96,38 +92,4 @@ pub fn in_parallel(charter: &Charter, work: impl Fn(NodeId) -> Result<()> + Sync
             shares.map(|share| scope.spawn(|| share.iter().copied().try_for_each(&work))).collect();
         writers.into_iter().try_for_each(|writer| writer.join().expect("writers do not panic"))
     })
-}
-
-/// Where a node with these addresses listens, for clients and for peers: on every interface, unless
-/// it is known by a loopback address.
-pub fn listeners(addresses: &Addresses) -> Result<(SocketAddr, SocketAddr)> {
-    let listener = |address: &str| -> Result<SocketAddr> {
-        let Host { name, port } = address.parse()?;
-        let interface = match name.trim_matches(['[', ']']).parse::<IpAddr>() {
-            Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
-        };
-        Ok(SocketAddr::new(interface, port.context("a node's address has a port")?))
-    };
-    Ok((listener(addresses.client())?, listener(&addresses.peer)?))
-}
-
-/// The nodes that are not gone, as `cluster.json` lists them.
-pub fn listing(charter: &Charter) -> Vec<roost_client::Node> {
-    let entry = |node| {
-        let info = charter.map.node(node);
-        roost_client::Node {
-            name: info.name.clone(),
-            site: charter.map.site(info.site).name.clone(),
-            url: charter.addresses_of(node).url.clone(),
-            process: None,
-        }
-    };
-    charter.nodes().map(entry).collect()
-}
-
-pub fn write_listing(dir: &Path, nodes: &[roost_client::Node]) -> Result<()> {
-    let listing = serde_json::to_string_pretty(&serde_json::json!({ "nodes": nodes }))?;
-    files::write(&dir.join(LISTING_FILE), listing + "\n")
 }
