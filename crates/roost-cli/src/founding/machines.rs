@@ -27,9 +27,11 @@ impl FromStr for Host {
             _ => (text, None),
         };
         let is_dns = |byte: u8| byte.is_ascii_alphanumeric() || b"-.".contains(&byte);
+        let is_numeric = |byte: u8| byte.is_ascii_digit() || byte == b'.';
         let is_usable = match name.strip_prefix('[').and_then(|name| name.strip_suffix(']')) {
             Some(ipv6) => ipv6.parse::<Ipv6Addr>().is_ok(),
-            None => !name.is_empty() && name.bytes().all(is_dns),
+            None if name.bytes().all(is_numeric) => name.parse::<Ipv4Addr>().is_ok(),
+            None => name.bytes().all(is_dns),
         };
         ensure!(
             is_usable,
@@ -136,6 +138,14 @@ mod tests {
             ["https://a:7102", "https://a:7100", "https://[fd00::5]:7100", "https://a:7104"]
         );
         assert!(assign(&["a:7100", "a:7101"]).unwrap_err().to_string().contains("a:7101"));
+    }
+
+    #[test]
+    fn a_mistyped_ip_address_does_not_pass_for_a_name() {
+        for host in ["10.0.1.300", "10.0.1", "10.0..1:7100", "7100", ""] {
+            assert!(host.parse::<Host>().is_err(), "{host}");
+        }
+        assert!(["10.0.1.30", "10.db.example"].iter().all(|host| host.parse::<Host>().is_ok()));
     }
 
     #[test]

@@ -43,6 +43,8 @@ pub enum TopologyError {
     DuplicateName { name: String, first: usize, second: usize },
     #[error("{site} is off the globe: lat is from -90 to 90, and lon from -180 to 180")]
     OffTheGlobe { site: String },
+    #[error("there is a matrix named {0:?}, but round trips are read only from \"rtt_ms\"")]
+    MisnamedMatrix(String),
     #[error("rtt_ms has {rows} rows for {sites} sites")]
     RowCount { rows: usize, sites: usize },
     #[error("the rtt_ms row of {site} has {length} numbers for {sites} sites")]
@@ -70,11 +72,17 @@ impl Topology {
         struct Outline {
             sites: Vec<TopologySite>,
             rtt_ms: Option<serde::de::IgnoredAny>,
+            #[serde(flatten)]
+            others: serde_json::Map<String, serde_json::Value>,
         }
 
-        let Outline { sites, rtt_ms: None } = serde_json::from_str(json)? else {
+        let Outline { sites, rtt_ms: None, others } = serde_json::from_str(json)? else {
             return Self::parse(json);
         };
+        // Shards keep the members that they are founded with, so estimates must not slip in.
+        if let Some((name, _)) = others.into_iter().find(|(_, value)| value[0].is_array()) {
+            return Err(TopologyError::MisnamedMatrix(name));
+        }
         check_sites(&sites)?;
         let row = |from: &TopologySite| sites.iter().map(|to| from.estimate_rtt_ms(to)).collect();
         Ok(Self { rtt_ms: sites.iter().map(row).collect(), sites })
@@ -204,6 +212,12 @@ mod tests {
     fn a_syntax_error_is_named_with_its_line() {
         let error = Topology::parse(&WORLD.replacen("40.24,", "40.24", 1)).unwrap_err();
         assert!(error.to_string().contains("line 3"), "{error}");
+    }
+
+    #[test]
+    fn round_trips_under_another_name_are_not_replaced_by_estimates() {
+        let error = Topology::parse_or_estimate(&WORLD.replace("rtt_ms", "rttMs")).unwrap_err();
+        assert!(error.to_string().contains("\"rttMs\""), "{error}");
     }
 
     #[test]

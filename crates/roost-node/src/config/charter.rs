@@ -249,7 +249,11 @@ impl Charter {
         let is_usable = name.starts_with(|first: char| first.is_ascii_alphanumeric())
             && name.len() <= MAX_NAME_BYTES
             && name.bytes().all(is_plain);
-        ensure!(is_usable, "a tenant's name has 1 to {MAX_NAME_BYTES} letters, digits, `-` or `_`");
+        ensure!(
+            is_usable,
+            "a tenant's name has 1 to {MAX_NAME_BYTES} ASCII letters, digits, `-` or `_`, and \
+             starts with a letter or digit"
+        );
         self.tenants.insert(name.to_owned(), quota.clone());
         Ok(())
     }

@@ -85,16 +85,25 @@ impl Settings {
             settings.data_dir
         );
         for origin in &settings.cors_origins {
-            // Browsers send exactly a scheme and a host, so anything else would silently never
-            // match.
-            let host = origin.strip_prefix("https://").or(origin.strip_prefix("http://"));
             ensure!(
-                origin == "*" || host.is_some_and(|host| !host.is_empty() && !host.contains('/')),
-                "cors_origins has {origin:?}, but an origin looks like \"https://shop.example\""
+                origin == "*" || is_as_browsers_send_it(origin),
+                "cors_origins has {origin:?}, but an origin looks like \"https://shop.example\": \
+                 in lower case, with no path, wildcard or default port"
             );
         }
         Ok(settings)
     }
+}
+
+/// An origin in any other form would silently never match.
+fn is_as_browsers_send_it(origin: &str) -> bool {
+    let (host, default_port) = match origin.split_once("://") {
+        Some(("https", host)) => (host, ":443"),
+        Some(("http", host)) => (host, ":80"),
+        _ => return false,
+    };
+    let is_plain = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9') || b"-_.:[]".contains(&byte);
+    !host.is_empty() && host.bytes().all(is_plain) && !host.ends_with(default_port)
 }
 
 #[cfg(test)]
@@ -125,7 +134,16 @@ mod tests {
         assert!(misspelt.contains("line 4") && misspelt.contains("datadir"), "{misspelt}");
         let portless = load(CLEAN.replace(":7100", "")).unwrap_err();
         assert!(portless.contains("line 2") && portless.contains("address"), "{portless}");
-        let with_path = load(format!("{CLEAN}cors_origins = [\"https://a.example/\"]"));
-        assert!(with_path.unwrap_err().contains("https://a.example/"));
+    }
+
+    #[test]
+    fn an_origin_that_no_browser_would_send_is_refused() {
+        let with = |origin| load(format!("{CLEAN}cors_origins = [{origin:?}]"));
+        for origin in ["https://a.example/", "https://A.example", "https://a:443", "https://*.a"] {
+            assert!(with(origin).unwrap_err().contains(origin));
+        }
+        for origin in ["*", "https://a.example:8443", "http://a:443", "http://[::1]:3000"] {
+            assert_eq!(with(origin).unwrap().cors_origins, [origin]);
+        }
     }
 }
