@@ -112,6 +112,7 @@ pub(crate) struct Options {
     /// Also write every request and its answer to this file, as lines of JSON
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
+    /// How requests reach the gateways
     #[arg(long, value_enum, default_value_t)]
     pub protocol: Protocol,
     /// Send each request to its object's node in the site, as a tenant's server can, not to any
@@ -123,11 +124,11 @@ pub(crate) struct Options {
     /// Threads that send requests [default: enough for the rate]
     #[arg(long, value_parser = value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
-    #[command(flatten)]
-    pub fleet: FleetOptions,
     /// Print no progress
     #[arg(long)]
     pub quiet: bool,
+    #[command(flatten)]
+    pub fleet: FleetOptions,
 }
 
 #[derive(Args, Default)]

@@ -22,6 +22,7 @@ pub enum Fault {
     },
     /// Replace the set of slow links. With none named, no link is slow
     Slow {
+        /// Pairs of sites, such as nyc1:lon1
         #[arg(value_name = "A:B")]
         links: Vec<String>,
         /// The round trip of a slow link

@@ -12,11 +12,13 @@ use crate::world::Site;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Register {
+    /// How many registers there are
     #[arg(long, default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..))]
     objects: u32,
     /// The percentage of requests that are puts
     #[arg(long, value_name = "PERCENT", default_value_t = 25.0, value_parser = within(0.0..=100.0))]
     writes: f64,
+    /// The size of each value
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(0..=1 << 20))]
     value_bytes: u32,
     /// Send each request from a random site of its register's metro, not from the register's own

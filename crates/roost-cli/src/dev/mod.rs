@@ -31,7 +31,7 @@ pub struct Args {
     /// The sites and their round trips [default: ten sites around New York and London]
     #[arg(long, value_name = "FILE")]
     topology: Option<PathBuf>,
-    /// [default: 1]
+    /// How many nodes each site has [default: 1]
     #[arg(long, value_name = "N", value_parser = crate::nodes_per_site())]
     nodes_per_site: Option<u16>,
     /// Where the cluster keeps its data. The same folder resumes

@@ -18,6 +18,7 @@ use crate::status::Survey;
 pub struct RemoveArgs {
     #[command(flatten)]
     target: Target,
+    /// Nodes, as `roost status` names them
     #[arg(value_name = "NODE", group = "what")]
     nodes: Vec<String>,
     /// Every node of a site. Ids that end in its name keep working
@@ -29,6 +30,7 @@ pub struct RemoveArgs {
 pub struct DeclareLostArgs {
     #[command(flatten)]
     target: Target,
+    /// Nodes, as `roost status` names them. This cannot be undone
     #[arg(value_name = "NODE", required = true)]
     nodes: Vec<String>,
     /// Go on even if some shard could then never recover

@@ -18,8 +18,9 @@ const BATCHES_AT_ONCE: usize = 16;
 pub struct Args {
     #[command(flatten)]
     target: Target,
-    /// [default: every class]
+    /// Only this class
     class: Option<String>,
+    /// Whose objects to list
     #[arg(long, default_value = DEFAULT_TENANT)]
     tenant: String,
     /// Stop after this many

@@ -9,7 +9,9 @@ use roost_client::{Client, Object, Target};
 pub struct Named {
     #[command(flatten)]
     target: Target,
+    /// The object's class, such as seatmap
     class: String,
+    /// The object's id
     id: String,
     /// The object's tenant [default: the token's, or `default`]
     #[arg(long)]

@@ -12,9 +12,11 @@ pub struct Args {
     /// The folder of `roost init` or `roost dev`
     #[arg(long, default_value = crate::dev::DEFAULT_DIR)]
     dir: PathBuf,
+    /// What its holder may do
     role: Role,
     /// Who holds it. Handlers see this, and idempotency keys are scoped to it
     subject: String,
+    /// Whose objects it reaches
     #[arg(long, default_value = roost_node::config::DEFAULT_TENANT)]
     tenant: String,
     /// How long it lasts, such as 15m, 12h or 90d
