@@ -5,7 +5,7 @@ use roost_sdk::{Caller, List, Refusal, State, Turn, class, data};
 use crate::DEFAULT_PAGE;
 
 /// Without it, a few huge posts would make `recent` too large for everyone.
-const LONGEST_USER_POST_BYTES: usize = 4_000;
+const MAX_USER_POST_BYTES: usize = 4_000;
 
 #[derive(State)]
 pub struct Chat {
@@ -20,7 +20,7 @@ pub struct Post {
 
 #[derive(Debug, thiserror::Error, Refusal)]
 pub enum ChatRefusal {
-    #[error("a user's post may take {LONGEST_USER_POST_BYTES} bytes at most")]
+    #[error("a user's post may take {MAX_USER_POST_BYTES} bytes at most")]
     TooLong,
 }
 
@@ -35,7 +35,7 @@ impl Chat {
         user: String,
         text: String,
     ) -> Result<u64, ChatRefusal> {
-        if text.len() > LONGEST_USER_POST_BYTES && matches!(turn.caller(), Caller::User(_)) {
+        if text.len() > MAX_USER_POST_BYTES && matches!(turn.caller(), Caller::User(_)) {
             return Err(ChatRefusal::TooLong);
         }
         Ok(self.posts.push(&Post { user, text }))

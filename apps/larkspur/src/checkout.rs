@@ -15,7 +15,7 @@ use crate::queue::{Place, Queue};
 use crate::seatmap::{SeatMap, Seats};
 
 pub const SEAT_PRICE_CENTS: u64 = 4_500;
-const LONGEST_PAYMENT: Duration = Duration::from_mins(2);
+const MAX_PAYMENT_TIME: Duration = Duration::from_mins(2);
 
 #[derive(State)]
 pub struct Checkout {
@@ -114,7 +114,7 @@ impl Checkout {
         turn.ask(&sale, Queue::CALL.position(&buyer), Self::CALL.on_place());
         let reference = format!("{}/{}", turn.id(), turn.now().0);
         let pay_within = pay_within_ms.map_or(Duration::MAX, Duration::from_millis);
-        let pay_within = pay_within.min(LONGEST_PAYMENT);
+        let pay_within = pay_within.min(MAX_PAYMENT_TIME);
         self.order.set(&Order { reference, buyer, sale, seats, cart, card, pay_within });
         self.enter(Stage::Reserving);
         Ok(())

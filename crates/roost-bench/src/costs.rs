@@ -55,9 +55,7 @@ impl Metrics {
 /// `None` if no node could be measured.
 pub async fn of_cluster(stage: &Stage<'_>) -> Option<Usage> {
     let cluster = &stage.world().cluster;
-    let client =
-        |node| cluster.client_of([node]).patience(SCRAPE_PATIENCE).without_retries().build();
-    let clients = cluster.nodes.iter().map(client).collect::<Result<Vec<_>, _>>().ok()?;
+    let clients = stage.world().client_of_each_node(SCRAPE_PATIENCE).ok()?;
     // This opens the connections, so that doing so is not measured.
     scrape(&clients).await;
     stage.reach(0.0).await;

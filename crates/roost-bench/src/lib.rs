@@ -24,7 +24,7 @@ pub use demo::demo;
 
 /// Runs `roost bench` and prints its report. Fails unless every answer was right.
 ///
-/// Blocks, on runtimes of its own.
+/// Blocks, on runtimes of its own, and may need more than the usual 1,024 open files.
 pub fn run(mut args: BenchArgs) -> anyhow::Result<ExitCode> {
     let (name, workload, options) = args.parts();
     let Some(report) = engine::run(name, workload, options)? else {

@@ -12,7 +12,7 @@ use crate::plan::{Findings, PEAK_RATE_PER_NODE, Plan};
 use crate::world::World;
 
 /// A generator that sends later than this at the 99th percentile adds too much of its own.
-const SEND_DELAY_LIMIT_MS: f64 = 1.0;
+const MAX_SEND_DELAY_MS: f64 = 1.0;
 const VIOLATIONS_SHOWN: usize = 10;
 
 #[derive(Serialize)]
@@ -105,7 +105,7 @@ impl Report {
             usage,
         });
         let generator = Generator {
-            kept_up: troubles.unsent == 0 && figures.send_delay.p99_ms <= SEND_DELAY_LIMIT_MS,
+            kept_up: troubles.unsent == 0 && figures.send_delay.p99_ms <= MAX_SEND_DELAY_MS,
             threads: account.threads,
             cpu_micros_per_request: account.cpu_seconds * 1e6 / figures.requests.max(1) as f64,
             clock_error_ms: account.clock_error as f64 / 1e3,

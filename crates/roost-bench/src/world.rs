@@ -1,8 +1,10 @@
 //! The cluster under test: its sites, the round trips between them, and the way in at each.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use foldhash::HashMap;
-use roost_client::{Builder, Cluster, Node, Target};
+use roost_client::{Builder, Client, Cluster, Node, Target};
 use roost_core::cluster::Topology;
 use serde::Deserialize;
 
@@ -136,6 +138,12 @@ impl World {
     pub fn node_numbers_in(&self, site: Site) -> Vec<usize> {
         let nodes = self.cluster.nodes.iter().enumerate();
         nodes.filter(|(_, node)| node.site == self.map.name(site)).map(|(at, _)| at).collect()
+    }
+
+    /// A client for each node, in the cluster's order, that asks only that node and only once.
+    pub fn client_of_each_node(&self, patience: Duration) -> Result<Vec<Client>> {
+        let builders = self.cluster.nodes.iter().map(|node| self.cluster.client_of([node]));
+        builders.map(|it| Ok(it.patience(patience).without_retries().build()?)).collect()
     }
 
     /// The `nth` client of `site`. Clients spread over the site's nodes, and fail over to the

@@ -22,16 +22,6 @@ impl History {
         }
     }
 
-    /// Adds what another client recorded.
-    pub fn merge(&mut self, other: Self) {
-        for (class, objects) in other.objects {
-            let ours = self.objects.entry(class).or_default();
-            for (id, operations) in objects {
-                ours.entry(id).or_default().extend(operations);
-            }
-        }
-    }
-
     pub fn objects(&self) -> impl Iterator<Item = (Class, &str, &[Operation])> {
         self.objects.iter().flat_map(|(class, objects)| {
             objects.iter().map(|(id, operations)| (*class, id.as_str(), operations.as_slice()))

@@ -14,7 +14,7 @@ use self::claim::{Claim, held_by, locked_by};
 use crate::DEFAULT_PAGE;
 
 /// Servers choose freely, but a user must not keep a hall to themselves.
-const LONGEST_USER_HOLD: Duration = Duration::from_mins(10);
+const MAX_USER_HOLD: Duration = Duration::from_mins(10);
 const MAX_USER_SEATS: usize = 10;
 /// Keeps a turn short when a whole hall lapses at once.
 const LAPSES_PER_TURN: usize = 256;
@@ -110,7 +110,7 @@ impl SeatMap {
         let mut ttl = Duration::from_millis(ttl_ms);
         if let Caller::User(_) = turn.caller() {
             self.ration(&buyer, &seats)?;
-            ttl = ttl.min(LONGEST_USER_HOLD);
+            ttl = ttl.min(MAX_USER_HOLD);
         }
         let until = turn.now() + ttl;
         let held = Claim::Held { buyer, until };

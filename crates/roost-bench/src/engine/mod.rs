@@ -19,7 +19,6 @@ use anyhow::{Result, bail};
 use fastrand::Rng;
 use futures_util::future::{join_all, select};
 use roost_check::Micros;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -83,8 +82,6 @@ pub fn run(
     workload: &dyn Workload,
     options: &Options,
 ) -> Result<Option<Report>> {
-    let files = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files })?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let world = runtime.block_on(World::discover(&options.target))?;
     let (fleet, post) = Fleet::form(&options.fleet, &world.map, terms(workload, options))?;

@@ -20,9 +20,7 @@ pub struct Network<'a> {
 
 impl<'a> Network<'a> {
     pub fn new(world: &'a World) -> Result<Self> {
-        let cluster = &world.cluster;
-        let client = |node| cluster.client_of([node]).patience(PATIENCE).without_retries().build();
-        Ok(Self { world, nodes: cluster.nodes.iter().map(client).collect::<Result<_, _>>()? })
+        Ok(Self { world, nodes: world.client_of_each_node(PATIENCE)? })
     }
 
     /// Replaces the set of slow links.

@@ -15,5 +15,3 @@ pub use charter::{Addresses, Amendment, Charter, DEFAULT_TENANT, Edition, Mode, 
 pub use folder::{CHARTER_FILE, FAULTS_FILE, NodeFolder};
 pub use settings::{Https, Settings};
 pub use tls::Tls;
-
-pub use crate::http::Limits;
