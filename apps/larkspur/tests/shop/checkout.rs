@@ -1,3 +1,5 @@
+//! Each charge ends in one sale or one refund.
+
 use std::time::Duration;
 
 use larkspur::cart::{Cart, Tickets};

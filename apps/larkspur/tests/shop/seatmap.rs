@@ -1,3 +1,5 @@
+//! A seat has one buyer at most. Holds lapse, and purchases never do.
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,3 +1,5 @@
+//! The queue, cart, chat, register and log, mostly as their JSON.
+
 use std::time::Duration;
 
 use larkspur::cart::Cart;

@@ -4,11 +4,12 @@ import { after, before } from "node:test";
 import { Roost } from "roost-client";
 import { type DevCluster, startCluster } from "roost-client/testing";
 import type { Api } from "../src/api.js";
+import { BINARY } from "./binary.js";
 
 export let cluster: DevCluster;
 
 before(async () => {
-  cluster = await startCluster(process.env.ROOST ?? "../../../target/debug/roost");
+  cluster = await startCluster(BINARY);
 });
 after(() => cluster.stop());
 

@@ -9,8 +9,8 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
+import { BINARY } from "./binary.js";
 
-const BINARY = process.env.ROOST ?? "../../../target/debug/roost";
 const SITES = ["a", "b", "c", "d", "e"];
 
 /** The first of `count` free ports, below those that the kernel hands to outgoing connections. */

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Writers, roost};
+use crate::harness::{Cluster, Writers, get, put, read, roost};
 
 const LONDON: [&str; 5] = ["lon1", "lon2", "lon3", "lon4", "lon5"];
 
@@ -22,10 +22,7 @@ fn contents(export: &str) -> Vec<String> {
 async fn a_fresh_cluster_gets_equal_objects_with_their_timers_keys_and_places() {
     let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
     let client = old.client("lon2-0");
-    let put = async |n: u32| {
-        client.object("register", &format!("r/{n} é")).call::<()>("put", &json!({"value": n})).await
-    };
-    assert!(join_all((0..200).map(put)).await.iter().all(Result::is_ok));
+    join_all((0..200).map(async |n| put(&client, &format!("r/{n} é"), n).await)).await;
     client.object("register", "r/7 é").delete().await.unwrap();
     let (large, entry) = (client.object("log", "large"), json!({"value": "x".repeat(50_000)}));
     for position in 0..16 {
@@ -60,10 +57,9 @@ async fn a_fresh_cluster_gets_equal_objects_with_their_timers_keys_and_places() 
     let repeat = client.object("log", "large").call_once::<u64>("entry 3", "append", &entry).await;
     assert_eq!(repeat.unwrap().result, 3);
 
-    let register = client.object("register", "r/9 é");
-    register.call::<()>("put", &json!({"value": "newer"})).await.unwrap();
+    put(&client, "r/9 é", "newer").await;
     new.roost(&["import", file.to_str().unwrap()]).await.ok();
-    assert_eq!(register.read::<Value>("get", &()).await.unwrap().result, "newer");
+    assert_eq!(get(&client, "r/9 é").await, "newer");
 }
 
 #[tokio::test]
@@ -81,15 +77,8 @@ async fn a_cluster_under_load_exports_and_a_cut_file_imports_nothing() {
 
     std::fs::write(&file, export).unwrap();
     new.roost(&["import", file.to_str().unwrap()]).await.ok();
-    let read = async |cluster: &Cluster| {
-        cluster
-            .client("nyc1-0")
-            .object("log", "shared")
-            .read::<Vec<Value>>("read", &())
-            .await
-            .unwrap()
-    };
-    let (whole, backed_up) = (read(&old).await.result, read(&new).await.result);
+    let whole: Vec<Value> = read(&old.client("nyc1-0"), "log", "shared", "read").await;
+    let backed_up: Vec<Value> = read(&new.client("nyc1-0"), "log", "shared", "read").await;
     assert!(backed_up.len() >= 6 && whole.starts_with(&backed_up));
 }
 
@@ -97,11 +86,8 @@ async fn a_cluster_under_load_exports_and_a_cut_file_imports_nothing() {
 async fn every_export_is_whole_while_a_node_is_added_and_a_site_removed() {
     let mut cluster = Cluster::dev().await;
     let client = cluster.client("lon1-0");
-    let put = async |n: u32| {
-        let id = format!("{n}{}", ["", "@lon1", "@nyc2"][n as usize % 3]);
-        client.object("register", &id).call::<()>("put", &json!({"value": n})).await
-    };
-    assert!(join_all((0..600).map(put)).await.iter().all(Result::is_ok));
+    let id = |n: usize| format!("{n}{}", ["", "@lon1", "@nyc2"][n % 3]);
+    join_all((0..600).map(async |n| put(&client, &id(n), n).await)).await;
     let whole = contents(&cluster.roost(&["export", "-"]).await.ok());
     assert_eq!(whole.len(), 600);
 

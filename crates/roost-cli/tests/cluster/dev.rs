@@ -2,9 +2,9 @@
 
 use roost_client::Node;
 use rustix::process::Signal;
-use serde_json::{Value, json};
+use serde_json::Value;
 
-use crate::harness::{Cluster, until};
+use crate::harness::{Cluster, get, put, until};
 
 const WORLD: &str = include_str!("../../src/dev/world-10.json");
 
@@ -18,8 +18,7 @@ fn is_running(node: &Node) -> bool {
 #[tokio::test]
 async fn the_same_folder_resumes_with_its_data_and_no_way_of_ending_leaves_a_node_behind() {
     let mut cluster = Cluster::dev().await;
-    let put = json!({"value": "kept"});
-    cluster.client("lon3-0").object("register", "r").call::<()>("put", &put).await.unwrap();
+    put(&cluster.client("lon3-0"), "r", "kept").await;
     assert!(cluster.roost(&["dev"]).await.error().contains("in use"));
 
     cluster.signal("nyc2-0", Signal::STOP);
@@ -28,9 +27,8 @@ async fn the_same_folder_resumes_with_its_data_and_no_way_of_ending_leaves_a_nod
     let reshaped = cluster.roost(&["dev", "--nodes-per-site", "2"]).await.error();
     assert!(reshaped.contains("--nodes-per-site 1"), "{reshaped}");
 
-    cluster.run_dev(&[]).await;
-    let kept = cluster.client("nyc1-0").object("register", "r").read::<Value>("get", &()).await;
-    assert_eq!(kept.unwrap().result, "kept");
+    cluster.run_dev().await;
+    assert_eq!(get(&cluster.client("nyc1-0"), "r").await, "kept");
 
     cluster.stop_dev(Signal::KILL);
     until("the nodes have ended", async || (!cluster.nodes.iter().any(is_running)).then_some(()))

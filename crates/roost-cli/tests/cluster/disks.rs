@@ -5,7 +5,6 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
-use roost_client::Client;
 use roost_core::cluster::{ClusterMap, Topology};
 use roost_core::ids::{Incarnation, ObjectKey};
 use roost_core::owner::{Presence, TenantRows};
@@ -14,16 +13,12 @@ use roost_sdk::runtime::{Call, Caller, Classes, Invocation};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, NYC, Writers, copy_folder, until};
+use crate::harness::{Cluster, NYC, Writers, call, copy_folder, get, put, until};
 
 const VICTIM: &str = "nyc3-0";
 
 /// The data folder of `nyc1-0` in the default cluster, after [`write_the_folder_of_format_1`].
 const FORMAT_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1");
-
-async fn call(client: &Client, class: &str, id: &str, method: &str, args: Value) {
-    client.object(class, &format!("{id}@nyc1")).call::<Value>(method, &args).await.unwrap();
-}
 
 fn flip_bit(file: &Path, position: u64) {
     let mut bytes = fs::read(file).unwrap();
@@ -42,7 +37,7 @@ fn reason_set_aside(cluster: &Cluster) -> String {
 #[tokio::test]
 async fn a_node_with_a_flipped_bit_in_its_log_says_so_and_catches_up() {
     let mut cluster = Cluster::dev().await;
-    call(&cluster.client("nyc1-0"), "register", "r", "put", json!({"value": 1})).await;
+    put(&cluster.client("nyc1-0"), "r@nyc1", 1).await;
     cluster.kill(&[VICTIM]).await;
     flip_bit(&cluster.data_dir(VICTIM).join("log/0"), 40);
     cluster.start(&[VICTIM]);
@@ -50,11 +45,7 @@ async fn a_node_with_a_flipped_bit_in_its_log_says_so_and_catches_up() {
     assert!(reason_set_aside(&cluster).starts_with("log segment 0 at byte"));
 
     cluster.kill(&["nyc1-0", "nyc2-0"]).await;
-    let client = cluster.client(VICTIM);
-    assert_eq!(
-        client.object("register", "r@nyc1").read::<u64>("get", &()).await.unwrap().result,
-        1
-    );
+    assert_eq!(get(&cluster.client(VICTIM), "r@nyc1").await, 1);
 }
 
 #[tokio::test]
@@ -64,7 +55,7 @@ async fn a_node_stops_rather_than_answer_from_a_corrupt_store() {
     let (data, ids) = (cluster.data_dir(VICTIM), 0..100);
     let founding = last_checkpoint(&data);
     for id in ids.clone() {
-        call(&writer, "register", &id.to_string(), "put", json!({"value": value})).await;
+        put(&writer, &format!("{id}@nyc1"), &value).await;
     }
     until("a checkpoint is written", async || (last_checkpoint(&data) != founding).then_some(()))
         .await;
@@ -77,7 +68,7 @@ async fn a_node_stops_rather_than_answer_from_a_corrupt_store() {
     }
 
     cluster.start(&[VICTIM]);
-    let reader = cluster.builder(VICTIM).without_retries().build().unwrap();
+    let reader = cluster.strict_client(VICTIM);
     until("the node finds the damage", async || {
         for id in ids.clone().map(|id| format!("{id}@nyc1")) {
             let read = reader.object("register", &id).snapshot::<String>("get", &()).await;
@@ -134,7 +125,7 @@ async fn a_failed_sync_stops_the_node_and_its_data_is_never_trusted_again() {
 #[tokio::test]
 async fn a_full_disk_stops_the_node_which_says_why_and_keeps_its_data() {
     let cluster = survive_failure_of("pwrite64").await;
-    let log = fs::read_to_string(cluster.dir().join(VICTIM).join("node.log")).unwrap();
+    let log = cluster.log(VICTIM);
     assert!(log.contains("No space left on device"), "{log}");
     assert!(!cluster.data_dir(VICTIM).join("set-aside").exists());
 }
@@ -184,27 +175,27 @@ async fn write_the_folder_of_format_1() {
     let mut cluster = Cluster::dev().await;
     let (client, data) = (&cluster.client("nyc1-0"), cluster.data_dir("nyc1-0"));
     let founding = last_checkpoint(&data);
-    call(client, "seatmap", "hall", "create", json!({"seats": 10})).await;
+    call(client, "seatmap", "hall@nyc1", "create", json!({"seats": 10})).await;
     call(
         client,
         "seatmap",
-        "hall",
+        "hall@nyc1",
         "hold",
         json!({"buyer": "ann", "seats": [3, 4], "ttl_ms": 600_000}),
     )
     .await;
-    call(client, "cart", "ann", "add", json!({"item": "poster", "qty": 2})).await;
-    call(client, "cart", "ann", "add", json!({"item": "scarf", "qty": 1})).await;
-    call(client, "log", "sales", "append", json!({"value": "in the store"})).await;
+    call(client, "cart", "ann@nyc1", "add", json!({"item": "poster", "qty": 2})).await;
+    call(client, "cart", "ann@nyc1", "add", json!({"item": "scarf", "qty": 1})).await;
+    call(client, "log", "sales@nyc1", "append", json!({"value": "in the store"})).await;
     until("a checkpoint is written", async || (last_checkpoint(&data) != founding).then_some(()))
         .await;
 
-    call(client, "seatmap", "hall", "buy", json!({"buyer": "ann", "seats": [3]})).await;
-    call(client, "cart", "ann", "remove", json!({"item": "scarf"})).await;
-    call(client, "log", "sales", "append", json!({"value": "in the log"})).await;
+    call(client, "seatmap", "hall@nyc1", "buy", json!({"buyer": "ann", "seats": [3]})).await;
+    call(client, "cart", "ann@nyc1", "remove", json!({"item": "scarf"})).await;
+    call(client, "log", "sales@nyc1", "append", json!({"value": "in the log"})).await;
     // A shard logs that an entry is committed only with a later one.
     for id in 0..40 {
-        call(client, "register", &id.to_string(), "put", json!({"value": id})).await;
+        put(client, &format!("{id}@nyc1"), id).await;
     }
     cluster.end(&["nyc1-0"], Signal::TERM).await;
     fs::remove_dir_all(FORMAT_1).unwrap();

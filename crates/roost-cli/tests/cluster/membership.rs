@@ -7,11 +7,11 @@ use roost_node::config::Charter;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, NYC, Writers, roost, until};
+use crate::harness::{Cluster, NYC, Writers, get, put, roost, until};
 
 async fn until_in_service(cluster: &Cluster, name: &str) {
     until("the node is in service", async || {
-        let status = cluster.roost(&["status", "--json"]).await.json();
+        let status = cluster.status().await;
         let is_up = |node: &Value| node["name"] == name && node["state"] == "up";
         status["nodes"].as_array().unwrap().iter().any(is_up).then_some(())
     })
@@ -22,8 +22,7 @@ async fn until_in_service(cluster: &Cluster, name: &str) {
 /// object that the first of them owns.
 async fn restart_in_turn(cluster: &mut Cluster, names: &[String], gateway: &str) {
     let (site, done) = (cluster.node(&names[0]).site.clone(), AtomicBool::new(false));
-    let (strict, id) =
-        (cluster.builder(gateway).without_retries().build().unwrap(), format!("strict@{site}"));
+    let (strict, id) = (cluster.strict_client(gateway), format!("strict@{site}"));
     cluster.roost(&["move", "log", &id, &site, "--pin"]).await.ok();
 
     let restarts = async {
@@ -58,10 +57,10 @@ async fn every_node_restarts_in_turn_and_no_request_fails() {
 #[tokio::test]
 async fn a_site_is_added_and_another_removed_under_load() {
     let mut cluster = Cluster::dev().await;
-    let (client, put) = (cluster.client("lon1-0"), json!({"value": "kept"}));
+    let client = cluster.client("lon1-0");
     let ids: Vec<_> = (0..8).flat_map(|n| [format!("{n}@lon1"), format!("{n}@ams1")]).collect();
     for id in &ids {
-        client.object("register", id).call::<()>("put", &put).await.unwrap();
+        put(&client, id, "kept").await;
     }
     let writers = Writers::start(&cluster, &["nyc1-0", "lon1-0", "lon2-0"]);
     writers.make_progress(4).await;
@@ -73,7 +72,7 @@ async fn a_site_is_added_and_another_removed_under_load() {
     until_in_service(&cluster, "ams1-0").await;
     let amsterdam = cluster.client("ams1-0");
     let minted = amsterdam.mint_id().await.unwrap();
-    amsterdam.object("register", &minted).call::<()>("put", &put).await.unwrap();
+    put(&amsterdam, &minted, "kept").await;
     let inspection = cluster.roost(&["inspect", "register", &minted, "--json"]).await.json();
     assert_eq!(inspection["owner"], "ams1-0");
 
@@ -82,18 +81,17 @@ async fn a_site_is_added_and_another_removed_under_load() {
     assert!(roost(&["node", "--dir", folder.to_str().unwrap()]).await.error().contains("removed"));
     writers.make_progress(4).await;
     for id in &ids {
-        let kept = amsterdam.object("register", id).read::<Value>("get", &()).await;
-        assert_eq!(kept.unwrap().result, "kept", "{id}");
+        assert_eq!(get(&amsterdam, id).await, "kept", "{id}");
     }
-    amsterdam.object("register", "new@lon1").call::<()>("put", &put).await.unwrap();
+    put(&amsterdam, "new@lon1", "kept").await;
     writers.verify(&amsterdam).await;
-    assert_eq!(cluster.roost(&["status", "--json"]).await.json()["healthy"], true);
+    assert_eq!(cluster.status().await["healthy"], true);
 }
 
 #[tokio::test]
 async fn a_real_cluster_replaces_its_estimated_round_trips_with_measured_ones() {
     let mut cluster = Cluster::empty();
-    cluster.init(&[]).await;
+    cluster.init().await;
     let across = |cluster: &Cluster| {
         let charter = Charter::load(&cluster.dir().join("nyc3-0/charter.json")).unwrap();
         charter.map.rtt(SiteId(0), SiteId(4))
@@ -135,7 +133,7 @@ async fn a_node_that_never_joins_holds_nothing_up_and_can_be_removed() {
     cluster.until_healthy(&NYC).await;
     // Each shard is without a leader for a moment as it is handed back.
     until("nyc5-0 serves its own shards again", async || {
-        let status = cluster.roost(&["status", "--json"]).await.json();
+        let status = cluster.status().await;
         let node = status["nodes"].as_array()?.iter().find(|node| node["name"] == "nyc5-0")?;
         (node["leads"] == 4 && status["shards_serving"] == status["shards"]).then_some(())
     })
@@ -146,7 +144,7 @@ async fn a_node_that_never_joins_holds_nothing_up_and_can_be_removed() {
 
     cluster.roost(&["remove", "bos-0"]).await.ok();
     until("the cluster is healthy", async || {
-        (cluster.roost(&["status", "--json"]).await.json()["healthy"] == true).then_some(())
+        (cluster.status().await["healthy"] == true).then_some(())
     })
     .await;
 }

@@ -1,12 +1,13 @@
-//! The races of an on-sale, entered from every site at once.
+//! An on-sale keeps its promises: entered from every site at once, and through the loss of nodes.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use roost_client::Client;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Writers, roost};
+use crate::harness::{Cluster, Writers, call, read, roost, until};
 
 fn everywhere(cluster: &Cluster) -> Vec<(String, Client)> {
     cluster.nodes.iter().map(|node| (node.site.clone(), cluster.client(&node.name))).collect()
@@ -95,4 +96,34 @@ async fn every_node_is_killed_under_load_twice_and_each_write_is_there_once_in_o
 #[tokio::test]
 async fn the_demo_sells_out_through_the_loss_of_a_site() {
     roost(&["demo"]).await.ok();
+}
+
+#[tokio::test]
+async fn holds_lapse_and_purchases_stay_through_the_loss_of_their_site() {
+    const SALE: &str = "gig@nyc1";
+    let mut cluster = Cluster::dev().await;
+    let (owner, survivor) = (cluster.client("nyc1-0"), cluster.client("nyc3-0"));
+    call(&owner, "seatmap", SALE, "create", json!({"seats": 4})).await;
+    cluster.roost(&["move", "seatmap", SALE, "nyc1", "--pin"]).await.ok();
+    call(&owner, "seatmap", SALE, "hold", json!({"buyer": "ann", "seats": [3], "ttl_ms": 3_000}))
+        .await;
+    call(&owner, "seatmap", SALE, "buy", json!({"buyer": "ann", "seats": [3]})).await;
+    // The first is due while the seat map has no owner, and the last well after.
+    let mut deadlines = Vec::new();
+    for (seat, ttl_ms) in [200, 1_500, 3_000].into_iter().enumerate() {
+        // The object's clock counts whole milliseconds.
+        deadlines.push(Instant::now() + Duration::from_millis(ttl_ms - 1));
+        let hold = json!({"buyer": "bob", "seats": [seat], "ttl_ms": ttl_ms});
+        call(&owner, "seatmap", SALE, "hold", hold).await;
+    }
+    cluster.kill(&["nyc1-0", "nyc2-0"]).await;
+
+    for (seat, deadline) in deadlines.into_iter().enumerate() {
+        let chart = async || read::<String>(&survivor, "seatmap", SALE, "chart").await;
+        until("the hold lapses", async || chart().await[seat..].starts_with('.').then_some(()))
+            .await;
+        let late = Instant::now().checked_duration_since(deadline).expect("no hold lapses early");
+        println!("seat {seat} was seen free {late:?} after its time");
+    }
+    assert_eq!(read::<String>(&survivor, "seatmap", SALE, "chart").await, "...s");
 }

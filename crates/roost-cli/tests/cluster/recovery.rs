@@ -25,8 +25,7 @@ async fn pinned_register(cluster: &Cluster) {
 }
 
 async fn assert_waits(cluster: &Cluster, gateway: &str) {
-    let error =
-        get(&cluster.builder(gateway).without_retries().build().unwrap()).await.unwrap_err();
+    let error = get(&cluster.strict_client(gateway)).await.unwrap_err();
     assert!(error.problem().is_some_and(|problem| problem.retryable), "{error}");
 }
 

@@ -6,7 +6,7 @@ use roost_client::{Error, Method};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, NYC, Writers, roost};
+use crate::harness::{Cluster, NYC, Writers, put, roost};
 
 /// Reads one register with this token.
 async fn get(cluster: &Cluster, token: Option<&str>) -> Result<Value, u16> {
@@ -21,21 +21,16 @@ fn status(error: Error) -> u16 {
     error.problem().unwrap_or_else(|| panic!("{error}")).status
 }
 
-async fn put_secret(cluster: &Cluster) {
-    let client = cluster.client("nyc1-0");
-    client.object("register", "secret").call::<()>("put", &json!({"value": 7})).await.unwrap();
-}
-
 #[tokio::test]
 async fn only_a_live_token_of_the_tenant_reaches_its_objects() {
     let cluster = Cluster::production().await;
-    put_secret(&cluster).await;
+    put(&cluster.client("nyc1-0"), "secret", 7).await;
     assert_eq!(get(&cluster, None).await, Err(401));
     let expired = cluster.token(&["server", "shop", "--ttl", "0s"]).await;
     assert_eq!(get(&cluster, Some(&expired)).await, Err(401));
 
     let mut other_cluster = Cluster::empty();
-    other_cluster.init(&[]).await;
+    other_cluster.init().await;
     let foreign = other_cluster.token(&["admin", "stranger"]).await;
     assert_eq!(get(&cluster, Some(&foreign)).await, Err(401));
 
@@ -69,26 +64,22 @@ async fn admin_calls_need_an_admin_token_and_not_even_that_injects_a_fault() {
 #[tokio::test]
 async fn a_node_of_another_cluster_is_refused_though_it_has_the_same_name_and_address() {
     let mut cluster = Cluster::production().await;
-    put_secret(&cluster).await;
+    put(&cluster.client("nyc1-0"), "secret", 7).await;
     let mut other = Cluster::empty();
-    let [topology, nodes] = ["sites.json", "nodes.txt"].map(|file| cluster.dir().join(file));
-    let files = ["--topology", topology.to_str().unwrap(), "--nodes", nodes.to_str().unwrap()];
-    other.roost(&[&["init"], &files[..]].concat()).await.ok();
-    other.relist().await;
-    other.target.authority = Some(other.dir().join("operator/trusted.pem"));
+    other.init_from(cluster.dir()).await;
     other.target.token = Some(other.token(&["server", "stranger"]).await);
 
     cluster.kill(&["nyc3-0"]).await;
     other.start(&["nyc3-0"]);
     assert_eq!(other.status_from_outcast("nyc3-0", ["register", "secret", "get"]).await, 503);
-    let log = std::fs::read_to_string(other.dir().join("nyc3-0/node.log")).unwrap();
+    let log = other.log("nyc3-0");
     assert!(log.contains("certificate"), "{log}");
 }
 
 #[tokio::test]
 async fn the_authority_and_the_token_key_are_replaced_while_the_cluster_serves() {
     let mut cluster = Cluster::production().await;
-    put_secret(&cluster).await;
+    put(&cluster.client("nyc1-0"), "secret", 7).await;
     let old_client = cluster.builder("nyc1-0").patience(Duration::from_secs(1)).build().unwrap();
     let old_token = cluster.target.token.clone().unwrap();
     let keys = cluster.roost(&["key", "list"]).await.ok();
@@ -122,7 +113,7 @@ async fn the_operator_moves_and_inspects_the_objects_of_any_tenant() {
     cluster.roost(&["tenant", "set", "rival"]).await.ok();
     let token = cluster.token(&["server", "shop", "--tenant", "rival"]).await;
     let client = cluster.builder("nyc1-0").token(token.clone()).build().unwrap();
-    client.object("register", "r").call::<()>("put", &json!({"value": 1})).await.unwrap();
+    put(&client, "r", 1).await;
 
     cluster.roost(&["move", "register", "r", "nyc4", "--tenant", "rival"]).await.ok();
     let inspect = async |options: &[&str]| {

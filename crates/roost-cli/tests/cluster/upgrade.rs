@@ -78,7 +78,7 @@ fn start(cluster: &mut Cluster, name: &str, build: &str) {
 #[tokio::test]
 async fn busy_and_idle_objects_migrate_once_through_a_rolling_upgrade() {
     let mut cluster = Cluster::empty();
-    cluster.init(&[]).await;
+    cluster.init().await;
     NYC.iter().for_each(|name| start(&mut cluster, name, "old"));
     cluster.target.token = Some(cluster.token(&["server", "test"]).await);
     cluster.until_healthy(&NYC).await;

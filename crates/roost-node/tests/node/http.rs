@@ -1,3 +1,5 @@
+//! Calls over HTTP, sound and otherwise.
+
 use futures_util::future::join_all;
 use roost_node::config::Mode;
 use serde_json::json;

@@ -1,3 +1,5 @@
+//! Links emulate distance and faults, and admit only nodes of their cluster.
+
 use std::time::{Duration, Instant};
 
 use roost_core::ids::NodeId;

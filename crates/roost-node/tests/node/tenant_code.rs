@@ -1,3 +1,5 @@
+//! Tenant code that hangs or panics harms only its own object.
+
 use std::time::Duration;
 
 use futures_util::future::join_all;

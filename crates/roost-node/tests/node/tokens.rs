@@ -1,3 +1,5 @@
+//! A token decides what its bearer reaches, and how often.
+
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use futures_util::future::join_all;

@@ -1,3 +1,5 @@
+//! Watches as server-sent events, and everything over a WebSocket.
+
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
 use http_body_util::BodyExt;

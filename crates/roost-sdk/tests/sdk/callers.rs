@@ -1,3 +1,5 @@
+//! Who may call which method.
+
 use roost_sdk::testing::World;
 use roost_sdk::{App, Cell, Class, Failure, Outcome, State, class};
 

@@ -1,3 +1,5 @@
+//! What follows from a method's types: its query's meaning, and its OpenAPI.
+
 use roost_sdk::serde_json::{Value, json};
 use roost_sdk::{App, Refusal, State, Table, class, data};
 

@@ -1,3 +1,5 @@
+//! Edge handlers' rights, and what their failures say.
+
 use roost_sdk::edge::{self, Edge, Problem, Response, Route};
 use roost_sdk::http::Request;
 use roost_sdk::testing::World;

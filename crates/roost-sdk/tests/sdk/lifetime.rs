@@ -1,3 +1,5 @@
+//! Timers, deletion, expiry and migration.
+
 use std::time::Duration;
 
 use roost_sdk::testing::World;

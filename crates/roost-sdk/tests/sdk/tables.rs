@@ -1,3 +1,5 @@
+//! A table behaves as an ordered map.
+
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;

@@ -1,3 +1,5 @@
+//! A turn is atomic, with its messages and effects, and stays within its limits.
+
 use futures_util::FutureExt;
 use roost_sdk::testing::World;
 use roost_sdk::{App, Cell, Class, Effect, Failure, List, Outcome, Refusal, State, Table, Turn};

@@ -1,4 +1,4 @@
-//! Short stories on a simulated cluster. Each ends with [`Sim::finish`], which checks its history.
+//! Short stories on a simulated cluster. Most end with [`Sim::finish`], which checks their history.
 
 mod bad_disks;
 mod bugs;

@@ -8,9 +8,9 @@ use roost_client::Client;
 use serde_json::json;
 use tokio::task::JoinSet;
 
+use super::SALE;
 use super::payment_server::{DECLINED_CARD, JINXED_CARD};
-use super::{SALE, call};
-use crate::harness::{Cluster, until};
+use crate::harness::{Cluster, call, until};
 
 const PAUSE: Duration = Duration::from_millis(150);
 

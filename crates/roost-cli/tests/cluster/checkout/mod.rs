@@ -6,29 +6,20 @@ mod buyers;
 mod payment_server;
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use larkspur::checkout::{Reason, SEAT_PRICE_CENTS, Stage};
 use larkspur::seatmap::SoldSeat;
 use roost_client::Client;
 use rustix::process::Signal;
-use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
 use self::buyers::{Buyers, Order};
 use self::payment_server::{Books, Fault, PaymentServer};
-use crate::harness::{Cluster, until};
+use crate::harness::{Cluster, call, read, until};
 
 const SALE: &str = "gig@nyc1";
-
-async fn call(client: &Client, class: &str, id: &str, method: &str, args: Value) {
-    client.object(class, id).call::<Value>(method, &args).await.unwrap();
-}
-
-async fn read<R: DeserializeOwned>(client: &Client, class: &str, id: &str, method: &str) -> R {
-    client.object(class, id).read(method, &()).await.unwrap().result
-}
 
 #[tokio::test]
 async fn each_charge_ends_in_one_sale_or_one_refund() {
@@ -36,7 +27,7 @@ async fn each_charge_ends_in_one_sale_or_one_refund() {
     let payments = PaymentServer::start(seed).await;
     let mut cluster = Cluster::empty();
     cluster.environment.push((larkspur::payments::URL_SETTING, payments.url.clone()));
-    cluster.run_dev(&[]).await;
+    cluster.run_dev().await;
     let client = cluster.roaming_client("nyc4-0");
     call(&cluster.client("nyc1-0"), "seatmap", SALE, "create", json!({"seats": 1_000_000})).await;
 
@@ -145,33 +136,4 @@ fn assert_everything_was_tried(books: &Books, ended: &[(Stage, Order)]) {
     ] {
         assert!(ended.iter().any(|(stage, _)| *stage == ending), "no order ended as {ending:?}");
     }
-}
-
-#[tokio::test]
-async fn holds_lapse_and_purchases_stay_through_the_loss_of_their_site() {
-    let mut cluster = Cluster::dev().await;
-    let (owner, survivor) = (cluster.client("nyc1-0"), cluster.client("nyc3-0"));
-    call(&owner, "seatmap", SALE, "create", json!({"seats": 4})).await;
-    cluster.roost(&["move", "seatmap", SALE, "nyc1", "--pin"]).await.ok();
-    call(&owner, "seatmap", SALE, "hold", json!({"buyer": "ann", "seats": [3], "ttl_ms": 3_000}))
-        .await;
-    call(&owner, "seatmap", SALE, "buy", json!({"buyer": "ann", "seats": [3]})).await;
-    // The first is due while the seat map has no owner, and the last well after.
-    let mut deadlines = Vec::new();
-    for (seat, ttl_ms) in [200, 1_500, 3_000].into_iter().enumerate() {
-        // The object's clock counts whole milliseconds.
-        deadlines.push(Instant::now() + Duration::from_millis(ttl_ms - 1));
-        let hold = json!({"buyer": "bob", "seats": [seat], "ttl_ms": ttl_ms});
-        call(&owner, "seatmap", SALE, "hold", hold).await;
-    }
-    cluster.kill(&["nyc1-0", "nyc2-0"]).await;
-
-    for (seat, deadline) in deadlines.into_iter().enumerate() {
-        let chart = async || read::<String>(&survivor, "seatmap", SALE, "chart").await;
-        until("the hold lapses", async || chart().await[seat..].starts_with('.').then_some(()))
-            .await;
-        let late = Instant::now().checked_duration_since(deadline).expect("no hold lapses early");
-        println!("seat {seat} was seen free {late:?} after its time");
-    }
-    assert_eq!(read::<String>(&survivor, "seatmap", SALE, "chart").await, "...s");
 }

@@ -7,7 +7,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 
 use roost_client::{Builder, Client, Node, Target};
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
-use serde_json::json;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 
@@ -15,6 +15,8 @@ use super::{DEADLINE, ROOST, Ran, roost, until};
 
 /// The members of every shard that is anchored around New York, in the default cluster.
 pub const NYC: [&str; 5] = ["nyc1-0", "nyc2-0", "nyc3-0", "nyc4-0", "nyc5-0"];
+const SITES_FILE: &str = "sites.json";
+const NODES_FILE: &str = "nodes.txt";
 
 pub struct Cluster {
     pub nodes: Vec<Node>,
@@ -33,12 +35,8 @@ pub struct Cluster {
 impl Cluster {
     /// `roost dev`: ten sites, `nyc1` to `nyc5` and `lon1` to `lon5`, with one node each.
     pub async fn dev() -> Self {
-        Self::dev_with(&[]).await
-    }
-
-    pub async fn dev_with(args: &[&str]) -> Self {
         let mut cluster = Self::empty();
-        cluster.run_dev(args).await;
+        cluster.run_dev().await;
         cluster
     }
 
@@ -46,7 +44,7 @@ impl Cluster {
     /// have a server's token.
     pub async fn production() -> Self {
         let mut cluster = Self::empty();
-        cluster.init(&[]).await;
+        cluster.init().await;
         cluster.start(&NYC);
         cluster.target.token = Some(cluster.token(&["server", "test"]).await);
         cluster.until_healthy(&NYC).await;
@@ -54,15 +52,22 @@ impl Cluster {
     }
 
     /// Founds the five [`NYC`] nodes, from a topology that has no round trips.
-    pub async fn init(&mut self, args: &[&str]) {
+    pub async fn init(&mut self) {
         let site = |n: u8| json!({"name": format!("nyc{n}"), "lat": 40.0 + f64::from(n) / 2.0, "lon": -74});
-        let (topology, nodes) = (self.dir().join("sites.json"), self.dir().join("nodes.txt"));
+        let (topology, nodes) = (self.dir().join(SITES_FILE), self.dir().join(NODES_FILE));
         std::fs::write(&topology, json!({"sites": Vec::from_iter((1..=5).map(site))}).to_string())
             .unwrap();
         let lines: String = (1..=5).map(|n| format!("nyc{n} {}\n", self.free_address())).collect();
         std::fs::write(&nodes, lines).unwrap();
-        let files = ["--topology", topology.to_str().unwrap(), "--nodes", nodes.to_str().unwrap()];
-        self.roost(&[&["init"], &files[..], args].concat()).await.ok();
+        let lists = self.dir().to_owned();
+        self.init_from(&lists).await;
+    }
+
+    /// Founds a cluster from the two lists that [`Self::init`] left in `lists`.
+    pub async fn init_from(&mut self, lists: &Path) {
+        let [topology, nodes] = [SITES_FILE, NODES_FILE].map(|file| lists.join(file));
+        let [topology, nodes] = [&topology, &nodes].map(|path| path.to_str().unwrap());
+        self.roost(&["init", "--topology", topology, "--nodes", nodes]).await.ok();
         self.target.authority = Some(self.dir().join("operator/trusted.pem"));
         self.relist().await;
     }
@@ -107,11 +112,11 @@ impl Cluster {
     }
 
     /// Starts `roost dev` on this cluster's folder, and waits until it serves.
-    pub async fn run_dev(&mut self, args: &[&str]) {
+    pub async fn run_dev(&mut self) {
         let listing = self.dir().join("cluster.json");
         let _ = std::fs::remove_file(&listing);
         let mut command = Command::new(ROOST);
-        command.args(["dev", "--port", "0", "--dir"]).arg(self.dir()).args(args);
+        command.args(["dev", "--port", "0", "--dir"]).arg(self.dir());
         command.envs(self.environment.clone());
         let dev = self.dev.insert(command.stdout(Stdio::null()).spawn().unwrap());
         until("roost dev serves", async || {
@@ -153,6 +158,14 @@ impl Cluster {
         self.dir().join(name).join("data")
     }
 
+    pub fn log(&self, name: &str) -> String {
+        std::fs::read_to_string(self.dir().join(name).join("node.log")).unwrap()
+    }
+
+    pub async fn status(&self) -> Value {
+        self.roost(&["status", "--json"]).await.json()
+    }
+
     /// Runs a command, such as `["drain", "nyc1-0"]`, against this cluster.
     pub async fn roost(&self, args: &[&str]) -> Ran {
         roost(&[&[args[0], "--dir", self.dir().to_str().unwrap()], &args[1..]].concat()).await
@@ -161,6 +174,11 @@ impl Cluster {
     /// A client of one node, which retries until the deadline.
     pub fn client(&self, name: &str) -> Client {
         self.builder(name).build().unwrap()
+    }
+
+    /// A client of one node, which never retries.
+    pub fn strict_client(&self, name: &str) -> Client {
+        self.builder(name).without_retries().build().unwrap()
     }
 
     pub fn builder(&self, name: &str) -> Builder {
@@ -224,9 +242,9 @@ impl Cluster {
 
     /// The HTTP status with which a node that the cluster has shut out fails a read.
     pub async fn status_from_outcast(&self, name: &str, [class, id, method]: [&str; 3]) -> u16 {
-        let client = self.builder(name).without_retries().build().unwrap();
+        let client = self.strict_client(name);
         let status = async || {
-            let reply = client.object(class, id).read::<serde_json::Value>(method, &()).await;
+            let reply = client.object(class, id).read::<Value>(method, &()).await;
             reply.expect_err("no peer will talk to it").problem().map(|problem| problem.status)
         };
         until(&format!("{name} answers"), status).await
@@ -235,7 +253,7 @@ impl Cluster {
     /// Waits for `/healthz` to say 200 on each of these nodes.
     pub async fn until_healthy(&self, names: &[impl AsRef<str>]) {
         for name in names.iter().map(AsRef::as_ref) {
-            let client = self.builder(name).without_retries().build().unwrap();
+            let client = self.strict_client(name);
             let healthz = async || {
                 client.request_bytes(roost_client::Method::GET, "/healthz", &()).await.ok()
             };

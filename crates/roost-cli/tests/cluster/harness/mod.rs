@@ -3,6 +3,7 @@
 //! Everything that a test starts ends when its [`Cluster`] is dropped. A failed test leaves the
 //! cluster's folder behind, logs included, and prints where.
 
+mod calls;
 mod cluster;
 mod writers;
 
@@ -10,6 +11,7 @@ use std::path::Path;
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
+pub use calls::{call, get, put, read};
 pub use cluster::{Cluster, NYC};
 pub use writers::Writers;
 

@@ -1,0 +1,3 @@
+// The `roost` command under test.
+
+export const BINARY = process.env.ROOST ?? "../../../target/debug/roost";
