@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::call::{Call, Mode, ObjectKey, RawReply, encode};
 use crate::gateways::{Gateway, Gateways};
-use crate::http::Http;
+use crate::http::{Http, request};
 use crate::keys::Keys;
 use crate::lanes::Lanes;
 use crate::retry::{Repeat, Retries};
@@ -92,10 +92,11 @@ impl Client {
         let repeat =
             if method.is_idempotent() { Repeat::Harmless } else { Repeat::OnlyIfNotApplied };
         let (http, body) = (&self.0.http, encode(body)?);
-        let reply = self.retrying(0, repeat, self.0.patience, |Gateway { url, .. }| {
-            http.exchange(url, http.request(method.clone(), url, path), body.as_deref())
-        });
-        Ok(reply.await?.body)
+        let (method, body) = (&method, body.as_deref());
+        let attempt = |gateway| async move {
+            http.exchange(gateway, request(http.head(method.clone(), gateway, path), body)?).await
+        };
+        Ok(self.retrying(0, repeat, self.0.patience, attempt).await?.body)
     }
 
     pub(crate) async fn call(&self, call: &Call<'_>) -> Result<RawReply, Error> {
@@ -110,7 +111,7 @@ impl Client {
             let reply = if by_socket {
                 socket.send(http, url, call).await?.next(url).await
             } else {
-                http.call(url, call).await
+                http.exchange(gateway, http.request_for(gateway, call)?).await
             };
             allowance.settle(sent, Instant::now().into_std(), reply.as_ref().err());
             reply
@@ -135,11 +136,9 @@ impl Client {
             let deadline = retries.deadline.min(Instant::now() + attempt_timeout);
             let result = tokio::select! {
                 biased;
-                result = tokio::time::timeout_at(deadline, attempt(gateway)) => {
-                    result.unwrap_or_else(|_| Err(Error::lost(&gateway.url, "timed out")))
-                }
-                () = gateways.given_up(gateway, http), if repeat == Repeat::Harmless => {
-                    Err(Error::lost(&gateway.url, "it has fallen silent"))
+                result = attempt(gateway) => result,
+                error = gateways.give_up(gateway, http, deadline, repeat == Repeat::Harmless) => {
+                    Err(error)
                 }
             };
             gateway.note(result.as_ref().err());

@@ -1,20 +1,22 @@
 //! Reads a watch's server-sent events.
 
 use bytes::{Buf, BytesMut};
-use http_body_util::BodyExt;
-use hyper::body::Incoming;
 
 use crate::call::RawReply;
-use crate::{Error, Outcome, Problem};
+use crate::response::Response;
+use crate::{Error, Problem};
 
 pub(crate) struct Events {
-    body: Incoming,
+    response: Response,
     parser: Parser,
 }
 
 impl Events {
-    pub fn new(body: Incoming) -> Self {
-        Self { body, parser: Parser::default() }
+    pub async fn of(mut response: Response, gateway: &str) -> Result<Self, Error> {
+        if !response.status.is_success() {
+            response.finish(gateway).await?;
+        }
+        Ok(Self { response, parser: Parser::default() })
     }
 
     pub async fn next(&mut self, gateway: &str) -> Result<RawReply, Error> {
@@ -29,11 +31,9 @@ impl Events {
                 }
                 None => {}
             }
-            let frame = self.body.frame().await;
-            let frame = frame.ok_or_else(|| Error::lost(gateway, "the stream ended"))?;
-            let frame =
-                frame.map_err(|error| Error::unreachable(gateway, &error, Outcome::Unknown))?;
-            self.parser.unread.extend_from_slice(&frame.into_data().unwrap_or_default());
+            let chunk = self.response.chunk(gateway).await?;
+            let chunk = chunk.ok_or_else(|| Error::lost(gateway, "the stream ended"))?;
+            self.parser.unread.extend_from_slice(&chunk);
         }
     }
 }

@@ -10,11 +10,13 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use http::{Method, Uri};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::Error;
 use crate::allowance::Allowance;
-use crate::http::Http;
+use crate::http::{Http, request};
+use crate::http2::Http2;
+use crate::line::Line;
 use crate::socket::SocketSlot;
 
 /// A gateway that has answered no call for this long is probed.
@@ -29,6 +31,7 @@ const PARDON_PERIOD: Duration = Duration::from_secs(2);
 pub(crate) struct Gateway {
     /// Scheme and authority, with no slash at the end.
     pub url: String,
+    pub http2: Line<Http2>,
     pub socket: SocketSlot,
     pub allowance: Allowance,
     answers: AtomicU64,
@@ -39,9 +42,9 @@ pub(crate) struct Gateway {
 
 impl Gateway {
     fn new(url: &str) -> Result<Self, Error> {
-        let (socket, allowance, answers, shunned) = Default::default();
+        let (http2, socket, allowance, answers, shunned) = Default::default();
         let asked = Mutex::new(Instant::now());
-        Ok(Self { url: base_url(url)?, socket, allowance, answers, shunned, asked })
+        Ok(Self { url: base_url(url)?, http2, socket, allowance, answers, shunned, asked })
     }
 
     /// Notes how an attempt ended. Even an error, if it is the gateway's own, shows it alive.
@@ -73,13 +76,10 @@ impl Gateway {
 
     /// Whether it is healthy, or `None` if it gives no answer at all.
     async fn probe(&self, http: &Http) -> Option<bool> {
-        let request = http.request(Method::GET, &self.url, "/healthz");
-        let response = timeout(PROBE_TIMEOUT, http.send(&self.url, request, None)).await.ok()?;
-        if let Err(Error::Unreachable { .. }) = response {
-            return None;
-        }
+        let request = request(http.head(Method::GET, self, "/healthz"), None).ok()?;
+        let response = timeout(PROBE_TIMEOUT, http.send(self, request)).await.ok()?.ok()?;
         self.note(None);
-        Some(response.is_ok())
+        Some(response.status.is_success())
     }
 }
 
@@ -98,24 +98,42 @@ impl Gateways {
         Ok(Self { all: all.collect::<Result<_, _>>()?, roll_call: Default::default() })
     }
 
-    /// Returns once `gateway` is silent and there is another to turn to, which may be never.
-    pub async fn given_up(&self, gateway: &Gateway, http: &Http) {
-        loop {
+    /// Ends the wait for an attempt at its `deadline`. One that `may_leave` ends sooner if
+    /// `gateway` is silent and there is another to turn to.
+    pub async fn give_up(
+        &self,
+        gateway: &Gateway,
+        http: &Http,
+        deadline: Instant,
+        may_leave: bool,
+    ) -> Error {
+        while let now = Instant::now()
+            && now < deadline
+        {
             let answers = gateway.answers.load(Relaxed);
-            let silent = || gateway.answers.load(Relaxed) == answers;
-            sleep(SILENCE).await;
-            if !silent() || self.all.len() == 1 {
-                continue;
-            }
-            // Of all the calls that wait on it, only the first needs to ask.
-            let _alone = self.roll_call.lock().await;
-            if silent() && !gateway.is_shunned() {
-                Box::pin(self.call_the_roll(gateway, http)).await;
-            }
-            if silent() && gateway.is_shunned() && self.all.iter().any(|it| !it.is_shunned()) {
-                return;
+            sleep_until(deadline.min(now + SILENCE)).await;
+            if may_leave
+                && Box::pin(timeout_at(deadline, self.is_lost(gateway, http, answers))).await
+                    == Ok(true)
+            {
+                return Error::lost(&gateway.url, "it has fallen silent");
             }
         }
+        Error::lost(&gateway.url, "timed out")
+    }
+
+    /// Whether `gateway` stays at its count of `answers` while another does answer.
+    async fn is_lost(&self, gateway: &Gateway, http: &Http, answers: u64) -> bool {
+        let silent = || gateway.answers.load(Relaxed) == answers;
+        if !silent() || self.all.len() == 1 {
+            return false;
+        }
+        // Of all the calls that wait on it, only the first needs to ask.
+        let _alone = self.roll_call.lock().await;
+        if silent() && !gateway.is_shunned() {
+            Box::pin(self.call_the_roll(gateway, http)).await;
+        }
+        silent() && gateway.is_shunned() && self.all.iter().any(|it| !it.is_shunned())
     }
 
     /// Shuns the gateways that do not answer, unless none does: then the fault may be our own.

@@ -4,19 +4,23 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER};
-use http::{HeaderMap, HeaderValue, Method, Request, Response, request};
-use http_body_util::{BodyExt, Full};
-use hyper::body::Incoming;
-use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE};
+use http::{HeaderName, HeaderValue, Method, request};
+use http_body_util::Full;
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder, MaybeHttpsStream};
 use hyper_util::client::legacy::Client as Pool;
 use hyper_util::client::legacy::connect::HttpConnector;
-use hyper_util::rt::{TokioExecutor, TokioTimer};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use serde_json::value::RawValue;
+use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
+use tower_service::Service;
 
 use crate::call::{Call, Mode, RawReply};
-use crate::{Error, Outcome, Problem, Protocol};
+use crate::gateways::Gateway;
+use crate::http2::Http2;
+use crate::response::{Body, Response};
+use crate::{Error, Outcome, Protocol};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection is probed after this much silence, and given up after as much again.
@@ -24,11 +28,27 @@ pub(crate) const KEEP_ALIVE: Duration = Duration::from_secs(5);
 /// Beyond this many HTTP/1.1 calls wait their turn, so a stall cannot use up file descriptors.
 const HTTP1_CONNECTIONS: usize = 512;
 
+pub(crate) static KEY: HeaderName = HeaderName::from_static("idempotency-key");
+pub(crate) static SEQUENCE: HeaderName = HeaderName::from_static("idempotency-sequence");
+static BIRTH_SITE: HeaderName = HeaderName::from_static("roost-birth-site");
+static READ: HeaderName = HeaderName::from_static("roost-read");
+static MIN_VERSION: HeaderName = HeaderName::from_static("roost-min-version");
+static LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
+
+pub(crate) type Transport = TokioIo<MaybeHttpsStream<TokioIo<TcpStream>>>;
+/// Boxed, since each future that it passes through would keep room for a copy.
+pub(crate) type Request = Box<http::Request<Bytes>>;
+
 pub(crate) struct Http {
-    pub connector: HttpsConnector<HttpConnector>,
     pub authorization: Option<HeaderValue>,
+    connector: HttpsConnector<HttpConnector>,
+    /// `None` if requests go by HTTP/2.
+    http1: Option<Http1>,
+}
+
+struct Http1 {
     pool: Pool<HttpsConnector<HttpConnector>, Full<Bytes>>,
-    connections: Option<Semaphore>,
+    connections: Semaphore,
 }
 
 impl Http {
@@ -49,110 +69,92 @@ impl Http {
         } else {
             https.enable_http1().wrap_connector(tcp)
         };
-        let pool = Pool::builder(TokioExecutor::new())
-            .timer(TokioTimer::new())
-            .http2_only(http2)
-            .http2_keep_alive_interval(KEEP_ALIVE)
-            .http2_keep_alive_timeout(KEEP_ALIVE)
-            .build(connector.clone());
-        let connections = (!http2).then(|| Semaphore::new(HTTP1_CONNECTIONS));
-        Self { connector, authorization, pool, connections }
+        let http1 = (!http2).then(|| Http1 {
+            pool: Pool::builder(TokioExecutor::new())
+                .timer(TokioTimer::new())
+                .build(connector.clone()),
+            connections: Semaphore::new(HTTP1_CONNECTIONS),
+        });
+        Self { authorization, connector, http1 }
     }
 
-    pub fn request(&self, method: Method, gateway: &str, path: &str) -> request::Builder {
-        let request = Request::builder().method(method).uri([gateway, path].concat());
-        match &self.authorization {
-            Some(token) => request.header(AUTHORIZATION, token),
-            None => request,
-        }
+    pub async fn connect(&self, gateway: &str) -> Result<Transport, Error> {
+        let address = gateway.parse().expect("gateway URLs are checked when the client is built");
+        let stream = self.connector.clone().call(address).await.map(TokioIo::new);
+        stream.map_err(|error| Error::unreachable(gateway, &*error, Outcome::NotApplied))
     }
 
-    pub fn request_for(&self, gateway: &str, call: &Call<'_>) -> Result<request::Builder, Error> {
+    pub fn head(&self, method: Method, gateway: &Gateway, path: &str) -> request::Builder {
+        let head = http::Request::builder().method(method).uri([&gateway.url, path].concat());
+        with(head, &AUTHORIZATION, self.authorization.as_ref())
+    }
+
+    pub fn request_for(&self, gateway: &Gateway, call: &Call<'_>) -> Result<Request, Error> {
         let path = call.path()?;
-        let get = || self.request(Method::GET, gateway, &path);
-        Ok(match call.mode {
+        let get = || self.head(Method::GET, gateway, &path);
+        match call.mode {
             Mode::Write { key, sequence, birth_site } => {
-                let post =
-                    self.request(Method::POST, gateway, &path).header("idempotency-key", key);
-                with(with(post, "idempotency-sequence", sequence), "roost-birth-site", birth_site)
+                let head = self.head(Method::POST, gateway, &path).header(&KEY, key);
+                request(with(with(head, &SEQUENCE, sequence), &BIRTH_SITE, birth_site), call.args)
             }
-            Mode::Read => get(),
+            Mode::Read => request(get(), None),
             Mode::Snapshot { min_version } => {
-                with(get().header("roost-read", "snapshot"), "roost-min-version", min_version)
+                let head = get().header(&READ, HeaderValue::from_static("snapshot"));
+                request(with(head, &MIN_VERSION, min_version), None)
             }
             Mode::Watch { after } => {
-                with(get().header(ACCEPT, "text/event-stream"), "last-event-id", after)
+                let head = get().header(ACCEPT, "text/event-stream");
+                request(with(head, &LAST_EVENT_ID, after), None)
             }
-        })
-    }
-
-    pub async fn call(&self, gateway: &str, call: &Call<'_>) -> Result<RawReply, Error> {
-        let body = call.args.filter(|_| matches!(call.mode, Mode::Write { .. }));
-        self.exchange(gateway, self.request_for(gateway, call)?, body).await
+        }
     }
 
     /// Sends a request and reads its whole response.
-    pub async fn exchange(
-        &self,
-        gateway: &str,
-        request: request::Builder,
-        json: Option<&RawValue>,
-    ) -> Result<RawReply, Error> {
-        let _turn = match &self.connections {
-            Some(connections) => connections.acquire().await.ok(),
+    pub async fn exchange(&self, gateway: &Gateway, request: Request) -> Result<RawReply, Error> {
+        let _turn = match &self.http1 {
+            Some(http1) => http1.connections.acquire().await.ok(),
             None => None,
         };
-        let response = self.send(gateway, request, json).await?;
-        let owner = header(response.headers(), "roost-owner");
-        Ok(RawReply { owner, body: read_body(gateway, response.into_body()).await? })
+        self.send(gateway, request).await?.finish(&gateway.url).await
     }
 
-    /// Sends a request, and returns a successful response as soon as it begins.
-    pub async fn send(
-        &self,
-        gateway: &str,
-        request: request::Builder,
-        json: Option<&RawValue>,
-    ) -> Result<Response<Incoming>, Error> {
-        let request = match json {
-            Some(json) => request
-                .header(CONTENT_TYPE, HeaderValue::from_static("application/json"))
-                .body(Full::from(json.get().to_owned())),
-            None => request.body(Full::default()),
-        };
-        let request = request.map_err(|error| Error::Invalid(format!("bad request: {error}")))?;
-        let response = self.pool.request(request).await.map_err(|error| {
-            let outcome = if error.is_connect() { Outcome::NotApplied } else { Outcome::Unknown };
-            Error::unreachable(gateway, &error, outcome)
-        })?;
-        let status = response.status();
-        if status.is_success() {
-            return Ok(response);
+    /// Sends a request, and returns its response as soon as that begins.
+    pub async fn send(&self, gateway: &Gateway, request: Request) -> Result<Response, Error> {
+        let url = &gateway.url;
+        if let Some(Http1 { pool, .. }) = &self.http1 {
+            let response = pool.request(request.map(Full::new)).await.map_err(|error| {
+                let outcome =
+                    if error.is_connect() { Outcome::NotApplied } else { Outcome::Unknown };
+                Error::unreachable(url, &error, outcome)
+            })?;
+            return Ok(response.map(Body::Http1).into());
         }
-        let seconds = header::<u32>(response.headers(), RETRY_AFTER.as_str());
-        let retry_after = seconds.map(|seconds| Duration::from_secs(seconds.into()));
-        let body = read_body(gateway, response.into_body()).await?;
-        Err(Problem { retry_after, ..Problem::from_response(status, &body) }.into())
+        let open = || async {
+            let opened = Http2::open(self.connect(url).await?).await;
+            opened.map_err(|error| Error::unreachable(url, &error, Outcome::NotApplied))
+        };
+        let broken = |error| Error::unreachable(url, &error, Outcome::Unknown);
+        let response = gateway.http2.get(open).await?.send(request).map_err(broken)?;
+        Ok(response.await.map_err(broken)?.map(Body::Http2).into())
     }
 }
 
-fn with<V>(request: request::Builder, name: &'static str, value: Option<V>) -> request::Builder
+pub(crate) fn request(head: request::Builder, json: Option<&RawValue>) -> Result<Request, Error> {
+    let request = match json {
+        Some(json) => head
+            .header(CONTENT_TYPE, HeaderValue::from_static("application/json"))
+            .body(Bytes::copy_from_slice(json.get().as_bytes())),
+        None => head.body(Bytes::new()),
+    };
+    request.map(Box::new).map_err(|error| Error::Invalid(format!("bad request: {error}")))
+}
+
+fn with<V>(head: request::Builder, name: &HeaderName, value: Option<V>) -> request::Builder
 where
     V: TryInto<HeaderValue, Error: Into<http::Error>>,
 {
     match value {
-        Some(value) => request.header(name, value),
-        None => request,
-    }
-}
-
-fn header<T: std::str::FromStr>(headers: &HeaderMap, name: &str) -> Option<T> {
-    headers.get(name)?.to_str().ok()?.parse().ok()
-}
-
-async fn read_body(gateway: &str, body: Incoming) -> Result<Bytes, Error> {
-    match body.collect().await {
-        Ok(body) => Ok(body.to_bytes()),
-        Err(error) => Err(Error::unreachable(gateway, &error, Outcome::Unknown)),
+        Some(value) => head.header(name, value),
+        None => head,
     }
 }

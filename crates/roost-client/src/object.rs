@@ -6,7 +6,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::call::{Call, Mode, ObjectKey, RawReply, encode, path_of};
 use crate::client::ATTEMPT_TIMEOUT;
-use crate::gateways::Gateway;
+use crate::http::{KEY, SEQUENCE, request};
 use crate::retry::Repeat;
 use crate::session::Floor;
 use crate::{Client, Error, Reply, Watch};
@@ -103,13 +103,11 @@ impl<'a> Object<'a> {
     /// Deletes the object, and returns the version at which it is gone.
     pub async fn delete(&self) -> Result<u64, Error> {
         let (http, loan) = (&self.client.0.http, self.client.0.keys.lend(self.key));
-        let path = path_of("/v1/objects", &[self.class, self.id]);
-        let attempt = |Gateway { url, .. }: &'a Gateway| {
-            let request = http
-                .request(Method::DELETE, url, &path)
-                .header("idempotency-key", loan.key())
-                .header("idempotency-sequence", loan.sequence);
-            http.exchange(url, request, None)
+        let (path, loan) = (&path_of("/v1/objects", &[self.class, self.id]), &loan);
+        let attempt = |gateway| async move {
+            let head = http.head(Method::DELETE, gateway, path);
+            let head = head.header(&KEY, loan.key()).header(&SEQUENCE, loan.sequence);
+            http.exchange(gateway, request(head, None)?).await
         };
         let lane = self.client.0.lanes.of(self.class, self.id);
         let answer = self.client.retrying(lane, Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await;

@@ -1,32 +1,29 @@
 //! Many calls and watches over one WebSocket. When it breaks, each of them fails with an unknown
 //! outcome, and the next attempt opens a new one.
 
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use foldhash::HashMap;
 use futures_util::{SinkExt, StreamExt};
 use http::header::AUTHORIZATION;
-use hyper_rustls::MaybeHttpsStream;
-use hyper_util::rt::TokioIo;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use tokio::net::TcpStream;
 use tokio::sync::{mpsc, watch};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, Message};
-use tower_service::Service;
 
 use crate::call::{Call, Mode, RawReply};
-use crate::http::{Http, KEEP_ALIVE};
+use crate::http::{Http, KEEP_ALIVE, Transport};
+use crate::line::{Connection, Line};
 use crate::{Error, Outcome, Problem};
 
 const READ_BUFFER_BYTES: usize = 16 << 10;
 
-type Stream = WebSocketStream<TokioIo<MaybeHttpsStream<TokioIo<TcpStream>>>>;
+type Stream = WebSocketStream<Transport>;
+type Commands = mpsc::UnboundedSender<Command>;
 /// Holds only the latest answer, which merges the updates of a watcher that is slow.
 type Latest = Option<Result<RawReply, Error>>;
 
@@ -34,8 +31,13 @@ type Latest = Option<Result<RawReply, Error>>;
 #[derive(Default)]
 pub(crate) struct SocketSlot {
     last_id: AtomicU64,
-    commands: Mutex<Option<mpsc::UnboundedSender<Command>>>,
-    opening: tokio::sync::Mutex<()>,
+    line: Line<Commands>,
+}
+
+impl Connection for Commands {
+    fn is_usable(&mut self) -> bool {
+        !self.is_closed()
+    }
 }
 
 enum Command {
@@ -52,7 +54,7 @@ struct Waiter {
 pub(crate) struct Answers {
     id: u64,
     latest: watch::Receiver<Latest>,
-    commands: mpsc::UnboundedSender<Command>,
+    commands: Commands,
 }
 
 impl SocketSlot {
@@ -62,10 +64,12 @@ impl SocketSlot {
         gateway: &str,
         call: &Call<'_>,
     ) -> Result<Answers, Error> {
-        let commands = match self.open_socket() {
-            Some(commands) => commands,
-            None => Box::pin(self.open(http, gateway)).await?,
+        let open = || async {
+            let (commands, inbox) = mpsc::unbounded_channel();
+            tokio::spawn(serve(connect(http, gateway).await?, inbox));
+            Ok(commands)
         };
+        let commands = self.line.get(open).await?;
         let id = self.last_id.fetch_add(1, Relaxed) + 1;
         let frame = serde_json::to_string(&RequestFrame::new(id, call)).expect("frames are JSON");
         let (answers, latest) = watch::channel(None);
@@ -73,26 +77,6 @@ impl SocketSlot {
         // If the socket has just closed, the waiter is dropped and `Answers` reports it.
         let _ = commands.send(Command::Send { id, frame, waiter });
         Ok(Answers { id, latest, commands })
-    }
-
-    fn open_socket(&self) -> Option<mpsc::UnboundedSender<Command>> {
-        let commands = self.commands.lock().expect("nothing panics under this lock");
-        commands.clone().filter(|commands| !commands.is_closed())
-    }
-
-    async fn open(
-        &self,
-        http: &Http,
-        gateway: &str,
-    ) -> Result<mpsc::UnboundedSender<Command>, Error> {
-        let _alone = self.opening.lock().await;
-        if let Some(commands) = self.open_socket() {
-            return Ok(commands);
-        }
-        let (commands, inbox) = mpsc::unbounded_channel();
-        tokio::spawn(serve(connect(http, gateway).await?, inbox));
-        *self.commands.lock().expect("nothing panics under this lock") = Some(commands.clone());
-        Ok(commands)
     }
 }
 
@@ -117,13 +101,12 @@ async fn connect(http: &Http, gateway: &str) -> Result<Stream, Error> {
     let not_sent = |error: &(dyn std::error::Error + 'static)| {
         Error::unreachable(gateway, error, Outcome::NotApplied)
     };
-    let address = gateway.parse().expect("gateway URLs are checked when the client is built");
-    let stream = http.connector.clone().call(address).await.map_err(|error| not_sent(&*error))?;
+    let transport = http.connect(gateway).await?;
     let url = format!("{}/v1/socket", gateway.replacen("http", "ws", 1));
     let mut request = url.into_client_request().map_err(|error| not_sent(&error))?;
     request.headers_mut().extend(http.authorization.clone().map(|token| (AUTHORIZATION, token)));
     let config = Some(WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES));
-    match tokio_tungstenite::client_async_with_config(request, TokioIo::new(stream), config).await {
+    match tokio_tungstenite::client_async_with_config(request, transport, config).await {
         Ok((socket, _)) => Ok(socket),
         Err(tungstenite::Error::Http(response)) => {
             let body = response.body().as_deref().unwrap_or_default();

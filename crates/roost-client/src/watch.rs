@@ -110,8 +110,8 @@ impl<R: DeserializeOwned> Watch<R> {
             let feed = if shared.protocol == Protocol::WebSocket {
                 Feed::Socket(socket.send(http, url, call).await?)
             } else {
-                let response = http.send(url, http.request_for(url, call)?, None).await?;
-                Feed::Events(Events::new(response.into_body()))
+                let response = http.send(gateway, http.request_for(gateway, call)?).await?;
+                Feed::Events(Events::of(response, url).await?)
             };
             Ok((url.clone(), feed))
         };

@@ -1,0 +1,79 @@
+//! A response as it arrives, in either version of HTTP.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::header::RETRY_AFTER;
+use http::{HeaderMap, HeaderName, StatusCode};
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+
+use crate::call::RawReply;
+use crate::{Error, Outcome, Problem};
+
+static OWNER: HeaderName = HeaderName::from_static("roost-owner");
+
+/// Keeps only the headers that a client acts on.
+pub(crate) struct Response {
+    pub status: StatusCode,
+    owner: Option<String>,
+    retry_after_seconds: Option<u32>,
+    body: Body,
+}
+
+pub(crate) enum Body {
+    Http1(Incoming),
+    Http2(h2::RecvStream),
+}
+
+impl From<http::Response<Body>> for Response {
+    fn from(response: http::Response<Body>) -> Self {
+        Self {
+            status: response.status(),
+            owner: header(response.headers(), &OWNER),
+            retry_after_seconds: header(response.headers(), &RETRY_AFTER),
+            body: response.into_body(),
+        }
+    }
+}
+
+impl Response {
+    /// The next part of the body, or `None` at its end.
+    pub async fn chunk(&mut self, gateway: &str) -> Result<Option<Bytes>, Error> {
+        let broken = |error: &(dyn std::error::Error + 'static)| {
+            Error::unreachable(gateway, error, Outcome::Unknown)
+        };
+        match &mut self.body {
+            Body::Http1(body) => {
+                let frame = body.frame().await.transpose().map_err(|error| broken(&error))?;
+                Ok(frame.and_then(|frame| frame.into_data().ok()))
+            }
+            Body::Http2(body) => {
+                let chunk = body.data().await.transpose().map_err(|error| broken(&error))?;
+                if let Some(chunk) = &chunk {
+                    let released = body.flow_control().release_capacity(chunk.len());
+                    released.map_err(|error| broken(&error))?;
+                }
+                Ok(chunk)
+            }
+        }
+    }
+
+    /// Reads the rest, which is an error unless the status is a success.
+    pub async fn finish(&mut self, gateway: &str) -> Result<RawReply, Error> {
+        let mut chunks = Vec::new();
+        while let Some(chunk) = self.chunk(gateway).await? {
+            chunks.push(chunk);
+        }
+        let body = if chunks.len() == 1 { chunks.remove(0) } else { chunks.concat().into() };
+        if self.status.is_success() {
+            return Ok(RawReply { body, owner: self.owner.take() });
+        }
+        let retry_after = self.retry_after_seconds.map(|it| Duration::from_secs(it.into()));
+        Err(Problem { retry_after, ..Problem::from_response(self.status, &body) }.into())
+    }
+}
+
+fn header<T: std::str::FromStr>(headers: &HeaderMap, name: &HeaderName) -> Option<T> {
+    headers.get(name)?.to_str().ok()?.parse().ok()
+}
