@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures_util::TryFutureExt;
 use parking_lot::Mutex;
 use roost_core::Node;
 use roost_core::cluster::ClusterMap;
@@ -94,11 +95,12 @@ impl Handle {
         Arc::clone(&self.0.folder.charter().map)
     }
 
-    /// Calls an object with this node as the gateway. No token or limit is checked.
-    pub async fn request(&self, request: Request) -> Response {
+    /// Calls an object with this node as the gateway. No token or limit is checked. The request is
+    /// on its way whether or not its response is awaited.
+    pub fn request(&self, request: Request) -> impl Future<Output = Response> + Unpin + use<> {
         let (client, response) = oneshot::channel();
         self.0.inbox.push(Event::Request(request, client));
-        response.await.unwrap_or(Response::failed(Problem::Unavailable, Outcome::Unknown))
+        response.unwrap_or_else(|_| Response::failed(Problem::Unavailable, Outcome::Unknown))
     }
 
     /// Hands the core an input in its next batch.

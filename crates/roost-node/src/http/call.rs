@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use roost_core::ids::{ObjectKey, SiteId, Version};
 use roost_core::request::{IdempotencyKey, Operation, Outcome, Request, Timing};
 use roost_sdk::runtime::{Access, Call, Caller, Classes};
 
-use super::Problem;
 use super::budget::SMALL_BODY_BYTES;
+use super::connections::Place;
+use super::{Clients, Problem};
 use crate::metrics::Kind;
 use crate::{Handle, clock};
 
@@ -115,8 +117,14 @@ impl Ended {
     }
 }
 
-/// Sends the request, unless the node is too busy.
-pub async fn send(node: &Handle, mut request: Request) -> Result<Ended, Problem> {
+/// Sends the request, unless the node is too busy. `from` is the connection that is owed its answer.
+///
+/// The future keeps nothing of the request, since a node holds one for each call in flight.
+pub fn send(
+    node: &Handle,
+    from: Option<&Place>,
+    mut request: Request,
+) -> Result<impl Future<Output = Ended> + use<>, Problem> {
     let shared = node.shared();
     let kind = match request.operation {
         Operation::Read(_) => Some(Kind::Read),
@@ -128,13 +136,18 @@ pub async fn send(node: &Handle, mut request: Request) -> Result<Ended, Problem>
         request.key = None;
     }
     let started = clock::instant();
-    let waiting = shared.clients.calls.take(1).filter(|_| shared.clients.strain.admits(started));
-    let _waiting = waiting.ok_or_else(|| busy(node, &request))?;
-    let response = node.request(request).await;
-    let took = clock::instant() - started;
-    kind.inspect(|&kind| shared.metrics.count_call(kind, took));
-    let (owner, timing) = (response.owner, response.timing);
-    Ok(Ended { result: Problem::check(response), owner, timing, took })
+    let backlog = from.map_or(Duration::ZERO, |place| place.backlog(started));
+    let Clients { calls, strain, .. } = &shared.clients;
+    let share = calls.take(1).filter(|_| strain.admits(started, backlog));
+    let held = (share.ok_or_else(|| busy(node, &request))?, from.map(Place::busy));
+    let node = node.clone();
+    Ok(node.request(request).map(move |response| {
+        drop(held);
+        let took = clock::instant() - started;
+        kind.inspect(|&kind| node.shared().metrics.count_call(kind, took));
+        let (owner, timing) = (response.owner, response.timing);
+        Ended { result: Problem::check(response), owner, timing, took }
+    }))
 }
 
 fn busy(node: &Handle, request: &Request) -> Problem {

@@ -22,6 +22,7 @@ const NEXT_REQUEST_WITHIN: Duration = Duration::from_secs(120);
 const RESERVED_SHARE: usize = 4;
 /// A full node closes up to this share of its connections at once, so it seldom has to search.
 const EVICTED_SHARE: usize = 32;
+const NEVER: u64 = u64::MAX;
 
 pub struct Connections {
     open: Arc<Mutex<Open>>,
@@ -38,6 +39,8 @@ struct Activity {
     busy: AtomicUsize,
     /// The [`Instant`] at which it is closed unless busy.
     expires: AtomicU64,
+    /// Since which [`Instant`] its socket has held more than the node would read, or [`NEVER`].
+    behind_since: AtomicU64,
     closed: Notify,
 }
 
@@ -72,7 +75,12 @@ impl Connections {
             return None;
         }
         let expires = AtomicU64::new((clock::instant() + FIRST_REQUEST_WITHIN).0);
-        let activity = Arc::new(Activity { busy: 0.into(), expires, closed: Notify::new() });
+        let activity = Arc::new(Activity {
+            busy: 0.into(),
+            expires,
+            behind_since: NEVER.into(),
+            closed: Notify::new(),
+        });
         open.admitted += 1;
         let id = open.admitted;
         open.by_id.insert(id, Arc::clone(&activity));
@@ -107,6 +115,19 @@ impl Place {
     pub fn busy(&self) -> Busy {
         self.0.activity.busy.fetch_add(1, Relaxed);
         Busy(self.clone())
+    }
+
+    pub fn fall_behind(&self) {
+        self.0.activity.behind_since.fetch_min(clock::instant().0, Relaxed);
+    }
+
+    pub fn catch_up(&self) {
+        self.0.activity.behind_since.store(NEVER, Relaxed);
+    }
+
+    /// The longest that a request which is read now may have waited in the socket.
+    pub fn backlog(&self, now: Instant) -> Duration {
+        Duration::from_nanos(now.0.saturating_sub(self.0.activity.behind_since.load(Relaxed)))
     }
 
     /// Ends once the connection has lost its place. One task at a time may wait for this.

@@ -63,7 +63,7 @@ impl TenantObjects {
 impl Objects for TenantObjects {
     fn call(&self, asked: ObjectCall) -> BoxFuture<'static, Result<Bytes, edge::Problem>> {
         let (node, request) = (self.node.clone(), self.request(asked));
-        Box::pin(async move { Ok(call::send(&node, request?).await?.result?.0) })
+        Box::pin(async move { Ok(call::send(&node, None, request?)?.await.result?.0) })
     }
 
     fn writes(&self, asked: &ObjectCall) -> bool {

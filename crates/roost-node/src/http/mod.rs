@@ -10,6 +10,7 @@ mod connections;
 mod cors;
 mod edge;
 mod events;
+mod intake;
 mod objects;
 mod rate;
 mod reply;

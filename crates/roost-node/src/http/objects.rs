@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use http::header::ACCEPT;
 use http::{HeaderMap, HeaderName, HeaderValue, Method};
 use percent_encoding::percent_decode_str;
@@ -48,7 +49,7 @@ async fn try_call(exchange: &mut Exchange) -> Result<Response, Problem> {
     let Some(method) = method else {
         exchange.require(Method::DELETE)?;
         access::require_server(&grant.identity)?;
-        return send(exchange, &grant, object, Operation::Delete).await;
+        return send(exchange, &grant, object, Operation::Delete)?.await;
     };
     let read_only = call::is_read_only(&exchange.node, object.class(), &method)?;
     let args = match exchange.head.method {
@@ -72,7 +73,7 @@ async fn try_call(exchange: &mut Exchange) -> Result<Response, Problem> {
         return Box::pin(events::watch(exchange, grant, object, call, after)).await;
     }
     let snapshot = call::wants_snapshot(text(headers, &READ)?)?.then_some(min_version);
-    send(exchange, &grant, object, call::operation(call, read_only, snapshot)).await
+    send(exchange, &grant, object, call::operation(call, read_only, snapshot))?.await
 }
 
 pub async fn place(exchange: &mut Exchange) -> Result<Response, Problem> {
@@ -94,7 +95,7 @@ pub async fn place(exchange: &mut Exchange) -> Result<Response, Problem> {
     let named = |name: String| site_named(&exchange.node, &name);
     let site = site.map(named).transpose()?;
     let confine = confine.map(|names| names.into_iter().map(named).collect()).transpose()?;
-    send(exchange, &grant, object, Operation::Place(Placement { site, pin, confine })).await
+    send(exchange, &grant, object, Operation::Place(Placement { site, pin, confine }))?.await
 }
 
 pub async fn inspect(exchange: &mut Exchange) -> Result<Response, Problem> {
@@ -104,7 +105,7 @@ pub async fn inspect(exchange: &mut Exchange) -> Result<Response, Problem> {
         return Err(Problem::not_found());
     };
     exchange.require(Method::GET)?;
-    send(exchange, &grant, object, Operation::Inspect).await
+    send(exchange, &grant, object, Operation::Inspect)?.await
 }
 
 /// Reads `CLASS/ID` or `CLASS/ID/METHOD` after `prefix`.
@@ -174,23 +175,25 @@ fn site_named(node: &Handle, name: &str) -> Result<SiteId, Problem> {
     site.ok_or_else(|| Problem::new(422, "no_such_site", format!("there is no site {name:.64?}")))
 }
 
-async fn send(
-    exchange: &Exchange,
+fn send<'a>(
+    exchange: &'a Exchange,
     grant: &Grant,
     object: ObjectKey,
     operation: Operation,
-) -> Result<Response, Problem> {
-    let Exchange { node, head, .. } = exchange;
+) -> Result<impl Future<Output = Result<Response, Problem>> + use<'a>, Problem> {
+    let Exchange { node, place, head, .. } = exchange;
     let key = text(&head.headers, &KEY)?.map(String::from);
     let key = call::idempotency_key(key, number(&head.headers, &SEQUENCE)?)?;
     let birth_site =
         text(&head.headers, &BIRTH_SITE)?.map(|name| site_named(node, name)).transpose()?;
     let (caller, wrote) = (grant.identity.caller.clone(), operation.writes());
     let min_version = if wrote { Version(0) } else { min_version(&head.headers)? };
-    let _busy = exchange.place.busy();
-    let ended = call::send(node, Request { object, operation, caller, key, birth_site }).await?;
-    let ended = ended.no_older_than(min_version);
+    let sent =
+        call::send(node, Some(place), Request { object, operation, caller, key, birth_site })?;
+    Ok(sent.map(move |ended| Ok(reply(node, ended.no_older_than(min_version), wrote))))
+}
 
+fn reply(node: &Handle, ended: Ended, wrote: bool) -> Response {
     let (timing, owner) = (server_timing(&ended), ended.owner);
     let body = ended.result.and_then(|(result, version)| {
         let mut body = Vec::with_capacity(result.len() + 48);
@@ -204,7 +207,7 @@ async fn send(
         reply.headers_mut().insert(&OWNER, owner);
     }
     reply.headers_mut().insert(&SERVER_TIMING, timing);
-    Ok(reply)
+    reply
 }
 
 /// `route` is all that the owner does not account for: links, hops and retries.

@@ -51,12 +51,21 @@ impl Exchange {
     }
 }
 
-pub async fn respond(node: Handle, place: Place, request: Request<Incoming>) -> Response {
+/// Not an `async fn`, which would keep room for the request twice.
+pub fn respond(
+    node: Handle,
+    place: Place,
+    request: Request<Incoming>,
+) -> impl Future<Output = Response> {
     let (head, body) = request.into_parts();
     let mut exchange = Exchange { node, place, head, upload: Upload::new(body) };
+    async move { answer(&mut exchange).await }
+}
+
+async fn answer(exchange: &mut Exchange) -> Response {
     let response = match cors::check(&exchange.node, &exchange.head) {
         Ok(origin) => {
-            let mut response = route(&mut exchange).await.unwrap_or_else(Response::from);
+            let mut response = route(exchange).await.unwrap_or_else(Response::from);
             if let Some(origin) = origin {
                 cors::allow(origin, &mut response);
             }

@@ -18,6 +18,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::budget::Budget;
 use super::connections::Place;
+use super::intake::Intake;
 use super::routes;
 use crate::{Handle, clock, net};
 
@@ -99,6 +100,7 @@ impl Client {
         let conversation = async {
             socket.set_nodelay(true)?;
             set_tcp_user_timeout(&socket, STALL_TIMEOUT_MS)?;
+            let socket = Intake::new(socket, place.clone());
             match self.node.folder().tls().https.clone() {
                 // Boxed, or every plain connection would carry the size of a TLS one.
                 Some(tls) => Box::pin(self.speak_securely(tls.into(), socket)).await?,
@@ -110,7 +112,11 @@ impl Client {
         tokio::select! { biased; _ = conversation => {}, () = place.lost() => {} }
     }
 
-    async fn speak_securely(self, tls: TlsAcceptor, socket: TcpStream) -> std::io::Result<()> {
+    async fn speak_securely(
+        self,
+        tls: TlsAcceptor,
+        socket: Intake<TcpStream>,
+    ) -> std::io::Result<()> {
         self.speak(tls.accept(socket).await?).await;
         Ok(())
     }

@@ -3,7 +3,7 @@
 //! Nothing is read while the client is not taking what was written, and a watch is asked for its
 //! next update only when that can be sent. So a slow client costs a bounded amount of memory.
 
-use std::io::Write;
+use std::borrow::Cow;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -75,10 +75,10 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
 struct Command<'a> {
     id: u64,
     op: Op,
-    #[serde(default)]
-    class: String,
-    #[serde(default)]
-    object: String,
+    #[serde(default, borrow)]
+    class: Cow<'a, str>,
+    #[serde(default, borrow)]
+    object: Cow<'a, str>,
     #[serde(default)]
     method: String,
     #[serde(borrow)]
@@ -247,16 +247,15 @@ impl Session {
             key: call::idempotency_key(command.key, command.sequence)?,
             birth_site: None,
         };
-        let (node, id, busy) = (self.node.clone(), command.id, self.place.busy());
+        let sent = call::send(&self.node, Some(&self.place), request)?;
+        let (node, id) = (self.node.clone(), command.id);
         let min_version = if read_only { command.min_version } else { Version(0) };
-        self.calls.push(Box::pin(async move {
-            let _busy = busy;
-            let ended = call::send(&node, request).await.map(|it| it.no_older_than(min_version));
-            let frame = ended.and_then(|ended| answer_frame(&node, id, ended, !read_only));
+        self.calls.push(Box::pin(sent.map(move |ended| {
+            let frame = answer_frame(&node, id, ended.no_older_than(min_version), !read_only);
             let status = frame.as_ref().map_or_else(|problem| problem.status, |_| 200);
             node.shared().metrics.count_response(status);
             frame.unwrap_or_else(|problem| error_frame(Some(id), &problem))
-        }));
+        })));
         Ok(())
     }
 
@@ -293,7 +292,9 @@ fn text(frame: Bytes) -> Message {
 fn answer_frame(node: &Handle, id: u64, ended: Ended, wrote: bool) -> Result<Bytes, Problem> {
     let (result, version) = ended.result?;
     let mut frame = Vec::with_capacity(result.len() + 96);
-    write!(frame, "{{\"id\":{id},").expect("a vector takes any bytes");
+    frame.extend_from_slice(b"{\"id\":");
+    frame.extend_from_slice(itoa::Buffer::new().format(id).as_bytes());
+    frame.push(b',');
     call::write_success(&mut frame, &result, version);
     if let Some(owner) = ended.owner {
         frame.extend_from_slice(b",\"owner\":");
