@@ -18,7 +18,7 @@ use crate::time::{Timestamp, earliest};
 use crate::turn::Turn;
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
-const LONGEST_BACKOFF: Duration = Duration::from_secs(600);
+const MAX_BACKOFF: Duration = Duration::from_secs(600);
 const TIMERS_REMOVED_AT_ONCE: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -75,7 +75,7 @@ impl Task {
 
 /// How long to wait after the given number of failures in a row.
 pub(super) fn backoff(failures: u32) -> Duration {
-    (FIRST_BACKOFF * (1 << failures.saturating_sub(1).min(16))).min(LONGEST_BACKOFF)
+    (FIRST_BACKOFF * (1 << failures.saturating_sub(1).min(16))).min(MAX_BACKOFF)
 }
 
 fn timer_row(name: &str) -> Bytes {

@@ -1,0 +1,96 @@
+//! Reads an object out as it was at one moment, a page at a time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_sdk::runtime::Failure;
+use serde::{Deserialize, Serialize};
+
+use super::{PORTABLE, Page};
+use crate::codec;
+use crate::ids::SiteId;
+use crate::owner::header::{Header, Presence};
+use crate::owner::layout::Typed;
+use crate::owner::object::Object;
+use crate::owner::tenure::Owner;
+use crate::storage::SpaceView;
+use crate::time::Instant;
+
+const PAGE_BYTES: usize = 256 << 10;
+const EXPORT_IDLE: Duration = Duration::from_secs(30);
+const MAX_EXPORTS: usize = 64;
+
+/// Asks for the next page of an export. It lapses if the object moves or its owner changes, which
+/// is a refusal with the code `export_lapsed`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    export: u64,
+    after: Bytes,
+}
+
+/// The answer to an export, in the [`codec`]'s encoding.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Exported {
+    pub page: Page,
+    pub next: Option<Cursor>,
+    pub pinned: bool,
+    pub confined_to: Vec<SiteId>,
+}
+
+/// The views behind exports that need more than one page, and when each was last read.
+#[derive(Default)]
+pub(in crate::owner) struct Exports(BTreeMap<u64, (SpaceView, Instant)>);
+
+impl Exports {
+    pub(in crate::owner) fn expire(&mut self, now: Instant) {
+        self.0.retain(|_, (_, used)| now - *used < EXPORT_IDLE);
+    }
+}
+
+fn is_portable(row: &[u8]) -> bool {
+    PORTABLE.iter().any(|prefix| row.starts_with(prefix))
+}
+
+impl Owner<'_> {
+    pub(in crate::owner) fn export(
+        &mut self,
+        object: &Object,
+        cursor: Option<&Cursor>,
+    ) -> Result<Bytes, Failure> {
+        let exports = &mut self.tenure.exports.0;
+        let (export, view) = match cursor {
+            Some(cursor) => {
+                let lapsed = || Failure::refused("export_lapsed", "start this object again");
+                (cursor.export, exports.get(&cursor.export).ok_or_else(lapsed)?.0.clone())
+            }
+            None => (self.cx.random.u64(..), self.log.space(&object.space)),
+        };
+        let header = match Presence::of(&view) {
+            Presence::Here(header) => header,
+            Presence::Left(_) | Presence::Unknown => object.header.clone(),
+        };
+        let mut rows = view.page(b"", cursor.map(|cursor| &cursor.after[..]), PAGE_BYTES);
+        let after = rows.last().map(|(row, _)| row.clone());
+        let after = after.filter(|after| !view.under(b"", Some(after), 1).is_empty());
+        if after.is_some() {
+            if exports.len() >= MAX_EXPORTS && cursor.is_none() {
+                exports.pop_first();
+            }
+            exports.insert(export, (view, self.cx.now.instant));
+        }
+        rows.retain(|(row, _)| is_portable(row));
+        let page = Page {
+            version: header.version,
+            schema: header.schema,
+            time: header.time,
+            serial: header.serial,
+            first: cursor.is_none(),
+            last: after.is_none(),
+            rows,
+        };
+        let next = after.map(|after| Cursor { export, after });
+        let Header { pinned, confined_to, .. } = header;
+        Ok(codec::encode(&Exported { page, next, pinned, confined_to }))
+    }
+}

@@ -1,0 +1,123 @@
+//! Puts an exported object back, a page at a time, and never over one that exists.
+
+use bytes::Bytes;
+use roost_sdk::limits;
+use roost_sdk::runtime::Failure;
+
+use super::{PORTABLE, Page};
+use crate::codec;
+use crate::ids::ObjectKey;
+use crate::owner::agenda::{Task, TaskId};
+use crate::owner::effects::EffectRecord;
+use crate::owner::header::Header;
+use crate::owner::keys::{KeyRecord, MIN_LIFETIME};
+use crate::owner::layout::{
+    AWAITED, DATA_PREFIX, EFFECT, Edit, FAILED_EFFECTS_ROW, KEY, TASK, TIMER, Typed, UNSENT,
+};
+use crate::owner::mail::Item;
+use crate::owner::object::Object;
+use crate::owner::tenure::Owner;
+use crate::owner::turns::Applied;
+use crate::storage::Patch;
+use crate::time::Timestamp;
+
+/// Above any that a turn can write, and far below what the store can hold.
+const MAX_ROW_KEY_BYTES: usize = 2 * limits::KEY_BYTES;
+/// Leaves an imported version or serial room to rise for ever.
+const MAX_COUNT: u64 = u64::MAX / 2;
+
+impl Owner<'_> {
+    /// Calls get a retryable error from an import's first page until its last.
+    pub(in crate::owner) fn import(
+        &mut self,
+        object: &mut Object,
+        page: &Page,
+    ) -> Result<Applied, Failure> {
+        check_import(&object.header, page)?;
+        if page.first {
+            self.discard_import(object);
+        }
+        object.header.importing = !page.last;
+        self.write(object, Patch::of_rows(page.rows.clone()));
+        count_imported_rows(&mut object.header, page, self.cx.now.wall);
+        if page.last {
+            self.rise_to_floor(object);
+            object.header.version = object.header.version.next().max(page.version);
+            object.header.schema = page.schema;
+            self.resume_imported_work(object);
+        }
+        Ok(Applied { filled: page.last, ..Applied::default() })
+    }
+
+    fn resume_imported_work(&mut self, object: &mut Object) {
+        let space = self.log.space(&object.space);
+        object.header.next_task =
+            space.under(TASK, None, 1).first().map(|(row, _)| TaskId::of_row(row));
+        let awaited = space.under(AWAITED, None, usize::MAX);
+        drop(space);
+        for (row, _) in awaited {
+            if let Ok(receiver) = ObjectKey::try_from(row.slice(AWAITED.len()..)) {
+                self.send_next_batch(object, &receiver);
+            }
+        }
+    }
+
+    /// Drops what an unfinished import brought, but for idempotency records, which do no harm.
+    pub(in crate::owner) fn discard_import(&mut self, object: &mut Object) {
+        if std::mem::take(&mut object.header.importing) {
+            let cleared = PORTABLE
+                .into_iter()
+                .filter(|&prefix| prefix != KEY)
+                .map(Bytes::from_static)
+                .collect();
+            self.write(object, Patch { cleared, ..Patch::default() });
+            (object.header.unsent, object.header.awaited) = (0, 0);
+        }
+    }
+}
+
+fn check_import(header: &Header, page: &Page) -> Result<(), Failure> {
+    let is_in_use = header.schema.is_some() || header.next_task.is_some() || header.awaited > 0;
+    if !page.rows.iter().all(|(row, value)| is_well_formed(row, value)) {
+        Err(Failure::BadArguments("the page has a row that no export would".to_owned()))
+    } else if page.version.0.max(page.serial) > MAX_COUNT {
+        Err(Failure::BadArguments("the page's version or serial is too high".to_owned()))
+    } else if is_in_use && !header.importing {
+        Err(Failure::refused("exists", "an import never overwrites an object"))
+    } else if !page.first && !header.importing {
+        Err(Failure::refused("import_lapsed", "start this object again"))
+    } else {
+        Ok(())
+    }
+}
+
+/// A file can be edited, and a row that the owner could not decode or store would stop every owner
+/// in turn.
+fn is_well_formed(row: &[u8], value: &[u8]) -> bool {
+    fn holds<T: serde::de::DeserializeOwned>(value: &[u8]) -> bool {
+        codec::decode::<T>(value).is_ok()
+    }
+    match row.get(..1).unwrap_or_default() {
+        _ if row.len() > MAX_ROW_KEY_BYTES => false,
+        DATA_PREFIX => true,
+        TASK => row.len() == TaskId::ROW_BYTES && holds::<Task>(value),
+        TIMER => holds::<TaskId>(value),
+        EFFECT => holds::<EffectRecord>(value),
+        FAILED_EFFECTS_ROW => holds::<Vec<EffectRecord>>(value),
+        KEY => holds::<KeyRecord>(value),
+        UNSENT => holds::<Item>(value),
+        AWAITED => value.is_empty(),
+        _ => false,
+    }
+}
+
+fn count_imported_rows(header: &mut Header, page: &Page, wall: Timestamp) {
+    let count = |prefix| page.rows.iter().filter(|(row, _)| row.starts_with(prefix)).count() as u32;
+    header.unsent += count(UNSENT);
+    header.awaited += count(AWAITED);
+    header.time = header.time.max(page.time).max(wall);
+    header.serial = header.serial.max(page.serial);
+    if count(KEY) > 0 {
+        header.sweep_at = Some(wall + MIN_LIFETIME);
+    }
+}

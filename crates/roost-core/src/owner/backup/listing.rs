@@ -1,0 +1,39 @@
+//! Lists objects by their registrars, whose entries stay put while objects move.
+
+use std::ops::Bound;
+
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::Slot;
+use crate::ids::ObjectKey;
+use crate::owner::layout::{BEFORE_SLOTS, SLOT_TRAFFIC, Typed, slot_space};
+use crate::storage::ShardView;
+
+/// The slots that a shard has ever sent and received. A listing of all shards is whole if none is
+/// in transit as it begins, which the totals show, and no shard's counts change before it is read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotTraffic {
+    pub sent: u64,
+    pub received: u64,
+}
+
+impl SlotTraffic {
+    pub fn of(shard: &ShardView) -> Self {
+        shard.space(&SLOT_TRAFFIC).read(b"").unwrap_or_default()
+    }
+}
+
+/// The objects that a shard is the registrar of, starting after `after`. An object that was
+/// deleted lately may be among them; its export is empty.
+pub fn registered(shard: &ShardView, after: Option<&ObjectKey>, limit: usize) -> Vec<ObjectKey> {
+    let mut keys = Vec::new();
+    let first_space = || shard.next_space(Bound::Excluded(&BEFORE_SLOTS));
+    let mut space = after.map(|key| slot_space(Slot::of(key))).or_else(first_space);
+    let mut after = after.map(|key| &key.as_bytes()[..]);
+    while let Some(slot) = space.filter(|_| keys.len() < limit) {
+        let entries = shard.space(&slot).under(&[ObjectKey::TAG], after.take(), limit - keys.len());
+        keys.extend(entries.into_iter().filter_map(|(row, _)| ObjectKey::try_from(row).ok()));
+        space = shard.next_space(Bound::Excluded(&slot));
+    }
+    keys
+}

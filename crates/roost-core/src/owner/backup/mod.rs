@@ -1,0 +1,42 @@
+//! What a backup needs of a shard: its objects' names, and each object as pages of rows.
+
+mod export;
+mod import;
+mod listing;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub(super) use self::export::Exports;
+pub use self::export::{Cursor, Exported};
+pub use self::listing::{SlotTraffic, registered};
+use super::layout::{
+    AWAITED, DATA_PREFIX, EFFECT, FAILED_EFFECTS_ROW, KEY, TASK, TIMER, UNSENT, row_bytes,
+};
+use crate::ids::Version;
+use crate::time::Timestamp;
+
+/// The rows that mean the same in another cluster.
+const PORTABLE: [&[u8]; 8] =
+    [DATA_PREFIX, TASK, TIMER, EFFECT, FAILED_EFFECTS_ROW, KEY, UNSENT, AWAITED];
+
+/// Some of an object's rows. Those that start with [`DATA_PREFIX`] are the tenant's; the rest are
+/// its timers, idempotency records, effects and unsent messages.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    pub version: Version,
+    /// `None` if the object is empty.
+    pub schema: Option<u32>,
+    /// The object's time, and the last number that it gave to a task, effect or message.
+    pub time: Timestamp,
+    pub serial: u64,
+    pub first: bool,
+    pub last: bool,
+    pub rows: Vec<(Bytes, Bytes)>,
+}
+
+impl Page {
+    pub(crate) fn bytes(&self) -> usize {
+        self.rows.iter().map(|(row, value)| row_bytes(row, Some(value))).sum()
+    }
+}
