@@ -75,6 +75,7 @@ fn two_lost_renewals_do_not_cost_the_lease() {
             sim.run_for(ms(50));
         }
         assert_eq!(sim.total(|counters| counters.elections), elections);
+        sim.finish();
     }
 }
 
