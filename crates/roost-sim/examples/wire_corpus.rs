@@ -12,7 +12,7 @@ fn main() -> std::io::Result<()> {
         let mut traffic = Traffic::random(&mut sim);
         let packets = sim.tap(|sim| Nemesis::random(sim).run_for(sim, &mut traffic, secs(4)));
         for (number, packet) in packets.iter().step_by(97).enumerate() {
-            std::fs::write(folder.join(format!("{seed}-{number}")), packet)?;
+            std::fs::write(folder.join(format!("{seed}-{number}")), &packet.bytes)?;
         }
     }
     Ok(())

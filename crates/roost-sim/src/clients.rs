@@ -161,6 +161,11 @@ impl Sim {
         self.clients.ended.remove(&client)
     }
 
+    /// Takes every end that has come.
+    pub fn poll_all(&mut self) -> impl Iterator<Item = (ClientId, Option<Response>)> + use<> {
+        std::mem::take(&mut self.clients.ended).into_iter()
+    }
+
     /// From now on, a call that fails is a broken promise, unless it entered by one of `gateways`.
     pub fn demand_answers_but_from(&mut self, gateways: &[NodeId]) {
         self.clients.may_fail_at = Some(gateways.to_vec());

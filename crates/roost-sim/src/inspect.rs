@@ -2,14 +2,13 @@
 
 use std::fmt::Write;
 
-use bytes::Bytes;
 use roost_core::cluster::{ClusterMap, NodeState, Slot};
 use roost_core::ids::{NodeId, ObjectKey, ShardId, SiteId};
 use roost_core::owner::{Header, Presence};
 use roost_core::shard::ShardStatus;
 use roost_core::{Counters, Node};
 
-use crate::Sim;
+use crate::{Packet, Sim};
 
 impl Sim {
     pub fn map(&self) -> &ClusterMap {
@@ -73,6 +72,11 @@ impl Sim {
         self.packets
     }
 
+    /// How often a node has woken.
+    pub fn steps(&self) -> u64 {
+        self.steps
+    }
+
     /// How many links have carried a packet, counting each direction.
     pub fn links_used(&self) -> usize {
         self.network.links_used()
@@ -83,7 +87,7 @@ impl Sim {
     }
 
     /// Every packet that is sent during `story`.
-    pub fn tap(&mut self, story: impl FnOnce(&mut Self)) -> Vec<Bytes> {
+    pub fn tap(&mut self, story: impl FnOnce(&mut Self)) -> Vec<Packet> {
         self.tapped = Some(Vec::new());
         story(self);
         self.tapped.take().unwrap_or_default()

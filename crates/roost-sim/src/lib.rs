@@ -52,6 +52,7 @@ pub use audit::{Errand, diarist_key};
 pub use cue::Cue;
 pub use dice::{Seed, ms, secs, us};
 pub use faults::Hazards;
+pub use link::Packet;
 pub use nemesis::Nemesis;
 pub use network::Weather;
 pub use roost_check::{Call, Class, Reply, Seat};
@@ -96,7 +97,7 @@ pub struct Sim {
     packets: u64,
     bytes_sent: u64,
     /// Every packet sent since [`Sim::tap`].
-    tapped: Option<Vec<bytes::Bytes>>,
+    tapped: Option<Vec<Packet>>,
     /// How much log makes a checkpoint due.
     checkpoint_bytes: usize,
 }

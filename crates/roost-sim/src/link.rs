@@ -8,6 +8,13 @@ use roost_core::io::Input;
 use crate::machine::Arrival;
 use crate::{Event, Sim};
 
+/// What one node sent another in one step.
+pub struct Packet {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub bytes: Bytes,
+}
+
 impl Sim {
     pub(crate) fn deliver(&mut self, id: NodeId, arrival: Arrival) {
         if let Arrival::Packet { from, .. } = arrival
@@ -40,7 +47,9 @@ impl Sim {
         assert_ne!(from, to, "a node has no link to itself");
         self.packets += 1;
         self.bytes_sent += packet.len() as u64;
-        self.tapped.iter_mut().for_each(|tapped| tapped.push(packet.clone()));
+        self.tapped
+            .iter_mut()
+            .for_each(|tapped| tapped.push(Packet { from, to, bytes: packet.clone() }));
         let Self { network, now, map, dice, tally, .. } = self;
         let arrivals = network.arrivals((from, to), *now, map, dice, tally);
         // As on TCP, all copies of a packet reach the same process.

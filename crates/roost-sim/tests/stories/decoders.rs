@@ -16,7 +16,7 @@ fn a_mangled_packet_is_refused_or_decodes_to_something_stable() {
         let packets = sim.tap(|sim| Nemesis::random(sim).run_for(sim, &mut traffic, secs(3)));
         assert!(packets.len() > 1000);
         for packet in packets.iter().cycle().take(25_000) {
-            check_wire(&mangle(packet, &edits(&mut random)));
+            check_wire(&mangle(&packet.bytes, &edits(&mut random)));
         }
     }
 }
