@@ -5,30 +5,22 @@
 //! way. A heavy flow takes its lane even so: there the batches fill, and a hot owner answers a few
 //! links instead of many.
 
-use std::time::Duration;
-
 use super::envelope::Envelope;
+use super::flow::Flow;
+use super::funnels::Funnels;
 use super::replicas::is_nearby;
 use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::NodeId;
-use crate::time::Instant;
 
-const WINDOW: Duration = Duration::from_millis(100);
-/// Envelopes for one node in one window.
-const HEAVY: u32 = 150;
+/// Envelopes a second for one node.
+const HEAVY: u32 = 1500;
 
 #[derive(Default)]
 pub(super) struct Lanes {
     /// To nearby nodes of other lanes.
-    flows: Map<NodeId, Flow>,
-}
-
-#[derive(Default)]
-struct Flow {
-    since: Instant,
-    envelopes: u32,
-    was_heavy: bool,
+    flows: Map<NodeId, Flow<HEAVY>>,
+    pub funnels: Funnels,
 }
 
 impl Lanes {
@@ -36,9 +28,11 @@ impl Lanes {
     pub fn ways(
         &mut self,
         cx: &Context,
-        envelope: &Envelope,
+        envelope: &mut Envelope,
     ) -> impl Iterator<Item = NodeId> + use<> {
         let target = envelope.target;
+        let exits = self.funnels.exits(cx, envelope);
+        envelope.from_crowded |= !exits.is_empty();
         let both = forwarders(cx, target).filter(|_| {
             !is_nearby(&cx.map, cx.site(), cx.map.node(target).site)
                 || self.flows.entry(target).or_default().count(cx.now.instant)
@@ -49,20 +43,8 @@ impl Lanes {
             true => [sibling, counterpart],
             false => [counterpart, sibling],
         };
-        both.map(order).into_iter().flatten()
-    }
-}
-
-impl Flow {
-    /// Returns whether the flow is heavy.
-    fn count(&mut self, now: Instant) -> bool {
-        let age = now - self.since;
-        if age >= WINDOW {
-            let was_heavy = age < 2 * WINDOW && self.envelopes >= HEAVY;
-            *self = Self { since: now, envelopes: 0, was_heavy };
-        }
-        self.envelopes += 1;
-        self.was_heavy
+        let entrances = self.funnels.entrances(cx, envelope);
+        exits.into_iter().chain(both.map(order).into_iter().flatten()).chain(entrances)
     }
 }
 

@@ -9,6 +9,8 @@
 mod envelope;
 mod errand;
 mod farewell;
+mod flow;
+mod funnels;
 mod gateway;
 mod lanes;
 mod leaders;

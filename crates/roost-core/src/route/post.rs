@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use super::envelope::{Content, Envelope, Note, answering_shard};
 use super::farewell::Farewell;
+use super::funnels::wait_for_ride;
 use super::lanes::{Lanes, forwarders};
 use super::leaders::Leaders;
 use super::link::{LinkHealth, Links, RouteMessage, Silence};
@@ -227,6 +228,7 @@ impl Post {
         if let Some((shard, leader)) = envelope.leader() {
             self.learn_leader(cx, shard, leader);
         }
+        self.lanes.funnels.observe(cx, &envelope);
         match envelope.to {
             to if is_here(cx, shards, to) => self.open(cx, shards, envelope),
             Address::Node(_) => self.pass_on(cx, envelope),
@@ -338,8 +340,10 @@ impl Post {
         if envelope.origin != cx.me {
             self.farewell.on_needed(cx.now.instant);
         }
-        let forwarder = self.lanes.ways(cx, &envelope).find(|&node| !self.is_dead(cx, node));
-        self.links.send(cx, forwarder.unwrap_or(envelope.target), envelope);
+        let forwarder = self.lanes.ways(cx, &mut envelope).find(|&node| !self.is_dead(cx, node));
+        let next = forwarder.unwrap_or(envelope.target);
+        let patience = wait_for_ride(cx, &envelope, next);
+        self.links.send(cx, next, envelope, patience);
     }
 
     fn is_dead(&mut self, cx: &Context, node: NodeId) -> bool {
@@ -352,7 +356,15 @@ fn seal(cx: &Context, to: Address, content: Content) -> Envelope {
         Address::Node(node) => node,
         Address::Shard(_) => cx.me,
     };
-    Envelope { origin: cx.me, to, target, hops: 0, from_leader: false, content }
+    Envelope {
+        origin: cx.me,
+        to,
+        target,
+        hops: 0,
+        from_leader: false,
+        from_crowded: false,
+        content,
+    }
 }
 
 fn is_here(cx: &Context, shards: &Shards, address: Address) -> bool {

@@ -6,6 +6,7 @@ mod decoders;
 mod directory;
 mod errands;
 mod failover;
+mod funnels;
 mod holds;
 mod leases;
 mod lifetimes;

@@ -101,8 +101,9 @@ impl Links {
         }
     }
 
-    pub fn send(&mut self, cx: &mut Context, peer: NodeId, envelope: Envelope) {
-        self.touch(peer).link.send(cx, envelope);
+    /// The envelope may wait as long as `patience` for a packet to ride on.
+    pub fn send(&mut self, cx: &mut Context, peer: NodeId, envelope: Envelope, patience: Duration) {
+        self.touch(peer).link.send(cx, envelope, patience);
     }
 
     /// Whether a letter should avoid the peer. Asking keeps it probed.
@@ -148,7 +149,7 @@ impl Links {
         if packet.to != cx.me && relay == Some(cx.me) {
             cx.counters.relayed += 1;
             if self.is_leaving {
-                self.touch(from).link.nudge();
+                self.touch(from).link.nudge(cx.now.instant);
             }
             cx.send(packet.to, PeerMessage::Route(packet));
         }
@@ -268,14 +269,14 @@ impl Links {
         }
     }
 
-    /// Lets acknowledgements share the packets that this flush sends anyway.
+    /// Lets acknowledgements and patient envelopes share the packets that this flush sends anyway.
     fn find_rides(&mut self, cx: &Context) {
         if self.timers.is_empty() && self.touched.is_empty() {
             return;
         }
         for output in &cx.outputs {
             if let Output::Send(peer, _) = *output
-                && self.links.get(&peer).is_some_and(|entry| entry.link.owes_ack())
+                && self.links.get(&peer).is_some_and(|entry| entry.link.wants_ride())
             {
                 self.touch(peer).has_ride = true;
             }

@@ -35,8 +35,7 @@ pub(super) struct Link {
     pub course: Course,
     /// When a letter last needed it.
     pub used_at: Option<Instant>,
-    /// The open parcel and its size. It may be empty, to learn whether the peer is there.
-    outbox: Option<(Vec<Envelope>, usize)>,
+    outbox: Option<OpenParcel>,
     last_sent: u64,
     last_acked: u64,
     unacked: Unacked,
@@ -47,6 +46,14 @@ pub(super) struct Link {
     receipts: Receipts,
     /// This node is about to stop, which every packet then says.
     pub says_farewell: bool,
+}
+
+struct OpenParcel {
+    /// There may be none, to learn whether the peer is there.
+    envelopes: Vec<Envelope>,
+    bytes: usize,
+    /// When it leaves without a ride.
+    due: Instant,
 }
 
 impl Link {
@@ -69,22 +76,23 @@ impl Link {
         }
     }
 
-    pub fn send(&mut self, cx: &mut Context, envelope: Envelope) {
-        self.used_at = Some(cx.now.instant);
-        let (envelopes, bytes) = self.outbox.get_or_insert_default();
+    pub fn send(&mut self, cx: &mut Context, envelope: Envelope, patience: Duration) {
+        let now = cx.now.instant;
+        self.used_at = Some(now);
+        let parcel = self.open_parcel(now + patience);
         if envelope.is_bulk() {
             return self.emit(cx, self.course.path, Body::Bulk(Box::new(envelope)));
         }
-        *bytes += codec::encoded_len(&envelope);
-        envelopes.push(envelope);
-        if *bytes >= PARCEL_BYTES {
+        parcel.bytes += codec::encoded_len(&envelope);
+        parcel.envelopes.push(envelope);
+        if parcel.bytes >= PARCEL_BYTES {
             self.close_parcel(cx);
         }
     }
 
     /// Sends a parcel in the next flush, if only an empty one.
-    pub fn nudge(&mut self) {
-        self.outbox.get_or_insert_default();
+    pub fn nudge(&mut self, now: Instant) {
+        self.open_parcel(now);
     }
 
     /// Whether replication that is going out should take a parcel along.
@@ -94,7 +102,7 @@ impl Link {
 
     pub fn check(&mut self, now: Instant) {
         self.checked_at = now;
-        self.nudge();
+        self.nudge(now);
         if !self.course.is_silent {
             self.used_at = Some(now);
         }
@@ -110,10 +118,10 @@ impl Link {
         if let Some(Hedged { path, is_earned: true, .. }) = hedged {
             self.follow(cx, path, restraint);
         }
-        if self.outbox.is_some() {
+        if self.outbox.as_ref().is_some_and(|parcel| has_ride || parcel.due <= now) {
             restraint.on_parcel();
+            self.close_parcel(cx);
         }
-        self.close_parcel(cx);
         let is_due = hedged.is_some() || self.receipts.due().is_some_and(|due| due <= now);
         if let Some(path) = self.receipts.owed_by()
             && (is_due || has_ride && path == Path::Direct)
@@ -134,8 +142,8 @@ impl Link {
         self.used_at.is_some_and(|at| now < at + span)
     }
 
-    pub fn owes_ack(&self) -> bool {
-        self.receipts.due().is_some()
+    pub fn wants_ride(&self) -> bool {
+        self.receipts.due().is_some() || self.outbox.is_some()
     }
 
     /// Appends the packet's envelopes to `to`, or returns the replication that it carries.
@@ -221,7 +229,8 @@ impl Link {
     }
 
     pub fn wake_at(&self, cx: &Context) -> Option<Instant> {
-        [self.receipts.due(), self.hedge_at(cx), self.silent_at(cx), self.probe_at(cx)]
+        let parcel_due = self.outbox.as_ref().map(|parcel| parcel.due);
+        [parcel_due, self.receipts.due(), self.hedge_at(cx), self.silent_at(cx), self.probe_at(cx)]
             .into_iter()
             .flatten()
             .min()
@@ -286,8 +295,15 @@ impl Link {
         self.course.on_ack(cx, path, due);
     }
 
+    /// The parcel that is being filled, which now leaves by `due`.
+    fn open_parcel(&mut self, due: Instant) -> &mut OpenParcel {
+        let parcel = self.outbox.get_or_insert(OpenParcel { envelopes: Vec::new(), bytes: 0, due });
+        parcel.due = parcel.due.min(due);
+        parcel
+    }
+
     fn close_parcel(&mut self, cx: &mut Context) {
-        let Some((envelopes, bytes)) = self.outbox.take() else {
+        let Some(OpenParcel { envelopes, bytes, .. }) = self.outbox.take() else {
             return;
         };
         self.last_sent += 1;

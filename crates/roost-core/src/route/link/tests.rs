@@ -66,11 +66,18 @@ impl World {
         for _ in 0..count {
             let note = Note::WhoLeads { shard: ShardId(self.journeys.len() as u32), asker: A };
             let (to, content) = (Address::Node(B), Content::Note(note));
-            let envelope =
-                Envelope { origin: A, to, target: B, hops: 1, from_leader: false, content };
+            let envelope = Envelope {
+                origin: A,
+                to,
+                target: B,
+                hops: 1,
+                from_leader: false,
+                from_crowded: false,
+                content,
+            };
             self.journeys.push((self.now, Vec::new()));
             let (cx, links) = &mut self.nodes[0];
-            links.send(cx, B, envelope);
+            links.send(cx, B, envelope, Duration::ZERO);
             self.run_for(MS);
         }
     }
