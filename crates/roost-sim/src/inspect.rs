@@ -72,6 +72,11 @@ impl Sim {
         self.packets
     }
 
+    /// Sent by the node or to it.
+    pub fn packets_at(&self, id: NodeId) -> u64 {
+        self.machines[id.0 as usize].packets
+    }
+
     /// How often a node has woken.
     pub fn steps(&self) -> u64 {
         self.steps

@@ -46,6 +46,7 @@ impl Sim {
     pub(crate) fn send(&mut self, from: NodeId, to: NodeId, packet: Bytes) {
         assert_ne!(from, to, "a node has no link to itself");
         self.packets += 1;
+        [from, to].iter().for_each(|end| self.machines[end.0 as usize].packets += 1);
         self.bytes_sent += packet.len() as u64;
         self.tapped
             .iter_mut()

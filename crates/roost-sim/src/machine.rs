@@ -36,6 +36,8 @@ pub struct Machine {
     pub life: u32,
     /// While there is no process, whether the machine is on and refuses connections.
     pub refuses: bool,
+    /// Sent by it or to it.
+    pub packets: u64,
 }
 
 pub struct Process {
@@ -98,7 +100,7 @@ impl Process {
 impl Machine {
     pub fn new(map: Arc<ClusterMap>, disk: MemoryDisk) -> Self {
         let clock = Clock::default();
-        Self { process: None, disk, disk_hung: false, clock, map, life: 0, refuses: false }
+        Self { process: None, disk, disk_hung: false, clock, map, life: 0, refuses: false, packets: 0 }
     }
 }
 
