@@ -100,7 +100,16 @@ impl Process {
 impl Machine {
     pub fn new(map: Arc<ClusterMap>, disk: MemoryDisk) -> Self {
         let clock = Clock::default();
-        Self { process: None, disk, disk_hung: false, clock, map, life: 0, refuses: false, packets: 0 }
+        Self {
+            process: None,
+            disk,
+            disk_hung: false,
+            clock,
+            map,
+            life: 0,
+            refuses: false,
+            packets: 0,
+        }
     }
 }
 

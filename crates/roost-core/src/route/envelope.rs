@@ -75,7 +75,11 @@ impl Envelope {
 
     /// Whether it is only a shortcut, which is not worth an acknowledgement.
     pub fn is_hearsay(&self) -> bool {
-        matches!(self.content, Content::Note(Note::WhereIs { .. } | Note::Sighted { .. }))
+        match &self.content {
+            Content::Letter(Letter::Snapshot(letter)) => letter.is_expendable(),
+            Content::Letter(_) => false,
+            Content::Note(note) => matches!(note, Note::WhereIs { .. } | Note::Sighted { .. }),
+        }
     }
 
     /// The leader that this envelope reveals to every node that it passes.

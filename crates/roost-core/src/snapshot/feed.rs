@@ -13,7 +13,7 @@ use roost_sdk::runtime::{Direction, Rows};
 
 use super::freshness::FRESH_FOR;
 use super::letter::{
-    Head, News, Page, Position, SnapshotLetter, Stamp, Step, Subscribe, Update, may_hold,
+    Head, News, Page, Position, Rank, SnapshotLetter, Stamp, Step, Subscribe, Update, may_hold,
 };
 use crate::context::Context;
 use crate::ids::{NodeId, ObjectKey, SiteId, Version};
@@ -52,6 +52,7 @@ pub struct Feed {
 struct Subscriber {
     node: NodeId,
     site: SiteId,
+    rank: Rank,
     stamp: Stamp,
     /// When `stamp` arrived.
     heard_at: Instant,
@@ -67,6 +68,19 @@ impl Feed {
 
     pub fn is_empty(&self) -> bool {
         self.subscribers.is_empty()
+    }
+
+    pub fn feeds(&self, node: NodeId) -> bool {
+        self.subscribers.iter().any(|subscriber| subscriber.node == node)
+    }
+
+    /// The rank that its subscribers give this node.
+    pub fn rank(&self) -> Rank {
+        match self.subscribers.iter().map(|subscriber| subscriber.rank).max() {
+            None => Rank::Leaf,
+            Some(Rank::Leaf) => Rank::Relay,
+            Some(Rank::Relay | Rank::Hub) => Rank::Hub,
+        }
     }
 
     pub fn budget_bytes(&self) -> usize {
@@ -100,7 +114,8 @@ impl Feed {
 
     /// Begins or renews a subscription, and answers it.
     pub fn subscribe(&mut self, cx: &mut Context, request: Subscribe, offer: &Offer) {
-        let Subscribe { object, from: node, stamp, position, is_lost, budget_bytes, .. } = request;
+        let Subscribe { object, from: node, rank, stamp, position, is_lost, budget_bytes, .. } =
+            request;
         let Some(site) = cx.map.find_node(node).map(|node| node.site) else { return };
         let known = self.subscribers.iter().position(|subscriber| subscriber.node == node);
         let known = known.and_then(|known| self.subscribers.remove(known));
@@ -110,6 +125,7 @@ impl Feed {
         self.subscribers.push_back(Subscriber {
             node,
             site,
+            rank,
             stamp,
             heard_at,
             budget_bytes,
@@ -124,6 +140,12 @@ impl Feed {
             (Offer::Rows { head, .. }, Some(position)) => position.version < head.version,
             _ => true,
         });
+    }
+
+    /// Ends every subscription with this news.
+    pub fn dismiss(&mut self, cx: &mut Context, object: &ObjectKey, news: News) {
+        self.push(cx, object, &Offer::Only(news));
+        self.subscribers.clear();
     }
 
     fn has_pages_to_send(&self) -> bool {
@@ -172,10 +194,14 @@ impl Feed {
                     News::Rows(Box::new(update))
                 }
             };
-            let letter = SnapshotLetter::News { object: object.clone(), from: cx.me, news };
-            cx.post(Address::Node(subscriber.node), Letter::Snapshot(letter));
+            tell(cx, subscriber.node, object, news);
         }
     }
+}
+
+pub fn tell(cx: &mut Context, node: NodeId, object: &ObjectKey, news: News) {
+    let letter = SnapshotLetter::News { object: object.clone(), from: cx.me, news };
+    cx.post(Address::Node(node), Letter::Snapshot(letter));
 }
 
 impl Subscriber {

@@ -9,13 +9,17 @@ use std::time::Duration;
 use super::letter::Stamp;
 use crate::bugs::Bug;
 use crate::context::Context;
+use crate::ids::ShardId;
 use crate::time::Instant;
 
 /// How long a proof lasts. On clocks that run 10% slow, that is still under two seconds.
 pub const FRESH_FOR: Duration = Duration::from_millis(1750);
 
-/// Two renewals, the leaf's and its relay's, and a round trip of the world leave time to lose one.
+/// A proof must outlast three renewals, the leaf's, the relay's and the hub's, and their round trips.
 const RENEW_EVERY: Duration = Duration::from_millis(400);
+
+/// How many moments of each period a node renews at.
+const PHASES: u64 = 5;
 
 impl Stamp {
     pub(super) fn now(cx: &Context) -> Self {
@@ -32,13 +36,13 @@ pub fn is_fresh(cx: &Context, until: Instant) -> bool {
     cx.now.instant < until || Bug::UncheckedFreshness.is_planted()
 }
 
-/// All of a node's renewals fall on a few beats, so that they share packets.
-pub fn next_renewal(cx: &Context, is_urgent: bool) -> Instant {
-    let beat = RENEW_EVERY.as_nanos() as u64 / 4;
-    let beats = if is_urgent { 2 } else { 4 };
-    // Nodes that started together must not all renew together.
-    let phase = start(cx) % beat;
-    Instant(((cx.now.instant.0 + phase) / beat + beats) * beat - phase)
+/// All that a node renews with one owner falls on one beat, and shares packets.
+pub fn next_renewal(cx: &Context, shard: ShardId, is_urgent: bool) -> Instant {
+    let beat = RENEW_EVERY.as_nanos() as u64 / if is_urgent { 2 } else { 1 };
+    // Nodes that started together must not all renew together, nor one node with all owners.
+    let owner = u64::from(cx.map.shard(shard).anchor.0);
+    let phase = (start(cx) % beat + owner * beat / PHASES) % beat;
+    Instant(((cx.now.instant.0 + phase) / beat + 1) * beat - phase)
 }
 
 fn start(cx: &Context) -> u64 {

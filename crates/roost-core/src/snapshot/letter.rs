@@ -20,7 +20,7 @@ const SMALL_UPDATE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SnapshotLetter {
-    /// To the object's shard, or to a relay.
+    /// To the object's shard, or to a relay or hub.
     Subscribe(Box<Subscribe>),
     News {
         object: ObjectKey,
@@ -47,6 +47,11 @@ impl SnapshotLetter {
             _ => Priority::Request,
         }
     }
+
+    /// Whether the next renewal makes up for its loss, so that it needs no acknowledgement.
+    pub fn is_expendable(&self) -> bool {
+        matches!(self, Self::News { .. } | Self::Committed { .. })
+    }
 }
 
 /// A moment on the asker's own clock, which the answer echoes.
@@ -62,6 +67,7 @@ pub struct Stamp {
 pub struct Subscribe {
     pub object: ObjectKey,
     pub from: NodeId,
+    pub rank: Rank,
     pub stamp: Stamp,
     pub position: Option<Position>,
     /// An update went missing, so the next must go on from `position`.
@@ -70,6 +76,15 @@ pub struct Subscribe {
     pub budget_bytes: usize,
     /// Spares a relay the search for the object.
     pub location: Option<Location>,
+}
+
+/// A subscriber's place in the tree. Whoever feeds it ranks above it, so no circle can last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Rank {
+    Leaf,
+    Relay,
+    /// Asks only the owner, who never refers it.
+    Hub,
 }
 
 /// How much of an object a copy has.
@@ -86,6 +101,8 @@ pub enum News {
     Rows(Box<Update>),
     /// The next shard to ask.
     Elsewhere(Location),
+    /// The owner feeds enough nodes already, and the subscriber is to ask a relay or the hub.
+    Crowded,
     /// The object's registrar has no such object, and will speak up if it is born.
     Unborn,
     /// The shard knows nothing of the object, and will speak up if it arrives.

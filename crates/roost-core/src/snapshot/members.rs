@@ -91,7 +91,7 @@ impl Members {
         self.warm.retain(|&shard, warm| {
             let is_warm = now - warm.read_at < KEEP_WARM;
             if is_warm && warm.renew_at <= now {
-                warm.renew_at = next_renewal(cx, false);
+                warm.renew_at = next_renewal(cx, shard, false);
                 let letter = SnapshotLetter::AskCommitted { from: cx.me, stamp: Stamp::now(cx) };
                 cx.post(Address::Shard(shard), Letter::Snapshot(letter));
             }

@@ -5,8 +5,8 @@
 //! the object, or is a member of its shard, and can prove itself fresh. Otherwise the
 //! router takes it to the owner, so nothing here has to work for a read to succeed.
 //!
-//! Changes flow from the shard's leader (`source`) through one of a region's nodes (`relays`)
-//! to each node that has a `subscription`.
+//! Changes flow from the shard's leader (`source`) down a tree of `relays` to each node that has a
+//! `subscription`.
 
 mod copy;
 mod demand;

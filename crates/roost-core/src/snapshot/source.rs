@@ -1,15 +1,15 @@
 //! A leader's feeds. They give only committed rows, and proofs only under the lease.
 //!
 //! However often an object is written and however many read it, its feed costs the leader at most
-//! one update in each [`PUSH_EVERY`] for each region.
+//! one update in each [`PUSH_EVERY`] for each of [`MAX_DIRECT`] nodes and its hub.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::feed::{Feed, Offer, PageTurns, SUBSCRIPTION};
+use super::feed::{Feed, Offer, PageTurns, SUBSCRIPTION, tell};
 use super::freshness::FRESH_FOR;
-use super::letter::{Head, News, Step, Subscribe};
+use super::letter::{Head, News, Rank, Step, Subscribe};
 use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::{MoveNumber, ObjectKey, ShardId, Version};
@@ -19,15 +19,20 @@ use crate::shard::Shards;
 use crate::storage::Space;
 use crate::time::{Instant, pop_due};
 
-/// A change to a quiet object goes out at once. Those that follow are merged for this long.
+/// A change on a quiet node goes out at once. Those that follow, to any of its objects, are merged
+/// for this long and share packets.
 pub const PUSH_EVERY: Duration = Duration::from_millis(50);
+
+/// With this many subscribers, a feed refers any more to its hub.
+const MAX_DIRECT: usize = 2;
 
 type Key = (ShardId, ObjectKey);
 
 #[derive(Default)]
 pub struct Sources {
     sources: Map<Key, Source>,
-    pushes: BTreeSet<(Instant, Key)>,
+    changed: BTreeSet<Key>,
+    next_push_at: Instant,
     /// One for each source.
     expiries: BTreeSet<(Instant, Key)>,
     pages: PageTurns<Key>,
@@ -38,7 +43,6 @@ struct Source {
     feed: Feed,
     /// Where the tracked changes begin. `None` while the object is not here.
     tracked_from: Option<(Version, MoveNumber)>,
-    next_push_at: Instant,
 }
 
 impl Sources {
@@ -55,9 +59,17 @@ impl Sources {
             self.expiries.insert((cx.now.instant + SUBSCRIPTION, key.clone()));
             Source::default()
         });
-        if let Some(offer) = source.offer(cx, shards, &key) {
+        let Some(offer) = source.offer(cx, shards, &key) else { return };
+        if source.has_room_for(&request) {
             source.feed.subscribe(cx, request, &offer);
             self.pages.enlist(&key, &source.feed);
+        } else {
+            // A pointer is as short an answer, and spares the subscriber the wrong hub.
+            let news = match offer {
+                Offer::Only(pointer @ News::Elsewhere(_)) => pointer,
+                _ => News::Crowded,
+            };
+            tell(cx, request.from, &key.1, news);
         }
     }
 
@@ -66,8 +78,8 @@ impl Sources {
         for (shard, space) in shards.storage_mut().tracker().take_touched() {
             let Ok(object) = ObjectKey::try_from(space.0) else { continue };
             let key = (shard, object);
-            if let Some(source) = self.sources.get(&key) {
-                self.pushes.insert((source.next_push_at, key));
+            if self.sources.contains_key(&key) {
+                self.changed.insert(key);
             }
         }
     }
@@ -84,14 +96,8 @@ impl Sources {
                 self.expiries.insert((now + SUBSCRIPTION, key));
             }
         }
-        while let Some(key) = pop_due(&mut self.pushes, now) {
-            if let Some(source) = self.sources.get_mut(&key)
-                && let Some(offer) = source.offer(cx, shards, &key)
-            {
-                source.next_push_at = now + PUSH_EVERY;
-                source.feed.push(cx, &key.1, &offer);
-                self.pages.enlist(&key, &source.feed);
-            }
+        if self.push_at().is_some_and(|at| at <= now) {
+            self.push(cx, shards);
         }
         self.pages.run(now, |key| {
             let source = self.sources.get_mut(key)?;
@@ -100,17 +106,37 @@ impl Sources {
         });
     }
 
+    fn push_at(&self) -> Option<Instant> {
+        (!self.changed.is_empty()).then_some(self.next_push_at)
+    }
+
+    fn push(&mut self, cx: &mut Context, shards: &mut Shards) {
+        self.next_push_at = cx.now.instant + PUSH_EVERY;
+        for key in std::mem::take(&mut self.changed) {
+            if let Some(source) = self.sources.get_mut(&key)
+                && let Some(offer) = source.offer(cx, shards, &key)
+            {
+                source.feed.push(cx, &key.1, &offer);
+                self.pages.enlist(&key, &source.feed);
+            }
+        }
+    }
+
     pub fn subscribers(&self) -> usize {
         self.sources.values().map(|source| source.feed.len()).sum()
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        let timers = [self.pushes.first(), self.expiries.first()].into_iter().flatten();
-        timers.map(|&(at, _)| at).chain(self.pages.wake_at()).min()
+        let expiry = self.expiries.first().map(|&(at, _)| at);
+        [self.push_at(), expiry, self.pages.wake_at()].into_iter().flatten().min()
     }
 }
 
 impl Source {
+    fn has_room_for(&self, request: &Subscribe) -> bool {
+        request.rank == Rank::Hub || self.feed.len() < MAX_DIRECT || self.feed.feeds(request.from)
+    }
+
     /// Brings the feed's history up to the committed state, and offers that. `None` if this node no
     /// longer leads.
     fn offer(&mut self, cx: &Context, shards: &mut Shards, (shard, object): &Key) -> Option<Offer> {

@@ -6,18 +6,18 @@ use std::time::Duration;
 use super::copy::LocalCopy;
 use super::demand::Demand;
 use super::feed::{Feed, Offer};
-use super::letter::{News, SnapshotLetter, Stamp, Subscribe, Update, may_hold};
-use super::relays::Relays;
+use super::letter::{News, Rank, SnapshotLetter, Stamp, Subscribe, Update, may_hold};
+use super::relays::{Need, Relays};
 use crate::cluster::Slot;
 use crate::context::Context;
-use crate::ids::{NodeId, ObjectKey, SiteId};
+use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
 use crate::io::{Address, ClientId, Letter, Output};
 use crate::request::Location;
 use crate::shard::Shards;
 use crate::storage::DiskTask;
 use crate::time::Instant;
 
-/// A relay answers every renewal at once, and is near. This allows for a slow link.
+/// A relay or hub answers every renewal at once. This allows for an ocean and a slow link.
 const RELAY_SILENCE: Duration = Duration::from_millis(550);
 
 /// A stale copy is kept this long, so that it can go on from its version after a failover.
@@ -41,12 +41,14 @@ pub struct Subscription {
     pub copy: Option<LocalCopy>,
     pub demand: Demand,
     pub watchers: BTreeSet<ClientId>,
-    /// Those for whom this node is the relay.
+    /// Those for whom this node is the relay or the hub.
     pub feed: Feed,
     /// With `None`, the registrar is asked.
     location: Option<Location>,
     confined_to: Vec<SiteId>,
-    /// The relay, and since when it has owed an answer.
+    /// The shard that had no room for this node.
+    referred_by: Option<ShardId>,
+    /// The relay or hub, and since when it has owed an answer.
     unanswered: Option<(NodeId, Instant)>,
     /// How many of the latest answers were [`News::Unknown`].
     misses: u8,
@@ -70,6 +72,7 @@ impl Subscription {
             feed: Feed::default(),
             location,
             confined_to: Vec::new(),
+            referred_by: None,
             unanswered: None,
             misses: 0,
             hops: 0,
@@ -139,34 +142,44 @@ impl Subscription {
         if self.copy.is_none() && budget_bytes < self.needs_bytes {
             return;
         }
+        let (upstream, rank) = self.upstream(cx, shards, relays);
         let request = Subscribe {
             object: self.object.clone(),
             from: cx.me,
+            rank,
             stamp: Stamp::now(cx),
             position: self.copy.as_ref().map(LocalCopy::position),
             is_lost: self.is_lost,
             budget_bytes,
             location: self.location,
         };
-        let upstream = self.upstream(cx, shards, relays);
         cx.post(upstream, Letter::Snapshot(SnapshotLetter::Subscribe(Box::new(request))));
     }
 
-    fn upstream(&mut self, cx: &Context, shards: &Shards, relays: &mut Relays) -> Address {
+    /// Where the object is thought to be.
+    pub fn shard(&self, cx: &Context) -> ShardId {
+        let known = self.location.map(|at| at.shard).filter(|&shard| cx.map.has_shard(shard));
+        known.unwrap_or_else(|| cx.map.registrar(Slot::of(&self.object)))
+    }
+
+    fn upstream(&mut self, cx: &Context, shards: &Shards, relays: &mut Relays) -> (Address, Rank) {
         let now = cx.now.instant;
         if let Some((relay, _)) = self.unanswered.take_if(|(_, since)| now - *since > RELAY_SILENCE)
         {
             relays.shun(now, relay);
         }
-        let registrar = || cx.map.registrar(Slot::of(&self.object));
-        let shard = self.location.map_or_else(registrar, |location| location.shard);
-        // A relay never uses a relay, so there can be no circle of them.
-        let is_direct = !self.feed.is_empty() || shards.leads(shard);
-        let relay =
-            relays.choose(cx, &self.object, shard, &self.confined_to).filter(|_| !is_direct);
+        let shard = self.shard(cx);
+        let need = Need {
+            object: &self.object,
+            owner: cx.map.shard_site(shard),
+            confined_to: &self.confined_to,
+            rank: if shards.leads(shard) { Rank::Hub } else { self.feed.rank() },
+            is_referred: self.referred_by == Some(shard),
+        };
+        let (relay, rank) = relays.choose(cx, &need);
         let waiting = self.unanswered.filter(|&(node, _)| Some(node) == relay);
         self.unanswered = waiting.or(relay.map(|relay| (relay, now)));
-        relay.map_or(Address::Shard(shard), Address::Node)
+        (relay.map_or(Address::Shard(shard), Address::Node), rank)
     }
 
     /// Returns whether to renew at once.
@@ -183,8 +196,14 @@ impl Subscription {
             }
             News::Elsewhere(location) => {
                 self.location = Some(location);
+                // Another owner has other relays and another hub.
+                self.feed.dismiss(cx, &self.object, news);
                 self.hops = self.hops.saturating_add(1);
                 self.hops <= MAX_HOPS
+            }
+            News::Crowded => {
+                let shard = Some(self.shard(cx));
+                std::mem::replace(&mut self.referred_by, shard) != shard
             }
             News::Unknown => self.misses >= MISSES_TO_GIVE_UP && self.location.take().is_some(),
             News::Confined(sites) => {

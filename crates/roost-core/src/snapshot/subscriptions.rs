@@ -106,7 +106,7 @@ impl Subscriptions {
                 && !subscription.awaits_birth
                 && subscription.live_copy(cx).is_none();
             watches.recheck(&subscription.watchers);
-            self.renewals.insert((next_renewal(cx, must_poll), object));
+            self.renewals.insert((next_renewal(cx, subscription.shard(cx), must_poll), object));
         }
         self.pages.run(now, |object| {
             let subscription = self.by_object.get_mut(object)?;
