@@ -27,8 +27,8 @@ fn main() -> Result<()> {
     let objects: u32 = std::env::args().nth(1).context("how many objects?")?.parse()?;
     let folder = tempfile::tempdir()?;
     let log = File::create(folder.path().join("log"))?;
-    let store = Store::open(&folder.path().join("store"), |error| panic!("{error}"))?;
-    let write = |changes: Changes| store.write(changes.into_iter());
+    let mut store = Store::open(&folder.path().join("store"), |error| panic!("{error}"))?;
+    let mut write = |changes: Changes| store.write(changes.into_iter());
 
     let mut random = Rng::new();
     for first in (0..objects).step_by(WRITES_PER_CHECKPOINT) {

@@ -6,7 +6,6 @@
 //! aside, and the node catches up from the other members of its shards.
 
 mod folder;
-mod recent;
 mod segments;
 mod store;
 #[cfg(test)]
@@ -55,7 +54,7 @@ pub fn found(path: &Path, preamble: Bytes) -> Result<(), DiskError> {
     let checkpoint = Checkpoint::founding(preamble, fastrand::u64(..));
     let write = || {
         folder.prepare()?;
-        let store = Store::open(&folder.store(), |_| {})?;
+        let mut store = Store::open(&folder.store(), |_| {})?;
         store.write(checkpoint.changes(&store.view()))
     };
     write().map_err(|cause| folder.error(cause))
@@ -107,7 +106,7 @@ impl Disks {
     fn start(
         folder: Arc<Folder>,
         mut segments: Segments,
-        store: Store,
+        mut store: Store,
         on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
     ) -> io::Result<Self> {
         let fsyncs = Arc::new(AtomicU64::new(0));

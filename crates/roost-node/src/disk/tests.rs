@@ -115,7 +115,7 @@ fn each_view_stays_as_it_was_through_compactions_and_the_last_through_restarts()
     let mut random = Rng::with_seed(1);
     let mut model = MemoryStore::default();
     for _ in 0..4 {
-        let store = Store::open(folder.path(), |error| panic!("{error}")).unwrap();
+        let mut store = Store::open(folder.path(), |error| panic!("{error}")).unwrap();
         let mut views = vec![(store.view(), model.clone())];
         for _ in 0..7 {
             let changes = random_changes(&mut random);
@@ -137,11 +137,25 @@ fn each_view_stays_as_it_was_through_compactions_and_the_last_through_restarts()
 }
 
 #[test]
+fn checkpoints_and_merges_of_many_slices_and_tables_keep_every_row() {
+    let folder = tempdir().unwrap();
+    let mut store = Store::open(folder.path(), |error| panic!("{error}")).unwrap();
+    let row = |n: u16| (Bytes::from(format!("{n:04}")), Bytes::from(n.to_le_bytes().repeat(2500)));
+    for first in 0..5 {
+        let rows = (first..2500).step_by(5).map(row);
+        store.write(rows.map(|(key, value)| (key, Some(value)))).unwrap();
+    }
+    let view = store.view();
+    assert!((0..2500).map(row).all(|(key, value)| view.get(&key) == Some(value)));
+    assert!(view.scan(EVERYTHING, Direction::Ascending, 9999).into_iter().eq((0..2500).map(row)));
+}
+
+#[test]
 fn a_flipped_bit_in_the_store_never_changes_a_row_unnoticed() {
     let folder = tempdir().unwrap();
     let mut random = Rng::with_seed(2);
     let mut model = MemoryStore::default();
-    let store = Store::open(folder.path(), drop).unwrap();
+    let mut store = Store::open(folder.path(), drop).unwrap();
     for _ in 0..2 {
         let changes = random_changes(&mut random);
         store.write(changes.clone().into_iter()).unwrap();
