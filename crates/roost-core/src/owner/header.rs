@@ -11,7 +11,7 @@ use super::layout::{DATA_PREFIX, HEADER_ROW, Typed};
 use crate::ids::{MoveNumber, SiteId, Version};
 use crate::placement::Patience;
 use crate::request::Location;
-use crate::storage::{SpaceView, end_of};
+use crate::storage::{SpaceView, end_of, join};
 use crate::time::Timestamp;
 
 /// What an object's space in one shard says of the object. At most one shard says `Here`.
@@ -71,7 +71,7 @@ pub struct TenantRows<R = SpaceView>(pub R);
 
 impl<R: Rows> Rows for TenantRows<R> {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
-        self.0.get(&[DATA_PREFIX, key].concat())
+        self.0.get(&join(&[DATA_PREFIX, key]))
     }
 
     fn scan(

@@ -7,12 +7,14 @@ use bytes::Bytes;
 use roost_sdk::runtime::Direction;
 use serde::{Deserialize, Serialize};
 
+use super::arena::Arena;
+use super::cursor::overlay;
 use super::generation::Generation;
-use super::layer::{Layer, overlay};
+use super::layer::Layer;
 use super::span::Span;
 use super::store::{self, CHECKPOINT_KEY, StoreView};
 use super::wal::LogStart;
-use super::{Damage, RecordSeq, Space};
+use super::{Damage, RecordSeq};
 use crate::codec;
 use crate::ids::ShardId;
 
@@ -49,9 +51,10 @@ impl Checkpoint {
     /// What to change in `store`, in rising order of keys and with no key twice.
     pub fn changes<'a>(&'a self, store: &'a StoreView) -> impl Iterator<Item = Change> + 'a {
         let rows = self.shards.iter().flat_map(move |(&shard, generation)| {
-            let changes = generation.spaces().iter().flat_map(move |space| {
-                let layer = generation.layer(space).expect("a listed space has a layer");
-                space_changes(store, shard, space, layer)
+            let mut keys = Arena::default();
+            let changes = generation.sorted_layers().flat_map(move |(space, layer)| {
+                let key = |key: &[u8]| keys.copy(&store::row_key(shard, space, key));
+                space_changes(store, layer, key)
             });
             let cleared = generation.hides_older.then(|| store::shard_prefix(shard));
             overlay(changes, removals(store, cleared), Direction::Ascending)
@@ -61,24 +64,23 @@ impl Checkpoint {
     }
 }
 
+/// `stored_key` tells where a key of the space lies in the store.
 fn space_changes<'a>(
     store: &'a StoreView,
-    shard: ShardId,
-    space: &'a Space,
-    layer: &'a Layer,
-) -> impl Iterator<Item = Change> + 'a {
+    layer: &Layer,
+    mut stored_key: impl FnMut(&[u8]) -> Bytes,
+) -> Box<dyn Iterator<Item = Change> + 'a> {
+    let mut cleared: Vec<_> = layer.cleared().into_iter().map(&mut stored_key).collect();
     // A prefix that lies within the one before it would remove rows twice.
-    let mut outer: Option<&Bytes> = None;
-    let outermost = layer.cleared().filter(move |&prefix| {
-        let nested = outer.is_some_and(|outer| prefix.starts_with(outer));
-        outer = if nested { outer } else { Some(prefix) };
-        !nested
-    });
-    let cleared = outermost.map(move |prefix| store::row_key(shard, space, prefix));
-    let rows = layer.rows().map(move |(key, row)| (store::row_key(shard, space, key), row));
+    cleared.dedup_by(|prefix, outer| prefix.starts_with(outer));
+    let rows = layer.rows().map(|(key, value)| (stored_key(key), value));
     // Most removed rows came and went between two checkpoints, and need leave no mark.
     let rows = rows.filter(|(key, value)| value.is_some() || store.get(key).is_some());
-    overlay(rows, removals(store, cleared), Direction::Ascending)
+    let rows = rows.collect::<Vec<_>>().into_iter();
+    match cleared.is_empty() {
+        true => Box::new(rows),
+        false => Box::new(overlay(rows, removals(store, cleared), Direction::Ascending)),
+    }
 }
 
 fn removals(

@@ -1,10 +1,11 @@
-//! Keys and values that lie in a layer's own nodes if they are short, as most are.
+//! Names, keys and values that lie in a table's or a tree's own nodes if they are short, as most are.
 //!
 //! A follower's layers are cold in the processor's cache. Following a pointer for each comparison,
 //! and for each value that is replaced, was most of the cost of applying an entry.
 
 use std::borrow::Borrow;
 use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
 use std::ops::Deref;
 
 use bytes::Bytes;
@@ -19,14 +20,14 @@ pub(super) enum Compact {
 }
 
 impl Compact {
-    /// `part` lies within `whole`, which it keeps in memory if it is long.
-    pub fn slice(whole: &Bytes, part: &[u8]) -> Self {
+    /// `share` is asked for the same bytes if they are too long to lie inline.
+    pub fn new(bytes: &[u8], share: impl FnOnce() -> Bytes) -> Self {
         let mut inline = [0; INLINE_BYTES];
-        match inline.get_mut(..part.len()) {
-            Some(room) => room.copy_from_slice(part),
-            None => return Self::Shared(whole.slice_ref(part)),
+        match inline.get_mut(..bytes.len()) {
+            Some(room) => room.copy_from_slice(bytes),
+            None => return Self::Shared(share()),
         }
-        Self::Inline(part.len() as u8, inline)
+        Self::Inline(bytes.len() as u8, inline)
     }
 
     pub fn to_bytes(&self) -> Bytes {
@@ -39,7 +40,7 @@ impl Compact {
 
 impl From<&Bytes> for Compact {
     fn from(bytes: &Bytes) -> Self {
-        Self::slice(bytes, bytes)
+        Self::new(bytes, || bytes.clone())
     }
 }
 
@@ -60,8 +61,22 @@ impl Borrow<[u8]> for Compact {
     }
 }
 
+impl Hash for Compact {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (**self).hash(state);
+    }
+}
+
 impl Ord for Compact {
     fn cmp(&self, other: &Self) -> Ordering {
+        // Inline bytes are padded with zeros, so their first words settle most comparisons.
+        if let (Self::Inline(_, own), Self::Inline(_, other)) = (self, other) {
+            let [own, other] =
+                [own, other].map(|it| it.first_chunk().copied().map(u64::from_be_bytes));
+            if own != other {
+                return own.cmp(&other);
+            }
+        }
         (**self).cmp(other)
     }
 }

@@ -1,28 +1,32 @@
 //! The committed changes to one shard between two checkpoints.
 
 use std::ops::Bound;
-use std::sync::{Arc, OnceLock};
-
-use bytes::Bytes;
+use std::sync::OnceLock;
 
 use super::Space;
+use super::arena::Arena;
 use super::compact::Compact;
+use super::edit::Edits;
 use super::layer::Layer;
-use super::patch::Edit;
 use crate::collections::Map;
-use crate::ids::LogIndex;
 
-/// Roughly what a changed space and a changed row take in memory, beyond their bytes.
-const SPACE_OVERHEAD_BYTES: usize = 1100;
-const ROW_OVERHEAD_BYTES: usize = 140;
+/// A place in the table, which is a little over half full on average.
+const SPACE_OVERHEAD_BYTES: usize = 2 * size_of::<(Compact, Layer)>();
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 pub(super) struct Generation {
     /// The shard was cleared, so nothing older shows through.
     pub hides_older: bool,
-    layers: Map<Space, Arc<Layer>>,
+    layers: Map<Compact, Layer>,
     /// The keys of `layers`. Requests need no order, so they do not pay for it.
-    sorted: OnceLock<Vec<Space>>,
+    sorted: OnceLock<Vec<Compact>>,
+}
+
+impl Clone for Generation {
+    /// A generation is cloned only to be edited, which would outdate the order.
+    fn clone(&self) -> Self {
+        Self { hides_older: self.hides_older, layers: self.layers.clone(), sorted: OnceLock::new() }
+    }
 }
 
 impl Generation {
@@ -30,41 +34,37 @@ impl Generation {
         Self { hides_older: true, ..Self::default() }
     }
 
-    pub fn layer(&self, space: &Space) -> Option<&Arc<Layer>> {
-        self.layers.get(space)
+    pub fn layer(&self, space: &Space) -> Option<&Layer> {
+        self.layers.get(&*space.0)
     }
 
-    pub fn spaces(&self) -> &[Space] {
-        self.sorted.get_or_init(|| {
-            let mut spaces: Vec<_> = self.layers.keys().cloned().collect();
-            spaces.sort_unstable();
-            spaces
-        })
+    pub fn sorted_layers(&self) -> impl Iterator<Item = (&[u8], &Layer)> {
+        let mut layers: Vec<_> = self.layers.iter().map(|(name, layer)| (&**name, layer)).collect();
+        layers.sort_unstable_by_key(|&(name, _)| name);
+        layers.into_iter()
     }
 
-    pub fn next_space(&self, from: Bound<&Space>) -> Option<&Space> {
-        let spaces = self.spaces();
-        spaces.get(spaces.partition_point(|space| match from {
-            Bound::Included(from) => space < from,
-            Bound::Excluded(from) => space <= from,
+    pub fn next_space(&self, from: Bound<&Space>) -> Option<Space> {
+        let names = self.sorted.get_or_init(|| {
+            let mut names: Vec<_> = self.layers.keys().cloned().collect();
+            names.sort_unstable();
+            names
+        });
+        let next = names.get(names.partition_point(|name| match from {
+            Bound::Included(from) => **name < *from.0,
+            Bound::Excluded(from) => **name <= *from.0,
             Bound::Unbounded => false,
-        }))
+        }));
+        next.map(|name| Space(name.to_bytes()))
     }
 
-    /// Returns the bytes of overhead that this added.
-    pub fn edit(&mut self, space: &[u8], edits: impl Iterator<Item = Edit<Compact>>) -> usize {
-        let edit = |layer: &mut Layer| {
-            let rows_before = layer.len();
-            edits.for_each(|edit| layer.edit(edit, LogIndex::default()));
-            layer.len().saturating_sub(rows_before) * ROW_OVERHEAD_BYTES
-        };
+    /// Returns about how many bytes of memory that took.
+    pub fn edit(&mut self, space: &[u8], edits: Edits<'_>, arena: &mut Arena) -> usize {
         if let Some(layer) = self.layers.get_mut(space) {
-            return edit(Arc::make_mut(layer));
+            return layer.edit(edits, arena);
         }
-        let mut layer = Layer::default();
-        let overhead = SPACE_OVERHEAD_BYTES + edit(&mut layer);
-        self.layers.insert(Space(Bytes::copy_from_slice(space)), Arc::new(layer));
         self.sorted.take();
-        overhead
+        let layer = self.layers.entry(Compact::new(space, || arena.copy(space))).or_default();
+        SPACE_OVERHEAD_BYTES + layer.edit(edits, arena)
     }
 }

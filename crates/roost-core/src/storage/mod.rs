@@ -7,12 +7,16 @@
 //! After a crash, [`Storage::open`] gives the rows and preamble of one whole checkpoint and every
 //! record that was synced after it, or it reports [`Damage`].
 
+mod arena;
 mod checkpoint;
 mod compact;
+mod cursor;
 mod disk;
+mod edit;
 mod generation;
 mod layer;
 mod memory;
+mod packed;
 mod patch;
 mod schedule;
 mod span;
@@ -21,8 +25,10 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod tracker;
+mod tree;
 mod view;
 mod wal;
+mod write_set;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,19 +37,22 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use self::arena::Arena;
 use self::checkpoint::Summary;
 pub use self::checkpoint::{Change, Checkpoint};
 pub use self::disk::{Append, Damage, Disk, DiskEvent, DiskTask};
 use self::generation::Generation;
+use self::layer::Layer;
 pub use self::memory::{MemoryDisk, MemoryStore};
-pub use self::patch::{Patch, Space, WriteSet};
+pub use self::patch::{Patch, Space};
 use self::schedule::Schedule;
-pub(crate) use self::span::{end_of, successor};
+pub(crate) use self::span::{end_of, join, successor};
 use self::staging::Staging;
 pub use self::store::StoreView;
 pub use self::tracker::Tracker;
 pub use self::view::{ShardView, SpaceView};
 use self::wal::Wal;
+pub use self::write_set::WriteSet;
 use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::{LogIndex, ShardId};
@@ -66,6 +75,8 @@ pub struct Replay {
 
 pub struct Storage {
     shards: Map<ShardId, ShardRows>,
+    /// Holds the bytes of every shard's committed changes.
+    arena: Arena,
     store: StoreView,
     wal: Wal,
     tracker: Tracker,
@@ -94,9 +105,17 @@ impl Storage {
         let (wal, records) = Wal::open(&segments, log_start, cx.random.u64(..))?;
         let mut schedule = Schedule::new(checkpoint_bytes, &mut cx.random);
         schedule.log_bytes = records.iter().map(Bytes::len).sum();
-        let (shards, tracker) = Default::default();
-        let storage =
-            Self { shards, store, wal, tracker, checkpoint_bytes, schedule, checkpointing: None };
+        let (shards, arena, tracker) = Default::default();
+        let storage = Self {
+            shards,
+            arena,
+            store,
+            wal,
+            tracker,
+            checkpoint_bytes,
+            schedule,
+            checkpointing: None,
+        };
         Ok((storage, Replay { preamble: summary.map(|summary| summary.preamble), records }))
     }
 
@@ -170,6 +189,7 @@ impl Storage {
         let log = self.wal.cut();
         self.checkpointing = Some((log.after, cx.now.instant));
         self.schedule = Schedule::new(self.checkpoint_bytes, &mut cx.random);
+        self.arena = Arena::default();
         let mut shards = BTreeMap::new();
         for (&shard, rows) in &mut self.shards {
             let generation = std::mem::take(&mut rows.committed.current);
@@ -200,14 +220,12 @@ impl Storage {
     pub fn apply(&mut self, shard: ShardId, index: LogIndex, writes: &WriteSet) {
         let rows = self.shards.entry(shard).or_insert_with(|| ShardRows::new(shard, &self.store));
         let ShardRows { staging, committed } = rows;
-        let mut bytes = writes.len();
-        writes.for_each_space(|space, edits| {
-            staging.retire(index, space, edits.len());
+        for (space, edits) in writes.spaces() {
+            staging.retire(index, space, edits);
             self.tracker.on_edits(shard, space, edits, writes);
-            let edits = edits.iter().map(|edit| edit.map(|part| writes.compact(part)));
-            bytes += Arc::make_mut(&mut committed.current).edit(space, edits);
-        });
-        self.schedule.memory_bytes += bytes;
+            let generation = Arc::make_mut(&mut committed.current);
+            self.schedule.memory_bytes += generation.edit(space, edits, &mut self.arena);
+        }
     }
 
     /// Drops all rows of the shard, staged ones too.
@@ -221,7 +239,7 @@ impl Storage {
     /// With uncommitted rows.
     pub fn latest(&self, shard: ShardId, space: &Space) -> SpaceView {
         let staged = self.shards.get(&shard).and_then(|rows| rows.staging.get(space));
-        self.committed(shard, space).under(staged.map(|staged| staged.layer.clone()))
+        self.committed(shard, space).under(staged.map(|staged| Layer::Tree(staged.layer.clone())))
     }
 
     /// The last entry that staged a change to the space, unless that has been applied.

@@ -4,6 +4,10 @@ use std::ops::Bound;
 
 use bytes::Bytes;
 use roost_sdk::runtime::KeyRange;
+use smallvec::SmallVec;
+
+/// A key that is put together for one read. Most need no allocation.
+pub(crate) type ShortKey = SmallVec<[u8; 128]>;
 
 /// The keys from `start` up to but not including `end`.
 #[derive(Clone, Debug, Default)]
@@ -34,9 +38,9 @@ impl Span {
     }
 
     /// The same keys with `prefix` before each.
-    pub fn under(&self, prefix: &Bytes) -> Self {
+    pub fn under(&self, prefix: &[u8]) -> Self {
         let join = |key: &[u8]| Bytes::from([prefix, key].concat());
-        let end = self.end.as_deref().map(join).or_else(|| Self::of_prefix(prefix).end);
+        let end = self.end.as_deref().map(join).or_else(|| end_of(prefix).map(Bytes::from));
         Self { start: join(&self.start), end }
     }
 
@@ -86,4 +90,10 @@ pub(crate) fn end_of(prefix: &[u8]) -> Option<Vec<u8>> {
 /// The first key after `key`.
 pub(crate) fn successor(key: &[u8]) -> Bytes {
     [key, &[0]].concat().into()
+}
+
+pub(crate) fn join(parts: &[&[u8]]) -> ShortKey {
+    let mut key = ShortKey::new();
+    parts.iter().for_each(|part| key.extend_from_slice(part));
+    key
 }

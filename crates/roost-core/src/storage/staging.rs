@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use super::compact::Compact;
-use super::layer::Layer;
+use super::edit::Edits;
+use super::tree::Tree;
 use super::{Patch, Space, WriteSet};
 use crate::collections::Map;
 use crate::ids::LogIndex;
@@ -18,7 +19,7 @@ pub(super) struct Staging {
 /// One space's changes in every unapplied entry, and perhaps in some applied ones.
 #[derive(Default)]
 pub(super) struct Staged {
-    pub layer: Arc<Layer>,
+    pub layer: Arc<Tree>,
     /// The last entry that changed the space.
     pub last: LogIndex,
     /// Applied since the layer was last swept.
@@ -51,11 +52,11 @@ impl Staging {
         writes
     }
 
-    /// An entry with so many edits of the space has been applied. They do no harm here, so they
+    /// An entry with these edits of the space has been applied. They do no harm here, so they
     /// are swept out in bulk, which spares a busy object a search for each.
-    pub fn retire(&mut self, applied: LogIndex, space: &[u8], edits: usize) {
+    pub fn retire(&mut self, applied: LogIndex, space: &[u8], edits: Edits<'_>) {
         let Some(staged) = self.spaces.get_mut(space) else { return };
-        staged.applied_edits += edits;
+        staged.applied_edits += edits.count();
         if staged.last <= applied {
             self.spaces.remove(space);
         } else if 2 * staged.applied_edits >= staged.layer.len() {

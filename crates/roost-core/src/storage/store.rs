@@ -8,7 +8,7 @@ use bytes::Bytes;
 use roost_sdk::runtime::{Direction, Rows};
 
 use super::Space;
-use super::span::Span;
+use super::span::{ShortKey, Span, join};
 use crate::ids::ShardId;
 
 /// The store as of one checkpoint: an ordered map that never changes.
@@ -23,8 +23,8 @@ pub(super) fn shard_prefix(shard: ShardId) -> Bytes {
     Bytes::copy_from_slice(&shard.0.to_be_bytes())
 }
 
-pub(super) fn row_key(shard: ShardId, space: &Space, key: &[u8]) -> Bytes {
-    [&shard.0.to_be_bytes(), &space.0[..], &[0], key].concat().into()
+pub(super) fn row_key(shard: ShardId, space: &[u8], key: &[u8]) -> ShortKey {
+    join(&[&shard.0.to_be_bytes(), space, &[0], key])
 }
 
 pub(super) fn space_of(row_key: &Bytes) -> Space {

@@ -196,6 +196,38 @@ fn arbitrary_bytes_never_panic_the_decoders() {
 }
 
 #[test]
+fn a_write_set_whose_rows_are_out_of_order_is_refused() {
+    let patch = Patch::default().put("a", "").put("b", "");
+    let valid = codec::encode(&WriteSet::of([(&space("s"), &patch)]));
+    let with_first_key = |key| {
+        let bytes = valid.iter().map(|&byte| if byte == b'a' { key } else { byte });
+        codec::decode::<WriteSet>(&bytes.collect::<Vec<_>>())
+    };
+    assert!(with_first_key(b'A').is_ok());
+    assert!(with_first_key(b'b').is_err() && with_first_key(b'c').is_err());
+}
+
+#[test]
+fn a_small_object_takes_little_more_memory_than_its_rows() {
+    let mut rig = Rig::new();
+    install(&mut rig.storage, Patch::default().put("d", vec![1; 100]).put("h", vec![2; 50]));
+    assert!((150..350).contains(&rig.storage.schedule.memory_bytes));
+}
+
+#[test]
+fn a_space_that_grows_row_by_row_keeps_them_all_at_a_cost_in_proportion() {
+    let mut rig = Rig::new();
+    let keys: Vec<_> = (0..1000).map(|n| Bytes::from(format!("{n:04}"))).collect();
+    for key in &keys {
+        install(&mut rig.storage, Patch::default().put(key.clone(), "a value"));
+    }
+    let view = rig.storage.committed(SHARD, &space("s"));
+    let rows = view.scan(EVERYTHING, Direction::Ascending, usize::MAX);
+    assert!(rows.iter().map(|(key, _)| key).eq(&keys));
+    assert!(rig.storage.schedule.memory_bytes < 200 * keys.len());
+}
+
+#[test]
 fn an_entry_carries_a_row_once_however_often_it_was_written() {
     let mut rig = Rig::new();
     for count in 0..1000 {

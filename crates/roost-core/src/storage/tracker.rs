@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
-use super::patch::{Edit, Patch};
-use super::{Space, WriteSet};
+use super::edit::{Edit, Edits};
+use super::{Patch, Space, WriteSet};
 use crate::collections::Map;
 use crate::ids::ShardId;
 
@@ -46,14 +46,14 @@ impl Tracker {
         &mut self,
         shard: ShardId,
         space: &[u8],
-        edits: &[Edit<&[u8]>],
+        edits: Edits<'_>,
         writes: &WriteSet,
     ) {
         let tracked = self.shards.get_mut(&shard).and_then(|spaces| spaces.get_mut(space));
         let Some(Tracked { prefix, changes }) = tracked else { return };
         let within = |key: &[u8]| key.strip_prefix(*prefix).map(|rest| writes.share(rest));
         for edit in edits {
-            match *edit {
+            match edit {
                 Edit::Clear(wider) if prefix.starts_with(wider) => changes.wipe(Bytes::new()),
                 Edit::Clear(other) => within(other).into_iter().for_each(|own| changes.wipe(own)),
                 Edit::Set(key, value) => {

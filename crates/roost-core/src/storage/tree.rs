@@ -1,4 +1,4 @@
-//! Recent changes to one space, laid over whatever is beneath them.
+//! A layer that can take any number of edits, each at a cost that hardly grows with its size.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -7,7 +7,9 @@ use bytes::Bytes;
 use roost_sdk::runtime::Direction;
 
 use super::compact::Compact;
-use super::patch::{Edit, remove_prefix};
+use super::cursor::{Cursor, directed, overlay, uncleared};
+use super::edit::Edit;
+use super::patch::remove_prefix;
 use super::span::Span;
 use crate::ids::LogIndex;
 
@@ -17,11 +19,8 @@ const MAX_GAPS: usize = 8;
 /// Stepping over fewer costs less than keeping a note of them.
 const REMOVED_ROWS_FOR_GAP: usize = 3;
 
-/// Rows in the order of a scan.
-pub(super) type Cursor<'a> = Box<dyn Iterator<Item = (Bytes, Bytes)> + 'a>;
-
 #[derive(Default)]
-pub(super) struct Layer {
+pub(super) struct Tree {
     /// Prefixes that hide the rows beneath, each with the entry that cleared it.
     cleared: BTreeMap<Bytes, LogIndex>,
     /// `None` hides the row beneath.
@@ -31,14 +30,14 @@ pub(super) struct Layer {
     gaps: Mutex<Vec<Span>>,
 }
 
-impl Clone for Layer {
+impl Clone for Tree {
     fn clone(&self) -> Self {
         let gaps = Mutex::new(self.gaps().clone());
         Self { cleared: self.cleared.clone(), rows: self.rows.clone(), gaps }
     }
 }
 
-impl Layer {
+impl Tree {
     pub fn edit(&mut self, edit: Edit<Compact>, index: LogIndex) {
         match edit {
             Edit::Clear(prefix) => {
@@ -83,8 +82,8 @@ impl Layer {
     }
 
     /// In key order.
-    pub fn cleared(&self) -> impl Iterator<Item = &Bytes> {
-        self.cleared.keys()
+    pub fn cleared(&self) -> impl Iterator<Item = &[u8]> {
+        self.cleared.keys().map(|prefix| &**prefix)
     }
 
     pub fn rows(&self) -> impl Iterator<Item = (&[u8], Option<Bytes>)> {
@@ -105,7 +104,7 @@ impl Layer {
         let own = self.rows.range::<[u8], _>(rest.bounds());
         let own = directed(own, direction)
             .map(|(key, (value, _))| (key.to_bytes(), value.as_ref().map(Compact::to_bytes)));
-        let beneath = directed(self.uncleared(rest).into_iter(), direction).flat_map(beneath);
+        let beneath = uncleared(rest, self.cleared(), direction).flat_map(beneath);
         let mut rows = overlay(own, beneath, direction).peekable();
         let removed = std::iter::from_fn(|| rows.next_if(|(_, value)| value.is_none())).count();
         if removed >= REMOVED_ROWS_FOR_GAP {
@@ -116,17 +115,6 @@ impl Layer {
             });
         }
         Box::new(rows.filter_map(|(key, value)| Some((key, value?))))
-    }
-
-    /// The parts of `span` in which rows beneath show through, in order.
-    fn uncleared(&self, span: Span) -> Vec<Span> {
-        let mut parts = vec![span];
-        for prefix in self.cleared.keys() {
-            // Prefixes come in order, so each can only cut the last part.
-            let Some(last) = parts.pop() else { break };
-            parts.extend(last.without(&Span::of_prefix(prefix)));
-        }
-        parts
     }
 
     /// Drops the empty stretch, if one is known, at the end of `span` where a scan begins.
@@ -168,37 +156,4 @@ impl Layer {
     fn gaps(&self) -> MutexGuard<'_, Vec<Span>> {
         self.gaps.lock().unwrap_or_else(PoisonError::into_inner)
     }
-}
-
-fn directed<I: DoubleEndedIterator>(
-    mut items: I,
-    direction: Direction,
-) -> impl Iterator<Item = I::Item> {
-    std::iter::from_fn(move || match direction {
-        Direction::Ascending => items.next(),
-        Direction::Descending => items.next_back(),
-    })
-}
-
-/// Merges two runs of rows that both go in `direction`. Where both have a key, `top` wins.
-pub(super) fn overlay<V: Into<Option<Bytes>>>(
-    top: impl Iterator<Item = (Bytes, Option<Bytes>)>,
-    bottom: impl Iterator<Item = (Bytes, V)>,
-    direction: Direction,
-) -> impl Iterator<Item = (Bytes, Option<Bytes>)> {
-    let (mut top, mut bottom) = (top.peekable(), bottom.peekable());
-    std::iter::from_fn(move || {
-        let comes_first = |(key, _): &(Bytes, V)| {
-            top.peek().is_none_or(|(rival, _)| match direction {
-                Direction::Ascending => key < rival,
-                Direction::Descending => key > rival,
-            })
-        };
-        if let Some((key, value)) = bottom.next_if(comes_first) {
-            return Some((key, value.into()));
-        }
-        let row = top.next()?;
-        bottom.next_if(|(key, _)| *key == row.0);
-        Some(row)
-    })
 }

@@ -3,12 +3,13 @@
 use std::ops::Bound;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use roost_sdk::runtime::{Direction, KeyRange, Rows};
 
 use super::Space;
+use super::cursor::Cursor;
 use super::generation::Generation;
-use super::layer::{Cursor, Layer};
+use super::layer::Layer;
 use super::span::Span;
 use super::store::{self, StoreView};
 use crate::ids::ShardId;
@@ -20,12 +21,12 @@ pub struct SpaceView {
     shard: ShardId,
     space: Space,
     /// Uncommitted, committed, and being checkpointed.
-    layers: [Option<Arc<Layer>>; 3],
+    layers: [Option<Layer>; 3],
     store: Option<StoreView>,
 }
 
 impl SpaceView {
-    pub(super) fn under(mut self, uncommitted: Option<Arc<Layer>>) -> Self {
+    pub(super) fn under(mut self, uncommitted: Option<Layer>) -> Self {
         self.layers[0] = uncommitted;
         self
     }
@@ -36,9 +37,13 @@ impl SpaceView {
             (Some(Some(layer)), _) => layer.scan(span, direction, beneath),
             (Some(None), _) => beneath(span),
             (None, Some(store)) => {
-                let prefix = store::row_key(self.shard, &self.space, &[]);
+                let prefix = store::row_key(self.shard, &self.space.0, &[]);
                 let rows = store::scan(&**store, span.under(&prefix), direction, limit);
-                Box::new(rows.map(move |(key, value)| (key.slice(prefix.len()..), value)))
+                let skipped = prefix.len();
+                Box::new(rows.map(move |(mut key, value)| {
+                    key.advance(skipped);
+                    (key, value)
+                }))
             }
             (None, None) => Box::new(std::iter::empty()),
         }
@@ -48,7 +53,7 @@ impl SpaceView {
 impl Rows for SpaceView {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
         let recent = self.layers.iter().flatten().find_map(|layer| layer.get(key));
-        let stored = || self.store.as_ref()?.get(&store::row_key(self.shard, &self.space, key));
+        let stored = || self.store.as_ref()?.get(&store::row_key(self.shard, &self.space.0, key));
         recent.unwrap_or_else(stored)
     }
 
@@ -99,13 +104,14 @@ impl ShardView {
     fn next_known_space(&self, from: Bound<&Space>) -> Option<Space> {
         let (previous, store) = self.older();
         let generations = [Some(&*self.current), previous].into_iter().flatten();
-        let changed = generations.filter_map(|generation| generation.next_space(from)).cloned();
+        let changed = generations.filter_map(|generation| generation.next_space(from));
         changed.chain(store.and_then(|store| self.next_stored_space(store, from))).min()
     }
 
     fn next_stored_space(&self, store: &StoreView, from: Bound<&Space>) -> Option<Space> {
         let mut span = Span::of_prefix(&store::shard_prefix(self.shard));
-        let rows_of = |space| Span::of_prefix(&store::row_key(self.shard, space, &[]));
+        let rows_of =
+            |space: &Space| Span::default().under(&store::row_key(self.shard, &space.0, &[]));
         match from {
             Bound::Included(space) => span.start = rows_of(space).start,
             Bound::Excluded(space) => span.start = rows_of(space).end?,
