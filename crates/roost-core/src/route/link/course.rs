@@ -16,9 +16,11 @@ use crate::time::Instant;
 /// Enough for most writes' replies to carry their acknowledgement.
 const NEAR_ACK_DELAY: Duration = Duration::from_millis(3);
 const FAR_ACK_DELAY: Duration = Duration::from_millis(30);
-/// Longer links are many and little used, and a detour gains them little. They wait for a probe.
-const LONGEST_HEDGED: Duration = Duration::from_millis(20);
+/// Longer links are many and little used, so their acknowledgements are not hurried.
+const LONGEST_SHORT: Duration = Duration::from_millis(20);
 const MIN_SLACK: Duration = Duration::from_micros(250);
+/// The part of a round trip by which the map may be out.
+const MAP_ERROR: u32 = 8;
 /// A detour costs packets, so the direct path may be this much slower and still be preferred.
 const RETURN_MARGIN: Duration = Duration::from_millis(1);
 /// Relays that get a copy of an overdue parcel, one after the other. The best few are the peer's
@@ -28,6 +30,9 @@ const MAX_HEDGES: usize = 6;
 const SILENCE: Duration = Duration::from_millis(300);
 const FIRST_PROBE_GAP: Duration = Duration::from_millis(5);
 const LAST_PROBE_GAP: Duration = Duration::from_millis(500);
+/// A detour that carries this many packets between two probes is probed more often.
+const PACKETS_PER_PROBE: u32 = 16;
+const BUSY_PROBE_GAP: Duration = Duration::from_millis(20);
 /// A direct path that keeps answering this much later than it should is compared with the relays.
 const SLUGGISH: Duration = Duration::from_millis(20);
 const SLUGGISH_TRIPS: u8 = 3;
@@ -56,6 +61,8 @@ pub(super) struct Course {
     probe_gap: Duration,
     /// Rounds of probes, so that each tries another relay.
     probed: u32,
+    /// Packets that have gone round since the last round.
+    pub detoured: u32,
 }
 
 impl Course {
@@ -76,6 +83,7 @@ impl Course {
             probe_at: Instant::default(),
             probe_gap: FIRST_PROBE_GAP,
             probed: 0,
+            detoured: 0,
         }
     }
 
@@ -88,26 +96,26 @@ impl Course {
         }
     }
 
-    /// The same at both ends. Only a link that may hedge needs prompt acknowledgements.
+    /// The same at both ends.
     pub fn ack_delay(&self, cx: &Context, urgency: Urgency) -> Option<Duration> {
         match urgency {
             Urgency::Lazy => None,
             Urgency::Hedge { .. } => Some(Duration::ZERO),
-            Urgency::Prompt if !self.may_hedge(cx) => Some(FAR_ACK_DELAY),
+            Urgency::Prompt if !self.is_short(cx) => Some(FAR_ACK_DELAY),
             Urgency::Prompt => Some(NEAR_ACK_DELAY.max(self.expected(cx, Path::Direct) / 2)),
         }
     }
 
-    pub fn may_hedge(&self, cx: &Context) -> bool {
-        cx.map.node(self.peer).site != cx.site()
-            && self.expected(cx, Path::Direct) <= LONGEST_HEDGED
+    /// Whether it joins two sites that are close enough for milliseconds to matter.
+    pub fn is_short(&self, cx: &Context) -> bool {
+        self.joins_sites(cx) && self.expected(cx, Path::Direct) <= LONGEST_SHORT
     }
 
     /// When to try the next path. `due` is when an acknowledgement would be back if the network
     /// took no time, here and below.
     pub fn hedge_at(&self, cx: &Context, due: Instant) -> Option<Instant> {
-        let allowance = self.expected(cx, self.path) + self.slack(due);
-        (self.strikes <= MAX_HEDGES && self.may_hedge(cx))
+        let allowance = self.expected(cx, self.path) + self.slack(cx, due);
+        (self.strikes <= MAX_HEDGES && self.joins_sites(cx))
             .then(|| self.grace_ends.unwrap_or(due.max(self.taken_at) + allowance))
     }
 
@@ -130,8 +138,8 @@ impl Course {
     pub fn suits_replication(&self, cx: &Context) -> bool {
         self.path != Path::Direct
             && !self.is_on_trial()
-            && self.may_hedge(cx)
-            && self.expected(cx, self.path) <= 2 * LONGEST_HEDGED
+            && self.is_short(cx)
+            && self.expected(cx, self.path) <= 2 * LONGEST_SHORT
     }
 
     pub fn is_troubled(&self) -> bool {
@@ -185,16 +193,31 @@ impl Course {
         (self.is_silent, self.strikes) = (false, 0);
     }
 
-    /// Parcels were acknowledged for the first time. `due` is known unless they were given up.
-    pub fn on_ack(&mut self, cx: &Context, path: Path, due: Option<Instant>) {
+    /// Parcels were acknowledged for the first time. The rest is known unless they were given up.
+    pub fn on_ack(
+        &mut self,
+        cx: &Context,
+        path: Path,
+        round_trip: Option<Duration>,
+        due: Option<Instant>,
+    ) {
         let now = cx.now.instant;
+        (self.acked_at, self.grace_ends) = (now, None);
+        // On a long link a slow first copy still beats its second, which left a round trip later.
+        if path != self.path && round_trip.is_some_and(|it| self.is_slow(cx, it)) && !self.is_silent
+        {
+            self.strikes = 0;
+            return;
+        }
+        if let Some(round_trip) = round_trip {
+            self.on_round_trip(cx, round_trip);
+        }
         let due = due.map(|due| match path {
             Path::Direct => due,
             Path::Relay(_) => due.max(self.taken_at),
         });
         let late = due.map_or(Duration::ZERO, |due| now - (due + self.expected(cx, path)));
         self.lateness.raise(now, late);
-        (self.acked_at, self.grace_ends) = (now, None);
         if self.strikes > 0 || self.is_silent {
             self.revive(now, path);
         }
@@ -207,12 +230,6 @@ impl Course {
         }
     }
 
-    pub fn on_round_trip(&mut self, cx: &Context, round_trip: Duration) {
-        let is_slow = round_trip > self.expected(cx, self.path) + SLUGGISH;
-        self.slow_trips = if is_slow { self.slow_trips.saturating_add(1) } else { 0 };
-        self.round_trip = round_trip;
-    }
-
     pub fn on_echo(&mut self, cx: &Context, path: Path, sent_at: Instant) {
         let now = cx.now.instant;
         let (round_trip, direct) = (now - sent_at, self.expected(cx, Path::Direct));
@@ -222,7 +239,7 @@ impl Course {
         let is_better = match (self.path, path) {
             (Path::Relay(_), Path::Direct) => {
                 let detour = self.expected(cx, self.path).max(self.round_trip);
-                round_trip <= direct.max(detour) + RETURN_MARGIN + self.slack(now)
+                round_trip <= direct.max(detour) + RETURN_MARGIN + self.slack(cx, now)
             }
             (Path::Direct, Path::Relay(_)) => {
                 self.is_sluggish() && round_trip < (direct + self.round_trip) / 2
@@ -246,7 +263,10 @@ impl Course {
         relays: &[NodeId],
         restraint: &mut Restraint,
     ) -> Vec<Path> {
-        self.probe_gap = (self.probe_gap * 2).min(LAST_PROBE_GAP);
+        self.probe_gap = match std::mem::take(&mut self.detoured) >= PACKETS_PER_PROBE {
+            true => (self.probe_gap / 2).max(BUSY_PROBE_GAP),
+            false => (self.probe_gap * 2).min(LAST_PROBE_GAP),
+        };
         self.probe_at = now + self.probe_gap;
         // A cut may take in a whole region, so the ranks tried are 0, 1, 3, 7, 15 and so on.
         let (direct, rank) = match self.path {
@@ -276,8 +296,22 @@ impl Course {
         self.path == Path::Direct && self.slow_trips >= SLUGGISH_TRIPS
     }
 
-    fn slack(&self, at: Instant) -> Duration {
-        MIN_SLACK + 2 * self.lateness.get(at)
+    fn on_round_trip(&mut self, cx: &Context, round_trip: Duration) {
+        let is_slow = self.is_slow(cx, round_trip);
+        self.slow_trips = if is_slow { self.slow_trips.saturating_add(1) } else { 0 };
+        self.round_trip = round_trip;
+    }
+
+    fn is_slow(&self, cx: &Context, round_trip: Duration) -> bool {
+        round_trip > self.expected(cx, self.path) + SLUGGISH
+    }
+
+    fn joins_sites(&self, cx: &Context) -> bool {
+        cx.map.node(self.peer).site != cx.site()
+    }
+
+    fn slack(&self, cx: &Context, at: Instant) -> Duration {
+        MIN_SLACK.max(self.expected(cx, Path::Direct) / MAP_ERROR) + 2 * self.lateness.get(at)
     }
 }
 

@@ -97,7 +97,7 @@ impl Link {
 
     /// Whether replication that is going out should take a parcel along.
     pub fn wants_check(&self, cx: &Context) -> bool {
-        cx.now.instant - self.checked_at >= CHECK_EVERY && self.course.may_hedge(cx)
+        cx.now.instant - self.checked_at >= CHECK_EVERY && self.course.is_short(cx)
     }
 
     pub fn check(&mut self, now: Instant) {
@@ -288,11 +288,9 @@ impl Link {
         }
         self.last_acked = seq;
         let due = self.unacked.first_watched().filter(|first| first.seq <= seq).map(|it| it.due);
-        if let Some(sent_at) = self.unacked.acknowledge(seq) {
-            let waited = Duration::from_micros(waited_micros.into());
-            self.course.on_round_trip(cx, cx.now.instant - (sent_at + waited));
-        }
-        self.course.on_ack(cx, path, due);
+        let waited = Duration::from_micros(waited_micros.into());
+        let sent_at = self.unacked.acknowledge(seq, path);
+        self.course.on_ack(cx, path, sent_at.map(|at| cx.now.instant - (at + waited)), due);
     }
 
     /// The parcel that is being filled, which now leaves by `due`.
@@ -313,10 +311,12 @@ impl Link {
         let is_check = envelopes.is_empty() || self.checked_at == at;
         let is_prompt = is_check || envelopes.iter().any(is_watched);
         let urgency = if is_prompt { Urgency::Prompt } else { Urgency::Lazy };
-        if !self.course.is_silent && (is_prompt || self.course.may_hedge(cx)) {
+        if !self.course.is_silent && (is_prompt || self.course.is_short(cx)) {
             let (envelopes, is_cold) = (Arc::clone(&envelopes), self.peer_epoch.is_none());
             let due = self.course.ack_delay(cx, urgency).map(|delay| at + delay);
-            self.unacked.push(Sent { seq, at, is_cold, bytes, envelopes }, due);
+            let first =
+                (if self.course.is_on_trial() { Path::Direct } else { self.course.path }, at);
+            self.unacked.push(Sent { seq, first, at, is_cold, bytes, envelopes }, due);
         }
         let body = Body::Parcel { seq, urgency, envelopes };
         if self.course.is_on_trial() && self.peer_epoch.is_some() {
@@ -344,6 +344,9 @@ impl Link {
         // Bulk may wait behind all else, so nothing rides on it.
         let is_bulk = matches!(body, Body::Bulk(_));
         let ack = if is_bulk { None } else { self.receipts.take_ack(cx.now.instant, path) };
+        if path != Path::Direct && !self.course.is_silent {
+            self.course.detoured = self.course.detoured.saturating_add(1);
+        }
         self.emit_with(cx, path, ack, body);
     }
 

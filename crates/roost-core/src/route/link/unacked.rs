@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::packet::Path;
 use crate::route::envelope::Envelope;
 use crate::time::Instant;
 
@@ -22,6 +23,8 @@ pub(super) struct Unacked {
 
 pub(super) struct Sent {
     pub seq: u64,
+    /// By which path and when its first copy went.
+    pub first: (Path, Instant),
     /// When it was last sent.
     pub at: Instant,
     /// It went to an unknown epoch, which could not tell a second copy from the first.
@@ -58,13 +61,17 @@ impl Unacked {
         self.watched.front().copied()
     }
 
-    /// Forgets all up to `seq`, and returns when that one was sent.
-    pub fn acknowledge(&mut self, seq: u64) -> Option<Instant> {
+    /// Forgets all up to `seq`, and returns when that one was sent by `path`.
+    pub fn acknowledge(&mut self, seq: u64, path: Path) -> Option<Instant> {
         while self.watched.pop_front_if(|watched| watched.seq <= seq).is_some() {}
         let mut sent_at = None;
         while let Some(sent) = self.parcels.pop_front_if(|sent| sent.seq <= seq) {
             self.bytes -= sent.bytes;
-            sent_at = (sent.seq == seq).then_some(sent.at);
+            sent_at = (sent.seq == seq).then_some(if sent.first.0 == path {
+                sent.first.1
+            } else {
+                sent.at
+            });
         }
         sent_at
     }
