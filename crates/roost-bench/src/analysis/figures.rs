@@ -20,6 +20,8 @@ pub enum Kind {
     NearRefusals,
     NearOwnerReads,
     NearWritesBeyondPath,
+    /// The least that the network allowed them, given the slow links.
+    NearWritesBestPath,
     /// Without the generator's own delay, to tell how much of the figure that is.
     NearWritesFromActualSend,
     FarBeyondPath,
@@ -130,6 +132,7 @@ impl Tally {
             Reach::Near if writes => {
                 time(Kind::NearWrites, ms);
                 time(Kind::NearWritesBeyondPath, history.beyond_path_ms(sample));
+                time(Kind::NearWritesBestPath, history.best_path_ms(sample));
                 time(Kind::NearWritesFromActualSend, ms - sample.send_delay_ms());
                 self.classes.entry(sample.object.class).or_default().add(ms);
             }

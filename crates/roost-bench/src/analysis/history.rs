@@ -57,13 +57,16 @@ impl<'a> History<'a> {
 
     /// The time that a request took beyond what the network demands, given the slow links.
     pub fn beyond_path_ms(&self, sample: &Sample) -> f64 {
+        sample.latency_ms() - self.best_path_ms(sample)
+    }
+
+    pub fn best_path_ms(&self, sample: &Sample) -> f64 {
         let second = self.window.second_of(sample.due);
         let path = |client, owner| self.slow_links.best_path_ms(self.map, second, client, owner);
-        let least = match self.crossed_by(sample) {
+        match self.crossed_by(sample) {
             Some(Handover { from, to, .. }) => path(sample.site, from) + path(from, to),
             None => path(sample.site, sample.owner.unwrap_or_else(|| self.owner_at(sample.due))),
-        };
-        sample.latency_ms() - least
+        }
     }
 
     /// The handover that a request ran into: the new owner answered it, but it was sent before its
