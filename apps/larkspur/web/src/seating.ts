@@ -64,7 +64,9 @@ export class Seating {
       }
     } catch (error) {
       if (!(error instanceof RoostError && error.refused)) throw error;
-      say("notice", `${seatName(seat)} is taken.`);
+      if (error.code === "not_held") this.#holds.remove([seat]);
+      else if (error.code === "taken") say("notice", `${seatName(seat)} is taken.`);
+      else say("notice", `Sorry: ${error.detail}.`);
     }
     this.#render();
   }

@@ -45,6 +45,29 @@ test("a buyer's holds are still theirs after a reload", async () => {
   await seat(ann, "B3", "bought").waitFor();
 });
 
+test("a seat that the buyer no longer holds can still be put back", async () => {
+  const ann = await enter("lapse", "ann", 1);
+  await seat(ann, "A1", "free").click();
+  await seat(ann, "A1", "mine").waitFor();
+  await through(1)
+    .object("seatmap", "lapse")
+    .call("release", { buyer: "ann", seats: [0] });
+  await seat(ann, "A1", "mine").click();
+  await seat(ann, "A1", "free").waitFor();
+  assert.equal(await ann.locator("#notice").textContent(), "");
+});
+
+test("a buyer who holds too many seats is told that, and not that the seat is taken", async () => {
+  const ann = await enter("greed", "ann", 1);
+  // Only a signed-in user is rationed, and under `roost dev` nobody signs in.
+  const detail = "a user may hold 10 seats at once";
+  const json = { code: "too_many_seats", detail, retryable: false, outcome: "not_applied" };
+  const refusal = { status: 409, contentType: "application/problem+json", json };
+  await ann.route("**/hold", (route) => route.fulfill(refusal));
+  await seat(ann, "A1", "free").click();
+  await ann.getByText(`Sorry: ${detail}.`).waitFor();
+});
+
 test("the page fits a laptop and a phone", async () => {
   const page = await enter("fit", "ann", 2);
   for (const width of [1360, 390]) {
