@@ -123,10 +123,12 @@ impl Totals {
         let group = self.study.as_mut().and_then(|study| study.observe(history));
         self.tally.add(history, group);
         let Some(file) = &mut self.history_file else { return Ok(()) };
-        for Sample { object, site, operation, .. } in history.samples {
+        for Sample { object, site, owner, operation, .. } in history.samples {
             let (class, site) = (object.class, history.map.name(*site));
-            let line =
-                serde_json::json!({"class": class, "id": id, "site": site, "operation": operation});
+            let owner = owner.map(|owner| history.map.name(owner));
+            let line = serde_json::json!({
+                "class": class, "id": id, "site": site, "owner": owner, "operation": operation
+            });
             writeln!(file, "{line}").context("cannot write the history")?;
         }
         Ok(())
