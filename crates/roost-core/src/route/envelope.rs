@@ -82,6 +82,11 @@ impl Envelope {
         }
     }
 
+    /// Whether a second copy would do no harm.
+    pub fn may_repeat(&self) -> bool {
+        matches!(self.content, Content::Letter(Letter::Reply(_)) | Content::Note(_))
+    }
+
     /// The leader that this envelope reveals to every node that it passes.
     pub fn leader(&self) -> Option<(ShardId, NodeId)> {
         match &self.content {

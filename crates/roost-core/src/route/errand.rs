@@ -24,7 +24,7 @@ pub(super) struct Errand {
     pub shard: ShardId,
     /// Copies that were turned away.
     pub setbacks: u32,
-    /// Copies that got no verdict in time.
+    /// Copies in a row that got no verdict in time.
     pub timeouts: u32,
     pub lead: Lead,
     attempt: Option<AttemptId>,
@@ -107,6 +107,7 @@ impl Errand {
         if self.open & (1 << copy) == 0 {
             return Next::Wait;
         }
+        self.timeouts = 0;
         if !matches!(verdict, Verdict::Unknown { .. }) {
             self.open &= !(1 << copy);
         }

@@ -3,7 +3,7 @@
 //! Everything here is a hint. A wrong one costs hops or time, and never a right answer.
 //!
 //! - The `gateway` sees a client's request through, however many copies that takes.
-//! - The `post` carries a letter to a node or to a shard's leader, at most once.
+//! - The `post` carries a letter to a node or to a shard's leader, and a request at most once.
 //! - A `link` carries the post between two nodes, and goes round when the direct way is slow.
 
 mod envelope;

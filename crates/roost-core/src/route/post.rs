@@ -1,4 +1,4 @@
-//! Carries letters to nodes and to shards' leaders, each at most once and in few hops.
+//! Carries letters to nodes and to shards' leaders, in few hops. None but a reply arrives twice.
 //!
 //! A request for a shard with no known leader is turned back at once, so that it waits at its
 //! gateway, which then knows that it was not applied. Other letters wait here for a while.
@@ -192,12 +192,15 @@ impl Post {
         self.links.health(cx)
     }
 
-    /// Gateways that sent by way of this node cannot see the silence, so they are told.
+    /// Gateways that sent by way of this node cannot see the silence, so they are told. Nor can
+    /// they see that an answer was lost with its forwarder, so that takes the other way.
     fn on_silence(&mut self, cx: &mut Context, Silence { peer, in_doubt }: Silence) {
         self.arrivals.push_back(Arrival::Silence(peer));
         for envelope in in_doubt {
             if let Address::Shard(shard) = envelope.to {
                 give_verdict(cx, &envelope, Verdict::Unknown { shard });
+            } else if envelope.target != peer && envelope.may_repeat() {
+                self.unsorted.push_back(envelope);
             }
         }
     }

@@ -107,6 +107,24 @@ fn a_dead_sibling_costs_its_lane_one_delay() {
 }
 
 #[test]
+fn a_reply_that_is_lost_with_its_forwarder_takes_the_other_way() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5]), 2);
+    let (forwarder, gateway) = (sim.node("lon1"), sim.node("lon1").next());
+    let prices = ["nyc1", "nyc2"].map(|site| {
+        let mut prices = registers(8, |n| format!("{n}@{site}")).into_iter();
+        prices.find(|price| sim.registrar(&price.key) == Some(sim.node(site))).unwrap()
+    });
+    prices.iter().for_each(|price| _ = get(&mut sim, gateway, price));
+    sim.crash(forwarder);
+    // The gateway learns of the death, but the second owner has yet to.
+    put(&mut sim, gateway, &prices[0], 1);
+    let retries_before = retries(&sim);
+    put(&mut sim, gateway, &prices[1], 1);
+    assert_eq!(retries(&sim), retries_before);
+    sim.finish();
+}
+
+#[test]
 fn a_drained_node_stops_and_returns_with_no_request_delayed() {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5]), 2);
     let (drained, prices) = (sim.node("nyc1"), registers(8, |n| format!("{n}@nyc1")));
