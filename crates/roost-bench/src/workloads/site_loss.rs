@@ -111,7 +111,10 @@ struct Recovery {
 impl Study for Recovery {
     fn observe(&mut self, history: &History<'_>) -> Option<String> {
         let (map, window) = (history.map, history.window);
-        let owner = history.owner_at(window.at(self.lose_at));
+        let lost_at = window.at(self.lose_at);
+        // The first answers of an object that is born later name its home's successor.
+        let is_older = history.samples[0].operation.ended < lost_at;
+        let owner = if is_older { history.owner_at(lost_at) } else { history.object().home };
         if history.object().family == ORPHANS {
             for (sample, _) in history.measured() {
                 let answered = window.second_of(sample.due) + sample.latency_ms() / 1e3;
