@@ -54,6 +54,8 @@ pub(super) static TRANSFERS: Space = space(b"E");
 pub(super) static CONFINEMENTS: Space = space(b"F");
 /// The empty key: how many slots have come and gone.
 pub(super) static SLOT_TRAFFIC: Space = space(b"G");
+/// Object key, a zero and a random name: mail that waits for its import to end.
+pub(super) static HELD_MAIL: Space = space(b"H");
 /// The first slot's space sorts after this, and nothing else does.
 pub(super) static BEFORE_SLOTS: Space = space(b"s");
 

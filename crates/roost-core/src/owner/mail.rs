@@ -30,7 +30,7 @@ const WHEREABOUTS_KEPT: usize = 16_384;
 /// What the channel carries from shard to shard until it finds its object.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Parcel {
-    to: ObjectKey,
+    pub to: ObjectKey,
     contents: Contents,
 }
 
@@ -165,10 +165,9 @@ impl Owner<'_> {
 
     pub fn on_parcel(&mut self, parcel: Parcel) {
         let next = match self.find(&parcel.to) {
-            // An import's rows are not whole yet, so its mail goes round again.
             Found::Object(object) if object.header.importing => {
                 self.put_back(object);
-                self.shard
+                return self.hold_parcel(&parcel);
             }
             Found::Object(mut object) => {
                 self.open_parcel(&mut object, parcel.contents);

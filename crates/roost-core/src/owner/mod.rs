@@ -19,6 +19,7 @@ mod directory;
 mod effects;
 mod fingerprint;
 mod header;
+mod held_mail;
 mod input_gate;
 mod inspect;
 mod keys;

@@ -43,6 +43,8 @@ pub(super) struct Tenure {
     pub channels: Channels,
     pub transfers: BTreeMap<ObjectKey, Transfer>,
     pub whereabouts: Whereabouts,
+    /// `None` if no mail is held.
+    pub review_mail_at: Option<Instant>,
     pub stray_slots: StraySlots,
     pub exports: Exports,
     /// Since when the wall clock has kept pace with the monotonic one, as seen by this leader.
@@ -66,6 +68,7 @@ impl Tenure {
             channels: Channels::default(),
             transfers: BTreeMap::new(),
             whereabouts: Whereabouts::default(),
+            review_mail_at: Some(now.instant),
             stray_slots: StraySlots::default(),
             exports: Exports::default(),
             clock_steady_since: now.instant,
@@ -84,10 +87,10 @@ impl Tenure {
             return Some(now.instant);
         }
         // While the log is full, the commit that makes room is itself an input.
-        let alarm = self.alarms.next().filter(|_| !self.log_full);
-        let alarm = alarm.map(|at| now.instant + at.since(now.wall));
+        let alarm = self.alarms.next().map(|at| now.instant + at.since(now.wall));
+        let writes = alarm.into_iter().chain(self.review_mail_at).filter(|_| !self.log_full);
         let transfers = self.transfers.values().map(Transfer::wake_at);
-        transfers.chain(alarm).chain(self.channels.wake_at()).min()
+        transfers.chain(writes).chain(self.channels.wake_at()).min()
     }
 
     /// Tells every waiting request what is known of it.
@@ -142,6 +145,7 @@ impl<'a> Owner<'a> {
             self.ring_alarms();
             self.advance_transfers();
             self.send_stray_slot();
+            self.review_held_mail();
         }
         self.expire_early_requests();
         self.flush_channels();

@@ -1,11 +1,12 @@
 //! What is left of an object, a key or a backup, and for how long.
 
+use roost_core::cluster::Slot;
 use roost_core::codec;
 use roost_core::ids::ObjectKey;
 use roost_core::owner::backup::{Exported, Page};
 use roost_core::request::{IdempotencyKey, Operation, Problem, Request};
 use roost_sdk::runtime::Failure;
-use roost_sim::{Seed, Sim, metros, object_key, plain_request, secs};
+use roost_sim::{Errand, Seed, Sim, diarist_key, metros, object_key, plain_request, secs};
 use serde_json::json;
 
 use crate::raw::{answer, inspect, read, rows_anywhere, write, write_request};
@@ -93,6 +94,32 @@ fn an_export_shows_one_moment_and_an_import_restores_it_with_its_keys() {
     assert_eq!(answer(&mut fresh, gateway, keyed_append(&log)), keyed);
     let again = answer(&mut fresh, gateway, import(&pages[0])).result;
     assert!(matches!(again, Err(Failure::Refused { code, .. }) if code == "exists"));
+}
+
+#[test]
+fn mail_waits_for_an_import_without_writing_and_outlives_the_owner() {
+    let (mut sim, bob) = (Sim::new(Seed(7)), diarist_key("bob@lon1"));
+    let [gateway, owner] = ["lon2", "lon1"].map(|site| sim.node(site));
+    let empty = answer(&mut sim, gateway, plain_request(&bob, Operation::Export(None)));
+    let Exported { page, .. } = codec::decode(&empty.result.unwrap()).unwrap();
+    let import = |first, last| {
+        plain_request(&bob, Operation::Import(Box::new(Page { first, last, ..page.clone() })))
+    };
+    answer(&mut sim, owner, import(true, false)).result.unwrap();
+    for sender in ["ann@nyc1", "ann@nyc1", "cat@nyc2"] {
+        sim.begin_errand(sim.node("nyc1"), sender, Errand::Send { to: bob.id().to_owned() });
+    }
+    sim.run_for(secs(10));
+
+    let shard = sim.map().registrar(Slot::of(&bob));
+    let last_entry = |sim: &Sim| sim.core(owner).unwrap().shards().applied(shard).unwrap();
+    let before = last_entry(&sim);
+    sim.run_for(secs(2));
+    assert_eq!(last_entry(&sim), before);
+
+    sim.destroy(owner);
+    answer(&mut sim, gateway, import(false, true)).result.unwrap();
+    assert_eq!(sim.finish().get("messages delivered"), 3);
 }
 
 #[test]
