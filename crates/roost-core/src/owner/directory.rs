@@ -115,6 +115,11 @@ impl Standing {
     }
 }
 
+/// The object's entry, if the shard that `view` shows holds its slot.
+pub fn directory_entry(key: &ObjectKey, view: impl Fn(&Space) -> SpaceView) -> Option<Location> {
+    view(&slot_space(Slot::of(key))).read(key.as_bytes())
+}
+
 /// The slot's floor if `shard` holds it, and otherwise the way towards it.
 fn floor_in(
     space: &SpaceView,

@@ -45,7 +45,7 @@ use bytes::Bytes;
 use roost_sdk::runtime::{Completion, Failure};
 
 use capacity::Capacity;
-pub use directory::{Floor, Standing};
+pub use directory::{Floor, Standing, directory_entry};
 pub use effects::{EFFECT_TIMEOUT, EffectTicket};
 pub use header::{Header, Presence, TenantRows};
 pub use inspect::{HotObject, Inspection};

@@ -39,6 +39,8 @@ pub(super) enum Stage {
     Awaiting,
     /// For a leader of this shard.
     Parked(ShardId),
+    /// For its turn among the others that waited for one.
+    InBacklog,
     BackingOff,
 }
 

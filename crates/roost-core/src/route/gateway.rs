@@ -1,20 +1,21 @@
 //! Sees each client's request through: finds its object, retries, and responds once within 5 s.
 //!
-//! Requests for a shard that has lost its leader wait here, unsent, and leave together when the
-//! post has found the next. So a failover costs each request a copy or two, however long it takes.
+//! Requests for a shard that has lost its leader wait here, unsent, until the post has found the
+//! next. So a failover costs each request a copy or two, however long it takes.
 
 use std::time::Duration;
 
+use super::backlog::{Backlog, Pace};
 use super::envelope::Note;
 use super::errand::{COPY_BITS, Errand, Lead, Next, Stage};
 use super::locations::Locations;
 use super::post::Post;
-use super::replicas;
 use super::throttle::Throttles;
+use super::witnesses::Witnesses;
 use crate::cluster::Slot;
 use crate::collections::Map;
 use crate::context::Context;
-use crate::ids::{NodeId, ShardId, SiteId};
+use crate::ids::{NodeId, ObjectKey, ShardId};
 use crate::io::{Address, ClientId, Letter, Output};
 use crate::request::{AttemptId, Location, Problem, Reply, ReplyTo, Request, Response, Verdict};
 use crate::shard::Shards;
@@ -30,6 +31,8 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LAST_BACKOFF: Duration = Duration::from_millis(160);
 /// Timers are checked by a sweep, so that a request that needs none pays for none.
 const SWEEP_GAP: Duration = Duration::from_millis(5);
+/// However slowly it is answered, a backlog leaves evenly within this, so that a failover ends in 2 s.
+const LONGEST_BACKLOG: Duration = Duration::from_millis(750);
 /// What neighbours get beyond their round trip, before a distant registrar is asked too.
 const HEAD_START: Duration = Duration::from_millis(2);
 /// About 60,000 small requests. Those for a shard with no leader may take half.
@@ -47,8 +50,8 @@ pub(super) struct Gateway {
     /// How far, in milliseconds, the clocks of shards that refused a stamp are ahead of this one.
     skews: Map<ShardId, i64>,
     throttles: Throttles,
-    /// Whom to ask about a cold object, and the map version that this follows from.
-    witnesses: (Vec<SiteId>, u64),
+    witnesses: Witnesses,
+    backlog: Backlog,
 }
 
 impl Gateway {
@@ -62,7 +65,8 @@ impl Gateway {
             last_nonce: cx.random.u64(..),
             skews: Map::default(),
             throttles: Throttles::default(),
-            witnesses: (Vec::new(), 0),
+            witnesses: Witnesses::default(),
+            backlog: Backlog::default(),
         }
     }
 
@@ -87,7 +91,7 @@ impl Gateway {
 
     pub fn on_reply(&mut self, cx: &mut Context, shards: &Shards, post: &mut Post, reply: Reply) {
         let id = reply.copy >> COPY_BITS << COPY_BITS;
-        let Some(mut errand) = self.errands.remove(&id) else {
+        let Some(mut errand) = self.take_one(id) else {
             return;
         };
         self.learn(cx, post, &mut errand, &reply.verdict);
@@ -122,7 +126,7 @@ impl Gateway {
         }
     }
 
-    /// A neighbour has seen an object for which a distant registrar was asked.
+    /// A witness has seen a cold object.
     pub fn on_sighted(
         &mut self,
         cx: &mut Context,
@@ -131,9 +135,9 @@ impl Gateway {
         id: u64,
         location: Location,
     ) {
-        if self.errands.get(&id).is_some_and(|errand| errand.lead == Lead::Cold)
-            && cx.map.has_shard(location.shard)
-            && let Some(mut errand) = self.errands.remove(&id)
+        if cx.map.has_shard(location.shard)
+            && self.errands.get(&id).is_some_and(|errand| errand.lead == Lead::Cold)
+            && let Some(mut errand) = self.take_one(id)
         {
             self.locations.learn(cx, &errand.request.object, Some(location));
             errand.lead = Lead::Hints;
@@ -141,21 +145,21 @@ impl Gateway {
         }
     }
 
-    /// Sends what waited for the leader, and again what its predecessor never answered.
-    pub fn on_leader_found(
-        &mut self,
-        cx: &mut Context,
-        shards: &Shards,
-        post: &mut Post,
-        shard: ShardId,
-        is_new: bool,
-    ) {
-        let released = self.take(|errand| match errand.stage {
-            Stage::Parked(wanted) => wanted == shard,
-            Stage::Awaiting | Stage::BackingOff => is_new && errand.shard == shard,
-        });
-        for (id, errand) in released {
-            self.send(cx, shards, post, id, errand);
+    /// Lines up what waited for the leader, and what its predecessor never answered.
+    pub fn on_leader_found(&mut self, cx: &mut Context, shard: ShardId, is_new: bool) {
+        let pace = Pace::of_writes_to(cx, shard);
+        for (&id, errand) in &mut self.errands {
+            let is_released = match errand.stage {
+                Stage::Parked(wanted) => wanted == shard,
+                Stage::Awaiting | Stage::BackingOff => is_new && errand.shard == shard,
+                Stage::InBacklog => false,
+            };
+            if is_released {
+                let due = cx.now.instant + LONGEST_BACKLOG.mul_f32(cx.random.f32());
+                (errand.stage, errand.due) = (Stage::InBacklog, errand.deadline.min(due));
+                self.sweep_at = earliest(self.sweep_at, errand.due);
+                self.backlog.push(id, pace);
+            }
         }
     }
 
@@ -170,10 +174,27 @@ impl Gateway {
     }
 
     pub fn tick(&mut self, cx: &mut Context, shards: &Shards, post: &mut Post) {
-        let now = cx.now.instant;
-        if self.sweep_at.is_none_or(|at| now < at) {
-            return;
+        while let Some((id, pace)) = self.backlog.pop() {
+            if self.is_at(id, Stage::InBacklog)
+                && let Some(errand) = self.take_one(id)
+            {
+                self.send(cx, shards, post, id, errand);
+                if self.is_at(id, Stage::Awaiting) {
+                    self.backlog.on_sent(id, pace);
+                }
+            }
         }
+        if self.sweep_at.is_some_and(|at| at <= cx.now.instant) {
+            self.sweep(cx, shards, post);
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        if self.backlog.is_ready() { Some(Instant::default()) } else { self.sweep_at }
+    }
+
+    fn sweep(&mut self, cx: &mut Context, shards: &Shards, post: &mut Post) {
+        let now = cx.now.instant;
         for (id, mut errand) in self.take(|errand| errand.due <= now) {
             match errand.stage {
                 _ if errand.deadline <= now => self.fail(cx, errand, Problem::Unavailable),
@@ -193,10 +214,6 @@ impl Gateway {
         self.errands.shrink_to(4 * self.errands.len() + 1024);
         let next_due = self.errands.values().map(|errand| errand.due).min();
         self.sweep_at = next_due.map(|due| due.max(now + SWEEP_GAP));
-    }
-
-    pub fn wake_at(&self) -> Option<Instant> {
-        self.sweep_at
     }
 
     /// Takes whatever hints a verdict holds.
@@ -233,22 +250,20 @@ impl Gateway {
         mut errand: Errand,
     ) {
         let object = &errand.request.object;
-        if post.is_searching() {
-            self.locations.recheck(cx, shards, object);
-        }
-        // A replica that lags could mislead for ever, so in the end only the registrar is asked.
-        let location = self.locations.find(cx, shards, object).filter(|at| match errand.lead {
-            Lead::Misled(shard) => at.shard != shard && errand.setbacks < 2,
-            Lead::Hints | Lead::Cold => true,
-        });
-        let shard = location.map_or_else(|| cx.map.registrar(Slot::of(object)), |at| at.shard);
+        let registrar = || cx.map.registrar(Slot::of(object));
+        let location = self.locate(cx, shards, post, &errand);
+        let shard = location.map_or_else(registrar, |at| at.shard);
         if location.is_none() && errand.lead != Lead::Cold && errand.setbacks < 2 {
             errand.lead = Lead::Cold;
-            if let Some(round_trip) = self.ask_neighbours(cx, post, id, &errand, shard) {
+            let neighbours = self.witnesses.nearby(cx, post, object, shard);
+            if let Some(round_trip) = ask(cx, post, id, object, &neighbours) {
                 return self.wait(cx, id, errand, Stage::BackingOff, round_trip + HEAD_START);
             }
         }
         if post.is_lost(shard) && !shards.leads(shard) {
+            if location.is_none() && errand.lead == Lead::Cold {
+                ask(cx, post, id, object, &Witnesses::of_registrar(cx, object, shard));
+            }
             return self.park(cx, post, id, errand, shard);
         }
         let first = ReplyTo { gateway: cx.me, copy: id };
@@ -264,28 +279,29 @@ impl Gateway {
         self.wait(cx, id, errand, Stage::Awaiting, patience);
     }
 
-    /// Returns the round trip to the furthest, if any was worth asking.
-    fn ask_neighbours(
+    /// With `None`, the way is through the registrar.
+    fn locate(
         &mut self,
         cx: &Context,
-        post: &mut Post,
-        id: u64,
+        shards: &Shards,
+        post: &Post,
         errand: &Errand,
-        registrar: ShardId,
-    ) -> Option<Duration> {
-        if replicas::is_nearby(&cx.map, cx.site(), cx.map.shard_site(registrar)) {
-            return None;
-        }
-        if self.witnesses.1 != cx.map.version {
-            self.witnesses = (replicas::witnesses(&cx.map, cx.site()), cx.map.version);
-        }
+    ) -> Option<Location> {
         let object = &errand.request.object;
-        let nodes = self.witnesses.0.iter().filter_map(|&site| cx.map.lane_node(site, object));
-        let ask = |node| {
-            post.send_note(cx, node, Note::WhereIs { object: object.clone(), errand: id });
-            cx.map.rtt(cx.site(), cx.map.node(node).site)
+        // A registrar in this site is on the way to anywhere, so a look beforehand saves nothing.
+        let is_on_the_way =
+            |registrar| cx.map.shard_site(registrar) == cx.site() && !post.is_lost(registrar);
+        let location = match self.locations.cached(object) {
+            Some(cached) if !post.is_lost(cached.shard) => Some(cached),
+            None if is_on_the_way(cx.map.registrar(Slot::of(object))) => None,
+            // A stale hint to a lost shard would cost an election and not a hop.
+            _ => self.locations.refresh(cx, shards, object),
         };
-        nodes.filter(|&node| node != cx.me).map(ask).max()
+        // A replica that lags could mislead for ever, so in the end only the registrar is asked.
+        location.filter(|at| match errand.lead {
+            Lead::Misled(shard) => at.shard != shard && errand.setbacks < 2,
+            Lead::Hints | Lead::Cold => true,
+        })
     }
 
     fn stamp(&mut self, cx: &Context, shard: ShardId) -> AttemptId {
@@ -315,10 +331,20 @@ impl Gateway {
         self.errands.insert(id, errand);
     }
 
+    fn is_at(&self, id: u64, stage: Stage) -> bool {
+        self.errands.get(&id).is_some_and(|errand| errand.stage == stage)
+    }
+
+    fn take_one(&mut self, id: u64) -> Option<Errand> {
+        self.backlog.on_landed(id);
+        self.errands.remove(&id)
+    }
+
     /// Removes the errands that are `wanted`, oldest first.
     fn take(&mut self, mut wanted: impl FnMut(&Errand) -> bool) -> Vec<(u64, Errand)> {
         let mut taken: Vec<_> = self.errands.extract_if(|_, errand| wanted(errand)).collect();
         taken.sort_unstable_by_key(|&(id, _)| id);
+        taken.iter().for_each(|&(id, _)| self.backlog.on_landed(id));
         taken
     }
 
@@ -331,4 +357,18 @@ impl Gateway {
         self.bytes -= errand.bytes();
         cx.outputs.push(Output::Respond(errand.client, response));
     }
+}
+
+/// Asks where the errand's object is, and returns the round trip to the furthest of `witnesses`.
+fn ask(
+    cx: &Context,
+    post: &mut Post,
+    errand: u64,
+    object: &ObjectKey,
+    witnesses: &[NodeId],
+) -> Option<Duration> {
+    for &witness in witnesses {
+        post.send_note(cx, witness, Note::WhereIs { object: object.clone(), errand });
+    }
+    witnesses.iter().map(|&witness| cx.map.rtt(cx.site(), cx.map.node(witness).site)).max()
 }

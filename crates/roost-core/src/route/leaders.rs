@@ -72,10 +72,6 @@ impl Leaders {
         self.searches.contains_key(&shard)
     }
 
-    pub fn is_searching(&self) -> bool {
-        !self.searches.is_empty()
-    }
-
     /// Starts a search, or keeps one going.
     pub fn search(&mut self, now: Instant, shard: ShardId) {
         let new = Search { rounds: 0, ask_at: now, wanted_until: now };

@@ -20,17 +20,27 @@ pub(super) struct Locations {
 }
 
 impl Locations {
-    pub fn find(&self, cx: &Context, shards: &Shards, object: &ObjectKey) -> Option<Location> {
-        self.get(object.stable_hash()).or_else(|| {
-            replicas::find(cx, shards, object).filter(|found| cx.map.has_shard(found.shard))
-        })
+    /// From the cache, or else from this node's replicas.
+    pub fn find(&mut self, cx: &Context, shards: &Shards, object: &ObjectKey) -> Option<Location> {
+        self.cached(object).or_else(|| self.refresh(cx, shards, object))
     }
 
-    /// While leaders are missing, a stale hint costs an election and not a hop, so replicas get a say.
-    pub fn recheck(&mut self, cx: &Context, shards: &Shards, object: &ObjectKey) {
+    pub fn cached(&self, object: &ObjectKey) -> Option<Location> {
+        let hash = object.stable_hash();
+        self.young.get(&hash).or_else(|| self.old.get(&hash)).copied()
+    }
+
+    /// The newer of what the cache and this node's replicas say.
+    pub fn refresh(
+        &mut self,
+        cx: &Context,
+        shards: &Shards,
+        object: &ObjectKey,
+    ) -> Option<Location> {
         if let Some(location) = replicas::find(cx, shards, object) {
             self.learn(cx, object, Some(location));
         }
+        self.cached(object)
     }
 
     /// Keeps the newer of this location and the one that it has. `None` forgets the object.
@@ -41,15 +51,11 @@ impl Locations {
             self.old.remove(&hash);
             return;
         };
-        let newer = self.get(hash).filter(|known| known.move_number > location.move_number);
+        let newer = self.cached(object).filter(|known| known.move_number > location.move_number);
         if self.young.len() >= GENERATION {
             mem::swap(&mut self.young, &mut self.old);
             self.young.clear();
         }
         self.young.insert(hash, newer.unwrap_or(location));
-    }
-
-    fn get(&self, hash: u64) -> Option<Location> {
-        self.young.get(&hash).or_else(|| self.old.get(&hash)).copied()
     }
 }

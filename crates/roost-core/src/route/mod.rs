@@ -6,6 +6,7 @@
 //! - The `post` carries a letter to a node or to a shard's leader, and a request at most once.
 //! - A `link` carries the post between two nodes, and goes round when the direct way is slow.
 
+mod backlog;
 mod envelope;
 mod errand;
 mod farewell;
@@ -19,6 +20,7 @@ mod locations;
 mod post;
 mod replicas;
 mod throttle;
+mod witnesses;
 
 use crate::context::Context;
 use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
@@ -102,7 +104,7 @@ impl Router {
                     gateway.on_sighted(cx, shards, post, errand, location);
                 }
                 Arrival::LeaderFound { shard, is_new } => {
-                    gateway.on_leader_found(cx, shards, post, shard, is_new);
+                    gateway.on_leader_found(cx, shard, is_new);
                 }
                 Arrival::Silence(peer) => gateway.on_silence(cx, shards, post, peer),
             }

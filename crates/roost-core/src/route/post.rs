@@ -152,10 +152,6 @@ impl Post {
         self.leaders.is_lost(shard)
     }
 
-    pub fn is_searching(&self) -> bool {
-        self.leaders.is_searching()
-    }
-
     pub fn search(&mut self, cx: &Context, shard: ShardId) {
         if cx.map.has_shard(shard) {
             self.leaders.search(cx.now.instant, shard);
@@ -349,7 +345,7 @@ impl Post {
         self.links.send(cx, next, envelope, patience);
     }
 
-    fn is_dead(&mut self, cx: &Context, node: NodeId) -> bool {
+    pub fn is_dead(&mut self, cx: &Context, node: NodeId) -> bool {
         cx.map.node(node).state == NodeState::Gone || self.links.shuns(cx, node)
     }
 }

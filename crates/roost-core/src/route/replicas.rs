@@ -1,23 +1,30 @@
-//! Finding a nearby object without its registrar, in the replicas of this node and its neighbours.
+//! What this node's replicas say of where an object is.
 
 use std::time::Duration;
 
-use crate::cluster::{ClusterMap, MEMBERS, Slot};
+use crate::cluster::{ClusterMap, Slot};
 use crate::context::Context;
 use crate::ids::{ObjectKey, ShardId, SiteId};
-use crate::owner::Presence;
+use crate::owner::{Presence, directory_entry};
 use crate::request::Location;
 use crate::shard::Shards;
 use crate::storage::Space;
 
 /// An object further off than this cannot be written at local speed anyway.
-const NEARBY: Duration = Duration::from_millis(7);
+pub(super) const NEARBY: Duration = Duration::from_millis(7);
 
-const MAX_WITNESSES: usize = 5;
-
-/// Where this node's replicas last saw the object. It looks only in the object's usual shards.
+/// Where this node's replicas last saw the object. A copy of its registrar says so in one read.
 pub(super) fn find(cx: &Context, shards: &Shards, object: &ObjectKey) -> Option<Location> {
     let slot = Slot::of(object);
+    let registrar = cx.map.registrar(slot);
+    let entry = shards.applied(registrar).and_then(|_| {
+        directory_entry(object, |space| shards.storage().committed(registrar, space))
+    });
+    entry.or_else(|| search(cx, shards, object, slot)).filter(|at| cx.map.has_shard(at.shard))
+}
+
+/// Looks in the shard that the object would have in each site.
+fn search(cx: &Context, shards: &Shards, object: &ObjectKey, slot: Slot) -> Option<Location> {
     let is_usual = |&shard: &ShardId| {
         cx.map.has_shard(shard)
             && slot.pick(&cx.map.site(cx.map.shard_site(shard)).shards) == Some(shard)
@@ -39,31 +46,6 @@ pub(super) fn find(cx: &Context, shards: &Shards, object: &ObjectKey) -> Option<
         }
     }
     pointer
-}
-
-/// `home` and a few more sites, which together hold a replica of the shards near `home`.
-pub(super) fn witnesses(map: &ClusterMap, home: SiteId) -> Vec<SiteId> {
-    let holds = |witness: SiteId, site: SiteId| {
-        witness == site || map.site(site).nearest.iter().take(MEMBERS - 1).any(|&s| s == witness)
-    };
-    let is_near = |site: SiteId| {
-        let commit = map.site(site).nearest.get(1).map(|&second| map.rtt(site, second));
-        map.rtt(home, site) + commit.unwrap_or_default() <= NEARBY
-    };
-    let near: Vec<_> = map.site(home).nearest.iter().copied().filter(|&s| is_near(s)).collect();
-    let (mut witnesses, mut unseen) = (vec![home], near.clone());
-    unseen.retain(|&site| !holds(home, site));
-    while witnesses.len() < MAX_WITNESSES {
-        let sees =
-            |witness: &&SiteId| unseen.iter().filter(|&&site| holds(**witness, site)).count();
-        // Of equals, the last is taken, so the nearest goes last.
-        let Some(&best) = near.iter().rev().filter(|it| sees(it) > 0).max_by_key(sees) else {
-            break;
-        };
-        unseen.retain(|&site| !holds(best, site));
-        witnesses.push(best);
-    }
-    witnesses
 }
 
 pub(super) fn is_nearby(map: &ClusterMap, home: SiteId, site: SiteId) -> bool {

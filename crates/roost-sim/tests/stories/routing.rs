@@ -47,6 +47,41 @@ fn orphans_of_a_silently_lost_site_answer_within_two_seconds_for_a_retry_or_two_
 }
 
 #[test]
+fn requests_that_waited_for_a_leader_do_not_flood_it() {
+    let (mut sim, register, owner) = cluster_with_register();
+    sim.kill(owner);
+    let (gateway, lost_at) = (sim.node("nyc5"), sim.now());
+    let put = |value| sim.begin(gateway, Ask::new(&register, Call::Put { value }));
+    let writes: Vec<_> = (2..1000).map(put).collect();
+    while sim.requests_in_flight() > 0 {
+        let turns_before = sim.total(|counters| counters.turns);
+        sim.run_for(ms(1));
+        assert!(sim.total(|counters| counters.turns) - turns_before < 100);
+    }
+    assert!(writes.into_iter().all(|write| sim.wait_for(write).unwrap().answer.is_ok()));
+    assert!(sim.now() - lost_at < ms(1200), "{:?}", sim.now() - lost_at);
+    sim.finish();
+}
+
+#[test]
+fn a_first_request_for_a_far_object_does_not_wait_for_its_lost_registrar() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5, 5]), 1);
+    let [owner, registrar, beside_it, gateway] =
+        ["nyc1", "lon1", "lon2", "sin1"].map(|site| sim.node(site));
+    let mut prices = registers(200, |n| format!("price-{n}"));
+    prices.retain(|price| sim.registrar(&price.key) == Some(registrar));
+    prices.iter().for_each(|price| put(&mut sim, owner, price, 1));
+    sim.run_for(secs(1));
+    sim.kill(registrar);
+    sim.run_for(ms(100));
+    for (gateway, price) in [gateway, beside_it].into_iter().zip(&prices) {
+        assert_eq!(get(&mut sim, gateway, price), holds(1));
+        assert_eq!(sim.registrar(&price.key), None, "it waited for the election");
+    }
+    sim.finish();
+}
+
+#[test]
 fn an_object_that_left_a_site_before_its_loss_does_not_wait_for_the_election() {
     let (mut sim, moved, owner) = cluster_with_register();
     let gateway = sim.node("nyc5");
@@ -208,6 +243,20 @@ fn a_first_request_for_a_nearby_object_does_not_wait_for_its_distant_registrar()
         assert!(sim.now() - start < ms(12), "{:?}", sim.now() - start);
         assert!(time_to_put(&mut sim, NodeId(15), price, 2) < ms(12));
     }
+    sim.finish();
+}
+
+#[test]
+fn a_dead_sibling_does_not_send_nearby_requests_by_a_distant_registrar() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5]), 2);
+    let [sibling, owner, registrar] = ["nyc2", "nyc1", "lon1"].map(|site| sim.node(site));
+    let mut prices = registers(200, |n| format!("price-{n}"));
+    prices.retain(|price| sim.registrar(&price.key) == Some(registrar));
+    prices.iter().for_each(|price| put(&mut sim, owner, price, 1));
+    sim.run_for(secs(1));
+    sim.kill(sibling);
+    sim.run_for(ms(10));
+    assert!(time_to_put(&mut sim, sibling.next(), &prices[0], 2) < ms(12));
     sim.finish();
 }
 

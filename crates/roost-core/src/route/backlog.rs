@@ -1,0 +1,66 @@
+//! Lets the requests that waited for a leader go as fast as they are answered.
+//!
+//! Sent at once, a second's worth would stand in every queue of the nodes that took over, ahead of
+//! the requests for those nodes' own objects.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::cluster::MEMBERS;
+use crate::collections::Map;
+use crate::context::Context;
+use crate::ids::ShardId;
+
+/// Requests a second, while each takes no longer than it must. Any queue on the way lowers it.
+const FULL_PACE: u32 = 6_000;
+/// What a write takes beyond the network.
+const WORK: Duration = Duration::from_millis(1);
+
+/// How many such requests a second could go one after the other.
+#[derive(Clone, Copy)]
+pub(super) struct Pace(u32);
+
+/// Errands, by name.
+#[derive(Default)]
+pub(super) struct Backlog {
+    waiting: BTreeMap<u64, Pace>,
+    in_flight: Map<u64, Pace>,
+    /// The sum over `in_flight`.
+    pace: u32,
+}
+
+impl Backlog {
+    pub fn push(&mut self, errand: u64, pace: Pace) {
+        self.on_landed(errand);
+        self.waiting.insert(errand, pace);
+    }
+
+    pub fn is_ready(&self) -> bool {
+        !self.waiting.is_empty() && self.pace < FULL_PACE
+    }
+
+    /// The oldest, if it may go now.
+    pub fn pop(&mut self) -> Option<(u64, Pace)> {
+        self.is_ready().then(|| self.waiting.pop_first())?
+    }
+
+    pub fn on_sent(&mut self, errand: u64, pace: Pace) {
+        self.in_flight.insert(errand, pace);
+        self.pace += pace.0;
+    }
+
+    /// The errand's copy has a verdict, or has been given up.
+    pub fn on_landed(&mut self, errand: u64) {
+        self.pace -= self.in_flight.remove(&errand).map_or(0, |pace| pace.0);
+    }
+}
+
+impl Pace {
+    pub fn of_writes_to(cx: &Context, shard: ShardId) -> Self {
+        let (map, site) = (&cx.map, cx.map.shard_site(shard));
+        // With two members lost, a commit waits for the furthest.
+        let furthest = map.site(site).nearest.iter().take(MEMBERS - 1).next_back();
+        let commit = furthest.map_or(Duration::ZERO, |&furthest| map.rtt(site, furthest));
+        Self((map.rtt(cx.site(), site) + commit + WORK).as_secs_f32().recip().ceil() as u32)
+    }
+}
