@@ -48,7 +48,7 @@ pub struct Authority(pub Identity);
 
 impl Authority {
     pub fn generate(cluster_id: &str) -> Result<Self> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         // Authorities that overlap during a rotation must not share a name.
         let serial = xxhash_rust::xxh3::xxh3_64(key.der_bytes());
         let mut params = params(&format!("Roost {cluster_id} {serial:x}"), [], AUTHORITY_DAYS)?;
@@ -60,7 +60,7 @@ impl Authority {
 
     /// A new key for the node, and a certificate for it.
     pub fn issue(&self, charter: &Charter, node: NodeId) -> Result<Identity> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok(Identity { certificate: self.sign(charter, node, &key)?, key: key.serialize_pem() })
     }
 
@@ -84,6 +84,12 @@ impl Authority {
             Issuer::from_ca_cert_pem(&self.0.certificate, KeyPair::from_pem(&self.0.key)?)?;
         Ok(params.signed_by(key, &issuer)?.pem())
     }
+}
+
+/// P-256, which browsers take too. A handshake with the default, P-384, holds a node's thread for
+/// milliseconds.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
 fn params(subject: &str, names: impl Into<Vec<String>>, days: u32) -> Result<CertificateParams> {
