@@ -6,6 +6,7 @@
 //! }
 //! ```
 
+mod allocator;
 mod backup;
 mod demo;
 mod dev;
@@ -31,10 +32,6 @@ use clap::Parser;
 use roost_sdk::App;
 
 use crate::remote::Targeted;
-
-/// A request allocates a few dozen times, which the system's allocator makes a tenth of its cost.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Live, single-writer objects that sit near their users and are durable in three sites.
 #[derive(Parser)]
@@ -98,6 +95,7 @@ pub fn main(app: App) -> ExitCode {
 
 fn run(command: Command, app: App) -> Result<ExitCode> {
     raise_file_limit();
+    allocator::purge_in_background()?;
     match command {
         Command::Demo => return block_on(demo::run()),
         Command::Dev(args) => block_on(dev::run(args)),

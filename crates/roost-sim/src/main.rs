@@ -8,7 +8,7 @@ use clap::Parser;
 use roost_sim::{Seed, run_seed, run_seeds};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Runs Roost clusters under random faults. ROOST_SIM_LOG=debug or trace tells a seed's story.
 #[derive(Parser)]

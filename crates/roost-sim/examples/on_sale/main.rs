@@ -21,7 +21,7 @@ use crate::spells::Spells;
 use crate::waits::{Question, Waits};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const WARM_UP: Duration = secs(3);
 /// Packets are looked into for this long, after the timed part.
