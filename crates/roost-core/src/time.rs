@@ -45,7 +45,7 @@ pub(crate) fn earliest<T: Ord>(deadline: Option<T>, other: T) -> Option<T> {
 }
 
 /// Takes the earliest of the timers, if it is due.
-pub(crate) fn pop_due<K: Ord>(timers: &mut BTreeSet<(Instant, K)>, now: Instant) -> Option<K> {
+pub fn pop_due<K: Ord>(timers: &mut BTreeSet<(Instant, K)>, now: Instant) -> Option<K> {
     timers.first().filter(|(at, _)| *at <= now)?;
     timers.pop_first().map(|(_, key)| key)
 }

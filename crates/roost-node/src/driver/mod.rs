@@ -46,6 +46,8 @@ pub struct Driver {
     batch: Batch,
     /// The round has left the runtime to run turns, and is yet to end.
     is_mid_round: bool,
+    /// The core has nothing to do before this, unless it is told something.
+    core_due: Instant,
     events: Vec<Event>,
     inputs: Vec<Input>,
     outputs: Vec<Output>,
@@ -69,6 +71,7 @@ impl Driver {
             next_client: 0,
             batch: Batch::default(),
             is_mid_round: false,
+            core_due: Instant::default(),
             events: Vec::new(),
             inputs: Vec::new(),
             outputs: Vec::new(),
@@ -77,22 +80,34 @@ impl Driver {
 
     /// Runs one round. If it has turns, this returns for them and ends the round when next polled.
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Pause> {
-        let node = self.node.clone();
-        let mut core = node.shared().core.lock();
-        if !std::mem::take(&mut self.is_mid_round)
-            && let Some(pause) = self.begin_round(cx, &mut core)
-        {
-            return Poll::Ready(pause);
+        let is_mid_round = std::mem::take(&mut self.is_mid_round);
+        if is_mid_round || self.gather(cx) {
+            let node = self.node.clone();
+            let mut core = node.shared().core.lock();
+            if !is_mid_round && let Some(pause) = self.begin_round(&mut core) {
+                return Poll::Ready(pause);
+            }
+            self.end_round(&mut core);
         }
-        self.end_round(cx, &mut core);
+        let links_due = self.links.transmit();
+        // Entering the runtime after turns swallows the wake-ups that came during them.
+        if self.node.shared().inbox.has_events() || self.links.has_news() {
+            cx.waker().wake_by_ref();
+        } else {
+            self.alarm.wake_by(cx, self.core_due.min(links_due));
+        }
         Poll::Pending
     }
 
-    fn begin_round(&mut self, cx: &mut Context<'_>, core: &mut Node) -> Option<Pause> {
-        let mut events = std::mem::take(&mut self.events);
-        self.node.shared().inbox.take(&mut events, cx.waker());
+    /// Returns whether the core has work. Often only a link has.
+    fn gather(&mut self, cx: &mut Context<'_>) -> bool {
+        self.node.shared().inbox.take(&mut self.events, cx.waker());
         self.links.receive(cx, &mut self.inputs);
-        let now = clock::now();
+        !self.events.is_empty() || !self.inputs.is_empty() || clock::instant() >= self.core_due
+    }
+
+    fn begin_round(&mut self, core: &mut Node) -> Option<Pause> {
+        let (now, mut events) = (clock::now(), std::mem::take(&mut self.events));
         for input in self.inputs.drain(..) {
             core.handle(now, input);
         }
@@ -126,15 +141,16 @@ impl Driver {
         }
     }
 
-    fn end_round(&mut self, cx: &mut Context<'_>, core: &mut Node) {
+    fn end_round(&mut self, core: &mut Node) {
         let now = clock::now();
-        let stays_open = self.batch.stays_open(now.instant);
-        if stays_open {
+        self.core_due = if self.batch.stays_open(now.instant) {
             core.flush_answers(now, &mut self.outputs);
+            now.instant
         } else {
             self.node.shared().metrics.batches.add(1);
             core.flush(now, &mut self.outputs);
-        }
+            core.wake_at()
+        };
         for output in self.outputs.drain(..) {
             match output {
                 Output::Send(peer, message) => self.links.send(now.instant, peer, &message),
@@ -147,15 +163,7 @@ impl Driver {
                 Output::RunEffect(effect) => tenant::run_effect(&self.node, effect),
             }
         }
-        let shared = self.node.shared();
-        shared.metrics.fsyncs.set(self.disks.fsyncs());
-        let links_due = self.links.transmit();
-        // Entering the runtime after turns swallows the wake-ups that came during them.
-        if stays_open || shared.inbox.has_events() || self.links.has_news() {
-            cx.waker().wake_by_ref();
-        } else {
-            self.alarm.wake_by(cx, core.wake_at().min(links_due));
-        }
+        self.node.shared().metrics.fsyncs.set(self.disks.fsyncs());
     }
 }
 

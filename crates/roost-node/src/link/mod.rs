@@ -11,24 +11,25 @@ mod outbox;
 mod peer;
 mod redial;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
 pub use connection::Connection;
 pub use faults::{Faults, FaultsInForce, Partition, Slow, reload_faults_after_pauses, save_faults};
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use frame::Frame;
 use futures_util::task::AtomicWaker;
 pub use handshake::accept;
 use outbox::Outbox;
 use parking_lot::Mutex;
-use peer::Link;
+use peer::{EARLY, Link};
 use redial::Redials;
 use roost_core::codec;
 use roost_core::ids::NodeId;
 use roost_core::io::{Input, PeerMessage, Priority};
-use roost_core::time::Instant;
+use roost_core::time::{Instant, pop_due};
 
 use crate::config::Charter;
 use crate::{Handle, clock};
@@ -44,13 +45,15 @@ pub struct Links {
     node: Handle,
     charter: Arc<Charter>,
     links: HashMap<NodeId, Link>,
-    /// The links that may have something to write.
-    pending: HashSet<NodeId>,
+    /// The links that the next [`Self::transmit`] must look at, perhaps more than once each.
+    touched: Vec<NodeId>,
+    /// When to look again at links that hold messages back. It may be in vain by then.
+    timers: BTreeSet<(Instant, NodeId)>,
     /// The links whose sockets have stirred.
     stirred: Arc<Stirred>,
     /// Peers to report as down in the next batch.
     down: Vec<NodeId>,
-    /// As of the last batch.
+    /// At least what is queued. It is counted afresh when that comes to matter.
     queued_bytes: usize,
     redials: Redials,
     next_sweep: Instant,
@@ -84,7 +87,8 @@ impl Links {
             charter: node.folder().charter(),
             node,
             links: HashMap::default(),
-            pending: HashSet::default(),
+            touched: Vec::new(),
+            timers: BTreeSet::new(),
             stirred: Arc::default(),
             down: Vec::new(),
             queued_bytes: 0,
@@ -131,7 +135,7 @@ impl Links {
             }
             false
         });
-        self.pending.insert(peer);
+        self.touched.push(peer);
         if let Some(why) = broke {
             self.on_broken(peer, &why);
         }
@@ -168,13 +172,13 @@ impl Links {
             // Each peer must show again that an authority which is still trusted vouches for it.
             self.links.values_mut().for_each(Link::close);
         }
-        self.pending.extend(self.links.keys());
         self.charter = charter;
         self.on_faults();
     }
 
     /// The node's faults have changed.
     pub fn on_faults(&mut self) {
+        self.touched.extend(self.links.keys());
         for (&peer, link) in &mut self.links {
             link.path = path(&self.node, &self.charter, peer);
             if link.path.loses_sent {
@@ -203,6 +207,7 @@ impl Links {
     pub fn on_dialled(&mut self, peer: NodeId, outcome: anyhow::Result<Box<Connection>>) {
         let Some(link) = self.links.get_mut(&peer) else { return };
         link.dial_at = Some(clock::instant());
+        self.touched.push(peer);
         match outcome {
             Ok(connection) => self.on_connected(*connection),
             Err(why) if link.open().is_none() => self.on_broken(peer, &why),
@@ -237,8 +242,10 @@ impl Links {
         if link.path.loses_sent {
             return;
         }
-        if has_room && link.outbox.push(now, priority, &Frame::Message(message)) {
-            self.pending.insert(peer);
+        let queued = has_room.then(|| link.outbox.push(now, priority, &Frame::Message(message)));
+        if let Some(bytes) = queued.flatten() {
+            self.queued_bytes += bytes;
+            self.touched.push(peer);
         } else {
             self.node.shared().metrics.messages_dropped.add(1);
         }
@@ -250,29 +257,33 @@ impl Links {
         if now >= self.next_sweep {
             self.close_idle(now);
         }
-        let (mut wake_at, mut broken) = (self.next_sweep, Vec::new());
-        self.queued_bytes = 0;
-        self.pending.retain(|&peer| {
-            let Some(link) = self.links.get_mut(&peer) else { return false };
-            match link.write(now, &self.charter, &mut self.write_buffer) {
-                Ok(writes) => drop(self.node.shared().metrics.packets_sent.add(writes)),
-                Err(why) => broken.push((peer, why.into())),
-            }
-            if link.outbox.oldest().is_none() {
-                return false;
-            }
-            let due = if link.open().is_some() { link.due() } else { link.dial_at };
-            if link.open().is_none() && link.dial_at.take_if(|at| *at <= now).is_some() {
-                tokio::spawn(handshake::dial(self.node.clone(), peer));
-            } else if let Some(due) = due {
-                wake_at = wake_at.min(due);
-            }
-            self.queued_bytes += link.outbox.bytes();
-            true
-        });
+        let mut touched = std::mem::take(&mut self.touched);
+        touched.extend(std::iter::from_fn(|| pop_due(&mut self.timers, now + EARLY)));
+        touched.sort_unstable();
+        touched.dedup();
+        touched.drain(..).for_each(|peer| self.write(now, peer));
+        self.touched = touched;
+        if self.queued_bytes >= MAX_QUEUED_BYTES / 2 {
+            self.queued_bytes = self.links.values().map(|link| link.outbox.bytes()).sum();
+        }
         self.write_buffer.shrink_to(2 * READ_BYTES);
-        broken.iter().for_each(|(peer, why)| self.on_broken(*peer, why));
-        wake_at
+        self.timers.first().map_or(self.next_sweep, |&(at, _)| at.min(self.next_sweep))
+    }
+
+    fn write(&mut self, now: Instant, peer: NodeId) {
+        let Some(link) = self.links.get_mut(&peer) else { return };
+        match link.write(now, &self.charter, &mut self.write_buffer) {
+            Ok(writes) => drop(self.node.shared().metrics.packets_sent.add(writes)),
+            Err(why) => return self.on_broken(peer, &why.into()),
+        }
+        if link.outbox.oldest().is_none() {
+            return;
+        }
+        if link.open().is_none() && link.dial_at.take_if(|at| *at <= now).is_some() {
+            tokio::spawn(handshake::dial(self.node.clone(), peer));
+        }
+        let due = if link.open().is_some() { link.due() } else { link.dial_at };
+        self.timers.extend(due.map(|due| (due, peer)));
     }
 
     fn close_idle(&mut self, now: Instant) {

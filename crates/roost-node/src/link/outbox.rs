@@ -28,11 +28,16 @@ struct Queue {
 }
 
 impl Outbox {
-    /// Returns false if the message was dropped.
-    pub fn push(&mut self, now: Instant, priority: Priority, message: &impl Serialize) -> bool {
+    /// Returns the bytes that it queued, or `None` if the message was dropped.
+    pub fn push(
+        &mut self,
+        now: Instant,
+        priority: Priority,
+        message: &impl Serialize,
+    ) -> Option<usize> {
         let queue = &mut self.0[priority as usize];
         if queue.bytes >= QUEUE_BYTES[priority as usize] {
-            return false;
+            return None;
         }
         let has_room =
             |(sent, chunk): &(Instant, Vec<u8>)| *sent == now && chunk.len() < CHUNK_BYTES;
@@ -41,9 +46,9 @@ impl Outbox {
         }
         let (_, chunk) = queue.chunks.back_mut().expect("just ensured");
         let before = chunk.len();
-        let fits = frame::encode(message, chunk);
-        queue.bytes += chunk.len() - before;
-        fits
+        let bytes = frame::encode(message, chunk).then(|| chunk.len() - before)?;
+        queue.bytes += bytes;
+        Some(bytes)
     }
 
     /// The most urgent chunk that has waited for `delay`.
@@ -92,9 +97,9 @@ mod tests {
     #[test]
     fn a_full_bulk_queue_sheds_only_bulk() {
         let (mut outbox, megabyte) = (Outbox::default(), "x".repeat(1 << 20));
-        let taken = (0..100).filter(|_| outbox.push(START, Priority::Bulk, &megabyte)).count();
+        let taken = (0..100).filter_map(|_| outbox.push(START, Priority::Bulk, &megabyte)).count();
         assert_eq!(taken, 16);
-        assert!(outbox.push(START, Priority::Lease, &"heartbeat"));
+        assert!(outbox.push(START, Priority::Lease, &"heartbeat").is_some());
     }
 
     #[test]

@@ -18,7 +18,7 @@ const CROSSED_WITHIN: Duration = Duration::from_secs(5);
 const WRITE_BYTES: usize = 256 << 10;
 /// The alarm for a delayed message is set this early, which is less than waking both ends adds.
 /// A message may leave twice as early, to share a wake-up that has happened anyway.
-const EARLY: Duration = Duration::from_micros(50);
+pub const EARLY: Duration = Duration::from_micros(50);
 
 const RTT_SAMPLES: usize = 8;
 const FIRST_PINGS_EVERY: Duration = Duration::from_millis(50);
