@@ -16,6 +16,7 @@ use super::progress::Progress;
 use super::timing::{BEAT, BEATS_PER_ROLL_CALL, LEASE};
 use crate::context::Context;
 use crate::ids::NodeId;
+use crate::time::Instant;
 
 const NEEDED: usize = QUORUM - 1;
 
@@ -54,6 +55,16 @@ impl Leadership {
         }
         self.hedge_at = Some(hedge_at);
         Audience::Fastest(fastest)
+    }
+
+    /// When enough followers should have acknowledged an entry that is sent now. The leader's own
+    /// sync is of no use before that.
+    pub fn acks_expected_at(&self, cx: &Context, peers: &Peers, log: &Log) -> Instant {
+        let slower = self
+            .fastest(cx, peers, log)
+            .map(|fastest| fastest[NEEDED - 1])
+            .filter(|_| crate::knob("EAGER") == 0);
+        cx.now.instant + slower.map_or(Duration::ZERO, |node| peers.latency(cx, node))
     }
 
     /// Who gets a heartbeat that is not a roll call, besides any follower that [`is_overdue`].

@@ -106,7 +106,12 @@ impl Replica {
         leadership.uncommitted.push_back(cx.now.instant);
         let (after, commit) = (self.ledger.log().last_index(), self.ledger.commit());
         let entries = vec![Entry { term: self.ledger.term(), payload }];
-        self.ledger.record(&mut host.storage, Record::Entries { after, entries, commit });
+        let wanted = leadership.acks_expected_at(cx, &host.peers, self.ledger.log());
+        self.ledger.record_by(
+            &mut host.storage,
+            Record::Entries { after, entries, commit },
+            wanted,
+        );
     }
 
     pub fn append_members(&mut self, cx: &Context, host: &mut Host, membership: Membership) {

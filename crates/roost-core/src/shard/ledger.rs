@@ -11,6 +11,7 @@ use super::log::{Base, Entry, Log, Payload, Position};
 use crate::bugs::Bug;
 use crate::ids::{LogIndex, NodeId, ShardId, Term};
 use crate::storage::{RecordSeq, Storage, WriteSet};
+use crate::time::Instant;
 
 /// How much of the applied log a checkpoint keeps. Without it, a follower that was a moment behind
 /// at a power cut would need a whole copy.
@@ -164,7 +165,17 @@ impl Ledger {
 
     /// Logs the record and carries it out.
     pub fn record(&mut self, storage: &mut Storage, record: Record) -> RecordSeq {
-        let seq = storage.log(&Logged::Shard(self.shard, &record));
+        self.record_by(storage, record, Instant::default())
+    }
+
+    /// As [`Self::record`], for one that need not be durable before it is `wanted`.
+    pub fn record_by(
+        &mut self,
+        storage: &mut Storage,
+        record: Record,
+        wanted: Instant,
+    ) -> RecordSeq {
+        let seq = storage.log_by(&Logged::Shard(self.shard, &record), wanted);
         let extends_log = matches!(record, Record::Entries { .. } | Record::Chunk { .. });
         self.carry_out(storage, record);
         if extends_log && self.is_whole() {

@@ -192,7 +192,8 @@ impl Shards {
             return Instant::default();
         }
         let replicas = self.replicas.values().filter(|_| self.health.fault.is_none());
-        let timers = [self.host.lazy_at, self.host.storage.checkpoint_due_at()];
+        let storage = &self.host.storage;
+        let timers = [self.host.lazy_at, storage.sync_due_at(), storage.checkpoint_due_at()];
         let timers = timers.into_iter().flatten().fold(self.beat_at, Instant::min);
         replicas.map(|replica| replica.wake_at(&self.host)).fold(timers, Instant::min)
     }

@@ -119,9 +119,14 @@ impl Storage {
         Ok((storage, Replay { preamble: summary.map(|summary| summary.preamble), records }))
     }
 
-    /// Adds a record to the next group commit.
+    /// Adds a record to the next group commit, which begins at once.
     pub fn log(&mut self, record: &impl Serialize) -> RecordSeq {
-        let (seq, bytes) = self.wal.log(record);
+        self.log_by(record, Instant::default())
+    }
+
+    /// As [`Self::log`], for a record that need not be durable before it is `wanted`.
+    pub fn log_by(&mut self, record: &impl Serialize, wanted: Instant) -> RecordSeq {
+        let (seq, bytes) = self.wal.log(record, wanted);
         self.schedule.log_bytes += bytes;
         seq
     }
@@ -131,7 +136,12 @@ impl Storage {
         self.wal.synced()
     }
 
-    /// Starts a group commit, unless one is in flight or there is nothing to write.
+    /// When [`Self::flush`] will next start a group commit.
+    pub fn sync_due_at(&self) -> Option<Instant> {
+        self.wal.due_at()
+    }
+
+    /// Starts a group commit, if one is due.
     pub fn flush(&mut self, cx: &mut Context) {
         self.schedule.observe(cx.now.instant);
         if let Some(append) = self.wal.next_append(cx.now.instant) {
@@ -141,7 +151,7 @@ impl Storage {
 
     pub fn on_disk(&mut self, cx: &mut Context, event: DiskEvent) {
         match event {
-            DiskEvent::Synced => self.wal.on_synced(),
+            DiskEvent::Synced => self.wal.on_synced(cx.now.instant),
             DiskEvent::Checkpointed(store) => {
                 let (covered, _) = self.checkpointing.take().expect("a checkpoint was in flight");
                 self.wal.on_checkpointed(covered);

@@ -8,13 +8,15 @@
 //! - A missing frame with none after it is a torn tail, and is forgotten.
 //! - A missing frame with one after it had been synced, so the disk is damaged.
 
+use std::time::Duration;
+
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Append, Damage, RecordSeq};
 use crate::codec::{self, DISK_FORMAT};
-use crate::time::Instant;
+use crate::time::{Instant, earliest};
 
 /// The tag, the checksum of all that follows it, the number of records before the frame, and the
 /// count and bytes of its own. All are little-endian.
@@ -37,7 +39,12 @@ pub(super) struct Wal {
     logged: RecordSeq,
     /// Room for a header, and the records after `submitted`.
     frame: Vec<u8>,
+    /// When the most pressing of those records wants its sync to begin.
+    due: Option<Instant>,
     syncing_since: Option<Instant>,
+    /// How long a sync takes, smoothed.
+    sync_time: Duration,
+    rests_until: Instant,
     /// The last record in each segment. A segment is free once `covered` has reached that.
     segment_ends: Vec<RecordSeq>,
     /// The last record that a durable checkpoint sums up.
@@ -65,7 +72,10 @@ impl Wal {
             submitted: covered,
             logged: covered,
             frame: vec![0; HEADER_BYTES],
+            due: None,
             syncing_since: None,
+            sync_time: Duration::ZERO,
+            rests_until: Instant::default(),
             segment_ends: vec![RecordSeq::default(); segments.len()],
             covered,
             tail: None,
@@ -99,8 +109,11 @@ impl Wal {
         Ok(())
     }
 
-    /// Also returns the record's size in bytes.
-    pub fn log(&mut self, record: &impl Serialize) -> (RecordSeq, usize) {
+    /// Also returns the record's size in bytes. Until it is `wanted`, the record waits for the
+    /// chance to share another's sync.
+    pub fn log(&mut self, record: &impl Serialize, wanted: Instant) -> (RecordSeq, usize) {
+        let lead = (2 * self.sync_time).as_nanos() as u64;
+        self.due = earliest(self.due, Instant(wanted.0.saturating_sub(lead)));
         let start = self.frame.len();
         self.frame.put_u32_le(0);
         codec::encode_into(record, &mut self.frame);
@@ -110,11 +123,15 @@ impl Wal {
         (self.logged, length)
     }
 
-    /// The next frame, unless one is in flight or there is nothing to write.
+    /// When the next frame is to be written. `None` while one is in flight or none is needed.
+    pub fn due_at(&self) -> Option<Instant> {
+        self.due.filter(|_| self.syncing_since.is_none()).map(|due| due.max(self.rests_until))
+    }
+
+    /// The next frame, if it is due.
     pub fn next_append(&mut self, now: Instant) -> Option<Append> {
-        if self.syncing_since.is_some() || self.submitted == self.logged {
-            return None;
-        }
+        self.due_at().filter(|&due| due <= now)?;
+        self.due = None;
         let mut next = Vec::with_capacity(self.frame.len().min(1 << 16) * 2);
         next.resize(HEADER_BYTES, 0);
         let mut frame = std::mem::replace(&mut self.frame, next);
@@ -143,8 +160,11 @@ impl Wal {
         })
     }
 
-    pub fn on_synced(&mut self) {
-        assert!(self.syncing_since.take().is_some(), "a sync finished that never began");
+    pub fn on_synced(&mut self, now: Instant) {
+        let began = self.syncing_since.take().expect("a sync finished that never began");
+        self.sync_time = (self.sync_time * 7 + (now - began)) / 8;
+        self.rests_until =
+            now + (self.sync_time * crate::knob("REST") / 100).min(Duration::from_millis(1));
         self.synced = self.submitted;
     }
 
