@@ -174,6 +174,10 @@ impl Owner<'_> {
             object.ready = true;
             self.tenure.objects.ready.push_back(object.key.clone());
         }
+        if !has_work && !object.running {
+            // Even an empty queue is larger than all the rest of the instance.
+            object.waiting.shrink_to_fit();
+        }
         if has_work || object.running || object.life == Life::Here {
             self.tenure.objects.live.insert(object.key.clone(), object);
         }
