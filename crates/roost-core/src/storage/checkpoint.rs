@@ -7,7 +7,6 @@ use bytes::Bytes;
 use roost_sdk::runtime::Direction;
 use serde::{Deserialize, Serialize};
 
-use super::arena::Arena;
 use super::cursor::overlay;
 use super::generation::Generation;
 use super::layer::Layer;
@@ -51,11 +50,8 @@ impl Checkpoint {
     /// What to change in `store`, in rising order of keys and with no key twice.
     pub fn changes<'a>(&'a self, store: &'a StoreView) -> impl Iterator<Item = Change> + 'a {
         let rows = self.shards.iter().flat_map(move |(&shard, generation)| {
-            let mut keys = Arena::default();
-            let changes = generation.sorted_layers().flat_map(move |(space, layer)| {
-                let key = |key: &[u8]| keys.copy(&store::row_key(shard, space, key));
-                space_changes(store, layer, key)
-            });
+            let changes = (generation.sorted_layers())
+                .flat_map(move |(space, layer)| space_changes(store, shard, space, layer));
             let cleared = generation.hides_older.then(|| store::shard_prefix(shard));
             overlay(changes, removals(store, cleared), Direction::Ascending)
         });
@@ -64,19 +60,19 @@ impl Checkpoint {
     }
 }
 
-/// `stored_key` tells where a key of the space lies in the store.
 fn space_changes<'a>(
     store: &'a StoreView,
-    layer: &Layer,
-    mut stored_key: impl FnMut(&[u8]) -> Bytes,
+    shard: ShardId,
+    space: &'a [u8],
+    layer: &'a Layer,
 ) -> Box<dyn Iterator<Item = Change> + 'a> {
-    let mut cleared: Vec<_> = layer.cleared().into_iter().map(&mut stored_key).collect();
+    let stored_key = move |key| Bytes::copy_from_slice(&store::row_key(shard, space, key));
+    let mut cleared: Vec<_> = layer.cleared().into_iter().map(stored_key).collect();
     // A prefix that lies within the one before it would remove rows twice.
     cleared.dedup_by(|prefix, outer| prefix.starts_with(outer));
-    let rows = layer.rows().map(|(key, value)| (stored_key(key), value));
+    let rows = layer.rows().map(move |(key, value)| (stored_key(key), value));
     // Most removed rows came and went between two checkpoints, and need leave no mark.
     let rows = rows.filter(|(key, value)| value.is_some() || store.get(key).is_some());
-    let rows = rows.collect::<Vec<_>>().into_iter();
     match cleared.is_empty() {
         true => Box::new(rows),
         false => Box::new(overlay(rows, removals(store, cleared), Direction::Ascending)),

@@ -3,7 +3,7 @@
 //! Most changed spaces are small objects. This holds one in a few adjacent cache lines, and in
 //! little more memory than its bytes.
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use roost_sdk::runtime::Direction;
 
 use super::arena::Arena;
@@ -11,8 +11,8 @@ use super::cursor::{Cursor, directed, overlay, uncleared};
 use super::edit::Edits;
 use super::span::Span;
 
-/// Of a layer and its next edits together. Beyond this, a tree is cheaper to change and to search.
-const MAX_BYTES: usize = 768;
+/// Beyond this, the copies that growing leaves behind take more memory than a tree.
+const MAX_BYTES: usize = 512;
 
 /// Only a tree notes the stretches of removed rows that a scan can skip.
 const MAX_REMOVED_ROWS: usize = 8;
@@ -34,23 +34,12 @@ impl Packed {
             (Some([]), None) => Edits::default(),
             _ => return None,
         };
-        let room = old.0.len() + new.0.len();
-        if room > MAX_BYTES {
+        if new.0.len() > MAX_BYTES {
             return None;
         }
-        let merged = Self(arena.build(room, |merged| {
-            let mut old = old.encoded().peekable();
-            for (key, edit) in new.encoded() {
-                while let Some((_, earlier)) = old.next_if(|(rival, _)| *rival < key) {
-                    merged.extend_from_slice(earlier);
-                }
-                old.next_if(|(rival, _)| *rival == key);
-                merged.extend_from_slice(edit);
-            }
-            old.for_each(|(_, later)| merged.extend_from_slice(later));
-        }));
-        let removed = merged.edits().rows().filter(|(_, value)| value.is_none());
-        (removed.count() <= MAX_REMOVED_ROWS).then_some(merged)
+        let merged = Self(arena.build(old.0.len() + new.0.len(), |out| merge(old, new, out)));
+        let removed = merged.edits().rows().filter(|(_, value)| value.is_none()).count();
+        (merged.0.len() <= MAX_BYTES && removed <= MAX_REMOVED_ROWS).then_some(merged)
     }
 
     /// `None` if the answer lies beneath.
@@ -82,4 +71,17 @@ impl Packed {
     fn share(&self, value: Option<&[u8]>) -> Option<Bytes> {
         value.map(|value| self.0.slice_ref(value))
     }
+}
+
+/// Appends the edits of both in order. Where both have a key, `new` wins.
+fn merge(old: Edits<'_>, new: Edits<'_>, out: &mut BytesMut) {
+    let mut old = old.encoded().peekable();
+    for (key, edit) in new.encoded() {
+        while let Some((_, earlier)) = old.next_if(|(rival, _)| *rival < key) {
+            out.extend_from_slice(earlier);
+        }
+        old.next_if(|(rival, _)| *rival == key);
+        out.extend_from_slice(edit);
+    }
+    old.for_each(|(_, later)| out.extend_from_slice(later));
 }
