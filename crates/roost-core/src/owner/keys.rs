@@ -1,8 +1,10 @@
 //! Clients' idempotency keys. Each is a row of its object, so it travels, and costs no memory.
 
+use std::cmp::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use roost_sdk::runtime::Rows;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,17 +27,29 @@ const KEYS_PER_STEP: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct KeyRecord {
+    /// First, so that a session's next write need decode no more.
     sequence: u64,
     fingerprint: u64,
     expires: Timestamp,
     answer: Answer,
 }
 
-/// A key belongs to its caller, so nobody can guess their way to another's answer.
-fn key_row(request: &Request, key: &IdempotencyKey) -> Bytes {
-    let mut row = KEY.to_vec();
-    codec::encode_into(&(&request.caller, &key.text), &mut row);
-    row.into()
+/// Where a write's answer is kept.
+pub(super) struct KeyRow {
+    row: Bytes,
+    sequence: u64,
+}
+
+impl KeyRow {
+    /// A key belongs to its caller, so nobody can guess their way to another's answer.
+    pub fn of(request: &Request) -> Option<Self> {
+        let IdempotencyKey { text, sequence } = request.key.as_ref()?;
+        let name = (&request.caller, text);
+        let mut row = Vec::with_capacity(KEY.len() + codec::encoded_len(&name));
+        row.extend_from_slice(KEY);
+        codec::encode_into(&name, &mut row);
+        Some(Self { row: row.into(), sequence: *sequence })
+    }
 }
 
 fn fingerprint_of(request: &Request) -> u64 {
@@ -51,19 +65,19 @@ impl Owner<'_> {
         &self,
         object: &Object,
         request: &Request,
-        key: &IdempotencyKey,
+        key: &KeyRow,
     ) -> Result<Option<Answer>, Problem> {
         let has_keys = object.header.sweep_at.is_some();
-        match has_keys
-            .then(|| self.read::<KeyRecord>(&object.space, &key_row(request, key)))
-            .flatten()
-        {
-            Some(record) if record.sequence > key.sequence => Err(Problem::KeySuperseded),
-            Some(record) if record.sequence < key.sequence => Ok(None),
-            Some(record) if record.fingerprint != fingerprint_of(request) => {
-                Err(Problem::KeyReused)
+        let stored = has_keys.then(|| self.log.space(&object.space).get(&key.row)).flatten();
+        let Some(stored) = stored else { return Ok(None) };
+        match decode::<u64>(&stored).cmp(&key.sequence) {
+            Ordering::Less => Ok(None),
+            Ordering::Greater => Err(Problem::KeySuperseded),
+            Ordering::Equal => {
+                let KeyRecord { fingerprint, answer, .. } = decode(&stored);
+                let is_repeat = fingerprint == fingerprint_of(request);
+                is_repeat.then_some(Some(answer)).ok_or(Problem::KeyReused)
             }
-            record => Ok(record.map(|record| record.answer)),
         }
     }
 
@@ -71,7 +85,7 @@ impl Owner<'_> {
         &self,
         object: &mut Object,
         request: &Request,
-        key: &IdempotencyKey,
+        key: KeyRow,
         answer: &Answer,
         patch: Patch,
     ) -> Patch {
@@ -91,7 +105,7 @@ impl Owner<'_> {
             expires,
             answer: answer.clone(),
         };
-        patch.with(key_row(request, key), &record)
+        patch.with(key.row, &record)
     }
 
     /// Removes some expired keys. The sweep is over when `object.sweep` is `None` again.

@@ -73,6 +73,10 @@ pub(super) struct OutputGate {
 impl OutputGate {
     pub fn hold(&mut self, until: LogIndex, held: Held) {
         let until = if Bug::OpenOutputGate.is_planted() { LogIndex(0) } else { until };
+        // A write's place is at the back, and a search through a busy gate is slow.
+        if self.held.back().is_none_or(|(last, _)| *last <= until) {
+            return self.held.push_back((until, held));
+        }
         let position = self.held.partition_point(|(index, _)| *index <= until);
         self.held.insert(position, (until, held));
     }

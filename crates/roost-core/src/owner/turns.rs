@@ -7,6 +7,7 @@ use roost_sdk::runtime::{Call, Caller, Changes, Completion, Failure};
 
 use super::agenda::{Task, TaskId};
 use super::header::TenantRows;
+use super::keys::KeyRow;
 use super::layout::{DATA_PREFIX, row};
 use super::object::{Life, Object};
 use super::output_gate::{Held, HeldReply};
@@ -41,6 +42,7 @@ pub(super) enum Cause {
 /// A request that has passed the input gate.
 pub(super) struct Serving {
     pub delivery: Delivery,
+    key: Option<KeyRow>,
     arrived: Instant,
     began: Instant,
 }
@@ -94,12 +96,13 @@ impl Owner<'_> {
             }
         }
         let (arrived, delivery) = self.next_request(object)?;
-        self.start_request(object, Serving { delivery, arrived, began: self.cx.now.instant })
+        let key = KeyRow::of(&delivery.request);
+        self.start_request(object, Serving { delivery, key, arrived, began: self.cx.now.instant })
     }
 
     fn start_request(&mut self, object: &mut Object, serving: Serving) -> Option<Turn> {
         let request = &serving.delivery.request;
-        if let Some(verdict) = self.verdict_on_repeat(object, &serving.delivery) {
+        if let Some(verdict) = self.verdict_on_repeat(object, &serving) {
             self.reply(object, &serving, verdict, false);
             return None;
         }
@@ -132,9 +135,9 @@ impl Owner<'_> {
     }
 
     /// What to say, without running it, to a write that may have been here before.
-    fn verdict_on_repeat(&self, object: &Object, delivery: &Delivery) -> Option<Verdict> {
-        let request = &delivery.request;
-        let earlier = match (&request.key, delivery.attempt) {
+    fn verdict_on_repeat(&self, object: &Object, serving: &Serving) -> Option<Verdict> {
+        let request = &serving.delivery.request;
+        let earlier = match (&serving.key, serving.delivery.attempt) {
             _ if !request.operation.writes() => return None,
             (Some(_), _) if Bug::ForgottenKeys.is_planted() => return None,
             (None, _) if Bug::ForgottenAttempts.is_planted() => return None,
@@ -249,7 +252,7 @@ impl Owner<'_> {
     pub fn conclude(
         &mut self,
         object: &mut Object,
-        serving: Serving,
+        mut serving: Serving,
         result: Result<Bytes, Failure>,
         applied: Option<Applied>,
     ) {
@@ -263,7 +266,7 @@ impl Owner<'_> {
         let Applied { mut patch, filled } = applied.unwrap_or_default();
         if recorded {
             object.header.time = object.time(self.cx.now.wall);
-            if let Some(key) = &request.key {
+            if let Some(key) = serving.key.take() {
                 patch = self.record_key(object, request, key, &answer, patch);
             } else if let Some(attempt) = delivery.attempt {
                 self.record_attempt(object, attempt, &answer);
@@ -336,9 +339,9 @@ impl Owner<'_> {
         for message in messages {
             self.send_message(object, message);
         }
-        let rows =
-            rows.into_iter().map(|(key, value)| (row(&[DATA_PREFIX, &key]), value)).collect();
-        Some(Applied { patch: Patch { rows, ..Patch::default() }, filled: fills && was_empty })
+        let mut patch = Patch::default();
+        patch.rows.extend(rows.into_iter().map(|(key, value)| (row(&[DATA_PREFIX, &key]), value)));
+        Some(Applied { patch, filled: fills && was_empty })
     }
 }
 
