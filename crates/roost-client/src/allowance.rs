@@ -11,9 +11,9 @@ use crate::{Error, Outcome, Problem};
 /// The code with which a gateway refuses a call for its own overload, not an object's.
 const BUSY: &str = "gateway_busy";
 const CALLS_PER_ANSWER: f64 = 1.1;
-/// A late answer shows a backlog that the gateway may not see, which sending less works off.
-const CALLS_PER_LATE_ANSWER: f64 = 0.5;
-const LATE: Duration = Duration::from_millis(400);
+/// An answer that took longer earns less in proportion, which cuts a backlog of any length to this
+/// in one round trip.
+const PROMPT: Duration = Duration::from_millis(200);
 /// Sent whatever the gateway does.
 const CALLS_PER_SECOND: f64 = 100.0;
 /// A gateway that has refused nothing for this long is well again.
@@ -49,8 +49,9 @@ impl Allowance {
         let refusal = error.and_then(Error::problem).filter(|problem| problem.code == BUSY);
         match (&mut *state, refusal.cloned()) {
             (Some(credit), Some(_)) => credit.refused = now,
-            (Some(credit), None) if now - sent > LATE => credit.calls += CALLS_PER_LATE_ANSWER,
-            (Some(credit), None) => credit.calls += CALLS_PER_ANSWER,
+            (Some(credit), None) => {
+                credit.calls += CALLS_PER_ANSWER * PROMPT.div_duration_f64(PROMPT.max(now - sent));
+            }
             (None, Some(refusal)) => {
                 *state = Some(Credit { calls: 0.0, counted: now, refused: now, refusal });
             }
@@ -63,16 +64,31 @@ impl Allowance {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_busy_gateway_gets_little_more_than_it_answers_until_it_is_well() {
-        let (allowance, now) = (Allowance::default(), Instant::now());
+    /// After a refusal, and then 95 answers that each `took` so long.
+    fn after_answers(now: Instant, took: Duration) -> Allowance {
+        let allowance = Allowance::default();
         let body = br#"{"code":"gateway_busy","detail":"","retryable":true,"outcome":"unknown"}"#;
         let refusal = Problem::from_response(http::StatusCode::TOO_MANY_REQUESTS, body);
         allowance.settle(now, now, Some(&refusal.into()));
-        (0..95).for_each(|_| allowance.settle(now, now, None));
+        (0..95).for_each(|_| allowance.settle(now - took, now, None));
+        allowance
+    }
 
-        let sent = |now| (0..1000).filter(|_| allowance.take(now).is_ok()).count();
-        assert_eq!(sent(now), 104);
-        assert_eq!(sent(now + LASTS), 1000);
+    fn sent(allowance: &Allowance, now: Instant) -> usize {
+        (0..1000).filter(|_| allowance.take(now).is_ok()).count()
+    }
+
+    #[test]
+    fn a_busy_gateway_gets_little_more_than_it_answers_until_it_is_well() {
+        let now = Instant::now();
+        let allowance = after_answers(now, Duration::ZERO);
+        assert_eq!(sent(&allowance, now), 104);
+        assert_eq!(sent(&allowance, now + LASTS), 1000);
+    }
+
+    #[test]
+    fn the_later_its_answers_are_the_less_it_gets() {
+        let now = Instant::now();
+        assert_eq!([1, 2, 10].map(|n| sent(&after_answers(now, PROMPT * n), now)), [104, 52, 10]);
     }
 }

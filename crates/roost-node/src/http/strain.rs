@@ -2,7 +2,7 @@
 //!
 //! The sign is a queue that stays long, since a burst or a hiccup clears by itself. Many clients
 //! queue for the node's thread, and one that floods it queues in its own socket. A refusal costs
-//! much of what an answer does, so refusals are rationed. They tell clients to hold back, and a
+//! much of what an answer does, so only a few are made. They tell clients to hold back, and a
 //! client that will not is slowed by its connection while the node goes on with useful work.
 
 use std::time::Duration;
@@ -14,16 +14,16 @@ use tokio::sync::Notify;
 use crate::clock;
 
 /// A call that has waited longer than this for the node's thread, or in its socket, is late.
-const LATE: Duration = Duration::from_millis(20);
+const LATE: Duration = Duration::from_millis(50);
 /// Calls are refused once they have been late for this long. Catching up after a failover is
 /// quicker.
 const STANDING: Duration = Duration::from_millis(500);
-/// After that, any late call is refused until none has been late for this long.
+/// After that, late calls are refused until none has been late for this long.
 const WARY: Duration = Duration::from_secs(1);
 const SAMPLE_EVERY: Duration = Duration::from_millis(2);
-/// Enough to clear the backlog that builds up before clients hear of it.
-const MAX_REFUSALS: f64 = 20_000.0;
-const REFUSALS_PER_ANSWER: f64 = 0.3;
+/// Of the late calls. A little more than the Rust client adds when none is refused, so that queues
+/// shrink and never run dry.
+const REFUSES_ONE_IN: u64 = 8;
 
 #[derive(Default)]
 pub struct Strain {
@@ -59,8 +59,7 @@ struct Gauge {
     /// When the present run of late samples began.
     late_since: Option<Instant>,
     strained_until: Instant,
-    /// Of the ration.
-    refusals_spent: f64,
+    late_calls: u64,
 }
 
 impl Gauge {
@@ -93,10 +92,8 @@ impl Gauge {
             self.on_late(now, backlog);
         }
         let is_late = self.wait.max(backlog) > LATE && now < self.strained_until;
-        let refuses = is_late && self.refusals_spent < MAX_REFUSALS;
-        let cost = if refuses { 1.0 } else { -REFUSALS_PER_ANSWER };
-        self.refusals_spent = (self.refusals_spent + cost).max(0.0);
-        !refuses
+        self.late_calls += u64::from(is_late);
+        !(is_late && self.late_calls.is_multiple_of(REFUSES_ONE_IN))
     }
 }
 
@@ -112,37 +109,34 @@ mod tests {
         gauge.end_sample(*now);
     }
 
+    /// How many of 800 calls are refused.
+    fn refused(gauge: &mut Gauge, now: Instant, backlog: Duration) -> usize {
+        (0..800).filter(|_| !gauge.admits(now, backlog)).count()
+    }
+
     #[test]
     fn one_long_pause_refuses_nothing() {
         let (mut gauge, mut now) = Default::default();
         sample(&mut gauge, &mut now, 3000);
-        assert!(gauge.admits(now, Duration::ZERO));
+        assert_eq!(refused(&mut gauge, now, Duration::ZERO), 0);
     }
 
     #[test]
-    fn a_standing_queue_is_refused_until_it_is_short_again() {
+    fn a_standing_queue_gets_mostly_answers_and_some_refusals_until_it_is_short_again() {
         let (mut gauge, mut now) = Default::default();
-        (0..20).for_each(|_| sample(&mut gauge, &mut now, 30));
-        assert!(!gauge.admits(now, Duration::ZERO));
+        (0..10).for_each(|_| sample(&mut gauge, &mut now, 60));
+        assert_eq!(refused(&mut gauge, now, Duration::ZERO), 100);
         sample(&mut gauge, &mut now, 1);
-        assert!(gauge.admits(now, Duration::ZERO));
+        assert_eq!(refused(&mut gauge, now, Duration::ZERO), 0);
     }
 
     #[test]
-    fn a_connection_that_stays_behind_is_refused_and_the_others_are_not() {
+    fn a_connection_that_stays_behind_gets_refusals_and_the_others_do_not() {
         let (mut gauge, now) = (Gauge::default(), Instant(0));
-        assert!(gauge.admits(now, STANDING / 2));
-        assert!(!gauge.admits(now, STANDING));
-        assert!(gauge.admits(now, Duration::ZERO));
-        assert!(!gauge.admits(now, STANDING / 2));
-        assert!(gauge.admits(now + WARY, STANDING / 2));
-    }
-
-    #[test]
-    fn clients_that_never_hold_back_still_get_mostly_answers() {
-        let (mut gauge, mut now) = Default::default();
-        (0..20).for_each(|_| sample(&mut gauge, &mut now, 30));
-        let answered = (0..1_000_000).filter(|_| gauge.admits(now, Duration::ZERO)).count();
-        assert!((700_000..800_000).contains(&answered), "{answered}");
+        assert_eq!(refused(&mut gauge, now, STANDING / 2), 0);
+        assert_eq!(refused(&mut gauge, now, STANDING), 100);
+        assert_eq!(refused(&mut gauge, now, Duration::ZERO), 0);
+        assert_eq!(refused(&mut gauge, now, STANDING / 2), 100);
+        assert_eq!(refused(&mut gauge, now + WARY, STANDING / 2), 0);
     }
 }
