@@ -14,6 +14,7 @@ mod link;
 mod metrics;
 mod net;
 mod run;
+mod side_thread;
 mod tenant;
 mod watch;
 

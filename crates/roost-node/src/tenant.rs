@@ -1,9 +1,7 @@
 //! Runs a tenant's async code, effects and edge handlers, on a thread of its own. Code that blocks
 //! there delays only its like, never a lease or a call of an object.
 
-use std::future::pending;
 use std::sync::OnceLock;
-use std::thread;
 
 use roost_core::io::{EffectRun, Input};
 use roost_core::owner::EFFECT_TIMEOUT;
@@ -11,7 +9,7 @@ use tokio::runtime;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::Handle;
+use crate::{Handle, side_thread};
 
 const EFFECTS_AT_ONCE: usize = 1024;
 
@@ -31,12 +29,7 @@ impl Tenant {
     pub fn runtime(&self) -> &runtime::Handle {
         self.runtime.get_or_init(|| {
             let mut builder = runtime::Builder::new_current_thread();
-            let runtime = builder.enable_all().max_blocking_threads(16).build();
-            let runtime = runtime.expect("the process can open an epoll instance");
-            let handle = runtime.handle().clone();
-            let thread = thread::Builder::new().name("tenant".into());
-            thread.spawn(move || runtime.block_on(pending::<()>())).expect("a thread can start");
-            handle
+            side_thread::start("tenant", builder.enable_all().max_blocking_threads(16))
         })
     }
 }

@@ -137,7 +137,8 @@ pub fn send(
     }
     let started = clock::instant();
     let backlog = from.map_or(Duration::ZERO, |place| place.backlog(started));
-    let Clients { calls, strain, .. } = &shared.clients;
+    let Clients { calls, strain, annex, .. } = &shared.clients;
+    annex.count_call(started, || shared.core.lock().context().counters.turns);
     let share = calls.take(1).filter(|_| strain.admits(started, backlog));
     let held = (share.ok_or_else(|| busy(node, &request))?, from.map(Place::busy));
     let node = node.clone();

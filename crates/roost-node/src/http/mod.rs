@@ -4,6 +4,7 @@
 //! node hold is bounded: connections, requests, bytes and watches.
 
 mod access;
+mod annex;
 mod budget;
 mod call;
 mod connections;
@@ -21,6 +22,8 @@ mod strain;
 mod token;
 mod upload;
 mod watching;
+
+use std::sync::Arc;
 
 pub use access::Limits;
 pub(crate) use objects::parse;
@@ -44,6 +47,7 @@ pub(crate) struct Clients {
     /// Calls that wait for their answer.
     calls: budget::Budget,
     strain: strain::Strain,
+    annex: Arc<annex::Annex>,
     /// Bytes of large bodies, on their way in or out.
     bytes: budget::Budget,
     /// Edge handlers that are running.
@@ -62,6 +66,7 @@ impl Clients {
             gate: access::Gate::default(),
             calls: budget::Budget::new(MAX_CALLS),
             strain: strain::Strain::default(),
+            annex: Arc::new(annex::Annex::new()),
             bytes: budget::Budget::new(MAX_BYTES),
             handlers: budget::Budget::new(MAX_HANDLERS),
             streams: budget::Budget::new(MAX_STREAMS),

@@ -44,9 +44,9 @@ pub async fn serve(node: &Handle, listener: TcpListener, stop: impl Future<Outpu
         tokio::select! {
             socket = net::accept(&listener) => {
                 if let Some(place) = clients.connections.admit() {
-                    let (node, protocols) = (node.clone(), Arc::clone(&protocols));
-                    let client = Client { node, protocols, place, stopping: graceful.watcher() };
-                    tokio::spawn(client.serve(socket));
+                    let (protocols, stopping) = (Arc::clone(&protocols), graceful.watcher());
+                    let client = Client { node: node.clone(), protocols, place, stopping };
+                    clients.annex.spawn(client.serve(socket).boxed());
                 }
             }
             _ = sweeps.tick() => clients.connections.close_expired(clock::instant()),

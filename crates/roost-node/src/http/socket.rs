@@ -45,7 +45,7 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
     let upgrade =
         upgrade.ok_or_else(|| Problem::new(400, "not_a_websocket", "it needs HTTP/1.1"))?;
     let (node, place) = (exchange.node.clone(), exchange.place.clone());
-    tokio::spawn(async move {
+    let conversation = async move {
         let config = WebSocketConfig::default()
             .read_buffer_size(4 << 10)
             .write_buffer_size(16 << 10)
@@ -66,7 +66,8 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
             ended = session.run(socket) => ended.ok(),
             () = place.lost() => None,
         }
-    });
+    };
+    exchange.node.shared().clients.annex.spawn(conversation.map(drop).boxed());
     Ok(accepted)
 }
 
