@@ -1,7 +1,8 @@
 //! Roost's I/O: the shell that drives a [`roost_core::Node`] with a real disk, links and clients.
 //!
 //! One thread runs the core, its links and its clients, in batches. Others only sync the disk,
-//! write checkpoints, run the tenant's async code and watch for a handler that hangs.
+//! write checkpoints, run the tenant's async code, watch for a handler that hangs, and take the
+//! clients of a hot object's owner.
 
 pub mod admin;
 mod clock;

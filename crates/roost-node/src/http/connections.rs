@@ -2,6 +2,7 @@
 //!
 //! A connection is *busy* while the node owes it something: an answer to a whole request, or a
 //! watch. Any other is closed in time, and sooner if a new client needs its place.
+//! An HTTP/2 stream that is owed nothing is *stalled*: it waits for its client to send or to read.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,6 +15,7 @@ use roost_core::time::Instant;
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::Notify;
 
+use super::budget::{Budget, Share};
 use crate::clock;
 
 const FIRST_REQUEST_WITHIN: Duration = Duration::from_secs(10);
@@ -22,11 +24,18 @@ const NEXT_REQUEST_WITHIN: Duration = Duration::from_secs(120);
 const RESERVED_SHARE: usize = 4;
 /// A full node closes up to this share of its connections at once, so it seldom has to search.
 const EVICTED_SHARE: usize = 32;
+const MAX_STREAMS: usize = 250_000;
+/// Beyond this many in all, the connections with the most are closed.
+const MAX_STALLED_STREAMS: usize = 50_000;
+/// Each search for them visits every connection.
+const STREAMS_PER_SEARCH: usize = 10_000;
 const NEVER: u64 = u64::MAX;
 
 pub struct Connections {
     open: Arc<Mutex<Open>>,
     limit: usize,
+    streams: Budget,
+    streams_opened: AtomicUsize,
 }
 
 #[derive(Default)]
@@ -37,6 +46,7 @@ struct Open {
 
 struct Activity {
     busy: AtomicUsize,
+    streams: AtomicUsize,
     /// The [`Instant`] at which it is closed unless busy.
     expires: AtomicU64,
     /// Since which [`Instant`] its socket has held more than the node would read, or [`NEVER`].
@@ -57,10 +67,22 @@ struct Held {
 /// Keeps its connection from being closed as idle.
 pub struct Busy(Place);
 
+/// One HTTP/2 stream, answered or not.
+pub struct Stream {
+    place: Place,
+    _share: Share,
+}
+
 impl Connections {
     pub fn new(limit: usize) -> Self {
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
-        Self { open: Arc::default(), limit: limit.min(files - (files / RESERVED_SHARE).min(4096)) }
+        let limit = limit.min(files - (files / RESERVED_SHARE).min(4096));
+        Self {
+            open: Arc::default(),
+            limit,
+            streams: Budget::new(MAX_STREAMS),
+            streams_opened: 0.into(),
+        }
     }
 
     /// `None` if the node is full and every connection is busy.
@@ -77,6 +99,7 @@ impl Connections {
         let expires = AtomicU64::new((clock::instant() + FIRST_REQUEST_WITHIN).0);
         let activity = Arc::new(Activity {
             busy: 0.into(),
+            streams: 0.into(),
             expires,
             behind_since: NEVER.into(),
             closed: Notify::new(),
@@ -85,6 +108,17 @@ impl Connections {
         let id = open.admitted;
         open.by_id.insert(id, Arc::clone(&activity));
         Some(Place(Arc::new(Held { id, activity, open: Arc::clone(&self.open) })))
+    }
+
+    /// `None` if the node has as many as it can hold.
+    pub fn admit_stream(&self, place: &Place) -> Option<Stream> {
+        let is_due = self.streams_opened.fetch_add(1, Relaxed).is_multiple_of(STREAMS_PER_SEARCH);
+        if is_due && self.streams.used() > MAX_STALLED_STREAMS {
+            self.open.lock().close_most_stalled();
+        }
+        let share = self.streams.take(1)?;
+        place.0.activity.streams.fetch_add(1, Relaxed);
+        Some(Stream { place: place.clone(), _share: share })
     }
 
     pub fn close_expired(&self, now: Instant) {
@@ -104,7 +138,20 @@ impl Open {
         idle.map(|(&id, activity)| (Instant(activity.expires.load(Relaxed)), id))
     }
 
-    fn close(&mut self, connections: impl IntoIterator<Item = (Instant, u64)>) {
+    fn close_most_stalled(&mut self) {
+        let stalled =
+            |it: &Activity| it.streams.load(Relaxed).saturating_sub(it.busy.load(Relaxed));
+        let counts = self.by_id.iter().map(|(&id, activity)| (stalled(activity), id));
+        let mut counts: Vec<_> = counts.filter(|&(count, _)| count > 0).collect();
+        counts.sort_unstable();
+        let mut kept = 0;
+        self.close(counts.into_iter().skip_while(|(count, _)| {
+            kept += count;
+            kept <= MAX_STALLED_STREAMS
+        }));
+    }
+
+    fn close<Rank>(&mut self, connections: impl IntoIterator<Item = (Rank, u64)>) {
         for (_, id) in connections {
             self.by_id.remove(&id).inspect(|activity| activity.closed.notify_one());
         }
@@ -144,6 +191,12 @@ impl Drop for Busy {
     }
 }
 
+impl Drop for Stream {
+    fn drop(&mut self) {
+        self.place.0.activity.streams.fetch_sub(1, Relaxed);
+    }
+}
+
 impl Drop for Held {
     fn drop(&mut self) {
         self.open.lock().by_id.remove(&self.id);
@@ -171,6 +224,22 @@ mod tests {
 
         let _calls = (served.busy(), newcomer.busy());
         assert!(connections.admit().is_none());
+    }
+
+    #[test]
+    fn the_connection_with_the_most_stalled_streams_makes_way_and_one_with_watches_stays() {
+        let connections = Connections::new(10);
+        let [watching, slow, stuck] = [(); 3].map(|()| connections.admit().unwrap());
+        let open =
+            |place, count| Vec::from_iter((0..count).map(|_| connections.admit_stream(place)));
+        let watches = MAX_STALLED_STREAMS * 2;
+        let _busy = Vec::from_iter((0..watches).map(|_| watching.busy()));
+        let _streams = [
+            open(&watching, watches),
+            open(&slow, 10),
+            open(&stuck, MAX_STALLED_STREAMS + STREAMS_PER_SEARCH),
+        ];
+        assert_eq!([&watching, &slow, &stuck].map(is_lost), [false, false, true]);
     }
 
     #[test]

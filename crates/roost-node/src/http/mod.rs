@@ -38,7 +38,6 @@ use crate::config::NodeFolder;
 const MAX_CALLS: usize = 50_000;
 const MAX_BYTES: usize = 256 << 20;
 const MAX_HANDLERS: usize = 10_000;
-const MAX_STREAMS: usize = 250_000;
 
 /// What the node keeps of all its clients together.
 pub(crate) struct Clients {
@@ -52,8 +51,6 @@ pub(crate) struct Clients {
     bytes: budget::Budget,
     /// Edge handlers that are running.
     handlers: budget::Budget,
-    /// HTTP/2 streams, answered or not.
-    streams: budget::Budget,
     /// Turns true as the node stops, which ends every watch and WebSocket.
     stopping: tokio::sync::watch::Sender<bool>,
 }
@@ -69,7 +66,6 @@ impl Clients {
             annex: Arc::new(annex::Annex::new()),
             bytes: budget::Budget::new(MAX_BYTES),
             handlers: budget::Budget::new(MAX_HANDLERS),
-            streams: budget::Budget::new(MAX_STREAMS),
             stopping: Default::default(),
         }
     }

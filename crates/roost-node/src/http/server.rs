@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -16,7 +15,6 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::budget::Budget;
 use super::connections::Place;
 use super::intake::Intake;
 use super::routes;
@@ -35,7 +33,7 @@ const FINISH_WITHIN: Duration = Duration::from_secs(2);
 /// Serves until `stop`, and then until its requests are answered.
 pub async fn serve(node: &Handle, listener: TcpListener, stop: impl Future<Output = ()>) {
     let clients = &node.shared().clients;
-    let (protocols, graceful) = (Arc::new(protocols(&clients.streams)), GracefulShutdown::new());
+    let graceful = GracefulShutdown::new();
     let (mut stop, mut sweeps) = (pin!(stop), interval(SWEEP_EVERY));
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let sampled = node.clone();
@@ -44,8 +42,7 @@ pub async fn serve(node: &Handle, listener: TcpListener, stop: impl Future<Outpu
         tokio::select! {
             socket = net::accept(&listener) => {
                 if let Some(place) = clients.connections.admit() {
-                    let (protocols, stopping) = (Arc::clone(&protocols), graceful.watcher());
-                    let client = Client { node: node.clone(), protocols, place, stopping };
+                    let client = Client { node: node.clone(), place, stopping: graceful.watcher() };
                     clients.annex.spawn(client.serve(socket).boxed());
                 }
             }
@@ -63,8 +60,8 @@ pub async fn serve(node: &Handle, listener: TcpListener, stop: impl Future<Outpu
     let _ = timeout(FINISH_WITHIN, finished).await;
 }
 
-fn protocols(streams: &Budget) -> auto::Builder<Streams> {
-    let mut protocols = auto::Builder::new(Streams(streams.clone()));
+fn protocols(streams: Streams) -> auto::Builder<Streams> {
+    let mut protocols = auto::Builder::new(streams);
     protocols.http1().max_buf_size(MAX_HEAD_BYTES).header_read_timeout(None).writev(false);
     protocols
         .http2()
@@ -77,19 +74,18 @@ fn protocols(streams: &Budget) -> auto::Builder<Streams> {
 
 /// Runs each HTTP/2 stream as a task. Past the budget a stream is dropped, which resets it.
 #[derive(Clone)]
-struct Streams(Budget);
+struct Streams(Handle, Place);
 
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Streams {
     fn execute(&self, stream: F) {
-        if let Some(share) = self.0.take(1) {
-            tokio::spawn(stream.map(|()| drop(share)));
+        if let Some(held) = self.0.shared().clients.connections.admit_stream(&self.1) {
+            tokio::spawn(stream.map(|()| drop(held)));
         }
     }
 }
 
 struct Client {
     node: Handle,
-    protocols: Arc<auto::Builder<Streams>>,
     place: Place,
     stopping: Watcher,
 }
@@ -122,7 +118,8 @@ impl Client {
     }
 
     async fn speak(self, io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
-        let Self { node, protocols, place, stopping } = self;
+        let Self { node, place, stopping } = self;
+        let protocols = protocols(Streams(node.clone(), place.clone()));
         let service = service_fn(move |request| {
             routes::respond(node.clone(), place.clone(), request).map(Ok::<_, Infallible>)
         });

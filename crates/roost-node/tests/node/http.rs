@@ -3,7 +3,6 @@
 use futures_util::future::join_all;
 use roost_node::config::Mode;
 use serde_json::json;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::cluster::{Cluster, eventually};
 
@@ -123,25 +122,6 @@ async fn large_calls_and_replies_cross_links_whole() {
     for reply in join_all((0..4).map(|_| client.read("c@a/note"))).await {
         assert!(*reply.result() == note);
     }
-}
-
-#[tokio::test]
-async fn silent_and_half_sent_connections_make_way_for_real_clients() {
-    let mut plan = Cluster::plan(Mode::Dev, 0.0);
-    plan.settings[0].limits.connections = 20;
-    let cluster = plan.launch().await;
-    let client = cluster.client(0);
-    let half_a_body =
-        "POST /v1/objects/counter/c/add HTTP/1.1\r\nhost: a\r\ncontent-length: 9\r\n\r\n{";
-    let mut idlers = Vec::new();
-    for start in ["", "GET /healthz HT", half_a_body].repeat(30) {
-        let mut idler = client.connect().await.unwrap();
-        idler.write_all(start.as_bytes()).await.unwrap();
-        idlers.push(idler);
-    }
-    assert_eq!(client.add("c", 1).await, 1);
-    assert!(client.metric("roost_connections").await <= 20.0);
-    assert!(matches!(idlers[0].read(&mut [0]).await, Ok(0) | Err(_)), "the oldest was closed");
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ mod client;
 mod cluster;
 mod http;
 mod links;
+mod slow_clients;
 mod tenant_code;
 mod tokens;
 mod watches;
