@@ -1,26 +1,18 @@
 //! Which way a link's parcels go: direct, through a third site, or nowhere that answers.
 //!
 //! Acknowledgements are the first probe, so a healthy link costs none. When one is overdue, the
-//! link tries the next path and the first to be acknowledged wins. The allowance follows how late
-//! acknowledgements have lately been, so a busy peer is not mistaken for a slow link.
+//! link tries the next path and the first to be acknowledged wins.
 
 use std::time::Duration;
 
-use super::packet::{Path, Urgency};
-use super::restraint::{Lateness, Restraint};
-use crate::cluster::ClusterMap;
+use super::gauge::{Gauge, LONGEST_SHORT, NEAR_ACK_DELAY};
+use super::packet::Path;
+use super::probes::{self, Probes};
+use super::restraint::Restraint;
 use crate::context::Context;
-use crate::ids::{NodeId, SiteId};
+use crate::ids::NodeId;
 use crate::time::Instant;
 
-/// Enough for most writes' replies to carry their acknowledgement.
-const NEAR_ACK_DELAY: Duration = Duration::from_millis(3);
-const FAR_ACK_DELAY: Duration = Duration::from_millis(30);
-/// Longer links are many and little used, so their acknowledgements are not hurried.
-const LONGEST_SHORT: Duration = Duration::from_millis(20);
-const MIN_SLACK: Duration = Duration::from_micros(250);
-/// The part of a round trip by which the map may be out.
-const MAP_ERROR: u32 = 8;
 /// A detour costs packets, so the direct path may be this much slower and still be preferred.
 const RETURN_MARGIN: Duration = Duration::from_millis(1);
 /// Relays that get a copy of an overdue parcel, one after the other. The best few are the peer's
@@ -28,17 +20,11 @@ const RETURN_MARGIN: Duration = Duration::from_millis(1);
 const MAX_HEDGES: usize = 6;
 /// Beyond any slow link, and well within an election.
 const SILENCE: Duration = Duration::from_millis(300);
-const FIRST_PROBE_GAP: Duration = Duration::from_millis(5);
-const LAST_PROBE_GAP: Duration = Duration::from_millis(500);
-/// A detour that carries this many packets between two probes is probed more often.
-const PACKETS_PER_PROBE: u32 = 16;
-const BUSY_PROBE_GAP: Duration = Duration::from_millis(20);
-/// A direct path that keeps answering this much later than it should is compared with the relays.
-const SLUGGISH: Duration = Duration::from_millis(20);
+/// A direct path that is slow this often in a row is compared with the relays.
 const SLUGGISH_TRIPS: u8 = 3;
 
 pub(super) struct Course {
-    peer: NodeId,
+    pub gauge: Gauge,
     pub path: Path,
     /// No path has answered for a long time.
     pub is_silent: bool,
@@ -46,7 +32,7 @@ pub(super) struct Course {
     pub is_leaving: bool,
     /// Of the last acknowledged parcel.
     pub round_trip: Duration,
-    /// Round trips in a row that were sluggish.
+    /// Round trips in a row that were slow.
     slow_trips: u8,
     /// Paths given up since the last acknowledgement.
     strikes: usize,
@@ -54,21 +40,17 @@ pub(super) struct Course {
     tried: Vec<Path>,
     taken_at: Instant,
     acked_at: Instant,
-    lateness: Lateness,
     /// An overdue acknowledgement's last chance.
     grace_ends: Option<Instant>,
-    probe_at: Instant,
-    probe_gap: Duration,
+    pub probes: Probes,
     /// Rounds of probes, so that each tries another relay.
     probed: u32,
-    /// Packets that have gone round since the last round.
-    pub detoured: u32,
 }
 
 impl Course {
     pub fn new(peer: NodeId) -> Self {
         Self {
-            peer,
+            gauge: Gauge::new(peer),
             path: Path::Direct,
             is_silent: false,
             is_leaving: false,
@@ -78,44 +60,18 @@ impl Course {
             tried: Vec::new(),
             taken_at: Instant::default(),
             acked_at: Instant::default(),
-            lateness: Lateness::default(),
             grace_ends: None,
-            probe_at: Instant::default(),
-            probe_gap: FIRST_PROBE_GAP,
+            probes: Probes::default(),
             probed: 0,
-            detoured: 0,
         }
-    }
-
-    /// The round trip that the map promises.
-    pub fn expected(&self, cx: &Context, path: Path) -> Duration {
-        let (map, here, there) = (&cx.map, cx.site(), cx.map.node(self.peer).site);
-        match path {
-            Path::Direct => map.rtt(here, there),
-            Path::Relay(relay) => detour(map, here, map.node(relay).site, there),
-        }
-    }
-
-    /// The same at both ends.
-    pub fn ack_delay(&self, cx: &Context, urgency: Urgency) -> Option<Duration> {
-        match urgency {
-            Urgency::Lazy => None,
-            Urgency::Hedge { .. } => Some(Duration::ZERO),
-            Urgency::Prompt if !self.is_short(cx) => Some(FAR_ACK_DELAY),
-            Urgency::Prompt => Some(NEAR_ACK_DELAY.max(self.expected(cx, Path::Direct) / 2)),
-        }
-    }
-
-    /// Whether it joins two sites that are close enough for milliseconds to matter.
-    pub fn is_short(&self, cx: &Context) -> bool {
-        self.joins_sites(cx) && self.expected(cx, Path::Direct) <= LONGEST_SHORT
     }
 
     /// When to try the next path. `due` is when an acknowledgement would be back if the network
     /// took no time, here and below.
     pub fn hedge_at(&self, cx: &Context, due: Instant) -> Option<Instant> {
-        let allowance = self.expected(cx, self.path) + self.slack(cx, due);
-        (self.strikes <= MAX_HEDGES && self.joins_sites(cx))
+        let allowance = self.gauge.expected(cx, self.path) + self.gauge.slack(cx, due);
+        let may_help = self.gauge.joins_sites(cx) && !self.gauge.is_congested();
+        (self.strikes <= MAX_HEDGES && may_help)
             .then(|| self.grace_ends.unwrap_or(due.max(self.taken_at) + allowance))
     }
 
@@ -123,7 +79,7 @@ impl Course {
     /// node is late in noticing, its own packets may have been as late in leaving.
     pub fn has_had_grace(&mut self, cx: &Context, since: Instant, grace: Duration) -> bool {
         let now = cx.now.instant;
-        let own_delay = (now - since).min(self.expected(cx, self.path) + NEAR_ACK_DELAY);
+        let own_delay = (now - since).min(self.gauge.expected(cx, self.path) + NEAR_ACK_DELAY);
         let has_had = self.grace_ends.is_some();
         self.grace_ends = (!has_had).then(|| now + grace + own_delay);
         has_had
@@ -131,15 +87,15 @@ impl Course {
 
     /// Whether the path is a detour so new that a return now would show it to be a false alarm.
     pub fn is_on_new_detour(&self, now: Instant) -> bool {
-        self.path != Path::Direct && now - self.taken_at < LAST_PROBE_GAP
+        self.path != Path::Direct && now - self.taken_at < probes::LAST_GAP
     }
 
     /// Whether the path is a proven detour that is short enough to commit by.
     pub fn suits_replication(&self, cx: &Context) -> bool {
         self.path != Path::Direct
             && !self.is_on_trial()
-            && self.is_short(cx)
-            && self.expected(cx, self.path) <= 2 * LONGEST_SHORT
+            && self.gauge.is_short(cx)
+            && self.gauge.expected(cx, self.path) <= 2 * LONGEST_SHORT
     }
 
     pub fn is_troubled(&self) -> bool {
@@ -158,7 +114,8 @@ impl Course {
     /// When to give the peer up. It allows for the round trips that open a connection.
     pub fn silent_at(&self, cx: &Context, due: Instant, is_cold: bool) -> Instant {
         let round_trips = if is_cold { 3 } else { 2 };
-        due.max(self.acked_at) + SILENCE + self.expected(cx, Path::Direct) * round_trips
+        let network = self.gauge.expected(cx, Path::Direct) * round_trips + self.gauge.queueing();
+        due.max(self.acked_at) + SILENCE + network
     }
 
     /// Gives up the present path. Returns whether there is another that is worth a second copy.
@@ -175,14 +132,14 @@ impl Course {
     }
 
     pub fn take(&mut self, now: Instant, path: Path) {
-        tracing::debug!(peer = %self.peer, ?path, "a link changes its path");
+        tracing::debug!(peer = %self.gauge.peer, ?path, "a link changes its path");
         (self.path, self.taken_at, self.grace_ends) = (path, now, None);
-        (self.probe_at, self.probe_gap) = (now + 2 * FIRST_PROBE_GAP, FIRST_PROBE_GAP);
+        self.probes.restart(now);
     }
 
     pub fn fall_silent(&mut self, now: Instant) {
         self.take(now, Path::Direct);
-        (self.is_silent, self.probed, self.probe_at) = (true, 0, now);
+        (self.is_silent, self.probed, self.probes.at) = (true, 0, now);
     }
 
     /// The peer answers by `path`.
@@ -204,8 +161,8 @@ impl Course {
         let now = cx.now.instant;
         (self.acked_at, self.grace_ends) = (now, None);
         // On a long link a slow first copy still beats its second, which left a round trip later.
-        if path != self.path && round_trip.is_some_and(|it| self.is_slow(cx, it)) && !self.is_silent
-        {
+        let is_outrun = self.is_on_trial() && path != self.path && !self.gauge.is_short(cx);
+        if is_outrun && round_trip.is_some_and(|it| self.gauge.is_slow(cx, self.path, it)) {
             self.strikes = 0;
             return;
         }
@@ -216,8 +173,8 @@ impl Course {
             Path::Direct => due,
             Path::Relay(_) => due.max(self.taken_at),
         });
-        let late = due.map_or(Duration::ZERO, |due| now - (due + self.expected(cx, path)));
-        self.lateness.raise(now, late);
+        let late = due.map_or(Duration::ZERO, |due| now - (due + self.gauge.expected(cx, path)));
+        self.gauge.lateness.raise(now, late);
         if self.strikes > 0 || self.is_silent {
             self.revive(now, path);
         }
@@ -225,21 +182,21 @@ impl Course {
 
     /// Answers go round too if questions do, unless a probe has only just found the direct path well.
     pub fn on_question_by(&mut self, now: Instant, path: Path) {
-        if path != Path::Direct && path != self.path && now - self.taken_at > LAST_PROBE_GAP {
+        if path != Path::Direct && path != self.path && now - self.taken_at > probes::LAST_GAP {
             self.revive(now, path);
         }
     }
 
     pub fn on_echo(&mut self, cx: &Context, path: Path, sent_at: Instant) {
         let now = cx.now.instant;
-        let (round_trip, direct) = (now - sent_at, self.expected(cx, Path::Direct));
+        let (round_trip, direct) = (now - sent_at, self.gauge.expected(cx, Path::Direct));
         if path == self.path {
             self.on_round_trip(cx, round_trip);
         }
         let is_better = match (self.path, path) {
             (Path::Relay(_), Path::Direct) => {
-                let detour = self.expected(cx, self.path).max(self.round_trip);
-                round_trip <= direct.max(detour) + RETURN_MARGIN + self.slack(cx, now)
+                let detour = self.gauge.expected(cx, self.path).max(self.round_trip);
+                round_trip <= direct.max(detour) + RETURN_MARGIN + self.gauge.slack(cx, now)
             }
             (Path::Direct, Path::Relay(_)) => {
                 self.is_sluggish() && round_trip < (direct + self.round_trip) / 2
@@ -253,7 +210,8 @@ impl Course {
 
     pub fn probe_at(&self) -> Option<Instant> {
         let is_detoured = self.path != Path::Direct && !self.is_on_trial();
-        (self.is_gone() || is_detoured || self.is_sluggish()).then_some(self.probe_at)
+        let may_improve = is_detoured || self.is_sluggish() && !self.gauge.is_congested();
+        (self.is_gone() || may_improve).then_some(self.probes.at)
     }
 
     /// The paths to probe now.
@@ -263,11 +221,7 @@ impl Course {
         relays: &[NodeId],
         restraint: &mut Restraint,
     ) -> Vec<Path> {
-        self.probe_gap = match std::mem::take(&mut self.detoured) >= PACKETS_PER_PROBE {
-            true => (self.probe_gap / 2).max(BUSY_PROBE_GAP),
-            false => (self.probe_gap * 2).min(LAST_PROBE_GAP),
-        };
-        self.probe_at = now + self.probe_gap;
+        self.probes.on_probe(now, self.is_silent);
         // A cut may take in a whole region, so the ranks tried are 0, 1, 3, 7, 15 and so on.
         let (direct, rank) = match self.path {
             _ if self.is_silent => (Some(Path::Direct), Some((1 << (self.probed % 10)) - 1)),
@@ -283,38 +237,13 @@ impl Course {
         paths
     }
 
-    /// This node's counterparts in third sites, by the length of the way through them.
-    pub fn relays(&self, cx: &Context) -> Vec<NodeId> {
-        let (map, here, there) = (&cx.map, cx.site(), cx.map.node(self.peer).site);
-        let mut sites = if here == there { Vec::new() } else { map.site(here).nearest.clone() };
-        sites.retain(|&site| site != there);
-        sites.sort_by_key(|&site| detour(map, here, site, there));
-        sites.into_iter().filter_map(|site| map.counterpart(cx.me, site)).collect()
-    }
-
     pub fn is_sluggish(&self) -> bool {
         self.path == Path::Direct && self.slow_trips >= SLUGGISH_TRIPS
     }
 
     fn on_round_trip(&mut self, cx: &Context, round_trip: Duration) {
-        let is_slow = self.is_slow(cx, round_trip);
+        let is_slow = self.gauge.is_slow(cx, self.path, round_trip);
         self.slow_trips = if is_slow { self.slow_trips.saturating_add(1) } else { 0 };
         self.round_trip = round_trip;
     }
-
-    fn is_slow(&self, cx: &Context, round_trip: Duration) -> bool {
-        round_trip > self.expected(cx, self.path) + SLUGGISH
-    }
-
-    fn joins_sites(&self, cx: &Context) -> bool {
-        cx.map.node(self.peer).site != cx.site()
-    }
-
-    fn slack(&self, cx: &Context, at: Instant) -> Duration {
-        MIN_SLACK.max(self.expected(cx, Path::Direct) / MAP_ERROR) + 2 * self.lateness.get(at)
-    }
-}
-
-fn detour(map: &ClusterMap, from: SiteId, through: SiteId, to: SiteId) -> Duration {
-    map.rtt(from, through) + map.rtt(through, to)
 }

@@ -5,9 +5,12 @@
 //! probe finds the direct path well again. The far end drops repeats, so an owner never sees a
 //! hedge. A peer that no path reaches falls silent, which is how the post learns of a death.
 
+mod backlog;
 mod course;
+mod gauge;
 mod packet;
 mod peer;
+mod probes;
 mod receipts;
 mod restraint;
 #[cfg(test)]
@@ -28,6 +31,7 @@ use crate::ids::NodeId;
 use crate::io::{Output, PeerMessage, Priority};
 use crate::shard::ShardMessage;
 use crate::time::Instant;
+use backlog::Backlog;
 pub use packet::RouteMessage;
 use packet::{Epoch, Path};
 use peer::Link;
@@ -74,6 +78,7 @@ pub(super) struct Links {
     touched: Vec<NodeId>,
     timers: BTreeSet<(Instant, NodeId)>,
     restraint: Restraint,
+    backlog: Backlog,
     /// When `restraint.is_swamped` was last judged.
     surveyed_at: Instant,
     is_leaving: bool,
@@ -96,6 +101,7 @@ impl Links {
             touched: Vec::new(),
             timers: BTreeSet::new(),
             restraint: Restraint::default(),
+            backlog: Backlog::default(),
             surveyed_at: Instant::default(),
             is_leaving: false,
         }
@@ -209,7 +215,7 @@ impl Links {
                     Path::Direct if course.is_sluggish() => LinkState::Slow,
                     Path::Direct => LinkState::Healthy,
                 },
-                expected: course.expected(cx, Path::Direct),
+                expected: course.gauge.expected(cx, Path::Direct),
                 round_trip: course.round_trip,
             })
             .collect();
@@ -224,10 +230,11 @@ impl Links {
         to: &mut VecDeque<Envelope>,
     ) -> Option<ShardMessage> {
         let (peer, now) = (packet.from, cx.now.instant);
-        let link = &mut self.touch(peer).link;
+        self.touch(peer);
+        let link = &mut self.links.get_mut(&peer).expect("just touched").link;
         let (was_alarmed, was_leaving) =
             (link.course.is_on_new_detour(now), link.course.is_leaving);
-        let carried = link.receive(cx, packet, to);
+        let carried = link.receive(cx, packet, to, &mut self.backlog);
         let has_said_farewell = link.course.is_leaving && !was_leaving;
         if was_alarmed && link.course.path == Path::Direct {
             self.restraint.on_false_alarm(now);
@@ -298,7 +305,7 @@ impl Links {
         if self.restraint.is_swamped || !link.needs_relays(cx) {
             return Vec::new();
         }
-        let mut relays = link.course.relays(cx);
+        let mut relays = link.course.gauge.relays(cx);
         relays.retain(|&relay| self.is_sound(relay));
         relays
     }
@@ -315,6 +322,7 @@ impl Links {
             has_ride: false,
             timer: None,
         });
+        entry.link.course.gauge.own_backlog = self.backlog.delay;
         if !std::mem::replace(&mut entry.is_touched, true) {
             self.touched.push(peer);
         }

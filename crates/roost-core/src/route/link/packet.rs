@@ -26,6 +26,8 @@ pub struct RouteMessage {
     pub(super) from: NodeId,
     pub(super) from_epoch: Epoch,
     pub(super) is_leaving: bool,
+    /// How long the sender's packets queue.
+    pub(super) backlog_millis: u8,
     pub(super) to: NodeId,
     /// A node that has restarted cannot tell a repeat, so it refuses what was meant for its past.
     pub(super) to_epoch: Option<Epoch>,

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::backlog::Backlog;
 use super::course::Course;
 use super::packet::{Ack, Body, Epoch, Path, RouteMessage, Urgency};
 use super::receipts::{Hedged, Label, Receipts};
@@ -97,7 +98,7 @@ impl Link {
 
     /// Whether replication that is going out should take a parcel along.
     pub fn wants_check(&self, cx: &Context) -> bool {
-        cx.now.instant - self.checked_at >= CHECK_EVERY && self.course.is_short(cx)
+        cx.now.instant - self.checked_at >= CHECK_EVERY && self.course.gauge.is_short(cx)
     }
 
     pub fn check(&mut self, now: Instant) {
@@ -152,12 +153,14 @@ impl Link {
         cx: &mut Context,
         packet: RouteMessage,
         to: &mut VecDeque<Envelope>,
+        backlog: &mut Backlog,
     ) -> Option<ShardMessage> {
         let RouteMessage { from_epoch, is_leaving, to_epoch, path, ack, body, .. } = packet;
         if self.peer_epoch != Some(from_epoch) {
             self.meet(cx, from_epoch, path);
         }
         self.course.is_leaving |= is_leaving;
+        self.course.gauge.peer_backlog = Duration::from_millis(packet.backlog_millis.into());
         self.heard_at = Some(cx.now.instant);
         if to_epoch.is_some_and(|epoch| epoch != self.my_epoch) {
             // Any packet tells the peer of this epoch, and a probe's echo confirms it.
@@ -167,7 +170,7 @@ impl Link {
             return None;
         }
         if let Some(ack) = ack {
-            self.on_ack(cx, ack, path);
+            self.on_ack(cx, ack, path, backlog);
         }
         match body {
             Body::Empty => {}
@@ -215,9 +218,13 @@ impl Link {
         }
         if let Some(since) = self.hedge_at(cx).filter(|&at| at <= now)
             && self.course.has_had_grace(cx, since, restraint.grace(now))
-            && self.course.strike(now, if restraint.allows_hedge(now) { relays } else { &[] })
         {
-            self.hedge(cx);
+            if self.course.is_on_trial() {
+                restraint.on_false_alarm(now);
+            }
+            if self.course.strike(now, if restraint.allows_hedge(now) { relays } else { &[] }) {
+                self.hedge(cx);
+            }
         }
         if is_due(self.probe_at(cx)) {
             for path in self.course.probe(now, relays, restraint) {
@@ -266,7 +273,10 @@ impl Link {
 
     /// The peer found its path slow, which it most likely is in this direction too.
     fn follow(&mut self, cx: &mut Context, path: Path, restraint: &mut Restraint) {
-        if self.course.path != path && restraint.allows_hedge(cx.now.instant) {
+        if self.course.path != path
+            && !self.course.gauge.is_congested()
+            && restraint.allows_hedge(cx.now.instant)
+        {
             self.course.revive(cx.now.instant, path);
             self.hedge(cx);
         }
@@ -275,14 +285,21 @@ impl Link {
     /// Returns whether the parcel is new.
     fn on_parcel(&mut self, cx: &Context, label: Label) -> bool {
         let now = cx.now.instant;
-        let is_new = self.receipts.admit(now, label, self.course.ack_delay(cx, label.urgency));
+        let is_new =
+            self.receipts.admit(now, label, self.course.gauge.ack_delay(cx, label.urgency));
         if is_new && label.urgency == Urgency::Prompt && self.receipts.is_latest(label) {
             self.course.on_question_by(now, label.path);
         }
         is_new
     }
 
-    fn on_ack(&mut self, cx: &Context, Ack { seq, waited_micros }: Ack, path: Path) {
+    fn on_ack(
+        &mut self,
+        cx: &Context,
+        Ack { seq, waited_micros }: Ack,
+        path: Path,
+        backlog: &mut Backlog,
+    ) {
         if seq <= self.last_acked || seq > self.last_sent {
             return;
         }
@@ -290,7 +307,12 @@ impl Link {
         let due = self.unacked.first_watched().filter(|first| first.seq <= seq).map(|it| it.due);
         let waited = Duration::from_micros(waited_micros.into());
         let sent_at = self.unacked.acknowledge(seq, path);
-        self.course.on_ack(cx, path, sent_at.map(|at| cx.now.instant - (at + waited)), due);
+        let round_trip = sent_at.map(|at| cx.now.instant - (at + waited));
+        if let Some(round_trip) = round_trip {
+            let late = self.course.gauge.excess(cx, path, round_trip);
+            backlog.on_round_trip(cx.now.instant, self.course.gauge.site(cx), late);
+        }
+        self.course.on_ack(cx, path, round_trip, due);
     }
 
     /// The parcel that is being filled, which now leaves by `due`.
@@ -311,9 +333,9 @@ impl Link {
         let is_check = envelopes.is_empty() || self.checked_at == at;
         let is_prompt = is_check || envelopes.iter().any(is_watched);
         let urgency = if is_prompt { Urgency::Prompt } else { Urgency::Lazy };
-        if !self.course.is_silent && (is_prompt || self.course.is_short(cx)) {
+        if !self.course.is_silent && (is_prompt || self.course.gauge.is_short(cx)) {
             let (envelopes, is_cold) = (Arc::clone(&envelopes), self.peer_epoch.is_none());
-            let due = self.course.ack_delay(cx, urgency).map(|delay| at + delay);
+            let due = self.course.gauge.ack_delay(cx, urgency).map(|delay| at + delay);
             let first =
                 (if self.course.is_on_trial() { Path::Direct } else { self.course.path }, at);
             self.unacked.push(Sent { seq, first, at, is_cold, bytes, envelopes }, due);
@@ -344,8 +366,8 @@ impl Link {
         // Bulk may wait behind all else, so nothing rides on it.
         let is_bulk = matches!(body, Body::Bulk(_));
         let ack = if is_bulk { None } else { self.receipts.take_ack(cx.now.instant, path) };
-        if path != Path::Direct && !self.course.is_silent {
-            self.course.detoured = self.course.detoured.saturating_add(1);
+        if path != Path::Direct {
+            self.course.probes.on_detoured_packet();
         }
         self.emit_with(cx, path, ack, body);
     }
@@ -355,6 +377,7 @@ impl Link {
             from: cx.me,
             from_epoch: self.my_epoch,
             is_leaving: self.says_farewell,
+            backlog_millis: self.course.gauge.own_backlog.as_millis().try_into().unwrap_or(u8::MAX),
             to: self.peer,
             to_epoch: self.peer_epoch,
             path,

@@ -27,7 +27,7 @@ impl Lateness {
 }
 
 const MIN_GRACE: Duration = Duration::from_micros(500);
-const MAX_GRACE: Duration = Duration::from_millis(32);
+const MAX_GRACE: Duration = Duration::from_millis(128);
 /// Extra packets are earned by first copies, and a few by time, so that a quiet node has some.
 const EXTRAS_PER_PARCEL: f64 = 0.02;
 const EXTRAS_PER_SECOND: f64 = 10.0;
@@ -45,8 +45,9 @@ pub(super) struct Restraint {
 }
 
 impl Restraint {
-    /// What an overdue acknowledgement gets on top. It doubles with each false alarm, so those come
-    /// a few times a second at most, however many links there are.
+    /// What an overdue acknowledgement gets on top. It doubles with each false alarm, and each
+    /// second copy that is overdue too, so those come a few times a second at most, however many
+    /// links there are.
     pub fn grace(&self, now: Instant) -> Duration {
         self.grace.get(now).max(MIN_GRACE)
     }

@@ -11,6 +11,8 @@ use crate::route::envelope::{Content, Note};
 
 const A: NodeId = NodeId(0);
 const B: NodeId = NodeId(1);
+/// 85 ms from `A`.
+const OVERSEAS: NodeId = NodeId(9);
 const STEP: Duration = Duration::from_micros(100);
 const MS: Duration = Duration::from_millis(1);
 
@@ -63,23 +65,35 @@ impl World {
 
     /// Sends an envelope from `A` to `B` every millisecond.
     fn stream(&mut self, count: usize) {
+        self.stream_on(&[(A, B)], count);
+    }
+
+    fn stream_on(&mut self, links: &[(NodeId, NodeId)], count: usize) {
         for _ in 0..count {
-            let note = Note::WhoLeads { shard: ShardId(self.journeys.len() as u32), asker: A };
-            let (to, content) = (Address::Node(B), Content::Note(note));
-            let envelope = Envelope {
-                origin: A,
-                to,
-                target: B,
-                hops: 1,
-                from_leader: false,
-                from_crowded: false,
-                content,
-            };
-            self.journeys.push((self.now, Vec::new()));
-            let (cx, links) = &mut self.nodes[0];
-            links.send(cx, B, envelope, Duration::ZERO);
+            links.iter().for_each(|&(from, to)| self.send(from, to));
             self.run_for(MS);
         }
+    }
+
+    fn send(&mut self, origin: NodeId, target: NodeId) {
+        let note = Note::WhoLeads { shard: ShardId(self.journeys.len() as u32), asker: origin };
+        let (to, content) = (Address::Node(target), Content::Note(note));
+        let envelope = Envelope {
+            origin,
+            to,
+            target,
+            hops: 1,
+            from_leader: false,
+            from_crowded: false,
+            content,
+        };
+        self.journeys.push((self.now, Vec::new()));
+        let (cx, links) = &mut self.nodes[origin.0 as usize];
+        links.send(cx, target, envelope, Duration::ZERO);
+    }
+
+    fn extra_packets(&self) -> u64 {
+        self.nodes.iter().map(|(cx, _)| cx.counters.hedges + cx.counters.probes).sum()
     }
 
     fn run_for(&mut self, span: Duration) {
@@ -180,6 +194,32 @@ fn traffic_returns_to_a_link_that_is_well_again() {
 }
 
 #[test]
+fn a_busy_detour_ends_soon_however_long_it_has_lasted() {
+    for spell in [1000, 1200, 1400] {
+        let mut world = World::new();
+        world.set_delay(A, B, Some(100 * MS));
+        world.stream(spell);
+        world.delays.clear();
+        world.stream(50);
+        assert_eq!(world.state(), LinkState::Healthy);
+    }
+}
+
+#[test]
+fn a_long_link_that_turns_slow_is_left_within_two_round_trips() {
+    for slow in [80 * MS, 100 * MS, 400 * MS] {
+        let mut world = World::new();
+        world.stream_on(&[(A, OVERSEAS)], 200);
+        world.times();
+        assert_eq!(world.extra_packets(), 0);
+        world.set_delay(A, OVERSEAS, Some(slow));
+        world.stream_on(&[(A, OVERSEAS)], 2000);
+        let times = world.times();
+        assert!(times[170..].iter().all(|&time| time < 44 * MS), "{times:?}");
+    }
+}
+
+#[test]
 fn an_unused_link_is_not_probed() {
     let mut world = World::new();
     world.set_delay(A, B, Some(100 * MS));
@@ -242,4 +282,23 @@ fn a_peer_that_is_late_by_every_path_draws_few_second_copies() {
     assert_eq!(world.times().len(), 2000);
     let hedges = world.nodes[0].0.counters.hedges;
     assert!(hedges < 100, "{hedges} second copies");
+}
+
+#[test]
+fn a_node_whose_own_packets_queue_draws_no_extra_ones_and_is_not_given_up() {
+    let mut world = World::new();
+    let peers = world.map.node_ids().filter(|&node| node != B);
+    let links: Vec<_> = peers.flat_map(|peer| [(peer, B), (B, peer)]).collect();
+    let queue_for = |world: &mut World, wait: Duration| {
+        world.delays.extend(world.map.node_ids().map(|peer| {
+            let usual = world.map.rtt(SiteId(1), SiteId(peer.0 as u16)) / 2;
+            ((B, peer), Some(usual + wait))
+        }));
+        world.stream_on(&links, 1000);
+    };
+    queue_for(&mut world, 150 * MS);
+    let before = world.extra_packets();
+    queue_for(&mut world, 250 * MS);
+    queue_for(&mut world, 400 * MS);
+    assert_eq!((world.extra_packets() - before, world.silences), (0, Vec::new()));
 }
