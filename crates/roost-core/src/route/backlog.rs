@@ -1,6 +1,6 @@
-//! Lets the requests that waited for a leader go as fast as they are answered.
+//! Lets the requests that a failure held up go as fast as they are answered.
 //!
-//! Sent at once, a second's worth would stand in every queue of the nodes that took over, ahead of
+//! Sent all at once, a second's worth would stand in every queue of the nodes that took over, ahead of
 //! the requests for those nodes' own objects.
 
 use std::collections::BTreeMap;

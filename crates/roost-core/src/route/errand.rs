@@ -20,7 +20,7 @@ pub(super) struct Errand {
     pub stage: Stage,
     /// When the stage is given up and another copy is sent.
     pub due: Instant,
-    /// Where the last copy went.
+    /// Where the last copy went, or where the next is to go.
     pub shard: ShardId,
     /// Copies that were turned away.
     pub setbacks: u32,
@@ -37,9 +37,9 @@ pub(super) struct Errand {
 pub(super) enum Stage {
     /// For the verdict on the last copy.
     Awaiting,
-    /// For a leader of this shard.
-    Parked(ShardId),
-    /// For its turn among the others that waited for one.
+    /// For a leader of its shard.
+    Parked,
+    /// For its turn among the many that are to be sent again.
     InBacklog,
     BackingOff,
 }

@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use super::backlog::{Backlog, Pace};
 use super::envelope::Note;
 use super::errand::{COPY_BITS, Errand, Lead, Next, Stage};
+use super::errands::Errands;
 use super::locations::Locations;
 use super::post::Post;
 use super::throttle::Throttles;
@@ -19,7 +19,7 @@ use crate::ids::{NodeId, ObjectKey, ShardId};
 use crate::io::{Address, ClientId, Letter, Output};
 use crate::request::{AttemptId, Location, Problem, Reply, ReplyTo, Request, Response, Verdict};
 use crate::shard::Shards;
-use crate::time::{Instant, Timestamp, earliest};
+use crate::time::{Instant, Timestamp};
 
 /// Leaves room within the promised 5 s for a slow clock and a busy node.
 const DEADLINE: Duration = Duration::from_millis(4400);
@@ -29,10 +29,8 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const PROMPT_RESENDS: u32 = 4;
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LAST_BACKOFF: Duration = Duration::from_millis(160);
-/// Timers are checked by a sweep, so that a request that needs none pays for none.
-const SWEEP_GAP: Duration = Duration::from_millis(5);
-/// However slowly it is answered, a backlog leaves evenly within this, so that a failover ends in 2 s.
-const LONGEST_BACKLOG: Duration = Duration::from_millis(750);
+/// From the backlog. Those that only go on to wait for a leader are not paced, but take time too.
+const MAX_RELEASED_AT_ONCE: usize = 64;
 /// What neighbours get beyond their round trip, before a distant registrar is asked too.
 const HEAD_START: Duration = Duration::from_millis(2);
 /// About 60,000 small requests. Those for a shard with no leader may take half.
@@ -40,10 +38,8 @@ const MAX_BYTES: usize = 64 << 20;
 
 pub(super) struct Gateway {
     pub locations: Locations,
-    /// By the name of the first copy.
-    errands: Map<u64, Errand>,
+    errands: Errands,
     bytes: usize,
-    sweep_at: Option<Instant>,
     /// Both start at random, so that they do not repeat after a restart.
     last_errand: u64,
     last_nonce: u64,
@@ -51,22 +47,19 @@ pub(super) struct Gateway {
     skews: Map<ShardId, i64>,
     throttles: Throttles,
     witnesses: Witnesses,
-    backlog: Backlog,
 }
 
 impl Gateway {
     pub fn new(cx: &mut Context) -> Self {
         Self {
             locations: Locations::default(),
-            errands: Map::default(),
+            errands: Errands::default(),
             bytes: 0,
-            sweep_at: None,
             last_errand: cx.random.u64(..) << COPY_BITS,
             last_nonce: cx.random.u64(..),
             skews: Map::default(),
             throttles: Throttles::default(),
             witnesses: Witnesses::default(),
-            backlog: Backlog::default(),
         }
     }
 
@@ -91,7 +84,7 @@ impl Gateway {
 
     pub fn on_reply(&mut self, cx: &mut Context, shards: &Shards, post: &mut Post, reply: Reply) {
         let id = reply.copy >> COPY_BITS << COPY_BITS;
-        let Some(mut errand) = self.take_one(id) else {
+        let Some(mut errand) = self.errands.take(id) else {
             return;
         };
         self.learn(cx, post, &mut errand, &reply.verdict);
@@ -111,15 +104,18 @@ impl Gateway {
                 );
             }
             Next::Fail(problem) => self.fail(cx, errand, problem),
-            Next::Wait => self.keep(id, errand),
+            Next::Wait => self.errands.put_back(id, errand),
             Next::Resend => {
                 errand.setbacks += 1;
                 match (leaderless, errand.setbacks.checked_sub(PROMPT_RESENDS + 1)) {
-                    (Some(shard), None) => self.park(cx, post, id, errand, shard),
+                    (Some(shard), None) => {
+                        errand.shard = shard;
+                        self.park(cx, post, id, errand);
+                    }
                     (None, None) => self.send(cx, shards, post, id, errand),
                     (_, Some(extra)) => {
                         let pause = (FIRST_BACKOFF * (1 << extra.min(8))).min(LAST_BACKOFF);
-                        self.wait(cx, id, errand, Stage::BackingOff, pause);
+                        self.errands.wait(cx, id, errand, Stage::BackingOff, pause);
                     }
                 }
             }
@@ -136,8 +132,8 @@ impl Gateway {
         location: Location,
     ) {
         if cx.map.has_shard(location.shard)
-            && self.errands.get(&id).is_some_and(|errand| errand.lead == Lead::Cold)
-            && let Some(mut errand) = self.take_one(id)
+            && self.errands.get(id).is_some_and(|errand| errand.lead == Lead::Cold)
+            && let Some(mut errand) = self.errands.take(id)
         {
             self.locations.learn(cx, &errand.request.object, Some(location));
             errand.lead = Lead::Hints;
@@ -147,63 +143,34 @@ impl Gateway {
 
     /// Lines up what waited for the leader, and what its predecessor never answered.
     pub fn on_leader_found(&mut self, cx: &mut Context, shard: ShardId, is_new: bool) {
-        let pace = Pace::of_writes_to(cx, shard);
-        for (&id, errand) in &mut self.errands {
-            let is_released = match errand.stage {
-                Stage::Parked(wanted) => wanted == shard,
-                Stage::Awaiting | Stage::BackingOff => is_new && errand.shard == shard,
-                Stage::InBacklog => false,
-            };
-            if is_released {
-                let due = cx.now.instant + LONGEST_BACKLOG.mul_f32(cx.random.f32());
-                (errand.stage, errand.due) = (Stage::InBacklog, errand.deadline.min(due));
-                self.sweep_at = earliest(self.sweep_at, errand.due);
-                self.backlog.push(id, pace);
-            }
-        }
+        self.errands.line_up(cx, |_, errand| match errand.stage {
+            Stage::Parked => errand.shard == shard,
+            Stage::Awaiting | Stage::BackingOff => is_new && errand.shard == shard,
+            Stage::InBacklog => false,
+        });
     }
 
-    /// Sends again what may have been lost with `peer`.
-    pub fn on_silence(&mut self, cx: &mut Context, shards: &Shards, post: &mut Post, peer: NodeId) {
-        let doubtful = self.take(|errand| {
+    /// Lines up what may have been lost with `peer`.
+    pub fn on_silence(&mut self, cx: &mut Context, shards: &Shards, post: &Post, peer: NodeId) {
+        self.errands.line_up(cx, |cx, errand| {
             errand.stage == Stage::Awaiting && post.relies_on(cx, shards, errand.shard, peer)
         });
-        for (id, errand) in doubtful {
-            self.send(cx, shards, post, id, errand);
-        }
     }
 
     pub fn tick(&mut self, cx: &mut Context, shards: &Shards, post: &mut Post) {
-        while let Some((id, pace)) = self.backlog.pop() {
-            if self.is_at(id, Stage::InBacklog)
-                && let Some(errand) = self.take_one(id)
-            {
-                self.send(cx, shards, post, id, errand);
-                if self.is_at(id, Stage::Awaiting) {
-                    self.backlog.on_sent(id, pace);
-                }
-            }
+        for _ in 0..MAX_RELEASED_AT_ONCE {
+            let Some((id, errand, pace)) = self.errands.release() else { break };
+            self.send(cx, shards, post, id, errand);
+            self.errands.on_released(id, pace);
         }
-        if self.sweep_at.is_some_and(|at| at <= cx.now.instant) {
-            self.sweep(cx, shards, post);
-        }
-    }
-
-    pub fn wake_at(&self) -> Option<Instant> {
-        if self.backlog.is_ready() { Some(Instant::default()) } else { self.sweep_at }
-    }
-
-    fn sweep(&mut self, cx: &mut Context, shards: &Shards, post: &mut Post) {
         let now = cx.now.instant;
-        for (id, mut errand) in self.take(|errand| errand.due <= now) {
+        for (id, mut errand) in self.errands.take_due(now) {
             match errand.stage {
                 _ if errand.deadline <= now => self.fail(cx, errand, Problem::Unavailable),
-                Stage::Parked(shard) if post.is_lost(shard) => {
-                    self.park(cx, post, id, errand, shard);
-                }
+                Stage::Parked if post.is_lost(errand.shard) => self.park(cx, post, id, errand),
                 // The copy is most likely still in the object's queue, which a twin would lengthen.
                 Stage::Awaiting if self.throttles.is_overloaded(now, &errand.request.object) => {
-                    self.wait(cx, id, errand, Stage::Awaiting, PATIENCE);
+                    self.errands.wait(cx, id, errand, Stage::Awaiting, PATIENCE);
                 }
                 stage => {
                     errand.timeouts += u32::from(stage == Stage::Awaiting);
@@ -211,9 +178,10 @@ impl Gateway {
                 }
             }
         }
-        self.errands.shrink_to(4 * self.errands.len() + 1024);
-        let next_due = self.errands.values().map(|errand| errand.due).min();
-        self.sweep_at = next_due.map(|due| due.max(now + SWEEP_GAP));
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.errands.wake_at()
     }
 
     /// Takes whatever hints a verdict holds.
@@ -253,18 +221,25 @@ impl Gateway {
         let registrar = || cx.map.registrar(Slot::of(object));
         let location = self.locate(cx, shards, post, &errand);
         let shard = location.map_or_else(registrar, |at| at.shard);
+        errand.shard = shard;
         if location.is_none() && errand.lead != Lead::Cold && errand.setbacks < 2 {
             errand.lead = Lead::Cold;
             let neighbours = self.witnesses.nearby(cx, post, object, shard);
             if let Some(round_trip) = ask(cx, post, id, object, &neighbours) {
-                return self.wait(cx, id, errand, Stage::BackingOff, round_trip + HEAD_START);
+                return self.errands.wait(
+                    cx,
+                    id,
+                    errand,
+                    Stage::BackingOff,
+                    round_trip + HEAD_START,
+                );
             }
         }
         if post.is_lost(shard) && !shards.leads(shard) {
             if location.is_none() && errand.lead == Lead::Cold {
                 ask(cx, post, id, object, &Witnesses::of_registrar(cx, object, shard));
             }
-            return self.park(cx, post, id, errand, shard);
+            return self.park(cx, post, id, errand);
         }
         let first = ReplyTo { gateway: cx.me, copy: id };
         let Some(mut delivery) = errand.copy(first, self.stamp(cx, shard)) else {
@@ -273,10 +248,9 @@ impl Gateway {
         cx.counters.retries += u64::from(delivery.reply_to != first);
         delivery.via = location.and_then(|at| at.via);
         cx.post(Address::Shard(shard), Letter::Delivery(delivery));
-        errand.shard = shard;
         let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(shard));
         let patience = PATIENCE * (1 << errand.timeouts.min(2)) + 2 * round_trip;
-        self.wait(cx, id, errand, Stage::Awaiting, patience);
+        self.errands.wait(cx, id, errand, Stage::Awaiting, patience);
     }
 
     /// With `None`, the way is through the registrar.
@@ -313,39 +287,12 @@ impl Gateway {
         }
     }
 
-    fn park(&mut self, cx: &mut Context, post: &mut Post, id: u64, errand: Errand, shard: ShardId) {
-        post.search(cx, shard);
+    fn park(&mut self, cx: &mut Context, post: &mut Post, id: u64, errand: Errand) {
+        post.search(cx, errand.shard);
         if self.bytes > MAX_BYTES / 2 {
             return self.fail(cx, errand, Problem::Unavailable);
         }
-        self.wait(cx, id, errand, Stage::Parked(shard), PATIENCE);
-    }
-
-    fn wait(&mut self, cx: &Context, id: u64, mut errand: Errand, stage: Stage, span: Duration) {
-        (errand.stage, errand.due) = (stage, errand.deadline.min(cx.now.instant + span));
-        self.sweep_at = earliest(self.sweep_at, errand.due);
-        self.keep(id, errand);
-    }
-
-    fn keep(&mut self, id: u64, errand: Errand) {
-        self.errands.insert(id, errand);
-    }
-
-    fn is_at(&self, id: u64, stage: Stage) -> bool {
-        self.errands.get(&id).is_some_and(|errand| errand.stage == stage)
-    }
-
-    fn take_one(&mut self, id: u64) -> Option<Errand> {
-        self.backlog.on_landed(id);
-        self.errands.remove(&id)
-    }
-
-    /// Removes the errands that are `wanted`, oldest first.
-    fn take(&mut self, mut wanted: impl FnMut(&Errand) -> bool) -> Vec<(u64, Errand)> {
-        let mut taken: Vec<_> = self.errands.extract_if(|_, errand| wanted(errand)).collect();
-        taken.sort_unstable_by_key(|&(id, _)| id);
-        taken.iter().for_each(|&(id, _)| self.backlog.on_landed(id));
-        taken
+        self.errands.wait(cx, id, errand, Stage::Parked, PATIENCE);
     }
 
     fn fail(&mut self, cx: &mut Context, errand: Errand, problem: Problem) {

@@ -9,6 +9,7 @@
 mod backlog;
 mod envelope;
 mod errand;
+mod errands;
 mod farewell;
 mod flow;
 mod funnels;
