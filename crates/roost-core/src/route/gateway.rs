@@ -262,12 +262,14 @@ impl Gateway {
         errand: &Errand,
     ) -> Option<Location> {
         let object = &errand.request.object;
-        // A registrar in this site is on the way to anywhere, so a look beforehand saves nothing.
-        let is_on_the_way =
-            |registrar| cx.map.shard_site(registrar) == cx.site() && !post.is_lost(registrar);
+        // A look saves nothing if it has just failed, or if the registrar is on the way anyhow.
+        let will_do = |registrar| {
+            let is_on_the_way = cx.map.shard_site(registrar) == cx.site();
+            (errand.lead == Lead::Cold || is_on_the_way) && !post.is_lost(registrar)
+        };
         let location = match self.locations.cached(object) {
             Some(cached) if !post.is_lost(cached.shard) => Some(cached),
-            None if is_on_the_way(cx.map.registrar(Slot::of(object))) => None,
+            None if will_do(cx.map.registrar(Slot::of(object))) => None,
             // A stale hint to a lost shard would cost an election and not a hop.
             _ => self.locations.refresh(cx, shards, object),
         };
