@@ -27,6 +27,11 @@ impl Slot {
         Self { group, spread: (hash % SPREAD) as u8 }
     }
 
+    /// Whether its ids name no site.
+    pub fn is_plain(self) -> bool {
+        self.group < PLAIN_GROUPS
+    }
+
     pub fn group_of_site(name: &str) -> u64 {
         xxh3_64(name.as_bytes())
     }

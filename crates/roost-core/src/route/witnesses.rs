@@ -2,7 +2,7 @@
 
 use super::post::Post;
 use super::replicas::{NEARBY, is_nearby};
-use crate::cluster::{ClusterMap, MEMBERS};
+use crate::cluster::{ClusterMap, MEMBERS, Slot};
 use crate::context::Context;
 use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
 
@@ -41,7 +41,7 @@ impl Witnesses {
     /// Those who have a copy of the registrar's entries. Nobody, if the id names its site: then the
     /// object is most likely in that very shard, and all of them would ask in vain.
     pub fn of_registrar(cx: &Context, object: &ObjectKey, registrar: ShardId) -> Vec<NodeId> {
-        if object.id().contains('@') {
+        if !Slot::of(object).is_plain() {
             return Vec::new();
         }
         let followers = cx.map.candidates(cx.map.shard(registrar).anchor).skip(1);
