@@ -39,6 +39,14 @@ Pages first carried no pin or confinement, so a restore would have lifted a conf
 do, and an import places such an object while it is still empty. Otherwise its rows would first be stored at its
 registrar, which may be on another continent.
 
+## Mail during an import
+
+An import's rows are not whole until its last page, so a message cannot run yet. At first it was sent round the
+shard's own channel again, which is a log entry for each lap, for ever if the import is abandoned. Slowing that channel
+would delay all other mail between the shard's objects. Keeping the mail in the object's own rows would make every end
+of an import (the last page, a delete, a fresh start) responsible for it. So it waits in rows of the shard, and the
+leader looks four times a second whether the import is over, which writes nothing.
+
 ## The format
 
 JSON Lines with base64 rows is about a third larger than binary, and any tool can read it. Rows stay as they are

@@ -85,10 +85,14 @@ That stricter check also found two things that are limits, not bugs. A node whos
 load with a 429 once it is a checkpoint behind. And a write without a key ends as `unknown` if a
 copy is lost while wall clocks are more than 5 s apart.
 
-## Still open
+## One seed in 200,000
 
-Of the last 200,000 seeds one failed: 2007228 at commit ed6cdcc. A site and one more machine were
-out, and the object was moving. Five copies of one read in a row got no answer, the gateway doubled
-its patience after each silence, and its 4.4 s ran out before a sixth. The client got a retryable
-503, while later requests through the same gateway were answered. A lower cap on that patience would
-probably help, at the price of more copies under overload. It has not been tried.
+In seed 2007228 at commit ed6cdcc a site and one more machine were out, and one read got a 503 while
+its object was answering others. Five copies in a row had got no answer, and the gateway had doubled
+its patience after each. I first took that patience for the fault, and meant to cap it.
+
+The trace showed that the copies had arrived. The replies went back by the lane, through a cut-off
+sibling of the gateway. The gateway had long known of that cut, but the object kept moving, and each
+new owner found it out for itself, by losing a reply. Its link even handed those replies back, and the
+post dropped them. Now they take the other way. A verdict also resets the patience, since it shows
+that the path works. A lower cap would have passed the seed and kept the loss.
