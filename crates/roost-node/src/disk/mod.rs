@@ -26,6 +26,8 @@ use self::folder::Folder;
 use self::segments::Segments;
 pub use self::store::Store;
 
+pub(crate) const LOG_THREAD: &str = "roost-log";
+
 /// Bounds both the memory that changed rows take and the log that a restart replays.
 const CHECKPOINT_BYTES: usize = 32 << 20;
 
@@ -110,7 +112,7 @@ impl Disks {
         on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
     ) -> io::Result<Self> {
         let fsyncs = Arc::new(AtomicU64::new(0));
-        let log = Worker::spawn("roost-log", {
+        let log = Worker::spawn(LOG_THREAD, {
             let (folder, on_event, fsyncs) = (folder.clone(), on_event.clone(), fsyncs.clone());
             move |append| {
                 segments.write(&append).unwrap_or_else(|cause| folder.fail("sync the log", cause));

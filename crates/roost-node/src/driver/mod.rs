@@ -4,6 +4,7 @@
 //! every few of them. Links belong to the driver and clients to tasks, so no number of clients can
 //! keep a heartbeat waiting.
 
+mod affinity;
 mod batch;
 mod inbox;
 mod threads;
@@ -12,6 +13,7 @@ mod turns;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use affinity::Affinity;
 use batch::Batch;
 use foldhash::HashMap;
 pub use inbox::{Event, Inbox};
@@ -41,6 +43,7 @@ pub struct Driver {
     links: Links,
     disks: Disks,
     alarm: Alarm,
+    affinity: Affinity,
     clients: HashMap<ClientId, oneshot::Sender<Response>>,
     next_client: u64,
     batch: Batch,
@@ -67,6 +70,7 @@ impl Driver {
             node,
             disks,
             alarm: Alarm::new()?,
+            affinity: Affinity::default(),
             clients: HashMap::default(),
             next_client: 0,
             batch: Batch::default(),
@@ -90,6 +94,9 @@ impl Driver {
             self.end_round(&mut core);
         }
         let links_due = self.links.transmit();
+        if roost_core::knob("FLOAT") == 0 {
+            self.affinity.review(clock::instant());
+        }
         // Entering the runtime after turns swallows the wake-ups that came during them.
         if self.node.shared().inbox.has_events() || self.links.has_news() {
             cx.waker().wake_by_ref();
