@@ -23,7 +23,7 @@ mean latency, with moves in brackets. This is a model; real runs are in [benchma
 | Even, 2/s | 96.4 ms (0) | 111.0 ms (423) | 107.5 ms (176) | 94.7 ms (1) | 94.4 ms (0) | 71.8 ms (545) |
 | One traveller | 93.8 ms (0) | 5.0 ms (4) | 8.1 ms (4) | 14.1 ms (4) | 92.0 ms (0) | 4.8 ms (7) |
 | Drift round the world | 95.1 ms (0) | 18.1 ms (98) | 13.1 ms (4) | 15.6 ms (4) | 92.9 ms (0) | 11.5 ms (219) |
-| Stays of random length | 40.3 ms (0) | 10.5 ms (32) | 14.0 ms (9) | 11.0 ms (15) | 35.5 ms (0) | 3.6 ms (51) |
+| Stays of random length | 40.3 ms (0) | 10.5 ms (32) | 14.0 ms (9) | 15.3 ms (17) | 35.5 ms (0) | 3.6 ms (51) |
 | Swings of 0.25 s | 40.3 ms (0) | 44.2 ms (7) | 43.2 ms (10) | 38.4 ms (1) | 35.8 ms (0) | 28.0 ms (19) |
 | Swings of 0.5 s | 39.4 ms (0) | 41.2 ms (13) | 41.5 ms (2) | 35.7 ms (1) | 36.3 ms (0) | 15.3 ms (19) |
 | Swings of 1 s | 39.8 ms (0) | 57.2 ms (19) | 54.2 ms (17) | 35.5 ms (1) | 36.1 ms (0) | 8.9 ms (19) |
@@ -34,7 +34,7 @@ mean latency, with moves in brackets. This is a model; real runs are in [benchma
 
 Seeds 102 and 103 agree to about a millisecond, except in the sparse or irregular traces, where
 Roost had 17.7 and 20.8 ms (shift at 2/s), 19.3 and 20.8 ms (drift), 9.3 and 16.4 ms (random
-stays). In seed 103 it never settled in the swings of 0.25 s, and cost 39.5 ms against 35.8: 10.3%.
+stays).
 
 ## The options
 
@@ -76,13 +76,47 @@ Why one bad move is the most that steady swings can cause: following costs the s
 than the object took to come. When one does not, the object waits for one and a half such visits,
 which the next visit cannot outlast.
 
+## The swing test, checked
+
+The swing test was first written for 20 requests/s with Poisson arrivals, failed, and was narrowed to
+200/s and steadier arrivals. To see whether that hid a fault, we gave the same traces to an *ideal
+fixed* owner, which knows the pattern and starts at its best site. Cells are the worst of 200 seeds
+over the best fixed owner in hindsight, with Poisson arrivals (20 seeds for the last).
+
+| Stays of 0.25 s | 10/s | 50/s | 200/s | 1,000/s |
+|---|---|---|---|---|
+| Ideal fixed owner | 2.04 | 1.47 | 1.13 | 1.02 |
+| Roost, then | 2.22 | 1.58 | 1.23 | 1.13 |
+
+So the narrowing was sound: in a short trace one side sends more by luck, and only hindsight knows
+which. But the gap between the rows is ours. Traces with random moments and equally many requests in
+each stay, between any two continents, take that luck out. They showed three faults.
+
+- **A hop next door made the object deaf to a real shift.** A move that saves 2 ms takes long to
+  convince, so it is easily judged not to have paid, and its patience then applied to oceans too. A
+  challenge from next door also counted as the end of a far move's good. Stays of 10 s were never
+  followed, and in one trace a shift waited 47 s. Hops and far moves are now judged apart.
+- **Settling asked for 2 ms,** which is 6% of a mean of 36. It now asks for 1 ms and 2.5%.
+- **A move counted as paid at 1.2 times its delay,** which leaves too little for the move itself.
+  At 1.4, stays of random length cost 4% more (20.7 against 19.9 ms over 200 seeds).
+
+| Worst of 200 seeds, any two continents | 10/s | 20/s | 50/s | 100/s | 1,000/s |
+|---|---|---|---|---|---|
+| Stays of 0.25 to 3 s, before | 1.14 | 1.11 | 1.09 | 1.08 | 1.07 |
+| Stays of 0.25 to 3 s, after | 1.14 | 1.11 | 1.07 | 1.07 | 1.06 |
+| Stays of 10 s, before | 1.07 | 1.11 | 1.03 | 0.24 | 0.93 |
+| Stays of 10 s, after | 0.37 | 0.30 | 0.26 | 0.24 | 0.24 |
+
+Waiting twice a visit after an unpaid move, and not one and a half times, helped a little at 5 and
+10/s, and took two of five traces of random stays from 15 to 27 ms and from 9 to 13.
+
+The tests now also hold each such trace at 50/s to a tenth, and Poisson traces at 5 to 20/s on average.
+
 ## What it misses
 
-Over eight seeds and stays from 0.25 to 2 s, the worst ratio to the best fixed owner is 1.09 at 200
-and 1,000 requests/s. At 50/s it is 1.17, and at 10/s 1.27, at stays of a third of a second or so.
-There a stay has a dozen requests or fewer, the whole trace is barely a sample, and the best fixed
-owner profits from which side happened to send more. The test holds the promise at 200/s and above;
-we first wrote it for 20/s too, with Poisson arrivals, and could not meet that.
+A single trace at 20/s or less can still cost 11 to 14% more than the best fixed owner, and up to 19%
+at 5/s. Twenty short swings are over before the object has the 48 requests that it settles on, and a
+poor site in the right city costs a tenth by itself. Settling sooner would move objects on noise.
 
 The caution costs the lone traveller four far requests after each journey, where the majority rule
 pays one or two.

@@ -25,7 +25,7 @@ pub trait Policy {
         now: Timestamp,
     ) -> Advice;
 
-    fn on_arrival(&mut self, _grounds: Grounds, _now: Timestamp) {}
+    fn on_arrival(&mut self, _grounds: Grounds, _distance: Duration, _now: Timestamp) {}
 }
 
 pub struct Never;
@@ -98,8 +98,9 @@ impl Policy for Roost {
         self.demand.advise(Situation { map, site, patience: self.patience, allows: &|_| true }, now)
     }
 
-    fn on_arrival(&mut self, grounds: Grounds, now: Timestamp) {
-        *self = Self { demand: Demand::default(), patience: Patience::after(grounds, now) };
+    fn on_arrival(&mut self, grounds: Grounds, distance: Duration, now: Timestamp) {
+        *self =
+            Self { demand: Demand::default(), patience: Patience::after(grounds, distance, now) };
     }
 }
 
@@ -119,9 +120,10 @@ pub fn replay(map: &ClusterMap, trace: &Trace, mut policy: impl Policy) -> Score
     let mut left = (HOME, Timestamp::default());
     for &(now, from) in trace {
         if let Some((to, grounds, at)) = preparing.take_if(|(.., at)| *at <= now) {
-            left = (owner, at + map.rtt(owner, to));
+            let distance = map.rtt(owner, to);
+            left = (owner, at + distance);
             owner = to;
-            policy.on_arrival(grounds, at);
+            policy.on_arrival(grounds, distance, at);
             moves.push(at);
         }
         let (old_owner, stale_until) = left;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::policies::{Roost, best_fixed, replay};
-use crate::traces::{START, World};
+use crate::traces::{START, Trace, World};
 
 fn worlds() -> impl Iterator<Item = (u64, World)> {
     (0..20).map(|seed| (seed, World::new(seed)))
@@ -23,6 +23,16 @@ fn shifted_demand_is_followed_within_ten_seconds() {
             );
         }
     }
+}
+
+#[test]
+fn a_hop_that_did_not_pay_does_not_slow_a_shift_abroad() {
+    let mut world = World::new(0);
+    let trace = world.hop_then_shift();
+    let moves = replay(&world.map, &trace, Roost::default()).moves;
+    let shift = START + Duration::from_secs(110);
+    assert!(matches!(moves[..], [_, hop, _] if hop < shift), "{moves:?}");
+    assert!(moves[2] < shift + Duration::from_secs(10), "{moves:?}");
 }
 
 #[test]
@@ -47,16 +57,52 @@ fn even_demand_causes_one_move_at_most() {
     }
 }
 
+/// From a quarter of a second to half a minute.
+fn stays() -> impl Iterator<Item = f64> {
+    (0..=50).map(|step| 0.25 * 1.1f64.powi(step))
+}
+
+fn over_best_fixed(world: &World, trace: &Trace) -> f64 {
+    replay(&world.map, trace, Roost::default()).mean_ms / best_fixed(&world.map, trace).mean_ms
+}
+
 #[test]
 fn swings_of_any_period_cost_at_most_a_tenth_more_than_staying_put() {
-    // With only a dozen requests in a stay, the best fixed owner wins more than a tenth by luck.
-    let stays = (0..=50).map(|step| 0.25 * 1.1f64.powi(step));
     for ((seed, mut world), rate) in worlds().zip([200.0, 200.0, 200.0, 1000.0]) {
-        for stay in stays.clone() {
+        for stay in stays() {
             let trace = world.swings(stay, rate);
-            let ratio = replay(&world.map, &trace, Roost::default()).mean_ms
-                / best_fixed(&world.map, &trace).mean_ms;
+            let ratio = over_best_fixed(&world, &trace);
             assert!(ratio <= 1.1, "{ratio:.2} with seed {seed}, stays of {stay:.2} s at {rate}/s");
+        }
+    }
+}
+
+#[test]
+fn so_do_swings_with_requests_at_random_moments() {
+    for (seed, mut world) in worlds() {
+        for stay in stays() {
+            let trace = world.balanced_swings(stay, 50.0);
+            let ratio = over_best_fixed(&world, &trace);
+            assert!(ratio <= 1.1, "{ratio:.2} with seed {seed} and stays of {stay:.2} s");
+        }
+    }
+}
+
+/// In one sparse trace, hindsight wins more than a tenth by picking the side that happened to send
+/// more. So the fixed owner must serve all the traces.
+#[test]
+fn so_do_sparse_swings_on_average() {
+    let mut world = World::new(0);
+    for rate in [5.0, 10.0, 20.0] {
+        for stay in stays().step_by(2) {
+            let traces: Vec<_> = (0..100).map(|_| world.poisson_swings(stay, rate)).collect();
+            let total_ms = |trace: &Trace| {
+                replay(&world.map, trace, Roost::default()).mean_ms * trace.len() as f64
+            };
+            let all = traces.concat();
+            let mean_ms = traces.iter().map(total_ms).sum::<f64>() / all.len() as f64;
+            let ratio = mean_ms / best_fixed(&world.map, &all).mean_ms;
+            assert!(ratio <= 1.1, "{ratio:.2} with stays of {stay:.2} s at {rate}/s");
         }
     }
 }
@@ -65,8 +111,7 @@ fn swings_of_any_period_cost_at_most_a_tenth_more_than_staying_put() {
 fn long_stays_cost_at_most_three_fifths_of_staying_put() {
     for (seed, mut world) in worlds() {
         let trace = world.swings(30.0, 20.0);
-        let ratio = replay(&world.map, &trace, Roost::default()).mean_ms
-            / best_fixed(&world.map, &trace).mean_ms;
+        let ratio = over_best_fixed(&world, &trace);
         assert!(ratio <= 0.6, "{ratio:.2} with seed {seed}");
     }
 }

@@ -63,6 +63,43 @@ impl World {
         self.arrivals(rate, (0..20).map(|swing| swing_stay(swing, seconds)))
     }
 
+    /// Twenty swings with requests at random moments, but equally many in each stay.
+    #[cfg(test)]
+    pub fn balanced_swings(&mut self, seconds: f64, rate: f64) -> Trace {
+        let mut trace = Vec::new();
+        for swing in 0..20 {
+            for _ in 0..(seconds * rate).round() as usize {
+                let at = moment((swing as f64 + self.random.f64()) * seconds);
+                trace.push((at, self.site_on(swing_stay(swing, seconds).continent)));
+            }
+        }
+        trace.sort_unstable();
+        trace
+    }
+
+    /// Twenty swings with Poisson arrivals, so that one side sends more by luck.
+    #[cfg(test)]
+    pub fn poisson_swings(&mut self, seconds: f64, rate: f64) -> Trace {
+        let (mut trace, mut now) = (Vec::new(), 0.0);
+        while now < 20.0 * seconds {
+            let continent = swing_stay((now / seconds) as usize, seconds).continent;
+            trace.push((moment(now), self.site_on(continent)));
+            now -= (1.0 - self.random.f64()).ln() / rate;
+        }
+        trace
+    }
+
+    /// A request a second from one site in Sydney, and after a minute from another. Soon after
+    /// that has drawn the object over, a crowd in America.
+    #[cfg(test)]
+    pub fn hop_then_shift(&mut self) -> Trace {
+        let site = |at| self.map.site_named(if at < 60 { "syd2" } else { "syd4" }).expect("a site");
+        let mut trace: Trace = (0..110).map(|at| (moment(at.into()), site(at))).collect();
+        let crowd = (11_000..17_000).map(|hundredths| f64::from(hundredths) / 100.0);
+        trace.extend(crowd.map(|at| (moment(at), self.site_on(AMERICA))));
+        trace
+    }
+
     pub fn irregular_swings(&mut self) -> Trace {
         let stays: Vec<_> =
             (0..40).map(|swing| swing_stay(swing, 0.25 * 120f64.powf(self.random.f64()))).collect();
@@ -92,14 +129,21 @@ impl World {
             while now < end {
                 let strays = self.random.f64() < stay.stray;
                 let continent = if strays { self.random.u16(..CONTINENTS) } else { stay.continent };
-                let site = continent * SITES_PER_CONTINENT + self.random.u16(..SITES_PER_CONTINENT);
-                trace.push((Timestamp(START.0 + (now * 1000.0) as u64), SiteId(site)));
+                trace.push((moment(now), self.site_on(continent)));
                 // Not Poisson: by luck alone one side of a short swing would get a third more.
                 now += (0.5 + self.random.f64()) / rate;
             }
         }
         trace
     }
+
+    fn site_on(&mut self, continent: u16) -> SiteId {
+        SiteId(continent * SITES_PER_CONTINENT + self.random.u16(..SITES_PER_CONTINENT))
+    }
+}
+
+fn moment(seconds: f64) -> Timestamp {
+    Timestamp(START.0 + (seconds * 1000.0) as u64)
 }
 
 fn swing_stay(swing: usize, seconds: f64) -> Stay {

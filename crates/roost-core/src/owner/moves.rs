@@ -153,7 +153,7 @@ impl Owner<'_> {
         // This node's clock may be ahead of the one that stamped the keys.
         header.sweep_at = header.sweep_at.map(|at| at.max(now + MIN_LIFETIME));
         header.patience = match reason {
-            Reason::Demand(grounds) => Patience::after(grounds, now),
+            Reason::Demand(grounds) => Patience::after(grounds, self.round_trip_to(from), now),
             Reason::Order => Patience::after_order(now),
             Reason::Birth | Reason::Overload | Reason::Rebalance => header.patience,
         };

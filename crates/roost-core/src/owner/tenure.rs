@@ -177,11 +177,16 @@ impl<'a> Owner<'a> {
         self.cx.map.shard_site(self.shard)
     }
 
-    /// How long to wait for another shard to commit and answer before sending again.
-    pub fn resend_timeout(&self, peer: ShardId) -> Duration {
+    /// Zero if this node's map is too old to know the shard.
+    pub fn round_trip_to(&self, peer: ShardId) -> Duration {
         let map = &self.cx.map;
         let round_trip = map.has_shard(peer).then(|| map.rtt(self.site(), map.shard_site(peer)));
-        round_trip.unwrap_or_default().mul_f32(1.5) + Duration::from_millis(100)
+        round_trip.unwrap_or_default()
+    }
+
+    /// How long to wait for another shard to commit and answer before sending again.
+    pub fn resend_timeout(&self, peer: ShardId) -> Duration {
+        self.round_trip_to(peer).mul_f32(1.5) + Duration::from_millis(100)
     }
 
     pub fn read<T: DeserializeOwned>(&self, space: &Space, row: &[u8]) -> Option<T> {

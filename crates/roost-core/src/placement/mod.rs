@@ -42,8 +42,9 @@ const DOUBT_NEXT_DOOR: f32 = 0.4;
 /// The share of doubt that survives each request.
 const DOUBT_MEMORY: f32 = 0.96;
 
-/// No move is worth saving each request less than this.
+/// The least that a move must save each request. An object settles only once, so less will do.
 const MIN_SAVING: Duration = Duration::from_millis(2);
+const MIN_SETTLING_SAVING: Duration = Duration::from_millis(1);
 
 /// The least sample that settles an object, in requests and in time.
 const SAMPLE_REQUESTS: u64 = 48;
@@ -54,7 +55,7 @@ const SCATTERED: f32 = 0.3;
 const NO_MAJORITY: f32 = 0.55;
 
 /// Settling must save this share of the latency, and this share of the distance moved.
-const SETTLING_MARGIN: f32 = 0.03;
+const SETTLING_MARGIN: f32 = 0.025;
 const SETTLING_DISTANCE_MARGIN: f32 = 0.15;
 
 /// What the policy needs to know of an object besides its demand.
@@ -152,16 +153,18 @@ impl Demand {
         };
         let since = tally.began();
         let crowd = tally.sources().skip(1).take(LEAD_FOR_CROWD).count() as f32;
-        let caution = if map.rtt(site, rival) <= FAR { doubt.max(DOUBT_NEXT_DOOR) } else { doubt };
+        let distance = map.rtt(site, rival);
+        let caution = if distance <= FAR { doubt.max(DOUBT_NEXT_DOOR) } else { doubt };
         // Squared, since a few strays are no threat and should not slow a real shift.
         let for_losses = LEAD_FOR_LOSSES * caution * caution * self.lost_challenges.ln_1p();
         let convincing = tally.lead(map, site, rival)
             >= MIN_LEAD + crowd + LEAD_FOR_DOUBT * caution + for_losses;
-        if convincing {
+        if convincing && patience.is_contested_from(distance) {
             self.contested_at.get_or_insert(since);
         }
         let wait = patience.wait(self.contested_at, now);
-        let lasted = now.since(since) >= wait;
+        let lasted = now.since(since) >= wait
+            && (distance > FAR || now.since(since) >= patience.wait_to_hop(self.contested_at, now));
         // Without this, demand that has already swung back would still win on its past.
         let still_wanted = self.slice.lead(map, site, rival) > 0.0;
         if !(convincing && lasted && still_wanted) {
@@ -183,7 +186,7 @@ impl Demand {
         if !patience.may_settle(now) || sample.share_far_from(map, site) < SCATTERED {
             return None;
         }
-        let least = sample.mean_cost(map, site).mul_f32(SETTLING_MARGIN).max(MIN_SAVING);
+        let least = sample.mean_cost(map, site).mul_f32(SETTLING_MARGIN).max(MIN_SETTLING_SAVING);
         // The second term is about two standard errors of the saving.
         let share = SETTLING_DISTANCE_MARGIN + 1.5 / (sample.requests() as f32).sqrt();
         let pays = |rival| {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::Grounds;
+use super::tally::FAR;
 use crate::time::Timestamp;
 
 const LEAST: Duration = Duration::from_millis(500);
@@ -12,6 +13,11 @@ const MOST: Duration = Duration::from_secs(60);
 
 /// Patience halves for each such span that an object has stayed put.
 const HALF_LIFE: Duration = Duration::from_secs(60);
+
+/// A move paid if its demand stayed this many times as long as the object took to come. More than
+/// once, since moving has a cost of its own.
+const PAID: f32 = 1.4;
+const PAID_WELL: u32 = 4;
 
 /// Lets an object stay where a person put it for a while, yet follow demand within ten seconds.
 const AFTER_ORDER: Duration = Duration::from_secs(7);
@@ -37,6 +43,11 @@ enum LastMove {
     Followed {
         delay_ms: u32,
     },
+    /// It followed demand to a site next door. So little is at stake there that such moves come
+    /// late and may not pay, which must not slow the object when its demand goes abroad.
+    Hopped {
+        delay_ms: u32,
+    },
 }
 
 impl Patience {
@@ -46,9 +57,11 @@ impl Patience {
     }
 
     /// After a move that demand caused.
-    pub fn after(grounds: Grounds, now: Timestamp) -> Self {
+    pub fn after(grounds: Grounds, distance: Duration, now: Timestamp) -> Self {
+        let delay_ms = millis(now.since(grounds.since));
         let last_move = match grounds.follows {
-            true => LastMove::Followed { delay_ms: millis(now.since(grounds.since)) },
+            true if distance > FAR => LastMove::Followed { delay_ms },
+            true => LastMove::Hopped { delay_ms },
             false => LastMove::Settled,
         };
         Self {
@@ -71,25 +84,55 @@ impl Patience {
         self.last_move != LastMove::Settled || now.since(self.arrived) >= SETTLED
     }
 
-    /// How long a challenge must last, given when demand first turned elsewhere after the last
-    /// move.
-    ///
-    /// Against demand that swings, staying put serves half of it from nearby. So a move paid only
-    /// if its demand stayed for longer than the object took to come. If it did not, the object
-    /// waits out a whole such visit, and steady swings cause one bad move at most.
+    /// Whether a challenge from this far away ends the good of the last move.
+    pub(super) fn is_contested_from(self, distance: Duration) -> bool {
+        matches!(self.last_move, LastMove::Hopped { .. }) == (distance <= FAR)
+    }
+
+    /// How long a challenge must last, given when demand first contested the last move.
     pub(super) fn wait(self, contested_at: Option<Timestamp>, now: Timestamp) -> Duration {
         let mut wait = Duration::from_millis(self.wait_ms.into());
-        let enjoyed = contested_at.unwrap_or(now).since(self.arrived);
         if let LastMove::Followed { delay_ms } = self.last_move {
-            let delay = Duration::from_millis(delay_ms.into());
-            if enjoyed < delay.mul_f32(1.2) {
-                wait = (wait * 2).max((delay + enjoyed).mul_f32(1.5));
-            } else if enjoyed > delay * 4 {
+            let visit = self.visit(delay_ms, contested_at, now);
+            if let Some(outlasting) = visit.wait_if_unpaid() {
+                wait = outlasting.max(wait * 2);
+            } else if visit.enjoyed > visit.delay * PAID_WELL {
                 wait /= 2;
             }
         }
+        self.fade(wait, now)
+    }
+
+    /// How long a challenge from next door must last besides.
+    pub(super) fn wait_to_hop(self, contested_at: Option<Timestamp>, now: Timestamp) -> Duration {
+        let LastMove::Hopped { delay_ms } = self.last_move else { return LEAST };
+        self.fade(self.visit(delay_ms, contested_at, now).wait_if_unpaid().unwrap_or(LEAST), now)
+    }
+
+    fn visit(self, delay_ms: u32, contested_at: Option<Timestamp>, now: Timestamp) -> Visit {
+        let enjoyed = contested_at.unwrap_or(now).since(self.arrived);
+        Visit { delay: Duration::from_millis(delay_ms.into()), enjoyed }
+    }
+
+    fn fade(self, wait: Duration, now: Timestamp) -> Duration {
         let half_lives = (now.since(self.arrived).as_secs() / HALF_LIFE.as_secs()).min(16);
         (wait / (1 << half_lives)).clamp(LEAST, MOST)
+    }
+}
+
+/// The demand that an object last followed: how long it stayed before the object came, and after.
+struct Visit {
+    delay: Duration,
+    enjoyed: Duration,
+}
+
+impl Visit {
+    /// Against demand that swings, staying put serves half of it from nearby. So a move paid only
+    /// if its demand stayed for longer than the object took to come. If it did not, the object
+    /// waits out a whole such visit, and steady swings cause one bad move at most.
+    fn wait_if_unpaid(&self) -> Option<Duration> {
+        let is_unpaid = self.enjoyed < self.delay.mul_f32(PAID);
+        is_unpaid.then(|| (self.delay + self.enjoyed).mul_f32(1.5))
     }
 }
 
