@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::ClusterMap;
 use crate::ids::{NodeId, ObjectKey, ShardId};
 use crate::owner::{EffectTicket, ShardLetter};
-use crate::request::{Answer, Delivery, Reply, Request, Response, Verdict};
+use crate::request::{Answer, Delivery, Location, Reply, Request, Response, Verdict};
 use crate::route::RouteMessage;
 use crate::shard::ShardMessage;
 use crate::snapshot::SnapshotLetter;
@@ -95,12 +95,14 @@ pub enum Letter {
     Reply(Reply),
     Shard(ShardLetter),
     Snapshot(SnapshotLetter),
+    /// To a gateway that used the object just before it moved.
+    Moved(ObjectKey, Location),
 }
 
 impl Letter {
     pub fn priority(&self) -> Priority {
         match self {
-            Self::Delivery(_) | Self::Reply(_) => Priority::Request,
+            Self::Delivery(_) | Self::Reply(_) | Self::Moved(..) => Priority::Request,
             Self::Shard(letter) => letter.priority(),
             Self::Snapshot(letter) => letter.priority(),
         }

@@ -89,7 +89,7 @@ impl Owner<'_> {
         destination: Destination,
         transfer: Option<TransferId>,
         cargo: Cargo,
-    ) {
+    ) -> Location {
         let Destination { shard, reason, pinned, confined_to } = destination;
         self.cx.counters.moves += u64::from(reason != Reason::Birth);
         self.disarm(object);
@@ -103,6 +103,7 @@ impl Owner<'_> {
         self.announce(object.key.clone(), location);
         // A newborn leaves from its registrar, whose entry is all the pointer that it needs.
         self.vacate(object, location, transfer.is_some());
+        location
     }
 
     /// Sends what is left of an empty object, its numbers, to its registrar.

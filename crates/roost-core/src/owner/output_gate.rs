@@ -8,15 +8,16 @@ use std::collections::VecDeque;
 use super::letters::ShardLetter;
 use crate::bugs::Bug;
 use crate::context::Context;
-use crate::ids::{LogIndex, NodeId, ShardId};
+use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId};
 use crate::io::{Address, EffectRun, Letter, Output};
-use crate::request::{Delivery, Reply, ReplyTo, Timing, Verdict};
+use crate::request::{Delivery, Location, Reply, ReplyTo, Timing, Verdict};
 use crate::time::Instant;
 
 pub(super) enum Held {
     Reply(HeldReply),
     Forward(ShardId, Box<Delivery>),
     Letter(ShardId, ShardLetter),
+    Moved(NodeId, ObjectKey, Location),
     Effect(EffectRun),
 }
 
@@ -57,6 +58,9 @@ impl Held {
                 cx.post(Address::Shard(shard), Letter::Delivery(*delivery))
             }
             Self::Letter(shard, letter) => cx.post(Address::Shard(shard), Letter::Shard(letter)),
+            Self::Moved(gateway, object, location) => {
+                cx.post(Address::Node(gateway), Letter::Moved(object, location));
+            }
             Self::Effect(run) => cx.outputs.push(Output::RunEffect(run)),
         }
     }
@@ -110,7 +114,7 @@ impl OutputGate {
                 Held::Reply(reply) => disown(cx, shard, leader, reply.to),
                 Held::Forward(_, delivery) => disown(cx, shard, leader, delivery.reply_to),
                 // If their cause commits after all, the next leader finds it in the rows.
-                Held::Letter(..) | Held::Effect(_) => {}
+                Held::Letter(..) | Held::Moved(..) | Held::Effect(_) => {}
             }
         }
     }

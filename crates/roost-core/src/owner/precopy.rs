@@ -4,7 +4,7 @@
 //! committed every chunk and little has changed since, the rest leaves with the object itself.
 //! A transfer lives in one tenure. The next leader finds its row and aborts it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,7 +18,7 @@ use super::object::Object;
 use super::output_gate::Held;
 use super::staging::{Invitation, Progress, TransferId};
 use super::tenure::Owner;
-use crate::ids::{ObjectKey, ShardId};
+use crate::ids::{NodeId, ObjectKey, ShardId};
 use crate::request::{AttemptId, Delivery};
 use crate::storage::Patch;
 use crate::time::Instant;
@@ -44,6 +44,8 @@ pub(super) struct Transfer {
     id: TransferId,
     /// Requests that wait for the object to be there.
     pub orders: Vec<Delivery>,
+    /// Those that the object has answered meanwhile, which are told where it goes.
+    gateways: BTreeSet<NodeId>,
     phase: Phase,
     /// Since the last round began.
     changes: Cargo,
@@ -133,6 +135,7 @@ impl Owner<'_> {
             destination,
             id,
             orders: Vec::new(),
+            gateways: BTreeSet::new(),
             phase: Phase::Rows { after: None },
             changes: Cargo::default(),
             changed_bytes: 0,
@@ -145,6 +148,12 @@ impl Owner<'_> {
             wake_at: now,
         };
         self.tenure.transfers.insert(object.key.clone(), transfer);
+    }
+
+    pub fn note_gateway(&mut self, key: &ObjectKey, gateway: NodeId) {
+        if let Some(transfer) = self.tenure.transfers.get_mut(key) {
+            transfer.gateways.insert(gateway);
+        }
     }
 
     pub fn abort_transfer(&mut self, key: &ObjectKey) {
@@ -219,7 +228,12 @@ impl Owner<'_> {
     fn cut_over(&mut self, key: &ObjectKey, transfer: Transfer) {
         let mut object = self.wake(key).expect("an object leaves only by its transfer");
         self.remove(&TRANSFERS, key.as_bytes().clone());
-        self.depart(&mut object, transfer.destination, Some(transfer.id), transfer.changes);
+        let location =
+            self.depart(&mut object, transfer.destination, Some(transfer.id), transfer.changes);
+        let departure = self.log.last_write(&object.space);
+        for gateway in transfer.gateways {
+            self.tenure.output.hold(departure, Held::Moved(gateway, key.clone(), location));
+        }
         self.put_back(object);
         transfer.orders.into_iter().for_each(|order| self.admit(order));
     }

@@ -40,6 +40,19 @@ fn an_object_follows_its_user_and_says_why() {
 }
 
 #[test]
+fn the_user_whose_request_moved_an_object_finds_it_at_once() {
+    let (mut sim, register) = register_in_new_york();
+    let london = sim.node("lon2");
+    while sim.owner(&register) == Some(sim.node("nyc1")) {
+        write(&mut sim, london, &register, "put", json!({"value": 1}));
+        sim.run_for(secs(1));
+    }
+    let began = sim.now();
+    write(&mut sim, london, &register, "put", json!({"value": 2}));
+    assert!(sim.now() - began < ms(10), "it went by way of New York");
+}
+
+#[test]
 fn a_pin_outlasts_demand_and_a_failover_until_it_is_lifted() {
     let (mut sim, register) = register_in_new_york();
     let pin = Placement { site: Some(sim.site("nyc2")), pin: Some(true), confine: None };
