@@ -73,10 +73,6 @@ impl Envelope {
             || matches!(self.content, Content::Note(Note::WhoLeads { .. }))
     }
 
-    pub fn is_write(&self) -> bool {
-        matches!(&self.content, Content::Letter(Letter::Delivery(it)) if it.request.operation.writes())
-    }
-
     /// Whether it is only a shortcut, which is not worth an acknowledgement.
     pub fn is_hearsay(&self) -> bool {
         match &self.content {

@@ -9,8 +9,6 @@ use crate::ids::{NodeId, SiteId};
 use crate::time::Instant;
 
 pub(super) const NEAR_ACK_DELAY: Duration = Duration::from_millis(3);
-/// Enough for the replies to most near writes to carry their acknowledgement.
-const COMMIT_ACK_DELAY: Duration = Duration::from_millis(6);
 const FAR_ACK_DELAY: Duration = Duration::from_millis(30);
 /// Longer links are many and little used, so their acknowledgements are not hurried.
 pub(super) const LONGEST_SHORT: Duration = Duration::from_millis(20);
@@ -68,13 +66,11 @@ impl Gauge {
 
     /// The same at both ends.
     pub fn ack_delay(&self, cx: &Context, urgency: Urgency) -> Option<Duration> {
-        let prompt = NEAR_ACK_DELAY.max(self.expected(cx, Path::Direct) / 2);
         match urgency {
             Urgency::Lazy => None,
             Urgency::Hedge { .. } => Some(Duration::ZERO),
-            _ if !self.is_short(cx) => Some(FAR_ACK_DELAY),
-            Urgency::Prompt => Some(prompt),
-            Urgency::AfterCommit => Some(prompt.max(COMMIT_ACK_DELAY)),
+            Urgency::Prompt if !self.is_short(cx) => Some(FAR_ACK_DELAY),
+            Urgency::Prompt => Some(NEAR_ACK_DELAY.max(self.expected(cx, Path::Direct) / 2)),
         }
     }
 

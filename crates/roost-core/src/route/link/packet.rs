@@ -49,8 +49,6 @@ pub(super) enum Urgency {
     /// For ever: its sender does not watch it, since the peer's own parcels watch the link.
     Lazy,
     Prompt,
-    /// Until the answer to a write can be ready. On a quiet link nothing else would come by.
-    AfterCommit,
     /// Not at all: it was sent before by another path, on which it is overdue. The rounds of
     /// second copies are counted, so that one which itself came late can be told.
     Hedge {

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use super::backlog::Backlog;
 use super::course::Course;
-use super::gauge::NEAR_ACK_DELAY;
 use super::packet::{Ack, Body, Epoch, Path, RouteMessage, Urgency};
 use super::receipts::{Hedged, Label, Receipts};
 use super::restraint::Restraint;
@@ -288,8 +287,7 @@ impl Link {
         let now = cx.now.instant;
         let is_new =
             self.receipts.admit(now, label, self.course.gauge.ack_delay(cx, label.urgency));
-        let is_question = matches!(label.urgency, Urgency::Prompt | Urgency::AfterCommit);
-        if is_new && is_question && self.receipts.is_latest(label) {
+        if is_new && label.urgency == Urgency::Prompt && self.receipts.is_latest(label) {
             self.course.on_question_by(now, label.path);
         }
         is_new
@@ -330,8 +328,12 @@ impl Link {
         };
         self.last_sent += 1;
         let (seq, at, envelopes) = (self.last_sent, cx.now.instant, Arc::new(envelopes));
-        let urgency = self.urgency(at, &envelopes);
-        if !self.course.is_silent && (urgency != Urgency::Lazy || self.course.gauge.is_short(cx)) {
+        let was_just_heard = self.heard_at.is_some_and(|heard| at - heard < JUST_HEARD);
+        let is_watched = |it: &Envelope| it.is_question() || !(was_just_heard || it.is_hearsay());
+        let is_check = envelopes.is_empty() || self.checked_at == at;
+        let is_prompt = is_check || envelopes.iter().any(is_watched);
+        let urgency = if is_prompt { Urgency::Prompt } else { Urgency::Lazy };
+        if !self.course.is_silent && (is_prompt || self.course.gauge.is_short(cx)) {
             let (envelopes, is_cold) = (Arc::clone(&envelopes), self.peer_epoch.is_none());
             let due = self.course.gauge.ack_delay(cx, urgency).map(|delay| at + delay);
             let first =
@@ -343,23 +345,6 @@ impl Link {
             self.emit(cx, Path::Direct, body.clone());
         }
         self.emit(cx, self.course.path, body);
-    }
-
-    fn urgency(&self, now: Instant, envelopes: &[Envelope]) -> Urgency {
-        let was_heard_within = |span| self.heard_at.is_some_and(|heard| now - heard < span);
-        let was_just_heard = was_heard_within(JUST_HEARD);
-        let is_watched = |it: &Envelope| it.is_question() || !(was_just_heard || it.is_hearsay());
-        let is_check = envelopes.is_empty() || self.checked_at == now;
-        if !was_heard_within(NEAR_ACK_DELAY)
-            && !is_check
-            && envelopes.iter().all(Envelope::is_write)
-        {
-            Urgency::AfterCommit
-        } else if is_check || envelopes.iter().any(is_watched) {
-            Urgency::Prompt
-        } else {
-            Urgency::Lazy
-        }
     }
 
     /// Sends the unacknowledged parcels again, by the present path.

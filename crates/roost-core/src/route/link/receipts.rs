@@ -58,7 +58,7 @@ impl Receipts {
         }
         let overtaken = self.hedged.as_mut().filter(|_| path == Path::Direct && seq == highest);
         let has_caught_up = overtaken.map(|hedged| hedged.is_earned = false).is_some();
-        let due = self.due().into_iter().chain(delay.map(|delay| now + delay)).min();
+        let due = self.due().or(delay.map(|delay| now + delay));
         if seq == highest && (is_new || has_caught_up) {
             self.owed = Some(Owed { seq, path, arrived: now, due });
         } else if let Some(owed) = &mut self.owed {
