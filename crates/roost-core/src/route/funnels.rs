@@ -24,6 +24,8 @@ const CROWD: u32 = 800;
 const CROWDED_FOR: Duration = Duration::from_secs(2);
 /// Funnels that add no more than this to a round trip share the far sites between them.
 const SMALL_DETOUR: Duration = Duration::from_millis(3);
+/// A site that has no funnel within this keeps its own link.
+const MAX_DETOUR: Duration = Duration::from_millis(6);
 const MAX_WAIT_FOR_RIDE: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
@@ -83,12 +85,13 @@ pub(super) fn wait_for_ride(cx: &Context, envelope: &Envelope, next: NodeId) -> 
 fn funnels(map: &ClusterMap, crowded: NodeId, distant: NodeId) -> Vec<NodeId> {
     let (here, there) = (map.node(crowded).site, map.node(distant).site);
     let nearest = map.site(here).nearest.iter().copied().take(MEMBERS - 1);
-    let is_useful = |&site: &_| is_nearby(map, here, site) && is_far(map, crowded, distant);
-    let mut sites: Vec<_> = nearest.filter(is_useful).collect();
+    let direct = map.rtt(here, there);
+    let detour = |site| (map.rtt(here, site) + map.rtt(site, there)).saturating_sub(direct);
+    let is_useful = |&site: &_| is_nearby(map, here, site) && detour(site) <= MAX_DETOUR;
+    let mut sites: Vec<_> = nearest.filter(|site| direct > FAR && is_useful(site)).collect();
     let turn = usize::from(there.0).checked_rem(sites.len());
     sites.rotate_left(turn.unwrap_or(0));
-    let good_enough = map.rtt(here, there) + SMALL_DETOUR;
-    sites.sort_by_key(|&site| (map.rtt(here, site) + map.rtt(site, there)).max(good_enough));
+    sites.sort_by_key(|&site| detour(site).max(SMALL_DETOUR));
     sites.into_iter().filter_map(|site| map.counterpart(crowded, site)).collect()
 }
 
