@@ -12,11 +12,13 @@ mod store;
 mod tests;
 
 use std::io;
+use std::iter::{from_fn, once};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use bytes::Bytes;
 use roost_core::codec::DISK_FORMAT;
@@ -30,6 +32,8 @@ pub(crate) const LOG_THREAD: &str = "roost-log";
 
 /// Bounds both the memory that changed rows take and the log that a restart replays.
 const CHECKPOINT_BYTES: usize = 32 << 20;
+
+const SPELL_ENDS_AFTER: Duration = Duration::from_secs(2);
 
 /// Why a data folder cannot be used. It has not been changed.
 #[derive(Debug, thiserror::Error)]
@@ -159,10 +163,18 @@ impl Disks {
 struct Worker<T>(Option<(Sender<T>, JoinHandle<()>)>);
 
 impl<T: Send + 'static> Worker<T> {
-    fn spawn(name: &str, work: impl FnMut(T) + Send + 'static) -> io::Result<Self> {
-        let (jobs, queue) = mpsc::channel();
-        let thread = thread::Builder::new().name(name.into());
-        Ok(Self(Some((jobs, thread.spawn(|| queue.into_iter().for_each(work))?))))
+    fn spawn(name: &str, mut work: impl FnMut(T) + Send + 'static) -> io::Result<Self> {
+        let (jobs, mut queue) = mpsc::channel();
+        // The allocator keeps megabytes of what a thread has freed until that thread ends. So each
+        // spell of work gets a thread of its own, which ends when the jobs stop coming.
+        let spells = move || {
+            while let Ok(first) = queue.recv() {
+                let (queue, work) = (&mut queue, &mut work);
+                let rest = from_fn(move || queue.recv_timeout(SPELL_ENDS_AFTER).ok());
+                thread::scope(|scope| drop(scope.spawn(|| once(first).chain(rest).for_each(work))));
+            }
+        };
+        Ok(Self(Some((jobs, thread::Builder::new().name(name.into()).spawn(spells)?))))
     }
 
     fn send(&self, job: T) {

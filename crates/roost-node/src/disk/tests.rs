@@ -41,6 +41,20 @@ fn appends_are_there_after_a_restart() {
 }
 
 #[test]
+fn a_worker_takes_up_its_jobs_again_after_a_rest() {
+    let (done, jobs) = mpsc::channel();
+    let work = move |job| done.send((job, thread::current().id())).unwrap();
+    let worker = Worker::spawn("worker", work).unwrap();
+    worker.send(1);
+    let (first, first_thread) = jobs.recv().unwrap();
+    thread::sleep(2 * SPELL_ENDS_AFTER);
+    worker.send(2);
+    drop(worker);
+    let (second, second_thread) = jobs.try_recv().unwrap();
+    assert!((first, second) == (1, 2) && first_thread != second_thread);
+}
+
+#[test]
 fn a_folder_serves_one_node_at_a_time() {
     let folder = tempdir().unwrap();
     let first = open(folder.path(), drop).unwrap();
