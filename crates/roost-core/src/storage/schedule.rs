@@ -10,7 +10,7 @@ use crate::time::Instant;
 const CHECKPOINT_AGE: Duration = Duration::from_secs(40);
 
 /// Leaders pause once this many checkpoints' worth of changes wait behind the one in flight.
-const BACKLOG_LIMIT: usize = 4;
+const MAX_BACKLOG: usize = 4;
 
 /// Measures what has built up since the last checkpoint began.
 pub(super) struct Schedule {
@@ -47,7 +47,7 @@ impl Schedule {
     }
 
     pub fn is_far_overdue(&self) -> bool {
-        self.bytes() > BACKLOG_LIMIT * self.limit_bytes
+        self.bytes() > MAX_BACKLOG * self.limit_bytes
     }
 
     fn bytes(&self) -> usize {
