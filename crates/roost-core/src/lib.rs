@@ -30,16 +30,3 @@ pub mod turn;
 
 pub use context::{Context, Counters};
 pub use node::{Node, Start};
-
-/// A setting for an experiment, from the environment.
-#[doc(hidden)]
-#[expect(clippy::disallowed_methods)]
-pub fn knob(name: &'static str) -> u32 {
-    static ALL: std::sync::LazyLock<Vec<(String, u32)>> = std::sync::LazyLock::new(|| {
-        let ours = |(name, value): (String, String)| {
-            Some((name.strip_prefix("ROOST_TRY_")?.to_owned(), value.parse().ok()?))
-        };
-        std::env::vars().filter_map(ours).collect()
-    });
-    ALL.iter().find(|(it, _)| it == name).map_or(0, |(_, value)| *value)
-}

@@ -60,10 +60,7 @@ impl Leadership {
     /// When enough followers should have acknowledged an entry that is sent now. The leader's own
     /// sync is of no use before that.
     pub fn acks_expected_at(&self, cx: &Context, peers: &Peers, log: &Log) -> Instant {
-        let slower = self
-            .fastest(cx, peers, log)
-            .map(|fastest| fastest[NEEDED - 1])
-            .filter(|_| crate::knob("EAGER") == 0);
+        let slower = self.fastest(cx, peers, log).map(|fastest| fastest[NEEDED - 1]);
         cx.now.instant + slower.map_or(Duration::ZERO, |node| peers.latency(cx, node))
     }
 

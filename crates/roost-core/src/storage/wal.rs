@@ -44,7 +44,6 @@ pub(super) struct Wal {
     syncing_since: Option<Instant>,
     /// How long a sync takes, smoothed.
     sync_time: Duration,
-    rests_until: Instant,
     /// The last record in each segment. A segment is free once `covered` has reached that.
     segment_ends: Vec<RecordSeq>,
     /// The last record that a durable checkpoint sums up.
@@ -75,7 +74,6 @@ impl Wal {
             due: None,
             syncing_since: None,
             sync_time: Duration::ZERO,
-            rests_until: Instant::default(),
             segment_ends: vec![RecordSeq::default(); segments.len()],
             covered,
             tail: None,
@@ -112,8 +110,9 @@ impl Wal {
     /// Also returns the record's size in bytes. Until it is `wanted`, the record waits for the
     /// chance to share another's sync.
     pub fn log(&mut self, record: &impl Serialize, wanted: Instant) -> (RecordSeq, usize) {
-        let lead = (2 * self.sync_time).as_nanos() as u64;
-        self.due = earliest(self.due, Instant(wanted.0.saturating_sub(lead)));
+        // Time for its own sync, and for one that is in flight by then.
+        let notice = (2 * self.sync_time).as_nanos() as u64;
+        self.due = earliest(self.due, Instant(wanted.0.saturating_sub(notice)));
         let start = self.frame.len();
         self.frame.put_u32_le(0);
         codec::encode_into(record, &mut self.frame);
@@ -125,7 +124,7 @@ impl Wal {
 
     /// When the next frame is to be written. `None` while one is in flight or none is needed.
     pub fn due_at(&self) -> Option<Instant> {
-        self.due.filter(|_| self.syncing_since.is_none()).map(|due| due.max(self.rests_until))
+        self.due.filter(|_| self.syncing_since.is_none())
     }
 
     /// The next frame, if it is due.
@@ -163,8 +162,6 @@ impl Wal {
     pub fn on_synced(&mut self, now: Instant) {
         let began = self.syncing_since.take().expect("a sync finished that never began");
         self.sync_time = (self.sync_time * 7 + (now - began)) / 8;
-        self.rests_until =
-            now + (self.sync_time * crate::knob("REST") / 100).min(Duration::from_millis(1));
         self.synced = self.submitted;
     }
 

@@ -94,9 +94,7 @@ impl Driver {
             self.end_round(&mut core);
         }
         let links_due = self.links.transmit();
-        if roost_core::knob("FLOAT") == 0 {
-            self.affinity.review(clock::instant());
-        }
+        self.affinity.review(clock::instant());
         // Entering the runtime after turns swallows the wake-ups that came during them.
         if self.node.shared().inbox.has_events() || self.links.has_news() {
             cx.waker().wake_by_ref();
