@@ -54,7 +54,10 @@ impl Tls {
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
 fn provider() -> Arc<CryptoProvider> {
-    rustls::crypto::ring::default_provider().into()
+    use rustls::crypto::ring::{default_provider, kx_group};
+    // The default puts P-384 first, which holds a node's thread for a millisecond or two.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    CryptoProvider { kx_groups, ..default_provider() }.into()
 }
 
 fn https_server(identity: &Identity) -> Result<Arc<ServerConfig>> {
