@@ -62,6 +62,11 @@ impl Relays {
         self.shunned_until.insert(node, now + SHUN_FOR);
     }
 
+    /// It was only slow, as a far node is while its link opens.
+    pub fn forgive(&mut self, node: NodeId) {
+        self.shunned_until.remove(&node);
+    }
+
     fn relay(&mut self, cx: &Context, need: &Need) -> Option<NodeId> {
         let map = &cx.map;
         if self.map_version != map.version {

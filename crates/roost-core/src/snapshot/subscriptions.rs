@@ -76,6 +76,7 @@ impl Subscriptions {
         from: NodeId,
         news: News,
     ) {
+        self.relays.forgive(from);
         let Some(subscription) = self.by_object.get_mut(object) else { return };
         let others_bytes = self.held_bytes - subscription.held_bytes();
         let served = subscription.served();

@@ -282,6 +282,20 @@ fn a_hub_that_is_lost_is_replaced() {
 }
 
 #[test]
+fn a_hub_that_was_only_slow_gets_its_regions_back() {
+    let (mut sim, register, abroad) = world_of_readers();
+    let first = hub(&sim);
+    sim.pause(first);
+    warm(&mut sim, &abroad, &register);
+    sim.resume(first);
+    (0..2).for_each(|_| warm(&mut sim, &abroad, &register));
+    let copies: Vec<_> =
+        sim.nodes().take(5).filter(|&node| census(&sim, node).whole_copies == 1).collect();
+    assert_eq!(copies, [first]);
+    sim.finish();
+}
+
+#[test]
 fn an_object_that_moves_gets_a_hub_beside_its_new_owner() {
     let (mut sim, register, abroad) = world_of_readers();
     let readers = &abroad[5..];
