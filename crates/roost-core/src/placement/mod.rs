@@ -163,8 +163,8 @@ impl Demand {
             self.contested_at.get_or_insert(since);
         }
         let wait = patience.wait(self.contested_at, now);
-        let lasted = now.since(since) >= wait
-            && (distance > FAR || now.since(since) >= patience.wait_to_hop(self.contested_at, now));
+        let wait_to_hop = (distance <= FAR).then(|| patience.wait_to_hop(self.contested_at, now));
+        let lasted = now.since(since) >= wait.max(wait_to_hop.unwrap_or_default());
         // Without this, demand that has already swung back would still win on its past.
         let still_wanted = self.slice.lead(map, site, rival) > 0.0;
         if !(convincing && lasted && still_wanted) {

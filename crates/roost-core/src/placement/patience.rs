@@ -8,8 +8,8 @@ use super::Grounds;
 use super::tally::FAR;
 use crate::time::Timestamp;
 
-const LEAST: Duration = Duration::from_millis(500);
-const MOST: Duration = Duration::from_secs(60);
+const MIN_WAIT: Duration = Duration::from_millis(500);
+const MAX_WAIT: Duration = Duration::from_secs(60);
 
 /// Patience halves for each such span that an object has stayed put.
 const HALF_LIFE: Duration = Duration::from_secs(60);
@@ -105,8 +105,8 @@ impl Patience {
 
     /// How long a challenge from next door must last besides.
     pub(super) fn wait_to_hop(self, contested_at: Option<Timestamp>, now: Timestamp) -> Duration {
-        let LastMove::Hopped { delay_ms } = self.last_move else { return LEAST };
-        self.fade(self.visit(delay_ms, contested_at, now).wait_if_unpaid().unwrap_or(LEAST), now)
+        let LastMove::Hopped { delay_ms } = self.last_move else { return MIN_WAIT };
+        self.fade(self.visit(delay_ms, contested_at, now).wait_if_unpaid().unwrap_or(MIN_WAIT), now)
     }
 
     fn visit(self, delay_ms: u32, contested_at: Option<Timestamp>, now: Timestamp) -> Visit {
@@ -116,7 +116,7 @@ impl Patience {
 
     fn fade(self, wait: Duration, now: Timestamp) -> Duration {
         let half_lives = (now.since(self.arrived).as_secs() / HALF_LIFE.as_secs()).min(16);
-        (wait / (1 << half_lives)).clamp(LEAST, MOST)
+        (wait / (1 << half_lives)).clamp(MIN_WAIT, MAX_WAIT)
     }
 }
 

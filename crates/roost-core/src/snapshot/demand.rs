@@ -13,7 +13,7 @@ const WINDOW: Duration = Duration::from_secs(2);
 /// Rates are averaged over about this long.
 const SMOOTHING: Duration = Duration::from_secs(3);
 /// A subscription ends below this many reads a second.
-const LOWEST_READ_RATE: f64 = 0.5;
+const MIN_READ_RATE: f64 = 0.5;
 
 /// What each read a second pays for, and what being watched does.
 const BYTES_PER_READ_RATE: f64 = 256.0 * 1024.0;
@@ -65,7 +65,7 @@ impl Demand {
     }
 
     pub fn is_read(&self) -> bool {
-        self.reads.per_second >= LOWEST_READ_RATE
+        self.reads.per_second >= MIN_READ_RATE
     }
 
     pub fn budget_bytes(&self, is_watched: bool) -> usize {

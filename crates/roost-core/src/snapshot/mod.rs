@@ -14,6 +14,7 @@ mod feed;
 mod freshness;
 mod letter;
 mod members;
+mod pages;
 mod reads;
 mod relays;
 mod source;

@@ -7,9 +7,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::feed::{Feed, Offer, PageTurns, SUBSCRIPTION, tell};
+use super::feed::{Feed, Offer, SUBSCRIPTION, tell};
 use super::freshness::FRESH_FOR;
 use super::letter::{Head, News, Rank, Step, Subscribe};
+use super::pages::PageTurns;
 use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::{MoveNumber, ObjectKey, ShardId, Version};

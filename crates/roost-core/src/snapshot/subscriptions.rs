@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use super::demand::Candidates;
-use super::feed::PageTurns;
 use super::freshness::next_renewal;
 use super::letter::{News, Subscribe};
+use super::pages::PageTurns;
 use super::relays::Relays;
 use super::subscription::Subscription;
 use super::watches::Watches;
