@@ -10,10 +10,12 @@ use std::{fs, io};
 
 use rustix::thread::{CpuSet, sched_getcpu};
 
-/// A disk with one queue interrupts one core for every node's syncs. A node that stayed there
-/// would fall behind, and hold up all the others' syncs too.
-static INTERRUPTED: LazyLock<Option<usize>> =
-    LazyLock::new(|| most_interrupted(&fs::read_to_string("/proc/interrupts").ok()?));
+/// A device with one queue interrupts one core for every node's syncs or packets. A node that
+/// stayed there would fall behind, and hold up all the others too.
+static INTERRUPTED: LazyLock<Vec<usize>> = LazyLock::new(|| {
+    let table = fs::read_to_string("/proc/interrupts").ok();
+    table.and_then(|table| most_interrupted(&table)).unwrap_or_default()
+});
 
 pub struct Claim {
     core: usize,
@@ -25,7 +27,7 @@ impl Claim {
     pub fn take(allowed: &CpuSet) -> io::Result<Option<Self>> {
         let here = sched_getcpu();
         let cores = (here..CpuSet::MAX_CPU).chain(0..here);
-        for core in cores.filter(|&core| allowed.is_set(core) && Some(core) != *INTERRUPTED) {
+        for core in cores.filter(|core| allowed.is_set(*core) && !INTERRUPTED.contains(core)) {
             let name = SocketAddr::from_abstract_name(format!("roost-core-{core}"))?;
             match UnixDatagram::bind_addr(&name) {
                 Err(error) if error.kind() == io::ErrorKind::AddrInUse => {}
@@ -46,8 +48,8 @@ impl Claim {
     }
 }
 
-/// The core, if any, that has had most of all devices' interrupts, from `/proc/interrupts`.
-fn most_interrupted(table: &str) -> Option<usize> {
+/// The cores that have had half as much again as their share of devices' interrupts.
+fn most_interrupted(table: &str) -> Option<Vec<usize>> {
     let mut lines = table.lines().map(str::split_whitespace);
     let cores = lines.next()?.map(|heading| Some((heading.strip_prefix("CPU")?.parse().ok()?, 0)));
     let mut counts: Vec<(usize, u64)> = cores.collect::<Option<_>>()?;
@@ -58,8 +60,8 @@ fn most_interrupted(table: &str) -> Option<usize> {
             counts.iter_mut().zip(row).for_each(|((_, total), count)| *total += count);
         }
     }
-    let all: u64 = counts.iter().map(|(_, count)| count).sum();
-    counts.into_iter().find(|&(_, count)| count > all / 2).map(|(core, _)| core)
+    let share = counts.iter().map(|(_, count)| count).sum::<u64>() / counts.len() as u64;
+    Some(counts.iter().filter(|(_, count)| 2 * count > 3 * share).map(|&(core, _)| core).collect())
 }
 
 #[cfg(test)]
@@ -81,11 +83,11 @@ mod tests {
     }
 
     #[test]
-    fn only_a_core_that_takes_most_device_interrupts_is_avoided() {
+    fn only_a_core_with_well_over_its_share_of_device_interrupts_is_avoided() {
         let table = |disk| {
             format!("  CPU0 CPU2 CPU3\n 24: 9 0 1 ttyS0\n 36: {disk} vda\nLOC: 900 1 1 timer\n")
         };
-        assert_eq!(most_interrupted(&table("0 0 500")), Some(3));
-        assert_eq!(most_interrupted(&table("200 200 200")), None);
+        assert_eq!(most_interrupted(&table("0 0 500")), Some(vec![3]));
+        assert_eq!(most_interrupted(&table("200 200 200")), Some(vec![]));
     }
 }
