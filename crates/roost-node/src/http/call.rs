@@ -117,7 +117,7 @@ impl Ended {
     }
 }
 
-/// Sends the request, unless the node is too busy. `from` is the connection that is owed its answer.
+/// Sends the request, unless the node is too busy. `from` is its client's connection.
 ///
 /// The future keeps nothing of the request, since a node holds one for each call in flight.
 pub fn send(

@@ -59,22 +59,20 @@ pub fn respond(
 ) -> impl Future<Output = Response> {
     let (head, body) = request.into_parts();
     let mut exchange = Exchange { node, place, head, upload: Upload::new(body) };
-    async move { answer(&mut exchange).await }
-}
-
-async fn answer(exchange: &mut Exchange) -> Response {
-    let response = match cors::check(&exchange.node, &exchange.head) {
-        Ok(origin) => {
-            let mut response = route(exchange).await.unwrap_or_else(Response::from);
-            if let Some(origin) = origin {
-                cors::allow(origin, &mut response);
+    async move {
+        let response = match cors::check(&exchange.node, &exchange.head) {
+            Ok(origin) => {
+                let mut response = route(&mut exchange).await.unwrap_or_else(Response::from);
+                if let Some(origin) = origin {
+                    cors::allow(origin, &mut response);
+                }
+                response
             }
-            response
-        }
-        Err(refusal) => refusal.into(),
-    };
-    exchange.node.shared().metrics.count_response(response.status().as_u16());
-    response
+            Err(refusal) => refusal.into(),
+        };
+        exchange.node.shared().metrics.count_response(response.status().as_u16());
+        response
+    }
 }
 
 async fn route(exchange: &mut Exchange) -> Result<Response, Problem> {
