@@ -133,9 +133,11 @@ impl Http {
             let opened = Http2::open(self.connect(url).await?).await;
             opened.map_err(|error| Error::unreachable(url, &error, Outcome::NotApplied))
         };
-        let broken = |error| Error::unreachable(url, &error, Outcome::Unknown);
-        let response = gateway.http2.get(open).await?.send(request).map_err(broken)?;
-        Ok(response.await.map_err(broken)?.map(Body::Http2).into())
+        let connection = gateway.http2.get(open).await?;
+        let response = connection.send(request).await;
+        let response =
+            response.map_err(|error| Error::unreachable(url, &error, Outcome::Unknown))?;
+        Ok(response.map(Body::Http2).into())
     }
 }
 

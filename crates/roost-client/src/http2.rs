@@ -3,12 +3,15 @@
 //! Calls put their frames on it themselves. hyper's client would hand each request to another task
 //! and start a third for its response.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use h2::client::{ResponseFuture, SendRequest};
-use h2::{Ping, PingPong};
+use h2::client::SendRequest;
+use h2::{Ping, PingPong, Reason, RecvStream};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::http::{KEEP_ALIVE, Request, Transport};
@@ -26,7 +29,17 @@ const MAX_IDLE: Duration = Duration::from_secs(90);
 #[derive(Clone)]
 pub(crate) struct Http2 {
     streams: SendRequest<Bytes>,
+    heard: Weak<Heard>,
     used: Instant,
+}
+
+/// Whether a body has brought anything since the last check. Each open stream holds it.
+type Heard = AtomicBool;
+
+/// The body of a response.
+pub(crate) struct Stream {
+    body: RecvStream,
+    heard: Arc<Heard>,
 }
 
 impl Http2 {
@@ -41,23 +54,35 @@ impl Http2 {
             .handshake(transport)
             .await?;
         let pings = connection.ping_pong().expect("it is asked for once");
-        let running = tokio::spawn(connection);
+        let heard = Arc::default();
+        let handle = Self { streams, heard: Arc::downgrade(&heard), used: Instant::now() };
         tokio::spawn(async move {
-            if falls_silent(pings).await {
-                running.abort();
-            }
+            tokio::select! { biased; _ = connection => {}, () = silence(pings, heard) => {} }
         });
-        Ok(Self { streams, used: Instant::now() })
+        Ok(handle)
     }
 
-    pub fn send(mut self, request: Request) -> Result<ResponseFuture, h2::Error> {
-        let (head, body) = request.into_parts();
-        let head = http::Request::from_parts(head, ());
-        let (response, mut stream) = self.streams.send_request(head, body.is_empty())?;
-        if !body.is_empty() {
-            stream.send_data(body, true)?;
-        }
-        Ok(response)
+    pub async fn send(mut self, request: Request) -> Result<http::Response<Stream>, h2::Error> {
+        let heard = self.heard.upgrade().ok_or(Reason::CANCEL)?;
+        let response = {
+            let (head, body) = request.into_parts();
+            let head = http::Request::from_parts(head, ());
+            let (response, mut stream) = self.streams.send_request(head, body.is_empty())?;
+            if !body.is_empty() {
+                stream.send_data(body, true)?;
+            }
+            response
+        };
+        Ok(response.await?.map(|body| Stream { body, heard }))
+    }
+}
+
+impl Stream {
+    pub async fn chunk(&mut self) -> Result<Option<Bytes>, h2::Error> {
+        let Some(chunk) = self.body.data().await.transpose()? else { return Ok(None) };
+        self.heard.store(true, Relaxed);
+        self.body.flow_control().release_capacity(chunk.len())?;
+        Ok(Some(chunk))
     }
 }
 
@@ -70,14 +95,14 @@ impl Connection for Http2 {
     }
 }
 
-/// Returns false once the connection has closed by itself.
-async fn falls_silent(mut pings: PingPong) -> bool {
+/// Ends once streams wait, hear nothing, and a ping gets no answer either. While data flows there
+/// is no ping, since on a slow link its answer could be queued for too long.
+async fn silence(mut pings: PingPong, heard: Arc<Heard>) {
     loop {
         sleep(KEEP_ALIVE).await;
-        match timeout(KEEP_ALIVE, pings.ping(Ping::opaque())).await {
-            Ok(Ok(_)) => {}
-            Ok(Err(_)) => return false,
-            Err(_) => return true,
+        let is_suspect = !heard.swap(false, Relaxed) && Arc::strong_count(&heard) > 1;
+        if is_suspect && timeout(KEEP_ALIVE, pings.ping(Ping::opaque())).await.is_err() {
+            return;
         }
     }
 }

@@ -9,7 +9,7 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 
 use crate::call::RawReply;
-use crate::{Error, Outcome, Problem};
+use crate::{Error, Outcome, Problem, http2};
 
 static OWNER: HeaderName = HeaderName::from_static("roost-owner");
 
@@ -23,7 +23,7 @@ pub(crate) struct Response {
 
 pub(crate) enum Body {
     Http1(Incoming),
-    Http2(h2::RecvStream),
+    Http2(http2::Stream),
 }
 
 impl From<http::Response<Body>> for Response {
@@ -48,14 +48,7 @@ impl Response {
                 let frame = body.frame().await.transpose().map_err(|error| broken(&error))?;
                 Ok(frame.and_then(|frame| frame.into_data().ok()))
             }
-            Body::Http2(body) => {
-                let chunk = body.data().await.transpose().map_err(|error| broken(&error))?;
-                if let Some(chunk) = &chunk {
-                    let released = body.flow_control().release_capacity(chunk.len());
-                    released.map_err(|error| broken(&error))?;
-                }
-                Ok(chunk)
-            }
+            Body::Http2(body) => body.chunk().await.map_err(|error| broken(&error)),
         }
     }
 
