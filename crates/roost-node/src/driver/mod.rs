@@ -31,11 +31,11 @@ use crate::disk::Disks;
 use crate::link::Links;
 use crate::{Handle, tenant};
 
-/// While turns wait, they get three times as long as the rest of the round took, within these
-/// bounds. With a fixed time, a flooded node would take requests in and shed them, and run hardly
-/// any.
-const TURNS_SHARE: u32 = 3;
-const MIN_TURNS: Duration = Duration::from_micros(500);
+/// While turns wait, they get as long as the rest of the round took, within these bounds. With a
+/// fixed time, a flooded node would take requests in and shed them, and run hardly any. With a
+/// larger share each round would be longer than the last, and a hot object's neighbours wait for
+/// several.
+const MIN_TURNS: Duration = Duration::from_millis(1);
 const MAX_TURNS: Duration = Duration::from_millis(20);
 
 pub struct Driver {
@@ -178,7 +178,7 @@ fn run_turns(node: &Handle, first: Turn, backlog: &mut Option<Instant>) -> bool 
     let shared = node.shared();
     let mut started = clock::instant();
     let waited = backlog.take().map_or(Duration::ZERO, |since| started - since);
-    let round_ends = started + (waited * TURNS_SHARE).clamp(MIN_TURNS, MAX_TURNS);
+    let round_ends = started + waited.clamp(MIN_TURNS, MAX_TURNS);
     let mut next = Some(first);
     while let Some(turn) = next {
         let finished = match shared.turns.run(node, turn, started) {
