@@ -32,6 +32,7 @@ pub struct Problem {
 
 impl Problem {
     const REFUSED: u16 = 409;
+    pub(crate) const OVERLOADED: u16 = 429;
 
     /// Reads an error response, which a proxy on the way may have written in its own format.
     pub(crate) fn from_response(status: http::StatusCode, body: &[u8]) -> Self {

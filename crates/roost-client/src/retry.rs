@@ -6,11 +6,10 @@ use tokio::time::Instant;
 
 use crate::client::Shared;
 use crate::gateways::Gateway;
-use crate::{Error, Outcome};
+use crate::{Error, Outcome, Problem};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
-const OVERLOADED: u16 = 429;
 
 /// Whether a request may be sent again when an earlier copy may have been applied.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,7 +86,7 @@ impl<'a> Retries<'a> {
             }
             Error::Problem(problem) if problem.retryable => {
                 // Another gateway may have a path to the owner, but cannot make it less busy.
-                if problem.status != OVERLOADED {
+                if problem.status != Problem::OVERLOADED {
                     self.turn += 1;
                 }
                 Some(self.back_off(problem.retry_after))

@@ -136,10 +136,9 @@ pub fn send(
         request.key = None;
     }
     let started = clock::instant();
-    let backlog = from.map_or(Duration::ZERO, |place| place.backlog(started));
     let Clients { calls, strain, annex, .. } = &shared.clients;
     annex.count_call(started, || shared.core.lock().context().counters.turns);
-    let share = calls.take(1).filter(|_| strain.admits(started, backlog));
+    let share = calls.take(1).filter(|_| strain.admits(started));
     let held = (share.ok_or_else(|| busy(node, &request))?, from.map(Place::busy));
     let node = node.clone();
     Ok(node.request(request).map(move |response| {

@@ -29,7 +29,6 @@ const MAX_STREAMS: usize = 250_000;
 const MAX_STALLED_STREAMS: usize = 50_000;
 /// Each search for them visits every connection.
 const STREAMS_PER_SEARCH: usize = 10_000;
-const NEVER: u64 = u64::MAX;
 
 pub struct Connections {
     open: Arc<Mutex<Open>>,
@@ -49,8 +48,6 @@ struct Activity {
     streams: AtomicUsize,
     /// The [`Instant`] at which it is closed unless busy.
     expires: AtomicU64,
-    /// Since which [`Instant`] its socket has held more than the node would read, or [`NEVER`].
-    behind_since: AtomicU64,
     closed: Notify,
 }
 
@@ -101,7 +98,6 @@ impl Connections {
             busy: 0.into(),
             streams: 0.into(),
             expires,
-            behind_since: NEVER.into(),
             closed: Notify::new(),
         });
         open.admitted += 1;
@@ -162,19 +158,6 @@ impl Place {
     pub fn busy(&self) -> Busy {
         self.0.activity.busy.fetch_add(1, Relaxed);
         Busy(self.clone())
-    }
-
-    pub fn fall_behind(&self) {
-        self.0.activity.behind_since.fetch_min(clock::instant().0, Relaxed);
-    }
-
-    pub fn catch_up(&self) {
-        self.0.activity.behind_since.store(NEVER, Relaxed);
-    }
-
-    /// The longest that a request which is read now may have waited in the socket.
-    pub fn backlog(&self, now: Instant) -> Duration {
-        Duration::from_nanos(now.0.saturating_sub(self.0.activity.behind_since.load(Relaxed)))
     }
 
     /// Ends once the connection has lost its place. One task at a time may wait for this.

@@ -10,17 +10,14 @@ use std::task::{Context, Poll, ready};
 
 use futures_util::FutureExt;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::task::{JoinHandle, coop};
-
-use super::connections::Place;
+use tokio::task::JoinHandle;
 
 /// About a hundred small calls.
 const PORTION_BYTES: usize = 16 << 10;
 
 pub struct Intake<S> {
     socket: S,
-    place: Place,
-    /// Since the last pause, or since the socket was last empty.
+    /// Since the last pause.
     read_bytes: usize,
     /// An empty task at the back of the run queue. Yielding would not do, since HTTP/2 reads again
     /// for each request that it hands on.
@@ -28,8 +25,8 @@ pub struct Intake<S> {
 }
 
 impl<S> Intake<S> {
-    pub fn new(socket: S, place: Place) -> Self {
-        Self { socket, place, read_bytes: 0, pause: None }
+    pub fn new(socket: S) -> Self {
+        Self { socket, read_bytes: 0, pause: None }
     }
 }
 
@@ -44,20 +41,12 @@ impl<S: AsyncRead + Unpin> AsyncRead for Intake<S> {
             self.pause = None;
         }
         let room = buffer.remaining();
-        let read = Pin::new(&mut self.socket).poll_read(cx, buffer)?;
+        ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
         self.read_bytes += room - buffer.remaining();
-        let is_empty = match read {
-            Poll::Ready(()) => buffer.remaining() > 0,
-            Poll::Pending => coop::has_budget_remaining(),
-        };
-        if is_empty {
-            self.read_bytes = 0;
-            self.place.catch_up();
-        } else if self.read_bytes >= PORTION_BYTES {
+        if self.read_bytes >= PORTION_BYTES {
             (self.read_bytes, self.pause) = (0, Some(tokio::spawn(async {})));
-            self.place.fall_behind();
         }
-        read.map(Ok)
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -93,27 +82,21 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Intake<S> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tokio::io::AsyncReadExt;
 
     use super::*;
-    use crate::clock;
-    use crate::http::connections::Connections;
 
     #[tokio::test]
-    async fn a_flood_is_read_a_portion_at_a_time_and_counts_as_a_backlog_until_it_is_all_read() {
-        let place = Connections::new(1).admit().unwrap();
-        let backlog = || place.backlog(clock::instant() + Duration::from_secs(1));
+    async fn a_flood_is_read_a_portion_at_a_time_and_waiting_tasks_run_between() {
         let flood = vec![0; PORTION_BYTES + 100];
-        let (mut intake, mut buffer) = (Intake::new(&flood[..], place.clone()), [0; 1024]);
+        let (mut intake, mut buffer) = (Intake::new(&flood[..]), [0; 1024]);
+        let waiting = tokio::spawn(async {});
 
         let at_once = std::iter::from_fn(|| intake.read(&mut buffer).now_or_never());
         assert_eq!(at_once.map(Result::unwrap).sum::<usize>(), PORTION_BYTES);
         assert!(intake.read(&mut buffer).now_or_never().is_none());
-        assert!(backlog() >= Duration::from_secs(1));
 
         assert_eq!(intake.read(&mut buffer).await.unwrap(), 100);
-        assert_eq!(backlog(), Duration::ZERO);
+        assert!(waiting.is_finished());
     }
 }

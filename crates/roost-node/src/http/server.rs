@@ -96,7 +96,7 @@ impl Client {
         let conversation = async {
             socket.set_nodelay(true)?;
             set_tcp_user_timeout(&socket, STALL_TIMEOUT_MS)?;
-            let socket = Intake::new(socket, place.clone());
+            let socket = Intake::new(socket);
             match self.node.folder().tls().https.clone() {
                 // Boxed, or every plain connection would carry the size of a TLS one.
                 Some(tls) => Box::pin(self.speak_securely(tls.into(), socket)).await?,

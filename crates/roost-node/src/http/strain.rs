@@ -1,7 +1,6 @@
 //! Notices that clients send more than the node has time for, and says which calls to refuse.
 //!
-//! The sign is a queue that stays long, since a burst or a hiccup clears by itself. Many clients
-//! queue for the node's thread, and one that floods it queues in its own socket. A refusal costs
+//! The sign is a run queue that stays long: a burst or a hiccup clears by itself. A refusal costs
 //! much of what an answer does, so only a few are made. They tell clients to hold back, and a
 //! client that will not is slowed by its connection while the node goes on with useful work.
 
@@ -13,7 +12,7 @@ use tokio::sync::Notify;
 
 use crate::clock;
 
-/// A call that has waited longer than this for the node's thread, or in its socket, is late.
+/// A call that has waited longer than this for the node's thread is late.
 const LATE: Duration = Duration::from_millis(50);
 /// Calls are refused once they have been late for this long. Catching up after a failover is
 /// quicker.
@@ -32,13 +31,12 @@ pub struct Strain {
 }
 
 impl Strain {
-    /// `backlog` is that of the call's connection.
-    pub fn admits(&self, now: Instant, backlog: Duration) -> bool {
+    pub fn admits(&self, now: Instant) -> bool {
         let mut gauge = self.gauge.lock();
         if gauge.begin_sample(now) {
             self.sample_wanted.notify_one();
         }
-        gauge.admits(now, backlog)
+        gauge.admits(now)
     }
 
     /// Runs as a task beside the clients' own, so that it waits as long as they do.
@@ -75,23 +73,14 @@ impl Gauge {
         (self.wait, self.is_sampling) = (now - self.sample_began, false);
         if self.wait <= LATE {
             self.late_since = None;
-        } else {
-            let standing = now - *self.late_since.get_or_insert(now);
-            self.on_late(now, standing);
-        }
-    }
-
-    fn on_late(&mut self, now: Instant, standing: Duration) {
-        if standing >= STANDING || now < self.strained_until {
+        } else if now - *self.late_since.get_or_insert(now) >= STANDING || now < self.strained_until
+        {
             self.strained_until = now + WARY;
         }
     }
 
-    fn admits(&mut self, now: Instant, backlog: Duration) -> bool {
-        if backlog > LATE {
-            self.on_late(now, backlog);
-        }
-        let is_late = self.wait.max(backlog) > LATE && now < self.strained_until;
+    fn admits(&mut self, now: Instant) -> bool {
+        let is_late = self.wait > LATE && now < self.strained_until;
         self.late_calls += u64::from(is_late);
         !(is_late && self.late_calls.is_multiple_of(REFUSES_ONE_IN))
     }
@@ -110,33 +99,23 @@ mod tests {
     }
 
     /// How many of 800 calls are refused.
-    fn refused(gauge: &mut Gauge, now: Instant, backlog: Duration) -> usize {
-        (0..800).filter(|_| !gauge.admits(now, backlog)).count()
+    fn refused(gauge: &mut Gauge, now: Instant) -> usize {
+        (0..800).filter(|_| !gauge.admits(now)).count()
     }
 
     #[test]
     fn one_long_pause_refuses_nothing() {
         let (mut gauge, mut now) = Default::default();
         sample(&mut gauge, &mut now, 3000);
-        assert_eq!(refused(&mut gauge, now, Duration::ZERO), 0);
+        assert_eq!(refused(&mut gauge, now), 0);
     }
 
     #[test]
     fn a_standing_queue_gets_mostly_answers_and_some_refusals_until_it_is_short_again() {
         let (mut gauge, mut now) = Default::default();
         (0..10).for_each(|_| sample(&mut gauge, &mut now, 60));
-        assert_eq!(refused(&mut gauge, now, Duration::ZERO), 100);
+        assert_eq!(refused(&mut gauge, now), 100);
         sample(&mut gauge, &mut now, 1);
-        assert_eq!(refused(&mut gauge, now, Duration::ZERO), 0);
-    }
-
-    #[test]
-    fn a_connection_that_stays_behind_gets_refusals_and_the_others_do_not() {
-        let (mut gauge, now) = (Gauge::default(), Instant(0));
-        assert_eq!(refused(&mut gauge, now, STANDING / 2), 0);
-        assert_eq!(refused(&mut gauge, now, STANDING), 100);
-        assert_eq!(refused(&mut gauge, now, Duration::ZERO), 0);
-        assert_eq!(refused(&mut gauge, now, STANDING / 2), 100);
-        assert_eq!(refused(&mut gauge, now + WARY, STANDING / 2), 0);
+        assert_eq!(refused(&mut gauge, now), 0);
     }
 }
