@@ -108,3 +108,17 @@ lead busy shards and each pays for batches of its own. More connections make lar
 
 Not tried: fat LTO, and syncing through `io_uring` to save the hand-offs to and from the log's thread,
 which are about 6% of the profile.
+
+## HTTP/2: a thinner client, and no codec of our own
+
+At 2,000 requests/s for each node, HTTP was about 15% of a node's thread and 30% of the load generator.
+Nearly half of both was the kernel, mostly waking the other side. hyper's pooled client passes each request
+to a second task and starts a third for the response, and our attempts set two timers. The client now puts
+its frames on an `h2` connection itself, with one timer (`2ee46fb`). The generator's cost fell from 55 to
+50 µs a request at 20,000 requests/s (one pair of runs), and from 54 to 33 in a surge, where it also has less
+backlog to hold. The node's futures no longer keep copies of the request (`c8d9aea`), which gained
+nothing on the register load: 23,500 requests/s for each core against 24,300 before, in one pair of runs.
+
+HPACK's Huffman coding, `Server-Timing` included, is 1 to 3% on either side, and `h2` cannot turn it off. An
+HTTP/2 codec of our own, with no task for a stream, might save 12% of all CPU at that rate, by the profile.
+It was not built: it would face the open network, and `h2` has years of fixes for hostile peers.
