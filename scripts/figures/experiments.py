@@ -19,7 +19,8 @@ class Experiment:
 
 
 def p99(report: Report, kind: str) -> float | None:
-    ms: float | None = report["latency"].get(kind, {}).get("p99_ms", 0.0)
+    """None is infinite: over 1% got no answer."""
+    ms: float | None = report["latency"][kind]["p99_ms"]
     return ms
 
 

@@ -19,6 +19,8 @@ use crate::ids::NodeId;
 use crate::time::Instant;
 
 const NEEDED: usize = QUORUM - 1;
+/// Followers that were slow may be quick again, and must not then wait for their leader's disk.
+const LATEST_OWN_SYNC: Duration = Duration::from_millis(3);
 
 #[derive(Clone, Copy)]
 pub enum Audience {
@@ -57,11 +59,12 @@ impl Leadership {
         Audience::Fastest(fastest)
     }
 
-    /// When enough followers should have acknowledged an entry that is sent now. The leader's own
-    /// sync is of no use before that.
-    pub fn acks_expected_at(&self, cx: &Context, peers: &Peers, log: &Log) -> Instant {
+    /// When the leader's own copy of a new entry is needed: not before enough followers have
+    /// answered. On a busy node it shares a sync with some other shard's entry before that.
+    pub fn own_sync_wanted_at(&self, cx: &Context, peers: &Peers, log: &Log) -> Instant {
         let slower = self.fastest(cx, peers, log).map(|fastest| fastest[NEEDED - 1]);
-        cx.now.instant + slower.map_or(Duration::ZERO, |node| peers.latency(cx, node))
+        let wait = slower.map_or(Duration::ZERO, |node| peers.latency(cx, node));
+        cx.now.instant + wait.min(LATEST_OWN_SYNC)
     }
 
     /// Who gets a heartbeat that is not a roll call, besides any follower that [`is_overdue`].

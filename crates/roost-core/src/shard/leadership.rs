@@ -106,7 +106,7 @@ impl Replica {
         leadership.uncommitted.push_back(cx.now.instant);
         let (after, commit) = (self.ledger.log().last_index(), self.ledger.commit());
         let entries = vec![Entry { term: self.ledger.term(), payload }];
-        let wanted = leadership.acks_expected_at(cx, &host.peers, self.ledger.log());
+        let wanted = leadership.own_sync_wanted_at(cx, &host.peers, self.ledger.log());
         self.ledger.record_by(
             &mut host.storage,
             Record::Entries { after, entries, commit },

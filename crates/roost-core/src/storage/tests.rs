@@ -388,3 +388,18 @@ fn the_layers_read_like_one_plain_map() {
         assert_same_spaces(&Rig::open(rig.disk).unwrap().0.storage.shard_view(SHARD), &committed);
     }
 }
+
+#[test]
+fn a_record_that_can_wait_shares_the_next_sync_or_gets_its_own_in_time() {
+    let (mut rig, wanted) = (Rig::new(), Instant(2_000_000));
+    rig.storage.log_by(&"patient", wanted);
+    rig.settle();
+    assert_eq!(rig.storage.synced(), RecordSeq(0));
+    rig.sync("pressing");
+    assert_eq!((rig.storage.synced(), rig.storage.sync_due_at()), (RecordSeq(2), None));
+
+    rig.storage.log_by(&"alone", wanted);
+    rig.cx.now.instant = rig.storage.sync_due_at().filter(|&due| due <= wanted).unwrap();
+    rig.settle();
+    assert_eq!(rig.storage.synced(), RecordSeq(3));
+}
