@@ -195,13 +195,16 @@ impl Course {
         }
         let is_better = match (self.path, path) {
             (Path::Relay(_), Path::Direct) => {
-                let detour = self.gauge.expected(cx, self.path).max(self.round_trip);
+                let detour = self.present_round_trip(cx);
                 round_trip <= direct.max(detour) + RETURN_MARGIN + self.gauge.slack(cx, now)
             }
             (Path::Direct, Path::Relay(_)) => {
                 self.is_sluggish() && round_trip < (direct + self.round_trip) / 2
             }
-            _ => false,
+            (Path::Relay(_), Path::Relay(_)) => {
+                self.is_shortcut(cx, path) && round_trip < self.present_round_trip(cx)
+            }
+            (Path::Direct, Path::Direct) => false,
         };
         if is_better || self.is_silent {
             self.revive(now, path);
@@ -217,28 +220,47 @@ impl Course {
     /// The paths to probe now.
     pub fn probe(
         &mut self,
-        now: Instant,
+        cx: &Context,
         relays: &[NodeId],
         restraint: &mut Restraint,
     ) -> Vec<Path> {
+        let now = cx.now.instant;
         self.probes.on_probe(now, self.is_silent);
-        // A cut may take in a whole region, so the ranks tried are 0, 1, 3, 7, 15 and so on.
+        let turn = self.probed as usize;
+        let mut relays: Vec<_> = relays.iter().map(|&relay| Path::Relay(relay)).collect();
         let (direct, rank) = match self.path {
-            _ if self.is_silent => (Some(Path::Direct), Some((1 << (self.probed % 10)) - 1)),
-            Path::Direct if self.is_sluggish() => (None, Some(self.probed as usize % MAX_HEDGES)),
-            // A detour costs more than its probes, so they are never held back.
-            Path::Relay(_) => return vec![Path::Direct],
-            Path::Direct => (Some(Path::Direct), None),
+            // A cut may take in a whole region, so the ranks tried are 0, 1, 3, 7, 15 and so on.
+            _ if self.is_silent => (Some(Path::Direct), (1 << (turn % 10)) - 1),
+            Path::Direct if self.is_sluggish() => (None, turn % MAX_HEDGES),
+            // The best relays may have been in trouble of their own when this one was taken.
+            _ => {
+                relays.retain(|&relay| self.is_shortcut(cx, relay));
+                (Some(Path::Direct), turn % MAX_HEDGES)
+            }
         };
-        let relay = rank.and_then(|rank: usize| rank.checked_rem(relays.len()));
-        let paths = direct.into_iter().chain(relay.map(|rank| Path::Relay(relays[rank])));
-        let paths: Vec<_> = paths.take_while(|_| restraint.allows_probe(now)).collect();
+        let relay = rank.checked_rem(relays.len()).map(|rank| relays[rank]);
+        // A detour costs more than the probes that end it, so those are never held back.
+        let is_free = |path| path == Path::Direct && self.path != Path::Direct;
+        let is_allowed = |&path: &Path| is_free(path) || restraint.allows_probe(now);
+        let paths: Vec<_> = direct.into_iter().chain(relay).take_while(is_allowed).collect();
         self.probed += u32::from(matches!(paths.last(), Some(Path::Relay(_))));
         paths
     }
 
     pub fn is_sluggish(&self) -> bool {
         self.path == Path::Direct && self.slow_trips >= SLUGGISH_TRIPS
+    }
+
+    /// Whether the link is on a detour, and the path would be a clearly shorter one.
+    fn is_shortcut(&self, cx: &Context, path: Path) -> bool {
+        self.path != Path::Direct
+            && !self.gauge.is_congested()
+            && self.gauge.expected(cx, path) + self.gauge.tolerance(cx)
+                < self.gauge.expected(cx, self.path)
+    }
+
+    fn present_round_trip(&self, cx: &Context) -> Duration {
+        self.gauge.expected(cx, self.path).max(self.round_trip)
     }
 
     fn on_round_trip(&mut self, cx: &Context, round_trip: Duration) {

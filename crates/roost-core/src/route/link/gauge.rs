@@ -102,7 +102,7 @@ impl Gauge {
         self.own_backlog.max(self.peer_backlog)
     }
 
-    fn tolerance(&self, cx: &Context) -> Duration {
+    pub fn tolerance(&self, cx: &Context) -> Duration {
         MIN_TOLERANCE.max(self.expected(cx, Path::Direct) / MAP_ERROR)
     }
 

@@ -227,7 +227,7 @@ impl Link {
             }
         }
         if is_due(self.probe_at(cx)) {
-            for path in self.course.probe(now, relays, restraint) {
+            for path in self.course.probe(cx, relays, restraint) {
                 cx.counters.probes += 1;
                 self.emit(cx, path, Body::Probe(now));
             }

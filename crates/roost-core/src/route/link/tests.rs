@@ -183,6 +183,17 @@ fn a_slow_relay_is_passed_over() {
 }
 
 #[test]
+fn a_detour_moves_to_a_better_relay_that_is_well_again() {
+    let mut world = World::new();
+    [A, NodeId(2), NodeId(3)].into_iter().for_each(|it| world.set_delay(it, B, Some(100 * MS)));
+    world.stream(200);
+    assert_eq!(world.state(), LinkState::Detoured(NodeId(4)));
+    world.delays.retain(|&(from, to), _| from == A || to == A);
+    world.stream(100);
+    assert!(matches!(world.state(), LinkState::Detoured(NodeId(2 | 3))));
+}
+
+#[test]
 fn traffic_returns_to_a_link_that_is_well_again() {
     let mut world = World::new();
     world.set_delay(A, B, Some(100 * MS));
