@@ -67,6 +67,14 @@ impl Envelope {
             && !self.is_bulk()
     }
 
+    pub fn is_request(&self) -> bool {
+        matches!(self.content, Content::Letter(Letter::Delivery(_)))
+    }
+
+    pub fn is_reply(&self) -> bool {
+        matches!(self.content, Content::Letter(Letter::Reply(_)))
+    }
+
     /// Whether an answer is likely to come back, on which an acknowledgement can ride.
     pub fn is_question(&self) -> bool {
         matches!(self.to, Address::Shard(_))
@@ -84,7 +92,7 @@ impl Envelope {
 
     /// Whether a second copy would do no harm.
     pub fn may_repeat(&self) -> bool {
-        matches!(self.content, Content::Letter(Letter::Reply(_)) | Content::Note(_))
+        self.is_reply() || matches!(self.content, Content::Note(_))
     }
 
     /// The leader that this envelope reveals to every node that it passes.

@@ -322,8 +322,7 @@ impl Post {
     }
 
     fn hold(&mut self, cx: &mut Context, shard: ShardId, envelope: Envelope) {
-        let is_request = matches!(envelope.content, Content::Letter(Letter::Delivery(_)));
-        let until = cx.now.instant + if is_request { HOLD_REQUEST } else { HOLD_LETTER };
+        let until = cx.now.instant + if envelope.is_request() { HOLD_REQUEST } else { HOLD_LETTER };
         if self.held.len() < MAX_HELD && !envelope.is_bulk() {
             self.held.push(Held { shard, until, envelope });
         } else {

@@ -203,6 +203,24 @@ fn a_link_that_has_just_turned_slow_delays_one_write_a_little() {
 }
 
 #[test]
+fn a_reply_goes_round_a_link_that_turned_slow_after_its_request_was_acknowledged() {
+    let (mut sim, register, owner) = cluster_with_register();
+    let (gateway, members) = (sim.node("nyc5"), ["nyc2", "nyc3", "nyc4"].map(|it| sim.node(it)));
+    put(&mut sim, gateway, &register, 2);
+    sim.run_for(secs(1));
+    // With its other followers paused, the commit outlasts the acknowledgement.
+    members.into_iter().for_each(|member| sim.pause(member));
+    let (sent, write) =
+        (sim.now(), sim.begin(gateway, Ask::new(&register, Call::Put { value: 3 })));
+    sim.run_for(ms(8));
+    sim.slow_link(gateway, owner, ms(200));
+    members.into_iter().for_each(|member| sim.resume(member));
+    assert!(sim.wait_for(write).unwrap().answer.is_ok());
+    assert!(sim.now() - sent < ms(35), "{:?}", sim.now() - sent);
+    sim.finish();
+}
+
+#[test]
 fn a_commit_goes_round_when_three_of_its_four_links_are_slow() {
     let (mut sim, register, owner) = cluster_with_register();
     put(&mut sim, owner, &register, 2);

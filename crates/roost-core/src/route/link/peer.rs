@@ -24,6 +24,8 @@ const PARCEL_BYTES: usize = 64 << 10;
 const JUST_HEARD: Duration = Duration::from_millis(100);
 /// How often replication checks its link, with an empty parcel in a packet that it sends anyway.
 const CHECK_EVERY: Duration = Duration::from_millis(20);
+/// Replies are not watched, so their asker checks a link that is quiet this long while it waits.
+const REPLY_PATIENCE: Duration = Duration::from_millis(10);
 /// A link is probed only for this long after a letter needed it.
 const IN_USE: Duration = Duration::from_secs(1);
 /// A peer that went while in use is probed this long, so its connection is open when it is needed.
@@ -42,6 +44,8 @@ pub(super) struct Link {
     unacked: Unacked,
     heard_at: Option<Instant>,
     checked_at: Instant,
+    /// Requests sent less replies received. Too many if some were passed on and answered elsewhere.
+    unanswered: usize,
     /// Of second copies.
     rounds: u64,
     receipts: Receipts,
@@ -71,6 +75,7 @@ impl Link {
             unacked: Unacked::default(),
             heard_at: None,
             checked_at: Instant::default(),
+            unanswered: 0,
             rounds: 0,
             receipts: Receipts::default(),
             says_farewell,
@@ -84,11 +89,13 @@ impl Link {
         if envelope.is_bulk() {
             return self.emit(cx, self.course.path, Body::Bulk(Box::new(envelope)));
         }
+        let is_request = envelope.is_request();
         parcel.bytes += codec::encoded_len(&envelope);
         parcel.envelopes.push(envelope);
         if parcel.bytes >= PARCEL_BYTES {
             self.close_parcel(cx);
         }
+        self.unanswered += usize::from(is_request);
     }
 
     /// Sends a parcel in the next flush, if only an empty one.
@@ -176,6 +183,8 @@ impl Link {
             Body::Empty => {}
             Body::Parcel { seq, urgency, envelopes } => {
                 if self.on_parcel(cx, Label { epoch: from_epoch, seq, urgency, path }) {
+                    let replies = envelopes.iter().filter(|it| it.is_reply()).count();
+                    self.unanswered = self.unanswered.saturating_sub(replies);
                     to.extend(Arc::unwrap_or_clone(envelopes));
                 }
             }
@@ -226,6 +235,13 @@ impl Link {
                 self.hedge(cx);
             }
         }
+        if is_due(self.doubt_at(cx)) {
+            self.unanswered = 0;
+            if restraint.allows_probe(now) {
+                cx.counters.probes += 1;
+                self.nudge(now);
+            }
+        }
         if is_due(self.probe_at(cx)) {
             for path in self.course.probe(cx, relays, restraint) {
                 cx.counters.probes += 1;
@@ -237,10 +253,8 @@ impl Link {
 
     pub fn wake_at(&self, cx: &Context) -> Option<Instant> {
         let parcel_due = self.outbox.as_ref().map(|parcel| parcel.due);
-        [parcel_due, self.receipts.due(), self.hedge_at(cx), self.silent_at(cx), self.probe_at(cx)]
-            .into_iter()
-            .flatten()
-            .min()
+        let watches = [self.hedge_at(cx), self.silent_at(cx), self.doubt_at(cx), self.probe_at(cx)];
+        [parcel_due, self.receipts.due()].into_iter().chain(watches).flatten().min()
     }
 
     fn hedge_at(&self, cx: &Context) -> Option<Instant> {
@@ -251,6 +265,15 @@ impl Link {
     fn silent_at(&self, cx: &Context) -> Option<Instant> {
         let first = self.unacked.first_watched()?;
         Some(self.course.silent_at(cx, first.due, first.is_cold))
+    }
+
+    /// When to ask whether a reply to a request that was acknowledged is held up on the link.
+    fn doubt_at(&self, cx: &Context) -> Option<Instant> {
+        let Course { gauge, is_silent, .. } = &self.course;
+        let is_idle = self.outbox.is_none() && self.unacked.first_watched().is_none();
+        let may_help = || gauge.is_short(cx) && !gauge.is_congested() && !is_silent;
+        let heard_at = self.heard_at.filter(|_| self.unanswered > 0 && is_idle && may_help())?;
+        Some(heard_at + REPLY_PATIENCE)
     }
 
     fn probe_at(&self, cx: &Context) -> Option<Instant> {
