@@ -190,7 +190,7 @@ impl Link {
             }
             Body::Bulk(envelope) => to.push_back(*envelope),
             Body::Probe(sent_at) => self.emit(cx, path, Body::Echo(sent_at)),
-            Body::Echo(sent_at) => self.course.on_echo(cx, path, sent_at),
+            Body::Echo(sent_at) => self.on_echo(cx, path, sent_at),
             Body::Shard(message) => return Some(*message),
         }
         None
@@ -301,6 +301,16 @@ impl Link {
             && restraint.allows_hedge(cx.now.instant)
         {
             self.course.revive(cx.now.instant, path);
+            self.hedge(cx);
+        }
+    }
+
+    /// What is still on a path that is left goes again by the better one. Otherwise it would seem
+    /// overdue there, or be acknowledged with later parcels before it has arrived.
+    fn on_echo(&mut self, cx: &mut Context, path: Path, sent_at: Instant) {
+        let left = self.course.path;
+        self.course.on_echo(cx, path, sent_at);
+        if self.course.path != left {
             self.hedge(cx);
         }
     }

@@ -205,6 +205,20 @@ fn traffic_returns_to_a_link_that_is_well_again() {
 }
 
 #[test]
+fn nothing_is_left_on_a_relay_that_turns_slow_just_as_its_detour_ends() {
+    for millis in 0..25 {
+        let mut world = World::new();
+        world.set_delay(A, B, Some(100 * MS));
+        world.stream(300);
+        world.delays.clear();
+        world.stream(millis);
+        world.set_delay(NodeId(3), B, Some(100 * MS));
+        world.stream(50);
+        assert!(world.times().iter().all(|&time| time < 20 * MS), "after {millis} ms");
+    }
+}
+
+#[test]
 fn a_busy_detour_ends_soon_however_long_it_has_lasted() {
     for spell in [1000, 1200, 1400] {
         let mut world = World::new();
