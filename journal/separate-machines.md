@@ -53,4 +53,5 @@ had shown it. The client now probes many gateways together once one is silent.
 At 2 million requests/s each of the ten busiest objects takes 40,000 a second from 240 sites. Its
 owner's thread is full while the median node is half idle. Shedding the node's other objects was not
 enough. We did not profile such a node, but suspect its links. Gathering far requests in a relay for
-each region, as snapshot copies do, would cut its links from 240 to a few dozen. That is not built.
+each region, as snapshot copies do, would cut its links from 240 to a few dozen. [Funnels](funnels.md)
+were built instead.

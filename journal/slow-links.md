@@ -68,7 +68,7 @@ few, because the best ones are the owner's nearest neighbours, whose links are s
 
 ## Packets
 
-A mixed load on ten sites of four nodes (`--example packets`), in packets for each write:
+A mixed load on ten sites of four nodes (`--example packets`, at the commits named), in packets for each write:
 
 | | |
 |---|---|
@@ -80,5 +80,119 @@ I expected more of the first change and less of the second. Lanes are meant to f
 requests/s a node there is nothing to batch, and the extra hop is pure cost. Only a heavy flow takes its
 lane now.
 
-Links over 20 ms do not hedge. On an ocean link that carries one request now and then, a hedge takes two
-round trips, which is about the 200 ms that it would avoid.
+Counted by kind (`--example on_sale`, world-30 at peak), little of what is left belongs to this layer:
+
+| For each write | |
+|---|---|
+| Entries, and followers' acknowledgements | 4.45 |
+| Requests and replies, those of reads too | 2.20 |
+| Snapshot feeds | 0.51 |
+| Heartbeats and news of commits | 0.15 |
+| Detoured | 0.16 |
+| Lone acknowledgements | 0.03 |
+| Probes and echoes | 0.01 |
+
+I had also suspected the links' timers. On ten sites, 221 of 667,000 wake-ups were the router's and did
+nothing, since an acknowledgement removes its timer before it fires.
+
+Lone acknowledgements matter only on quiet links, when a commit takes over 3 ms. Letting a write's wait
+6 ms (`3017c89`) saved 0.14 of 20 packets a write at 100 requests/s a node. It also raised the p99.9 from
+14.5 to 17.4 ms, because a slow link is noticed that much later, so it was removed.
+
+## What the slowest requests wait for
+
+On world-30 the p99 of near writes was 9.4 ms, against 6.4 on ten sites, and the slowest took 200 ms. I
+expected poor detours. The simulator, which has no noise, gave the same 9.1 to 9.4 ms, but only 1.4 ms
+beyond the path. So the bench now reports the best path too. One seed of `SITES=30 scripts/bench on-sale`,
+with its data on tmpfs:
+
+| Near writes | p99 | p99.9 | Slowest |
+|---|---|---|---|
+| No slow link: time | 7.2 ms | 9.0 | 153.6 |
+| its best path | 6.4 | 6.5 | 152.7 |
+| 1% of links slow: time | 9.0 | 11.1 | 153.3 |
+| its best path | 7.9 | 8.1 | 152.7 |
+| beyond that | 2.0 | 4.4 | 14.7 |
+
+**The slowest 1% wait for the network.** Three of the five metros have near paths of over 6 ms. A third of
+the slow links are aimed at the busiest sites, so over 1% of all writes have a slow link to their owner,
+and the best way round adds 2 to 4 ms. The same holds for `bench aimed`. Its client's best path is up to
+7.5 ms over six hops, and its p99 is 8.5 to 8.6 ms on this machine, and 6.7 with a seed that picks closer
+sites. Only a shorter path can lower these, such as followers that acknowledge straight to the gateway.
+
+**The writes of 100 to 200 ms do not wait for a link at all.** Their best path is as long. They go to
+seldom-used objects whose few recent requests all came from one overseas site. By the definition those
+are near, and the object has not moved for so little.
+
+**The slowest 0.1%, beyond their path,** in eight seeds of the simulator (`--rate 20000 --objects 150
+--seconds 36`):
+
+| Cause | Share | Median | Most |
+|---|---|---|---|
+| The link has healed, and the detour is still in use | 32 to 68% | 3 to 5 ms | 19 |
+| A follower's link is turning slow, until the others are asked | 18 to 28% | 3 to 5 | 24 |
+| A follower's link is slow, and the commit is late | 2 to 29% | 3 to 4 | 8 |
+| The client's link is turning slow, until the second copy | 7 to 12% | 7 to 10 | 18 |
+| The client's link is slow, and its relay is in trouble | 0 to 8% | 2 to 13 | 21 |
+
+Probing a busy detour every 20 ms, not every 500, gained less than I expected on the first row: the p99.9
+went from 3.4 to 3.1 ms. A simulated link keeps its order, so it stays blocked for 100 ms after it heals.
+Over 15 ms takes a relay that is slow too. The simulator's rare 100 ms had two causes, both removed:
+
+- Replies are not watched. If a link turned slow between a request's acknowledgement and its reply, and
+  no other request followed, nobody noticed. Watching every reply would cost an acknowledgement each, so
+  the asker checks a link that stays quiet for 10 ms.
+- When a detour ended, the parcels still on it were judged by the direct round trip, and so began another
+  detour. That link flapped, and a reply left on a slow relay was acknowledged with later parcels. They
+  are now sent again by the new path. My first guess, that the two ends had chosen different relays,
+  changed nothing.
+
+With real processes, noise on the busy nodes outweighs all of these. Of 3,600 near writes that were over
+3 ms beyond their path in one run, about 3,000 had no slow link to their owner.
+
+## Long links
+
+Links over 20 ms did not hedge, since a second copy takes two round trips, which is about the 200 ms
+that it would avoid. That is true of the first request, but the detour serves all that follow. They now
+hedge like the rest, with one more rule: the slow first copy still wins the race, so an acknowledgement
+that is 20 ms late does not count. In the simulator, far requests beyond their path:
+
+| | p99 | p99.9 |
+|---|---|---|
+| Ten sites, before | 10.7 ms | 131 |
+| after | 2.3 | 19 |
+| Thirty sites, before | 5.6 | 109 |
+| after | 5.1 | 24 |
+
+A link with one request in some seconds gains nothing, as every request is its first.
+
+The bench's far p99 on world-30 did not move from 107 ms, and we had blamed the wrong thing for it. It is
+108 ms with no slow link. Of 5,712 far requests that were over 15 ms beyond their path, 5,699 were a site's
+first for that object, and went by way of its registrar.
+
+## A node that is itself behind
+
+Nodes capped at 500 packets/s had not recovered from overload. I put the cap back for an experiment: 60
+sites of two nodes, with requests for cold objects. This layer started the collapse, at a load that needs
+under 40% of the cap. One central node's queue reached a few milliseconds. Each of its hundred peers then
+found its own link slow and spent its own budget on it, and every second copy and probe had to be
+answered through that queue. A budget for each sender does not protect the receiver.
+
+| At 15 requests/s a node, in the sixth second | Answered of 1,800 | Packets a second, each node |
+|---|---|---|
+| Before | 715 | 686 |
+| With no second copies at all | 1,796 | 189 |
+| A failed second copy doubles the grace, and a mean of all links' lateness sets its floor | 1,351 | 457 |
+| The backlog in place of that mean, told to peers | 1,577 | 339 |
+| And no probes or second copies above 20 ms of backlog | 1,781 | 222 |
+| **But still the probes that end a detour** (`642c5ed`) | 1,817 | 220 |
+
+The backlog is a minimum over six sites, because a mean cannot tell one busy slow link from a slow node.
+Without the last row's probes, detours stayed and overloaded their relays, a mistake that I had made once
+before. At 22 requests/s the central nodes pass the cap with no second copies too.
+
+**It still does not recover once it has collapsed,** and that part is not the links'. Half a minute after
+the load fell, a node sent 450 packets a second: 280 for elections, 60 in search of leaders, 55 lone
+acknowledgements and 20 probes and echoes. Longer pauses between elections, up to 4 s, did not help. They
+let candidates win, but no lease of 800 ms survives a queue of a second, so the elections went on. A budget
+for all of a node's elections is the next thing to try.
