@@ -131,5 +131,23 @@ chunks of 32 KiB, gave no gain beyond the spread of three alternating runs, so t
 | To the next site | 9.5, 14, 22 | 12, 18, 15 |
 | Across an ocean | 9.3, 12, 21 | 8.4, 9.9, 13 |
 
-The host was contended in the third pair. Checkpoints of the copied rows on the one shared disk are
-the next suspect.
+The host was contended in the third pair.
+
+## What the slow requests of a move waited for
+
+**The disk.** With the nodes' data on tmpfs, bystanders' p99 in a 64 MiB move was 3.0 ms, against 9.1
+and 10.2 on the disk (one run each, on a quicker machine than the one above). So it was not the
+copy's CPU. Once the store wrote its tables in slices it was 2.9 to 4.8 ms in five runs, at the same pace.
+
+**A gateway that nobody told.** One run had a request 76 ms beyond its path. The simulator, with the
+same traffic, showed one of 70: it entered at the *new owner's* node, whose cache still named the old
+one, and crossed the ocean twice. A gateway learned only from replies, and one with 40 requests a
+second has none at the cut-over about one time in twenty. Now the source tells every gateway that it
+answered during the copy. That also spares a lone traveller one far request after each move.
+Checking the gateway's own replicas would need no letter, but costs every far request a lookup and
+helps only members.
+
+**The map.** Sites of one city differ by up to 17 ms across the ocean. The path of a request that
+meets a cut-over is counted through both owners and back, but the answer takes the new owner's own
+link, which may be that much longer. It is most of the figure at a cut-over, and leaves little of the
+20 ms. Funnels for a crowded owner add their detour to every far request, moving or not.

@@ -83,6 +83,13 @@ just written.
 The price of choosing relays by owner is that a move changes them. A relay sends its subscribers
 away when it hears of the move, or they would fill once from it and again from the next.
 
+That first took `roost bench watchers --move-at` from 50 to 286 ms at p99, though every story passed.
+The new relay answered from its copy, which named the old owner, and so sent its subscribers back to
+the old relay. And the new hub went on asking its own relay, which was asking it, until its next
+renewal. Now a location never goes back to an earlier move, and a node renews at once when its rank
+rises. Over eight simulated moves with a watcher in each of thirty sites, the worst delay beyond the
+path is 81 to 141 ms. It was 53 to 68 before the hub, since a referral takes one more round trip.
+
 ## Known cost
 
 A new owner has no history of changes. After a move or failover, a copy that missed any write fills

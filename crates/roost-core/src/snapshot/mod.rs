@@ -123,7 +123,7 @@ impl Snapshots {
                 self.sources.on_subscribe(cx, shards, shard, *request);
             }
             (Address::Node(_), SnapshotLetter::Subscribe(request)) => {
-                self.subscriptions.on_subscribe(cx, *request);
+                self.subscriptions.on_subscribe(cx, shards, *request);
             }
             (_, SnapshotLetter::News { object, from, news }) => {
                 self.subscriptions.on_news(cx, shards, &mut self.watches, &object, from, news);

@@ -228,7 +228,10 @@ impl Subscription {
 
     /// Returns false if an earlier update went missing.
     fn take_update(&mut self, cx: &mut Context, update: Update) -> bool {
-        self.location = Some(update.head.location);
+        // A relay's copy may be from before a move that this node has heard of.
+        let at = update.head.location;
+        self.location =
+            self.location.filter(|known| known.move_number > at.move_number).or(Some(at));
         self.confined_to.clone_from(&update.head.confined_to);
         if let Some(copy) = &mut self.copy {
             for step in update.steps.iter().filter(|step| copy.take_step(step)) {

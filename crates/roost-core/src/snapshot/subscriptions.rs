@@ -58,13 +58,20 @@ impl Subscriptions {
         }
     }
 
-    /// Takes on a subscriber as its relay.
-    pub fn on_subscribe(&mut self, cx: &mut Context, request: Subscribe) {
+    /// Takes on a subscriber as its relay or hub.
+    pub fn on_subscribe(&mut self, cx: &mut Context, shards: &Shards, request: Subscribe) {
         let object = request.object.clone();
+        let rank = self.get(&object).map(|subscription| subscription.feed.rank());
         let subscription = self.open(cx.now.instant, &object, request.location);
         let offer = subscription.offer(cx);
         subscription.feed.subscribe(cx, request, &offer);
-        self.pages.enlist(&object, &self.by_object[&object].feed);
+        let subscription = self.by_object.get_mut(&object).expect("it was just opened");
+        // Its upstream may be the very node that it now feeds.
+        if rank.is_some_and(|rank| rank < subscription.feed.rank()) {
+            let others_bytes = self.held_bytes - subscription.held_bytes();
+            subscription.renew(cx, shards, &mut self.relays, room_beside(others_bytes));
+        }
+        self.pages.enlist(&object, &subscription.feed);
     }
 
     pub fn on_news(

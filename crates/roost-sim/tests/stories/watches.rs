@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use roost_core::io::ClientId;
-use roost_sim::{Call, Class, Object, Reply, Seed, Sim, ms, secs};
+use roost_sim::{Call, Class, Object, Reply, Seed, Sim, metros, ms, secs};
 
 use crate::snapshots::confine_to_nyc;
 use crate::{cluster_with_register, holds, put};
@@ -41,6 +41,27 @@ fn a_watch_keeps_up_with_an_object_that_moves_while_it_is_written() {
         for value in 10 * round + 2..10 * round + 10 {
             put(&mut sim, owner, &register, value);
             assert_shows(&mut sim, watch, holds(value), PROMPTLY);
+        }
+    }
+    sim.finish();
+}
+
+#[test]
+fn watches_in_every_region_keep_up_while_a_move_changes_their_relays_and_hub() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5; 4]), 1);
+    let register = Object::new(Class::Register, "price@nyc1");
+    let mut owner = sim.node("nyc1");
+    put(&mut sim, owner, &register, 1);
+    let watches: Vec<_> = sim.nodes().map(|node| sim.watch(node, &register, Call::Get)).collect();
+    let furthest = sim.map().rtt(sim.site("nyc1"), sim.site("gru1")) / 2;
+    for (round, site) in (1..).zip(["lon2", "gru3", "sin4", "nyc2", "sin1", "gru5"]) {
+        sim.run_for(secs(8));
+        sim.begin_move(owner, &register.key, sim.site(site));
+        for value in 10 * round..10 * round + 10 {
+            owner = sim.owner(&register.key).unwrap_or(owner);
+            put(&mut sim, owner, &register, value);
+            let all_show = |sim: &Sim| watches.iter().all(|&it| sim.watched(it) == holds(value));
+            assert!(sim.run_until(furthest + ms(250), all_show), "{value}, moving to {site}");
         }
     }
     sim.finish();
