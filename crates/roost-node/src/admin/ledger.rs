@@ -55,8 +55,13 @@ impl Ledger {
         self.amendments.iter_from(after).collect()
     }
 
+    /// Also drops the invitations that ended unused, since each holds a node's key.
     #[roost(internal)]
     pub fn invite(&mut self, turn: &mut Turn<Self>, id: String, sealed: String) {
+        let ended = self.invitations.iter().filter(|&(_, (_, end))| end <= turn.now());
+        for (ended, _) in ended.collect::<Vec<_>>() {
+            self.invitations.remove(&ended);
+        }
         self.invitations.insert(&id, &(sealed, turn.now() + INVITATION_LIFE));
     }
 
@@ -118,4 +123,40 @@ async fn call<R: DeserializeOwned>(
     let request = super::own_request(object, operation(call));
     let (result, _) = Problem::check(node.request(request).await)?;
     serde_json::from_slice(&result).map_err(|error| Problem::new(500, "bad_ledger", error))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::sync::Arc;
+
+    use roost_sdk::runtime::{Classes, Invocation};
+    use roost_sdk::{App, Caller};
+
+    use super::*;
+
+    #[test]
+    fn an_invitation_is_kept_only_until_the_first_after_its_end() {
+        let (app, mut rows) = (App::new().with_class::<Ledger>(), BTreeMap::new());
+        let mut kept_after_inviting = |id: &str, time| {
+            let args = json!({"id": id, "sealed": "key"}).to_string().into();
+            let invocation = Invocation {
+                class: Ledger::NAME,
+                id: "charter",
+                call: &Call { method: "invite".into(), args },
+                caller: &Caller::Itself,
+                time: Timestamp(0) + time,
+                schema: None,
+                rows: Arc::new(rows.clone()),
+            };
+            for (key, value) in app.invoke(invocation).unwrap().changes.rows {
+                rows.remove(&key);
+                rows.extend(value.map(|value| (key, value)));
+            }
+            rows.len()
+        };
+        assert_eq!(kept_after_inviting("first", Duration::ZERO), 1);
+        assert_eq!(kept_after_inviting("second", INVITATION_LIFE / 2), 2);
+        assert_eq!(kept_after_inviting("third", INVITATION_LIFE), 2);
+    }
 }
