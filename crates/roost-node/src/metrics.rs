@@ -125,7 +125,6 @@ impl Page {
         self.one("roost_links", open);
         self.one("roost_packets_sent_total", metrics.packets_sent.get());
         self.one("roost_messages_dropped_total", metrics.messages_dropped.get());
-        self.one("roost_calls_refused_total", metrics.calls_refused.get());
         self.one("roost_peers_refused_total", metrics.peers_refused.get());
     }
 
@@ -135,6 +134,7 @@ impl Page {
         self.one("roost_connections", shared.clients.connections.count());
         self.one("roost_watches", watches);
         self.one("roost_watchers", watchers);
+        self.one("roost_calls_refused_total", shared.metrics.calls_refused.get());
         self.family("roost_responses_total");
         let statuses = STATUSES.iter().map(u16::to_string).chain(["other".into()]);
         for (status, total) in statuses.zip(&shared.metrics.responses) {
