@@ -28,8 +28,11 @@ Results = dict[str, list[Figures]]
 def run(name: str) -> Figures:
     """One run on a fresh cluster with a fresh seed. A failed run is kept too, and says so."""
     experiment = EXPERIMENTS[name]
-    shape = {"SITES": str(experiment.sites), "NODES_PER_SITE": str(experiment.nodes_per_site)}
-    shape["CORES"] = str(experiment.cores or "")
+    shape = {
+        "TOPOLOGY": str(ROOT / "topologies" / f"{experiment.world}.json"),
+        "NODES_PER_SITE": str(experiment.nodes_per_site),
+        "CORES": str(experiment.cores or ""),
+    }
     command = [str(ROOT / "scripts" / "bench"), *experiment.arguments.split(), "--json"]
     done = subprocess.run(
         command, env=os.environ | shape, capture_output=True, text=True, check=False

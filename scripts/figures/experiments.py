@@ -12,7 +12,8 @@ Figures = dict[str, Any]
 class Experiment:
     arguments: str
     keep: Callable[[Report], Figures]
-    sites: int = 10
+    # A file in topologies/.
+    world: str = "world-10"
     nodes_per_site: int = 1
     # The cores that all the nodes share, if not the whole machine's.
     cores: int | None = None
@@ -42,6 +43,7 @@ def headline(report: Report) -> Figures:
         "refusals": p99(report, "near_refusals"),
         "reads": p99(report, "near_owner_reads"),
         "snapshots": p99(report, "snapshot_reads"),
+        "best_path": p99(report, "near_writes_best_path"),
         "beyond": p99(report, "near_writes_beyond_path"),
         "far_beyond": p99(report, "far_beyond_path"),
         "first": p99(report, "first_writes_to_plain_ids"),
@@ -49,6 +51,16 @@ def headline(report: Report) -> Figures:
         "under_10": report["writes_under_10_ms_share"],
         "moves": report["owner_changes"]["per_object"],
         "elections": report["costs"]["elections"],
+    }
+
+
+def register(report: Report) -> Figures:
+    return {
+        "rate": report["rate"],
+        "p50": report["latency"]["all"]["p50_ms"],
+        "p99": p99(report, "all"),
+        "writes": p99(report, "writes"),
+        "per_core": report["costs"]["requests_per_core_second"],
     }
 
 
@@ -116,7 +128,8 @@ def soak(report: Report) -> Figures:
 
 
 LOSS = "site-loss --seconds 10 --lose-at 3 --slow-links 0 --rate 20000"
-CROWDED = "--objects 20000 --slow-links 0"
+SURGE = "surge --objects 20000 --slow-links 0 --seconds 12 --warmup 1 --rate 2500"
+REGISTER = "register --rate 100000 --seconds 5 --warmup 2 --protocol"
 MOVE = "large-object --seconds 8"
 FAR_READS = "far-reads --seconds 8"
 WATCHERS = "watchers --seconds 8 --warmup 5"
@@ -124,28 +137,27 @@ WATCHERS = "watchers --seconds 8 --warmup 5"
 EXPERIMENTS: dict[str, Experiment] = {
     "calm": Experiment("on-sale --seconds 15 --slow-links 0", headline),
     "peak-10": Experiment("on-sale --seconds 20", headline),
-    "peak-30": Experiment("on-sale --seconds 12", headline, sites=30),
-    "third-30": Experiment("on-sale --seconds 12 --rate 20000", headline, sites=30),
-    "world-240": Experiment("on-sale --seconds 12 --rate 10000", headline, sites=240),
+    "peak-30": Experiment("on-sale --seconds 12", headline, world="world-30"),
+    "world-240": Experiment("on-sale --seconds 12 --rate 10000", headline, world="world-240"),
     "aimed": Experiment("aimed --seconds 12", aimed),
     **{
         f"load-{rate}": Experiment(f"on-sale --seconds 6 --objects 40000 --rate {rate}", load)
-        for rate in (10_000, 20_000, 40_000, 60_000, 80_000, 120_000)
+        for rate in (10_000, 20_000, 40_000, 80_000, 120_000, 160_000)
     },
     "hot-object": Experiment("hot-object --seconds 6 --protocol websocket", groups),
     "hot-object-http2": Experiment("hot-object --seconds 6", groups),
-    "far-reads-1": Experiment(f"{FAR_READS} --reading-sites 1", far_reads, sites=240),
-    "far-reads-239": Experiment(f"{FAR_READS} --rate 12000", far_reads, sites=240),
-    "surge": Experiment(
-        f"surge {CROWDED} --seconds 12 --rate 5000 --surge-rate 190000", surge, cores=4
-    ),
-    "capacity": Experiment(
-        f"surge {CROWDED} --seconds 9 --rate 5000 --surge-rate 65000", surge, cores=4
-    ),
+    "far-reads-1": Experiment(f"{FAR_READS} --reading-sites 1", far_reads, world="world-240"),
+    "far-reads-239": Experiment(f"{FAR_READS} --rate 12000", far_reads, world="world-240"),
+    "surge": Experiment(f"{SURGE} --surge-rate 270000", surge, cores=2),
+    "capacity": Experiment(f"{SURGE} --surge-rate 90000", surge, cores=2),
+    **{
+        f"register-{protocol}": Experiment(f"{REGISTER} {protocol}", register, world="one-room")
+        for protocol in ("http1", "http2", "websocket")
+    },
     "site-loss": Experiment(f"{LOSS} --sweep 5.5", second_by_second),
     "site-loss-sweep": Experiment(LOSS, findings, nodes_per_site=2),
     "second-loss": Experiment("site-loss --seconds 60 --lose-another-at 50", groups),
-    "demand": Experiment("demand --seconds 600 --stays 0.25,0.5,1,2,3,5,10,30", findings, sites=30),
+    "demand": Experiment("demand --seconds 600 --stays 0.25,0.5,1,2,3,5,10,30", findings, world="world-30"),
     "drift": Experiment("drift --seconds 20", groups),
     "move-small": Experiment(f"{MOVE} --kib 1 --every 1", moves),
     "move-small-far": Experiment(f"{MOVE} --kib 1 --every 1 --overseas", moves),
@@ -154,7 +166,7 @@ EXPERIMENTS: dict[str, Experiment] = {
     "watchers": Experiment(f"{WATCHERS} --move-at 4", watchers),
     "watchers-loss": Experiment(f"{WATCHERS} --lose-at 4", watchers),
     **{
-        f"idle-{sites * each}": Experiment("idle --seconds 8 --warmup 6", at_rest, sites, each)
+        f"idle-{sites * each}": Experiment("idle --seconds 8 --warmup 6", at_rest, f"world-{sites}", each)
         for sites, each in ((10, 1), (30, 1), (240, 1), (240, 4))
     },
     "soak": Experiment("on-sale --seconds 3600 --rate 5000", soak),
