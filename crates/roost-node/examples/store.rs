@@ -28,7 +28,11 @@ fn main() -> Result<()> {
     let folder = tempfile::tempdir()?;
     let log = File::create(folder.path().join("log"))?;
     let mut store = Store::open(&folder.path().join("store"), |error| panic!("{error}"))?;
-    let mut write = |changes: Changes| store.write(changes.into_iter());
+    let mut write = |changes: Changes| {
+        store.write(changes.into_iter())?;
+        while store.merge()? {}
+        anyhow::Ok(())
+    };
 
     let mut random = Rng::new();
     for first in (0..objects).step_by(WRITES_PER_CHECKPOINT) {

@@ -36,8 +36,10 @@ pub struct Append {
     pub bytes: Bytes,
 }
 
-/// A [`DiskTask`] has finished, and what it wrote is durable.
+/// The disk has finished some work, and what it wrote is durable.
 pub enum DiskEvent {
     Synced,
     Checkpointed(StoreView),
+    /// The same rows as in the last view, in a form that is faster to read. No task asks for this.
+    Merged(StoreView),
 }

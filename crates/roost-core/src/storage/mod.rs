@@ -155,14 +155,11 @@ impl Storage {
             DiskEvent::Checkpointed(store) => {
                 let (covered, _) = self.checkpointing.take().expect("a checkpoint was in flight");
                 self.wal.on_checkpointed(covered);
-                let mut written = Vec::new();
-                for rows in self.shards.values_mut() {
-                    written.extend(rows.committed.previous.take());
-                    rows.committed.store = store.clone();
-                }
-                let garbage = (written, std::mem::replace(&mut self.store, store));
-                cx.outputs.push(Output::Disk(DiskTask::Discard(Box::new(garbage))));
+                let shards = self.shards.values_mut();
+                let written: Vec<_> = shards.map(|rows| rows.committed.previous.take()).collect();
+                discard(cx, (written, self.replace_store(store)));
             }
+            DiskEvent::Merged(store) => discard(cx, self.replace_store(store)),
         }
     }
 
@@ -273,7 +270,16 @@ impl Storage {
         &mut self.tracker
     }
 
+    fn replace_store(&mut self, store: StoreView) -> StoreView {
+        self.shards.values_mut().for_each(|rows| rows.committed.store = store.clone());
+        std::mem::replace(&mut self.store, store)
+    }
+
     fn rows(&mut self, shard: ShardId) -> &mut ShardRows {
         self.shards.entry(shard).or_insert_with(|| ShardRows::new(shard, &self.store))
     }
+}
+
+fn discard(cx: &mut Context, garbage: impl Send + 'static) {
+    cx.outputs.push(Output::Disk(DiskTask::Discard(Box::new(garbage))));
 }

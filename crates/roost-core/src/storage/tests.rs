@@ -253,6 +253,16 @@ fn writers_are_held_back_only_while_checkpoints_lag() {
     assert!(!rig.storage.is_behind());
 }
 
+#[test]
+fn a_merge_that_ends_during_a_checkpoint_hides_none_of_its_rows() {
+    let mut rig = Rig::new();
+    install(&mut rig.storage, Patch::default().put("row", "new"));
+    rig.storage.checkpoint(&mut rig.cx, Bytes::new());
+    rig.storage.on_disk(&mut rig.cx, DiskEvent::Merged(rig.disk.open().store));
+    assert!(rig.storage.is_checkpointing());
+    assert_eq!(rig.storage.committed(SHARD, &space("s")).get(b"row"), Some("new".into()));
+}
+
 struct CountingStore(StoreView, AtomicUsize);
 
 impl Rows for CountingStore {

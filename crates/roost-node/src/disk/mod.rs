@@ -5,6 +5,7 @@
 //! and a sync that failed once proves nothing by succeeding later. The next start sets such a disk
 //! aside, and the node catches up from the other members of its shards.
 
+mod chores;
 mod folder;
 mod segments;
 mod store;
@@ -24,6 +25,7 @@ use bytes::Bytes;
 use roost_core::codec::DISK_FORMAT;
 use roost_core::storage::{Append, Checkpoint, Disk, DiskEvent, DiskTask};
 
+use self::chores::{Chore, Chores};
 use self::folder::Folder;
 use self::segments::Segments;
 pub use self::store::Store;
@@ -98,21 +100,16 @@ fn load(folder: &Arc<Folder>) -> io::Result<(Segments, Store, Disk)> {
 /// The running disk. Dropping it waits for the tasks that were submitted.
 pub struct Disks {
     log: Worker<Append>,
-    background: Worker<Chore>,
+    background: Chores,
     fsyncs: Arc<AtomicU64>,
     folder: Arc<Folder>,
-}
-
-enum Chore {
-    Checkpoint(Checkpoint),
-    Discard(Box<dyn Send>),
 }
 
 impl Disks {
     fn start(
         folder: Arc<Folder>,
         mut segments: Segments,
-        mut store: Store,
+        store: Store,
         on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
     ) -> io::Result<Self> {
         let fsyncs = Arc::new(AtomicU64::new(0));
@@ -124,18 +121,7 @@ impl Disks {
                 on_event(DiskEvent::Synced);
             }
         })?;
-        let background = Worker::spawn("roost-store", {
-            let folder = folder.clone();
-            move |chore| match chore {
-                Chore::Checkpoint(checkpoint) => {
-                    let write = |()| store.write(checkpoint.changes(&store.view()));
-                    let written = folder.check_in_place().and_then(write);
-                    written.unwrap_or_else(|cause| folder.fail("write a checkpoint", cause));
-                    on_event(DiskEvent::Checkpointed(store.view()));
-                }
-                Chore::Discard(garbage) => drop(garbage),
-            }
-        })?;
+        let background = Chores::start(folder.clone(), store, on_event)?;
         Ok(Self { log, background, fsyncs, folder })
     }
 

@@ -55,6 +55,31 @@ fn a_worker_takes_up_its_jobs_again_after_a_rest() {
 }
 
 #[test]
+fn checkpoints_are_reported_at_once_and_merged_afterwards() {
+    let folder = tempdir().unwrap();
+    let (events, heard) = mpsc::channel();
+    let (disks, _) = open(folder.path(), move |event| events.send(event).unwrap()).unwrap();
+    disks.submit(DiskTask::Checkpoint(Checkpoint::founding("first".into(), 1)));
+    let (Ok(DiskEvent::Checkpointed(before)), Ok(DiskEvent::Merged(after))) =
+        (heard.recv(), heard.recv())
+    else {
+        panic!("the first run moves to the last level, after it was reported");
+    };
+    let rows = |view: &dyn Rows| view.scan(EVERYTHING, Direction::Ascending, 9);
+    assert!(rows(&*before).len() == 1 && rows(&*before) == rows(&*after));
+}
+
+#[test]
+fn runs_do_not_pile_up_although_there_is_never_time_to_merge() {
+    let folder = tempdir().unwrap();
+    let mut store = Store::open(folder.path(), |error| panic!("{error}")).unwrap();
+    for _ in 0..50 {
+        store.write([("row".into(), Some("value".into()))].into_iter()).unwrap();
+    }
+    assert!(contents(&folder.path().join("tables")).len() <= 32);
+}
+
+#[test]
 fn a_folder_serves_one_node_at_a_time() {
     let folder = tempdir().unwrap();
     let first = open(folder.path(), drop).unwrap();
@@ -136,6 +161,9 @@ fn each_view_stays_as_it_was_through_compactions_and_the_last_through_restarts()
             store.write(changes.clone().into_iter()).unwrap();
             apply(&mut model, changes.into_iter());
             views.push((store.view(), model.clone()));
+            while store.merge().unwrap() {
+                views.push((store.view(), model.clone()));
+            }
         }
         for (view, model) in views.iter().cycle().take(400) {
             let [start, end] = [(); 2].map(|()| random.u16(..400).to_string());
@@ -159,6 +187,7 @@ fn checkpoints_and_merges_of_many_slices_and_tables_keep_every_row() {
         let rows = (first..2500).step_by(5).map(row);
         store.write(rows.map(|(key, value)| (key, Some(value)))).unwrap();
     }
+    while store.merge().unwrap() {}
     let view = store.view();
     assert!((0..2500).map(row).all(|(key, value)| view.get(&key) == Some(value)));
     assert!(view.scan(EVERYTHING, Direction::Ascending, 9999).into_iter().eq((0..2500).map(row)));
@@ -173,6 +202,7 @@ fn a_flipped_bit_in_the_store_never_changes_a_row_unnoticed() {
     for _ in 0..2 {
         let changes = random_changes(&mut random);
         store.write(changes.clone().into_iter()).unwrap();
+        while store.merge().unwrap() {}
         apply(&mut model, changes.into_iter());
     }
     drop(store);

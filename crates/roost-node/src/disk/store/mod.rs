@@ -34,6 +34,9 @@ const TABLE_BYTES: u64 = 4 << 20;
 /// By level. A whole index stays in memory, so the levels that have no bound read theirs in pieces.
 const INDEX_IN_PIECES: [bool; 4] = [false, false, false, true];
 
+/// A scan seeks in every run. With more than these, a checkpoint waits for merges.
+const MAX_RUNS: usize = 32;
+
 type OnFailure = Arc<dyn Fn(io::Error) + Send + Sync>;
 
 pub struct Store {
@@ -72,8 +75,26 @@ impl Store {
 
     /// Makes all of the changes durable in one step. Their keys must rise.
     pub fn write(&mut self, changes: impl Iterator<Item = Change>) -> io::Result<()> {
-        let runs = self.add_run(changes).and_then(|()| self.compact());
-        self.runs = runs.and_then(|()| self.runs.update(&self.tree)).map_err(into_io)?;
+        self.add_run(changes).and_then(|()| self.follow_tree()).map_err(into_io)?;
+        while self.runs.count() > MAX_RUNS && self.merge()? {}
+        Ok(())
+    }
+
+    /// Takes one step towards fewer runs. Returns false if there was nothing to do.
+    pub fn merge(&mut self) -> io::Result<bool> {
+        let strategy = Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES));
+        let before = self.tree.current_version().id();
+        self.writeback.start_at(self.tree.next_table_id());
+        // Views keep their tables, so the tree need keep no older value of any row.
+        self.tree
+            .compact(strategy, SeqNo::MAX)
+            .and_then(|()| self.follow_tree())
+            .map_err(into_io)?;
+        Ok(self.tree.current_version().id() != before)
+    }
+
+    fn follow_tree(&mut self) -> lsm_tree::Result<()> {
+        self.runs = self.runs.update(&self.tree)?;
         Ok(())
     }
 
@@ -88,19 +109,6 @@ impl Store {
             }
         }
         run.finish()
-    }
-
-    /// Views keep their tables, so the tree need keep no older value of any row.
-    fn compact(&self) -> lsm_tree::Result<()> {
-        let strategy = Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES));
-        loop {
-            let before = self.tree.current_version().id();
-            self.writeback.start_at(self.tree.next_table_id());
-            self.tree.compact(strategy.clone(), SeqNo::MAX)?;
-            if self.tree.current_version().id() == before {
-                return Ok(());
-            }
-        }
     }
 }
 

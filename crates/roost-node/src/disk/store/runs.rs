@@ -54,6 +54,10 @@ impl Runs {
         runs.map(|run| run.iter().map(pin).collect()).collect::<Result<_>>().map(Self)
     }
 
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     /// The tables whose filters do not rule the key out, newest first. This reads no block.
     pub fn suspects(&self, probe: Probe<'_>) -> impl Iterator<Item = &Table> {
         let tables = self.0.iter().filter_map(move |run| reaching(run, probe.key).first());
