@@ -219,7 +219,8 @@ impl Replica {
             self.ledger.record(&mut host.storage, reset);
             (following.copy, following.verified) = (Some((copy, 0)), index);
         }
-        if following.copy == Some((copy, number)) {
+        // Copies can come faster than checkpoints take them. What is dropped here comes again.
+        if following.copy == Some((copy, number)) && !host.storage.is_behind() {
             following.copy = Some((copy, number + 1));
             self.ledger.record(&mut host.storage, Record::Chunk { rows, is_last });
         }

@@ -85,6 +85,22 @@ fn a_follower_far_behind_catches_up_from_a_copy_while_writes_go_on() {
 }
 
 #[test]
+fn a_member_takes_a_copy_no_faster_than_its_checkpoints_store_it() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.row_bytes = 20_000;
+    rig.write_for(ms(200));
+    rig.machine(1).are_checkpoints_hung = true;
+    rig.restart_with(1, MemoryDisk::default());
+    rig.run_for(ms(3000));
+    assert!(rig.has_written(1, 1) && !rig.has_written(1, 50), "1 MB is far over its backlog");
+
+    rig.machine(1).are_checkpoints_hung = false;
+    rig.crash(1);
+    rig.start(1);
+    rig.run_until(ms(3000), |rig| rig.is_healthy(1) && rig.has_everything(1));
+}
+
+#[test]
 fn a_node_with_an_empty_disk_counts_only_once_it_has_everything() {
     let mut rig = Rig::serving(5, 1, 1);
     rig.write_for(ms(1000));
