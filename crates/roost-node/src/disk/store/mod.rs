@@ -2,6 +2,7 @@
 //!
 //! Every block is checked against its checksum when it is read from the disk.
 
+mod keeper;
 mod recent;
 mod runs;
 mod view;

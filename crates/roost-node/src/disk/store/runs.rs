@@ -3,6 +3,7 @@
 //! Reads go to them directly, because the tree's own wait on a lock that a writer holds while it
 //! syncs.
 
+use std::collections::HashMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -12,6 +13,8 @@ use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::{AbstractTree, AnyTree, InternalValue, Result, SeqNo, Slice, Table};
 use roost_sdk::runtime::KeyRange;
 
+use super::keeper::Keeper;
+
 /// Newest first. The tables of a run are in order and do not overlap.
 #[derive(Clone, Default)]
 pub(super) struct Runs(Arc<[Box<[Pinned]>]>);
@@ -19,8 +22,8 @@ pub(super) struct Runs(Arc<[Box<[Pinned]>]>);
 #[derive(Clone)]
 struct Pinned {
     table: Table,
-    /// The tree's own handle, without which it might delete the file.
-    _keeper: Table,
+    /// One for each table, however many views have it.
+    _keeper: Arc<Keeper>,
 }
 
 /// A key with the hash that the filters know it by.
@@ -39,15 +42,15 @@ impl<'a> Probe<'a> {
 impl Runs {
     /// The tables that the tree has now.
     pub fn update(&self, tree: &AnyTree) -> Result<Self> {
+        let known: HashMap<_, _> = self.0.iter().flatten().map(|it| (it.table.id(), it)).collect();
         let pin = |table: &Table| {
+            if let Some(&pinned) = known.get(&table.id()) {
+                return Ok(pinned.clone());
+            }
             // The tree pins what it merged or found at start, but not what a checkpoint added.
             let is_pinned = table.pinned_filter_size() > 0 || table.regions.filter_tli.is_some();
-            let known = || self.0.iter().flatten().find(|known| known.table.id() == table.id());
-            let pinned = match is_pinned {
-                true => table.clone(),
-                false => known().map_or_else(|| reopen(tree, table), |it| Ok(it.table.clone()))?,
-            };
-            Ok(Pinned { table: pinned, _keeper: table.clone() })
+            let pinned = if is_pinned { table.clone() } else { reopen(tree, table)? };
+            Ok(Pinned { table: pinned, _keeper: Arc::new(Keeper(table.clone())) })
         };
         let version = tree.current_version();
         let runs = version.iter_levels().flat_map(|level| level.iter());
