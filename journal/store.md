@@ -43,7 +43,7 @@ sorted runs unless it says otherwise.
 | A restart point every 4 rows, not 16 | 4.9 | 1.3 | 19.5 | 4.9 |
 | That, merging after 2 checkpoints, not 4 (three runs) | 8.5 | 2.8 | 13.7 | 10.2 |
 | Restart every 4, 8 MiB cache | 42.0 | 39.1 | 28.5 | 4.9 |
-| That, with partitioned filters and indexes (chosen) | 5.0 | 1.8 | 19.9 | 4.9 |
+| That, with partitioned filters and indexes (chosen then) | 5.0 | 1.8 | 19.9 | 4.9 |
 
 The fourth row was meant only to save memory, and showed a cliff. The cache is split into shards, and a
 block too large for its shard is never kept, so each get read and checksummed whole Bloom filters.
@@ -52,10 +52,58 @@ little cache that it could shrink to a quarter.
 
 A scan pays for a seek in every run, and no filter helps it. That is the merge tree's remaining cost.
 
-## One very busy object
+## Filters in memory
 
-Merges run on the checkpoint thread, before the checkpoint is reported, so a long one delays the next.
-A hundred checkpoints of 150,000 new random keys each, which is 150 s of a queue at 100,000 joins a
-second, took about 60 ms of CPU each, and every fourth took 0.4 s at first and 2.9 s at the end. Writers
-are paused once about 5 s of such changes are waiting, so that is expected after several minutes at
-that rate. Merging in steps between checkpoints would be the cure, and is not built.
+Those timings ran with warm processor caches. In a node, decoding the index of a filter's pieces and fetching one from
+the block cache, for each run, made the store 3.9% of all CPU on the register load, mostly for rows that do not exist. So
+whole filters now stay in memory (b8915d1), at 10 bits a row, and so do the indexes of the levels whose size is bounded.
+An absent row touches no block and no cache, and the store's share fell to 1.5%. The block cache shrank to 1 MiB.
+
+The tree pins only what it merges or finds at start. A checkpoint's table is therefore opened a second time, pinned.
+
+On the on-sale the share went only from 3.9% to 2.9%, in profiles of different sizes of cluster. What is left there are
+rows that exist, and scans of carts. A filter of each run's spaces would spare a scan some seeks. It was estimated at
+1% of a request, and not built. The block cache has four shards for each core, so by its source it keeps next to nothing
+on a machine of 64 cores. That was not measured, and would slow scans of many small objects.
+
+## Writing in slices
+
+**Problem.** A 64 MiB move raised its bystanders' p99, and slowing the copy had not helped. The tree writes a whole table
+to the page cache and then syncs it. A probe wrote 64 MiB in each way below, beside a log that synced every half
+millisecond, on ext4 and a virtual disk with one queue. One run of each:
+
+| How it is written | Takes, ms | Log sync p99, ms | Longest |
+|---|---|---|---|
+| Nothing | | 0.25 | 0.30 |
+| Files of 32 MiB, as a checkpoint's | 40 | 7.5 | 10.0 |
+| Files of 4 MiB, as a merge's | 41 | 1.4 | 1.6 |
+| A sync every 1 MiB | 41 | 0.39 | 0.42 |
+| **A sync every 256 KiB** | 79 | 0.26 | 0.30 |
+| That, resting as long as each sync took | 186 | 0.26 | 0.29 |
+| A sync every 128 KiB | 129 | 0.28 | 1.1 |
+
+So it is the size of a burst that matters, and pacing adds nothing. 256 KiB was taken over 1 MiB for disks ten times
+slower than this one. Its syncs are about a fifth of the store thread's CPU. The tree has no hook for this, so a
+compaction filter that keeps every row counts the bytes, and the open table is synced through a second handle.
+
+With `large-object --seconds 8 --every 3`, one run each, the bystanders' p99 went from 8.6 to 3.0 ms and their worst second
+from 12.9 to 6.3. The second binary had other changes too. With 200,000 registers of 2,000 bytes the near writes' p99 went
+from 4.4 to 3.4 ms, and the worst second from 6.8 to 3.9.
+
+## Merging between checkpoints
+
+**Problem.** Merges ran before a checkpoint was reported. One very busy queue had shown merges of 2.9 s, which was thought
+tolerable since leaders pause. Measuring repair showed worse. A node that was refilled with 1.1 GiB got 128 MiB a second
+from its four neighbours, which nothing paused, and its memory rose to 796 MiB. In one of two runs the near writes' p99
+was 3.4 s in the second in which it became whole, probably because it took its shards back with that backlog.
+
+**Chosen.** A checkpoint is reported once its run is durable, and merges go one step at a time while no checkpoint
+waits. That alone was not enough: on a machine that was busy compiling, the backlog still grew past 400 MiB. So a member
+that is behind also drops the chunks of a copy, which the leader sends again. Repair took 8.6 s before and
+after, and its worst second now had a p99 of 7.0 ms, in one run.
+
+**That made something else worse.** The near writes' p99 among those 200,000 large registers rose from 4.5 ms to 26 and 14
+in two runs. In the second, the bad second was the one in which the disk's counters showed 3.8 GiB of discards: one merge
+now frees up to 32 runs, and the probe had shown a deleted file of 32 MiB holding up the log for 3 ms, against 0.8 ms for
+one of 4 MiB. A merged table is now truncated 2 MiB at a time before it is deleted. One run then gave 4.6 ms, and 5.6 in
+the worst second.
