@@ -41,4 +41,5 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [load-generator](load-generator.md) | A load generator whose figures can be trusted |
 | [baseline](baseline.md) | The first commit that did the whole job, and its figures |
 | [per-core-cost](per-core-cost.md) | What a request costs, and each attempt to lower it |
+| [one-core-each](one-core-each.md) | A busy node claims a core; the allocator; and the seven wrong guesses before that |
 | [separate-machines](separate-machines.md) | Second copies get a budget: a congestion collapse, and what else only 240 real machines showed |

@@ -45,3 +45,10 @@ busy machines, and trusting them would make the emulated world faster than the t
 `roost fault` can only call running nodes. Peers therefore exchange the faults in force in their
 handshake, before any message. Choosing the newer by wall clock alone could undo a change on a machine
 whose clock is behind, so a node that has been told directly since its start ignores its peers.
+
+## A held message wakes only its link
+
+The emulator's delay makes a node wake once more for each packet. That used to run a whole round of the core, and each
+round looked at every link with something queued: all 29 of them on thirty sites, since far links always hold something.
+Now links have timers of their own, and the core runs only if it has an input or is due (`34e23f3`). The two loops had been
+3% of the node's thread. By itself the change was lost in the noise of the machine.

@@ -58,3 +58,34 @@ to three times. The likely cause is that busier nodes queue, but we did not trac
 
 We also expected spacing to save much of the CPU under load. It saved next to none, because a busy node's
 loop already takes about that long and so batches by itself.
+
+## The leader's own sync
+
+Thirty nodes at peak ask one disk for 30,000 syncs a second, which is all that it can do. A third are leaders syncing
+their own entries, at once, though nothing needs that copy until two followers have answered, some 2 ms later. Meanwhile
+the node usually has to sync as a follower anyway. Commit `befe60d` has three ways, chosen by `ROOST_TRY_EAGER` and
+`ROOST_TRY_REST`. Thirty sites at peak on a saturated 32-core Zen 3 machine, three runs each:
+
+| | p99, ms | Syncs a write |
+|---|---|---|
+| The leader syncs at once | 17.9 · 17.8 · 23.3 | 1.29 · 1.24 · 1.55 |
+| **It waits for a ride, until two syncs' time before the answers are due** | 19.2 · 20.8 · 26.1 | 1.19 · 1.10 · 1.34 |
+| That, and the disk rests for half a sync's time after each | 21.9 · 20.7 · 20.0 | 0.98 · 0.96 · 1.09 |
+
+There, waiting was worse in all three runs: a late timer on a machine with no idle core is a late commit. It was kept for
+what it does once nodes have [a core each](one-core-each.md). In one pair of runs on the Zen 5 machine it gave 2.06 syncs a
+write against 2.49 and 5% more for each core, at a p99 of 9.07 against 8.95 ms and a p99.9 of 11.5 against 12.6. Resting
+saved more syncs, but adds its pause to every commit on a disk that nobody shares, and was dropped.
+
+## All four, when writes are rare
+
+A node that writes ten times a second gains no batch by holding an entry back for 20 ms. So we tried sending to all four
+whenever nothing else was waiting. In the simulator on 240 sites at 10,000 requests/s (two seeds), the p99 did not move,
+and the p99.9 went from 10.2 to 9.7 ms and from 11.3 to 11.3. Packets rose from 17.2 to 19.2 a write, since those followers
+then need a notice of the commit, which the late entry used to bring. It was three lines, and was not kept.
+
+## Not built
+
+When a client's link to the owner is slow, the way round and the commit come to 8 or 9 ms before any work. Followers could
+acknowledge straight to the gateway, which would then release a provisional reply. That takes one crossing off the path, and
+costs two packets a write and a second place that decides what is durable.
