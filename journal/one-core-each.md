@@ -3,7 +3,7 @@
 ## The problem
 
 At peak on `world-30.json`, one machine gave near writes a p99 of 20 to 29 ms, where ten sites gave 6.4. A quarter of the
-machine was idle. Each request cost 290 µs of the nodes' CPU, although the same code answers one in 20 µs when it is kept
+machine was idle. Each request cost 290 µs of the nodes' CPU, although the same code answers one in under 50 µs when it is kept
 busy. We had put this down to "too many nodes for the machine" without finding out.
 
 All figures are `SITES=30 scripts/bench on-sale --seconds 5 --warmup 2` on a 32-core EPYC (Zen 5) virtual machine, single
@@ -44,7 +44,7 @@ Keeping everything off that core removed the tail but not the cost. The cost was
 | **And its log's thread with it** | 4.10 | 9.0 | 16 | 5,386 |
 | That, by claims (`990fcb1`) | 4.09 | 9.1 | 12 | 5,631 |
 
-Merely avoiding the one core gave the best p99 in that run, though 10.6 to 15 ms in six others. It leaves no CPU to spare,
+Merely avoiding the one core gave the best p99 in that run, though 10.6 to 16 ms in six others. It leaves no CPU to spare,
 and it is the load for each core that decides whether a slower machine copes.
 
 `roost dev` could have dealt out cores to its own nodes. But two clusters on a machine would then collide, and real nodes
