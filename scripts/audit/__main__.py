@@ -22,7 +22,7 @@ import payments
 from check_state import appends, is_denied
 from cluster import Cluster
 from forgeries import CHECKS
-from local_cluster import Stuck
+from local_cluster import ROOT, Stuck
 from record import Record
 from session import Session
 
@@ -38,16 +38,21 @@ def parse_options() -> argparse.Namespace:
         "--seconds", type=float, default=0, help="after one of each fault, draw more for this long"
     )
     parser.add_argument("--nodes-per-site", type=int, default=1)
+    parser.add_argument("--sites", type=int, choices=[10, 30], default=10)
+    parser.add_argument(
+        "--only", nargs="+", default=[], metavar="FAULT", help="to narrow a failure down"
+    )
     return parser.parse_args()
 
 
 def record_run(options: argparse.Namespace, folder: Path) -> Record:
     record = Record()
     payment_url = payments.serve(record, options.seed)
-    cluster = Cluster(folder / "cluster", record, payment_url)
+    topology = ROOT / f"topologies/world-{options.sites}.json"
+    cluster = Cluster(folder / "cluster", topology, record, payment_url)
     try:
-        cluster.found("--nodes-per-site", options.nodes_per_site)
-        Session(cluster, options.seed).run(options.seconds)
+        cluster.found("--topology", topology, "--nodes-per-site", options.nodes_per_site)
+        Session(cluster, options.seed).run(options.seconds, options.only)
         # The watchers still run, and will soon find their streams cut.
         streams = [replace(stream) for stream in record.streams]
         return replace(record, calls=list(record.calls), streams=streams)
@@ -61,11 +66,14 @@ def record_run(options: argparse.Namespace, folder: Path) -> Record:
 
 def summarize(record: Record) -> None:
     statuses = Counter(send.status for call in record.calls for send in call.sends)
-    longest = max(span.ended - span.began for span in record.outages)
+    longest = max((span.ended - span.began for span in record.outages), default=0)
     print(f"calls: {dict(Counter(call.mode for call in record.calls))}")
     print(f"statuses, with 0 for no answer: {dict(sorted(statuses.items()))}")
     print(f"appends said to be not_applied: {sum(map(is_denied, appends(record)))}")
     print(f"orders: {sum(call.method == 'start' for call in record.calls)}")
+    for crowd in record.crowds:
+        errors = Counter(outcome for _, outcome, _ in crowd.posts if isinstance(outcome, str))
+        print(f"a crowd: {len(crowd.posts)} posts, {len(crowd.kept)} kept, errors {dict(errors)}")
     print(f"longest wait for an object after a fault: {longest:.2f} s")
 
 

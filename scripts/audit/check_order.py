@@ -8,6 +8,7 @@ from itertools import accumulate, pairwise
 from record import Call, Record, Send, is_change
 
 SNAPSHOT_AGE_S = 2
+LEASE_S = 0.8
 
 
 def newest_before(pairs: list[tuple[Call, Send]]) -> Callable[[float], int]:
@@ -30,6 +31,16 @@ def real_time_order(record: Record) -> Iterator[str]:
             is_behind = answer.version < seen + must_raise_version(call, answer)
             if call.mode in ("write", "read") and is_behind:
                 yield f"version {seen} had been shown before {call}"
+
+
+def leases_end(record: Record) -> Iterator[str]:
+    """Linearizable: a node that is cut off gives no owner's answer once its lease has run out."""
+    for call in record.calls:
+        if call.mode in ("write", "read") and (answer := call.answer):
+            for cut in record.isolations:
+                is_during = cut.began + LEASE_S < answer.sent and answer.answered < cut.ended
+                if is_during and cut.what == answer.node:
+                    yield f"cut off at {cut.began:.3f}: {call}"
 
 
 def one_history(record: Record) -> Iterator[str]:
@@ -64,11 +75,15 @@ def sessions_never_go_back(record: Record) -> Iterator[str]:
 
 
 def keys_repeat_answers(record: Record) -> Iterator[str]:
-    """Once only: every repeat of a key gets the first answer, a refusal too."""
+    """Once only: every repeat of a key gets the first answer, a refusal too, and no denial."""
     for call in record.calls:
         answers = [(s.status, s.version, s.outcome) for s in call.sends if s.is_definite]
         if call.key and any(answer != answers[0] for answer in answers):
             yield f"{answers} for {call}"
+        if (first := call.answer) and first.status == 200:
+            for send in call.sends:
+                if send.sent > first.answered and send.body.get("outcome") == "not_applied":
+                    yield f"{send} denies {call}"
 
 
 def watches_last(record: Record) -> Iterator[str]:

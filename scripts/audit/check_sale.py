@@ -5,11 +5,11 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from math import inf
 
+from check_time import CLOCK_GRAIN_S
 from record import Call, Record, Send
 from users import HALL, HALL_SEATS, SALE
 
 LAPSES_WITHIN_S = 2
-CLOCK_GRAIN_S = 0.002
 
 
 @dataclass

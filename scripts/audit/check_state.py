@@ -79,6 +79,13 @@ def registers_replay(record: Record) -> Iterator[str]:
                 value = call.args.get("value")
 
 
+def confinements_hold(record: Record) -> Iterator[str]:
+    """A confined object's rows stay in its sites, even while one of them is lost."""
+    for allowed, holders in record.copies:
+        if not holders or set(holders) - set(allowed):
+            yield f"confined to {allowed}, and kept in {holders}"
+
+
 def pins_hold(record: Record) -> Iterator[str]:
     """A pin outlasts failovers and drains."""
     for pin, owner in record.owners:

@@ -3,8 +3,10 @@
 from collections.abc import Iterator
 
 from record import NO_ANSWER, Record, Send, Span
+from users import DOOR
 
 BOUND_S = 5
+CLOCK_GRAIN_S = 0.002
 
 
 def exchanges(record: Record) -> Iterator[tuple[str, Send]]:
@@ -45,6 +47,35 @@ def errors_are_retryable(record: Record) -> Iterator[str]:
 def objects_recover(record: Record) -> Iterator[str]:
     """Failover: with two sites dead, paused or cut off, every object answers again within 5 s."""
     return overdue(record, record.outages)
+
+
+def drains_fail_nothing(record: Record) -> Iterator[str]:
+    """While a node is drained and stopped, every request to another is served."""
+    for name, send in exchanges(record):
+        for drain in record.drains:
+            is_during = drain.began < send.sent and send.answered < drain.ended
+            if is_during and send.node != drain.what and not send.is_definite:
+                yield f"{name}: {send}"
+
+
+def timers_ring_once(record: Record) -> Iterator[str]:
+    """A timer that sets itself for a second later rings once each time, never early, and goes on."""
+    pairs = record.answered(DOOR)[DOOR]
+    set_by, paced = next(pair for pair in pairs if pair[0].method == "pace")
+    last_ring, next_ring, rung = set_by.began, set_by.began + 1, 0
+    for call, answer in pairs:
+        if call.method == "progress" and answer.version >= paced.version:
+            rings = answer.outcome["admitted"]
+            if rings > rung:
+                last_ring = next_ring + (rings - rung - 1) - (rings - rung) * CLOCK_GRAIN_S
+                next_ring, rung = last_ring + 1, rings
+            if rings != answer.version - paced.version or answer.answered < last_ring:
+                yield f"not before {last_ring:.3f}, with version {paced.version} at first: {call}"
+            if call.mode == "read":
+                # The owner had not run the next ring, so a late one delays all that follow.
+                next_ring = max(next_ring, call.began)
+    if record.final[f"{DOOR}/progress"]["result"]["admitted"] <= record.final["rings"]:
+        yield f"the timer stopped after {rung} rings"
 
 
 def nodes_stop(record: Record) -> Iterator[str]:

@@ -1,5 +1,6 @@
 """The cluster under audit, which records when each node was down."""
 
+import json
 import time
 from math import inf
 from pathlib import Path
@@ -18,10 +19,10 @@ def now() -> float:
 class Cluster(LocalCluster):
     command_timeout_s = PATIENCE_S
 
-    def __init__(self, folder: Path, record: Record, payment_url: str) -> None:
+    def __init__(self, folder: Path, topology: Path, record: Record, payment_url: str) -> None:
         super().__init__(folder)
         self.env["LARKSPUR_PAYMENT_URL"] = payment_url
-        self.record = record
+        self.topology, self.record = topology, record
         self.downtimes: dict[str, Span] = {}
 
     def mark_down(self, node: Node) -> None:
@@ -40,6 +41,13 @@ class Cluster(LocalCluster):
             until(f"{node.name} is healthy", node.is_healthy)
             if downtime := self.downtimes.pop(node.name, None):
                 downtime.ended = now()
+
+    def nearest_sites(self, node: Node) -> list[str]:
+        """The node's site and the four nearest to it."""
+        topology = json.loads(self.topology.read_text())
+        names = [site["name"] for site in topology["sites"]]
+        round_trips = topology["rtt_ms"][names.index(node.site)]
+        return [name for _, name in sorted(zip(round_trips, names))[:5]]
 
     def supervise(self, nodes: list[Node]) -> None:
         """A node that finds its disk damaged may end itself, to be started again."""

@@ -2,20 +2,24 @@
 
 import random
 import shutil
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP, SIGTERM
 
 from client import Client
 from cluster import Cluster, now
-from local_cluster import Node, until
-from record import Call, Span
-from users import HALL, REGISTERS, ROAMING_LOGS, unique
+from crowd import flooding
+from local_cluster import Node, Stuck, until
+from record import Call, Crowd, Span
+from users import HALL, REGISTERS, ROAMING_LOGS, User, unique
 
 SMALLEST_DAMAGED_BYTES = 4096
 REPAIR_S = 16
+CROWD_GATEWAYS, CROWD_S = 8, 8
 
 
 class Faults:
@@ -31,7 +35,8 @@ class Faults:
             *(self.split_regions, self.slow_links, self.drain, self.kill_all),
             *(self.empty_disks, self.old_disks, self.damaged_disks),
             *(self.outvote_the_owner, self.kill_all_with_bad_disks),
-            *(self.outlast_repair, self.storm),
+            *(self.outlast_repair, self.storm, self.outlive_leases),
+            *(self.kill_a_crowded_owner, self.pause_a_crowded_owner),
         ]
         return self.dice.sample(deck, len(deck))
 
@@ -90,6 +95,29 @@ class Faults:
                     self.pool.submit(Client(self.record).send, node, call)
         time.sleep(0.3)
 
+    def user(self, node: Node) -> User:
+        return User(self.cluster, node, self.logs, str(self.dice.random()))
+
+    def pin(self, target: str, site: str) -> None:
+        self.cluster.run("move", *target.split("/"), site, "--pin")
+
+    @contextmanager
+    def repeating(self, act: Callable[[User], object], nodes: list[Node]) -> Iterator[None]:
+        """Meanwhile a user at each of the nodes does this again and again."""
+        ending = threading.Event()
+
+        def repeat(user: User) -> None:
+            while not ending.wait(0.002):
+                act(user)
+
+        loops = [self.pool.submit(repeat, self.user(node)) for node in nodes]
+        try:
+            yield
+        finally:
+            ending.set()
+        for loop in loops:
+            loop.result()
+
     def kill_two(self) -> None:
         victims = self.two_sites()
         self.cluster.kill(victims)
@@ -108,11 +136,16 @@ class Faults:
         flags = ["--one-way"] if one_way else []
         self.cluster.run("fault", "partition", sites(first), sites(second), *flags)
 
+    def heal(self, victims: list[Node], cut_at: float) -> None:
+        self.record.isolations += [Span(node.name, cut_at, now()) for node in victims]
+        self.cluster.run("fault", "heal")
+
     def sit_out(self, victims: list[Node], seconds: float) -> None:
+        cut_at = now()
         self.ride_out(victims)
         time.sleep(seconds)
         self.ask_late(victims)
-        self.cluster.run("fault", "heal")
+        self.heal(victims, cut_at)
 
     def cut_off(self) -> None:
         victims = self.two_sites()
@@ -129,6 +162,26 @@ class Faults:
         self.cut(self.others(site), site, one_way=True)
         self.sit_out(site, 2.5)
 
+    def outlive_leases(self) -> None:
+        for site in self.neighbours(3):
+            self.outlive_lease(site)
+
+    def outlive_lease(self, site: list[Node]) -> None:
+        """A cut-off owner is read without a break, while writes wait for its successor.
+
+        The log is its own, since a write that reached the old owner would hold those reads up.
+        """
+        log, others = unique("log/leased-"), self.others(site)
+        near = [node for node in others if node.site[:3] == site[0].site[:3]]
+        self.user(site[0]).write(log, "append", value=unique("v"))
+        self.pin(log, site[0].site)
+        with self.repeating(lambda user: user.send(Call(log, "length", {}, "read")), site):
+            self.cut(site, others)
+            cut_at = now()
+            with self.repeating(lambda user: user.write(log, "append", value=unique("v")), near):
+                time.sleep(1.3)
+            self.heal(site, cut_at)
+
     def split_regions(self) -> None:
         west = [node for node in self.cluster.nodes if node.site.startswith("nyc")]
         self.cut(west, self.others(west))
@@ -144,11 +197,13 @@ class Faults:
 
     def drain(self) -> None:
         node = self.neighbours(1)[0][0]
+        ordered = now()
         self.cluster.run("drain", node.name)
         began = now()
         self.cluster.kill([node], SIGTERM)
         self.record.stops.append(Span(node.name, began, now()))
         self.ride_out([node])
+        self.record.drains.append(Span(node.name, ordered, now()))
         self.cluster.start([node])
 
     def kill_all(self) -> None:
@@ -158,14 +213,14 @@ class Faults:
         self.ride_out([])
 
     def copy_disks(self, nodes: list[Node]) -> None:
-        """Keeps what a crash now would leave, and lets more be written."""
+        """Keeps what a crash now would leave, until that is too old even for a snapshot."""
         self.cluster.signal(nodes, SIGSTOP)
         time.sleep(0.05)
         for node in nodes:
             shutil.copytree(node.data_dir, f"{node.data_dir}.old")
         self.cluster.signal(nodes, SIGCONT)
         self.ride_out([])
-        time.sleep(1)
+        time.sleep(2.1)
 
     def swap_disks(self, nodes: list[Node]) -> None:
         """Puts back the copy where there is one, and otherwise leaves the disk empty."""
@@ -262,8 +317,64 @@ class Faults:
             time.sleep(self.dice.uniform(0, 0.8))
         self.cluster.run("fault", "heal")
 
+    @contextmanager
+    def crowd(self, site: list[Node]) -> Iterator[None]:
+        """A crowd from near and far floods a chat in the site. At the end the chat is moved."""
+        crowd, office = Crowd(unique("chat/crowded-")), self.user(site[0])
+        self.record.crowds.append(crowd)
+        self.pin(crowd.target, site[0].site)
+        gateways = self.dice.choices(self.others(site), k=CROWD_GATEWAYS)
+        readers = site + self.dice.sample(self.others(site), 3)
+        with (
+            self.repeating(lambda user: user.read(crowd.target, "length"), readers),
+            flooding(crowd, gateways, CROWD_S),
+        ):
+            time.sleep(2.5)
+            yield
+            time.sleep(1.5)
+            with suppress(Stuck):
+                self.pin(crowd.target, gateways[0].site)
+        while page := office.insist(
+            Call(crowd.target, "read", {"from": len(crowd.kept), "limit": 50_000}, "read")
+        ).outcome:
+            crowd.kept += [post["text"] for post in page]
+        office.write(crowd.target, "delete")
+
+    def kill_a_crowded_owner(self) -> None:
+        [site] = self.neighbours(1)
+        with self.crowd(site):
+            self.cluster.kill(site)
+            self.ride_out(site)
+            self.swap_disks(site)
+            self.cluster.start(site)
+
+    def pause_a_crowded_owner(self) -> None:
+        [site] = self.neighbours(1)
+        with self.crowd(site):
+            self.cluster.signal(site, SIGSTOP)
+            self.ride_out(site)
+            self.ask_late(site)
+            self.cluster.signal(site, SIGCONT)
+
+    def lose_a_confined_copy(self) -> None:
+        """Searches the disks for a value whose log is confined to five sites, one of them dead."""
+        site = self.neighbours(1)[0]
+        log, secret = f"log/confined@{site[0].site}", "qzjxkvbwpgfmhdyc"
+        allowed = self.cluster.nearest_sites(site[0])
+        self.cluster.run("move", *log.split("/"), "--confine", ",".join(allowed))
+        outside = [node for node in self.cluster.nodes if node.site not in allowed]
+        self.user(outside[0]).write(log, "append", value=secret)
+        with self.repeating(lambda user: user.read(log, "read"), outside[:1]):
+            self.cluster.kill(site)
+            self.ride_out(site)
+            time.sleep(REPAIR_S)
+        holders = [node.site for node in self.cluster.nodes if is_on_disk(node, secret)]
+        self.record.copies.append((allowed, holders))
+        self.cluster.start(site)
+        self.cluster.run("move", *log.split("/"), "--unconfine")
+
     def add_a_site(self) -> None:
-        self.cluster.add("lon6", lat=51.5, lon=0.1)
+        self.cluster.add("lon9", lat=51.5, lon=0.1)
         self.cluster.wait_for_repair()
 
     def remove(self, site: list[Node]) -> None:
@@ -294,6 +405,14 @@ def sites(nodes: list[Node]) -> str:
 def written(file: Path) -> bytes:
     """Leaves out the space that a file has merely reserved."""
     return file.read_bytes().rstrip(b"\0")
+
+
+def is_on_disk(node: Node, text: str) -> bool:
+    for file in Path(node.data_dir).rglob("*"):
+        with suppress(OSError):
+            if text.encode() in file.read_bytes():
+                return True
+    return False
 
 
 def flip_a_bit(file: Path, dice: random.Random) -> None:

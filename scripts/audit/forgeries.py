@@ -3,12 +3,25 @@
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 
+import check_crowd
 import check_order
 import check_sale
 import check_state
 import check_time
-from record import NO_ANSWER, Call, Json, Mode, Payment, Record, Send, Span, Stream
-from users import HALL, REGISTERS, ROAMING_LOGS
+from record import (
+    NO_ANSWER,
+    Call,
+    Crowd,
+    Json,
+    Mode,
+    Payment,
+    Post,
+    Record,
+    Send,
+    Span,
+    Stream,
+)
+from users import DOOR, HALL, REGISTERS, ROAMING_LOGS
 
 Check = Callable[[Record], Iterator[str]]
 Forgery = Callable[[Record], Record]
@@ -53,6 +66,33 @@ def second_answer(record: Record) -> Record:
 def denied_write(record: Record) -> Record:
     call, answer = first(record, LOG, "append")
     return adding(record, call, replace(answer, status=503, body=DENIAL))
+
+
+def denied_repeat(record: Record) -> Record:
+    call, answer = first(record, LOG, "append")
+    return adding(record, call, answer, Send("nyc1-0", LATER, LATER, 429, DENIAL))
+
+
+def answer_without_lease(record: Record) -> Record:
+    return replace(old_read("read")(record), isolations=[Span("nyc1-0", LATER - 1, LATER + 2)])
+
+
+def failure_in_a_drain(record: Record) -> Record:
+    return replace(exchange(503, 1)(record), drains=[Span("nyc1-0", LATER - 1, LATER + 2)])
+
+
+def door_shown(rings: int, versions: int) -> Forgery:
+    def forge(record: Record) -> Record:
+        _, last = record.answered(DOOR)[DOOR][-1]
+        result = {"admitted": last.outcome["admitted"] + rings}
+        body = {"result": result, "version": last.version + versions}
+        return adding(record, Call(DOOR, "progress", {}, "read"), replace(last, body=body))
+
+    return forge
+
+
+def crowd(posts: list[Post], kept: list[str]) -> Forgery:
+    return lambda record: replace(record, crowds=[Crowd("chat/forged", posts, kept)])
 
 
 def dirty_read(record: Record) -> Record:
@@ -102,16 +142,32 @@ CHECKS: dict[Check, list[Forgery]] = {
     check_state.writes_survive: [lambda r: ending_with(r, f"{LOG}/read", lambda log: log[1:])],
     check_state.registers_replay: [resurrection],
     check_order.real_time_order: [old_read("read")],
+    check_order.leases_end: [answer_without_lease],
     check_order.one_history: [rival_write],
     check_state.reads_show_durable_state: [dirty_read],
     check_order.fresh_snapshots: [old_read("snapshot")],
     check_order.sessions_never_go_back: [old_read("snapshot", min_version=1)],
     check_time.objects_recover: [lambda r: replace(r, outages=TOO_LONG)],
     check_time.errors_are_retryable: [exchange(500, 1), exchange(503, 1)],
-    check_order.keys_repeat_answers: [second_answer],
+    check_order.keys_repeat_answers: [second_answer, denied_repeat],
     check_state.writes_apply_once: [lambda r: ending_with(r, f"{LOG}/read", lambda log: log * 2)],
     check_state.not_applied_is_true: [denied_write],
     check_time.gateways_answer: [exchange(503, 5.1), exchange(NO_ANSWER, 1)],
+    check_crowd.crowds_are_kept: [
+        crowd([("a", 0, 0)], []),
+        crowd([("a", 0, 0)], ["a", "a"]),
+        crowd([("a", "429 not_applied", 0)], ["a"]),
+    ],
+    check_crowd.crowds_are_answered: [
+        crowd([("a", 0, 5.1)], ["a"]),
+        crowd([("a", "500 unknown", 0)], []),
+    ],
+    check_time.timers_ring_once: [
+        door_shown(rings=1, versions=0),
+        door_shown(rings=2, versions=2),
+        lambda r: replace(r, final=r.final | {"rings": LATER}),
+    ],
+    check_time.drains_fail_nothing: [failure_in_a_drain],
     check_time.nodes_stop: [lambda r: replace(r, stops=TOO_LONG)],
     check_order.watches_last: [
         stream([4], None),
@@ -119,6 +175,7 @@ CHECKS: dict[Check, list[Forgery]] = {
         lambda r: replace(r, final=r.final | {"watched": {f"nyc1-0 {LOG}": 1}}),
     ],
     check_state.pins_hold: [lambda r: replace(r, owners=[("nyc1", "nyc2")])],
+    check_state.confinements_hold: [lambda r: replace(r, copies=[(["nyc1"], ["nyc1", "lon1"])])],
     check_sale.seats_replay: [
         double_sale,
         seat_shown("buy", "free"),

@@ -11,6 +11,8 @@ from typing import Any, Literal
 
 Json = Any
 Mode = Literal["write", "read", "snapshot", "watch"]
+Post = tuple[str, int | str, float]
+"""Its text, its position or else its error, and how long the answer took."""
 NO_ANSWER = 0
 
 
@@ -99,13 +101,27 @@ class Payment:
 
 
 @dataclass
+class Crowd:
+    """Every post to one chat, and the texts that it held afterwards."""
+
+    target: str
+    posts: list[Post] = field(default_factory=list)
+    kept: list[str] = field(default_factory=list)
+
+
+@dataclass
 class Record:
     calls: list[Call] = field(default_factory=list)
     streams: list[Stream] = field(default_factory=list)
     payments: list[Payment] = field(default_factory=list)
+    crowds: list[Crowd] = field(default_factory=list)
     faults: list[Span] = field(default_factory=list)
     downtimes: list[Span] = field(default_factory=list)
     """When the named node was stopped or paused."""
+    isolations: list[Span] = field(default_factory=list)
+    """When the named node was cut off from every quorum."""
+    drains: list[Span] = field(default_factory=list)
+    """From the order to drain the named node, until it was started again."""
     outages: list[Span] = field(default_factory=list)
     """From a fault that the cluster must ride out, until the named object answered."""
     stops: list[Span] = field(default_factory=list)
@@ -114,6 +130,8 @@ class Record:
     """When the recorder itself could not run. That time is not held against the cluster."""
     owners: list[tuple[str, str]] = field(default_factory=list)
     """For each pinned object at the end, the site of its pin and that of its owner."""
+    copies: list[tuple[list[str], list[str]]] = field(default_factory=list)
+    """The sites that an object was confined to, and those that kept its rows."""
     final: dict[str, Json] = field(default_factory=dict)
     """The body of a last read of each `CLASS/ID/METHOD`, after all else has ended."""
 

@@ -7,15 +7,26 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
+from itertools import cycle
 
 from cluster import Cluster, now
 from faults import Faults
 from local_cluster import Stuck, until
 from record import Call, Json, Record, Span
-from users import HALL, HALL_SEATS, REGISTERS, ROAMING_LOGS, SALE, User, pinned_log
+from users import (
+    DOOR,
+    DOOR_BUYERS,
+    HALL,
+    HALL_SEATS,
+    REGISTERS,
+    ROAMING_LOGS,
+    SALE,
+    User,
+    pinned_log,
+)
 from watcher import watch
 
-USERS_PER_SITE = 5
+USERS = 50
 WATCHED = [(HALL, "counts"), (REGISTERS[0], "get"), (ROAMING_LOGS[0], "length")]
 FINAL_STAGES = ("sold", "failed", "refunded")
 EVERYTHING = {"limit": 1_000_000}
@@ -40,17 +51,17 @@ class Session:
     def user(self, site: str, name: object) -> User:
         return User(self.cluster, self.homes[site], self.logs, f"{self.seed} {site} {name}")
 
-    def run(self, seconds: float) -> None:
+    def run(self, seconds: float, only: list[str]) -> None:
         threading.Thread(target=note_stalls, args=[self.record], daemon=True).start()
         self.set_up()
         births: dict[str, Call] = {}
-        acts = [self.user(site, n).act for site in self.homes for n in range(USERS_PER_SITE)]
+        acts = [self.user(site, n).act for n, site in zip(range(USERS), cycle(self.homes))]
         acts += [partial(self.user(s, "born").race_to_give_birth, births) for s in self.homes]
         acts += [self.move_something] * 2
         with ThreadPoolExecutor(len(acts)) as pool:
             loops = [pool.submit(self.repeat, act) for act in acts]
             try:
-                self.inflict_faults(now() + seconds)
+                self.inflict_faults(now() + seconds, only)
             finally:
                 self.ending.set()
         for loop in loops:
@@ -65,6 +76,9 @@ class Session:
         office = self.user("nyc1", "office")
         office.write(HALL, "create", seats=HALL_SEATS)
         office.write(f"seatmap/{SALE}", "create", seats=10**9)
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(self.wait_at_the_door, range(DOOR_BUYERS)))
+        office.write(DOOR, "pace", per_second=1)
         for site, node in self.homes.items():
             office.write(pinned_log(site), "append", value=site)
             self.cluster.run("move", *pinned_log(site).split("/"), site, "--pin")
@@ -72,19 +86,26 @@ class Session:
                 args = [self.cluster, node, target, method, f"{self.seed} {site} {target}"]
                 threading.Thread(target=watch, args=args, daemon=True).start()
 
+    def wait_at_the_door(self, buyer: int) -> None:
+        self.user("nyc1", buyer).write(DOOR, "join", buyer=str(buyer))
+
     def move_something(self) -> None:
         shop = [f"seatmap/{SALE}", f"queue/{SALE}", "cart/cart0"]
-        target = self.dice.choice([HALL, *REGISTERS, *ROAMING_LOGS, *shop])
+        target = self.dice.choice([HALL, DOOR, *REGISTERS, *ROAMING_LOGS, *shop])
         # A move may fail while its ends are down. What counts is that nothing is lost.
         with suppress(Stuck):
             self.cluster.run("move", *target.split("/"), self.dice.choice(self.cluster.nodes).site)
         time.sleep(0.3)
 
-    def inflict_faults(self, deadline: float) -> None:
+    def inflict_faults(self, deadline: float, only: list[str]) -> None:
         faults = Faults(self.cluster, self.logs, self.seed)
         plan = faults.deck()
         for change in faults.add_a_site, faults.remove_a_site, faults.declare_lost:
             plan.insert(faults.dice.randint(len(plan) // 2, len(plan)), change)
+        # While the sites are still those of the topology.
+        plan.insert(0, faults.lose_a_confined_copy)
+        if only:
+            plan = [getattr(faults, name) for name in only]
         while plan:
             faults.inflict(plan.pop(0))
             time.sleep(faults.dice.uniform(0, 1))
@@ -107,6 +128,7 @@ class Session:
         targets = {call.target for call in self.record.calls}
         with ThreadPoolExecutor(16) as pool:
             list(pool.map(self.finish_order, (t for t in targets if t.startswith("checkout/"))))
+            self.record.final["rings"] = self.read_last(DOOR, "progress")["admitted"]
             # Nobody calls the hall now, so only its timer can tell the watchers of the last lapses.
             time.sleep(3)
             self.record.final["watched"] = {
@@ -118,6 +140,7 @@ class Session:
             list(pool.map(lambda log: self.read_last(log, "read", EVERYTHING), logs))
         for target, method in WATCHED + [(register, "get") for register in REGISTERS]:
             self.read_last(target, method)
+        self.read_last(DOOR, "progress")
         for hall in HALL, f"seatmap/{SALE}":
             self.read_last(hall, "sold", EVERYTHING)
         for cart in range(3):

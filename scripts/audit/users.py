@@ -12,6 +12,8 @@ from record import Call, Json, Mode, Send
 
 HALL, HALL_SEATS = "seatmap/hall", 100_000
 SALE = "shop"
+DOOR, DOOR_BUYERS = "queue/door", 3600
+"""A queue whose timer admits one buyer a second."""
 REGISTERS = ["register/a", "register/b", "register/c@nyc2", "register/d@lon2"]
 ROAMING_LOGS = ["log/roaming", "log/roaming@lon4"]
 BIRTH_EVERY_S = 2
@@ -111,13 +113,16 @@ class User:
             pay_within_ms=self.dice.choice([500, 60_000]),
         )
 
+    def look_at_the_door(self) -> None:
+        self.read(DOOR, "progress")
+
     def repeat_a_key(self) -> None:
         if self.keyed:
             self.send(self.dice.choice(self.keyed), self.anywhere())
 
     def act(self) -> None:
         acts = [self.use_log, self.use_register, self.race_for_seats, self.repeat_a_key]
-        self.dice.choices([*acts, self.check_out], [60, 25, 8, 6, 1])[0]()
+        self.dice.choices([*acts, self.look_at_the_door, self.check_out], [60, 25, 8, 6, 4, 1])[0]()
         time.sleep(0.005)
 
     def race_to_give_birth(self, shared: dict[str, Call]) -> None:

@@ -1,0 +1,108 @@
+"""A crowd that posts to one chat over WebSockets as fast as it is answered, and never backs off.
+
+Each connection has a process of its own, since the recorder could not reach the rates at which a
+node sheds requests, uses funnels or moves its clients to a second thread.
+"""
+
+import json
+import socket
+import time
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
+from contextlib import contextmanager, suppress
+from itertools import count
+from multiprocessing import get_context
+from urllib.parse import urlsplit
+
+from local_cluster import Node
+from record import Crowd, Json, Post
+
+IN_FLIGHT = 5000
+REPEAT_EVERY = 8
+SILENCE_S = 10
+TEXT, LONG = 1, 126
+UPGRADE = (
+    "GET /v1/socket HTTP/1.1\r\nHost: {}\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
+    "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: YSBjcm93ZCBvZiBidXllcg==\r\n\r\n"
+)
+
+
+class WebSocket:
+    """Only for frames that are whole, and shorter than 64 KiB."""
+
+    def __init__(self, node: Node) -> None:
+        url = urlsplit(node.url)
+        self.socket = socket.create_connection((url.hostname, url.port), SILENCE_S)
+        self.socket.sendall(UPGRADE.format(url.netloc).encode())
+        self.unread = b""
+        while b"\r\n\r\n" not in self.unread:
+            self.read_more()
+        self.unread = self.unread.partition(b"\r\n\r\n")[2]
+
+    def read_more(self) -> None:
+        if not (more := self.socket.recv(1 << 16)):
+            raise ConnectionError("the node hung up")
+        self.unread += more
+
+    def send(self, texts: list[str]) -> None:
+        frames = []
+        for text in texts:
+            size = len(text)
+            length = [0x80 | size] if size < LONG else [0x80 | LONG, *divmod(size, 256)]
+            frames.append(bytes([0x80 | TEXT, *length, 0, 0, 0, 0]) + text.encode())
+        self.socket.sendall(b"".join(frames))
+
+    def receive(self) -> list[Json]:
+        self.read_more()
+        unread, at, texts = self.unread, 0, []
+        while at + 4 <= len(unread):
+            start, size = at + 2, unread[at + 1]
+            if size == LONG:
+                start, size = at + 4, int.from_bytes(unread[at + 2 : at + 4])
+            if start + size > len(unread):
+                break
+            if unread[at] & 0xF == TEXT:
+                texts.append(unread[start : start + size])
+            at = start + size
+        self.unread = unread[at:]
+        return list(json.loads(b"[%s]" % b",".join(texts)))
+
+
+def flood(node: Node, chat: str, name: int, ends: float) -> list[Post]:
+    """Even sessions number their posts under one key, retry them, and repeat some that succeeded."""
+    connection, numbers = WebSocket(node), count(1)
+    waiting: dict[int, tuple[int, float]] = {}
+    posts: list[Post] = []
+
+    def frame(session: int, number: int) -> str:
+        waiting[session] = number, time.monotonic()
+        key = "" if session % 2 else f',"key":"{name}-{session}","sequence":{number}'
+        return (
+            f'{{"id":{session},"op":"call","class":"chat","object":"{chat}","method":"post",'
+            f'"args":{{"user":"","text":"{name}-{number}"}}{key}}}'
+        )
+
+    with suppress(OSError):
+        connection.send([frame(session, next(numbers)) for session in range(IN_FLIGHT)])
+        while waiting:
+            answers, frames, time_now = connection.receive(), [], time.monotonic()
+            for answer in answers:
+                session, error = answer["id"], answer.get("error")
+                number, sent = waiting.pop(session)
+                outcome = f"{error['status']} {error['outcome']}" if error else answer["result"]
+                posts.append((f"{name}-{number}", outcome, time_now - sent))
+                if time_now < ends:
+                    is_repeat = session % 2 == 0 and (error or len(posts) % REPEAT_EVERY == 0)
+                    frames.append(frame(session, number if is_repeat else next(numbers)))
+            connection.send(frames)
+    return posts + [(f"{name}-{number}", "no answer", SILENCE_S) for number, _ in waiting.values()]
+
+
+@contextmanager
+def flooding(crowd: Crowd, gateways: list[Node], seconds: float) -> Iterator[None]:
+    chat, ends = crowd.target.removeprefix("chat/"), time.monotonic() + seconds
+    with ProcessPoolExecutor(len(gateways), get_context("spawn")) as pool:
+        floods = [pool.submit(flood, node, chat, name, ends) for name, node in enumerate(gateways)]
+        yield
+        for finished in floods:
+            crowd.posts += finished.result()
