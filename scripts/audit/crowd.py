@@ -1,4 +1,4 @@
-"""A crowd that posts to one chat over WebSockets as fast as it is answered, and never backs off.
+"""A crowd that posts to one chat over WebSockets as fast as it is answered, despite `Retry-After`.
 
 Each connection has a process of its own, since the recorder could not reach the rates at which a
 node sheds requests, uses funnels or moves its clients to a second thread.
@@ -17,9 +17,11 @@ from urllib.parse import urlsplit
 from local_cluster import Node
 from record import Crowd, Json, Post
 
-IN_FLIGHT = 5000
+IN_FLIGHT = 2500
 REPEAT_EVERY = 8
 SILENCE_S = 10
+# With none, millions of refusals fill the recorder's memory.
+PAUSE_AFTER_ERRORS_S = 0.01
 TEXT, LONG = 1, 126
 UPGRADE = (
     "GET /v1/socket HTTP/1.1\r\nHost: {}\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
@@ -95,6 +97,8 @@ def flood(node: Node, chat: str, name: int, ends: float) -> list[Post]:
                     is_repeat = session % 2 == 0 and (error or len(posts) % REPEAT_EVERY == 0)
                     frames.append(frame(session, number if is_repeat else next(numbers)))
             connection.send(frames)
+            if any("error" in answer for answer in answers):
+                time.sleep(PAUSE_AFTER_ERRORS_S)
     return posts + [(f"{name}-{number}", "no answer", SILENCE_S) for number, _ in waiting.values()]
 
 
