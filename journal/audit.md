@@ -28,7 +28,50 @@ Seven of the simulator's deliberate bugs were built into a scratch release binar
 | A snapshot of any age | 22 stale snapshots |
 | A reply that skips the output gate | Three answers fitted no order |
 | A quorum of two; a vote by an unconfirmed member | The run failed, but only because a node stopped on its own assertion |
-| An unchecked lease | **Missed.** Probably because a leader steps down 100 ms after a successor may stand |
+| An unchecked lease | **Missed** at first, and now caught in six runs of six, by about 65 stale reads each |
+
+### The lease
+
+Two sites were already paused and read as they thawed, which looked like the test for this bug. It
+cannot be: a thawed leader finds its quorum silent and steps down before it releases any answer. That
+leaves the 100 ms between a successor standing, at 900 ms, and a cut-off leader stepping down, at 1 s.
+Random users did not put a write at the successor and then a read at the old owner into that window.
+
+`outlive_leases` aims at it. The owner is read every 2 ms while it is cut off, and its neighbours' writes
+are already waiting for the successor. The log is one that nobody writes at the old owner, where an
+uncommitted write would hold the reads up. A second check needs no successor: no owner's answer may come
+from a node that has been cut off for 800 ms. It fires about 200 times a run.
+
+The same fault writes to other logs at the old owner, and so catches a reply that skips the output gate
+in three runs of three. Killing and pausing a crowded owner missed that in its one run.
+
+## Load
+
+Fifty Python sessions make about 1,000 calls a second. A node uses funnels from 800 far requests a second
+and a second thread from 40,000, and sheds later still, so none of that was audited.
+
+`roost bench` could have made the load, but its client holds back by itself and its checker is the one in
+question. Instead eight processes post to one chat over WebSockets, at about 100,000 a second, while the
+owner is destroyed or paused, takes its shard back, and is told to move the chat. Only each post's text,
+outcome and duration are kept. The usual sessions, recorded in full, share that node.
+
+| In flight on each connection | Result |
+|---|---|
+| 1,000 | No request was shed |
+| 2,500 | Some were, in one crowd of six |
+| 5,000, each refusal sent again at once | Up to ten million refusals, all kept in the recorder's memory |
+
+So it is 4,000, with 10 ms of rest after a refusal. The crowd's check found forgotten attempts 13,121
+times where the sessions' logs showed 2, and forgotten keys 82,160 times.
+
+`--sites 30` is there for snapshot hubs, which need more regions than the default two.
+
+## What it cannot see
+
+- Unsynced writes that a power cut would drop, hung disks, and clocks that step or drift.
+- The order of messages between two objects, since no built-in class shows it. That each arrives once is
+  checked through the checkout.
+- A key at the end of its 15 minutes, imports, tokens, and HTTP/2.
 
 ## What it found
 

@@ -17,7 +17,7 @@ from urllib.parse import urlsplit
 from local_cluster import Node
 from record import Crowd, Json, Post
 
-IN_FLIGHT = 2500
+IN_FLIGHT = 4000
 REPEAT_EVERY = 8
 SILENCE_S = 10
 # With none, millions of refusals fill the recorder's memory.

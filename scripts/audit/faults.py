@@ -179,7 +179,8 @@ class Faults:
             self.cut(site, others)
             cut_at = now()
             with self.repeating(lambda user: user.write(log, "append", value=unique("v")), near):
-                time.sleep(1.3)
+                self.ask_late(site)
+                time.sleep(1)
             self.heal(site, cut_at)
 
     def split_regions(self) -> None:
