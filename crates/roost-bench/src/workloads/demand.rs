@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use fastrand::Rng;
 
 use super::{Audience, continents, pick, put_or_get, register};
@@ -41,8 +41,7 @@ enum Pattern {
 
 impl Workload for Demand {
     fn plan(&self, brief: &mut Brief<'_>) -> Result<Plan> {
-        let metros = Arc::new(continents(&brief.world.map, &mut brief.rng));
-        ensure!(metros.len() > 1, "this workload needs sites on two continents or more");
+        let metros = Arc::new(continents(&brief.world.map, &mut brief.rng)?);
         let swings = self.stays.iter().map(|&stay| Pattern::Swing { stay });
         let patterns = [Pattern::Shift, Pattern::Traveller, Pattern::Even, Pattern::Lure];
         let patterns: Vec<_> = patterns.into_iter().chain(swings).collect();

@@ -1,6 +1,6 @@
 //! Many lukewarm registers whose users follow the sun, beside others whose users stay.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use fastrand::Rng;
 
 use super::register::Registers;
@@ -22,8 +22,7 @@ pub struct Drift {
 
 impl Workload for Drift {
     fn plan(&self, brief: &mut Brief<'_>) -> Result<Plan> {
-        let metros = continents(&brief.world.map, &mut brief.rng);
-        ensure!(metros.len() > 1, "this workload needs sites on two continents or more");
+        let metros = continents(&brief.world.map, &mut brief.rng)?;
         let (Self { objects, stay }, half) = (*self, brief.rate() / 2.0);
         let bystanders = Registers::bystanders(&metros.concat(), half);
         let made = |number: u32| {

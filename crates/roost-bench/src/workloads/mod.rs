@@ -16,6 +16,7 @@ mod site_loss;
 mod surge;
 mod watchers;
 
+use anyhow::{Result, ensure};
 use fastrand::Rng;
 use roost_check::{Call, Class};
 
@@ -70,15 +71,16 @@ impl Study for ByFamily {
     }
 }
 
-/// The sites of one metro on each of up to five continents.
-fn continents(map: &Geography, rng: &mut Rng) -> Vec<Vec<Site>> {
+/// The sites of one metro on each of two to five continents.
+fn continents(map: &Geography, rng: &mut Rng) -> Result<Vec<Vec<Site>>> {
     let mut centres = Vec::new();
     for site in map.homes(rng) {
         if centres.iter().all(|&centre| map.is_overseas(site, centre)) {
             centres.push(site);
         }
     }
-    centres.into_iter().take(MAX_CONTINENTS).map(|centre| map.metro(centre)).collect()
+    ensure!(centres.len() > 1, "this workload needs sites on two continents or more");
+    Ok(centres.into_iter().take(MAX_CONTINENTS).map(|centre| map.metro(centre)).collect())
 }
 
 /// A register with a minted id, and the put that makes it.
