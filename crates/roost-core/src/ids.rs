@@ -3,7 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use roost_sdk::limits::{ID_BYTES, is_valid_id};
+use roost_sdk::limits::{InvalidId, is_valid_id};
 use roost_sdk::runtime::Address;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -59,17 +59,13 @@ pub struct Incarnation(pub u128);
 #[serde(try_from = "Bytes")]
 pub struct ObjectKey(Bytes);
 
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("an id has 1 to {} bytes of text and no control characters", ID_BYTES)]
-pub struct InvalidKey;
-
 impl ObjectKey {
     /// Marks the key as an object's, so that it is also the name of the object's space.
     pub(crate) const TAG: u8 = b'o';
 
-    pub fn new(tenant: &str, class: &str, id: &str) -> Result<Self, InvalidKey> {
+    pub fn new(tenant: &str, class: &str, id: &str) -> Result<Self, InvalidId> {
         if tenant.contains('/') || class.contains('/') {
-            return Err(InvalidKey);
+            return Err(InvalidId);
         }
         let parts = [&[Self::TAG], tenant.as_bytes(), b"/", class.as_bytes(), b"/", id.as_bytes()];
         Bytes::from(parts.concat()).try_into()
@@ -108,14 +104,14 @@ impl ObjectKey {
 }
 
 impl TryFrom<Bytes> for ObjectKey {
-    type Error = InvalidKey;
+    type Error = InvalidId;
 
-    fn try_from(bytes: Bytes) -> Result<Self, InvalidKey> {
-        let name = bytes.strip_prefix(&[Self::TAG]).ok_or(InvalidKey)?;
-        let name = str::from_utf8(name).map_err(|_| InvalidKey)?;
+    fn try_from(bytes: Bytes) -> Result<Self, InvalidId> {
+        let name = bytes.strip_prefix(&[Self::TAG]).ok_or(InvalidId)?;
+        let name = str::from_utf8(name).map_err(|_| InvalidId)?;
         // The tenant and the class are held to an id's rule too, since the store limits its keys.
         if name.splitn(3, '/').filter(|part| is_valid_id(part)).count() < 3 {
-            return Err(InvalidKey);
+            return Err(InvalidId);
         }
         Ok(Self(bytes))
     }

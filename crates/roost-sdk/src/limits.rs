@@ -13,6 +13,10 @@ pub const KEY_BYTES: usize = 4 << 10;
 /// An object's id.
 pub const ID_BYTES: usize = 256;
 
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("an id has 1 to {ID_BYTES} bytes of text and no control characters")]
+pub struct InvalidId;
+
 /// Whether an object can have this id. A message to any other is never delivered.
 pub fn is_valid_id(id: &str) -> bool {
     (1..=ID_BYTES).contains(&id.len()) && !id.bytes().any(|byte| byte.is_ascii_control())

@@ -159,6 +159,13 @@ pub struct Changes {
     pub effects: Vec<Effect>,
 }
 
+impl Changes {
+    /// Whether they set a row or a timer, which makes an empty object exist.
+    pub fn fills(&self) -> bool {
+        self.rows.values().any(Option::is_some) || self.timers.values().any(Option::is_some)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Timer {
     pub at: Timestamp,

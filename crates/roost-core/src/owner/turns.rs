@@ -313,9 +313,8 @@ impl Owner<'_> {
         changes: Changes,
         time: Timestamp,
     ) -> Option<Applied> {
+        let (fills, was_empty) = (changes.fills(), object.header.schema.is_none());
         let Changes { delete, rows, timers, messages, effects } = changes;
-        let was_empty = object.header.schema.is_none();
-        let fills = rows.values().any(Option::is_some) || timers.values().any(Option::is_some);
         let edits = !was_empty && (delete || !rows.is_empty() || !timers.is_empty());
         let sends = !messages.is_empty() || !effects.is_empty();
         self.rise_to_floor(object);

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::limits::{InvalidId, is_valid_id};
 use crate::runtime::{Address, Call, Changes, Classes, Effect, Invocation, Message, Timer};
-use crate::{App, Caller, Outcome, Timestamp};
+use crate::{App, Caller, Failure, Outcome, Timestamp};
 
 /// 2027-01-01, so that dates in tests look like real ones.
 const START: Timestamp = Timestamp(1_798_761_600_000);
@@ -118,7 +119,10 @@ impl Host {
     }
 
     fn deliver(&mut self, sender: &Address, message: &Message) {
-        let outcome = self.turn(&message.to, &message.call, &Caller::Object(sender.clone()));
+        let outcome = match is_valid_id(&message.to.id) {
+            true => self.turn(&message.to, &message.call, &Caller::Object(sender.clone())),
+            false => Err(Failure::BadArguments(InvalidId.to_string())),
+        };
         if let Some(reply) = &message.reply {
             self.own_turn(sender, &reply.call(outcome.as_deref()));
         }
@@ -148,13 +152,14 @@ impl Host {
     }
 
     fn commit(&mut self, address: &Address, changes: Changes) {
+        let fills = changes.fills();
         self.messages.extend(changes.messages.into_iter().map(|sent| (address.clone(), sent)));
         self.effects.extend(changes.effects.into_iter().map(|started| (address.clone(), started)));
         if changes.delete {
             self.objects.remove(address);
-            if changes.rows.is_empty() && changes.timers.is_empty() {
-                return;
-            }
+        }
+        if !self.exists(address) && !fills {
+            return;
         }
         let class = self.app.class(&address.class).expect("a turn of this class has just run");
         let object = self.objects.entry(address.clone()).or_default();

@@ -115,6 +115,21 @@ fn refusal_undoes_writes_and_messages() {
 }
 
 #[test]
+fn an_object_that_only_sends_does_not_exist() {
+    let world = world();
+    world.call("ann", Account::CALL.greet_all(1)).unwrap();
+    assert!(world.exists::<Account>("0") && !world.exists::<Account>("ann"));
+}
+
+#[test]
+fn a_message_to_an_impossible_id_fails_without_running() {
+    let world = world();
+    world.call("ann", Account::CALL.collect("", 0)).unwrap();
+    assert!(!world.exists::<Account>(""));
+    assert!(notes(&world, "ann")[0].contains("an id has 1 to"), "{:?}", notes(&world, "ann"));
+}
+
+#[test]
 fn panic_fails_only_its_own_turn() {
     let world = world();
     world.call("ann", Account::CALL.deposit(1)).unwrap();
