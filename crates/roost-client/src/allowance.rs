@@ -62,7 +62,7 @@ impl Allowance {
     /// Notes how a call that was sent has ended.
     pub fn settle(&self, sent: Instant, now: Instant, error: Option<&Error>) {
         let (mut state, took) = (self.state(), now - sent);
-        if error.and_then(Error::problem).is_some_and(|problem| problem.code == BUSY) {
+        if error.is_some_and(is_busy) {
             return state.hold_back(now);
         }
         if error.is_none() && state.fastest.is_none_or(|fastest| took < fastest) {
@@ -88,6 +88,11 @@ impl State {
     fn hold_back(&mut self, now: Instant) {
         self.credit.get_or_insert(Credit { calls: 0.0, counted: now, refused: now }).refused = now;
     }
+}
+
+/// Whether the call was refused for the gateway's overload, by the gateway or by the client.
+pub(crate) fn is_busy(error: &Error) -> bool {
+    error.problem().is_some_and(|problem| problem.code == BUSY)
 }
 
 fn held_back() -> Problem {

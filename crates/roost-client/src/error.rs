@@ -103,6 +103,13 @@ impl Error {
         self
     }
 
+    /// Accounts for other calls under the same key. That this one was held back or found no
+    /// gateway says nothing of them.
+    pub(crate) fn under_shared_key(self) -> Self {
+        let is_final = self.problem().is_some_and(|problem| !problem.retryable);
+        if is_final { self } else { self.after_doubt() }
+    }
+
     pub(crate) fn unreachable(
         gateway: &str,
         error: &(dyn std::error::Error + 'static),

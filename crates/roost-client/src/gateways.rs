@@ -13,7 +13,7 @@ use http::{Method, Uri};
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::Error;
-use crate::allowance::Allowance;
+use crate::allowance::{Allowance, is_busy};
 use crate::http::{Http, request};
 use crate::http2::Http2;
 use crate::line::Line;
@@ -49,10 +49,11 @@ impl Gateway {
 
     /// Notes how an attempt ended. Even an error, if it is the gateway's own, shows it alive.
     pub fn note(&self, error: Option<&Error>) {
-        if let Some(Error::Unreachable { .. }) = error {
-            self.shunned.store(true, Relaxed);
-        } else {
-            self.answers.fetch_add(1, Relaxed);
+        match error {
+            Some(Error::Unreachable { .. }) => self.shunned.store(true, Relaxed),
+            // The client refuses calls in the same words, and most when nothing is answered.
+            Some(error) if is_busy(error) => {}
+            _ => drop(self.answers.fetch_add(1, Relaxed)),
         }
     }
 

@@ -64,7 +64,7 @@ impl<'a> Object<'a> {
         args: &impl Serialize,
     ) -> Result<Reply<R>, Error> {
         let mode = Mode::Write { key, sequence: None, birth_site: self.birth_site };
-        self.send(method, args, mode).await
+        self.send(method, args, mode).await.map_err(Error::under_shared_key)
     }
 
     /// Calls a read-only method at the owner. The result is linearizable.

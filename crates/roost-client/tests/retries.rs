@@ -1,6 +1,7 @@
 //! The client against gateways that follow a script.
 
 use std::convert::Infallible;
+use std::future::{pending, ready};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -12,7 +13,11 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use roost_client::{Client, Method, Outcome, Protocol};
 use serde_json::{Value, json};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::task::JoinSet;
+
+/// In a script, an answer that never comes.
+const NEVER: (u16, String) = (0, String::new());
 
 /// Gives the scripted answers in order, the last one for ever, and keeps the requests.
 struct Gateway {
@@ -33,7 +38,10 @@ impl Gateway {
                 .status(status)
                 .header("retry-after", u16::from(status == 429))
                 .body(Full::<bytes::Bytes>::from(body));
-            std::future::ready(Ok::<_, Infallible>(response.unwrap()))
+            match status == NEVER.0 {
+                true => pending().left_future(),
+                false => ready(Ok::<_, Infallible>(response.unwrap())).right_future(),
+            }
         });
         tokio::spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {
@@ -73,6 +81,11 @@ fn problem(status: u16, outcome: &str) -> (u16, String) {
     (status, body.to_string())
 }
 
+fn busy(outcome: &str) -> (u16, String) {
+    let (status, body) = problem(429, outcome);
+    (status, body.replace("taken", "gateway_busy"))
+}
+
 #[tokio::test]
 async fn a_retry_keeps_its_key_and_sequence_and_the_next_write_raises_the_sequence() {
     for protocol in [Protocol::Http1, Protocol::Http2] {
@@ -100,6 +113,21 @@ async fn not_applied_is_never_reported_after_an_attempt_that_may_have_applied() 
     let gateway = Gateway::start(vec![problem(503, "unknown"), problem(401, "not_applied")]).await;
     let error = gateway.client().object("log", "l").call::<()>("append", &()).await.unwrap_err();
     assert_eq!(error.outcome(), Outcome::Unknown);
+}
+
+#[tokio::test]
+async fn a_call_that_is_never_sent_says_nothing_of_earlier_calls_under_its_key() {
+    let crowded = Gateway::start(vec![busy("unknown")]).await;
+    // Bound so that no other test gets the port, and refusing since it does not listen.
+    let closed = TcpSocket::new_v4().unwrap();
+    closed.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    for url in [crowded.url, format!("http://{}", closed.local_addr().unwrap())] {
+        let client = Client::builder([url]).without_retries().build().unwrap();
+        for _ in 0..10 {
+            let order = client.object("log", "l").call_once::<()>("order 1", "append", &()).await;
+            assert_eq!(order.unwrap_err().outcome(), Outcome::Unknown);
+        }
+    }
 }
 
 #[tokio::test]
@@ -136,6 +164,22 @@ async fn a_frozen_site_is_passed_over_whole_and_not_one_timeout_at_a_time() {
         let client = Client::builder(urls).by_lane(4, "shop").protocol(protocol).build().unwrap();
         assert_eq!(client.object("cart", "c").call::<()>("add", &()).await.unwrap().version, 4);
     }
+}
+
+#[tokio::test]
+async fn a_busy_gateway_that_freezes_is_passed_over_while_calls_are_held_back() {
+    let frozen = Gateway::start(vec![busy("not_applied"), NEVER]).await;
+    let healthy = Gateway::start(vec![success(4)]).await;
+    // Less than one attempt's timeout, so only noticing the silence can save a call.
+    let patience = Duration::from_millis(5900);
+    let client = Client::builder([&frozen.url, &healthy.url]).patience(patience).build().unwrap();
+    let mut crowd = JoinSet::new();
+    while healthy.requests.lock().unwrap().is_empty() {
+        let client = client.clone();
+        crowd.spawn(async move { client.object("cart", "c").read::<()>("items", &()).await });
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    assert!(crowd.join_all().await.iter().all(Result::is_ok));
 }
 
 #[tokio::test]
