@@ -20,6 +20,7 @@ pub mod io;
 mod node;
 pub mod owner;
 pub mod placement;
+pub mod ration;
 pub mod request;
 pub mod route;
 pub mod shard;

@@ -11,6 +11,7 @@ use crate::cluster::{ClusterMap, MEMBERS, ShardInfo};
 use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::{NodeId, ShardId};
+use crate::ration::Ration;
 use crate::shard::Shards;
 use crate::time::Instant;
 
@@ -29,8 +30,7 @@ const BURST_ROUNDS: u32 = 48;
 pub(super) struct Leaders {
     heard: Map<ShardId, NodeId>,
     searches: BTreeMap<ShardId, Search>,
-    /// Runs ahead of the clock by `ROUND_COST` for each full round of questions.
-    asked_until: Instant,
+    full_rounds: Ration,
     /// Others' searches, for shards that this node may come to lead.
     questions: BTreeMap<ShardId, Question>,
 }
@@ -116,7 +116,7 @@ impl Leaders {
                 nodes.extend(known);
                 nodes.remove(&me);
                 // When shard after shard is lost, it is likelier that this node cannot be heard.
-                if !spend(&mut self.asked_until, now) {
+                if !self.full_rounds.spend(now, ROUND_COST, ROUND_COST * BURST_ROUNDS) {
                     let last =
                         self.heard.get(&shard).copied().unwrap_or(cx.map.shard(shard).anchor);
                     let other = nodes.iter().cycle().nth(search.rounds / 2).copied();
@@ -136,14 +136,6 @@ impl Leaders {
     pub fn wake_at(&self) -> Option<Instant> {
         self.searches.values().map(|search| search.ask_at).min()
     }
-}
-
-fn spend(asked_until: &mut Instant, now: Instant) -> bool {
-    let has_some = *asked_until - now < ROUND_COST * BURST_ROUNDS;
-    if has_some {
-        *asked_until = now.max(*asked_until) + ROUND_COST;
-    }
-    has_some
 }
 
 /// The founders count too, since the nearest sites may have changed.

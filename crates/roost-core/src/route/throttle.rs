@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use crate::collections::Map;
 use crate::ids::ObjectKey;
+use crate::ration::Ration;
 use crate::time::Instant;
 
-/// Requests let through for each that the object accepts.
-const CREDIT_PER_ACCEPTED: f64 = 1.2;
-/// Let through whatever the object does.
-const CREDIT_PER_SECOND: f64 = 200.0;
-const MAX_CREDIT: f64 = 1024.0;
+/// One request in this time is let through whatever the object does, and 1.2 for each it accepts.
+const REQUEST_COST: Duration = Duration::from_millis(5);
+const CREDIT_PER_ACCEPTED: Duration = Duration::from_millis(6);
+const MAX_CREDIT: Duration = REQUEST_COST.saturating_mul(1024);
 /// An object that has declined nothing for this long is well again.
 const LASTS: Duration = Duration::from_secs(1);
 const MAX_OBJECTS: usize = 4096;
@@ -24,23 +24,13 @@ pub(super) struct Throttles {
 }
 
 struct Throttle {
-    credit: f64,
-    credited_at: Instant,
+    ration: Ration,
     until: Instant,
 }
 
 impl Throttles {
     pub fn admit(&mut self, now: Instant, object: &ObjectKey) -> bool {
-        let Some(throttle) = self.get(now, object) else {
-            return true;
-        };
-        throttle.add((now - throttle.credited_at).as_secs_f64() * CREDIT_PER_SECOND);
-        throttle.credited_at = now;
-        let has_credit = throttle.credit >= 1.0;
-        if has_credit {
-            throttle.credit -= 1.0;
-        }
-        has_credit
+        self.get(now, object).is_none_or(|it| it.ration.spend(now, REQUEST_COST, MAX_CREDIT))
     }
 
     pub fn is_overloaded(&mut self, now: Instant, object: &ObjectKey) -> bool {
@@ -49,7 +39,7 @@ impl Throttles {
 
     pub fn on_accepted(&mut self, now: Instant, object: &ObjectKey) {
         if let Some(throttle) = self.get(now, object) {
-            throttle.add(CREDIT_PER_ACCEPTED);
+            throttle.ration.credit(CREDIT_PER_ACCEPTED);
         }
     }
 
@@ -57,7 +47,7 @@ impl Throttles {
         if self.objects.len() >= MAX_OBJECTS {
             self.objects.clear();
         }
-        let new = Throttle { credit: 0.0, credited_at: now, until: now };
+        let new = Throttle { ration: Ration::empty(now, MAX_CREDIT), until: now };
         self.objects.entry(object.stable_hash()).or_insert(new).until = now + LASTS;
     }
 
@@ -70,12 +60,6 @@ impl Throttles {
             self.objects.remove(&hash);
         }
         self.objects.get_mut(&hash)
-    }
-}
-
-impl Throttle {
-    fn add(&mut self, credit: f64) {
-        self.credit = (self.credit + credit).min(MAX_CREDIT);
     }
 }
 

@@ -69,7 +69,6 @@ impl Replica {
             timeout: Instant::default(),
             attempts: 0,
             blank_members: Vec::new(),
-
             handover_backoff: Backoff::default(),
         };
         replica.await_turn(cx, cx.now.instant.max(host.started + PROMISE), None);

@@ -5,7 +5,6 @@ use super::host::Host;
 use super::leadership::Leadership;
 use super::ledger::Ledger;
 use super::log::Payload;
-
 use super::message::{Body, Lead, Note, Sender, Task};
 use super::progress::Progress;
 use super::replica::{Replica, Role};

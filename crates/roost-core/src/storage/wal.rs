@@ -111,8 +111,7 @@ impl Wal {
     /// chance to share another's sync.
     pub fn log(&mut self, record: &impl Serialize, wanted: Instant) -> (RecordSeq, usize) {
         // Time for its own sync, and for one that is in flight by then.
-        let notice = (2 * self.sync_time).as_nanos() as u64;
-        self.due = earliest(self.due, Instant(wanted.0.saturating_sub(notice)));
+        self.due = earliest(self.due, wanted - 2 * self.sync_time);
         let start = self.frame.len();
         self.frame.put_u32_le(0);
         codec::encode_into(record, &mut self.frame);

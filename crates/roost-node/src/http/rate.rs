@@ -4,39 +4,34 @@ use std::hash::Hash;
 use std::time::Duration;
 
 use foldhash::HashMap;
+use roost_core::ration::Ration;
 use roost_core::time::Instant;
 
 const BURST: Duration = Duration::from_secs(1);
 
 pub struct Rates<K> {
-    /// When each key will have paid for its requests so far. One in the past is as good as none.
-    paid_up_at: HashMap<K, Instant>,
+    /// A full one is as good as none.
+    rations: HashMap<K, Ration>,
     prune_at_len: usize,
 }
 
 impl<K> Default for Rates<K> {
     fn default() -> Self {
-        Self { paid_up_at: HashMap::default(), prune_at_len: 0 }
+        Self { rations: HashMap::default(), prune_at_len: 0 }
     }
 }
 
 impl<K: Clone + Eq + Hash> Rates<K> {
     pub fn admit(&mut self, key: &K, per_second: u32, now: Instant) -> bool {
         let Some(cost) = Duration::from_secs(1).checked_div(per_second) else { return false };
-        if let Some(paid_up_at) = self.paid_up_at.get_mut(key) {
-            let then = now.max(*paid_up_at) + cost;
-            let admitted = then <= now + BURST;
-            if admitted {
-                *paid_up_at = then;
-            }
-            return admitted;
+        if let Some(ration) = self.rations.get_mut(key) {
+            return ration.spend(now, cost, BURST);
         }
-        if self.paid_up_at.len() >= self.prune_at_len {
-            self.paid_up_at.retain(|_, paid_up_at| *paid_up_at > now);
-            self.prune_at_len = 1024.max(2 * self.paid_up_at.len());
+        if self.rations.len() >= self.prune_at_len {
+            self.rations.retain(|_, ration| !ration.is_full(now));
+            self.prune_at_len = 1024.max(2 * self.rations.len());
         }
-        self.paid_up_at.insert(key.clone(), now + cost);
-        true
+        self.rations.entry(key.clone()).or_default().spend(now, cost, BURST)
     }
 }
 
@@ -59,6 +54,6 @@ mod tests {
         for caller in 0..100_000 {
             assert!(rates.admit(&caller, 100, Instant(0) + Duration::from_millis(caller)));
         }
-        assert!(rates.paid_up_at.len() <= 1024);
+        assert!(rates.rations.len() <= 1024);
     }
 }

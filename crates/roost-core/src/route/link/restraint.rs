@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use crate::ration::Ration;
 use crate::time::Instant;
 
 /// A peak that fades.
@@ -29,17 +30,15 @@ impl Lateness {
 const MIN_GRACE: Duration = Duration::from_micros(500);
 const MAX_GRACE: Duration = Duration::from_millis(128);
 /// Extra packets are earned by first copies, and a few by time, so that a quiet node has some.
-const EXTRAS_PER_PARCEL: f64 = 0.02;
-const EXTRAS_PER_SECOND: f64 = 10.0;
-const MAX_EXTRAS: f64 = 48.0;
+const EXTRA_COST: Duration = Duration::from_millis(100);
+const PARCELS_PER_EXTRA: u32 = 50;
+const MAX_EXTRAS: u32 = 48;
 
 /// Shared by all of a node's links.
 #[derive(Default)]
 pub(super) struct Restraint {
     grace: Lateness,
-    /// Extra packets spent and not yet earned back, as of `counted_at`.
-    spent: f64,
-    counted_at: Instant,
+    extras: Ration,
     /// So many links are in trouble that the trouble is this node's, and no detour would help.
     pub is_swamped: bool,
 }
@@ -57,25 +56,17 @@ impl Restraint {
     }
 
     pub fn on_parcel(&mut self) {
-        self.spent = (self.spent - EXTRAS_PER_PARCEL).max(0.0);
+        self.extras.credit(EXTRA_COST / PARCELS_PER_EXTRA);
     }
 
     /// Whether one round of second copies may be sent. They leave in one packet.
     pub fn allows_hedge(&mut self, now: Instant) -> bool {
-        !self.is_swamped && self.spend(now, MAX_EXTRAS)
+        !self.is_swamped && self.extras.spend(now, EXTRA_COST, EXTRA_COST * MAX_EXTRAS)
     }
 
     /// Probes can wait, so they leave half for second copies.
     pub fn allows_probe(&mut self, now: Instant) -> bool {
-        self.spend(now, MAX_EXTRAS / 2.0)
-    }
-
-    fn spend(&mut self, now: Instant, limit: f64) -> bool {
-        let earned = (now - self.counted_at).as_secs_f64() * EXTRAS_PER_SECOND;
-        (self.spent, self.counted_at) = ((self.spent - earned).max(0.0), now);
-        let has_some = self.spent < limit;
-        self.spent += f64::from(u8::from(has_some));
-        has_some
+        self.extras.spend(now, EXTRA_COST, EXTRA_COST * MAX_EXTRAS / 2)
     }
 }
 

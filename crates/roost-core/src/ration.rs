@@ -1,0 +1,37 @@
+//! A token bucket, counted in the time that its tokens take to earn.
+
+use std::time::Duration;
+
+use crate::time::Instant;
+
+/// The default is full.
+#[derive(Clone, Copy, Default)]
+pub struct Ration {
+    /// When all that was spent will have been earned back.
+    full_at: Instant,
+}
+
+impl Ration {
+    pub fn empty(now: Instant, capacity: Duration) -> Self {
+        Self { full_at: now + capacity }
+    }
+
+    /// Returns whether there was enough.
+    pub fn spend(&mut self, now: Instant, cost: Duration, capacity: Duration) -> bool {
+        let full_at = self.full_at.max(now) + cost;
+        let has_enough = full_at - now <= capacity;
+        if has_enough {
+            self.full_at = full_at;
+        }
+        has_enough
+    }
+
+    /// Earns this much at once.
+    pub fn credit(&mut self, span: Duration) {
+        self.full_at = self.full_at - span;
+    }
+
+    pub fn is_full(self, now: Instant) -> bool {
+        self.full_at <= now
+    }
+}
