@@ -102,6 +102,11 @@ waits. That alone was not enough: on a machine that was busy compiling, the back
 that is behind also drops the chunks of a copy, which the leader sends again. Repair took 8.6 s before and
 after, and its worst second now had a p99 of 7.0 ms, in one run.
 
+At first the leader sent them again only at its timeout, so each checkpoint that a member fell behind cost 500 ms. With
+checkpoints of a few KiB, 3 of 6,000 simulated runs were not whole 15 s after healing. The member now says when it is
+full, and the leader goes on the moment that it is not. Taking the chunks and holding back their acknowledgement would
+waste none, but would let in a whole window for each shard.
+
 **That made something else worse.** The near writes' p99 among those 200,000 large registers rose from 4.5 ms to 26 and 14
 in two runs. In the second, the bad second was the one in which the disk's counters showed 3.8 GiB of discards: one merge
 now frees up to 32 runs, and the probe had shown a deleted file of 32 MiB holding up the log for 3 ms, against 0.8 ms for

@@ -49,14 +49,17 @@ impl Budget {
 }
 
 /// A copy on its way to one follower.
+#[derive(Default)]
 pub struct Transfer {
     /// `None` until the budget allows the first chunk.
     source: Option<Source>,
     /// Not yet acknowledged, in order.
     chunks: VecDeque<Chunk>,
-    /// How many of `chunks` have been sent since the last timeout.
+    /// How many of `chunks` have been sent since sending last began again.
     sent: usize,
     resend_at: Instant,
+    /// The follower was dropping chunks when it last spoke.
+    was_full: bool,
 }
 
 struct Source {
@@ -149,8 +152,7 @@ impl Transfer {
 
 impl Progress {
     pub fn needs_copy(&mut self, now: Instant) {
-        let chunks = VecDeque::new();
-        self.transfer = Some(Transfer { source: None, chunks, sent: 0, resend_at: now });
+        self.transfer = Some(Transfer { resend_at: now, ..Transfer::default() });
     }
 
     /// Starts, advances or ends the follower's copy, by what it says that it has.
@@ -168,10 +170,16 @@ impl Progress {
                 self.transfer = None;
                 self.resume_after(now, index);
             }
-            Has::Chunks { copy, count } if copy == source.began && count >= acknowledged => {
+            Has::Chunks { copy, count, is_full }
+                if copy == source.began && count >= acknowledged =>
+            {
                 while transfer.chunks.pop_front_if(|chunk| chunk.number < count).is_some() {
                     transfer.sent = transfer.sent.saturating_sub(1);
                     transfer.resend_at = now + RESEND_AFTER;
+                }
+                // Waiting for the timeout would cost that long for each of its checkpoints.
+                if std::mem::replace(&mut transfer.was_full, is_full) && !is_full {
+                    transfer.sent = 0;
                 }
             }
             // It has lost its place, or has a tombstone that is newer than the copy.

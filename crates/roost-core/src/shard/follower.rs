@@ -43,10 +43,10 @@ impl Following {
         }
     }
 
-    fn has(&self, ledger: &Ledger) -> Has {
+    fn has(&self, ledger: &Ledger, host: &Host) -> Has {
         match self.copy {
             _ if ledger.is_whole() => Has::Log(self.verified.min(ledger.durable())),
-            Some((copy, count)) => Has::Chunks { copy, count },
+            Some((copy, count)) => Has::Chunks { copy, count, is_full: host.storage.is_behind() },
             None => Has::Nothing,
         }
     }
@@ -123,7 +123,7 @@ impl Replica {
     /// Sends one ack for the whole batch, if it has anything to say.
     pub fn flush_ack(&mut self, host: &mut Host) {
         let Role::Following(following) = &mut self.role else { return };
-        let has = following.has(&self.ledger);
+        let has = following.has(&self.ledger, host);
         if following.reported.replace(has) != Some(has) {
             let (leader, promised) = (following.leader, following.promised);
             let ack = Ack { promised, confirmed: self.confirmed, draining: host.draining, has };

@@ -158,6 +158,8 @@ pub enum Has {
     Chunks {
         copy: Instant,
         count: u32,
+        /// It drops any more until its checkpoints have caught up.
+        is_full: bool,
     },
     Nothing,
 }

@@ -13,3 +13,11 @@ fn a_seed_repeats_exactly() {
         assert_eq!(run_seed(seed), run_seed(seed));
     }
 }
+
+/// Their checkpoints are so small that nearly every chunk of a copy puts its receiver behind.
+#[test]
+fn a_copy_goes_on_as_soon_as_its_receiver_has_room_again() {
+    for seed in [92_000_194, 92_004_080, 92_005_458] {
+        run_seed(Seed(seed));
+    }
+}
