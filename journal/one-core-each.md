@@ -81,3 +81,8 @@ ends for milliseconds. With P-256 keys (`d8c91ba`) and X25519 first (`c7690ee`),
 went from 600 to 1,000 requests/s and the p99 from 42 to 11 ms.
 
 There the simulator, which has no noise, gives 8.3 or 10.3 ms by the seed. The best path alone has a p99 of 7.8 ms or more.
+
+What was left came and went: p99s of 10.8 and 14.6 ms, with worst seconds of 26 and 91, and no better at half the rate. It was
+the emulator. Every 3 s the bench redraws the slow links, and each of 240 nodes then replaced a small file, whose blocks
+the shared disk had to discard. Each also compared 287 pairs of names for each of its links. With the file written over in
+place and the pairs sifted once, two runs gave 9.4 and 9.7 ms, with worst seconds of 12 and 11.

@@ -158,7 +158,9 @@ EXPERIMENTS: dict[str, Experiment] = {
     "site-loss": Experiment(f"{LOSS} --sweep 5.5", second_by_second),
     "site-loss-sweep": Experiment(LOSS, findings, nodes_per_site=2),
     "second-loss": Experiment("site-loss --seconds 60 --lose-another-at 50", groups),
-    "demand": Experiment("demand --seconds 600 --stays 0.25,0.5,1,2,3,5,10,30", findings, world="world-30"),
+    "demand": Experiment(
+        "demand --seconds 600 --stays 0.25,0.5,1,2,3,5,10,30", findings, world="world-30"
+    ),
     "drift": Experiment("drift --seconds 20", groups),
     "move-small": Experiment(f"{MOVE} --kib 1 --every 1", moves),
     "move-small-far": Experiment(f"{MOVE} --kib 1 --every 1 --overseas", moves),
@@ -167,7 +169,9 @@ EXPERIMENTS: dict[str, Experiment] = {
     "watchers": Experiment(f"{WATCHERS} --move-at 4", watchers),
     "watchers-loss": Experiment(f"{WATCHERS} --lose-at 4", watchers),
     **{
-        f"idle-{sites * each}": Experiment("idle --seconds 8 --warmup 6", at_rest, f"world-{sites}", each)
+        f"idle-{sites * each}": Experiment(
+            "idle --seconds 8 --warmup 6", at_rest, f"world-{sites}", each
+        )
         for sites, each in ((10, 1), (30, 1), (240, 1), (240, 4))
     },
     "soak": Experiment("on-sale --seconds 3600 --rate 5000", soak),

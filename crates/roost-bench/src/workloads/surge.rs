@@ -19,7 +19,7 @@ const NORMAL: f64 = 1.5;
 pub struct Surge {
     #[command(flatten)]
     on_sale: OnSale,
-    /// Requests a second during the surge. None is retried, so this is the load that arrives
+    /// Requests a second during the surge. None is retried, and clients may hold some back
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     surge_rate: u32,
 }

@@ -1,10 +1,11 @@
 //! Emulated distance and faults. Outside `roost dev` and a test bed there is neither.
 
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::path::Path as FilePath;
 use std::time::{Duration, UNIX_EPOCH};
-use std::{fs, io};
 
-use anyhow::Context;
+use foldhash::HashSet;
 use parking_lot::Mutex;
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::NodeId;
@@ -66,13 +67,23 @@ impl Faults {
     pub fn check(&self, map: &ClusterMap) -> Result<(), String> {
         let cut = self.partition.iter().flat_map(|cut| cut.from.iter().chain(&cut.to));
         let slow = self.slow.iter().flat_map(|slow| &slow.links).flat_map(|(a, b)| [a, b]);
-        if let Some(name) = cut.chain(slow).find(|name| map.site_named(name).is_none()) {
+        let known: HashSet<_> = map.sites.iter().map(|site| &site.name).collect();
+        if let Some(name) = cut.chain(slow).find(|name| !known.contains(name)) {
             return Err(format!("there is no site named {name:?}"));
         }
         if self.slow.as_ref().is_some_and(|slow| !(0.0..=MAX_SLOW_RTT_MS).contains(&slow.rtt_ms)) {
             return Err(format!("rtt_ms must be from 0 to {MAX_SLOW_RTT_MS}"));
         }
         Ok(())
+    }
+
+    /// Without the slow links that do not touch `site`, which are most of them.
+    pub fn at(&self, site: &str) -> Self {
+        let slow = self.slow.as_ref().map(|Slow { links, rtt_ms }| {
+            let links = links.iter().filter(|(a, b)| a == site || b == site).cloned().collect();
+            Slow { links, rtt_ms: *rtt_ms }
+        });
+        Self { partition: self.partition.clone(), slow }
     }
 
     pub fn path(&self, map: &ClusterMap, me: NodeId, peer: NodeId) -> Path {
@@ -100,15 +111,18 @@ impl Partition {
 }
 
 /// Blocks. The file is not synced: after a power cut a node hears the faults from its peers.
+///
+/// It is written over, and never cut short or replaced. Freeing its blocks on hundreds of nodes at
+/// once would stall their one disk, and so spoil the very run that changes the faults.
 pub fn save_faults(node: &Handle) -> io::Result<()> {
     // Taking turns makes the last to be written the latest.
     static SAVING: Mutex<()> = Mutex::new(());
     let _turn = SAVING.lock();
     let text = serde_json::to_vec(&node.shared().faults.lock().faults)?;
-    let file = node.folder().faults_path();
-    let draft = file.with_extension("new");
-    fs::write(&draft, text)?;
-    fs::rename(draft, file)
+    let mut options = File::options();
+    let mut file = options.write(true).create(true).open(node.folder().faults_path())?;
+    let blanks = file.metadata()?.len().saturating_sub(text.len() as u64);
+    file.write_all(&[text, vec![b' '; blanks as usize]].concat())
 }
 
 /// `roost fault` cannot call a paused node, so it leaves the change in the node's folder.
@@ -142,10 +156,10 @@ impl FaultsInForce {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
             text => text?,
         };
-        if text.is_empty() {
-            return Ok(Self::default()); // A power cut came before the file's bytes were written.
-        }
-        let faults = serde_json::from_slice(&text).with_context(|| file.display().to_string())?;
+        let Ok(faults) = serde_json::from_slice(&text) else {
+            tracing::warn!(?file, "the saved faults are torn, so the peers' will be taken");
+            return Ok(Self::default());
+        };
         let modified = fs::metadata(file)?.modified()?.duration_since(UNIX_EPOCH)?;
         Ok(Self { faults, set_at: Timestamp(0) + modified, told: false })
     }

@@ -44,6 +44,8 @@ const SWEEP_EVERY: Duration = Duration::from_secs(60);
 pub struct Links {
     node: Handle,
     charter: Arc<Charter>,
+    /// Those in force that concern this site.
+    faults: Faults,
     links: HashMap<NodeId, Link>,
     /// The links that the next [`Self::transmit`] must look at, perhaps more than once each.
     touched: Vec<NodeId>,
@@ -83,8 +85,10 @@ impl Wake for LinkWaker {
 
 impl Links {
     pub fn new(node: Handle) -> Self {
+        let charter = node.folder().charter();
         Self {
-            charter: node.folder().charter(),
+            faults: faults_here(&node, &charter),
+            charter,
             node,
             links: HashMap::default(),
             touched: Vec::new(),
@@ -178,9 +182,10 @@ impl Links {
 
     /// The node's faults have changed.
     pub fn on_faults(&mut self) {
+        self.faults = faults_here(&self.node, &self.charter);
         self.touched.extend(self.links.keys());
         for (&peer, link) in &mut self.links {
-            link.path = path(&self.node, &self.charter, peer);
+            link.path = path(&self.faults, &self.node, &self.charter, peer);
             if link.path.loses_sent {
                 link.outbox = Outbox::default();
             }
@@ -190,7 +195,7 @@ impl Links {
     fn link(&mut self, peer: NodeId, now: Instant) -> &mut Link {
         self.links.entry(peer).or_insert_with(|| {
             let waker = Waker::from(Arc::new(LinkWaker(peer, Arc::clone(&self.stirred))));
-            Link::new(path(&self.node, &self.charter, peer), waker, now)
+            Link::new(path(&self.faults, &self.node, &self.charter, peer), waker, now)
         })
     }
 
@@ -310,9 +315,13 @@ fn queue_for(message: &PeerMessage) -> Priority {
     }
 }
 
-fn path(node: &Handle, charter: &Charter, peer: NodeId) -> faults::Path {
+fn faults_here(node: &Handle, charter: &Charter) -> Faults {
+    node.shared().faults.lock().faults.at(&charter.map.site_of(node.me()).name)
+}
+
+fn path(faults: &Faults, node: &Handle, charter: &Charter, peer: NodeId) -> faults::Path {
     if !charter.mode.is_open() {
         return faults::Path::default();
     }
-    node.shared().faults.lock().faults.path(&charter.map, node.me(), peer)
+    faults.path(&charter.map, node.me(), peer)
 }
