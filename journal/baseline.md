@@ -49,3 +49,25 @@ At peak the headline did not improve. The baseline itself met 10 ms on this mach
 difference between two machines is larger than anything that we gained here. The guess about waking up held: the same ten
 nodes serve 2,067 requests/s for each core at 10,000 a second, and 10,724 at 120,000. The later work went into what this
 run does not show: overload, hot objects, failover and links that are slow where it hurts.
+
+## The second comparison
+
+Commit `6b6628e` against the baseline, alternating, three runs each, on a 32-core Zen 3 machine. Its host was contended during
+the first two pairs. Runs are in order.
+
+| With slow links | Baseline | `6b6628e` | Ratio of medians |
+|---|---|---|---|
+| Ten sites: near writes, p99 | 12.3 · 11.0 · 8.63 | 8.30 · 8.47 · 8.53 | 0.77 |
+| p99.9 | 49 · 19 · 20 | 11.5 · 12.0 · 13.2 | 0.60 |
+| Requests/s for each core | 2,479 · 2,512 · 2,516 | 3,155 · 3,060 · 3,164 | 1.26 |
+| Packets for each write | 8.7 · 8.8 · 8.7 | 6.7 · 6.7 · 6.7 | 0.77 |
+| All owner reads, far ones too, p99 | 75 · 74 · 76 | 83 · 83 · 81 | **1.10** |
+| Thirty sites: near writes, p99 | 41 · 71 · 79 | 30 · 29 · 19 | 0.41 |
+| Requests/s for each core | 3,124 · 3,394 · 3,159 | 3,457 · 3,631 · 3,221 | 1.09 |
+
+In the one quiet pair the ten-site p99 is the same, so of that row only the steadiness is sure. Thirty sites fill that machine
+with either commit, and the generator ran late in all six runs. We did not find why far owner reads are 7 ms slower. The
+baseline moved a hundred times as many objects, and we guess that it so brought some nearer to their far readers.
+
+On the register load, against `f7a87e0` and alternating, the load for each core went from 11,735 · 11,250 · 12,076 to
+14,214 · 13,124 · 14,863.

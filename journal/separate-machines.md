@@ -55,3 +55,28 @@ owner's thread is full while the median node is half idle. Shedding the node's o
 enough. We did not profile such a node, but suspect its links. Gathering far requests in a relay for
 each region, as snapshot copies do, would cut its links from 240 to a few dozen. [Funnels](funnels.md)
 were built instead.
+
+## The second time
+
+After [a core each](one-core-each.md), [funnels](funnels.md) and the [cheaper hot owner](overload.md), at commit `cbadb78`. These
+machines were all Zen 5, and faster than the first ones: on ten of them the old code (`f7a87e0`) already gave 8.6 ms by lane and
+10.1 through any node, against 7.4 and 7.6 to 8.3 for the new. So the large runs below do not show how much is the code's.
+
+Before paying for 240 machines we tried their worst metro on ten: one sale of three objects at 40,000 requests/s each, over a
+background at peak. Its owners used 65% of a thread and near writes had a p99 of 12.5 ms, so the large run was worth making.
+
+| Bed | Asked | Near write p50, p99 | Busiest node |
+|---|---|---|---|
+| 30 sites | 240,000/s | 4.9, 11.0 ms | 61% |
+| 240 sites | 1,000,000/s | 5.2, 18.0 ms | 67% |
+| 240 sites | 2,000,000/s | 7.1, 34.5 ms | 90% |
+
+Nothing backs up any more. This time we timed bare TCP round trips from every machine to the next while the load ran: 1.5 ms
+at the median and 10.6 at p99, and a dozen machines had *medians* of 4.7 to 9.6 ms. A write from another site of the metro takes
+two such trips. Carts, which take one and live on ordinary machines, had a p99 of 14.5 ms, and sales' objects 36. So this bed
+cannot show 10 ms whatever runs on it. Whether the busiest nodes would on a real network is still open.
+
+A frozen site cost more than a killed one does on one machine. Its neighbours' near writes had a p99 of 2.0, 1.0 and 0.14 s in the
+three seconds after, on 30 machines, which looks like everything being released at one moment 2.1 s in. The orphans were
+all answering after 1.5 s. We take it to be the frozen site's own users, whose client must first find its gateway silent, but
+did not trace it.
