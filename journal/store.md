@@ -112,3 +112,9 @@ in two runs. In the second, the bad second was the one in which the disk's count
 now frees up to 32 runs, and the probe had shown a deleted file of 32 MiB holding up the log for 3 ms, against 0.8 ms for
 one of 4 MiB. A merged table is now truncated 2 MiB at a time before it is deleted. One run then gave 4.6 ms, and 5.6 in
 the worst second.
+
+**And that made something worse again.** A copy for a repair holds a view of the store, and drops it on the node's own thread.
+If a merge had retired tables meanwhile, that was their last holder, so the slices were freed there. The black-box audit
+caught it with three clusters on one disk: a node stood still for 2.2 s as its copies ended, which cost its shards their
+quorum, and their repair was not done when the next site fell. `strace` showed the calls on that thread; that they took
+the 2.2 s is inferred. The store now keeps its own hold on every table, and frees the unread ones on its own thread.

@@ -80,6 +80,23 @@ fn runs_do_not_pile_up_although_there_is_never_time_to_merge() {
 }
 
 #[test]
+fn merged_tables_are_freed_by_the_store_and_never_by_a_view() {
+    let folder = tempdir().unwrap();
+    let mut store = Store::open(folder.path(), |error| panic!("{error}")).unwrap();
+    let mut random = Rng::with_seed(1);
+    (0..8).for_each(|_| store.write(random_changes(&mut random).into_iter()).unwrap());
+    let view = store.view();
+    while store.merge().unwrap() {}
+    let tables = || contents(&folder.path().join("tables"));
+    let before = tables();
+
+    drop(view);
+    assert!(tables() == before);
+    store.merge().unwrap();
+    assert!(tables().len() < before.len());
+}
+
+#[test]
 fn a_folder_serves_one_node_at_a_time() {
     let folder = tempdir().unwrap();
     let first = open(folder.path(), drop).unwrap();

@@ -5,14 +5,31 @@
 
 use std::fs::File;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use lsm_tree::Table;
 
 const SLICE_BYTES: usize = 2 << 20;
 
+/// The store's own hold on every table, so that no view is ever the last to let go of one. Views
+/// are dropped on the node's thread too, which must not wait for the disk.
+#[derive(Default)]
+pub(super) struct Keepers(Vec<Arc<Keeper>>);
+
+impl Keepers {
+    pub fn keep(&mut self, table: Table) -> Arc<Keeper> {
+        Arc::clone(self.0.push_mut(Arc::new(Keeper(table))))
+    }
+
+    /// Blocks while it frees the tables that nothing reads any more.
+    pub fn release_unread(&mut self) {
+        self.0.retain(|keeper| Arc::strong_count(keeper) > 1);
+    }
+}
+
 /// The tree deletes a table that it has merged once this handle has gone.
-pub(super) struct Keeper(pub Table);
+pub(super) struct Keeper(Table);
 
 impl Keeper {
     fn shrink(&self) -> io::Result<()> {

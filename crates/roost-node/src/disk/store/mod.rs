@@ -19,6 +19,7 @@ use lsm_tree::{AbstractTree, AnyTree, Cache, Config, SeqNo, SequenceNumberCounte
 use roost_core::storage::{Change, StoreView};
 use xxhash_rust::xxh3::xxh3_128;
 
+use self::keeper::Keepers;
 use self::runs::Runs;
 use self::view::View;
 use self::writeback::{Merges, Writeback};
@@ -43,6 +44,7 @@ type OnFailure = Arc<dyn Fn(io::Error) + Send + Sync>;
 pub struct Store {
     tree: AnyTree,
     runs: Runs,
+    keepers: Keepers,
     writeback: Arc<Writeback>,
     on_failure: OnFailure,
 }
@@ -66,8 +68,9 @@ impl Store {
             .with_compaction_filter_factory(Some(Arc::new(Merges(writeback.clone()))));
         let tree = config.open().map_err(into_io)?;
         seqno.set(tree.get_highest_persisted_seqno().map_or(0, |highest| highest + 1));
-        let runs = Runs::default().update(&tree).map_err(into_io)?;
-        Ok(Self { tree, runs, writeback, on_failure: Arc::new(on_failure) })
+        let mut keepers = Keepers::default();
+        let runs = Runs::default().update(&tree, &mut keepers).map_err(into_io)?;
+        Ok(Self { tree, runs, keepers, writeback, on_failure: Arc::new(on_failure) })
     }
 
     pub fn view(&self) -> StoreView {
@@ -95,7 +98,8 @@ impl Store {
     }
 
     fn follow_tree(&mut self) -> lsm_tree::Result<()> {
-        self.runs = self.runs.update(&self.tree)?;
+        self.runs = self.runs.update(&self.tree, &mut self.keepers)?;
+        self.keepers.release_unread();
         Ok(())
     }
 

@@ -13,7 +13,7 @@ use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::{AbstractTree, AnyTree, InternalValue, Result, SeqNo, Slice, Table};
 use roost_sdk::runtime::KeyRange;
 
-use super::keeper::Keeper;
+use super::keeper::{Keeper, Keepers};
 
 /// Newest first. The tables of a run are in order and do not overlap.
 #[derive(Clone, Default)]
@@ -22,7 +22,7 @@ pub(super) struct Runs(Arc<[Box<[Pinned]>]>);
 #[derive(Clone)]
 struct Pinned {
     table: Table,
-    /// One for each table, however many views have it.
+    /// One for each table, however many views have it. It is dropped after `table`.
     _keeper: Arc<Keeper>,
 }
 
@@ -41,20 +41,20 @@ impl<'a> Probe<'a> {
 
 impl Runs {
     /// The tables that the tree has now.
-    pub fn update(&self, tree: &AnyTree) -> Result<Self> {
+    pub fn update(&self, tree: &AnyTree, keepers: &mut Keepers) -> Result<Self> {
         let known: HashMap<_, _> = self.0.iter().flatten().map(|it| (it.table.id(), it)).collect();
-        let pin = |table: &Table| {
+        let mut pin = |table: &Table| {
             if let Some(&pinned) = known.get(&table.id()) {
                 return Ok(pinned.clone());
             }
             // The tree pins what it merged or found at start, but not what a checkpoint added.
             let is_pinned = table.pinned_filter_size() > 0 || table.regions.filter_tli.is_some();
             let pinned = if is_pinned { table.clone() } else { reopen(tree, table)? };
-            Ok(Pinned { table: pinned, _keeper: Arc::new(Keeper(table.clone())) })
+            Ok(Pinned { table: pinned, _keeper: keepers.keep(table.clone()) })
         };
         let version = tree.current_version();
         let runs = version.iter_levels().flat_map(|level| level.iter());
-        runs.map(|run| run.iter().map(pin).collect()).collect::<Result<_>>().map(Self)
+        runs.map(|run| run.iter().map(&mut pin).collect()).collect::<Result<_>>().map(Self)
     }
 
     pub fn count(&self) -> usize {
