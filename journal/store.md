@@ -114,7 +114,22 @@ one of 4 MiB. A merged table is now truncated 2 MiB at a time before it is delet
 the worst second.
 
 **And that made something worse again.** A copy for a repair holds a view of the store, and drops it on the node's own thread.
-If a merge had retired tables meanwhile, that was their last holder, so the slices were freed there. The black-box audit
-caught it with three clusters on one disk: a node stood still for 2.2 s as its copies ended, which cost its shards their
-quorum, and their repair was not done when the next site fell. `strace` showed the calls on that thread; that they took
-the 2.2 s is inferred. The store now keeps its own hold on every table, and frees the unread ones on its own thread.
+If a merge had retired tables meanwhile, that was their last holder, so the slices were freed there. The store now keeps
+its own hold on every table, and frees the unread ones on its own thread (`b0f8d8f`). That commit blames this for a freeze of
+2.2 s in the black-box audit, which was a wrong guess: timed, the calls took 39 ms.
+
+## A copy that passed a million removed rows
+
+The freeze came again in another seed, and broke the 5 s promise: two logs took 5.8 and 6.3 s to answer after two disks were
+emptied. Both times a chat of over a million posts had lately been deleted. A checkpoint writes a mark for each of its rows,
+and a scan for one live row passes over all of them, at 0.6 µs each. A repair's copy did that on the node's thread, for each
+follower. The leader so lost its lease, and the next leader began its own copies. Filling a chat, deleting it, forcing a
+checkpoint and emptying two disks showed freezes of 0.8 to 0.9 s, on tmpfs too and on `f7a87e0` too. The simulator could not
+see it, since its store has no marks and its work takes no time.
+
+Merging the marks away before a view is published would cure every scan. But it rewrites the whole store inside a
+checkpoint, which on a large one is a hung disk. So the store now says where a *stride* of 1,024 keys ends, marks included,
+and a chunk ends with its stride even if it is empty. That reads each key twice.
+
+Other scans can still meet such a run: a listing of the shard, or a move of an object that has itself removed that many
+rows. Removing a range with one mark would end that, and is a change of the disk format.

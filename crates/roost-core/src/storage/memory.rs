@@ -9,7 +9,7 @@ use roost_sdk::runtime::{Direction, KeyRange, Rows};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::span::Span;
-use super::{Append, Checkpoint, Disk, DiskEvent, DiskTask, StoreView};
+use super::{Append, Checkpoint, Disk, DiskEvent, DiskTask, StoreView, Stored};
 
 /// Far smaller than a real sector, so that even short frames tear.
 const SECTOR_BYTES: usize = 32;
@@ -106,6 +106,12 @@ impl MemoryDisk {
 /// Rows in a plain map. As in any store, a range whose bounds cross is empty.
 #[derive(Clone, Default)]
 pub struct MemoryStore(pub BTreeMap<Bytes, Bytes>);
+
+impl Stored for MemoryStore {
+    fn stride(&self, range: KeyRange<'_>, limit: usize) -> Option<(usize, Bytes)> {
+        (1..).zip(self.scan(range, Direction::Ascending, limit)).last().map(|(n, row)| (n, row.0))
+    }
+}
 
 impl Rows for MemoryStore {
     fn get(&self, key: &[u8]) -> Option<Bytes> {

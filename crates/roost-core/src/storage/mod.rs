@@ -48,7 +48,7 @@ pub use self::patch::{Patch, Space};
 use self::schedule::Schedule;
 pub(crate) use self::span::{end_of, join, successor};
 use self::staging::Staging;
-pub use self::store::StoreView;
+pub use self::store::{StoreView, Stored};
 pub use self::tracker::Tracker;
 pub use self::view::{ShardView, SpaceView};
 use self::wal::Wal;

@@ -5,14 +5,20 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Direction, Rows};
+use roost_sdk::runtime::{Direction, KeyRange, Rows};
 
 use super::Space;
 use super::span::{ShortKey, Span, join};
 use crate::ids::ShardId;
 
 /// The store as of one checkpoint: an ordered map that never changes.
-pub type StoreView = Arc<dyn Rows>;
+pub type StoreView = Arc<dyn Stored>;
+
+/// A removed row leaves a mark for a while, and a scan passes over any number of those.
+pub trait Stored: Rows {
+    /// Counts the first keys of the range up to `limit`, marks included, and gives the last.
+    fn stride(&self, range: KeyRange<'_>, limit: usize) -> Option<(usize, Bytes)>;
+}
 
 /// Holds what the last checkpoint says of the log. It sorts after every shard's rows.
 pub(super) const CHECKPOINT_KEY: &[u8] = b"\xff\xff\xff\xffcheckpoint";

@@ -265,6 +265,12 @@ fn a_merge_that_ends_during_a_checkpoint_hides_none_of_its_rows() {
 
 struct CountingStore(StoreView, AtomicUsize);
 
+impl Stored for CountingStore {
+    fn stride(&self, range: KeyRange<'_>, limit: usize) -> Option<(usize, Bytes)> {
+        self.0.stride(range, limit)
+    }
+}
+
 impl Rows for CountingStore {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
         self.0.get(key)

@@ -97,6 +97,18 @@ fn merged_tables_are_freed_by_the_store_and_never_by_a_view() {
 }
 
 #[test]
+fn a_stride_counts_removed_rows_and_so_bounds_a_scan() {
+    let folder = tempdir().unwrap();
+    let mut store = Store::open(folder.path(), |error| panic!("{error}")).unwrap();
+    let key = |number: u8| Bytes::from(vec![number]);
+    store.write((0..100).map(|number| (key(number), Some("row".into())))).unwrap();
+    store.write((0..90).map(|number| (key(number), None))).unwrap();
+
+    assert_eq!(store.view().stride(EVERYTHING, 10), Some((10, key(9))));
+    assert_eq!(store.view().stride(EVERYTHING, 500), Some((100, key(99))));
+}
+
+#[test]
 fn a_folder_serves_one_node_at_a_time() {
     let folder = tempdir().unwrap();
     let first = open(folder.path(), drop).unwrap();

@@ -1,5 +1,9 @@
+use std::ops::Bound;
+
+use roost_sdk::runtime::{Direction, Rows};
+
 use super::rig::{Rig, SHARD, ms};
-use crate::storage::MemoryDisk;
+use crate::storage::{MemoryDisk, Patch, Space};
 
 #[test]
 fn a_new_cluster_elects_each_anchor_once_and_then_stays_quiet() {
@@ -82,6 +86,24 @@ fn a_follower_far_behind_catches_up_from_a_copy_while_writes_go_on() {
     rig.write_for(ms(1000));
     rig.run_until(ms(1000), |rig| rig.has_everything(3));
     assert!(rig.latencies.iter().all(|&latency| latency < ms(6)));
+}
+
+#[test]
+fn a_copy_has_every_row_of_a_space_that_takes_several_strides() {
+    let mut rig = Rig::serving(5, 1, 1);
+    let (space, keys) = (Space("long".into()), (0..5000u32).map(|n| n.to_be_bytes().to_vec()));
+    let patch = keys.fold(Patch::default(), |patch, key| patch.put(key, "row"));
+    rig.drive(0, |process| {
+        process.shards.leader(SHARD).unwrap().write(&space, patch.clone());
+    });
+    rig.write_for(ms(500));
+    rig.restart_with(1, MemoryDisk::default());
+    rig.run_until(ms(3000), |rig| rig.is_healthy(1));
+
+    let rows = |node| rig.process(node).unwrap().shards.storage().committed(SHARD, &space);
+    assert_eq!(rows(0).stride(Bound::Unbounded, 9999).1, 5000, "they are in the store");
+    let copied = rows(1).scan((Bound::Unbounded, Bound::Unbounded), Direction::Ascending, 9999);
+    assert!(copied.iter().map(|(key, _)| key).eq(patch.rows.keys()));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use lsm_tree::InternalValue;
 use roost_core::codec;
+use roost_core::storage::Stored;
 use roost_sdk::runtime::{Direction, KeyRange, Rows};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,6 +26,14 @@ impl View {
 
     fn checked<T: Default>(&self, result: lsm_tree::Result<T>) -> T {
         result.map_err(|error| (self.on_failure)(into_io(error))).unwrap_or_default()
+    }
+}
+
+impl Stored for View {
+    fn stride(&self, range: KeyRange<'_>, limit: usize) -> Option<(usize, Bytes)> {
+        let mut rows = (1..=limit).zip(self.runs.range(range));
+        let last = rows.try_fold(None, |_, (count, row)| Ok(Some((count, row?))));
+        self.checked(last).map(|(count, row)| (count, Bytes::copy_from_slice(&row.key.user_key)))
     }
 }
 
