@@ -91,3 +91,9 @@ and `not_applied`, though it had applied. It now hashes the parsed value.
 **A mistake of its own.** A node finds a flipped bit in its store only when it reads that block, which
 can be after it is healthy, and it then ends itself. One run failed by calling such a node for a
 minute. That fault now restarts its victims, and ends by replacing their disks.
+
+## A check that was wrong
+
+Seed 378564 failed the drain check 242 times. Every one was a refused connection to a node that an earlier fault of the same run
+had removed and stopped. The check now excuses a missing answer from a node that the audit itself had down, as the 5 s check
+always did. Any answer from such a node, and any failure of a running one, still counts.

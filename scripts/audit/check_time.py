@@ -52,6 +52,9 @@ def objects_recover(record: Record) -> Iterator[str]:
 def drains_fail_nothing(record: Record) -> Iterator[str]:
     """While a node is drained and stopped, every request to another is served."""
     for name, send in exchanges(record):
+        # Clients go on calling a node that an earlier fault has removed for good.
+        if send.status == NO_ANSWER and record.was_down(send.node, send.sent, send.answered):
+            continue
         for drain in record.drains:
             is_during = drain.began < send.sent and send.answered < drain.ended
             if is_during and send.node != drain.what and not send.is_definite:
