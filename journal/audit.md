@@ -96,4 +96,4 @@ minute. That fault now restarts its victims, and ends by replacing their disks.
 
 Seed 378564 failed the drain check 242 times. Every one was a refused connection to a node that an earlier fault of the same run
 had removed and stopped. The check now excuses a missing answer from a node that the audit itself had down, as the 5 s check
-always did. Any answer from such a node, and any failure of a running one, still counts.
+always did. An error from such a node, and any failure of a running one, still counts.
