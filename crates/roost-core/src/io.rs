@@ -95,14 +95,14 @@ pub enum Letter {
     Reply(Reply),
     Shard(ShardLetter),
     Snapshot(SnapshotLetter),
-    /// To a gateway that used the object just before it moved.
-    Moved(ObjectKey, Location),
+    /// To a gateway that used the object just before it moved, or is near it.
+    Located(ObjectKey, Location),
 }
 
 impl Letter {
     pub fn priority(&self) -> Priority {
         match self {
-            Self::Delivery(_) | Self::Reply(_) | Self::Moved(..) => Priority::Request,
+            Self::Delivery(_) | Self::Reply(_) | Self::Located(..) => Priority::Request,
             Self::Shard(letter) => letter.priority(),
             Self::Snapshot(letter) => letter.priority(),
         }

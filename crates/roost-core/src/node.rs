@@ -184,7 +184,7 @@ impl Node {
                     owners.on_letter(cx, shards, shard, letter);
                 }
                 (_, Letter::Reply(reply)) => router.on_reply(cx, shards, reply),
-                (_, Letter::Moved(object, location)) => router.learn(cx, &object, Some(location)),
+                (_, Letter::Located(object, location)) => router.learn(cx, &object, Some(location)),
                 (to, Letter::Snapshot(letter)) => snapshots.on_letter(cx, shards, to, letter),
                 (Address::Node(_), Letter::Delivery(_) | Letter::Shard(_)) => {}
             }

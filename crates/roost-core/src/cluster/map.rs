@@ -11,6 +11,9 @@ use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
 /// A shard's members, each in its own site.
 pub const MEMBERS: usize = 5;
 
+/// The longest path that leaves a write at local speed.
+const NEAR: Duration = Duration::from_millis(7);
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub version: u64,
@@ -138,6 +141,17 @@ impl ClusterMap {
 
     pub fn rtt(&self, from: SiteId, to: SiteId) -> Duration {
         Duration::from_micros(self.site(from).rtt_micros[usize::from(to.0)].into())
+    }
+
+    /// Whether the round trip alone is short enough for a write at local speed.
+    pub fn is_nearby(&self, from: SiteId, to: SiteId) -> bool {
+        self.rtt(from, to) <= NEAR
+    }
+
+    /// Whether it still is with the owner's commit, which waits for its second-nearest site.
+    pub fn writes_locally(&self, client: SiteId, owner: SiteId) -> bool {
+        let commit = self.site(owner).nearest.get(1).map(|&second| self.rtt(owner, second));
+        self.rtt(client, owner) + commit.unwrap_or_default() <= NEAR
     }
 
     /// The node of `site` in the same lane as `node`.

@@ -1,4 +1,4 @@
-//! What the shards that one node leads have to share: time for turns, and room for moves.
+//! What the shards that one node leads have to share: time for turns, moves and introductions.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,6 +7,7 @@ use super::inspect::{HotObject, hottest};
 use super::tenure::Tenure;
 use crate::context::Context;
 use crate::ids::ShardId;
+use crate::ration::Ration;
 use crate::time::Instant;
 
 /// Moves in flight from one node, not counting those that a person asked for.
@@ -22,6 +23,10 @@ const BUSY: u32 = 20_000;
 /// A node looks at one object that is out of its lane in this time at most.
 const REBALANCE_PACE: Duration = Duration::from_millis(20);
 
+/// Each introduction takes a few packets, so a node makes 50 a second, or 500 at once.
+const INTRODUCTION_PACE: Duration = Duration::from_millis(20);
+const INTRODUCTIONS_AT_ONCE: u32 = 500;
+
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -30,6 +35,7 @@ pub(super) struct Capacity {
     /// The pace allows nothing more to be copied until then.
     copied_until: Instant,
     rebalance_at: Instant,
+    introductions: Ration,
     turns: u32,
     /// Turns a second, as of the last review.
     load: u32,
@@ -55,6 +61,10 @@ impl Capacity {
 
     pub fn count_rebalance(&mut self, now: Instant) {
         self.rebalance_at = now + REBALANCE_PACE;
+    }
+
+    pub fn allows_introduction(&mut self, now: Instant) -> bool {
+        self.introductions.spend(now, INTRODUCTION_PACE, INTRODUCTION_PACE * INTRODUCTIONS_AT_ONCE)
     }
 
     pub fn welcomes_load(&self) -> bool {

@@ -22,6 +22,7 @@ mod header;
 mod held_mail;
 mod input_gate;
 mod inspect;
+mod introductions;
 mod keys;
 mod layout;
 mod letters;

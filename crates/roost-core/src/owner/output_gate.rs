@@ -17,7 +17,7 @@ pub(super) enum Held {
     Reply(HeldReply),
     Forward(ShardId, Box<Delivery>),
     Letter(ShardId, ShardLetter),
-    Moved(NodeId, ObjectKey, Location),
+    Located(NodeId, ObjectKey, Location),
     Effect(EffectRun),
 }
 
@@ -58,8 +58,8 @@ impl Held {
                 cx.post(Address::Shard(shard), Letter::Delivery(*delivery))
             }
             Self::Letter(shard, letter) => cx.post(Address::Shard(shard), Letter::Shard(letter)),
-            Self::Moved(gateway, object, location) => {
-                cx.post(Address::Node(gateway), Letter::Moved(object, location));
+            Self::Located(gateway, object, location) => {
+                cx.post(Address::Node(gateway), Letter::Located(object, location));
             }
             Self::Effect(run) => cx.outputs.push(Output::RunEffect(run)),
         }
@@ -114,7 +114,7 @@ impl OutputGate {
                 Held::Reply(reply) => disown(cx, shard, leader, reply.to),
                 Held::Forward(_, delivery) => disown(cx, shard, leader, delivery.reply_to),
                 // If their cause commits after all, the next leader finds it in the rows.
-                Held::Letter(..) | Held::Moved(..) | Held::Effect(_) => {}
+                Held::Letter(..) | Held::Located(..) | Held::Effect(_) => {}
             }
         }
     }

@@ -232,7 +232,7 @@ impl Owner<'_> {
             self.depart(&mut object, transfer.destination, Some(transfer.id), transfer.changes);
         let departure = self.log.last_write(&object.space);
         for gateway in transfer.gateways {
-            self.tenure.output.hold(departure, Held::Moved(gateway, key.clone(), location));
+            self.tenure.output.hold(departure, Held::Located(gateway, key.clone(), location));
         }
         self.put_back(object);
         transfer.orders.into_iter().for_each(|order| self.admit(order));

@@ -284,6 +284,9 @@ impl Owner<'_> {
             self.follow_demand(object, origin, request.operation.writes());
             self.return_to_lane(object);
         }
+        if origin != Some(self.site()) {
+            self.introduce(object);
+        }
         self.note_gateway(&object.key, delivery.reply_to.gateway);
         let verdict = Verdict::Answered { answer, recorded, location: object.location(self.shard) };
         self.reply(object, &serving, verdict, logged);

@@ -44,7 +44,7 @@ pub(super) enum Note {
     Stranded {
         shard: ShardId,
     },
-    /// Answered only by a node whose replicas have seen the object.
+    /// Answered only by a node that has seen the object, in its replicas or its cache.
     WhereIs {
         object: ObjectKey,
         errand: u64,

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use super::envelope::Envelope;
 use super::flow::Flow;
-use super::replicas::is_nearby;
 use crate::cluster::{ClusterMap, MEMBERS};
 use crate::collections::Map;
 use crate::context::Context;
@@ -76,7 +75,7 @@ pub(super) fn wait_for_ride(cx: &Context, envelope: &Envelope, next: NodeId) -> 
     let (map, Envelope { origin, target, .. }) = (&cx.map, envelope);
     let is_far_going = map.has_node(*origin) && is_far(map, *origin, *target);
     let site = map.node(next).site;
-    let is_short_hop = site != cx.site() && is_nearby(map, cx.site(), site);
+    let is_short_hop = site != cx.site() && map.is_nearby(cx.site(), site);
     let may_wait = is_far_going && is_short_hop && envelope.is_routine();
     if may_wait { MAX_WAIT_FOR_RIDE } else { Duration::ZERO }
 }
@@ -87,7 +86,7 @@ fn funnels(map: &ClusterMap, crowded: NodeId, distant: NodeId) -> Vec<NodeId> {
     let nearest = map.site(here).nearest.iter().copied().take(MEMBERS - 1);
     let direct = map.rtt(here, there);
     let detour = |site| (map.rtt(here, site) + map.rtt(site, there)).saturating_sub(direct);
-    let is_useful = |&site: &_| is_nearby(map, here, site) && detour(site) <= MAX_DETOUR;
+    let is_useful = |&site: &_| map.is_nearby(here, site) && detour(site) <= MAX_DETOUR;
     let mut sites: Vec<_> = nearest.filter(|site| direct > FAR && is_useful(site)).collect();
     let turn = usize::from(there.0).checked_rem(sites.len());
     sites.rotate_left(turn.unwrap_or(0));

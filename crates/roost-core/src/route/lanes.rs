@@ -8,7 +8,6 @@
 use super::envelope::Envelope;
 use super::flow::Flow;
 use super::funnels::Funnels;
-use super::replicas::is_nearby;
 use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::NodeId;
@@ -34,7 +33,7 @@ impl Lanes {
         let exits = self.funnels.exits(cx, envelope);
         envelope.from_crowded |= !exits.is_empty();
         let both = forwarders(cx, target).filter(|_| {
-            !is_nearby(&cx.map, cx.site(), cx.map.node(target).site)
+            !cx.map.is_nearby(cx.site(), cx.map.node(target).site)
                 || self.flows.entry(target).or_default().count(cx.now.instant)
         });
         // A question changes lane before it leaves its site and an answer after it arrives, so both

@@ -97,7 +97,7 @@ impl Router {
             match post.next_arrival(cx, shards)? {
                 Arrival::Letter(to, letter) => return Some((to, letter)),
                 Arrival::WhereIs { asker, object, errand } => {
-                    if let Some(location) = replicas::find(cx, shards, &object) {
+                    if let Some(location) = gateway.locations.refresh(cx, shards, &object) {
                         post.send_note(cx, asker, Note::Sighted { errand, location });
                     }
                 }

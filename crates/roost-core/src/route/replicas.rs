@@ -1,17 +1,12 @@
 //! What this node's replicas say of where an object is.
 
-use std::time::Duration;
-
-use crate::cluster::{ClusterMap, Slot};
+use crate::cluster::Slot;
 use crate::context::Context;
-use crate::ids::{ObjectKey, ShardId, SiteId};
+use crate::ids::{ObjectKey, ShardId};
 use crate::owner::{Presence, directory_entry};
 use crate::request::Location;
 use crate::shard::Shards;
 use crate::storage::Space;
-
-/// An object further off than this cannot be written at local speed anyway.
-pub(super) const NEARBY: Duration = Duration::from_millis(7);
 
 /// Where this node's replicas last saw the object. A copy of its registrar says so in one read.
 pub(super) fn find(cx: &Context, shards: &Shards, object: &ObjectKey) -> Option<Location> {
@@ -46,8 +41,4 @@ fn search(cx: &Context, shards: &Shards, object: &ObjectKey, slot: Slot) -> Opti
         }
     }
     pointer
-}
-
-pub(super) fn is_nearby(map: &ClusterMap, home: SiteId, site: SiteId) -> bool {
-    map.rtt(home, site) <= NEARBY
 }

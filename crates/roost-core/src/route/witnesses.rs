@@ -1,7 +1,6 @@
 //! Whose replicas to ask about a cold object, when its registrar is distant or has no leader.
 
 use super::post::Post;
-use super::replicas::{NEARBY, is_nearby};
 use crate::cluster::{ClusterMap, MEMBERS, Slot};
 use crate::context::Context;
 use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
@@ -26,7 +25,7 @@ impl Witnesses {
         object: &ObjectKey,
         registrar: ShardId,
     ) -> Vec<NodeId> {
-        if is_nearby(&cx.map, cx.site(), cx.map.shard_site(registrar)) {
+        if cx.map.is_nearby(cx.site(), cx.map.shard_site(registrar)) {
             return Vec::new();
         }
         if self.map_version != cx.map.version {
@@ -54,11 +53,8 @@ fn covering_sites(map: &ClusterMap, home: SiteId) -> Vec<SiteId> {
     let holds = |witness: SiteId, site: SiteId| {
         witness == site || map.site(site).nearest.iter().take(MEMBERS - 1).any(|&s| s == witness)
     };
-    let is_near = |site: SiteId| {
-        let commit = map.site(site).nearest.get(1).map(|&second| map.rtt(site, second));
-        map.rtt(home, site) + commit.unwrap_or_default() <= NEARBY
-    };
-    let near: Vec<_> = map.site(home).nearest.iter().copied().filter(|&s| is_near(s)).collect();
+    let mut near = map.site(home).nearest.clone();
+    near.retain(|&site| map.writes_locally(home, site));
     let (mut witnesses, mut unseen) = (vec![home], near.clone());
     unseen.retain(|&site| !holds(home, site));
     while witnesses.len() < MAX_SITES {
