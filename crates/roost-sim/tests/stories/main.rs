@@ -2,6 +2,7 @@
 
 mod bad_disks;
 mod bugs;
+mod cold_objects;
 mod decoders;
 mod directory;
 mod errands;
@@ -21,6 +22,8 @@ mod snapshots;
 mod upgrades;
 mod watches;
 
+use std::time::Duration;
+
 use roost_core::ids::NodeId;
 use roost_sim::{Call, Class, Object, Reply, Seed, Sim};
 
@@ -36,6 +39,13 @@ fn cluster_with_register() -> (Sim, Object, NodeId) {
 #[track_caller]
 fn put(sim: &mut Sim, gateway: NodeId, register: &Object, value: u64) {
     assert_eq!(sim.call(gateway, register, Call::Put { value }), Some(Reply::Null));
+}
+
+/// In simulated time.
+fn time_to_put(sim: &mut Sim, gateway: NodeId, register: &Object, value: u64) -> Duration {
+    let start = sim.now();
+    put(sim, gateway, register, value);
+    sim.now() - start
 }
 
 /// `None` if the register did not answer.

@@ -1,20 +1,11 @@
 //! Requests find their objects in few hops, round whatever is slow or dead.
 
-use std::time::Duration;
-
 use roost_core::cluster::Slot;
 use roost_core::ids::NodeId;
 use roost_core::request::{Operation, Outcome, Placement, Problem};
 use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, plain_request, secs};
 
-use crate::{cluster_with_register, get, holds, put};
-
-/// In simulated time.
-fn time_to_put(sim: &mut Sim, gateway: NodeId, register: &Object, value: u64) -> Duration {
-    let start = sim.now();
-    put(sim, gateway, register, value);
-    sim.now() - start
-}
+use crate::{cluster_with_register, get, holds, put, time_to_put};
 
 fn retries(sim: &Sim) -> u64 {
     sim.total(|counters| counters.retries)

@@ -1,0 +1,71 @@
+//! A site's first request for a nearby object, whose registrar is overseas.
+
+use std::time::Duration;
+
+use roost_sim::{Class, Object, Seed, Sim, metros, ms, secs};
+
+use crate::{get, holds, time_to_put};
+
+/// A register in `nyc1`, of which `nyc6` to `nyc9` have no replica.
+fn metro_with_register(nodes_per_site: u16) -> (Sim, Object) {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[9, 5]), nodes_per_site);
+    let is_overseas = |node| sim.map().site_of(node).name.starts_with("lon");
+    let register = (0..)
+        .map(|n| Object::new(Class::Register, &format!("price-{n}")))
+        .find(|register| sim.registrar(&register.key).is_some_and(is_overseas))
+        .unwrap();
+    let home = sim.node("nyc1");
+    time_to_put(&mut sim, home, &register, 1);
+    sim.run_for(secs(1));
+    (sim, register)
+}
+
+/// How much longer the first write through each of the site's nodes takes than its second, at most.
+fn price_of_asking(sim: &mut Sim, site: &str, register: &Object) -> Duration {
+    let gateways = sim.map().site(sim.site(site)).nodes.clone();
+    let price = |gateway| {
+        let first = time_to_put(sim, gateway, register, 2);
+        first.saturating_sub(time_to_put(sim, gateway, register, 3))
+    };
+    gateways.into_iter().map(price).max().unwrap()
+}
+
+/// The sites without a replica forget what they were told, and the object falls asleep.
+fn forget(sim: &mut Sim) {
+    for node in ["nyc7", "nyc8", "nyc9"].map(|site| sim.node(site)) {
+        sim.kill(node);
+        sim.restart(node);
+    }
+    sim.run_for(secs(70));
+}
+
+#[test]
+fn a_new_object_is_known_to_every_node_near_it() {
+    let (mut sim, register) = metro_with_register(3);
+    for site in ["nyc7", "nyc8", "nyc9"] {
+        let price = price_of_asking(&mut sim, site, &register);
+        assert!(price < ms(1), "{site} lost {price:?}");
+    }
+    sim.finish();
+}
+
+#[test]
+fn a_forgotten_object_is_known_again_once_one_other_site_has_used_it() {
+    let (mut sim, register) = metro_with_register(1);
+    forget(&mut sim);
+    let neighbour = sim.node("nyc2");
+    assert_eq!(get(&mut sim, neighbour, &register), holds(1));
+    sim.run_for(ms(10));
+    let price = price_of_asking(&mut sim, "nyc9", &register);
+    assert!(price < ms(1), "{price:?}");
+    sim.finish();
+}
+
+#[test]
+fn a_site_that_was_not_told_asks_its_neighbours_and_not_the_registrar() {
+    let (mut sim, register) = metro_with_register(1);
+    forget(&mut sim);
+    let price = price_of_asking(&mut sim, "nyc9", &register);
+    assert!((ms(1)..ms(10)).contains(&price), "{price:?}");
+    sim.finish();
+}
