@@ -77,8 +77,9 @@ def answer_without_lease(record: Record) -> Record:
     return replace(old_read("read")(record), isolations=[Span("nyc1-0", LATER - 1, LATER + 2)])
 
 
-def failure_in_a_drain(record: Record) -> Record:
-    return replace(exchange(503, 1)(record), drains=[Span("nyc1-0", LATER - 1, LATER + 2)])
+def failure_in_a_drain(status: int) -> Forgery:
+    drains = [Span("nyc1-0", LATER - 1, LATER + 2)]
+    return lambda record: replace(exchange(status, 1)(record), drains=drains)
 
 
 def door_shown(rings: int, versions: int) -> Forgery:
@@ -167,7 +168,7 @@ CHECKS: dict[Check, list[Forgery]] = {
         door_shown(rings=2, versions=2),
         lambda r: replace(r, final=r.final | {"rings": LATER}),
     ],
-    check_time.drains_fail_nothing: [failure_in_a_drain],
+    check_time.drains_fail_nothing: [failure_in_a_drain(503), failure_in_a_drain(NO_ANSWER)],
     check_time.nodes_stop: [lambda r: replace(r, stops=TOO_LONG)],
     check_order.watches_last: [
         stream([4], None),
