@@ -35,7 +35,7 @@ had none, so they held the rows for ten more seconds. The story about confined o
 
 The owner used half as much CPU again with 239 reading sites as with one. The 240 sites form 29
 regions, and each relay cost it 20 pushes a second, their acknowledgements and the renewals.
-`cargo run --release -p roost-sim --example snapshots -- far-reads` counts packets a second:
+`cargo run --profile sim -p roost-sim --example far_reads` counts packets a second:
 
 | | Owner, 1 site | Owner, 239 sites | Whole cluster, 239 sites |
 |---|---|---|---|
@@ -63,7 +63,7 @@ overseas site, so even the ten busiest objects are read 3 to 5 times a second in
 object of the median read less than once in three seconds. Nearby, followers answer 96% of reads in
 ten sites. In thirty they answer 77%, as each metro's sixth site is no member.
 
-Counting showed something worse (`--example snapshots -- on-sale`, one seed). A copy that saved
+Counting showed something worse (`--example snapshots -- on-sale` as of `70d016d`, one seed). A copy that saved
 10 packets a second took 20 pushes.
 
 | Ten sites, thirty sites | Packets a second | Overseas reads under 1 ms |
