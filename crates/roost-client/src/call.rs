@@ -1,9 +1,7 @@
 //! One call of a method and its reply, apart from how they travel.
 
-use std::collections::BTreeMap;
-use std::fmt::Write;
-
 use bytes::Bytes;
+use http::Method;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -13,6 +11,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 use crate::Error;
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'@');
+/// Escaping may triple them, and proxies often refuse a URL of over 8 KiB.
+const MAX_URL_ARGUMENTS_BYTES: usize = 2 << 10;
 
 /// A successful call.
 #[derive(Clone, Debug, Deserialize)]
@@ -66,24 +66,25 @@ pub(crate) struct Call<'a> {
     pub mode: Mode<'a>,
 }
 
-impl Call<'_> {
-    /// The method's path, with the arguments as its query unless they travel as the body.
-    pub fn path(&self) -> Result<String, Error> {
+impl<'a> Call<'a> {
+    /// The call's HTTP method, its path and query, and its body.
+    ///
+    /// The arguments always travel as one piece of JSON. What `name=value` means in a query depends
+    /// on the method's types, which the client does not know.
+    pub fn over_http(&self) -> (Method, String, Option<&'a RawValue>) {
         let mut path = path_of("/v1/objects", &[self.class, self.id, self.method]);
-        let (Some(args), false) = (self.args, matches!(self.mode, Mode::Write { .. })) else {
-            return Ok(path);
-        };
-        let fields: BTreeMap<String, &RawValue> = serde_json::from_str(args.get())
-            .map_err(|_| Error::Invalid("arguments must be a JSON object".to_owned()))?;
-        let mut separator = '?';
-        for (name, value) in fields.iter().filter(|(_, value)| value.get() != "null") {
-            let text = serde_json::from_str::<String>(value.get()).ok();
-            let value = text.as_deref().unwrap_or(value.get());
-            let [name, value] = [name, value].map(|part| utf8_percent_encode(part, ESCAPED));
-            write!(path, "{separator}{name}={value}").expect("a string has room");
-            separator = '&';
+        match (self.mode, self.args) {
+            (Mode::Write { .. }, body) => (Method::POST, path, body),
+            (_, Some(args)) if args.get().len() > MAX_URL_ARGUMENTS_BYTES => {
+                (Method::QUERY, path, Some(args))
+            }
+            (_, Some(args)) => {
+                path.push_str("?roost-args=");
+                path.extend(utf8_percent_encode(args.get(), ESCAPED));
+                (Method::GET, path, None)
+            }
+            (_, None) => (Method::GET, path, None),
         }
-        Ok(path)
     }
 }
 

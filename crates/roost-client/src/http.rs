@@ -90,23 +90,22 @@ impl Http {
     }
 
     pub fn request_for(&self, gateway: &Gateway, call: &Call<'_>) -> Result<Request, Error> {
-        let path = call.path()?;
-        let get = || self.head(Method::GET, gateway, &path);
-        match call.mode {
+        let (method, path, body) = call.over_http();
+        let head = self.head(method, gateway, &path);
+        let head = match call.mode {
             Mode::Write { key, sequence, birth_site } => {
-                let head = self.head(Method::POST, gateway, &path).header(&KEY, key);
-                request(with(with(head, &SEQUENCE, sequence), &BIRTH_SITE, birth_site), call.args)
+                with(with(head.header(&KEY, key), &SEQUENCE, sequence), &BIRTH_SITE, birth_site)
             }
-            Mode::Read => request(get(), None),
+            Mode::Read => head,
             Mode::Snapshot { min_version } => {
-                let head = get().header(&READ, HeaderValue::from_static("snapshot"));
-                request(with(head, &MIN_VERSION, min_version), None)
+                let head = head.header(&READ, HeaderValue::from_static("snapshot"));
+                with(head, &MIN_VERSION, min_version)
             }
             Mode::Watch { after } => {
-                let head = get().header(ACCEPT, "text/event-stream");
-                request(with(head, &LAST_EVENT_ID, after), None)
+                with(head.header(ACCEPT, "text/event-stream"), &LAST_EVENT_ID, after)
             }
-        }
+        };
+        request(head, body)
     }
 
     /// Sends a request and reads its whole response.

@@ -195,11 +195,11 @@ async fn snapshot_reads_ask_for_the_highest_version_seen_of_that_object() {
 #[tokio::test]
 async fn ids_and_arguments_stay_text_in_a_url() {
     let gateway = Gateway::start(vec![success(0)]).await;
-    let args = json!({"buyer": "a&b=c d", "limit": 3, "from": null});
+    let args = json!({"buyer": "a&b=c d"});
     gateway.client().object("queue", "../x?@nyc1").read::<()>("position", &args).await.unwrap();
     assert_eq!(
         gateway.requests.lock().unwrap()[0].uri.path_and_query().unwrap().as_str(),
-        "/v1/objects/queue/%2E%2E%2Fx%3F@nyc1/position?buyer=a%26b%3Dc%20d&limit=3"
+        "/v1/objects/queue/%2E%2E%2Fx%3F@nyc1/position?roost-args=%7B%22buyer%22%3A%22a%26b%3Dc%20d%22%7D"
     );
 }
 

@@ -54,13 +54,14 @@ async fn try_call(exchange: &mut Exchange) -> Result<Response, Problem> {
     let read_only = call::is_read_only(&exchange.node, object.class(), &method)?;
     let args = match exchange.head.method {
         Method::POST => arguments(exchange.body(MAX_BODY_BYTES).await?)?,
+        Method::QUERY if read_only => arguments(exchange.body(MAX_BODY_BYTES).await?)?,
         Method::GET | Method::HEAD if read_only => match exchange.head.uri.query() {
             Some(query) => {
                 exchange.node.app().arguments_from_query(object.class(), &method, query)?
             }
             None => NO_ARGUMENTS,
         },
-        Method::GET | Method::HEAD => return Err(call::not_read_only()),
+        Method::GET | Method::HEAD | Method::QUERY => return Err(call::not_read_only()),
         _ => return Err(Problem::new(405, "wrong_method", "a method is called by POST or GET")),
     };
     let call = Call { method, args };
@@ -68,7 +69,7 @@ async fn try_call(exchange: &mut Exchange) -> Result<Response, Problem> {
 
     let headers = &exchange.head.headers;
     let min_version = min_version(headers)?;
-    if exchange.head.method == Method::GET && wants_events(headers) {
+    if matches!(exchange.head.method, Method::GET | Method::QUERY) && wants_events(headers) {
         let after = number(headers, &LAST_EVENT_ID)?.max(min_version.0.checked_sub(1)).map(Version);
         return Box::pin(events::watch(exchange, grant, object, call, after)).await;
     }

@@ -4,7 +4,7 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use roost_sdk::edge::{self, Edge, Route};
-use roost_sdk::serde_json::Value;
+use roost_sdk::serde_json::{Value, json};
 use roost_sdk::{App, Cell, Class, Effect, Outcome, Refusal, State, Turn, class, data};
 
 pub fn app() -> App {
@@ -67,6 +67,10 @@ impl Counter {
 
     pub fn note(&self) -> Value {
         self.note.get()
+    }
+
+    pub fn echo(&self, any: Value, text: Option<String>, access_token: Option<u64>) -> Value {
+        json!({"any": any, "text": text, "access_token": access_token})
     }
 
     pub fn stall(&mut self, millis: u64) {

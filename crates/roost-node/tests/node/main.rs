@@ -1,6 +1,7 @@
 //! Five real node processes, seen over their sockets, with an app made to misbehave on request.
 
 mod app;
+mod arguments;
 mod client;
 mod cluster;
 mod http;

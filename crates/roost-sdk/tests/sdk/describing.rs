@@ -58,6 +58,16 @@ fn text_in_a_query_stays_text() {
 }
 
 #[test]
+fn json_for_all_the_arguments_is_taken_as_it_is_only_if_it_stands_alone() {
+    let all = "roost-args=%7B%22shelf%22:null%7D";
+    assert_eq!(arguments(&format!("access_token=secret&{all}")), json!({"shelf": null}));
+    let mixed = json!({"roost-args": {"shelf": null}, "limit": 1});
+    assert_eq!(arguments(&format!("{all}&limit=1")), mixed);
+    assert_eq!(arguments(&format!("limit=1&{all}")), mixed);
+    assert_eq!(arguments("roost-args=%7B"), json!({"roost-args": "{"}));
+}
+
+#[test]
 fn openapi_describes_what_callers_can_reach() {
     let api = App::new().with_class::<Index>().openapi();
     assert_eq!(api["paths"].as_object().unwrap().len(), 1);
