@@ -156,6 +156,8 @@ EXPERIMENTS: dict[str, Experiment] = {
         for protocol in ("http1", "http2", "websocket")
     },
     "site-loss": Experiment(f"{LOSS} --sweep 5.5", second_by_second),
+    "site-freeze": Experiment(f"{LOSS} --sweep 5.5 --freeze", second_by_second),
+    "site-freeze-sweep": Experiment(f"{LOSS} --freeze", second_by_second, nodes_per_site=2),
     "site-loss-sweep": Experiment(LOSS, findings, nodes_per_site=2),
     "second-loss": Experiment("site-loss --seconds 60 --lose-another-at 50", groups),
     "demand": Experiment(

@@ -236,7 +236,7 @@ impl Series {
             let ms = sample.latency_ms();
             for span in [&mut self.whole, &mut self.seconds[second_of(sample.due)]] {
                 span.all.add(ms);
-                if reach == Reach::Near && sample.is_write() && !sample.was_refused() {
+                if reach.is_near_write(sample) {
                     span.near_writes.add(ms);
                 }
             }

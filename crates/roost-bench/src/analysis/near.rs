@@ -23,6 +23,12 @@ pub enum Reach {
     Local,
 }
 
+impl Reach {
+    pub fn is_near_write(self, sample: &Sample) -> bool {
+        self == Self::Near && sample.is_write() && !sample.was_refused()
+    }
+}
+
 pub struct Nearness {
     /// For each client's site, the owners' sites that are near it.
     near_owners: Vec<Vec<Site>>,

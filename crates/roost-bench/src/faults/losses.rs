@@ -1,4 +1,4 @@
-//! Destroys machines with their disks at set times, for good.
+//! Takes machines away at set times, for the rest of the run.
 
 use anyhow::Result;
 use futures_util::future::LocalBoxFuture;
@@ -12,11 +12,18 @@ pub struct Losses {
     processes: Processes,
     /// Each second at which nodes are lost, and their positions in the cluster.
     schedule: Vec<(f64, Vec<usize>)>,
+    freeze: bool,
 }
 
 impl Losses {
+    /// The nodes are destroyed with their disks, and their connections close at once.
     pub fn new(world: &World, schedule: Vec<(f64, Vec<usize>)>) -> Result<Self> {
-        Ok(Self { processes: Processes::of(world)?, schedule })
+        Ok(Self { processes: Processes::of(world)?, schedule, freeze: false })
+    }
+
+    /// Freezes the nodes instead, so that they close nothing, as when a machine loses its power.
+    pub fn by_freezing(self, freeze: bool) -> Self {
+        Self { freeze, ..self }
     }
 }
 
@@ -27,8 +34,13 @@ impl Script for Losses {
                 if stage.reach(*second).await {
                     let name = |&node: &usize| stage.world().cluster.nodes[node].name.as_str();
                     let names: Vec<_> = nodes.iter().map(name).collect();
-                    stage.note(format!("lost with their disks: {}", names.join(", ")));
-                    self.processes.destroy(nodes).await?;
+                    if self.freeze {
+                        stage.note(format!("frozen: {}", names.join(", ")));
+                        nodes.iter().try_for_each(|&node| self.processes.pause(node))?;
+                    } else {
+                        stage.note(format!("lost with their disks: {}", names.join(", ")));
+                        self.processes.destroy(nodes).await?;
+                    }
                 }
             }
             Ok(())

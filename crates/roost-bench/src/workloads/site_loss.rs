@@ -1,11 +1,11 @@
-//! The on-sale, during which a site full of objects and one more machine are lost with their disks.
+//! The on-sale, during which a site full of objects and one more machine are lost.
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use roost_check::{Call, Class};
 
 use super::{OnSale, pick};
-use crate::analysis::History;
+use crate::analysis::{History, Latencies};
 use crate::args::within;
 use crate::faults::Losses;
 use crate::job::{Job, Object};
@@ -31,6 +31,9 @@ pub struct SiteLoss {
     /// Also lose the second-nearest neighbour at this second, which must leave time for repair
     #[arg(long, value_name = "SECOND", value_parser = within(0.0..=86_400.0))]
     lose_another_at: Option<f64>,
+    /// Freeze the nodes instead of destroying them, so that they fall silent and close nothing
+    #[arg(long, conflicts_with = "outside")]
+    freeze: bool,
     /// Touch no process: something else destroys this site, at `--lose-at` if it can
     #[arg(long, value_name = "SITE", conflicts_with = "lose_another_at")]
     outside: Option<String>,
@@ -48,7 +51,7 @@ impl Workload for SiteLoss {
             nodes.push(world.node_numbers_in(neighbours[0])[0]);
             let another = self.lose_another_at.map(|at| (at, world.node_numbers_in(neighbours[1])));
             let schedule = std::iter::once((self.lose_at, nodes)).chain(another).collect();
-            plan = plan.with_script(Losses::new(world, schedule)?);
+            plan = plan.with_script(Losses::new(world, schedule)?.by_freezing(self.freeze));
         }
         let orphans = Orphans {
             site,
@@ -58,8 +61,7 @@ impl Workload for SiteLoss {
             lose_at: self.lose_at,
             sweep_rate: f64::from(self.orphans) / self.sweep,
         };
-        let study =
-            Recovery { site, lose_at: self.lose_at, all_answered: 0.0, longest_wait_ms: 0.0 };
+        let study = Recovery { site, lose_at: self.lose_at, ..Recovery::default() };
         Ok(plan.with_stream(orphans).with_study(study))
     }
 }
@@ -101,11 +103,32 @@ impl Stream for Orphans {
     }
 }
 
+#[derive(Default)]
 struct Recovery {
     site: Site,
     lose_at: f64,
     all_answered: f64,
     longest_wait_ms: f64,
+    /// Near writes to the neighbours' objects in the second after the loss, by the users of the two
+    /// sites that lost nodes, and by all others.
+    displaced_users: Latencies,
+    other_users: Latencies,
+}
+
+impl Recovery {
+    fn split_by_user(&mut self, history: &History<'_>) {
+        let struck = [self.site, history.map.neighbours(self.site)[0]];
+        for (sample, reach) in history.measured() {
+            let since_loss = history.window.second_of(sample.due) - self.lose_at;
+            if reach.is_near_write(sample) && (0.0..1.0).contains(&since_loss) {
+                let users = match struck.contains(&sample.site) {
+                    true => &mut self.displaced_users,
+                    false => &mut self.other_users,
+                };
+                users.add(sample.latency_ms());
+            }
+        }
+    }
 }
 
 impl Study for Recovery {
@@ -125,14 +148,23 @@ impl Study for Recovery {
         let group = match map.neighbours(self.site).iter().position(|site| *site == owner) {
             None => "the lost site's objects",
             Some(0) => "objects beside the lost machine",
-            Some(nth) if nth < 4 || map.is_near(owner, self.site) => "the neighbours' objects",
+            Some(nth) if nth < 4 || map.is_near(owner, self.site) => {
+                self.split_by_user(history);
+                "the neighbours' objects"
+            }
             Some(_) => "other regions' objects",
         };
         Some(group.to_owned())
     }
 
     fn conclude(&self, _: &Evidence<'_>) -> Findings {
+        let split = |users: &str, latencies: &Latencies| {
+            let name = format!("the neighbours' near writes in the next second, p99 ms, {users}");
+            (name, latencies.quantile_ms(0.99))
+        };
         Findings::from([
+            split("users of the struck sites", &self.displaced_users),
+            split("other users", &self.other_users),
             ("seconds until every orphan had answered".to_owned(), self.all_answered),
             ("longest wait for an orphan, ms".to_owned(), self.longest_wait_ms),
         ])
