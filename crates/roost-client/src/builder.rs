@@ -1,7 +1,6 @@
 //! The settings of a client. Every one is checked when the client is built.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use http::HeaderValue;
@@ -105,9 +104,7 @@ impl Builder {
     }
 
     fn tls(&self) -> Result<rustls::ClientConfig, Error> {
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
-        Ok(rustls::ClientConfig::builder_with_provider(provider)
+        Ok(rustls::ClientConfig::builder_with_provider(roost_tls::provider())
             .with_safe_default_protocol_versions()
             .expect("the provider supports its own default versions")
             .with_root_certificates(self.authorities()?)

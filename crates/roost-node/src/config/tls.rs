@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use roost_core::ids::NodeId;
+use roost_tls::provider;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, WebPkiServerVerifier};
-use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
@@ -50,14 +50,6 @@ impl Tls {
             https: https.map(https_server).transpose().context("cannot set up HTTPS")?,
         })
     }
-}
-
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds anywhere")]
-fn provider() -> Arc<CryptoProvider> {
-    use rustls::crypto::ring::{default_provider, kx_group};
-    // The default puts P-384 first, which holds a node's thread for a millisecond or two.
-    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
-    CryptoProvider { kx_groups, ..default_provider() }.into()
 }
 
 fn https_server(identity: &Identity) -> Result<Arc<ServerConfig>> {

@@ -23,7 +23,7 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Io for T {}
 #[derive(Clone)]
 pub struct Client {
     pub address: SocketAddr,
-    tls: Option<TlsConnector>,
+    pub tls: Option<TlsConnector>,
     headers: Vec<(&'static str, String)>,
     http2: bool,
 }
@@ -50,18 +50,15 @@ impl Reply {
 }
 
 impl Client {
-    #[allow(deprecated, reason = "the nodes use ring too")]
     pub fn new(address: SocketAddr, authority: Option<&str>) -> Self {
         let tls = authority.map(|authority| {
             let mut roots = RootCertStore::empty();
             roots.add(CertificateDer::from_pem_slice(authority.as_bytes()).unwrap()).unwrap();
-            let config = ClientConfig::builder_with_provider(
-                rustls::crypto::ring::default_provider().into(),
-            )
-            .with_safe_default_protocol_versions()
-            .unwrap()
-            .with_root_certificates(roots)
-            .with_no_client_auth();
+            let config = ClientConfig::builder_with_provider(roost_tls::provider())
+                .with_safe_default_protocol_versions()
+                .unwrap()
+                .with_root_certificates(roots)
+                .with_no_client_auth();
             Arc::new(config).into()
         });
         Self { address, tls, headers: Vec::new(), http2: false }

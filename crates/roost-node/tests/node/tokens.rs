@@ -6,7 +6,9 @@ use futures_util::future::join_all;
 use jsonwebtoken::{Algorithm, EncodingKey, Header, get_current_timestamp};
 use rcgen::{KeyPair, PKCS_ED25519};
 use roost_node::config::{Mode, Quota, TokenKey};
+use rustls::{HandshakeKind, NamedGroup};
 use serde_json::{Value, json};
+use tokio::net::TcpStream;
 
 use crate::client::Client;
 use crate::cluster::{Cluster, eventually};
@@ -160,4 +162,15 @@ async fn callers_and_tenants_are_held_to_their_own_limits() {
     let _first = Events::open(&ann, "c@a/total").await;
     let second = ann.with("accept", "text/event-stream").read("d@a/total").await;
     assert_eq!(second.refusal(), (429, "too_many_watches"));
+}
+
+#[tokio::test]
+async fn https_agrees_its_keys_by_x25519_in_one_round_trip() {
+    let (cluster, ..) = production().await;
+    let Client { address, tls, .. } = cluster.client(0);
+    let socket = TcpStream::connect(address).await.unwrap();
+    let stream = tls.unwrap().connect(address.ip().into(), socket).await.unwrap();
+    let (_, session) = stream.get_ref();
+    let group = session.negotiated_key_exchange_group().unwrap().name();
+    assert_eq!((group, session.handshake_kind()), (NamedGroup::X25519, Some(HandshakeKind::Full)));
 }
