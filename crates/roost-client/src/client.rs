@@ -7,7 +7,7 @@ use bytes::Bytes;
 use http::Method;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::call::{Call, Mode, ObjectKey, RawReply, encode};
 use crate::gateways::{Gateway, Gateways};
@@ -26,7 +26,7 @@ pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
 pub struct Client(pub(crate) Arc<Shared>);
 
 pub(crate) struct Shared {
-    pub gateways: Gateways,
+    pub gateways: Arc<Gateways>,
     pub lanes: Lanes,
     pub http: Arc<Http>,
     pub keys: Keys,
@@ -51,7 +51,7 @@ impl Client {
         retry: bool,
     ) -> Self {
         let session = Mutex::new(Session::new(Instant::now().into_std()));
-        let (keys, http) = (Keys::new(), Arc::new(http));
+        let (keys, gateways, http) = (Keys::new(), Arc::new(gateways), Arc::new(http));
         Self(Arc::new(Shared { gateways, lanes, http, keys, protocol, patience, retry, session }))
     }
 
@@ -128,26 +128,26 @@ impl Client {
         attempt_timeout: Duration,
         attempt: impl Fn(&'a Gateway) -> F,
     ) -> Result<T, Error> {
-        let Shared { gateways, http, retry, .. } = &*self.0;
-        let repeat = if *retry { repeat } else { Repeat::Never };
+        let repeat = if self.0.retry { repeat } else { Repeat::Never };
         let mut retries = Retries::new(&self.0, lane, repeat);
         loop {
             let gateway = retries.gateway();
             let deadline = retries.deadline.min(Instant::now() + attempt_timeout);
-            let result = tokio::select! {
+            let ended = tokio::select! {
                 biased;
-                result = attempt(gateway) => result,
-                error = gateways.give_up(gateway, http, deadline, repeat == Repeat::Harmless) => {
-                    Err(error)
-                }
+                result = attempt(gateway) => Some(result),
+                () = sleep_until(deadline) => Some(Err(Error::lost(&gateway.url, "timed out"))),
+                () = retries.until_deserting(gateway) => None,
             };
-            gateway.note(result.as_ref().err());
+            let result = ended
+                .inspect(|result| gateway.note(result.as_ref().err()))
+                .unwrap_or_else(|| Err(Error::lost(&gateway.url, "it has fallen silent")));
             let pause = match result {
                 Ok(answer) => return Ok(answer),
                 Err(error) => retries.after(error)?,
             };
             if !pause.is_zero() {
-                tokio::time::sleep(pause).await;
+                sleep(pause).await;
             }
         }
     }

@@ -1,30 +1,27 @@
-//! The gateways of one client, best first, and which of them are shunned for not answering.
+//! The gateways of one client, best first, and which of them are shunned.
 //!
-//! A gateway that is frozen or cut off closes no connection. So when one has answered nothing for
-//! a moment it is asked directly, and soon the others too: a whole site may have gone, and finding
-//! that out one timeout at a time would take half a minute.
+//! One that has failed is shunned until it is healthy again. One that a roll call found absent is
+//! shunned only until its next answer, so a false alarm lasts no longer than the stall behind it.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use futures_util::future::join_all;
 use http::{Method, Uri};
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::sync::Notify;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, timeout};
 
 use crate::Error;
 use crate::allowance::{Allowance, is_busy};
 use crate::http::{Http, request};
 use crate::http2::Http2;
 use crate::line::Line;
+use crate::roll_call::keep_watch;
+use crate::silence::Silence;
 use crate::socket::SocketSlot;
 
-/// A gateway that has answered no call for this long is probed.
-const SILENCE: Duration = Duration::from_millis(500);
-/// The time that a suspect has to answer before the others are probed too.
-const HEAD_START: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_PROBED: usize = 16;
 /// How often a shunned gateway is asked whether it is back.
 const PARDON_PERIOD: Duration = Duration::from_secs(2);
 
@@ -34,60 +31,99 @@ pub(crate) struct Gateway {
     pub http2: Line<Http2>,
     pub socket: SocketSlot,
     pub allowance: Allowance,
-    answers: AtomicU64,
-    shunned: AtomicBool,
+    failed: AtomicBool,
+    /// Changes only under the lock of `vigil`.
+    absent: AtomicBool,
+    found_absent: Notify,
+    vigil: Mutex<Vigil>,
+}
+
+struct Vigil {
+    silence: Silence,
+    watcher: Option<JoinHandle<()>>,
     /// When it was last asked whether it is back.
-    asked: Mutex<Instant>,
+    asked: Instant,
 }
 
 impl Gateway {
     fn new(url: &str) -> Result<Self, Error> {
-        let (http2, socket, allowance, answers, shunned) = Default::default();
-        let asked = Mutex::new(Instant::now());
-        Ok(Self { url: base_url(url)?, http2, socket, allowance, answers, shunned, asked })
+        let (http2, socket, allowance, failed, absent, found_absent) = Default::default();
+        let (url, now) = (base_url(url)?, Instant::now());
+        let vigil = Mutex::new(Vigil { silence: Silence::new(now), watcher: None, asked: now });
+        Ok(Self { url, http2, socket, allowance, failed, absent, found_absent, vigil })
     }
 
     /// Notes how an attempt ended. Even an error, if it is the gateway's own, shows it alive.
     pub fn note(&self, error: Option<&Error>) {
         match error {
-            Some(Error::Unreachable { .. }) => self.shunned.store(true, Relaxed),
+            Some(Error::Unreachable { .. }) => self.failed.store(true, Relaxed),
+            Some(Error::Invalid(_)) => {}
             // The client refuses calls in the same words, and most when nothing is answered.
             Some(error) if is_busy(error) => {}
-            _ => drop(self.answers.fetch_add(1, Relaxed)),
+            _ => {
+                let mut vigil = self.vigil();
+                vigil.silence.on_answer(Instant::now());
+                self.absent.store(false, Relaxed);
+            }
         }
     }
 
     pub fn is_shunned(&self) -> bool {
-        self.shunned.load(Relaxed)
+        self.failed.load(Relaxed) || self.absent.load(Relaxed)
+    }
+
+    pub fn answers(&self) -> u64 {
+        self.vigil().silence.answers()
+    }
+
+    pub fn usual_silence(&self) -> Duration {
+        self.vigil().silence.usual()
+    }
+
+    /// When its watcher should look again. After `None` the next call starts another watcher.
+    pub fn watch_until(&self) -> Option<Instant> {
+        let Vigil { silence, watcher, .. } = &mut *self.vigil();
+        watcher.take_if(|_| silence.suspect_at().is_none());
+        silence.suspect_at()
+    }
+
+    /// Turns its calls away, unless it has added to this count of `answers`.
+    pub fn mark_absent(&self, answers: u64) {
+        let vigil = self.vigil();
+        if vigil.silence.answers() == answers {
+            self.absent.store(true, Relaxed);
+            self.found_absent.notify_waiters();
+        }
     }
 
     /// Now and then asks a shunned gateway, in the background, whether it is healthy again.
     pub fn consider_pardon(self: &Arc<Self>, http: &Arc<Http>) {
-        let mut asked = self.asked.lock().expect("nothing panics under this lock");
+        let asked = &mut self.vigil().asked;
         if asked.elapsed() >= PARDON_PERIOD {
             *asked = Instant::now();
-            let (gateway, http) = (self.clone(), http.clone());
-            tokio::spawn(async move {
-                if gateway.probe(&http).await == Some(true) {
-                    gateway.shunned.store(false, Relaxed);
-                }
-            });
+            self.probe(http);
         }
     }
 
-    /// Whether it is healthy, or `None` if it gives no answer at all.
-    async fn probe(&self, http: &Http) -> Option<bool> {
-        let request = request(http.head(Method::GET, self, "/healthz"), None).ok()?;
-        let response = timeout(PROBE_TIMEOUT, http.send(self, request)).await.ok()?.ok()?;
-        self.note(None);
-        Some(response.status.is_success())
+    /// Asks for its health in a task of its own, so that an answer counts even if nobody waits.
+    pub fn probe(self: &Arc<Self>, http: &Arc<Http>) -> JoinHandle<Option<()>> {
+        let (gateway, http) = (self.clone(), http.clone());
+        tokio::spawn(async move {
+            let request = request(http.head(Method::GET, &gateway, "/healthz"), None).ok()?;
+            let response = timeout(PROBE_TIMEOUT, http.send(&gateway, request)).await.ok()?.ok()?;
+            gateway.note(None);
+            response.status.is_success().then(|| gateway.failed.store(false, Relaxed))
+        })
+    }
+
+    fn vigil(&self) -> MutexGuard<'_, Vigil> {
+        self.vigil.lock().expect("nothing panics under this lock")
     }
 }
 
 pub(crate) struct Gateways {
     /// Never empty.
     pub all: Vec<Arc<Gateway>>,
-    roll_call: tokio::sync::Mutex<()>,
 }
 
 impl Gateways {
@@ -96,60 +132,42 @@ impl Gateways {
             return Err(Error::Invalid("a client needs at least one gateway".to_owned()));
         }
         let all = urls.iter().map(|url| Gateway::new(url).map(Arc::new));
-        Ok(Self { all: all.collect::<Result<_, _>>()?, roll_call: Default::default() })
+        Ok(Self { all: all.collect::<Result<_, _>>()? })
     }
 
-    /// Ends the wait for an attempt at its `deadline`. One that `may_leave` ends sooner if
-    /// `gateway` is silent and there is another to turn to.
-    pub async fn give_up(
-        &self,
-        gateway: &Gateway,
-        http: &Http,
-        deadline: Instant,
-        may_leave: bool,
-    ) -> Error {
-        while let now = Instant::now()
-            && now < deadline
-        {
-            let answers = gateway.answers.load(Relaxed);
-            sleep_until(deadline.min(now + SILENCE)).await;
-            if may_leave
-                && Box::pin(timeout_at(deadline, self.is_lost(gateway, http, answers))).await
-                    == Ok(true)
-            {
-                return Error::lost(&gateway.url, "it has fallen silent");
+    /// Waits beside an attempt, and ends if `gateway` is absent and there is another to turn to.
+    pub async fn until_absent(self: &Arc<Self>, gateway: &Arc<Gateway>, http: &Arc<Http>) {
+        let _waiting = Waiting::at(gateway, || {
+            tokio::spawn(keep_watch(gateway.clone(), self.clone(), http.clone()))
+        });
+        loop {
+            let found_absent = gateway.found_absent.notified();
+            if gateway.absent.load(Relaxed) && self.all.iter().any(|it| !it.is_shunned()) {
+                return;
             }
+            found_absent.await;
         }
-        Error::lost(&gateway.url, "timed out")
     }
+}
 
-    /// Whether `gateway` stays at its count of `answers` while another does answer.
-    async fn is_lost(&self, gateway: &Gateway, http: &Http, answers: u64) -> bool {
-        let silent = || gateway.answers.load(Relaxed) == answers;
-        if !silent() || self.all.len() == 1 {
-            return false;
+/// Counts a call as waiting for its gateway, which has a watcher as long as any does.
+struct Waiting<'a>(&'a Gateway);
+
+impl<'a> Waiting<'a> {
+    fn at(gateway: &'a Gateway, start_watcher: impl FnOnce() -> JoinHandle<()>) -> Self {
+        let Vigil { silence, watcher, .. } = &mut *gateway.vigil();
+        silence.on_sent(Instant::now());
+        // A watcher ends with its runtime, which the client may outlive.
+        if watcher.as_ref().is_none_or(JoinHandle::is_finished) {
+            *watcher = Some(start_watcher());
         }
-        // Of all the calls that wait on it, only the first needs to ask.
-        let _alone = self.roll_call.lock().await;
-        if silent() && !gateway.is_shunned() {
-            Box::pin(self.call_the_roll(gateway, http)).await;
-        }
-        silent() && gateway.is_shunned() && self.all.iter().any(|it| !it.is_shunned())
+        Self(gateway)
     }
+}
 
-    /// Shuns the gateways that do not answer, unless none does: then the fault may be our own.
-    async fn call_the_roll(&self, suspect: &Gateway, http: &Http) {
-        if let Ok(Some(_)) = timeout(HEAD_START, suspect.probe(http)).await {
-            return;
-        }
-        let in_use = self.all.iter().map(Arc::as_ref).filter(|it| !it.is_shunned());
-        let others = in_use.filter(|other| other.url != suspect.url);
-        let asked: Vec<_> = std::iter::once(suspect).chain(others).take(MAX_PROBED).collect();
-        let answers = join_all(asked.iter().map(|gateway| gateway.probe(http))).await;
-        if answers.iter().any(Option::is_some) {
-            let absent = asked.iter().zip(answers).filter(|(_, answer)| answer.is_none());
-            absent.for_each(|(gateway, _)| gateway.shunned.store(true, Relaxed));
-        }
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.vigil().silence.on_ended();
     }
 }
 

@@ -34,7 +34,9 @@ mod line;
 mod object;
 mod response;
 mod retry;
+mod roll_call;
 mod session;
+mod silence;
 mod socket;
 mod watch;
 

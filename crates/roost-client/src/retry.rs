@@ -1,8 +1,10 @@
 //! Decides, after each failed attempt of one call, whether, when and where to try again.
 
+use std::future::pending;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::client::Shared;
 use crate::gateways::Gateway;
@@ -10,6 +12,8 @@ use crate::{Error, Outcome, Problem};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
+/// After leaving one silent gateway, a call gives the next at least this long.
+const FIRST_STAY: Duration = Duration::from_millis(50);
 
 /// Whether a request may be sent again when an earlier copy may have been applied.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,6 +32,7 @@ pub(crate) struct Retries<'a> {
     turn: usize,
     failures: usize,
     backoff: Duration,
+    least_stay: Duration,
     in_doubt: bool,
 }
 
@@ -41,12 +46,13 @@ impl<'a> Retries<'a> {
             turn: 0,
             failures: 0,
             backoff: FIRST_BACKOFF,
+            least_stay: Duration::ZERO,
             in_doubt: false,
         }
     }
 
     /// The gateway for the next attempt: the next that is not shunned, or just the next if all are.
-    pub fn gateway(&mut self) -> &'a Gateway {
+    pub fn gateway(&mut self) -> &'a Arc<Gateway> {
         let Shared { gateways, lanes, http, .. } = self.client;
         let (lane, count) = (self.lane, gateways.all.len());
         let at = |turn| &gateways.all[lanes.gateway(lane, turn % count)];
@@ -58,6 +64,20 @@ impl<'a> Retries<'a> {
             self.turn += 1;
         }
         at(self.turn)
+    }
+
+    /// Ends if the call should leave its attempt because `gateway` is absent. It stays longer each
+    /// time, so that it makes few copies, and a long upload that silences every gateway gets through.
+    pub async fn until_deserting(&mut self, gateway: &Arc<Gateway>) {
+        let Shared { gateways, http, .. } = self.client;
+        if self.repeat != Repeat::Harmless || gateways.all.len() == 1 {
+            return pending().await;
+        }
+        if !self.least_stay.is_zero() {
+            Box::pin(sleep(self.least_stay)).await;
+        }
+        gateways.until_absent(gateway, http).await;
+        self.least_stay = FIRST_STAY.max(self.least_stay * 4);
     }
 
     /// The pause before the next attempt, or the call's final error.

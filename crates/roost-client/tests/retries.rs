@@ -1,7 +1,7 @@
 //! The client against gateways that follow a script.
 
 use std::convert::Infallible;
-use std::future::{pending, ready};
+use std::future::pending;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -14,6 +14,7 @@ use hyper_util::server::conn::auto;
 use roost_client::{Client, Method, Outcome, Protocol};
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 /// In a script, an answer that never comes.
@@ -23,13 +24,15 @@ const NEVER: (u16, String) = (0, String::new());
 struct Gateway {
     url: String,
     requests: Arc<Mutex<Vec<Parts>>>,
+    /// Answers wait while this is true.
+    frozen: watch::Sender<bool>,
 }
 
 impl Gateway {
     async fn start(script: Vec<(u16, String)>) -> Self {
         let (listener, url) = listen().await;
         let requests = Arc::new(Mutex::new(Vec::new()));
-        let seen = requests.clone();
+        let (seen, (frozen, state)) = (requests.clone(), watch::channel(false));
         let service = hyper::service::service_fn(move |request: Request<_>| {
             let mut seen = seen.lock().unwrap();
             let (status, body) = script[seen.len().min(script.len() - 1)].clone();
@@ -38,9 +41,13 @@ impl Gateway {
                 .status(status)
                 .header("retry-after", u16::from(status == 429))
                 .body(Full::<bytes::Bytes>::from(body));
-            match status == NEVER.0 {
-                true => pending().left_future(),
-                false => ready(Ok::<_, Infallible>(response.unwrap())).right_future(),
+            let mut state = state.clone();
+            async move {
+                let _ = state.wait_for(|frozen| !frozen).await;
+                if status == NEVER.0 {
+                    pending::<()>().await;
+                }
+                Ok::<_, Infallible>(response.unwrap())
             }
         });
         tokio::spawn(async move {
@@ -50,7 +57,7 @@ impl Gateway {
                 tokio::spawn(async move { server.serve_connection(stream, service).await });
             }
         });
-        Self { url, requests }
+        Self { url, requests, frozen }
     }
 
     fn client(&self) -> Client {
@@ -62,6 +69,12 @@ impl Gateway {
             request.headers.get(name).map_or("", |value| value.to_str().unwrap()).to_owned()
         };
         self.requests.lock().unwrap().iter().map(header).collect()
+    }
+
+    /// The key and sequence of each write, without the probes.
+    fn writes(&self) -> Vec<(String, String)> {
+        let keys = self.headers("idempotency-key").into_iter();
+        keys.zip(self.headers("idempotency-sequence")).filter(|(key, _)| !key.is_empty()).collect()
     }
 }
 
@@ -180,6 +193,76 @@ async fn a_busy_gateway_that_freezes_is_passed_over_while_calls_are_held_back() 
         tokio::time::sleep(Duration::from_millis(1)).await;
     }
     assert!(crowd.join_all().await.iter().all(Result::is_ok));
+}
+
+/// Moves a paused clock by a millisecond for each round of I/O, however long the machine takes.
+fn drive_the_clock() {
+    tokio::spawn(async {
+        loop {
+            std::thread::sleep(Duration::from_micros(300));
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    });
+}
+
+/// Two gateways, and a client that has learnt how promptly the first one answers.
+async fn in_use(protocol: Protocol) -> (Client, [Gateway; 2]) {
+    let first = Gateway::start(vec![success(1)]).await;
+    let second = Gateway::start(vec![success(2)]).await;
+    let client = Client::builder([&first.url, &second.url]).protocol(protocol).build().unwrap();
+    for _ in 0..30 {
+        assert_eq!(write(&client).await, 1);
+        tokio::time::sleep(Duration::from_millis(80)).await;
+    }
+    first.requests.lock().unwrap().clear();
+    (client, [first, second])
+}
+
+async fn write(client: &Client) -> u64 {
+    client.object("cart", "c").call::<()>("add", &()).await.unwrap().version
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prompt_gateway_is_left_as_soon_as_it_freezes_and_used_again_as_soon_as_it_thaws() {
+    drive_the_clock();
+    let soon = Duration::from_millis(200);
+    for protocol in [Protocol::Http1, Protocol::Http2] {
+        let (client, [first, second]) = in_use(protocol).await;
+        first.frozen.send_replace(true);
+        assert_eq!(tokio::time::timeout(soon, write(&client)).await, Ok(2));
+        assert_eq!(first.writes(), second.writes());
+        assert_eq!(write(&client).await, 2);
+        assert_eq!(first.writes().len(), 1);
+
+        first.frozen.send_replace(false);
+        tokio::time::sleep(soon).await;
+        assert_eq!(write(&client).await, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_hears_from_no_gateway_repeats_nothing() {
+    drive_the_clock();
+    let (client, [first, second]) = in_use(Protocol::Http2).await;
+    first.frozen.send_replace(true);
+    second.frozen.send_replace(true);
+    let thaw = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        first.frozen.send_replace(false);
+    };
+    assert_eq!(tokio::join!(write(&client), thaw).0, 1);
+    assert_eq!((first.writes().len(), second.writes().len()), (1, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_call_stays_at_a_gateway_that_answers_probes() {
+    drive_the_clock();
+    let first = Gateway::start(vec![NEVER, success(1)]).await;
+    let second = Gateway::start(vec![success(2)]).await;
+    let client = Client::builder([&first.url, &second.url]).build().unwrap();
+    tokio::time::timeout(Duration::from_secs(4), write(&client)).await.unwrap_err();
+    assert!(second.requests.lock().unwrap().is_empty());
+    assert!(first.requests.lock().unwrap().len() < 10);
 }
 
 #[tokio::test]

@@ -1,0 +1,86 @@
+//! Finds out that a gateway is frozen or cut off, which closes no connection.
+//!
+//! One that is silent for longer than usual is asked directly, and then the others, a few at a time:
+//! a whole site may have gone. It counts as absent only once another has answered first. So a client
+//! that is itself stalled or cut off leaves nothing, and a distant stand-in needs a longer silence.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::gateways::{Gateway, Gateways};
+use crate::http::Http;
+
+/// Each one that is asked may cost a new connection.
+const ASKED_AT_ONCE: usize = 4;
+const MAX_ASKED: usize = 16;
+/// Between roll calls for one silence.
+const PAUSE: Duration = Duration::from_millis(100);
+
+/// Runs for as long as calls wait for `gateway`.
+pub(crate) async fn keep_watch(gateway: Arc<Gateway>, gateways: Arc<Gateways>, http: Arc<Http>) {
+    while let Some(suspect_at) = gateway.watch_until() {
+        if Instant::now() < suspect_at {
+            sleep_until(suspect_at).await;
+            continue;
+        }
+        let suspect = Asked::new(&gateway);
+        gateway.probe(&http);
+        sleep(gateway.usual_silence()).await;
+        if suspect.is_silent() {
+            call_the_roll(&suspect, &gateways, &http).await;
+        }
+        if suspect.is_silent() {
+            sleep(PAUSE).await;
+        }
+    }
+}
+
+async fn call_the_roll(suspect: &Asked<'_>, gateways: &Gateways, http: &Arc<Http>) {
+    let mut others: Vec<_> =
+        gateways.all.iter().filter(|other| !Arc::ptr_eq(other, suspect.gateway)).collect();
+    others.sort_by_cached_key(|other| other.is_shunned());
+    others.truncate(MAX_ASKED);
+    let (mut asked, mut probes) = (Vec::new(), FuturesUnordered::new());
+    let mut waves = others.chunks(ASKED_AT_ONCE);
+    while suspect.is_silent() {
+        if asked.iter().any(Asked::can_stand_in) {
+            asked.iter().chain([suspect]).for_each(Asked::mark_absent_if_silent);
+            return;
+        }
+        let wave = waves.next().unwrap_or_default().iter().map(|other| Asked::new(other));
+        asked.extend(wave.inspect(|other| probes.push(other.gateway.probe(http))));
+        if probes.is_empty() {
+            return;
+        }
+        // Probes that fail end at once, and the next wave need not wait for them.
+        let _ = timeout(suspect.gateway.usual_silence(), probes.next()).await;
+    }
+}
+
+/// A gateway, and its count of answers when it was asked.
+struct Asked<'a> {
+    gateway: &'a Arc<Gateway>,
+    answers: u64,
+}
+
+impl<'a> Asked<'a> {
+    fn new(gateway: &'a Arc<Gateway>) -> Self {
+        Self { gateway, answers: gateway.answers() }
+    }
+
+    fn is_silent(&self) -> bool {
+        self.gateway.answers() == self.answers
+    }
+
+    fn can_stand_in(&self) -> bool {
+        !self.is_silent() && !self.gateway.is_shunned()
+    }
+
+    fn mark_absent_if_silent(&self) {
+        self.gateway.mark_absent(self.answers);
+    }
+}
