@@ -56,3 +56,8 @@ export function unanswered(detail: string, cause?: unknown): RoostError {
     { cause },
   );
 }
+
+/** Whether an error is a node's own, and not that of a proxy on the way. */
+export function isProblem(response: Response): boolean {
+  return response.headers.get("content-type")?.startsWith("application/problem+json") ?? false;
+}

@@ -1,11 +1,15 @@
 // Sends a request until a gateway gives a final answer or time runs out. Every request that comes
 // here must be safe to send twice.
 
-import { type Problem, RoostError, unanswered } from "./answer.js";
+import { isProblem, type Problem, RoostError, unanswered } from "./answer.js";
+import { callTheRoll } from "./roll-call.js";
+import { Vigil } from "./vigil.js";
 
 /** A gateway answers within five seconds, so one that takes longer is frozen or cut off. */
 export const SILENCE_MS = 6_000;
 const OVERLOADED = 429;
+/** After leaving one silent gateway, a call gives the next at least this long. */
+const FIRST_STAY_MS = 50;
 
 export type Token = string | (() => string | Promise<string>);
 
@@ -25,28 +29,30 @@ export interface HttpReply<Body> {
 interface Failure {
   error: RoostError;
   retryAfterMs: number;
+  /** A roll call has already found another gateway. */
+  dismissed?: boolean;
 }
 
 export class Gateways {
-  readonly #urls: string[];
+  readonly #all: Vigil[];
   readonly #token: Token | undefined;
   readonly #timeoutMs: number;
   #index = 0;
 
   constructor(urls: string[], token: Token | undefined, timeoutMs: number) {
     if (urls.length === 0) throw new TypeError("Roost needs at least one gateway");
-    this.#urls = urls.map(baseUrl);
+    this.#all = urls.map((url) => new Vigil(baseUrl(url), (suspect) => this.#replace(suspect)));
     this.#token = token;
     this.#timeoutMs = timeoutMs;
   }
 
   get current(): string {
-    return this.#urls[this.#index] as string;
+    return this.#inUse.url;
   }
 
   /** Moves on from `url`, unless another request that it failed has done so already. */
   abandon(url: string): void {
-    if (url === this.current) this.#index = (this.#index + 1) % this.#urls.length;
+    if (url === this.current) this.#index = (this.#index + 1) % this.#all.length;
   }
 
   async token(): Promise<string | undefined> {
@@ -56,15 +62,18 @@ export class Gateways {
   async send<Body>(request: HttpRequest): Promise<HttpReply<Body>> {
     const deadline = performance.now() + this.#timeoutMs;
     let mayHaveApplied = false;
+    let leastStayMs = 0;
     for (let failures = 0; ; failures++) {
-      const gateway = this.current;
-      const reply = await this.#attempt<Body>(gateway, request, deadline);
+      const gateway = this.#inUse;
+      const reply = await this.#attempt<Body>(gateway, request, deadline, leastStayMs);
       if ("body" in reply) return reply;
 
-      const { error, retryAfterMs } = reply;
+      const { error, retryAfterMs, dismissed } = reply;
       // An overloaded object is just as overloaded through the next gateway.
       const overloaded = error.status === OVERLOADED;
-      if (error.retryable && !overloaded) this.abandon(gateway);
+      if (error.retryable && !overloaded && !dismissed) this.abandon(gateway.url);
+      // So that a call makes few copies, and a long upload that silences every gateway gets through.
+      if (dismissed) leastStayMs = Math.max(FIRST_STAY_MS, 4 * leastStayMs);
       const waitMs = backoffMs(failures) + (overloaded ? retryAfterMs : 0);
       if (!error.retryable || performance.now() + waitMs >= deadline) {
         // A refusal is recorded under the key, so it speaks for the earlier attempts too.
@@ -76,10 +85,23 @@ export class Gateways {
     }
   }
 
+  get #inUse(): Vigil {
+    return this.#all[this.#index] as Vigil;
+  }
+
+  #replace(suspect: Vigil): Promise<void> {
+    const at = this.#all.indexOf(suspect);
+    const others = [...this.#all.slice(at + 1), ...this.#all.slice(0, at)];
+    return callTheRoll(suspect, others, (from, to) => {
+      if (from === this.#inUse) this.#index = this.#all.indexOf(to);
+    });
+  }
+
   async #attempt<Body>(
-    gateway: string,
+    gateway: Vigil,
     { method, path, body, signal, ...request }: HttpRequest,
     deadline: number,
+    leastStayMs: number,
   ): Promise<HttpReply<Body> | Failure> {
     const headers = new Headers({ "content-type": "application/json", ...request.headers });
     const token = await this.token();
@@ -90,20 +112,29 @@ export class Gateways {
     const abort = () => attempt.abort();
     const timer = setTimeout(abort, Math.min(SILENCE_MS, deadline - performance.now()));
     signal?.addEventListener("abort", abort);
+    const staysUntil = performance.now() + leastStayMs;
+    let [answered, dismissed] = [false, false];
+    const end = gateway.wait(() => {
+      dismissed = performance.now() >= staysUntil;
+      if (dismissed) abort();
+    });
     try {
-      const response = await fetch(gateway + path, {
+      const response = await fetch(gateway.url + path, {
         method,
         headers,
         body,
         signal: attempt.signal,
       });
+      answered = true;
       if (response.ok) return { body: (await response.json()) as Body, headers: response.headers };
       const retryAfterMs = (Number(response.headers.get("retry-after")) || 0) * 1000;
       return { error: await readError(response), retryAfterMs };
     } catch (cause) {
       signal?.throwIfAborted();
-      return { error: unanswered(`${gateway} did not answer`, cause), retryAfterMs: 0 };
+      const error = unanswered(`${gateway.url} did not answer`, cause);
+      return { error, retryAfterMs: 0, dismissed };
     } finally {
+      end(answered);
       clearTimeout(timer);
       signal?.removeEventListener("abort", abort);
     }
@@ -120,7 +151,7 @@ function baseUrl(text: string): string {
 async function readError(response: Response): Promise<RoostError> {
   const { status } = response;
   const text = await response.text();
-  if (response.headers.get("content-type")?.startsWith("application/problem+json")) {
+  if (isProblem(response)) {
     return new RoostError({ ...(JSON.parse(text) as Problem), status });
   }
   // It came from a proxy, which cannot know what became of the request.

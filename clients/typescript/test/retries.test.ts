@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
+import type { ServerResponse } from "node:http";
 import { test } from "node:test";
+import { sleep } from "../src/gateways.js";
 import { Roost } from "../src/index.js";
 import { Session } from "../src/session.js";
 import { answer, fakeGateway, hangUp, problem, type Step } from "./fake-gateway.js";
@@ -51,6 +53,41 @@ test("a call to a silent gateway ends at its timeout or its signal", async (t) =
   await assert.rejects(hasty.call("append"), { code: "unanswered", outcome: "unknown" });
   const signal = AbortSignal.timeout(50);
   await assert.rejects(logAt(silent).call("append", {}, { signal }), { name: "TimeoutError" });
+});
+
+test("a frozen site is passed over whole, and a write keeps its key", async (t) => {
+  const frozen = await Promise.all(Array.from({ length: 8 }, () => fakeGateway(t, () => {})));
+  const healthy = await fakeGateway(t, answer(7, 1));
+  // Waiting each out would outlast the call's timeout.
+  assert.equal((await logAt(...frozen, healthy).call("append")).result, 7);
+  const sent = [...frozen, healthy].flatMap(({ requests }) => requests);
+  const keys = sent.filter((headers) => headers["idempotency-key"]).map(keyOf);
+  assert.deepEqual(keys, [keys[0], keys[0]]);
+});
+
+test("a slow call stays at a gateway that answers probes", async (t) => {
+  let slow: ServerResponse;
+  const hold: Step = (response) => {
+    slow = response;
+  };
+  const release: Step = (response) => [response, slow].forEach(answer(7, 1));
+  const gateway = await fakeGateway(t, hold, answer(null, 0), release);
+  const spare = await fakeGateway(t, answer(null, 1));
+  assert.equal((await logAt(gateway, spare).call("append")).result, 7);
+  assert.equal(spare.requests.length, 0);
+});
+
+test("a gateway that was only stalled is used again once it answers", {
+  timeout: 30_000,
+}, async (t) => {
+  const held: ServerResponse[] = [];
+  const stalled = await fakeGateway(t, (response) => held.push(response));
+  const spare = await fakeGateway(t, answer(null, 1));
+  const roost = new Roost({ gateways: [stalled.url, spare.url] });
+  await roost.object("log", "a").call("append");
+  assert.equal(roost.gateway, spare.url);
+  held.forEach(answer(null, 1));
+  while (roost.gateway !== stalled.url) await sleep(1, t.signal);
 });
 
 test("a snapshot read asks for the highest version seen, in a refusal too", async (t) => {

@@ -1,0 +1,107 @@
+// Notices that a gateway has owed an answer, and given none, for longer than it usually does.
+//
+// Silence belongs to the gateway, not to a call: a slow object leaves its other answers prompt. What
+// is usual comes from the silences that ended, so a distant or overloaded gateway gets more time.
+
+import { isProblem } from "./answer.js";
+
+/** Collecting garbage or drawing a page takes this long now and then. */
+const LEAST_USUAL_MS = 20;
+const FIRST_USUAL_MS = 250;
+const MOST_USUAL_MS = 600;
+/** A silence is remembered for one to two periods, each of at least this time and these answers. */
+const PERIOD_MS = 1_000;
+const PERIOD_ANSWERS = 16;
+const PROBE_TIMEOUT_MS = 2_000;
+/** Between alarms for one silence. */
+const PAUSE_MS = 100;
+
+export class Vigil {
+  readonly url: string;
+  readonly #alarm: (suspect: Vigil) => Promise<void>;
+  /** For each call that waits, what asks it to leave. */
+  readonly #calls = new Set<() => void>();
+  /** It outlasts the calls that give up, or impatient callers would never find a gateway gone. */
+  #silentSince: number | undefined;
+  #answers = 0;
+  #period = { began: performance.now(), answersBefore: 0, longestMs: 0 };
+  #longestBeforeMs = FIRST_USUAL_MS;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+  #isAlarmed = false;
+
+  constructor(url: string, alarm: (suspect: Vigil) => Promise<void>) {
+    this.url = url;
+    this.#alarm = alarm;
+  }
+
+  get answers(): number {
+    return this.#answers;
+  }
+
+  /** The longest of the recent silences. */
+  get usualMs(): number {
+    const longestMs = Math.max(LEAST_USUAL_MS, this.#period.longestMs, this.#longestBeforeMs);
+    return Math.min(longestMs, MOST_USUAL_MS);
+  }
+
+  /** Counts a call as waiting until the returned function is told how it ended. */
+  wait(leave: () => void): (answered: boolean) => void {
+    this.#calls.add(leave);
+    this.#silentSince ??= performance.now();
+    if (this.#timer === undefined) this.#watch(0);
+    return (answered) => {
+      this.#calls.delete(leave);
+      if (answered) this.#hear();
+      if (this.#calls.size > 0) return;
+      clearTimeout(this.#timer);
+      this.#timer = undefined;
+    };
+  }
+
+  dismissCalls(): void {
+    for (const leave of this.#calls) leave();
+  }
+
+  /** Whether it answers at all. An unhealthy node is still a gateway, but a proxy is not. */
+  async probe(): Promise<boolean> {
+    try {
+      const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);
+      const response = await fetch(`${this.url}/healthz`, { signal, cache: "no-store" });
+      await response.arrayBuffer();
+      if (!response.ok && !isProblem(response)) return false;
+    } catch {
+      return false;
+    }
+    this.#hear();
+    return true;
+  }
+
+  #hear(): void {
+    const [now, period] = [performance.now(), this.#period];
+    period.longestMs = Math.max(period.longestMs, now - (this.#silentSince ?? now));
+    this.#silentSince = this.#calls.size > 0 ? now : undefined;
+    this.#answers++;
+    if (now - period.began >= PERIOD_MS && this.#answers - period.answersBefore >= PERIOD_ANSWERS) {
+      this.#longestBeforeMs = period.longestMs;
+      this.#period = { began: now, answersBefore: this.#answers, longestMs: 0 };
+    }
+  }
+
+  #untilSuspectMs(): number {
+    return (this.#silentSince ?? Infinity) + 2 * this.usualMs - performance.now();
+  }
+
+  #watch(leastMs: number): void {
+    if (this.#isAlarmed || this.#calls.size === 0) return;
+    this.#timer = setTimeout(() => this.#check(), Math.max(leastMs, this.#untilSuspectMs()));
+  }
+
+  async #check(): Promise<void> {
+    this.#timer = undefined;
+    if (this.#untilSuspectMs() > 0) return this.#watch(0);
+    this.#isAlarmed = true;
+    await this.#alarm(this);
+    this.#isAlarmed = false;
+    this.#watch(PAUSE_MS);
+  }
+}
