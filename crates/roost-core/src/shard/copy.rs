@@ -29,10 +29,6 @@ const CHUNK_BYTES: usize = 32 << 10;
 /// What finding a space costs, counted as bytes, so that many tiny ones are paced too.
 const SPACE_COST_BYTES: usize = 256;
 
-/// A chunk ends once it has passed this many of the store's keys, even if all were removed rows.
-/// A deleted object can leave millions, which in one go would hold the node up past its leases.
-const STRIDE_KEYS: usize = 1024;
-
 const MAX_ROWS_PER_SCAN: usize = 32;
 
 /// Enough to use the budget across an ocean.
@@ -75,8 +71,6 @@ struct Source {
     rows_per_scan: usize,
     /// The space to read next, and the last of its rows that was read. `None` at the end.
     cursor: Option<(Space, Option<Bytes>)>,
-    /// Where the stride ends that the cursor is in the middle of.
-    stride_end: Option<Bound<Bytes>>,
 }
 
 impl Source {
@@ -84,7 +78,7 @@ impl Source {
         let view = host.storage.shard_view(ledger.shard);
         let cursor = view.next_known_space(Bound::Unbounded).map(|space| (space, None));
         let base = ledger.committed_base();
-        Self { began: now, base, view, chunks_read: 0, rows_per_scan: 1, cursor, stride_end: None }
+        Self { began: now, base, view, chunks_read: 0, rows_per_scan: 1, cursor }
     }
 
     fn is_exhausted(&self) -> bool {
@@ -93,20 +87,14 @@ impl Source {
 
     fn read_chunk(&mut self) -> Chunk {
         let mut patches = Vec::new();
-        let (mut bytes, mut passed) = (0, 0);
+        let mut bytes = 0;
         while bytes < CHUNK_BYTES
-            && (passed < STRIDE_KEYS || self.stride_end.is_some())
             && let Some((space, after)) = self.cursor.take()
         {
             let start = after.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
-            let view = self.view.space(&space);
-            let end = self.stride_end.take().unwrap_or_else(|| {
-                let (end, keys) = view.stride(start, STRIDE_KEYS);
-                passed += keys;
-                end
-            });
-            let range = (start, end.as_ref().map(|end| &end[..]));
-            let rows = view.scan(range, Direction::Ascending, self.rows_per_scan);
+            let range = (start, Bound::Unbounded);
+            let rows =
+                self.view.space(&space).scan(range, Direction::Ascending, self.rows_per_scan);
             let mut is_done = rows.len() < self.rows_per_scan;
             let mut patch = Patch::default();
             for (key, value) in rows {
@@ -122,13 +110,11 @@ impl Source {
                 false => patch.rows.len().max(1),
             };
             bytes += SPACE_COST_BYTES;
-            self.cursor = match end {
-                end if !is_done => {
-                    self.stride_end = Some(end);
-                    Some((space.clone(), patch.rows.keys().next_back().cloned()))
+            self.cursor = match is_done {
+                true => {
+                    self.view.next_known_space(Bound::Excluded(&space)).map(|next| (next, None))
                 }
-                Bound::Included(last) => Some((space.clone(), Some(last))),
-                _ => self.view.next_known_space(Bound::Excluded(&space)).map(|next| (next, None)),
+                false => Some((space.clone(), patch.rows.keys().next_back().cloned())),
             };
             patches.extend((!patch.rows.is_empty()).then_some((space, patch)));
         }

@@ -62,7 +62,7 @@ impl Layer {
         &'a self,
         span: Span,
         direction: Direction,
-        beneath: impl Fn(Span) -> Cursor<'a> + 'a,
+        beneath: impl Fn(Span) -> Cursor<'a> + Copy + 'a,
     ) -> Cursor<'a> {
         match self {
             Self::Packed(packed) => packed.scan(span, direction, beneath),

@@ -9,7 +9,7 @@ use roost_sdk::runtime::{Direction, KeyRange, Rows};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::span::Span;
-use super::{Append, Checkpoint, Disk, DiskEvent, DiskTask, StoreView, Stored};
+use super::{Append, Change, Checkpoint, Disk, DiskEvent, DiskTask, StoreView};
 
 /// Far smaller than a real sector, so that even short frames tear.
 const SECTOR_BYTES: usize = 32;
@@ -91,15 +91,10 @@ impl MemoryDisk {
 
     fn write_checkpoint(&mut self, checkpoint: &Checkpoint) {
         let before: StoreView = self.store.clone();
-        let rows = &mut Arc::make_mut(&mut self.store).0;
-        let mut last = None;
-        for (key, value) in checkpoint.changes(&before) {
-            assert!(last.replace(key.clone()).is_none_or(|last| last < key), "keys must rise");
-            match value {
-                Some(value) => rows.insert(key, value),
-                None => rows.remove(&key),
-            };
-        }
+        let changes: Vec<_> = checkpoint.changes(&before).collect();
+        assert!(changes.is_sorted_by(|(one, _), (next, _)| one < next), "keys must rise");
+        drop(before);
+        Arc::make_mut(&mut self.store).apply(changes);
     }
 }
 
@@ -107,9 +102,14 @@ impl MemoryDisk {
 #[derive(Clone, Default)]
 pub struct MemoryStore(pub BTreeMap<Bytes, Bytes>);
 
-impl Stored for MemoryStore {
-    fn stride(&self, range: KeyRange<'_>, limit: usize) -> Option<(usize, Bytes)> {
-        (1..).zip(self.scan(range, Direction::Ascending, limit)).last().map(|(n, row)| (n, row.0))
+impl MemoryStore {
+    pub fn apply(&mut self, changes: impl IntoIterator<Item = Change>) {
+        for (key, value) in changes {
+            match value {
+                Some(value) => self.0.insert(key, value),
+                None => self.0.remove(&key),
+            };
+        }
     }
 }
 

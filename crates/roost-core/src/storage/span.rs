@@ -3,7 +3,7 @@
 use std::ops::Bound;
 
 use bytes::Bytes;
-use roost_sdk::runtime::KeyRange;
+use roost_sdk::runtime::{Direction, KeyRange};
 use smallvec::SmallVec;
 
 /// A key that is put together for one read. Most need no allocation.
@@ -71,6 +71,22 @@ impl Span {
     /// The part after `key`.
     pub fn above(&self, key: &[u8]) -> Self {
         Self { start: successor(key).max(self.start.clone()), end: self.end.clone() }
+    }
+
+    /// The part that a scan has left once it has passed `key`.
+    pub fn past(&self, key: &Bytes, direction: Direction) -> Self {
+        match direction {
+            Direction::Ascending => self.above(key),
+            Direction::Descending => self.below(key),
+        }
+    }
+
+    /// The part that a scan goes through before it comes to `key`.
+    pub fn short_of(&self, key: &Bytes, direction: Direction) -> Self {
+        match direction {
+            Direction::Ascending => self.below(key),
+            Direction::Descending => self.above(key),
+        }
     }
 
     /// The parts on either side of `hole`, in order and without empty ones.

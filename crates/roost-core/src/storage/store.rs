@@ -5,20 +5,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Direction, KeyRange, Rows};
+use roost_sdk::runtime::{Direction, Rows};
 
 use super::Space;
 use super::span::{ShortKey, Span, join};
 use crate::ids::ShardId;
 
 /// The store as of one checkpoint: an ordered map that never changes.
-pub type StoreView = Arc<dyn Stored>;
-
-/// A removed row leaves a mark for a while, and a scan passes over any number of those.
-pub trait Stored: Rows {
-    /// Counts the first keys of the range up to `limit`, marks included, and gives the last.
-    fn stride(&self, range: KeyRange<'_>, limit: usize) -> Option<(usize, Bytes)>;
-}
+pub type StoreView = Arc<dyn Rows>;
 
 /// Holds what the last checkpoint says of the log. It sorts after every shard's rows.
 pub(super) const CHECKPOINT_KEY: &[u8] = b"\xff\xff\xff\xffcheckpoint";
@@ -51,10 +45,7 @@ pub(super) fn scan(
     let pages = std::iter::from_fn(move || {
         let span = rest.take().filter(|span| !span.is_empty())?;
         let page = store.scan(span.bounds(), direction, limit);
-        rest = page.get(limit - 1).map(|(last, _)| match direction {
-            Direction::Ascending => span.above(last),
-            Direction::Descending => span.below(last),
-        });
+        rest = page.get(limit - 1).map(|(last, _)| span.past(last, direction));
         limit = (limit * 4).min(MAX_PAGE_ROWS);
         Some(page)
     });

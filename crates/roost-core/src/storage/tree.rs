@@ -1,7 +1,6 @@
 //! A layer that can take any number of edits, each at a cost that hardly grows with its size.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use bytes::Bytes;
 use roost_sdk::runtime::Direction;
@@ -9,32 +8,23 @@ use roost_sdk::runtime::Direction;
 use super::compact::Compact;
 use super::cursor::{Cursor, directed, overlay, uncleared};
 use super::edit::Edit;
+use super::gaps::Gaps;
 use super::patch::remove_prefix;
 use super::span::Span;
 use crate::ids::LogIndex;
 
-/// A space has a few queues at most, and each needs one gap.
-const MAX_GAPS: usize = 8;
+/// How many removed rows in a row are worth noting as a gap. Where a scan begins it can skip one for
+/// nothing, but midway it must seek again.
+const REMOVED_AT_START: usize = 3;
+const REMOVED_MIDWAY: usize = 64;
 
-/// Stepping over fewer costs less than keeping a note of them.
-const REMOVED_ROWS_FOR_GAP: usize = 3;
-
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Tree {
     /// Prefixes that hide the rows beneath, each with the entry that cleared it.
     cleared: BTreeMap<Bytes, LogIndex>,
     /// `None` hides the row beneath.
     rows: BTreeMap<Compact, (Option<Compact>, LogIndex)>,
-    /// Spans in which a scan through this layer found nothing, oldest first. Without them, taking
-    /// the head of a queue would step again over every row that was ever taken from it.
-    gaps: Mutex<Vec<Span>>,
-}
-
-impl Clone for Tree {
-    fn clone(&self) -> Self {
-        let gaps = Mutex::new(self.gaps().clone());
-        Self { cleared: self.cleared.clone(), rows: self.rows.clone(), gaps }
-    }
+    gaps: Gaps,
 }
 
 impl Tree {
@@ -48,7 +38,7 @@ impl Tree {
             }
             Edit::Set(key, value) => {
                 if value.is_some() {
-                    self.split_gaps(&key);
+                    self.gaps.split(&key);
                 }
                 self.rows.insert(key, (value, index));
             }
@@ -95,65 +85,37 @@ impl Tree {
         &'a self,
         span: Span,
         direction: Direction,
-        beneath: impl Fn(Span) -> Cursor<'a> + 'a,
+        beneath: impl Fn(Span) -> Cursor<'a> + Copy + 'a,
     ) -> Cursor<'a> {
-        let rest = self.skip_gaps(span.clone(), direction);
-        if rest.is_empty() {
-            return Box::new(std::iter::empty());
-        }
-        let own = self.rows.range::<[u8], _>(rest.bounds());
-        let own = directed(own, direction)
-            .map(|(key, (value, _))| (key.to_bytes(), value.as_ref().map(Compact::to_bytes)));
-        let beneath = uncleared(rest, self.cleared(), direction).flat_map(beneath);
-        let mut rows = overlay(own, beneath, direction).peekable();
-        let removed = std::iter::from_fn(|| rows.next_if(|(_, value)| value.is_none())).count();
-        if removed >= REMOVED_ROWS_FOR_GAP {
-            self.note_gap(match (rows.peek(), direction) {
-                (None, _) => span,
-                (Some((first, _)), Direction::Ascending) => span.below(first),
-                (Some((first, _)), Direction::Descending) => span.above(first),
-            });
-        }
-        Box::new(rows.filter_map(|(key, value)| Some((key, value?))))
-    }
-
-    /// Drops the empty stretch, if one is known, at the end of `span` where a scan begins.
-    fn skip_gaps(&self, mut span: Span, direction: Direction) -> Span {
-        for gap in self.gaps().iter() {
-            let leads = match (direction, &span.end) {
-                (Direction::Ascending, _) => gap.contains(&span.start),
-                (Direction::Descending, None) => gap.end.is_none(),
-                (Direction::Descending, Some(end)) => gap.end.as_ref().is_none_or(|own| end <= own),
-            };
-            if leads {
-                let Some(rest) = span.without(gap).next() else {
-                    return span.below(&span.start);
+        let open = move |span| {
+            let rest = self.gaps.skip(span, direction);
+            let own = directed(self.rows.range::<[u8], _>(rest.bounds()), direction)
+                .map(|(key, (value, _))| (key.to_bytes(), value.as_ref().map(Compact::to_bytes)));
+            overlay(own, uncleared(rest, self.cleared(), direction).flat_map(beneath), direction)
+        };
+        let (mut rows, mut is_first) = (open(span.clone()), true);
+        Box::new(std::iter::from_fn(move || {
+            let mut gap = std::mem::take(&mut is_first).then(|| span.clone());
+            let worth_noting = if gap.is_some() { REMOVED_AT_START } else { REMOVED_MIDWAY };
+            let mut removed = 0;
+            let found = loop {
+                let key = match rows.next() {
+                    Some((key, None)) => key,
+                    row => break row.and_then(|(key, value)| Some((key, value?))),
                 };
-                span = rest;
+                removed += 1;
+                gap.get_or_insert_with(|| span.past(&key, direction));
+                if removed % REMOVED_MIDWAY == 0 && self.gaps.contains(&key) {
+                    rows = open(span.past(&key, direction));
+                }
+            };
+            if let Some(gap) = gap.filter(|_| removed >= worth_noting) {
+                self.gaps.note(match &found {
+                    Some((key, _)) => gap.short_of(key, direction),
+                    None => gap,
+                });
             }
-        }
-        span
-    }
-
-    fn note_gap(&self, gap: Span) {
-        let mut gaps = self.gaps();
-        gaps.retain(|old| old.without(&gap).next().is_some());
-        let surplus = (gaps.len() + 1).saturating_sub(MAX_GAPS);
-        gaps.drain(..surplus);
-        gaps.push(gap);
-    }
-
-    fn split_gaps(&mut self, key: &Compact) {
-        let gaps = self.gaps.get_mut().unwrap_or_else(PoisonError::into_inner);
-        while let Some(position) = gaps.iter().position(|gap| gap.contains(key)) {
-            let parts = [gaps[position].below(&key.to_bytes()), gaps[position].above(key)];
-            let room = if gaps.len() < MAX_GAPS { 2 } else { 1 };
-            let parts = parts.into_iter().filter(|part| !part.is_empty()).take(room);
-            gaps.splice(position..=position, parts);
-        }
-    }
-
-    fn gaps(&self) -> MutexGuard<'_, Vec<Span>> {
-        self.gaps.lock().unwrap_or_else(PoisonError::into_inner)
+            found
+        }))
     }
 }

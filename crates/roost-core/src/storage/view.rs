@@ -31,19 +31,6 @@ impl SpaceView {
         self
     }
 
-    /// Where a scan from `start` must end to pass `limit` of the store's keys at most, and how many
-    /// it then passes.
-    pub fn stride(&self, start: Bound<&[u8]>, limit: usize) -> (Bound<Bytes>, usize) {
-        let prefix = store::row_key(self.shard, &self.space.0, &[]);
-        let span = Span::of((start, Bound::Unbounded)).under(&prefix);
-        match self.store.as_ref().and_then(|store| store.stride(span.bounds(), limit)) {
-            Some((keys, last)) if keys == limit => {
-                (Bound::Included(last.slice(prefix.len()..)), keys)
-            }
-            stride => (Bound::Unbounded, stride.map_or(0, |(keys, _)| keys)),
-        }
-    }
-
     fn cursor(&self, depth: usize, span: Span, direction: Direction, limit: usize) -> Cursor<'_> {
         let beneath = move |span| self.cursor(depth + 1, span, direction, limit);
         match (self.layers.get(depth), &self.store) {
@@ -114,7 +101,7 @@ impl ShardView {
     }
 
     /// The first space that any layer names, even if its rows have all been removed since. This
-    /// takes one seek, where [`Self::next_space`] passes over all that was removed.
+    /// takes one seek, where [`Self::next_space`] takes one for each space that was lately emptied.
     pub fn next_known_space(&self, from: Bound<&Space>) -> Option<Space> {
         let (previous, store) = self.older();
         let generations = [Some(&*self.current), previous].into_iter().flatten();
@@ -131,7 +118,7 @@ impl ShardView {
             Bound::Excluded(space) => span.start = rows_of(space).end?,
             Bound::Unbounded => {}
         }
-        let (_, key) = store.stride(span.bounds(), 1)?;
+        let (key, _) = store.scan(span.bounds(), Direction::Ascending, 1).pop()?;
         Some(store::space_of(&key))
     }
 

@@ -89,7 +89,7 @@ fn a_follower_far_behind_catches_up_from_a_copy_while_writes_go_on() {
 }
 
 #[test]
-fn a_copy_has_every_row_of_a_space_that_takes_several_strides() {
+fn a_copy_has_every_row_of_a_space_that_takes_several_chunks() {
     let mut rig = Rig::serving(5, 1, 1);
     let (space, keys) = (Space("long".into()), (0..5000u32).map(|n| n.to_be_bytes().to_vec()));
     let patch = keys.fold(Patch::default(), |patch, key| patch.put(key, "row"));
@@ -101,7 +101,6 @@ fn a_copy_has_every_row_of_a_space_that_takes_several_strides() {
     rig.run_until(ms(3000), |rig| rig.is_healthy(1));
 
     let rows = |node| rig.process(node).unwrap().shards.storage().committed(SHARD, &space);
-    assert_eq!(rows(0).stride(Bound::Unbounded, 9999).1, 5000, "they are in the store");
     let copied = rows(1).scan((Bound::Unbounded, Bound::Unbounded), Direction::Ascending, 9999);
     assert!(copied.iter().map(|(key, _)| key).eq(patch.rows.keys()));
 }

@@ -2,9 +2,14 @@
 //!
 //! Every block is checked against its checksum when it is read from the disk.
 
+mod gap_file;
+#[cfg(test)]
+mod gap_tests;
+mod gaps;
 mod keeper;
 mod recent;
 mod runs;
+mod survey;
 mod view;
 mod writeback;
 
@@ -19,6 +24,7 @@ use lsm_tree::{AbstractTree, AnyTree, Cache, Config, SeqNo, SequenceNumberCounte
 use roost_core::storage::{Change, StoreView};
 use xxhash_rust::xxh3::xxh3_128;
 
+use self::gap_file::GapFile;
 use self::keeper::Keepers;
 use self::runs::Runs;
 use self::view::View;
@@ -44,6 +50,7 @@ type OnFailure = Arc<dyn Fn(io::Error) + Send + Sync>;
 pub struct Store {
     tree: AnyTree,
     runs: Runs,
+    gap_file: GapFile,
     keepers: Keepers,
     writeback: Arc<Writeback>,
     on_failure: OnFailure,
@@ -67,19 +74,26 @@ impl Store {
             .index_block_pinning_policy(PinningPolicy::all(true))
             .with_compaction_filter_factory(Some(Arc::new(Merges(writeback.clone()))));
         let tree = config.open().map_err(into_io)?;
-        seqno.set(tree.get_highest_persisted_seqno().map_or(0, |highest| highest + 1));
         let mut keepers = Keepers::default();
         let runs = Runs::default().update(&tree, &mut keepers).map_err(into_io)?;
-        Ok(Self { tree, runs, keepers, writeback, on_failure: Arc::new(on_failure) })
+        seqno.set(runs.next_seqno());
+        let gap_file = GapFile::open(folder, &runs).map_err(into_io)?;
+        Ok(Self { tree, runs, gap_file, keepers, writeback, on_failure: Arc::new(on_failure) })
+    }
+
+    #[cfg(test)]
+    pub(super) fn open_intact(folder: &Path) -> Self {
+        Self::open(folder, |error| panic!("{error}")).unwrap()
     }
 
     pub fn view(&self) -> StoreView {
-        Arc::new(View::new(self.runs.clone(), self.on_failure.clone()))
+        Arc::new(View::new(self.runs.clone(), self.gap_file.gaps(), self.on_failure.clone()))
     }
 
     /// Makes all of the changes durable in one step. Their keys must rise.
     pub fn write(&mut self, changes: impl Iterator<Item = Change>) -> io::Result<()> {
         self.add_run(changes).and_then(|()| self.follow_tree()).map_err(into_io)?;
+        self.gap_file.update(&self.runs).map_err(into_io)?;
         while self.runs.count() > MAX_RUNS && self.merge()? {}
         Ok(())
     }

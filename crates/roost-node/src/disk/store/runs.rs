@@ -61,6 +61,15 @@ impl Runs {
         self.0.len()
     }
 
+    pub fn tables(&self) -> impl Iterator<Item = &Table> {
+        self.0.iter().flatten().map(|pinned| &pinned.table)
+    }
+
+    /// Above that of every entry. A checkpoint's entries share one, and merges leave it as it is.
+    pub fn next_seqno(&self) -> SeqNo {
+        self.tables().map(|table| table.get_highest_seqno() + 1).max().unwrap_or_default()
+    }
+
     /// The tables whose filters do not rule the key out, newest first. This reads no block.
     pub fn suspects(&self, probe: Probe<'_>) -> impl Iterator<Item = &Table> {
         let tables = self.0.iter().filter_map(move |run| reaching(run, probe.key).first());

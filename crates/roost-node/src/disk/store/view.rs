@@ -1,12 +1,14 @@
 //! Reads of the store as of one checkpoint.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use lsm_tree::InternalValue;
 use roost_core::codec;
-use roost_core::storage::Stored;
 use roost_sdk::runtime::{Direction, KeyRange, Rows};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::gaps::{Gaps, Step};
 use super::recent::Recent;
 use super::runs::{self, Probe, Runs};
 use super::{OnFailure, into_io};
@@ -14,26 +16,19 @@ use super::{OnFailure, into_io};
 /// Rows are copied out of their blocks, so that a kept row does not keep its block in memory.
 pub(super) struct View {
     runs: Runs,
+    gaps: Arc<Gaps>,
     gets: Recent<Option<Bytes>>,
     scans: Recent<Vec<(Bytes, Bytes)>>,
     on_failure: OnFailure,
 }
 
 impl View {
-    pub fn new(runs: Runs, on_failure: OnFailure) -> Self {
-        Self { runs, gets: Recent::default(), scans: Recent::default(), on_failure }
+    pub fn new(runs: Runs, gaps: Arc<Gaps>, on_failure: OnFailure) -> Self {
+        Self { runs, gaps, gets: Recent::default(), scans: Recent::default(), on_failure }
     }
 
     fn checked<T: Default>(&self, result: lsm_tree::Result<T>) -> T {
         result.map_err(|error| (self.on_failure)(into_io(error))).unwrap_or_default()
-    }
-}
-
-impl Stored for View {
-    fn stride(&self, range: KeyRange<'_>, limit: usize) -> Option<(usize, Bytes)> {
-        let mut rows = (1..=limit).zip(self.runs.range(range));
-        let last = rows.try_fold(None, |_, (count, row)| Ok(Some((count, row?))));
-        self.checked(last).map(|(count, row)| (count, Bytes::copy_from_slice(&row.key.user_key)))
     }
 }
 
@@ -55,13 +50,9 @@ impl Rows for View {
             let copy = |row: InternalValue| {
                 (Bytes::copy_from_slice(&row.key.user_key), Bytes::copy_from_slice(&row.value))
             };
-            let rows = (self.runs.range(range))
-                .filter(|row| !row.as_ref().is_ok_and(InternalValue::is_tombstone))
-                .map(|row| row.map(copy));
-            self.checked(match direction {
-                Direction::Ascending => rows.take(limit).collect(),
-                Direction::Descending => rows.rev().take(limit).collect(),
-            })
+            let steps = self.gaps.walk(&self.runs, range, direction);
+            let rows = steps.filter_map(|step| step.map(Step::into_row).transpose());
+            self.checked(rows.take(limit).map(|row| row.map(copy)).collect())
         };
         let size = |rows: &Vec<(Bytes, Bytes)>| {
             size_of_val(&rows[..])

@@ -1,0 +1,67 @@
+//! Which data folders a node takes, refuses and sets aside.
+
+use std::fs;
+
+use bytes::Bytes;
+use roost_core::storage::Disk;
+use roost_sdk::runtime::Direction;
+use tempfile::tempdir;
+
+use super::{EVERYTHING, contents};
+use crate::disk::{DiskError, found, open};
+
+fn is_founded(disk: &Disk) -> bool {
+    !disk.store.scan(EVERYTHING, Direction::Ascending, 1).is_empty()
+}
+
+#[test]
+fn a_folder_serves_one_node_at_a_time() {
+    let folder = tempdir().unwrap();
+    let first = open(folder.path(), drop).unwrap();
+    assert!(matches!(open(folder.path(), drop), Err(DiskError::Locked(_))));
+    drop(first);
+    assert!(open(folder.path(), drop).is_ok());
+}
+
+#[test]
+fn a_folder_with_data_is_never_founded_again() {
+    let folder = tempdir().unwrap();
+    found(folder.path(), "first".into()).unwrap();
+    assert!(matches!(found(folder.path(), "second".into()), Err(DiskError::NotEmpty(_))));
+}
+
+#[test]
+fn an_unknown_format_is_refused_by_name_and_left_untouched() {
+    let folder = tempdir().unwrap();
+    found(folder.path(), Bytes::new()).unwrap();
+    fs::write(folder.path().join("format"), "roost disk format 7\n").unwrap();
+    let before = contents(folder.path());
+    let refusal = open(folder.path(), drop).err().unwrap().to_string();
+    assert!(refusal.contains("has disk format 7") && refusal.contains("only format 1"));
+    assert_eq!(contents(folder.path()), before);
+}
+
+#[test]
+fn a_node_leaves_alone_a_folder_that_has_taken_the_place_of_its_own() {
+    let parent = tempdir().unwrap();
+    let path = parent.path().join("data");
+    let (old, _) = open(&path, drop).unwrap();
+    fs::remove_dir_all(&path).unwrap();
+    found(&path, Bytes::new()).unwrap();
+    assert!(old.folder.check_in_place().is_err());
+    old.condemn("its files have gone");
+    assert!(is_founded(&open(&path, drop).unwrap().1));
+}
+
+#[test]
+fn a_condemned_disk_is_set_aside_with_the_reason() {
+    let folder = tempdir().unwrap();
+    found(folder.path(), Bytes::new()).unwrap();
+    let (disks, disk) = open(folder.path(), drop).unwrap();
+    assert!(is_founded(&disk));
+    drop(disk);
+    disks.condemn("a bit flipped");
+    assert!(!is_founded(&open(folder.path(), drop).unwrap().1));
+    let reason = fs::read_to_string(folder.path().join("set-aside/condemned")).unwrap();
+    assert_eq!(reason, "a bit flipped\n");
+}

@@ -1,0 +1,22 @@
+mod folder;
+mod store;
+mod threads;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::Bound;
+use std::path::{Path, PathBuf};
+
+use roost_sdk::runtime::KeyRange;
+
+const EVERYTHING: KeyRange<'static> = (Bound::Unbounded, Bound::Unbounded);
+
+/// Every file under `folder`, with its bytes.
+fn contents(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let entries = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let files = |path: PathBuf| match fs::read(&path) {
+        Ok(bytes) => BTreeMap::from([(path, bytes)]),
+        Err(_) => contents(&path),
+    };
+    entries.flat_map(files).collect()
+}
