@@ -41,6 +41,8 @@ struct Peer {
     /// While it has shown that it hears this incarnation.
     answering: Option<Spell>,
     pinged: Option<Spell>,
+    /// Since when this node, as a leader, has waited in vain for any message from it.
+    missed: Option<Instant>,
     /// From sending an entry to learning that it is synced, smoothed.
     latency: Option<Duration>,
     /// How far samples stray from `latency`, smoothed.
@@ -70,6 +72,7 @@ impl Peers {
     pub fn on_message(&mut self, now: Instant, sender: Sender) {
         let peer = self.0.entry(sender.node).or_default();
         peer.heard = Some((Stamp { incarnation: sender.incarnation, at: sender.sent }, now));
+        peer.missed = None;
         if let Some(at) = sender.sent_after {
             Spell::extend(&mut peer.answering, at);
         }
@@ -81,6 +84,12 @@ impl Peers {
 
     pub fn last_heard(&self, node: NodeId) -> Option<Instant> {
         self.0.get(&node)?.heard.map(|(_, at)| at)
+    }
+
+    /// Notes that a leader has waited for the node `since` then, and returns when that began, in
+    /// any term or shard.
+    pub fn miss(&mut self, node: NodeId, since: Instant) -> Instant {
+        since.min(*self.0.entry(node).or_default().missed.get_or_insert(since))
     }
 
     pub fn latency(&self, cx: &Context, node: NodeId) -> Duration {

@@ -17,7 +17,7 @@ use crate::ids::{NodeId, SiteId};
 
 enum Plan {
     Keep,
-    /// It is not yet known whether a wanted node answers.
+    /// It is not yet known whether a voter or a wanted node answers.
     Wait,
     Swap {
         incoming: NodeId,
@@ -88,10 +88,13 @@ impl Replica {
         if voters.iter().any(|&voter| roster::site(map, voter).is_none()) {
             return Plan::Wait; // Our map is older than the log.
         }
-        let has_failed = |voter| {
-            let silence = leadership.follower(voter).map(|follower| now - follower.heard);
-            !roster::is_active(map, voter) || silence.is_some_and(|it| it >= REPAIR_GRACE)
-        };
+        // Counted across terms, or a shard whose leaders kept changing would never be repaired.
+        let silent = leadership.followers.iter().filter(|follower| follower.is_silent(now));
+        let overdue: Vec<_> = silent
+            .filter(|follower| now - host.peers.miss(follower.node, follower.heard) >= REPAIR_GRACE)
+            .map(|follower| follower.node)
+            .collect();
+        let has_failed = |voter| !roster::is_active(map, voter) || overdue.contains(&voter);
         let mut reach = |node| {
             let site = map.node(node).site;
             let is_allowed = leadership.confined_to.as_ref().is_none_or(|it| it.contains(&site));
@@ -127,7 +130,15 @@ impl Replica {
         let swaps = wanted.iter().filter(|(node, _)| !voters.contains(node));
         // Restoring a lost copy comes before moving a good one.
         let first = swaps.filter_map(|&(node, _)| swap(node)).min_by_key(|it| !has_failed(it.1));
-        first.map_or(Plan::Keep, |(incoming, outgoing)| Plan::Swap { incoming, outgoing })
+        let is_in_doubt = |&voter: &NodeId| {
+            !has_failed(voter) && leadership.follower(voter).is_some_and(|it| it.latest.is_none())
+        };
+        match first {
+            Some((incoming, outgoing)) => Plan::Swap { incoming, outgoing },
+            // An earlier leader may have given that voter up, and its learner must not be dropped.
+            None if voters.iter().any(is_in_doubt) => Plan::Wait,
+            None => Plan::Keep,
+        }
     }
 }
 

@@ -41,6 +41,24 @@ fn after_repair_two_more_sites_can_be_lost() {
 }
 
 #[test]
+fn a_dead_member_is_replaced_although_no_leader_lasts_as_long_as_its_grace() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[7]), 1);
+    let (register, lost) = (Object::new(Class::Register, "price@nyc1"), sim.node("nyc2"));
+    sim.call(sim.node("nyc1"), &register, Call::Put { value: 1 });
+    sim.destroy(lost);
+    for _ in 0..6 {
+        sim.run_for(secs(5));
+        let owner = sim.owner(&register.key).unwrap();
+        sim.pause(owner);
+        sim.run_for(ms(1500));
+        sim.resume(owner);
+    }
+    let members = sim.members(&register.key);
+    assert!(members.len() == 5 && !members.contains(&lost), "{members:?}");
+    sim.finish();
+}
+
+#[test]
 fn cut_replication_then_a_restart_and_a_failover_leave_no_gap() {
     let mut sim = Sim::new(Seed(7));
     let (log, owner) = (Object::new(Class::Log, "sales@nyc1"), sim.node("nyc1"));

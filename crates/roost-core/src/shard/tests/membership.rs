@@ -35,6 +35,18 @@ fn a_dead_node_is_replaced_by_its_sibling_until_it_returns() {
 }
 
 #[test]
+fn a_new_leader_keeps_the_learner_that_is_to_replace_a_dead_member() {
+    let mut rig = Rig::serving(6, 1, 1);
+    rig.crash(4);
+    rig.run_until(ms(15_000), |rig| rig.members().contains(&5));
+    rig.crash(5);
+    rig.crash(0);
+    rig.run_until(ms(3000), |rig| rig.leader().is_some());
+    rig.run_for(ms(3000));
+    assert!(rig.members().contains(&5));
+}
+
+#[test]
 fn a_slow_member_stays() {
     let mut rig = Rig::serving(6, 1, 1);
     rig.slow.extend([(0, 1), (1, 0)]);
