@@ -110,6 +110,26 @@ pub trait Rows: Send + Sync {
 
     /// The first `limit` rows of the range, taken in `direction`.
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)>;
+
+    /// An ascending scan that may stop early, rather than pass a long run of removed rows.
+    fn stride(&self, range: KeyRange<'_>, limit: usize) -> Stride {
+        Stride::of(self.scan(range, Direction::Ascending, limit), limit)
+    }
+}
+
+/// The start of a range of rows.
+#[derive(Default)]
+pub struct Stride {
+    pub rows: Vec<(Bytes, Bytes)>,
+    /// The key after which to go on, unless the range is known to have no more.
+    pub more_after: Option<Bytes>,
+}
+
+impl Stride {
+    pub fn of(rows: Vec<(Bytes, Bytes)>, limit: usize) -> Self {
+        let last = rows.last().filter(|_| rows.len() == limit);
+        Self { more_after: last.map(|(key, _)| key.clone()), rows }
+    }
 }
 
 pub type KeyRange<'a> = (Bound<&'a [u8]>, Bound<&'a [u8]>);

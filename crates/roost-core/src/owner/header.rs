@@ -3,7 +3,7 @@
 use std::ops::Bound;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Direction, KeyRange, Rows};
+use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
 use serde::{Deserialize, Serialize};
 
 use super::agenda::TaskId;
@@ -74,20 +74,28 @@ impl<R: Rows> Rows for TenantRows<R> {
         self.0.get(&join(&[DATA_PREFIX, key]))
     }
 
-    fn scan(
-        &self,
-        (start, end): KeyRange<'_>,
-        direction: Direction,
-        limit: usize,
-    ) -> Vec<(Bytes, Bytes)> {
-        let prefixed = |bound: Bound<&[u8]>, otherwise| match bound {
-            Bound::Unbounded => otherwise,
-            bound => bound.map(|key| [DATA_PREFIX, key].concat()),
-        };
-        let start = prefixed(start, Bound::Included(DATA_PREFIX.to_vec()));
-        let end = prefixed(end, end_of(DATA_PREFIX).map_or(Bound::Unbounded, Bound::Excluded));
-        let range = (start.as_ref().map(Vec::as_slice), end.as_ref().map(Vec::as_slice));
-        let rows = self.0.scan(range, direction, limit).into_iter();
-        rows.map(|(key, value)| (key.slice(DATA_PREFIX.len()..), value)).collect()
+    fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
+        unprefixed(within_data(range, |range| self.0.scan(range, direction, limit)))
     }
+
+    fn stride(&self, range: KeyRange<'_>, limit: usize) -> Stride {
+        let Stride { rows, more_after } = within_data(range, |range| self.0.stride(range, limit));
+        let more_after = more_after.map(|key| key.slice(DATA_PREFIX.len()..));
+        Stride { rows: unprefixed(rows), more_after }
+    }
+}
+
+/// Gives `read` a range of the tenant's keys as one of the object's rows.
+fn within_data<T>((start, end): KeyRange<'_>, read: impl FnOnce(KeyRange<'_>) -> T) -> T {
+    let prefixed = |bound: Bound<&[u8]>, otherwise| match bound {
+        Bound::Unbounded => otherwise,
+        bound => bound.map(|key| [DATA_PREFIX, key].concat()),
+    };
+    let start = prefixed(start, Bound::Included(DATA_PREFIX.to_vec()));
+    let end = prefixed(end, end_of(DATA_PREFIX).map_or(Bound::Unbounded, Bound::Excluded));
+    read((start.as_ref().map(Vec::as_slice), end.as_ref().map(Vec::as_slice)))
+}
+
+fn unprefixed(rows: Vec<(Bytes, Bytes)>) -> Vec<(Bytes, Bytes)> {
+    rows.into_iter().map(|(key, value)| (key.slice(DATA_PREFIX.len()..), value)).collect()
 }

@@ -119,7 +119,6 @@ impl Owner<'_> {
     fn inspection(&self, object: &Object) -> Inspection {
         let (header, space) = (&object.header, self.log.space(&object.space));
         let data = space.page(DATA_PREFIX, None, MAX_BYTES_COUNTED);
-        let last = data.last().map(|(row, _)| &row[..]);
         let names = |sites: &[SiteId]| sites.iter().map(|&site| self.site_name(site)).collect();
         let size = |(row, value): &(Bytes, Bytes)| row.len() - DATA_PREFIX.len() + value.len();
         let target = self.tenure.transfers.get(&object.key).map(|it| it.destination.shard);
@@ -138,9 +137,9 @@ impl Owner<'_> {
             copies: names(&self.log.member_sites(self.cx)),
             pinned: header.pinned,
             confined_to: names(&header.confined_to),
-            rows: data.len(),
-            bytes: data.iter().map(size).sum(),
-            size_is_exact: space.under(DATA_PREFIX, last, 1).is_empty(),
+            rows: data.rows.len(),
+            bytes: data.rows.iter().map(size).sum(),
+            size_is_exact: data.more_after.is_none(),
             turns_per_second: object.rate.per_second(self.cx.now.instant),
             demand,
             timers: timer_reports(&space),

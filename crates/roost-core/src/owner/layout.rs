@@ -5,7 +5,7 @@
 use std::ops::Bound;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Direction, Rows};
+use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -89,32 +89,40 @@ pub(super) trait Typed: Rows {
 
     /// Up to `limit` rows with this prefix, starting after the row `after` if there is one.
     fn under(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Vec<(Bytes, Bytes)> {
-        let start = after.map_or(Bound::Included(prefix), Bound::Excluded);
         let end = end_of(prefix);
-        let end = end.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
-        self.scan((start, end), Direction::Ascending, limit)
+        self.scan(rest_of(prefix, after, end.as_deref()), Direction::Ascending, limit)
     }
 
-    /// Like [`Self::under`], but stops with the row that reaches `budget` bytes.
-    fn page(&self, prefix: &[u8], after: Option<&[u8]>, budget: usize) -> Vec<(Bytes, Bytes)> {
-        let (mut page, mut bytes): (Vec<(Bytes, Bytes)>, _) = (Vec::new(), 0);
-        while bytes < budget {
+    /// Like [`Self::under`], but stops with the row that reaches `budget` bytes, or sooner if it
+    /// meets many removed rows. So a page may be empty and not be the last.
+    fn page(&self, prefix: &[u8], after: Option<&[u8]>, budget: usize) -> Stride {
+        let (mut page, mut bytes, end) = (Stride::default(), 0, end_of(prefix));
+        loop {
             // Each step doubles the page, so a few huge rows are not read by the hundred.
-            let step = page.len().clamp(2, 256);
-            let rows = self.under(prefix, page.last().map(|(key, _)| &key[..]).or(after), step);
-            let exhausted = rows.len() < step;
+            let step = page.rows.len().clamp(2, 256);
+            let after = page.more_after.as_deref().or(after);
+            let Stride { rows, more_after } =
+                self.stride(rest_of(prefix, after, end.as_deref()), step);
+            let is_short = rows.len() < step;
             for (key, value) in rows {
-                if bytes < budget {
-                    bytes += row_bytes(&key, Some(&value));
-                    page.push((key, value));
+                if bytes >= budget {
+                    page.more_after = page.rows.last().map(|(key, _)| key.clone());
+                    return page;
                 }
+                bytes += row_bytes(&key, Some(&value));
+                page.rows.push((key, value));
             }
-            if exhausted {
-                break;
+            page.more_after = more_after;
+            if is_short || bytes >= budget {
+                return page;
             }
         }
-        page
     }
+}
+
+fn rest_of<'a>(prefix: &'a [u8], after: Option<&'a [u8]>, end: Option<&'a [u8]>) -> KeyRange<'a> {
+    let start = after.map_or(Bound::Included(prefix), Bound::Excluded);
+    (start, end.map_or(Bound::Unbounded, Bound::Excluded))
 }
 
 impl<R: Rows + ?Sized> Typed for R {}

@@ -135,7 +135,7 @@ impl Owner<'_> {
         if self.read::<()>(&object.space, &awaited_row(to)).is_none() {
             return; // Only an imported object can be acknowledged for what it never sent.
         }
-        let rows = self.log.space(&object.space).page(&unsent_prefix(to), None, BATCH_BYTES);
+        let rows = self.next_unsent(object, to);
         let mut patch = Patch::default();
         if rows.is_empty() {
             object.header.awaited -= 1;
@@ -147,6 +147,16 @@ impl Owner<'_> {
             patch.rows.extend(rows.into_iter().map(|(row, _)| (row, None)));
         }
         self.save(object, patch);
+    }
+
+    /// Empty only if nothing waits.
+    fn next_unsent(&self, object: &Object, to: &ObjectKey) -> Vec<(Bytes, Bytes)> {
+        let (space, prefix) = (self.log.space(&object.space), unsent_prefix(to));
+        let mut page = space.page(&prefix, None, BATCH_BYTES);
+        while let Some(after) = page.more_after.take().filter(|_| page.rows.is_empty()) {
+            page = space.page(&prefix, Some(&after), BATCH_BYTES);
+        }
+        page.rows
     }
 
     fn sender(&self, object: &Object) -> Sender {

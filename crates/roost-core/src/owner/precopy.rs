@@ -258,7 +258,9 @@ impl Owner<'_> {
                 transfer.unstored.push_back(cargo);
             }
             let cargo = transfer.unstored[transfer.sent].clone();
-            self.capacity.count_copied(now, cargo.bytes());
+            // A chunk that ended early among removed rows was as much work as a full one.
+            let least = if matches!(transfer.phase, Phase::Rows { .. }) { CHUNK_BYTES } else { 0 };
+            self.capacity.count_copied(now, cargo.bytes().max(least));
             let number = transfer.stored + transfer.sent as u32;
             transfer.sent += 1;
             let chunk = self.letter(Body::Chunk {
@@ -278,12 +280,12 @@ impl Owner<'_> {
     fn next_chunk(&self, key: &ObjectKey, phase: &mut Phase) -> Option<Cargo> {
         match phase {
             Phase::Rows { after } => {
-                let rows = self.log.space(&key.into()).page(b"", after.as_deref(), CHUNK_BYTES);
-                *after = rows.last().map(|(row, _)| row.clone());
-                let mut chunk = Cargo { patch: Patch::of_rows(rows), attempts: Vec::new() };
-                if chunk.bytes() < CHUNK_BYTES {
-                    *phase = Phase::Attempts { after: None };
-                }
+                let page = self.log.space(&key.into()).page(b"", after.as_deref(), CHUNK_BYTES);
+                *phase = match page.more_after {
+                    None => Phase::Attempts { after: None },
+                    after => Phase::Rows { after },
+                };
+                let mut chunk = Cargo { patch: Patch::of_rows(page.rows), attempts: Vec::new() };
                 chunk.patch.rows.remove(HEADER_ROW);
                 Some(chunk)
             }

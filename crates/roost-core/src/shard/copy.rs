@@ -8,7 +8,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Direction, Rows};
+use roost_sdk::runtime::{Rows, Stride};
 
 use super::host::Host;
 use super::ledger::{Holding, Ledger, Record};
@@ -92,14 +92,13 @@ impl Source {
             && let Some((space, after)) = self.cursor.take()
         {
             let start = after.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
-            let range = (start, Bound::Unbounded);
-            let rows =
-                self.view.space(&space).scan(range, Direction::Ascending, self.rows_per_scan);
-            let mut is_done = rows.len() < self.rows_per_scan;
+            let Stride { rows, mut more_after } =
+                self.view.space(&space).stride((start, Bound::Unbounded), self.rows_per_scan);
+            let has_stopped_early = rows.len() < self.rows_per_scan && more_after.is_some();
             let mut patch = Patch::default();
             for (key, value) in rows {
                 if bytes >= CHUNK_BYTES {
-                    is_done = false;
+                    more_after = patch.rows.keys().next_back().cloned();
                     break;
                 }
                 bytes += key.len() + value.len();
@@ -109,12 +108,12 @@ impl Source {
                 true => (2 * self.rows_per_scan).min(MAX_ROWS_PER_SCAN),
                 false => patch.rows.len().max(1),
             };
-            bytes += SPACE_COST_BYTES;
-            self.cursor = match is_done {
-                true => {
+            bytes += if has_stopped_early { CHUNK_BYTES } else { SPACE_COST_BYTES };
+            self.cursor = match more_after {
+                None => {
                     self.view.next_known_space(Bound::Excluded(&space)).map(|next| (next, None))
                 }
-                false => Some((space.clone(), patch.rows.keys().next_back().cloned())),
+                after => Some((space.clone(), after)),
             };
             patches.extend((!patch.rows.is_empty()).then_some((space, patch)));
         }

@@ -6,7 +6,7 @@ use std::ops::Bound;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Direction, Rows};
+use roost_sdk::runtime::{Rows, Stride};
 
 use super::feed::Feed;
 use super::letter::Page;
@@ -25,8 +25,8 @@ pub fn read_page(source: &dyn Rows, start: &Bytes) -> Page {
     while let Some(start) = page.next.take() {
         let limit = page.rows.len().clamp(2, MAX_ROWS_PER_SCAN);
         let range = (Bound::Included(&start[..]), Bound::Unbounded);
-        let rows = source.scan(range, Direction::Ascending, limit);
-        page.next = rows.get(limit - 1).map(|(last, _)| successor(last));
+        let Stride { rows, more_after } = source.stride(range, limit);
+        page.next = more_after.as_deref().map(successor);
         let found = rows.len();
         for (position, (key, value)) in rows.into_iter().enumerate() {
             page.bytes += key.len() + value.len();
@@ -39,13 +39,16 @@ pub fn read_page(source: &dyn Rows, start: &Bytes) -> Page {
                 return page;
             }
         }
+        if found < limit {
+            break;
+        }
     }
     page
 }
 
 pub fn pause_after(page: &Page, receivers: usize) -> Duration {
     let sent_kib = (page.bytes * receivers) >> 10;
-    PAUSE_PER_ROW * page.rows.len() as u32 + PAUSE_PER_KIB_SENT * sent_kib as u32
+    PAUSE_PER_ROW * page.rows.len().max(1) as u32 + PAUSE_PER_KIB_SENT * sent_kib as u32
 }
 
 /// The feeds that have pages to send take turns, with a pause after each page.

@@ -46,9 +46,10 @@ impl Gaps {
         span
     }
 
-    pub fn note(&self, gap: Span) {
+    /// Joins it to those that it touches, so that reading in strides does not crowd others out.
+    pub fn note(&self, mut gap: Span) {
         let mut gaps = self.spans();
-        gaps.retain(|old| old.without(&gap).next().is_some());
+        gaps.retain(|old| old.joined(&gap).map(|joined| gap = joined).is_none());
         let surplus = (gaps.len() + 1).saturating_sub(MAX_GAPS);
         gaps.drain(..surplus);
         gaps.push(gap);

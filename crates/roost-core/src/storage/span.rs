@@ -89,6 +89,14 @@ impl Span {
         }
     }
 
+    /// The keys of both, unless some lie between them.
+    pub fn joined(&self, other: &Self) -> Option<Self> {
+        let (first, second) = if self.start <= other.start { (self, other) } else { (other, self) };
+        let touch = first.end.as_ref().is_none_or(|end| *end >= second.start);
+        let end = || Some(first.end.as_ref()?.max(second.end.as_ref()?).clone());
+        touch.then(|| Self { start: first.start.clone(), end: end() })
+    }
+
     /// The parts on either side of `hole`, in order and without empty ones.
     pub fn without(&self, hole: &Self) -> impl DoubleEndedIterator<Item = Self> + use<> {
         let after = (hole.end.as_ref())

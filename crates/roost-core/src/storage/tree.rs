@@ -18,6 +18,9 @@ use crate::ids::LogIndex;
 const REMOVED_AT_START: usize = 3;
 const REMOVED_MIDWAY: usize = 64;
 
+/// Each may hide a stored row with dozens of the store's marks after it.
+const REMOVED_PER_STRIDE: usize = 256;
+
 #[derive(Clone, Default)]
 pub(super) struct Tree {
     /// Prefixes that hide the rows beneath, each with the entry that cleared it.
@@ -78,6 +81,14 @@ impl Tree {
 
     pub fn rows(&self) -> impl Iterator<Item = (&[u8], Option<Bytes>)> {
         self.rows.iter().map(|(key, (value, _))| (&**key, value.as_ref().map(Compact::to_bytes)))
+    }
+
+    pub fn stride_end(&self, span: Span, limit: usize) -> Option<Bytes> {
+        let rest = self.gaps.skip(span, Direction::Ascending);
+        let within_reach = limit.saturating_add(REMOVED_PER_STRIDE);
+        let rows = self.rows.range::<[u8], _>(rest.bounds()).take(within_reach);
+        let mut removed = rows.filter(|(_, (value, _))| value.is_none());
+        removed.nth(REMOVED_PER_STRIDE - 1).map(|(key, _)| key.to_bytes())
     }
 
     /// The rows of `span`, where `beneath` scans what this layer covers.

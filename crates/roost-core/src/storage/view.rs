@@ -4,7 +4,7 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use roost_sdk::runtime::{Direction, KeyRange, Rows};
+use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
 
 use super::Space;
 use super::cursor::Cursor;
@@ -59,6 +59,14 @@ impl Rows for SpaceView {
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
         self.cursor(0, Span::of(range), direction, limit).take(limit).collect()
+    }
+
+    fn stride(&self, range: KeyRange<'_>, limit: usize) -> Stride {
+        let layers = self.layers.iter().flatten();
+        let end = layers.filter_map(|layer| layer.stride_end(Span::of(range), limit)).min();
+        let range = (range.0, end.as_deref().map_or(range.1, Bound::Included));
+        let stride = Stride::of(self.scan(range, Direction::Ascending, limit), limit);
+        Stride { more_after: stride.more_after.or(end), ..stride }
     }
 }
 

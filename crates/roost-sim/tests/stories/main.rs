@@ -16,6 +16,7 @@ mod membership;
 mod moves;
 mod placement;
 mod raw;
+mod removed_rows;
 mod routing;
 mod seeds;
 mod snapshots;

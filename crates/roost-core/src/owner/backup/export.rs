@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::runtime::Failure;
+use roost_sdk::runtime::{Failure, Stride};
 use serde::{Deserialize, Serialize};
 
 use super::{PORTABLE, Page};
@@ -70,9 +70,8 @@ impl Owner<'_> {
             Presence::Here(header) => header,
             Presence::Left(_) | Presence::Unknown => object.header.clone(),
         };
-        let mut rows = view.page(b"", cursor.map(|cursor| &cursor.after[..]), PAGE_BYTES);
-        let after = rows.last().map(|(row, _)| row.clone());
-        let after = after.filter(|after| !view.under(b"", Some(after), 1).is_empty());
+        let Stride { mut rows, more_after: after } =
+            view.page(b"", cursor.map(|cursor| &cursor.after[..]), PAGE_BYTES);
         if after.is_some() {
             if exports.len() >= MAX_EXPORTS && cursor.is_none() {
                 exports.pop_first();

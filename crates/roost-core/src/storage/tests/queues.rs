@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use fastrand::Rng;
-use roost_sdk::runtime::{Direction, KeyRange, Rows};
+use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
 
 use super::{EVERYTHING, Rig, SHARD, SPACE};
 use crate::storage::{Disk, MemoryStore, Patch, Storage, StoreView};
@@ -71,11 +71,36 @@ fn nor_does_draining_one_whose_first_row_stays() {
     }
 }
 
+/// Every row by strides, and the most that the store gave for one of them.
+fn read_in_strides(rig: &Rig, store: &CountingStore) -> (Vec<(Bytes, Bytes)>, usize) {
+    let (mut all, mut after, mut most) = (Vec::new(), None::<Bytes>, 0);
+    loop {
+        let start = after.as_deref().map_or(Bound::Unbounded, Bound::Excluded);
+        let Stride { rows, more_after } =
+            rig.storage.latest(SHARD, &SPACE).stride((start, Bound::Unbounded), 32);
+        all.extend(rows);
+        most = most.max(store.1.swap(0, Ordering::Relaxed));
+        match more_after {
+            None => return (all, most),
+            more_after => after = more_after,
+        }
+    }
+}
+
+#[test]
+fn a_stride_passes_few_of_the_rows_that_were_removed_with_no_scan_to_note_it() {
+    let (mut rig, store) = stored_queue();
+    rig.install(changing(10..ROWS - 10, None));
+    let (rows, most_read) = read_in_strides(&rig, &store);
+    assert_eq!(rows.len(), 20);
+    assert!(most_read < 300, "{most_read}");
+}
+
 #[test]
 fn what_a_scan_has_noted_as_empty_never_hides_a_row() {
     for seed in 0..20 {
         let mut random = Rng::with_seed(seed);
-        let (mut rig, _) = stored_queue();
+        let (mut rig, store) = stored_queue();
         let mut model = MemoryStore::default();
         model.apply(changing(0..ROWS, Some("row".into())).rows);
         for _ in 0..300 {
@@ -93,6 +118,10 @@ fn what_a_scan_has_noted_as_empty_never_hides_a_row() {
             let (direction, limit) = (DIRECTIONS[random.usize(..2)], random.usize(..100));
             let rows = rig.storage.latest(SHARD, &SPACE).scan(range, direction, limit);
             assert_eq!(rows, model.scan(range, direction, limit), "seed {seed}");
+            if random.u8(..20) == 0 {
+                let (rows, _) = read_in_strides(&rig, &store);
+                assert!(rows.into_iter().eq(model.0.clone()), "seed {seed}");
+            }
         }
     }
 }

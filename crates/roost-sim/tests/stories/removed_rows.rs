@@ -1,0 +1,72 @@
+//! Whatever reads an object in pages goes on past those that end early among removed rows.
+
+use roost_core::codec;
+use roost_core::owner::DATA_PREFIX;
+use roost_core::owner::backup::Exported;
+use roost_core::request::Operation;
+use roost_sim::{Ask, Call, Class, Object, Reply, Seed, Sim, plain_request, secs};
+
+use crate::raw::answer;
+
+const KEPT: usize = 3;
+
+/// A cart in `nyc1` whose few items lie among a thousand that were removed since any checkpoint.
+fn emptied_cart() -> (Sim, Object) {
+    let (mut sim, cart) = (Sim::new(Seed(7)), Object::new(Class::Cart, "ann@nyc1"));
+    sim.set_checkpoint_bytes(32 << 20);
+    sim.nodes().for_each(|id| sim.restart(id));
+    let items = 1000..=2000;
+    let adds = items.clone().map(|item| Call::Add { item, qty: 1 });
+    let removals = items.filter(|item| item % 500 != 0).map(|item| Call::Remove { item });
+    for call in adds.chain(removals) {
+        sim.call(sim.node("nyc1"), &cart, call).unwrap();
+    }
+    (sim, cart)
+}
+
+fn count(items: Option<Reply>) -> usize {
+    let Some(Reply::Items(items)) = items else { panic!("{items:?}") };
+    items.len()
+}
+
+#[test]
+fn a_move_takes_every_row() {
+    let (mut sim, cart) = emptied_cart();
+    let order = sim.begin_move(sim.node("nyc1"), &cart.key, sim.site("lon1"));
+    sim.wait_for(order);
+    assert_eq!(sim.owner(&cart.key), Some(sim.node("lon1")));
+    assert_eq!(count(sim.call(sim.node("lon1"), &cart, Call::Items)), KEPT);
+}
+
+#[test]
+fn a_far_copy_gets_every_row() {
+    let (mut sim, cart) = emptied_cart();
+    for _ in 0..20 {
+        let items = sim.ask(sim.node("lon1"), Ask::new(&cart, Call::Items).snapshot());
+        assert_eq!(count(items), KEPT);
+    }
+}
+
+#[test]
+fn an_emptied_member_gets_every_row() {
+    let (mut sim, cart) = emptied_cart();
+    let member = sim.node("nyc2");
+    sim.destroy(member);
+    sim.start(member);
+    sim.run_for(secs(5));
+    assert_eq!(count(sim.ask(member, Ask::new(&cart, Call::Items).snapshot())), KEPT);
+}
+
+#[test]
+fn an_export_has_every_row() {
+    let (mut sim, cart) = emptied_cart();
+    let (gateway, mut cursor, mut pages) = (sim.node("nyc1"), None, Vec::new());
+    while cursor.is_some() || pages.is_empty() {
+        let answer = answer(&mut sim, gateway, plain_request(&cart.key, Operation::Export(cursor)));
+        let Exported { page, next, .. } = codec::decode(&answer.result.unwrap()).unwrap();
+        pages.push(page.rows);
+        cursor = next;
+    }
+    assert!(pages.len() > 1);
+    assert_eq!(pages.concat().iter().filter(|(row, _)| row.starts_with(DATA_PREFIX)).count(), KEPT);
+}
