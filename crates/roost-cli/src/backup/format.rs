@@ -42,7 +42,7 @@ impl Tally {
     }
 
     fn add(&mut self, line: &str, record: &Record) {
-        self.objects += u64::from(record.last);
+        self.objects += u64::from(record.page.last);
         self.digest.update(line.as_bytes());
         self.digest.update(b"\n");
     }
@@ -120,9 +120,9 @@ impl<R: BufRead> Reader<R> {
         let record: Record =
             serde_json::from_str(&line).context("the file is damaged or cut short")?;
         match self.open.take() {
-            Some(open) if open != record.name || record.first => bail!("{open} is unfinished"),
-            None if !record.first => bail!("{} lacks its first record", record.name),
-            _ => self.open = (!record.last).then(|| record.name.clone()),
+            Some(open) if open != record.name || record.page.first => bail!("{open} is unfinished"),
+            None if !record.page.first => bail!("{} lacks its first record", record.name),
+            _ => self.open = (!record.page.last).then(|| record.name.clone()),
         }
         self.tally.add(&line, &record);
         Ok(Some(record))

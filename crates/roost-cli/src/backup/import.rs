@@ -80,7 +80,7 @@ impl Import<'_> {
         let (mut filling, mut sent) = (BTreeMap::<NodeId, Batch>::new(), FuturesUnordered::new());
         while let Some(record) = reader.next()? {
             let node = self.registrar(&record)?;
-            if !record.last {
+            if !record.page.last {
                 // Calls in flight would otherwise sit unread, and time out, while a large one
                 // loads.
                 while sent.next().await.transpose()?.is_some() {}
@@ -142,7 +142,7 @@ impl Import<'_> {
                 let outcomes = self.send(node, Method::POST, std::slice::from_ref(&record)).await?;
                 outcome = outcomes.into_iter().next().context("the node sent no outcome")?;
             }
-            if record.last {
+            if record.page.last {
                 return self.count(&record, outcome);
             }
             record = reader.next()?.expect("the reader refuses a file that ends within an object");

@@ -1,15 +1,16 @@
 //! Reads objects out and puts them back, many to a call, as the records of an export file.
 
+use std::convert::Infallible;
+
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use roost_core::cluster::ClusterMap;
 use roost_core::codec;
-use roost_core::ids::{ObjectKey, SiteId, Version};
+use roost_core::ids::{ObjectKey, SiteId};
 use roost_core::owner::backup::{Cursor, Exported, Page};
 use roost_core::request::{Operation, Placement, Request};
-use roost_core::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::catalog::{self, Name};
@@ -31,15 +32,9 @@ pub struct Record {
     pub site: Option<String>,
     pub pinned: bool,
     pub confined_to: Vec<String>,
-    pub version: Version,
-    /// `None` if the object is empty.
-    pub schema: Option<u32>,
-    pub time: Timestamp,
-    pub serial: u64,
-    pub first: bool,
-    pub last: bool,
-    /// Keys and values, in base64.
-    pub rows: Vec<(String, String)>,
+    /// With its keys and values in base64.
+    #[serde(flatten)]
+    pub page: Page<String>,
 }
 
 /// Asks for an object's first record, or with a cursor for a later one.
@@ -63,25 +58,16 @@ pub enum Imported {
 
 impl Record {
     pub fn bytes(&self) -> usize {
-        self.rows.iter().map(|(key, value)| key.len() + value.len() + 8).sum::<usize>() + 512
+        self.page.rows.iter().map(|(key, value)| key.len() + value.len() + 8).sum::<usize>() + 512
     }
 
     /// An empty object is worth keeping only for where it must be once it is written.
     pub fn is_void(&self) -> bool {
-        self.schema.is_none() && !self.is_constrained()
+        self.page.schema.is_none() && !self.is_constrained()
     }
 
     fn is_constrained(&self) -> bool {
         self.pinned || !self.confined_to.is_empty()
-    }
-
-    fn page(&self) -> Result<Page, Problem> {
-        let &Self { version, schema, time, serial, first, last, .. } = self;
-        let decode = |text| STANDARD.decode(text).map(Bytes::from);
-        let rows = self.rows.iter().map(|(key, value)| Ok((decode(key)?, decode(value)?)));
-        let rows = rows.collect::<Result<_, base64::DecodeError>>();
-        let rows = rows.map_err(|why| Problem::new(422, "bad_record", why))?;
-        Ok(Page { version, schema, time, serial, first, last, rows })
     }
 }
 
@@ -116,23 +102,14 @@ async fn export_one(
     let exported = codec::decode(&Problem::check(response)?.0);
     let Exported { page, next, pinned, confined_to } =
         exported.map_err(|why| Problem::new(500, "bad_export", why))?;
-    let Page { version, schema, time, serial, first, last, rows } = page;
+    let Ok(page) = page.recoded(|bytes| Ok::<_, Infallible>(STANDARD.encode(bytes)));
     let site_name = |site| map.site(site).name.clone();
     let record = Record {
         name,
         site: owner.map(site_name),
         pinned,
         confined_to: confined_to.into_iter().map(site_name).collect(),
-        version,
-        schema,
-        time,
-        serial,
-        first,
-        last,
-        rows: rows
-            .iter()
-            .map(|(key, value)| (STANDARD.encode(key), STANDARD.encode(value)))
-            .collect(),
+        page,
     };
     Ok((record, next))
 }
@@ -152,20 +129,22 @@ pub(super) async fn import(node: &Handle, records: Vec<Record>) -> Vec<Imported>
 }
 
 async fn import_one(node: &Handle, record: &Record) -> Result<Imported, Problem> {
-    let (object, map, page) = (record.name.key()?, node.map(), record.page()?);
+    let (object, map) = (record.name.key()?, node.map());
+    let page = record.page.recoded(|text| STANDARD.decode(text).map(Bytes::from));
+    let page = page.map_err(|why| Problem::new(422, "bad_record", why))?;
     if object.tenant() == SYSTEM_TENANT {
         return Err(Problem::new(422, "bad_record", "that tenant is Roost's own"));
     }
     let site = record.site.as_deref().and_then(|name| map.site_named(name));
     let site = site.map(|site| map.site_in_service(site));
     // Placed while it is still empty, so that no row is ever stored outside its confinement.
-    if record.first && record.is_constrained() {
+    if page.first && record.is_constrained() {
         if catalog::inspect(node, object.clone()).await?.exists {
             return Ok(Imported::Exists);
         }
         place(node, &map, object.clone(), record, site).await?;
     }
-    if record.schema.is_some() {
+    if page.schema.is_some() {
         let request =
             Request { birth_site: site, ..own_request(object, Operation::Import(page.into())) };
         Problem::check(node.request(request).await)?;

@@ -23,7 +23,7 @@ const PORTABLE: [&[u8]; 8] =
 /// Some of an object's rows. Those that start with [`DATA_PREFIX`] are the tenant's; the rest are
 /// its timers, idempotency records, effects and unsent messages.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Page {
+pub struct Page<T = Bytes> {
     pub version: Version,
     /// `None` if the object is empty.
     pub schema: Option<u32>,
@@ -32,7 +32,17 @@ pub struct Page {
     pub serial: u64,
     pub first: bool,
     pub last: bool,
-    pub rows: Vec<(Bytes, Bytes)>,
+    pub rows: Vec<(T, T)>,
+}
+
+impl<T> Page<T> {
+    /// The same page with each key and value in another form.
+    pub fn recoded<U, E>(&self, recode: impl Fn(&T) -> Result<U, E>) -> Result<Page<U>, E> {
+        let &Self { version, schema, time, serial, first, last, .. } = self;
+        let rows = self.rows.iter().map(|(key, value)| Ok((recode(key)?, recode(value)?)));
+        let rows = rows.collect::<Result<_, E>>()?;
+        Ok(Page { version, schema, time, serial, first, last, rows })
+    }
 }
 
 impl Page {
