@@ -16,12 +16,14 @@ from dataclasses import dataclass
 from pathlib import Path
 from signal import SIGKILL, SIGTERM, Signals
 from socket import socket
-from typing import Any
+from typing import Any, TypeVar
 
 ROOT = Path(__file__).resolve().parents[1]
 ROOST = os.environ.get("ROOST", str(ROOT / "target/release/roost"))
 PATIENCE_S = 60
 NOT_STARTED = -1
+
+T = TypeVar("T")
 
 
 class Stuck(Exception):
@@ -29,13 +31,15 @@ class Stuck(Exception):
 
 
 def until(
-    what: str, is_done: Callable[[], object], patience_s: float = PATIENCE_S, pause_s: float = 0.05
-) -> None:
+    what: str, find: Callable[[], T | None], patience_s: float = PATIENCE_S, pause_s: float = 0.05
+) -> T:
+    """The first true value that `find` gives."""
     deadline = time.monotonic() + patience_s
-    while not is_done():
+    while not (found := find()):
         if time.monotonic() > deadline:
             raise Stuck(f"waited {patience_s} s until {what}")
         time.sleep(pause_s)
+    return found
 
 
 def free_port_pair() -> int:
@@ -57,14 +61,14 @@ class Node:
     command: list[str]
     pid: int = NOT_STARTED
 
-    def get(self, path: str) -> str | None:
-        """The body of a successful reply."""
-        with suppress(OSError), urllib.request.urlopen(self.url + path, timeout=5) as reply:
+    def ask(self, path: str, body: bytes | None = None) -> str | None:
+        """The body of a successful reply, to a POST if there is a body and else to a GET."""
+        with suppress(OSError), urllib.request.urlopen(self.url + path, body, timeout=5) as reply:
             return str(reply.read().decode())
         return None
 
     def is_healthy(self) -> bool:
-        return self.get("/healthz") is not None
+        return self.ask("/healthz") is not None
 
 
 class LocalCluster:
