@@ -56,3 +56,10 @@ write costs hundreds of microseconds in packets and syncs, so the messages matte
   that is later in the succession withdraws, and votes have jitter too.
 - **Copies that could stall**, found by reading and not by a test: a receiver that lost its place and then
   got a repeated first chunk, and a tombstone newer than the copy. Both now start the copy again.
+
+## Repair under changing leaders
+
+A new leader counted a dead member's 10 s afresh, and dropped the learner meanwhile. In a story whose leader freezes after
+every 5 s, the member was still there after 39 s. Counting from when the node last heard of the member needs no new state, but
+followers may never speak to each other, so one that was only restarting would be replaced at once. A node now remembers
+since when it has waited for a peer as a leader, in any term, and keeps a learner while a voter has yet to answer.

@@ -126,3 +126,18 @@ machine than the one above. The first and last rows are from before merges moved
 The first still misses 150 bytes. Of its 6.7 MiB, the gateway's cache of locations and the store's block cache are about
 1 MiB each, and most of the rest is the allocator's own. A repair of many small objects just misses 10 ms, and has not
 been profiled.
+
+**What the rest is.** It was thought not to depend on the number of objects. But at rest a node has 0.8 MiB more private
+memory than an empty one after a load on 1,000 registers, and 5.1 MiB after one on 40,000, besides 0.5 MiB more of the
+program's own pages. So it is things that fill up and then stop. jemalloc's statistics of five such nodes, one run:
+
+| | MiB |
+|---|---|
+| Allocated, of which: | 5.4 to 5.7 |
+| … free blocks in the threads' caches | 1.4 |
+| … blocks of 3.5 KiB, the size of the store's cached ones (one node) | 0.9 |
+| … one block, of about the size of the gateway's table of locations (one node) | 0.9 |
+| Unused parts of pages that are in use | 1.2 to 1.6 |
+| The allocator's records of its extents | 0.5 |
+
+Nothing was changed. Emptying the node thread's cache when it falls idle would give back up to 35 bytes for each copy, and is untried.

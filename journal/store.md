@@ -127,9 +127,57 @@ follower. The leader so lost its lease, and the next leader began its own copies
 checkpoint and emptying two disks showed freezes of 0.8 to 0.9 s, on tmpfs too and on `f7a87e0` too. The simulator could not
 see it, since its store has no marks and its work takes no time.
 
-Merging the marks away before a view is published would cure every scan. But it rewrites the whole store inside a
-checkpoint, which on a large one is a hung disk. So the store now says where a *stride* of 1,024 keys ends, marks included,
-and a chunk ends with its stride even if it is empty. That reads each key twice.
+The first cure bounded that one caller: the store said where 1,024 keys ended, marks included, and a chunk ended there.
 
-Other scans can still meet such a run: a listing of the shard, or a move of an object that has itself removed that many
-rows. Removing a range with one mark would end that, and is a change of the disk format.
+## Every scan could do that
+
+**Problem.** The scans are those of handlers; the pages of repair, moves, snapshot copies, exports, inspections and unsent
+messages; the listing of slots; the sweeps of idempotency keys, timers, alarms and held mail; and what a new leader loads.
+On five nodes with six million other rows, a class with one table of numbers had two million rows removed, or a million
+timers cancelled. A checkpoint followed, and a client asked `/healthz` every 3 ms. One run each on a busy machine, in ms:
+
+| | Deleted, before | After | Removed in no order, before | After | Timers, before | After |
+|---|---|---|---|---|---|---|
+| The table's first row takes | 510 | 0.6 | 472 | 0.7 | | |
+| A snapshot read takes | 1,364 | 4.1 | 1,347 | 2.0 | | |
+| Longest stall in `roost inspect` | 1,913, and 24 elections | 0.9 | 496 | 0.5 | 208 | 0.5 |
+| In `roost list`, which inspects | 15 | 11 | 494 | 7.3 | 216 | 8.3 |
+| In an export | 407 | 0.6 | 9.9 | 0.3 | 361 | 0.5 |
+| In a move | 425 | 0.5 | 3.9 | 0.5 | 374 | 0.4 |
+
+The small figures before are probably where a merge had come first. Larkspur's queue, the first suspect, removes no rows.
+
+**Options.**
+
+- Merging marks away before a view is published rewrites the store inside a checkpoint. Doing so afterwards leaves a window,
+  and the tree's merge policy cannot be replaced from outside.
+- One mark for a whole range is a new disk format, and does nothing for rows that go in no order.
+- Noting what a scan found empty leaves the first scan as slow as ever.
+- **Chosen:** each checkpoint reads its own tables back, on the store's thread, and keeps a list of *gaps* that scans jump.
+
+Looking round every mark would cost two seeks for each removal. So it looks round one in 16, and round every one at the end
+of a known gap. Without the second rule, the last removals that join long stretches would mostly be missed. The list is
+saved beside the tables with the sequence number that it covers, so a start reads only newer tables, and a file that is old
+or lost is safe. The random test found one bug before this landed: with an old file, a row that had been removed and
+written again gave the same gap twice, and a later row cut only one of them.
+
+**That left the rows removed since the last checkpoint.** They hide the stored rows that part short stretches of marks.
+Just after the removals in no order, an inspection still stalled its node for 598 ms and a move for 533. A page now ends
+after 256 such rows: the stalls are 3 and 25 ms, and the move takes 3.9 s where it took 0.7. A handler's scan cannot end early,
+so the first took 0.7 s, on a thread of its own. A layer also used to note only the stretch at the start of a scan, so a
+queue whose first row stayed was quadratic between checkpoints.
+
+**Cost.** With the machine to itself, old and new in turn:
+
+| | Before | After |
+|---|---|---|
+| On-sale at 20,000/s for 35 s, requests/s for each core | 4,967 · 5,210 · 5,627 · 5,855 | 4,856 · 5,149 · 5,387 · 5,470 |
+| Its near writes' p99, ms | 6.3 · 6.4 · 6.2 · 6.5 | 6.4 · 10.1 · 6.3 · 6.1 |
+| Registers in one room at 10,000/s for 10 s, requests/s for each core | 6,796 · 7,207 · 6,981 | 6,712 · 7,238 · 7,004 |
+| Their p99, ms | 1.1 · 1.0 · 1.4 | 1.4 · 0.9 · 1.0 |
+
+In the run of 10.1 ms the load generator was late too, by 2.8 ms at its p99.9 against 0.2, so the machine may have been disturbed.
+The on-sale's cores did 1 to 7% less in each pair, which is within the drift between pairs but always one way. A profile of
+each build accounts for little of it: the store's thread had 1.3% of the samples before and 1.2% after, and the layers 2.9% and 3.3%.
+
+**Not cured.** A turn that cancels 20,000 timers holds its node for 0.2 to 0.5 s, probably because each looks for the next.
