@@ -76,7 +76,8 @@ impl Builder {
 
     /// Says that the first `nodes` gateways are all the nodes of one site, in the order of their
     /// lanes. Each call then goes to the one that handles its object, which saves a hop. Objects'
-    /// lanes differ by `tenant`, which is `default` unless the token names another.
+    /// lanes differ by `tenant`, which is `default` unless the token names another. Further sites
+    /// are expected to follow in the same way.
     pub fn by_lane(self, nodes: usize, tenant: impl Into<String>) -> Self {
         let count = nodes.min(self.gateways.len());
         Self { lanes: Lanes { count, tenant: tenant.into() }, ..self }
@@ -91,7 +92,7 @@ impl Builder {
     /// Connections open on first use, on the Tokio runtime that makes the call.
     pub fn build(self) -> Result<Client, Error> {
         let http = Http::new(self.tls()?, self.protocol, self.authorization()?);
-        let gateways = Gateways::new(&self.gateways)?;
+        let gateways = Gateways::new(&self.gateways, self.lanes.count)?;
         Ok(Client::new(gateways, self.lanes, http, self.protocol, self.patience, self.retry))
     }
 

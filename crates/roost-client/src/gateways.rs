@@ -124,15 +124,17 @@ impl Gateway {
 pub(crate) struct Gateways {
     /// Never empty.
     pub all: Vec<Arc<Gateway>>,
+    /// As far as the client was told, and at least one.
+    pub per_site: usize,
 }
 
 impl Gateways {
-    pub fn new(urls: &[String]) -> Result<Self, Error> {
+    pub fn new(urls: &[String], per_site: usize) -> Result<Self, Error> {
         if urls.is_empty() {
             return Err(Error::Invalid("a client needs at least one gateway".to_owned()));
         }
         let all = urls.iter().map(|url| Gateway::new(url).map(Arc::new));
-        Ok(Self { all: all.collect::<Result<_, _>>()? })
+        Ok(Self { all: all.collect::<Result<_, _>>()?, per_site: per_site.max(1) })
     }
 
     /// Waits beside an attempt, and ends if `gateway` is absent and there is another to turn to.

@@ -55,7 +55,7 @@ impl<'a> Retries<'a> {
     pub fn gateway(&mut self) -> &'a Arc<Gateway> {
         let Shared { gateways, lanes, http, .. } = self.client;
         let (lane, count) = (self.lane, gateways.all.len());
-        let at = |turn| &gateways.all[lanes.gateway(lane, turn % count)];
+        let at = |turn| &gateways.all[lanes.gateway(lane, turn, count)];
         for _ in 0..count {
             if !at(self.turn).is_shunned() {
                 break;

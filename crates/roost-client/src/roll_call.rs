@@ -16,7 +16,7 @@ use crate::http::Http;
 
 /// Each one that is asked may cost a new connection.
 const ASKED_AT_ONCE: usize = 4;
-const MAX_ASKED: usize = 16;
+const MAX_WAVES: usize = 4;
 /// Between roll calls for one silence.
 const PAUSE: Duration = Duration::from_millis(100);
 
@@ -40,20 +40,23 @@ pub(crate) async fn keep_watch(gateway: Arc<Gateway>, gateways: Arc<Gateways>, h
 }
 
 async fn call_the_roll(suspect: &Asked<'_>, gateways: &Gateways, http: &Arc<Http>) {
-    let mut others: Vec<_> =
-        gateways.all.iter().filter(|other| !Arc::ptr_eq(other, suspect.gateway)).collect();
-    others.sort_by_cached_key(|other| other.is_shunned());
-    others.truncate(MAX_ASKED);
+    // Whole sites, since calls may turn to any node of the one that answers.
+    let at_once = ASKED_AT_ONCE.next_multiple_of(gateways.per_site);
+    let mut waves: Vec<_> = gateways.all.chunks(at_once).collect();
+    waves.sort_by_cached_key(|wave| wave.iter().all(|gateway| gateway.is_shunned()));
+    let mut waves = waves.into_iter().take(MAX_WAVES);
     let (mut asked, mut probes) = (Vec::new(), FuturesUnordered::new());
-    let mut waves = others.chunks(ASKED_AT_ONCE);
     while suspect.is_silent() {
         if asked.iter().any(Asked::can_stand_in) {
             asked.iter().chain([suspect]).for_each(Asked::mark_absent_if_silent);
             return;
         }
-        let wave = waves.next().unwrap_or_default().iter().map(|other| Asked::new(other));
-        asked.extend(wave.inspect(|other| probes.push(other.gateway.probe(http))));
-        if probes.is_empty() {
+        let wave = waves.next().unwrap_or_default().iter();
+        for other in wave.filter(|other| !Arc::ptr_eq(other, suspect.gateway)) {
+            asked.push(Asked::new(other));
+            probes.push(other.probe(http));
+        }
+        if probes.is_empty() && waves.len() == 0 {
             return;
         }
         // Probes that fail end at once, and the next wave need not wait for them.
