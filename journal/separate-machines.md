@@ -78,5 +78,14 @@ cannot show 10 ms whatever runs on it. Whether the busiest nodes would on a real
 
 A frozen site cost more than a killed one does on one machine. Its neighbours' near writes had a p99 of 2.0, 1.0 and 0.14 s in the
 three seconds after, on 30 machines, which looks like everything being released at one moment 2.1 s in. The orphans were
-all answering after 1.5 s. We take it to be the frozen site's own users, whose client must first find its gateway silent, but
-did not trace it.
+all answering after 1.5 s. We took it to be the frozen site's own users, whose client must first find its gateway silent.
+
+## The frozen site, traced
+
+`site-loss --freeze` shows the same on one machine: 1.9 and 1.0 s with four nodes a site. The guess was right. The users of the
+struck sites waited 2.0 s, and all others had a p99 of 8 ms. The client now [leaves sooner](client-sessions.md#a-frozen-site-sooner),
+which with one node a site keeps the neighbours under 10 ms. This has not been run on separate machines.
+
+With several nodes a site, a few percent of those users' requests still took up to 450 ms, at the gateway that they had turned to.
+Each that we logged was for a plain id that this gateway had not cached. It got no sighting in time, and asked the registrar,
+which was frozen itself or reached through the frozen sibling. The request then waited until that link counted as silent, after 300 ms.
