@@ -5,11 +5,9 @@
 
 use std::time::Duration;
 
-use roost_core::cluster::Topology;
 use roost_core::ids::NodeId;
-use roost_sim::{Ask, Call, Class, Object, Seed, Sim, Traffic, ms, secs};
+use roost_sim::{Ask, Call, Class, Object, Seed, Sim, Traffic, first_sites, ms, secs};
 
-const WORLD: &str = include_str!("../../../topologies/world-240.json");
 const NODES_PER_SITE: u16 = 4;
 const ORPHANS: usize = 400;
 
@@ -21,12 +19,7 @@ fn main() {
         "sites  nodes  start s  idle links  idle packets/s  orphans back s  packets for the loss  requests checked"
     );
     for sites in [10, 30, 60, 120, 240] {
-        let mut world = Topology::parse(WORLD).expect("a valid world");
-        world.sites.truncate(sites);
-        world.rtt_ms.truncate(sites);
-        world.rtt_ms.iter_mut().for_each(|row| row.truncate(sites));
-
-        let mut sim = Sim::cold(Seed(7), &world, NODES_PER_SITE);
+        let mut sim = Sim::cold(Seed(7), &first_sites(sites), NODES_PER_SITE);
         while sim.health().is_err() {
             sim.run_for(ms(20));
         }

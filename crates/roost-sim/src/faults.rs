@@ -149,6 +149,12 @@ impl Sim {
         self.fault(a, "fault: slow link");
     }
 
+    /// Lets the node send only so many packets a second. The rest queue, for 2 s at most.
+    pub fn cap_network(&mut self, id: NodeId, packets_per_second: u32) {
+        self.network.bottlenecks.entry(id).or_default().cap(packets_per_second);
+        self.fault(id, "fault: network capped");
+    }
+
     pub fn set_weather(&mut self, weather: Weather) {
         self.network.weather = weather;
     }
@@ -163,11 +169,12 @@ impl Sim {
         self.hazards = hazards;
     }
 
-    /// Ends every cut and slow link.
+    /// Ends every cut, slow link and cap.
     pub fn mend_links(&mut self) {
         tracing::debug!("links are mended");
         self.network.cuts.clear();
         self.network.slow.clear();
+        self.network.bottlenecks.clear();
     }
 
     /// Ends every fault but those of the clocks, and starts every node that may return.

@@ -37,6 +37,7 @@ mod nemesis;
 mod network;
 mod run;
 mod scenario;
+mod strangers;
 mod tally;
 mod trace;
 mod traffic;
@@ -63,9 +64,10 @@ use roost_core::storage::MemoryDisk;
 use roost_sdk::runtime::Classes;
 pub use run::{Summary, run_seeds};
 pub use scenario::run_seed;
+pub use strangers::{Second, Strangers};
 pub use tally::Tally;
 pub use traffic::Traffic;
-pub use world::metros;
+pub use world::{first_sites, metros};
 
 use crate::machine::{Arrival, Machine};
 

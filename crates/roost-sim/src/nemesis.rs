@@ -198,6 +198,7 @@ impl Nemesis {
             Fault::Partition => self.cut(sim, victim, Sim::partition),
             Fault::OneWayCut if sim.dice.bool() => self.cut(sim, victim, Sim::cut_one_way),
             Fault::OneWayCut => self.cut(sim, victim, |sim, to, from| sim.cut_one_way(from, to)),
+            Fault::SlowLink if sim.dice.chance(0.3) => self.fill_network(sim, victim),
             Fault::SlowLink => {
                 let round_trip = sim.dice.span(ms(50)..secs(1));
                 sim.slow_link(victim, copied, round_trip);
@@ -249,6 +250,15 @@ impl Nemesis {
     fn doom(&mut self, sim: &mut Sim, id: NodeId) {
         let steps = sim.dice.u32(..40);
         self.stop(sim, id, |sim, id| sim.crash_after_steps(id, steps));
+    }
+
+    /// Caps the victim's packets, or every node's.
+    fn fill_network(&mut self, sim: &mut Sim, victim: NodeId) {
+        let (packets_per_second, is_everywhere) = (sim.dice.u32(10..200), sim.dice.bool());
+        for id in sim.nodes().filter(|&id| is_everywhere || id == victim) {
+            sim.cap_network(id, packets_per_second);
+        }
+        self.repair_later(sim, Repair::MendLinks);
     }
 
     fn grow(&mut self, sim: &mut Sim, beside: NodeId) {

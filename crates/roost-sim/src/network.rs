@@ -23,6 +23,33 @@ pub struct Weather {
 
 type Link = (NodeId, NodeId);
 
+/// A real link drops a connection whose bytes have waited this long.
+const LONGEST_QUEUE: Duration = secs(2);
+
+/// All of one node's packets leave through this, in turn. It lies below the links' priorities, as a
+/// network card's queue does, so a heartbeat waits in it like any other packet.
+#[derive(Default)]
+pub struct Bottleneck {
+    gap: Duration,
+    free_at: Duration,
+}
+
+impl Bottleneck {
+    /// What has queued already leaves at the old rate.
+    pub fn cap(&mut self, packets_per_second: u32) {
+        self.gap = secs(1) / packets_per_second;
+    }
+
+    /// When a packet that is sent `now` leaves, unless the queue is full.
+    fn pass(&mut self, now: Duration) -> Option<Duration> {
+        let leaves = self.free_at.max(now);
+        (leaves - now < LONGEST_QUEUE).then(|| {
+            self.free_at = leaves + self.gap;
+            leaves
+        })
+    }
+}
+
 #[derive(Default)]
 pub struct Network {
     pub weather: Weather,
@@ -30,6 +57,7 @@ pub struct Network {
     pub cuts: Set<Link>,
     /// The one-way delay of each link that is slow.
     pub slow: Map<Link, Duration>,
+    pub bottlenecks: Map<NodeId, Bottleneck>,
     /// Keeps the packets of a link in order, as TCP does.
     last_arrivals: Map<Link, Duration>,
 }
@@ -48,6 +76,11 @@ impl Network {
         dice: &mut Dice,
         tally: &mut Tally,
     ) -> [Option<Duration>; 2] {
+        let Some(leaves) = self.bottlenecks.get_mut(&from).map_or(Some(now), |it| it.pass(now))
+        else {
+            tally.note("fault: packet lost");
+            return [None; 2];
+        };
         if self.cuts.contains(&(from, to)) {
             return [None; 2];
         }
@@ -57,7 +90,7 @@ impl Network {
         }
         let usual = || map.rtt(map.node(from).site, map.node(to).site) / 2;
         let delay = self.slow.get(&(from, to)).copied().unwrap_or_else(usual);
-        let mut arrival = now + delay + us(dice.u64(20..120));
+        let mut arrival = leaves + delay + us(dice.u64(20..120));
         if dice.chance(self.weather.reordering) {
             tally.note("fault: packet reordered");
             arrival += dice.span(us(200)..secs(2));

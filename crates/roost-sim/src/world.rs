@@ -1,4 +1,4 @@
-//! Made-up topologies: metros of nearby sites, with oceans between them.
+//! Topologies: made-up metros with oceans between them, and parts of a bundled world.
 
 use roost_core::cluster::{Topology, TopologySite};
 
@@ -20,6 +20,16 @@ pub fn metros(sizes: &[usize]) -> Topology {
         sites: places.iter().map(site).collect(),
         rtt_ms: places.iter().copied().map(row).collect(),
     }
+}
+
+/// So many of the 240 sites of the largest bundled world.
+pub fn first_sites(count: usize) -> Topology {
+    let world = include_str!("../../../topologies/world-240.json");
+    let mut world = Topology::parse(world).expect("a valid world");
+    world.sites.truncate(count);
+    world.rtt_ms.truncate(count);
+    world.rtt_ms.iter_mut().for_each(|row| row.truncate(count));
+    world
 }
 
 fn rtt_ms(from: (usize, usize), to: (usize, usize)) -> f64 {
