@@ -191,8 +191,8 @@ The backlog is a minimum over six sites, because a mean cannot tell one busy slo
 Without the last row's probes, detours stayed and overloaded their relays, a mistake that I had made once
 before. At 22 requests/s the central nodes pass the cap with no second copies too.
 
-**It still does not recover once it has collapsed,** and that part is not the links'. Half a minute after
+**It still did not recover once it had collapsed.** Half a minute after
 the load fell, a node sent 450 packets a second: 280 for elections, 60 in search of leaders, 55 lone
 acknowledgements and 20 probes and echoes. Longer pauses between elections, up to 4 s, did not help. They
-let candidates win, but no lease of 800 ms survives a queue of a second, so the elections went on. A budget
-for all of a node's elections is the next thing to try.
+let candidates win, but no lease of 800 ms survives a queue of a second, so the elections went on. The cure is
+in [full-networks](full-networks.md).

@@ -70,7 +70,12 @@ impl Node {
             }
             Input::Watch(client, watch) => snapshots.on_watch(cx, shards, router, client, watch),
             Input::Unwatch(client) => snapshots.on_unwatch(client),
-            Input::Peer(from, PeerMessage::Shard(message)) => shards.on_message(cx, from, message),
+            Input::Peer(from, PeerMessage::Shard(message)) => {
+                if let Some(sent) = message.polled_at(cx.incarnation) {
+                    router.on_round_trip(cx, from, sent);
+                }
+                shards.on_message(cx, from, message);
+            }
             Input::Peer(_, PeerMessage::Route(message)) => {
                 if let Some((from, message)) = router.on_message(cx, message) {
                     shards.on_message(cx, from, message);

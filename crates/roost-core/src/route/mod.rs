@@ -69,6 +69,12 @@ impl Router {
         self.post.on_message(cx, message)
     }
 
+    /// The peer has answered what was `sent` outside any parcel. With no leaders, little else tells
+    /// how full the network is.
+    pub fn on_round_trip(&mut self, cx: &Context, peer: NodeId, sent: Instant) {
+        self.post.on_round_trip(cx, peer, sent);
+    }
+
     pub fn on_link_down(&mut self, cx: &mut Context, peer: NodeId) {
         self.post.on_link_down(cx, peer);
     }

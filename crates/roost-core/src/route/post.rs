@@ -91,6 +91,10 @@ impl Post {
         self.links.on_message(cx, message, &mut self.unsorted)
     }
 
+    pub fn on_round_trip(&mut self, cx: &Context, peer: NodeId, sent: Instant) {
+        self.links.on_round_trip(cx, peer, sent);
+    }
+
     pub fn on_link_down(&mut self, cx: &mut Context, peer: NodeId) {
         if let Some(silence) = self.links.on_link_down(cx, peer) {
             self.on_silence(cx, silence);

@@ -10,6 +10,7 @@ use super::host::Host;
 use super::ledger::Holding;
 use super::membership::QUORUM;
 use super::message::{Ballot, Body, Canvass, Round, Sender, Standing};
+use super::polls::LONGEST_PAUSE;
 use super::replica::{Replica, Role};
 use super::roster;
 use super::timing::{PROMISE, SILENCE};
@@ -23,6 +24,9 @@ const SLACK: Duration = Duration::from_millis(20);
 
 /// Added for a vote, since starting again costs a term. It covers a link that has turned slow.
 const VOTE_SLACK: Duration = Duration::from_millis(250);
+
+/// More than a failover takes. Later polls go together with those of the node's other shards.
+const LONE_ATTEMPTS: u32 = 8;
 
 pub struct Campaign {
     round: Round,
@@ -74,8 +78,7 @@ impl Replica {
             return;
         }
         self.attempts += 1;
-        let pause = (self.exchange_time(cx) * (1 + self.attempts)).min(SILENCE / 2);
-        self.timeout = cx.now.instant + pause.mul_f32(1.0 + cx.random.f32());
+        self.timeout = self.retry_at(cx, host);
         // A draining node stands only if nobody else seems able to win.
         let holds_back = host.draining && self.attempts < 4;
         if self.can_stand(cx) && !holds_back && !self.is_bound(cx, host) {
@@ -84,6 +87,20 @@ impl Replica {
             self.role = Role::Waiting { heir: None };
         }
         self.enquire(cx, host);
+    }
+
+    fn retry_at(&self, cx: &mut Context, host: &mut Host) -> Instant {
+        let is_prompt = |voter| !host.polls.is_late(cx.now.instant, voter);
+        if self.attempts > LONE_ATTEMPTS || !self.ledger.log().membership().has_quorum(is_prompt) {
+            return host.polls.together_at(cx);
+        }
+        let pause = (self.exchange_time(cx) * (1 + self.attempts)).min(LONGEST_PAUSE);
+        cx.now.instant + pause.mul_f32(1.0 + cx.random.f32())
+    }
+
+    /// How long a vote lasts at least.
+    fn vote_time(&self, cx: &Context) -> Duration {
+        self.exchange_time(cx) + VOTE_SLACK
     }
 
     pub fn is_polling(&self) -> bool {
@@ -108,8 +125,7 @@ impl Replica {
             self.enter_term(cx, host, self.ledger.term().next());
             self.has_voted = true;
             // Two who split a vote must not try again in step.
-            let wait = self.exchange_time(cx) + VOTE_SLACK;
-            self.timeout = cx.now.instant + wait.mul_f32(1.0 + cx.random.f32() / 2.0);
+            self.timeout = cx.now.instant + self.vote_time(cx).mul_f32(1.0 + cx.random.f32() / 2.0);
             tracing::debug!(shard = %self.ledger.shard, term = %self.ledger.term(), "standing");
         }
         // Polls add up, so one can succeed over links that are slower than its retries.
@@ -167,7 +183,7 @@ impl Replica {
             if poll.last == last && !is_ahead && self.is_polling() {
                 self.role = Role::Waiting { heir: None };
             }
-        } else if !granted && self.leader(cx.me).is_none() {
+        } else if !granted && self.leader(cx.me).is_none() && !host.polls.is_late(now, candidate) {
             let rank = order.iter().take_while(|&&node| node != cx.me).count();
             self.timeout = self.timeout.min(now + SLACK / 4 * (1 + rank as u32));
         }
@@ -180,7 +196,7 @@ impl Replica {
         }
         self.has_voted = true;
         self.role = Role::Waiting { heir: Some(candidate) };
-        self.await_turn(cx, cx.now.instant + self.exchange_time(cx) + VOTE_SLACK, None);
+        self.await_turn(cx, cx.now.instant + self.vote_time(cx), None);
         true
     }
 
@@ -196,10 +212,14 @@ impl Replica {
         self.blank_members.extend((ballot.standing == Standing::Blank).then_some(from.node));
 
         let (now, standing) = (cx.now.instant, self.standing());
+        let is_late = from.sent_after.is_some_and(|asked| now - asked > self.vote_time(cx) * 3 / 2);
+        host.polls.on_ballot(now, from.node, is_late);
         let Role::Campaigning(Campaign { round, grants }) = &mut self.role else { return };
         let round = *round;
         let is_ours = ballot.round == round && ballot.candidate == cx.incarnation;
-        if !is_ours || !ballot.granted || (round == Round::Vote && !is_current) {
+        // A vote that took as long as a late poll would be given up, and only cost a term.
+        let counts = if round == Round::Vote { is_current } else { !is_late };
+        if !is_ours || !ballot.granted || !counts {
             return;
         }
         grants.retain(|_, grant| now - grant.at < SILENCE);

@@ -6,6 +6,7 @@ use super::ShardEvent;
 use super::copy::Budget;
 use super::outbox::Outbox;
 use super::peers::Peers;
+use super::polls::Polls;
 use crate::ids::NodeId;
 use crate::storage::Storage;
 use crate::time::Instant;
@@ -17,6 +18,7 @@ pub struct Host {
     pub peers: Peers,
     pub events: VecDeque<ShardEvent>,
     pub copy_budget: Budget,
+    pub polls: Polls,
     pub started: Instant,
     /// The node is about to be stopped, and hands over whatever it leads.
     pub draining: bool,
@@ -34,6 +36,7 @@ impl Host {
             peers: Peers::default(),
             events: VecDeque::new(),
             copy_budget: Budget::default(),
+            polls: Polls::default(),
             started,
             draining: false,
             lazy_at: None,

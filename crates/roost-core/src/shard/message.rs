@@ -27,6 +27,14 @@ impl ShardMessage {
         self.priority() != Priority::Bulk && !self.notes.iter().any(elects)
     }
 
+    /// If it answers a poll, which is done at once: when that was sent, by the `receiver`'s clock.
+    pub fn polled_at(&self, receiver: Incarnation) -> Option<Instant> {
+        let answers =
+            |note: &Note| matches!(note.body, Body::Ballot(Ballot { round: Round::Poll, .. }));
+        let echo = self.echo.filter(|echo| echo.incarnation == receiver)?;
+        self.notes.iter().any(answers).then_some(echo.at)
+    }
+
     pub fn priority(&self) -> Priority {
         self.notes.first().map_or(Priority::Lease, |note| note.body.priority())
     }

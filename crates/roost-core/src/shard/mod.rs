@@ -29,6 +29,7 @@ mod message;
 mod outbox;
 mod peers;
 mod persist;
+mod polls;
 mod progress;
 mod removal;
 mod repair;

@@ -7,6 +7,7 @@ mod decoders;
 mod directory;
 mod errands;
 mod failover;
+mod full_networks;
 mod funnels;
 mod holds;
 mod leases;

@@ -7,13 +7,17 @@
 
 use std::time::Duration;
 
+use super::congestion::Congestion;
+use crate::cluster::MEMBERS;
 use crate::ids::SiteId;
 use crate::time::Instant;
 
 /// More than have slow links to one site together.
 const SITES: usize = 6;
+/// A node with no clients may hear only the other members of its shards.
+const SITES_FOR_CONGESTION: usize = MEMBERS - 1;
 /// Bounds the time that it can add to noticing a death.
-const MAX_DELAY: Duration = Duration::from_millis(250);
+pub(super) const MAX_DELAY: Duration = Duration::from_millis(250);
 /// An older round trip says nothing of the queue that there is now.
 const RECENT: Duration = Duration::from_secs(1);
 
@@ -22,6 +26,7 @@ pub(super) struct Backlog {
     /// One for each site, the latest first.
     trips: [Option<Trip>; SITES],
     pub delay: Duration,
+    pub congestion: Congestion,
 }
 
 #[derive(Clone, Copy)]
@@ -36,8 +41,13 @@ impl Backlog {
         let replaced = self.trips.iter().position(|trip| trip.is_some_and(|it| it.site == site));
         self.trips[..=replaced.unwrap_or(SITES - 1)].rotate_right(1);
         self.trips[0] = Some(Trip { site, ended: now, late });
-        let recent = self.trips.iter().map(|trip| trip.filter(|it| now - it.ended < RECENT));
-        let lateness = recent.map(|trip| trip.map_or(Duration::ZERO, |it| it.late));
-        self.delay = lateness.fold(MAX_DELAY, Duration::min);
+        let recent = self.trips.iter().flatten().filter(|trip| now - trip.ended < RECENT);
+        let sites = recent.clone().count();
+        let least = recent.map(|trip| trip.late).fold(late, Duration::min);
+        if sites >= SITES_FOR_CONGESTION {
+            self.congestion.on_backlog(now, least);
+        }
+        let least = if sites == SITES { least } else { Duration::ZERO };
+        self.delay = least.max(self.congestion.excess(now)).min(MAX_DELAY);
     }
 }

@@ -115,7 +115,7 @@ impl Course {
     pub fn silent_at(&self, cx: &Context, due: Instant, is_cold: bool) -> Instant {
         let round_trips = if is_cold { 3 } else { 2 };
         let network = self.gauge.expected(cx, Path::Direct) * round_trips + self.gauge.queueing();
-        due.max(self.acked_at) + SILENCE + network
+        due.max(self.acked_at) + SILENCE + network + self.gauge.pause()
     }
 
     /// Gives up the present path. Returns whether there is another that is worth a second copy.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::pacer;
 use super::packet::{Path, Urgency};
 use super::restraint::Lateness;
 use crate::context::Context;
@@ -96,6 +97,11 @@ impl Gauge {
     /// Allows for a queue that is still growing.
     pub fn queueing(&self) -> Duration {
         2 * self.backlog()
+    }
+
+    /// How long a congested peer may hold an acknowledgement back.
+    pub fn pause(&self) -> Duration {
+        if self.is_congested() { pacer::GAIN * self.backlog() } else { Duration::ZERO }
     }
 
     fn backlog(&self) -> Duration {

@@ -6,8 +6,10 @@
 //! hedge. A peer that no path reaches falls silent, which is how the post learns of a death.
 
 mod backlog;
+mod congestion;
 mod course;
 mod gauge;
+mod pacer;
 mod packet;
 mod peer;
 mod probes;
@@ -32,6 +34,8 @@ use crate::io::{Output, PeerMessage, Priority};
 use crate::shard::ShardMessage;
 use crate::time::Instant;
 use backlog::Backlog;
+use gauge::Gauge;
+use pacer::Pacer;
 pub use packet::RouteMessage;
 use packet::{Epoch, Path};
 use peer::Link;
@@ -79,6 +83,7 @@ pub(super) struct Links {
     timers: BTreeSet<(Instant, NodeId)>,
     restraint: Restraint,
     backlog: Backlog,
+    pacer: Pacer,
     /// When `restraint.is_swamped` was last judged.
     surveyed_at: Instant,
     is_leaving: bool,
@@ -102,6 +107,7 @@ impl Links {
             timers: BTreeSet::new(),
             restraint: Restraint::default(),
             backlog: Backlog::default(),
+            pacer: Pacer::default(),
             surveyed_at: Instant::default(),
             is_leaving: false,
         }
@@ -162,6 +168,14 @@ impl Links {
         None
     }
 
+    pub fn on_round_trip(&mut self, cx: &Context, peer: NodeId, sent: Instant) {
+        if cx.map.has_node(peer) {
+            let (gauge, now) = (Gauge::new(peer), cx.now.instant);
+            let late = gauge.excess(cx, Path::Direct, now - sent);
+            self.backlog.on_round_trip(now, gauge.site(cx), late);
+        }
+    }
+
     pub fn on_link_down(&mut self, cx: &Context, peer: NodeId) -> Option<Silence> {
         let link = &mut cx.map.has_node(peer).then(|| self.touch(peer))?.link;
         link.on_down(cx.now.instant).map(|in_doubt| Silence { peer, in_doubt })
@@ -185,12 +199,17 @@ impl Links {
 
     pub fn flush(&mut self, cx: &mut Context) {
         self.escort_replication(cx);
+        self.pacer.hold_and_release(cx);
         self.find_rides(cx);
         for peer in self.touched.drain(..) {
             let entry = self.links.get_mut(&peer).expect("only links are touched");
-            entry.link.flush(cx, entry.has_ride, &mut self.restraint);
+            // A paused link's parcel stays open, so that round trips do not count the pause.
+            let pause_ends = self.pacer.pause_ends(peer);
+            if pause_ends.is_none() {
+                entry.link.flush(cx, entry.has_ride, &mut self.restraint);
+            }
             (entry.is_touched, entry.has_ride) = (false, false);
-            let timer = entry.link.wake_at(cx);
+            let timer = pause_ends.or_else(|| entry.link.wake_at(cx));
             if timer != entry.timer {
                 if let Some(at) = std::mem::replace(&mut entry.timer, timer) {
                     self.timers.remove(&(at, peer));
@@ -198,10 +217,11 @@ impl Links {
                 self.timers.extend(timer.map(|at| (at, peer)));
             }
         }
+        self.begin_pauses(cx);
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.timers.first().map(|&(at, _)| at)
+        self.timers.first().map(|&(at, _)| at).into_iter().chain(self.pacer.wake_at()).min()
     }
 
     pub fn health(&self, cx: &Context) -> Vec<LinkHealth> {
@@ -286,6 +306,16 @@ impl Links {
                 && self.links.get(&peer).is_some_and(|entry| entry.link.wants_ride())
             {
                 self.touch(peer).has_ride = true;
+            }
+        }
+    }
+
+    /// The packet that begins a pause tells the backlog, so that the peer allows for the pause.
+    fn begin_pauses(&mut self, cx: &mut Context) {
+        let excess = self.backlog.congestion.excess(cx.now.instant);
+        for peer in self.pacer.begin_pauses(cx, excess) {
+            if let Some(Entry { link, .. }) = self.links.get_mut(&peer) {
+                link.tell_backlog(cx, self.backlog.delay);
             }
         }
     }

@@ -40,6 +40,7 @@ pub(super) struct Link {
     pub used_at: Option<Instant>,
     outbox: Option<OpenParcel>,
     last_sent: u64,
+    last_sent_at: Instant,
     last_acked: u64,
     unacked: Unacked,
     heard_at: Option<Instant>,
@@ -71,6 +72,7 @@ impl Link {
             used_at: None,
             outbox: None,
             last_sent: 0,
+            last_sent_at: Instant::default(),
             last_acked: 0,
             unacked: Unacked::default(),
             heard_at: None,
@@ -114,6 +116,11 @@ impl Link {
         if !self.course.is_silent {
             self.used_at = Some(now);
         }
+    }
+
+    pub fn tell_backlog(&mut self, cx: &mut Context, backlog: Duration) {
+        self.course.gauge.own_backlog = backlog;
+        self.emit_with(cx, Path::Direct, None, Body::Empty);
     }
 
     pub fn carry(&mut self, cx: &mut Context, message: ShardMessage) {
@@ -341,7 +348,9 @@ impl Link {
         let waited = Duration::from_micros(waited_micros.into());
         let sent_at = self.unacked.acknowledge(seq, path);
         let round_trip = sent_at.map(|at| cx.now.instant - (at + waited));
-        if let Some(round_trip) = round_trip {
+        // Behind the longest queues links fall silent, and give their parcels up.
+        let latest = (seq == self.last_sent).then(|| cx.now.instant - (self.last_sent_at + waited));
+        if let Some(round_trip) = round_trip.or(latest) {
             let late = self.course.gauge.excess(cx, path, round_trip);
             backlog.on_round_trip(cx.now.instant, self.course.gauge.site(cx), late);
         }
@@ -359,7 +368,7 @@ impl Link {
         let Some(OpenParcel { envelopes, bytes, .. }) = self.outbox.take() else {
             return;
         };
-        self.last_sent += 1;
+        (self.last_sent, self.last_sent_at) = (self.last_sent + 1, cx.now.instant);
         let (seq, at, envelopes) = (self.last_sent, cx.now.instant, Arc::new(envelopes));
         let was_just_heard = self.heard_at.is_some_and(|heard| at - heard < JUST_HEARD);
         let is_watched = |it: &Envelope| it.is_question() || !(was_just_heard || it.is_hearsay());

@@ -10,13 +10,13 @@ use crate::time::Instant;
 
 /// A peak that fades.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Lateness {
+pub(super) struct Lateness<const HALF_LIFE_MILLIS: u64 = 200> {
     peak: Duration,
     at: Instant,
 }
 
-impl Lateness {
-    const HALF_LIFE: Duration = Duration::from_millis(200);
+impl<const HALF_LIFE_MILLIS: u64> Lateness<HALF_LIFE_MILLIS> {
+    const HALF_LIFE: Duration = Duration::from_millis(HALF_LIFE_MILLIS);
 
     pub fn get(self, now: Instant) -> Duration {
         self.peak.mul_f64((-(now - self.at).div_duration_f64(Self::HALF_LIFE)).exp2())

@@ -1,0 +1,71 @@
+# A full network
+
+Nodes capped at 500 packets/s never recovered from a surge ([slow-links](slow-links.md#a-node-that-is-itself-behind)).
+The cap is now a fault of the simulator: one queue for all that a node sends, below the links' priorities,
+which drops what would wait over 2 s. It never merges packets as TCP would, and it does not count bytes.
+
+`cargo run --profile sim -p roost-sim --example full_network` runs 60 sites of two nodes at 8 requests/s a node,
+each for a new object and a tenth of them writes. For 5 s it raises the load or lowers the cap. Three seeds, and
+"never" is not within 15 s:
+
+| For 5 s | Before: answers/s | Shards without a lease | Normal after | Now: answers/s | Without a lease | Normal after |
+|---|---|---|---|---|---|---|
+| 25 requests/s a node | 2,960 | 3 to 24 | 3 s, or never | 2,980 | 0 | 0 s |
+| 45 | 3,900 to 4,100 | 294 to 361 | never | 5,300 | 0 | 1 s |
+| 90 | 2,800 to 2,900 | all 480 | never | 10,400 | 0 | 1 s |
+| 300 | 2,200 to 2,300 | all | never | 33,000 | 3 to 6 | 1 s |
+| A cap of 40 | 50 | all | never | 50 | all | 6 s |
+| 60, from 4 and always under a cap of 200 | 600 to 700 | all | never | 5,300 to 5,600 | 67 to 81 | 2 to 4 s |
+
+Two of the fifth row's 6 s go to draining the queue, and every shard has a lease again after 7. In the last row that takes
+6 to 9 s, and the p99 is poor even before the surge.
+
+## Wait above the priorities
+
+I had expected to ration elections and shed requests. But the collapse begins before any election, and the scarce
+thing is packets, of which a node needs only one for each peer however much it has to say. One seed, with prototypes:
+
+| At 90 requests/s a node | Answers/s | Shards without a lease |
+|---|---|---|
+| Gateways shed by their backlog | 4,700 | 60, and no recovery |
+| Shards' messages wait, to share packets | 5,300 | 480, and no recovery |
+| Both | 8,500 | 0 |
+| Shards' messages and parcels wait, and nothing is shed | 10,400 | 0 |
+
+Shedding fails alone because a central node's packets are mostly for others' requests. On top of waiting it only cost
+answers, and it would refuse calls on a network that is merely slow. The prototype still let a busy relay drown, so the
+waiting moved to one pacer that sees every packet.
+
+The pause is three times the queue's excess. With one or two times, or with pauses of 250 ms at most, the cap of 200
+stayed collapsed or kept losing leases. So did a signal that drops at the first timely round trip, since all that
+was held then leaves at once.
+
+**A busy machine looks the same,** and there the pauses outlive the surge. With a slower fade, one real `surge` took 2 s
+to be normal in place of 1. Starting at 40 ms and not 20 made the simulated surge of 90 take 2 s as well. As it is,
+`surge` answered 84,900, 85,800 and 80,000 a second, against 81,500, 82,400 and 82,800 without, all normal after 1 s.
+
+**Peers must be told.** A paused node's acknowledgements are late, so its peers gave it up. They now allow for the pause.
+The far end of a detour cannot be told, so detours wait no longer than heartbeats do.
+
+## Elections
+
+Once every lease is gone, 20 shards a node poll on timers of their own: 200 packets a second, and 70 more for votes
+that time out before their ballots come.
+
+- A token bucket for retries was not enough. A member that refuses a poll hurries to stand itself, and with unequal logs
+  that alone sent 150 packets a second. Holding those back too would slow a restart, whose last node relies on it. A
+  bucket would also let shards that wait for good slow the failover of others.
+- So lateness decides. A late ballot starts no vote, a late voter's poll hurries nobody, and shards that get nowhere
+  poll together. That is 15 to 25 packets a second. With the pacer alone, the cap of 40 takes 8 s to recover from, and not 6.
+- An idle cluster then elected its leaders and collapsed again. Their first entries set off detours, since with no
+  parcels nobody had measured a backlog. Ballots now count as round trips, and four sites are enough for congestion.
+- Suspending the searches for leaders gained a second at most, and was left out.
+
+None of it touches leases or promises: messages only leave later, and a lease counts from before that. The `scale`
+example's times and packets for a lost site are unchanged at every size. After a power cut, with 40 nodes started over
+0 to 20 s, all were healthy 0.94 to 1.05 s after the last, before and after.
+
+## What is left
+
+Pauses bound a node's packets by its peers, not by its network. Where peers are many for the cap, or bytes are what is
+scarce, leases can still be lost until the load falls. A node that hears from fewer than four sites is never paced.
