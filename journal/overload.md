@@ -82,7 +82,26 @@ gateway, a far object or a failover would look like overload.
 
 With the allowance taken out of the generator, 225,000 requests/s got 84,800 answers a second, in 851 MiB
 and with no election. Latency was not normal 4 s after, since the client's own backlog was still arriving.
-Refusing all of it would end that sooner, at the price of most of the useful work.
+
+`surge --plain-clients` (the experiment `surge-plain`) is such a client, which also retries with jitter. Its flood waits in
+its sockets, so the gateway refuses none of it. To learn what refusing could do at best, I gave each node a fixed quota, and
+refused the rest before any parsing, with a body made beforehand. At 270,000 requests/s, where the nodes serve about 82,000:
+
+| Admitted a second | Refused calls | Answers/s in the surge | Seconds until normal |
+|---|---|---|---|
+| All | None are refused | 82,600 · 79,700 · 81,600 | Over 4 in each |
+| 65,000 | Give up | 66,400 | Over 4 |
+| 55,000 | Give up | 56,500 | 3 |
+| 45,000 | Give up | 46,600 · 46,100 | 2 · over 4 |
+| 25,000 | Give up | 25,900 | 1 |
+| 45,000 | Retry | 46,100 | Over 4, with a p99 of 20 s and more |
+
+By those runs the cheapest refusal costs about a fifth of an answer. A node that keeps up with three times its capacity then
+answers half of its best, and 80% would need refusals that cost under a tenth. So **no quota meets both 80% and 2 s.**
+
+With retries, refusing gains nothing at all. Every call comes back, so four seconds at three times the capacity are twelve
+seconds of work whatever the gateway does, and each refusal adds to it. The gateway was left as it is: full throughput, bounded memory and no
+election, with a recovery about twice as long as the surge. Only a client or a proxy that drops the surplus does better.
 
 wrk against one node of five on two cores got 64,000 answers a second on 1,000 connections. On 15,000 it
 got 39,500 and 4,600 refusals, at a p99 of 344 ms and in 291 MiB. That run includes opening the connections,

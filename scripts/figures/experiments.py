@@ -150,6 +150,7 @@ EXPERIMENTS: dict[str, Experiment] = {
     "far-reads-1": Experiment(f"{FAR_READS} --reading-sites 1", far_reads, world="world-240"),
     "far-reads-239": Experiment(f"{FAR_READS} --rate 12000", far_reads, world="world-240"),
     "surge": Experiment(f"{SURGE} --surge-rate 270000", surge, cores=2),
+    "surge-plain": Experiment(f"{SURGE} --surge-rate 270000 --plain-clients", surge, cores=2),
     "capacity": Experiment(f"{SURGE} --surge-rate 90000", surge, cores=2),
     **{
         f"register-{protocol}": Experiment(f"{REGISTER} {protocol}", register, world="one-room")

@@ -50,6 +50,8 @@ pub struct Plan {
     /// How long a user waits for an answer.
     pub patience: Duration,
     pub retries: bool,
+    /// Whether clients refuse calls themselves while their gateway is busy.
+    pub holds_back: bool,
     /// The least number of clients, each with its own connections and session, in each site.
     pub clients_per_site: usize,
     /// Work that the streams' rates do not show, such as watch events, in requests a second.
@@ -69,6 +71,7 @@ impl Plan {
             study: None,
             patience: Duration::from_secs(30),
             retries: true,
+            holds_back: true,
             clients_per_site: 1,
             hidden_rate: 0.0,
         }

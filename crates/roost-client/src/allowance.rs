@@ -30,6 +30,7 @@ pub(crate) struct Allowance(Mutex<State>);
 
 #[derive(Default)]
 struct State {
+    is_waived: bool,
     /// Of the results so far. Delays count from this, so a distant gateway is not taken for busy.
     fastest: Option<Duration>,
     /// When the present run of late answers began, and its length.
@@ -45,6 +46,11 @@ struct Credit {
 }
 
 impl Allowance {
+    /// From now on no call is held back.
+    pub fn waive(&self) {
+        self.state().is_waived = true;
+    }
+
     pub fn take(&self, now: Instant) -> Result<(), Error> {
         let mut state = self.state();
         state.credit.take_if(|credit| now - credit.refused >= LASTS);
@@ -86,6 +92,9 @@ impl Allowance {
 
 impl State {
     fn hold_back(&mut self, now: Instant) {
+        if self.is_waived {
+            return;
+        }
         self.credit.get_or_insert(Credit { calls: 0.0, counted: now, refused: now }).refused = now;
     }
 }
@@ -136,6 +145,14 @@ mod tests {
     fn the_later_its_answers_are_the_less_it_gets() {
         let now = Instant::now();
         assert_eq!([1, 2, 10].map(|n| sent(&after_answers(now, PROMPT * n), now)), [104, 52, 10]);
+    }
+
+    #[test]
+    fn a_waived_allowance_holds_nothing_back() {
+        let (allowance, now) = (Allowance::default(), Instant::now());
+        allowance.waive();
+        allowance.settle(now, now, Some(&held_back().into()));
+        assert_eq!(sent(&allowance, now), 1000);
     }
 
     /// After 500 answers a millisecond apart, of which the `prompt` ones took no time.

@@ -35,6 +35,7 @@ pub struct Builder {
     protocol: Protocol,
     patience: Duration,
     retry: bool,
+    holds_back: bool,
     lanes: Lanes,
 }
 
@@ -47,6 +48,7 @@ impl Builder {
             protocol: Protocol::default(),
             patience: Duration::from_secs(30),
             retry: true,
+            holds_back: true,
             lanes: Lanes { count: 1, tenant: String::new() },
         }
     }
@@ -89,10 +91,19 @@ impl Builder {
         self
     }
 
+    /// Sends every call however busy the gateway is, as a browser does. This is for load tests.
+    pub fn without_holding_back(mut self) -> Self {
+        self.holds_back = false;
+        self
+    }
+
     /// Connections open on first use, on the Tokio runtime that makes the call.
     pub fn build(self) -> Result<Client, Error> {
         let http = Http::new(self.tls()?, self.protocol, self.authorization()?);
         let gateways = Gateways::new(&self.gateways, self.lanes.count)?;
+        if !self.holds_back {
+            gateways.all.iter().for_each(|gateway| gateway.allowance.waive());
+        }
         Ok(Client::new(gateways, self.lanes, http, self.protocol, self.patience, self.retry))
     }
 

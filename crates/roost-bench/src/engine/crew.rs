@@ -51,6 +51,7 @@ pub struct Crew<'a> {
     pub protocol: Protocol,
     pub patience: Duration,
     pub retries: bool,
+    pub holds_back: bool,
     /// The tenant, if requests go to their objects' lanes.
     pub by_lane: Option<&'a str>,
 }
@@ -84,6 +85,7 @@ impl<'a> Crew<'a> {
             protocol: options.protocol,
             patience: plan.patience,
             retries: plan.retries,
+            holds_back: plan.holds_back,
         }
     }
 
@@ -204,7 +206,7 @@ impl Worker<'_> {
         if let Some(caller) = self.callers.get(&(site, nth)) {
             return Ok(caller.clone());
         }
-        let Crew { run, protocol, patience, retries, by_lane, .. } = *self.crew;
+        let Crew { run, protocol, patience, retries, holds_back, by_lane, .. } = *self.crew;
         let client = match by_lane {
             Some(tenant) => {
                 run.world.client_in(site, 0).by_lane(run.world.nodes_in(site).len(), tenant)
@@ -212,6 +214,7 @@ impl Worker<'_> {
             None => run.world.client_in(site, nth),
         };
         let client = client.protocol(protocol).patience(patience);
+        let client = if holds_back { client } else { client.without_holding_back() };
         let caller = Rc::new(Caller {
             run: run.clone(),
             client: if retries { client } else { client.without_retries() }.build()?,

@@ -132,8 +132,10 @@ impl Generator<'_> {
     fn carry_out(mut self, mut plan: Plan, rng: Rng, setting: Setting) -> Result<Option<Report>> {
         let (run, tape) = (self.run.clone(), Tape::new()?);
         let crew = Crew::new(self.options, &run, &tape, &plan);
-        let (bulk, threads) =
-            (Crew { patience: BULK_PATIENCE, retries: true, ..crew }, crew.threads);
+        let (bulk, threads) = (
+            Crew { patience: BULK_PATIENCE, retries: true, holds_back: true, ..crew },
+            crew.threads,
+        );
 
         announce(self.options, &run, "setting the objects up");
         self.set_up(bulk, &plan)?;

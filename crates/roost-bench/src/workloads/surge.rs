@@ -19,9 +19,13 @@ const NORMAL: f64 = 1.5;
 pub struct Surge {
     #[command(flatten)]
     on_sale: OnSale,
-    /// Requests a second during the surge. None is retried, and clients may hold some back
+    /// Requests a second during the surge. By default none is retried, and clients may hold some back
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     surge_rate: u32,
+    /// Clients send every call, as browsers do. One that fails is retried with jitter, after any
+    /// `Retry-After`
+    #[arg(long)]
+    plain_clients: bool,
 }
 
 impl Workload for Surge {
@@ -31,7 +35,9 @@ impl Workload for Surge {
         let (buyers, seconds) = (self.on_sale.buyers(brief), third..2 * third);
         let slow_links = self.on_sale.slow_links(brief, &buyers.busy_sites());
         let surging = Surging { buyers, seconds: seconds.clone(), rate: self.surge_rate.into() };
-        Ok(Plan { slow_links, retries: false, ..Plan::of(surging) }.with_study(Goodput(seconds)))
+        let (retries, holds_back) = (self.plain_clients, !self.plain_clients);
+        let plan = Plan { slow_links, retries, holds_back, ..Plan::of(surging) };
+        Ok(plan.with_study(Goodput(seconds)))
     }
 }
 
