@@ -180,4 +180,5 @@ In the run of 10.1 ms the load generator was late too, by 2.8 ms at its p99.9 ag
 The on-sale's cores did 1 to 7% less in each pair, which is within the drift between pairs but always one way. A profile of
 each build accounts for little of it: the store's thread had 1.3% of the samples before and 1.2% after, and the layers 2.9% and 3.3%.
 
-**Not cured.** A turn that cancels 20,000 timers holds its node for 0.2 to 0.5 s, probably because each looks for the next.
+**Bounded, not cured.** A turn that cancelled 20,000 timers held its node for 0.2 to 0.5 s, probably because each looks for the
+next. The limit on bytes allowed 180,000, which would outlast every lease. A turn may now touch 4,096 timers and effects.

@@ -81,6 +81,7 @@ impl Draft {
         limits::enforce(name.len(), limits::KEY_BYTES, "a timer's name may take");
         self.count_write(name.len() + timer.as_ref().map_or(0, |timer| call_bytes(&timer.call)));
         self.changes.borrow_mut().timers.insert(name.into(), timer);
+        self.count_tasks();
     }
 
     pub(crate) fn push_message(&self, message: Message) {
@@ -93,6 +94,7 @@ impl Draft {
     pub(crate) fn push_effect(&self, effect: Effect) {
         self.count_write(effect.args.len() + callback_bytes(&effect.then));
         self.changes.borrow_mut().effects.push(effect);
+        self.count_tasks();
     }
 
     pub(crate) fn delete_object(&self) {
@@ -105,6 +107,11 @@ impl Draft {
     pub(crate) fn count_read(&self, bytes: usize) {
         self.read_bytes.update(|read| read + bytes + ITEM_OVERHEAD_BYTES);
         limits::enforce(self.read_bytes.get(), limits::READ_BYTES, "a turn may read");
+    }
+
+    fn count_tasks(&self) {
+        let changes = self.changes.borrow();
+        limits::enforce_tasks(changes.timers.len() + changes.effects.len());
     }
 
     fn count_write(&self, bytes: usize) {

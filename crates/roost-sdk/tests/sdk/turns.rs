@@ -58,6 +58,10 @@ impl Account {
         (0..count).for_each(|id| turn.send(&id.to_string(), Self::CALL.deposit(0)));
     }
 
+    pub fn cancel_timers(&mut self, turn: &mut Turn<Self>, count: usize) {
+        (0..count).for_each(|name| turn.cancel_timer(&name.to_string()));
+    }
+
     pub fn collect(&mut self, turn: &mut Turn<Self>, from: String, amount: u64) {
         turn.ask(&from, Self::CALL.pay(turn.id(), amount), Self::CALL.collected(&from));
     }
@@ -203,6 +207,8 @@ fn turn_stops_at_each_limit() {
     };
     passed(world.call("ann", Account::CALL.scribble(u64::MAX, 0)).err(), limits::WRITE_BYTES);
     passed(world.call("ann", Account::CALL.greet_all(50_000)).err(), limits::WRITE_BYTES);
+    world.call("ann", Account::CALL.cancel_timers(limits::TASKS)).unwrap();
+    passed(world.call("ann", Account::CALL.cancel_timers(limits::TASKS + 1)).err(), limits::TASKS);
     let long_tag = "x".repeat(limits::KEY_BYTES);
     passed(world.call("ann", Account::CALL.tag(&long_tag)).err(), limits::KEY_BYTES);
     assert!(!world.exists::<Account>("ann"));
