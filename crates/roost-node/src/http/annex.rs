@@ -101,6 +101,8 @@ mod tests {
         let (questions, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<_>>();
         annex.spawn(Box::pin(async move {
             while let Some(answer) = asked.recv().await {
+                // A connection moves only when it is woken, and the question may have beaten that.
+                tokio::task::yield_now().await;
                 answer.send(thread::current().id()).unwrap();
             }
         }));
