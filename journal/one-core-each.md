@@ -78,7 +78,8 @@ Fat LTO with one codegen unit gave 3,301 against 3,153, for a build that is seve
 At 10,000 requests/s, two fifths of the nodes' CPU was P-384. Both `rcgen` and rustls's `ring` provider now default to that
 curve, for which `ring` has no fast code. Links open on use, about 90 to a node in such a run, and each handshake held both
 ends for milliseconds. With P-256 keys (`d8c91ba`) and X25519 first (`c7690ee`), and the rest of this page, the load for each core
-went from 600 to 1,000 requests/s and the p99 from 42 to 11 ms.
+went from 600 to 1,000 requests/s and the p99 from 42 to 11 ms. The keys did that, and not the order: a rustls
+server picks P-384 whenever both ends offer it, so it stayed in use until `70699fc` left it out.
 
 There the simulator, which has no noise, gives 8.3 or 10.3 ms by the seed. The best path alone has a p99 of 7.8 ms or more.
 
