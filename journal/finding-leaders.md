@@ -69,6 +69,22 @@ requests now join the backlog too, 64 to a round.
 The first orphans answer about 20 ms after the members' 900 ms promise ends, so nothing is left to gain
 in the election or the search. Only a shorter lease would bring the first answer forward.
 
+### When they freeze
+
+Once [clients left a frozen gateway quickly](client-sessions.md#a-frozen-site-sooner), the neighbours were still slow with
+four nodes a site. The gateway that stood in had never seen most objects, and its sibling, which was both its only witness and
+its forwarder, was frozen too. A link takes 300 ms to count its peer as dead, and must, since it then gives its parcels up.
+
+Choosing between equals needs no such certainty. A nearby peer that is 15 ms overdue is now passed over, and nothing else changes.
+
+| `site-loss --freeze --by-lane`, 40 nodes, 20,000 requests/s, three seeds | Before | After |
+|---|---|---|
+| The neighbours' near writes, p99 of the worst second, ms | 281 · 261 · 191 | 45 · 20 · 30 |
+| The next second | 8.4 · 8.0 · 9.2 | 8.2 · 9.7 · 12.1 |
+| Requests/s for each core | 3,716 · 3,670 · 3,722 | 3,692 · 3,571 · 3,602 |
+
+That is still over 10 ms. A sibling may hold its acknowledgement for 30 ms, so what is sent to it in the first 45 waits as before.
+
 ## What random faults found
 
 - A shard that passed requests on kept sending them to a former member. Only the gateway was told, and it

@@ -342,13 +342,19 @@ impl Post {
         if envelope.origin != cx.me {
             self.farewell.on_needed(cx.now.instant);
         }
-        let forwarder = self.lanes.ways(cx, &mut envelope).find(|&node| !self.is_dead(cx, node));
+        let forwarder = self.lanes.ways(cx, &mut envelope).find(|&node| self.is_sound(cx, node));
         let next = forwarder.unwrap_or(envelope.target);
         let patience = wait_for_ride(cx, &envelope, next);
         self.links.send(cx, next, envelope, patience);
     }
 
-    pub fn is_dead(&mut self, cx: &Context, node: NodeId) -> bool {
+    /// Whether to choose the node where others would do as well. A frozen one fails this long
+    /// before it counts as dead.
+    pub fn is_sound(&mut self, cx: &Context, node: NodeId) -> bool {
+        !self.is_dead(cx, node) && !self.links.is_suspect(cx, node)
+    }
+
+    fn is_dead(&mut self, cx: &Context, node: NodeId) -> bool {
         cx.map.node(node).state == NodeState::Gone || self.links.shuns(cx, node)
     }
 }

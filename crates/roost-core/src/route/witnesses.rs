@@ -1,4 +1,4 @@
-//! Whose replicas to ask about a cold object, when its registrar is distant or has no leader.
+//! Whose replicas to ask about a cold object, when its registrar is distant or does not answer.
 
 use super::post::Post;
 use crate::cluster::{ClusterMap, MEMBERS, Slot};
@@ -25,7 +25,11 @@ impl Witnesses {
         object: &ObjectKey,
         registrar: ShardId,
     ) -> Vec<NodeId> {
-        if cx.map.is_nearby(cx.site(), cx.map.shard_site(registrar)) {
+        // An id that names its site is most likely in that very shard, which no witness changes.
+        let is_stuck = |post: &mut Post| {
+            Slot::of(object).is_plain() && !post.is_sound(cx, cx.map.shard(registrar).anchor)
+        };
+        if cx.map.is_nearby(cx.site(), cx.map.shard_site(registrar)) && !is_stuck(post) {
             return Vec::new();
         }
         if self.map_version != cx.map.version {
@@ -33,7 +37,7 @@ impl Witnesses {
         }
         let nodes = self.sites.iter().filter_map(|&site| cx.map.lane_node(site, object));
         // The nearest counterpart of a dead witness has most of the same replicas.
-        let stand_in = |witness| cx.map.candidates(witness).find(|&node| !post.is_dead(cx, node));
+        let stand_in = |witness| cx.map.candidates(witness).find(|&node| post.is_sound(cx, node));
         nodes.filter_map(stand_in).filter(|&node| node != cx.me).collect()
     }
 

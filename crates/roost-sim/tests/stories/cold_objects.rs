@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use roost_sim::{Class, Object, Seed, Sim, metros, ms, secs};
+use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, secs};
 
-use crate::{get, holds, time_to_put};
+use crate::{get, holds, put, time_to_put};
 
 /// A register in `nyc1`, of which `nyc6` to `nyc9` have no replica.
 fn metro_with_register(nodes_per_site: u16) -> (Sim, Object) {
@@ -67,5 +67,28 @@ fn a_site_that_was_not_told_asks_its_neighbours_and_not_the_registrar() {
     forget(&mut sim);
     let price = price_of_asking(&mut sim, "nyc9", &register);
     assert!((ms(1)..ms(10)).contains(&price), "{price:?}");
+    sim.finish();
+}
+
+#[test]
+fn cold_requests_pass_a_frozen_sibling_and_registrar_long_before_those_count_as_dead() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5]), 2);
+    let [gateway, sibling] = sim.map().site(sim.site("nyc3")).nodes[..] else { unreachable!() };
+    let (home, frozen_site) = (sim.node("nyc1"), sim.site("nyc5"));
+    let registers: Vec<_> =
+        (0..600).map(|n| Object::new(Class::Register, &format!("price-{n}"))).collect();
+    registers.iter().for_each(|register| put(&mut sim, home, register, 1));
+    sim.run_for(secs(1));
+
+    let frozen = [&sim.map().site(frozen_site).nodes[..], &[sibling]].concat();
+    frozen.into_iter().for_each(|node| sim.pause(node));
+    let mut reads = Vec::new();
+    for register in &registers {
+        reads.push(sim.begin(gateway, Ask::new(register, Call::Get)));
+        sim.run_for(ms(1) / 3);
+    }
+    sim.run_for(ms(10));
+    let late = reads[300..].iter().filter(|&&read| sim.poll(read).is_none()).count();
+    assert_eq!(late, 0, "of those that were sent 100 to 200 ms after the freeze");
     sim.finish();
 }

@@ -20,6 +20,8 @@ const RETURN_MARGIN: Duration = Duration::from_millis(1);
 const MAX_HEDGES: usize = 6;
 /// Beyond any slow link, and well within an election.
 const SILENCE: Duration = Duration::from_millis(300);
+/// A nearby peer that is this late has most likely stopped, since a slow link is soon gone round.
+const SUSPICION: Duration = Duration::from_millis(15);
 /// A direct path that is slow this often in a row is compared with the relays.
 const SLUGGISH_TRIPS: u8 = 3;
 
@@ -116,6 +118,14 @@ impl Course {
         let round_trips = if is_cold { 3 } else { 2 };
         let network = self.gauge.expected(cx, Path::Direct) * round_trips + self.gauge.queueing();
         due.max(self.acked_at) + SILENCE + network + self.gauge.pause()
+    }
+
+    /// When to prefer another node, where any would do. Never for a far or congested peer.
+    pub fn suspect_at(&self, cx: &Context, due: Instant) -> Option<Instant> {
+        let gauge = &self.gauge;
+        let network = gauge.expected(cx, self.path) + gauge.queueing();
+        (cx.map.is_nearby(cx.site(), gauge.site(cx)) && !gauge.is_congested())
+            .then(|| due.max(self.acked_at) + SUSPICION + network)
     }
 
     /// Gives up the present path. Returns whether there is another that is worth a second copy.

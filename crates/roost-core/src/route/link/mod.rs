@@ -127,6 +127,10 @@ impl Links {
         is_gone
     }
 
+    pub fn is_suspect(&self, cx: &Context, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|entry| entry.link.is_suspect(cx))
+    }
+
     pub fn is_silent(&self, peer: NodeId) -> bool {
         self.links.get(&peer).is_some_and(|entry| entry.link.course.is_silent)
     }

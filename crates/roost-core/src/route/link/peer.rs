@@ -157,6 +157,11 @@ impl Link {
         self.used_at.is_some_and(|at| now < at + span)
     }
 
+    pub fn is_suspect(&self, cx: &Context) -> bool {
+        let at = self.unacked.first_watched().and_then(|it| self.course.suspect_at(cx, it.due));
+        at.is_some_and(|at| at <= cx.now.instant)
+    }
+
     pub fn wants_ride(&self) -> bool {
         self.receipts.due().is_some() || self.outbox.is_some()
     }
