@@ -4,6 +4,8 @@
 
 mod gap_file;
 #[cfg(test)]
+mod gap_model_tests;
+#[cfg(test)]
 mod gap_tests;
 mod gaps;
 mod keeper;
