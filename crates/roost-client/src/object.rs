@@ -3,6 +3,7 @@
 use http::Method;
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
+use serde_json::value::RawValue;
 
 use crate::call::{Call, Mode, ObjectKey, RawReply, encode, path_of};
 use crate::client::ATTEMPT_TIMEOUT;
@@ -102,22 +103,12 @@ impl<'a> Object<'a> {
 
     /// Deletes the object, and returns the version at which it is gone.
     pub async fn delete(&self) -> Result<u64, Error> {
-        let (http, loan) = (&self.client.0.http, self.client.0.keys.lend(self.key));
-        let (path, loan) = (&path_of("/v1/objects", &[self.class, self.id]), &loan);
-        let attempt = |gateway| async move {
-            let head = http.head(Method::DELETE, gateway, path);
-            let head = head.header(&KEY, loan.key()).header(&SEQUENCE, loan.sequence);
-            http.exchange(gateway, request(head, None)?).await
-        };
-        let lane = self.client.0.lanes.of(self.class, self.id);
-        let answer = self.client.retrying(lane, Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await;
-        Ok(self.finish::<IgnoredAny>(answer)?.version)
+        self.order(Method::DELETE, "/v1/objects", None).await
     }
 
     /// Moves, pins or confines the object, and returns once that is done.
     pub async fn place(&self, placement: &Placement) -> Result<(), Error> {
-        let path = path_of("/v1/placement", &[self.class, self.id]);
-        self.client.request_bytes(Method::PUT, &path, placement).await.map(drop)
+        self.order(Method::PUT, "/v1/placement", encode(placement)?.as_deref()).await.map(drop)
     }
 
     /// The object's owner, size, timers, demand and moves. Needs an admin token.
@@ -125,6 +116,25 @@ impl<'a> Object<'a> {
         let path = path_of("/v1/admin/objects", &[self.class, self.id]);
         let reply: Reply<R> = self.client.request(Method::GET, &path, &()).await?;
         Ok(reply.result)
+    }
+
+    /// Goes under a key, or a copy that a stalled gateway ran late could undo a later order.
+    async fn order(
+        &self,
+        method: Method,
+        prefix: &str,
+        body: Option<&RawValue>,
+    ) -> Result<u64, Error> {
+        let (http, loan) = (&self.client.0.http, &self.client.0.keys.lend(self.key));
+        let (method, path) = (&method, &path_of(prefix, &[self.class, self.id]));
+        let attempt = |gateway| async move {
+            let head = http.head(method.clone(), gateway, path);
+            let head = head.header(&KEY, loan.key()).header(&SEQUENCE, loan.sequence);
+            http.exchange(gateway, request(head, body)?).await
+        };
+        let lane = self.client.0.lanes.of(self.class, self.id);
+        let answer = self.client.retrying(lane, Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await;
+        Ok(self.finish::<IgnoredAny>(answer)?.version)
     }
 
     async fn send<R: DeserializeOwned>(

@@ -11,7 +11,7 @@ use http::{Request, Response};
 use http_body_util::Full;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
-use roost_client::{Client, Method, Outcome, Protocol};
+use roost_client::{Client, Method, Outcome, Placement, Protocol};
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::sync::watch;
@@ -111,6 +111,18 @@ async fn a_retry_keeps_its_key_and_sequence_and_the_next_write_raises_the_sequen
         assert!(keys.iter().all(|key| !key.is_empty() && *key == keys[0]));
         assert_eq!(gateway.headers("idempotency-sequence"), ["1", "1", "2"]);
     }
+}
+
+#[tokio::test]
+async fn placements_are_numbered_so_that_a_late_copy_cannot_undo_the_next() {
+    let gateway = Gateway::start(vec![problem(503, "unknown"), success(1)]).await;
+    let client = gateway.client();
+    for pin in [false, true] {
+        let placement = Placement { pin: Some(pin), ..Placement::default() };
+        client.object("register", "r").place(&placement).await.unwrap();
+    }
+    let sequences = gateway.writes().into_iter().map(|(_, sequence)| sequence);
+    assert_eq!(sequences.collect::<Vec<_>>(), ["1", "1", "2"]);
 }
 
 #[tokio::test]
