@@ -71,3 +71,20 @@ fn an_export_has_every_row() {
     assert!(pages.len() > 1);
     assert_eq!(pages.concat().iter().filter(|(row, _)| row.starts_with(DATA_PREFIX)).count(), KEPT);
 }
+
+#[test]
+fn an_export_outlasts_those_that_were_left_unfinished_before_it() {
+    let (mut sim, cart) = emptied_cart();
+    let gateway = sim.node("nyc1");
+    let mut export = |cursor| {
+        let answer = answer(&mut sim, gateway, plain_request(&cart.key, Operation::Export(cursor)));
+        codec::decode::<Exported>(&answer.result.expect("it has not lapsed")).unwrap().next
+    };
+    // Each begins before the last one's second page, as when `roost export` works in parallel.
+    let mut last = export(None);
+    for _ in 0..200 {
+        let next = export(None);
+        assert!(next.is_some());
+        export(std::mem::replace(&mut last, next));
+    }
+}

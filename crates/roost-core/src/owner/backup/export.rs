@@ -46,6 +46,14 @@ impl Exports {
     pub(in crate::owner) fn expire(&mut self, now: Instant) {
         self.0.retain(|_, (_, used)| now - *used < EXPORT_IDLE);
     }
+
+    /// Finished exports stay too, in case their last page is asked for again, so they must go first.
+    fn make_room(&mut self) {
+        let stalest = self.0.iter().min_by_key(|(_, (_, used))| *used).map(|(&export, _)| export);
+        if let Some(export) = stalest.filter(|_| self.0.len() >= MAX_EXPORTS) {
+            self.0.remove(&export);
+        }
+    }
 }
 
 fn is_portable(row: &[u8]) -> bool {
@@ -58,11 +66,11 @@ impl Owner<'_> {
         object: &Object,
         cursor: Option<&Cursor>,
     ) -> Result<Bytes, Failure> {
-        let exports = &mut self.tenure.exports.0;
+        let exports = &mut self.tenure.exports;
         let (export, view) = match cursor {
             Some(cursor) => {
                 let lapsed = || Failure::refused("export_lapsed", "start this object again");
-                (cursor.export, exports.get(&cursor.export).ok_or_else(lapsed)?.0.clone())
+                (cursor.export, exports.0.get(&cursor.export).ok_or_else(lapsed)?.0.clone())
             }
             None => (self.cx.random.u64(..), self.log.space(&object.space)),
         };
@@ -73,10 +81,10 @@ impl Owner<'_> {
         let Stride { mut rows, more_after: after } =
             view.page(b"", cursor.map(|cursor| &cursor.after[..]), PAGE_BYTES);
         if after.is_some() {
-            if exports.len() >= MAX_EXPORTS && cursor.is_none() {
-                exports.pop_first();
+            if cursor.is_none() {
+                exports.make_room();
             }
-            exports.insert(export, (view, self.cx.now.instant));
+            exports.0.insert(export, (view, self.cx.now.instant));
         }
         rows.retain(|(row, _)| is_portable(row));
         let page = Page {
