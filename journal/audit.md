@@ -66,12 +66,24 @@ times where the sessions' logs showed 2, and forgotten keys 82,160 times.
 
 `--sites 30` is there for snapshot hubs, which need more regions than the default two.
 
+## Removed rows
+
+Scans jump the store's gaps, which the simulator does not have, and the audit's logs and registers never
+removed a stretch of rows. So one cart of up to 2,000 items is now emptied and refilled in stretches of 700,
+moved and sometimes deleted, and each read of it is replayed. A scratch binary that never cut a gap at a new
+row gave 16 wrong answers in 322 reads.
+
+The store was also run against a plain map, with keys and bounds drawn from the ends of its own gaps, old and
+damaged gap files, and tables rolled back or emptied under the newest file. It agreed through 500 seeds of 100
+steps. The file does not name its store, though, so one copied in by hand from another node could hide rows.
+
 ## What it cannot see
 
 - Unsynced writes that a power cut would drop, hung disks, and clocks that step or drift.
 - The order of messages between two objects, since no built-in class shows it. That each arrives once is
   checked through the checkout.
-- A key at the end of its 15 minutes, imports, tokens, and HTTP/2.
+- A key at the end of its 15 minutes, exports, imports, tokens, `QUERY` and HTTP/2.
+- The Rust and TypeScript clients, since it has its own.
 
 ## What it found
 
@@ -87,6 +99,16 @@ fingerprint hashed the body's bytes. A retry with other spacing or member order 
 and `not_applied`, though it had applied. It now hashes the parsed value.
 
 **`Roost-Min-Version` above the owner's version** was answered from the lower one. It is now refused.
+
+**A placement undone by its own copy.** The Rust client sent `place` again without a key when it left a silent
+gateway. Done by hand, the thawed gateway's copy took back a later pin in two tries of five, and in none of five
+under a numbered key. The client now numbers placements as it does deletes.
+
+**Exports that pushed each other out.** A shard keeps 64 exports of several pages, finished ones too, and dropped
+the one with the lowest random id. Once the table had filled with high ids, that was nearly always the newest.
+With 3,000 objects of 350 kB in one site, `roost export` failed three times of three, blaming moves that had not
+happened. The one that was read longest ago now goes, and it passed three times of three. A batch can still begin
+more than 64 between two pages of another, which then uses one of its five attempts.
 
 **A mistake of its own.** A node finds a flipped bit in its store only when it reads that block, which
 can be after it is healthy, and it then ends itself. One run failed by calling such a node for a

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator
 
+from pantry import PANTRY
 from record import Call, Json, Record, is_change
 
 
@@ -77,6 +78,20 @@ def registers_replay(record: Record) -> Iterator[str]:
                 yield f"it held {value}: {call}"
             if is_change(call, answer):
                 value = call.args.get("value")
+
+
+def removed_rows_hide_nothing(record: Record) -> Iterator[str]:
+    """Linearizable: a scan shows exactly the rows that are left, however many were removed."""
+    items: dict[str, int] = {}
+    for call, answer in record.answered(PANTRY)[PANTRY]:
+        if call.method == "add":
+            items[call.args["item"]] = call.args["qty"]
+        elif call.method == "remove":
+            items.pop(call.args["item"], None)
+        elif call.method == "delete":
+            items.clear()
+        elif wrong := items.items() ^ answer.outcome.items():
+            yield f"wrong about {len(wrong)} items, from {min(wrong)}: {call}"
 
 
 def confinements_hold(record: Record) -> Iterator[str]:

@@ -8,6 +8,7 @@ import check_order
 import check_sale
 import check_state
 import check_time
+from pantry import PANTRY
 from record import (
     NO_ANSWER,
     Call,
@@ -105,6 +106,11 @@ def resurrection(record: Record) -> Record:
     return answering(record, Call(REGISTERS[0], "get", {}, "read"), "old", deleted.version)
 
 
+def hidden_row(record: Record) -> Record:
+    _, added = first(record, PANTRY, "add")
+    return answering(record, Call(PANTRY, "items", {}, "read"), {}, added.version)
+
+
 def seat_shown(after: str, state: str) -> Forgery:
     def forge(record: Record) -> Record:
         call, answer = first(record, HALL, after)
@@ -142,6 +148,7 @@ TOO_LONG = [Span("forged", LATER, LATER + 5.1)]
 CHECKS: dict[Check, list[Forgery]] = {
     check_state.writes_survive: [lambda r: ending_with(r, f"{LOG}/read", lambda log: log[1:])],
     check_state.registers_replay: [resurrection],
+    check_state.removed_rows_hide_nothing: [hidden_row],
     check_order.real_time_order: [old_read("read")],
     check_order.leases_end: [answer_without_lease],
     check_order.one_history: [rival_write],

@@ -12,6 +12,7 @@ from itertools import cycle
 from cluster import Cluster, now
 from faults import Faults
 from local_cluster import Stuck, until
+from pantry import PANTRY, Pantry
 from record import Call, Json, Record, Span
 from users import (
     DOOR,
@@ -58,6 +59,8 @@ class Session:
         acts = [self.user(site, n).act for n, site in zip(range(USERS), cycle(self.homes))]
         acts += [partial(self.user(s, "born").race_to_give_birth, births) for s in self.homes]
         acts += [self.move_something] * 2
+        hands = [self.user(site, "pantry") for site in self.dice.sample(list(self.homes), 10)]
+        acts.append(Pantry(hands, self.seed).turn_a_stretch_over)
         with ThreadPoolExecutor(len(acts)) as pool:
             loops = [pool.submit(self.repeat, act) for act in acts]
             try:
@@ -91,7 +94,7 @@ class Session:
 
     def move_something(self) -> None:
         shop = [f"seatmap/{SALE}", f"queue/{SALE}", "cart/cart0"]
-        target = self.dice.choice([HALL, DOOR, *REGISTERS, *ROAMING_LOGS, *shop])
+        target = self.dice.choice([HALL, DOOR, PANTRY, *REGISTERS, *ROAMING_LOGS, *shop])
         # A move may fail while its ends are down. What counts is that nothing is lost.
         with suppress(Stuck):
             self.cluster.run("move", *target.split("/"), self.dice.choice(self.cluster.nodes).site)
@@ -141,6 +144,7 @@ class Session:
         for target, method in WATCHED + [(register, "get") for register in REGISTERS]:
             self.read_last(target, method)
         self.read_last(DOOR, "progress")
+        self.read_last(PANTRY, "items")
         for hall in HALL, f"seatmap/{SALE}":
             self.read_last(hall, "sold", EVERYTHING)
         for cart in range(3):
