@@ -99,13 +99,14 @@ mod tests {
     async fn a_connection_is_in_the_annex_only_while_the_node_works_for_other_gateways() {
         let annex = Arc::new(Annex::new());
         let (questions, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<_>>();
-        annex.spawn(Box::pin(async move {
-            while let Some(answer) = asked.recv().await {
-                // A connection moves only when it is woken, and the question may have beaten that.
-                tokio::task::yield_now().await;
+        // One question for each poll, since a connection moves only between polls.
+        annex.spawn(Box::pin(poll_fn(move |cx| {
+            if let Poll::Ready(Some(answer)) = asked.poll_recv(cx) {
+                assert!(asked.poll_recv(cx).is_pending());
                 answer.send(thread::current().id()).unwrap();
             }
-        }));
+            Poll::Pending
+        })));
         let (mut now, mut all_turns) = (Instant(0), 0);
         let mut is_home_after_a_second_of = async |calls, turns| {
             (1..calls).for_each(|_| annex.count_call(now, || unreachable!()));

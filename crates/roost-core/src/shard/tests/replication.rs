@@ -100,8 +100,12 @@ fn a_copy_has_every_row_of_a_space_that_takes_several_chunks() {
     rig.restart_with(1, MemoryDisk::default());
     rig.run_until(ms(3000), |rig| rig.is_healthy(1));
 
-    let rows = |node| rig.process(node).unwrap().shards.storage().committed(SHARD, &space);
-    let copied = rows(1).scan((Bound::Unbounded, Bound::Unbounded), Direction::Ascending, 9999);
+    let all = |rows: &dyn Rows| {
+        rows.scan((Bound::Unbounded, Bound::Unbounded), Direction::Ascending, usize::MAX)
+    };
+    let stored = all(&*rig.machine(0).disk.open().store);
+    assert_eq!(stored.iter().filter(|(_, value)| value == "row").count(), 5000, "in the store");
+    let copied = all(&rig.process(1).unwrap().shards.storage().committed(SHARD, &space));
     assert!(copied.iter().map(|(key, _)| key).eq(patch.rows.keys()));
 }
 
