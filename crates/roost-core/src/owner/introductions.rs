@@ -1,4 +1,4 @@
-//! Tells the sites near an object where it is, before they have to ask.
+//! Tells the sites near a shared object where it is, before they have to ask.
 //!
 //! Its members' sites find it in their replicas. Any other would first ask those, and that round
 //! trip takes a near write past its 10 ms. This is only a hint: a site that misses it still asks.

@@ -169,7 +169,6 @@ impl Owner<'_> {
             patch = patch.with(JOURNEY_ROW.into(), &journey);
         }
         self.save(&mut object, patch);
-        self.introduce(&mut object);
         self.put_back(object);
     }
 

@@ -30,6 +30,12 @@ fn price_of_asking(sim: &mut Sim, site: &str, register: &Object) -> Duration {
     gateways.into_iter().map(price).max().unwrap()
 }
 
+fn use_next_door(sim: &mut Sim, register: &Object) {
+    let neighbour = sim.node("nyc2");
+    assert_eq!(get(sim, neighbour, register), holds(1));
+    sim.run_for(ms(10));
+}
+
 /// The sites without a replica forget what they were told, and the object falls asleep.
 fn forget(sim: &mut Sim) {
     for node in ["nyc7", "nyc8", "nyc9"].map(|site| sim.node(site)) {
@@ -40,8 +46,9 @@ fn forget(sim: &mut Sim) {
 }
 
 #[test]
-fn a_new_object_is_known_to_every_node_near_it() {
+fn an_object_is_known_to_every_node_near_it_once_one_other_site_has_used_it() {
     let (mut sim, register) = metro_with_register(3);
+    use_next_door(&mut sim, &register);
     for site in ["nyc7", "nyc8", "nyc9"] {
         let price = price_of_asking(&mut sim, site, &register);
         assert!(price < ms(1), "{site} lost {price:?}");
@@ -50,12 +57,11 @@ fn a_new_object_is_known_to_every_node_near_it() {
 }
 
 #[test]
-fn a_forgotten_object_is_known_again_once_one_other_site_has_used_it() {
+fn a_forgotten_object_is_introduced_again_when_it_wakes() {
     let (mut sim, register) = metro_with_register(1);
+    use_next_door(&mut sim, &register);
     forget(&mut sim);
-    let neighbour = sim.node("nyc2");
-    assert_eq!(get(&mut sim, neighbour, &register), holds(1));
-    sim.run_for(ms(10));
+    use_next_door(&mut sim, &register);
     let price = price_of_asking(&mut sim, "nyc9", &register);
     assert!(price < ms(1), "{price:?}");
     sim.finish();
@@ -64,7 +70,6 @@ fn a_forgotten_object_is_known_again_once_one_other_site_has_used_it() {
 #[test]
 fn a_site_that_was_not_told_asks_its_neighbours_and_not_the_registrar() {
     let (mut sim, register) = metro_with_register(1);
-    forget(&mut sim);
     let price = price_of_asking(&mut sim, "nyc9", &register);
     assert!((ms(1)..ms(10)).contains(&price), "{price:?}");
     sim.finish();
