@@ -71,3 +71,15 @@ baseline moved a hundred times as many objects, and we guess that it so brought 
 
 On the register load, against `f7a87e0` and alternating, the load for each core went from 11,735 · 11,250 · 12,076 to
 14,214 · 13,124 · 14,863.
+
+## The third comparison
+
+Commit `78c353c` against the baseline, alternating, four runs each, on a 32-core Zen 3 machine whose host was quiet throughout.
+
+| Ten sites at peak, with slow links | Baseline | `78c353c` | Ratio of medians |
+|---|---|---|---|
+| Near writes, p99 | 9.34 · 11.8 · 12.1 · 8.62 | 8.05 · 8.55 · 8.37 · 8.07 | 0.78 |
+| p99.9 | 28 · 106 · 30 · 31 | 10.6 · 10.8 · 10.7 · 10.9 | 0.35 |
+| Requests/s for each core | 2,554 · 2,601 · 2,557 · 2,584 | 3,189 · 3,207 · 3,194 · 3,147 | 1.24 |
+| Packets for each write | 9.0 · 8.8 · 9.2 · 9.0 | 6.7 in each | 0.74 |
+| All owner reads, far ones too, p99 | 74 · 77 · 74 · 74 | 83 · 83 · 83 · 82 | **1.12** |

@@ -84,8 +84,25 @@ all answering after 1.5 s. We took it to be the frozen site's own users, whose c
 
 `site-loss --freeze` shows the same on one machine: 1.9 and 1.0 s with four nodes a site. The guess was right. The users of the
 struck sites waited 2.0 s, and all others had a p99 of 8 ms. The client now [leaves sooner](client-sessions.md#a-frozen-site-sooner),
-which with one node a site keeps the neighbours under 10 ms. This has not been run on separate machines.
+which with one node a site keeps the neighbours under 10 ms.
 
 With several nodes a site, a few percent of those users' requests still took up to 450 ms, at the gateway that they had turned to.
 Each that we logged was for a plain id that this gateway had not cached. It got no sighting in time, and asked the registrar,
 which was frozen itself or reached through the frozen sibling. The request then waited until that link counted as silent, after 300 ms.
+Gateways now [pass over such a peer](finding-leaders.md#when-they-freeze).
+
+## The third time
+
+Thirty Zen 5 machines, 240,000 requests/s by lane, three seeds, alternating `70d016d` with `106a438`. That adds
+[introductions](introductions.md), which should matter little here, since only one site of a metro's six lacks a replica.
+
+| | Before | After |
+|---|---|---|
+| Near writes, p99 | 11.4 · 11.5 · 11.1 | 10.9 · 11.6 · 10.9 |
+| p99.9 | 19.2 · 16.0 · 14.3 | 13.6 · 16.3 · 13.4 |
+| Near refusals, p99 | 11.8 · 12.0 · 12.2 | 11.4 · 12.2 · 11.8 |
+| Requests/s for each core | 4,921 · 5,119 · 5,106 | 4,984 · 5,065 · 5,065 |
+
+On another thirty, a site and one more node froze at peak. The neighbours' worst second had a p99 of 18 and 21 ms in two runs, where
+it had been 2 s, and the orphans had all answered after 1.44 and 1.46 s. Four more attempts gave no report. We suspect the script that
+kept the thirty generators in step, but did not keep their logs.

@@ -96,3 +96,20 @@ sibling of the gateway. The gateway had long known of that cut, but the object k
 new owner found it out for itself, by losing a reply. Its link even handed those replies back, and the
 post dropped them. Now they take the other way. A verdict also resets the patience, since it shows
 that the path works. A lower cap would have passed the seed and kept the loss.
+
+## Two failures that are open
+
+100,000 seeds from 900000000 passed at `78c353c`. The 100,000 from 910000000, at `d3e4c7b`, which only drops one hint, found two
+failures. Both are probably older than that change. Neither is fixed.
+
+**Seed 910064547.** A read of `o0@lon2` through node 12, asked at 10.4 s, got a retryable 503 where the simulator's check expects an
+answer. It repeats with `roost-sim 910064547 --count 1`, and has not been traced.
+
+**A seed that never ends.** One thread ran on for minutes and the process reached 16 GiB, so the run printed no summary and the seed is
+not known. One sample of its stack was in `Subscription::on_news`, pushing to its feed, and another was encoding an envelope. On a real
+node that would be a flood of snapshot letters.
+
+The guess, not tested: relays that disagree about the owner subscribe to each other. `on_news` pushes whenever `awaits_birth` or
+`is_lost` changes, and unlike a version those can change back, so opposite letters would go round such a ring and multiply at each
+branch. Bounding those pushes between reviews, as `hops` is bounded, would end it. The simulator should also fail a seed that passes a
+budget of steps, so that it names this one.

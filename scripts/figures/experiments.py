@@ -139,7 +139,6 @@ EXPERIMENTS: dict[str, Experiment] = {
     "peak-10": Experiment("on-sale --seconds 20", headline),
     "peak-30": Experiment("on-sale --seconds 12", headline, world="world-30"),
     "world-240": Experiment("on-sale --seconds 12 --rate 10000", headline, world="world-240"),
-    "world-240-half": Experiment("on-sale --seconds 12 --rate 5000", headline, world="world-240"),
     "aimed": Experiment("aimed --seconds 12", aimed),
     **{
         f"load-{rate}": Experiment(f"on-sale --seconds 6 --objects 40000 --rate {rate}", load)
