@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 use crate::cluster::Slot;
 use crate::codec;
-use crate::storage::{Patch, Space, end_of};
+use crate::storage::{Patch, Space, end_of, fill_page};
 
 // An object's space is named by its key. These are its rows, by prefix.
 
@@ -82,6 +82,8 @@ pub(super) fn decode<T: DeserializeOwned>(value: &[u8]) -> T {
     codec::decode(value).expect("a row holds what its key says")
 }
 
+const MAX_ROWS_PER_SCAN: usize = 256;
+
 pub(super) trait Typed: Rows {
     fn read<T: DeserializeOwned>(&self, row: &[u8]) -> Option<T> {
         self.get(row).map(|value| decode(&value))
@@ -96,27 +98,11 @@ pub(super) trait Typed: Rows {
     /// Like [`Self::under`], but stops with the row that reaches `budget` bytes, or sooner if it
     /// meets many removed rows. So a page may be empty and not be the last.
     fn page(&self, prefix: &[u8], after: Option<&[u8]>, budget: usize) -> Stride {
-        let (mut page, mut bytes, end) = (Stride::default(), 0, end_of(prefix));
-        loop {
-            // Each step doubles the page, so a few huge rows are not read by the hundred.
-            let step = page.rows.len().clamp(2, 256);
-            let after = page.more_after.as_deref().or(after);
-            let Stride { rows, more_after } =
-                self.stride(rest_of(prefix, after, end.as_deref()), step);
-            let is_short = rows.len() < step;
-            for (key, value) in rows {
-                if bytes >= budget {
-                    page.more_after = page.rows.last().map(|(key, _)| key.clone());
-                    return page;
-                }
-                bytes += row_bytes(&key, Some(&value));
-                page.rows.push((key, value));
-            }
-            page.more_after = more_after;
-            if is_short || bytes >= budget {
-                return page;
-            }
-        }
+        let (mut bytes, end) = (0, end_of(prefix));
+        fill_page(self, rest_of(prefix, after, end.as_deref()), MAX_ROWS_PER_SCAN, |key, value| {
+            bytes += row_bytes(key, Some(value));
+            bytes >= budget
+        })
     }
 }
 

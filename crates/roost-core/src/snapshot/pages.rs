@@ -10,7 +10,7 @@ use roost_sdk::runtime::{Rows, Stride};
 
 use super::feed::Feed;
 use super::letter::Page;
-use crate::storage::successor;
+use crate::storage::{fill_page, successor};
 use crate::time::Instant;
 
 const PAGE_BYTES: usize = 64 << 10;
@@ -19,31 +19,15 @@ const MAX_ROWS_PER_SCAN: usize = 64;
 const PAUSE_PER_ROW: Duration = Duration::from_micros(2);
 const PAUSE_PER_KIB_SENT: Duration = Duration::from_micros(30);
 
-/// Reads a few rows at a time, since any of them may be large, and ends with the one that fills it.
 pub fn read_page(source: &dyn Rows, start: &Bytes) -> Page {
-    let mut page = Page { rows: Vec::new(), next: Some(start.clone()), bytes: 0 };
-    while let Some(start) = page.next.take() {
-        let limit = page.rows.len().clamp(2, MAX_ROWS_PER_SCAN);
-        let range = (Bound::Included(&start[..]), Bound::Unbounded);
-        let Stride { rows, more_after } = source.stride(range, limit);
-        page.next = more_after.as_deref().map(successor);
-        let found = rows.len();
-        for (position, (key, value)) in rows.into_iter().enumerate() {
-            page.bytes += key.len() + value.len();
-            let is_full = page.rows.len() + 1 >= PAGE_ROWS || page.bytes >= PAGE_BYTES;
-            if is_full && position + 1 < found {
-                page.next = Some(successor(&key));
-            }
-            page.rows.push((key, value));
-            if is_full {
-                return page;
-            }
-        }
-        if found < limit {
-            break;
-        }
-    }
-    page
+    let (mut count, mut bytes) = (0, 0);
+    let range = (Bound::Included(&start[..]), Bound::Unbounded);
+    let Stride { rows, more_after } = fill_page(source, range, MAX_ROWS_PER_SCAN, |key, value| {
+        count += 1;
+        bytes += key.len() + value.len();
+        count >= PAGE_ROWS || bytes >= PAGE_BYTES
+    });
+    Page { rows, next: more_after.as_deref().map(successor), bytes }
 }
 
 pub fn pause_after(page: &Page, receivers: usize) -> Duration {
