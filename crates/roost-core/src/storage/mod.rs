@@ -13,7 +13,7 @@ mod compact;
 mod cursor;
 mod disk;
 mod edit;
-mod gaps;
+mod empty_spans;
 mod generation;
 mod layer;
 mod memory;

@@ -8,13 +8,13 @@ use roost_sdk::runtime::Direction;
 use super::compact::Compact;
 use super::cursor::{Cursor, directed, overlay, uncleared};
 use super::edit::Edit;
-use super::gaps::Gaps;
+use super::empty_spans::EmptySpans;
 use super::patch::remove_prefix;
 use super::span::Span;
 use crate::ids::LogIndex;
 
-/// How many removed rows in a row are worth noting as a gap. Where a scan begins it can skip one for
-/// nothing, but midway it must seek again.
+/// How many removed rows in a row are worth noting as an empty span. Where a scan begins it can
+/// skip one for nothing, but midway it must seek again.
 const REMOVED_AT_START: usize = 3;
 const REMOVED_MIDWAY: usize = 64;
 
@@ -27,7 +27,7 @@ pub(super) struct Tree {
     cleared: BTreeMap<Bytes, LogIndex>,
     /// `None` hides the row beneath.
     rows: BTreeMap<Compact, (Option<Compact>, LogIndex)>,
-    gaps: Gaps,
+    empty_spans: EmptySpans,
 }
 
 impl Tree {
@@ -41,7 +41,7 @@ impl Tree {
             }
             Edit::Set(key, value) => {
                 if value.is_some() {
-                    self.gaps.split(&key);
+                    self.empty_spans.split(&key);
                 }
                 self.rows.insert(key, (value, index));
             }
@@ -84,7 +84,7 @@ impl Tree {
     }
 
     pub fn stride_end(&self, span: Span, limit: usize) -> Option<Bytes> {
-        let rest = self.gaps.skip(span, Direction::Ascending);
+        let rest = self.empty_spans.skip(span, Direction::Ascending);
         let within_reach = limit.saturating_add(REMOVED_PER_STRIDE);
         let rows = self.rows.range::<[u8], _>(rest.bounds()).take(within_reach);
         let mut removed = rows.filter(|(_, (value, _))| value.is_none());
@@ -99,15 +99,15 @@ impl Tree {
         beneath: impl Fn(Span) -> Cursor<'a> + Copy + 'a,
     ) -> Cursor<'a> {
         let open = move |span| {
-            let rest = self.gaps.skip(span, direction);
+            let rest = self.empty_spans.skip(span, direction);
             let own = directed(self.rows.range::<[u8], _>(rest.bounds()), direction)
                 .map(|(key, (value, _))| (key.to_bytes(), value.as_ref().map(Compact::to_bytes)));
             overlay(own, uncleared(rest, self.cleared(), direction).flat_map(beneath), direction)
         };
         let (mut rows, mut is_first) = (open(span.clone()), true);
         Box::new(std::iter::from_fn(move || {
-            let mut gap = std::mem::take(&mut is_first).then(|| span.clone());
-            let worth_noting = if gap.is_some() { REMOVED_AT_START } else { REMOVED_MIDWAY };
+            let mut empty = std::mem::take(&mut is_first).then(|| span.clone());
+            let worth_noting = if empty.is_some() { REMOVED_AT_START } else { REMOVED_MIDWAY };
             let mut removed = 0;
             let found = loop {
                 let key = match rows.next() {
@@ -115,15 +115,15 @@ impl Tree {
                     row => break row.and_then(|(key, value)| Some((key, value?))),
                 };
                 removed += 1;
-                gap.get_or_insert_with(|| span.past(&key, direction));
-                if removed % REMOVED_MIDWAY == 0 && self.gaps.contains(&key) {
+                empty.get_or_insert_with(|| span.past(&key, direction));
+                if removed % REMOVED_MIDWAY == 0 && self.empty_spans.contains(&key) {
                     rows = open(span.past(&key, direction));
                 }
             };
-            if let Some(gap) = gap.filter(|_| removed >= worth_noting) {
-                self.gaps.note(match &found {
-                    Some((key, _)) => gap.short_of(key, direction),
-                    None => gap,
+            if let Some(empty) = empty.filter(|_| removed >= worth_noting) {
+                self.empty_spans.note(match &found {
+                    Some((key, _)) => empty.short_of(key, direction),
+                    None => empty,
                 });
             }
             found
