@@ -5,11 +5,9 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use roost_core::cluster::Topology;
 use roost_core::ids::NodeId;
-use roost_sim::{Ask, Call, Class, Object, Seed, Sim, secs};
+use roost_sim::{Ask, Call, Class, Object, Seed, Sim, first_sites, secs};
 
-const WORLD: &str = include_str!("../../../topologies/world-240.json");
 const WARM_UP: Duration = secs(3);
 const MEASURED: Duration = secs(4);
 const WRITES_PER_SECOND: f64 = 200.0;
@@ -28,7 +26,7 @@ fn main() {
 }
 
 fn measure(sites: usize) {
-    let mut sim = Sim::in_world(Seed(7), &Topology::parse(WORLD).expect("a valid world"), 1);
+    let mut sim = Sim::in_world(Seed(7), &first_sites(240), 1);
     let mut audience = Audience::in_farthest(&sim, sites);
     let counts = |sim: &Sim| {
         let each: Vec<_> = sim.nodes().map(|node| sim.packets_at(node)).collect();
