@@ -15,12 +15,17 @@ use crate::{HALL, assert_refused, chart, hall_of};
 const ORDER: &str = "ann~1";
 const CART: &str = "ann~cart";
 
-/// Ann has been admitted, and holds the first two of three seats for a second.
+/// The first two, for a second.
+fn ann_holds_two_seats(world: &World) {
+    world.call(HALL, SeatMap::CALL.hold("ann", [0, 1].into(), 1000)).unwrap();
+}
+
+/// Ann has been admitted, and holds two of three seats.
 fn ann_at_the_till() -> World {
     let world = hall_of(3);
     world.call(HALL, Queue::CALL.join("ann")).unwrap();
     world.call(HALL, Queue::CALL.admit(1)).unwrap();
-    world.call(HALL, SeatMap::CALL.hold("ann", [0, 1].into(), 1000)).unwrap();
+    ann_holds_two_seats(&world);
     world
 }
 
@@ -66,7 +71,7 @@ fn late_payment_is_refunded_and_leaves_the_next_order_alone() {
     let late = world.take_effect::<Charge>().unwrap();
     let reference = late.args.reference.clone();
     world.advance(Duration::from_mins(2));
-    world.call(HALL, SeatMap::CALL.hold("ann", [0, 1].into(), 1000)).unwrap();
+    ann_holds_two_seats(&world);
     start(&world, "ann~2", Some("visa"), CART).unwrap();
 
     late.succeed(Verdict::Approved);
@@ -101,7 +106,7 @@ fn seats_being_paid_for_cannot_be_released_or_ordered_twice() {
 fn buyer_who_is_still_queueing_is_not_charged() {
     let world = hall_of(3);
     world.call(HALL, Queue::CALL.join("ann")).unwrap();
-    world.call(HALL, SeatMap::CALL.hold("ann", [0, 1].into(), 1000)).unwrap();
+    ann_holds_two_seats(&world);
     start(&world, ORDER, Some("visa"), CART).unwrap();
     assert_eq!(stage(&world, ORDER), Stage::Failed { reason: Reason::NotAdmitted });
     assert!(world.take_effect::<Charge>().is_none());

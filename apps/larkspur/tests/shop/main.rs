@@ -1,8 +1,12 @@
 //! The shop's classes on a hand-driven clock.
 
+mod cart;
+mod chat;
 mod checkout;
+mod log;
+mod queue;
+mod register;
 mod seatmap;
-mod small_classes;
 
 use std::fmt::Debug;
 
@@ -25,4 +29,15 @@ fn chart(world: &World) -> String {
 #[track_caller]
 fn assert_refused(outcome: Outcome<impl Debug>, code: &str) {
     assert_eq!(outcome.unwrap_err().refusal(), Some(code));
+}
+
+/// Makes each call on one object of `class`, and compares the JSON that comes back.
+#[track_caller]
+fn play(class: &str, script: &[(&str, &str, &str)]) {
+    let world = World::new(larkspur::app());
+    for (method, args, expected) in script {
+        let answer = world.call_json(class, "a", method, args);
+        let answer = answer.unwrap_or_else(|failure| failure.refusal().unwrap().into());
+        assert_eq!(answer, *expected, "{method} {args}");
+    }
 }

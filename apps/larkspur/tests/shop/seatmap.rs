@@ -117,7 +117,9 @@ fn user_holds_only_as_themselves_for_ten_minutes_and_cannot_skip_payment() {
     assert!(matches!(hold(&ann, "bob", [0], 1000), Err(Failure::Forbidden(_))));
     hold(&ann, "ann", [0], u64::MAX).unwrap();
     assert!(matches!(buy(&ann, "ann", [0]), Err(Failure::Forbidden(_))));
-    ann.advance(Duration::from_mins(10));
+    ann.advance(Duration::from_mins(10) - Duration::from_millis(1));
+    assert_eq!(chart(&ann), "h.");
+    ann.advance(Duration::from_millis(1));
     assert_eq!(chart(&ann), "..");
 }
 
@@ -183,7 +185,7 @@ fn random_traffic_matches_a_plain_array_of_seats() {
 }
 
 #[test]
-fn hold_writes_the_same_rows_in_a_hall_of_any_size() {
+fn hold_writes_four_rows_in_a_hall_of_any_size() {
     let app = larkspur::app();
     let turn = |call: Call, rows: BTreeMap<Bytes, Bytes>| {
         let (caller, time, rows) = (&Caller::Itself, Timestamp(0), Arc::new(rows));

@@ -1,0 +1,51 @@
+//! Buyers keep their places, and are admitted in order.
+
+use std::time::Duration;
+
+use larkspur::queue::{Place, Queue};
+use roost_sdk::Class;
+use roost_sdk::http::Request;
+use roost_sdk::testing::World;
+
+use crate::{HALL, chart, play};
+
+#[test]
+fn queue_keeps_positions_and_admits_only_those_who_wait() {
+    play(
+        "queue",
+        &[
+            ("position", r#"{"buyer":"bob"}"#, "null"),
+            ("join", r#"{"buyer":"bob"}"#, "0"),
+            ("join", r#"{"buyer":"ann"}"#, "1"),
+            ("join", r#"{"buyer":"bob"}"#, "0"),
+            ("admit", r#"{"count":1}"#, "1"),
+            ("position", r#"{"buyer":"bob"}"#, r#"{"position":0,"admitted":true}"#),
+            ("position", r#"{"buyer":"ann"}"#, r#"{"position":1,"admitted":false}"#),
+            ("admit", r#"{"count":18446744073709551615}"#, "2"),
+            ("buyers", r#"{"limit":1}"#, r#"{"ann":1}"#),
+            ("buyers", r#"{"after":"ann"}"#, r#"{"bob":0}"#),
+        ],
+    );
+}
+
+#[test]
+fn opened_sale_admits_its_queue_at_a_steady_pace() {
+    let world = World::new(larkspur::app());
+    let opening = r#"{"seats":3,"admitted_per_second":2}"#;
+    for _ in 0..2 {
+        let response = world.request(Request::post("/shop/sales/hall").body(opening).unwrap());
+        assert_eq!(response.body(), r#"{"free":3,"held":0,"sold":0}"#);
+    }
+    assert_eq!(chart(&world), "...");
+    for buyer in ["ann", "bob", "cy"] {
+        world.call(HALL, Queue::CALL.join(buyer)).unwrap();
+    }
+    for admitted in [2, 3, 3] {
+        world.advance(Duration::from_secs(1));
+        assert_eq!(world.call(HALL, Queue::CALL.progress()).unwrap().admitted, admitted);
+    }
+    world.call(HALL, Queue::CALL.join("dee")).unwrap();
+    world.advance(Duration::from_secs(1));
+    let place = Place { position: 3, admitted: true };
+    assert_eq!(world.call(HALL, Queue::CALL.position("dee")), Ok(Some(place)));
+}
