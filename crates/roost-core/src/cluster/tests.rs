@@ -97,6 +97,7 @@ fn the_fifth_site_cannot_be_removed() {
     let before = map.clone();
     assert!(map.apply(&MapChange::Retire((0..6).map(NodeId).collect())).is_err());
     assert_eq!(map, before);
+    map.apply(&MapChange::Retire((0..5).map(NodeId).collect())).unwrap();
 }
 
 #[test]

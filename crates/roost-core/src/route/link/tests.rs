@@ -273,7 +273,7 @@ fn a_peer_cut_off_from_its_whole_metro_is_reached_across_the_ocean() {
     (0..5).for_each(|node| world.set_delay(NodeId(node), B, None));
     world.stream(1000);
     assert!(matches!(world.state(), LinkState::Detoured(relay) if relay.0 >= 5));
-    world.journeys.drain(..).for_each(|(_, took)| assert!(took.len() <= 1));
+    assert_eq!(world.times().len(), 1000);
 }
 
 #[test]
