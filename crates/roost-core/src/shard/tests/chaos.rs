@@ -94,7 +94,7 @@ fn run(seed: u64) {
 
     let rig = &mut chaos.rig;
     rig.mishaps = 0.0;
-    rig.run_until(ms(10_000), |rig| rig.map.shard_ids().all(|it| rig.leader_of(it).is_some()));
+    rig.run_until(ms(10_000), Rig::all_shards_serve);
     let active: Vec<_> = rig.nodes().filter(|node| !chaos.retired.contains(node)).collect();
     let all_are_healthy = |rig: &Rig| active.iter().all(|&node| rig.is_healthy(node));
     // Repair comes first, since a shard with two members lost cannot spare a third.

@@ -1,3 +1,5 @@
+//! A leader that is lost, cut off or drained is replaced, and one that is well is not.
+
 use std::collections::BTreeSet;
 
 use super::rig::{Rig, SHARD, ms};
@@ -5,6 +7,10 @@ use crate::ids::ShardId;
 
 fn has_new_leader(rig: &Rig) -> bool {
     rig.leader().is_some_and(|leader| leader != 0)
+}
+
+fn fault(rig: &Rig, node: u32) -> String {
+    rig.process(node).unwrap().status().fault.unwrap()
 }
 
 #[test]
@@ -26,9 +32,8 @@ fn losing_the_leader_and_any_other_member_costs_about_a_second_and_no_write() {
         rig.crash(0);
         rig.crash(other);
 
-        let all_serve = |rig: &Rig| rig.map.shard_ids().all(|it| rig.leader_of(it).is_some());
-        rig.run_until(ms(1100), all_serve);
-        assert!(rig.has_everything(rig.leader().unwrap()));
+        rig.run_until(ms(1100), Rig::all_shards_serve);
+        assert!(rig.leader_has_everything());
     }
 }
 
@@ -106,8 +111,7 @@ fn a_leader_with_a_hung_disk_stands_aside_and_says_why() {
     rig.write_for(ms(2200));
 
     assert!(has_new_leader(&rig) && !rig.is_healthy(0));
-    let process = rig.process(0).unwrap();
-    assert!(process.shards.status(&process.cx).fault.unwrap().contains("disk"));
+    assert!(fault(&rig, 0).contains("disk"));
 
     rig.machine(0).is_disk_hung = false;
     rig.run_until(ms(3000), Rig::is_well);
@@ -121,9 +125,8 @@ fn a_leader_whose_checkpoint_hangs_stands_aside() {
     rig.write_for(ms(500));
     rig.run_until(ms(11_000), has_new_leader);
 
-    let process = rig.process(0).unwrap();
-    assert!(process.shards.status(&process.cx).fault.unwrap().contains("checkpoint"));
-    assert!(rig.has_everything(rig.leader().unwrap()));
+    assert!(fault(&rig, 0).contains("checkpoint"));
+    assert!(rig.leader_has_everything());
 }
 
 #[test]
@@ -133,7 +136,7 @@ fn draining_and_restarting_every_node_leaves_no_write_in_doubt() {
         rig.drive(node, |process| process.shards.drain(&process.cx));
         rig.write_for(ms(20));
         assert!(rig.process(node).unwrap().shards.leads_nothing());
-        assert!(rig.map.shard_ids().all(|shard| rig.leader_of(shard).is_some()));
+        assert!(rig.all_shards_serve());
 
         rig.crash(node);
         rig.write_for(ms(300));

@@ -1,3 +1,5 @@
+//! Repair and changes of the map bring a shard back to the five members that it should have.
+
 use std::collections::BTreeSet;
 
 use super::rig::{Rig, SHARD, ms};
@@ -16,8 +18,8 @@ fn after_repair_two_more_sites_can_be_lost() {
     await_members(&mut rig, [2, 3, 4, 5, 6]);
 
     [2, 3].into_iter().for_each(|node| rig.crash(node));
-    rig.run_until(ms(1100), |rig| rig.leader().is_some());
-    assert!(rig.has_everything(rig.leader().unwrap()));
+    rig.run_until(ms(1100), Rig::has_leader);
+    assert!(rig.leader_has_everything());
 }
 
 #[test]
@@ -41,7 +43,7 @@ fn a_new_leader_keeps_the_learner_that_is_to_replace_a_dead_member() {
     rig.run_until(ms(15_000), |rig| rig.members().contains(&5));
     rig.crash(5);
     rig.crash(0);
-    rig.run_until(ms(3000), |rig| rig.leader().is_some());
+    rig.run_until(ms(3000), Rig::has_leader);
     rig.run_for(ms(3000));
     assert!(rig.members().contains(&5));
 }
@@ -81,8 +83,8 @@ fn tombstones_veto_the_recovery_of_a_membership_that_has_passed() {
     assert_eq!(rig.leader(), None);
 
     [5, 6].into_iter().for_each(|node| rig.start(node));
-    rig.run_until(ms(5000), |rig| rig.leader().is_some());
-    assert!(rig.has_everything(rig.leader().unwrap()));
+    rig.run_until(ms(5000), Rig::has_leader);
+    assert!(rig.leader_has_everything());
 }
 
 #[test]
@@ -104,7 +106,6 @@ fn a_retired_anchor_is_emptied_with_no_write_in_doubt() {
     rig.run_for(ms(10));
 
     assert_eq!((rig.leader(), rig.members()), (Some(1), (1..6).collect()));
-    let process = rig.process(0).unwrap();
-    assert!(process.shards.status(&process.cx).shards.is_empty());
+    assert!(rig.process(0).unwrap().status().shards.is_empty());
     assert_eq!(rig.unanswered(), 0);
 }

@@ -1,3 +1,5 @@
+//! A shard whose members have restarted or lost their disks serves again only with every write.
+
 use super::rig::{Rig, ms};
 use crate::ids::NodeId;
 use crate::shard::ShardRole;
@@ -29,10 +31,9 @@ fn a_power_cut_everywhere_loses_nothing() {
     let mut rig = Rig::serving(5, 1, 1);
     for _ in 0..3 {
         rig.write_for(ms(700));
-        rig.nodes().for_each(|node| rig.crash(node));
-        rig.nodes().for_each(|node| rig.start(node));
-        rig.run_until(ms(1200), |rig| rig.leader().is_some());
-        assert!(rig.has_everything(rig.leader().unwrap()));
+        rig.restart_all();
+        rig.run_until(ms(1200), Rig::has_leader);
+        assert!(rig.leader_has_everything());
     }
 }
 
@@ -62,8 +63,8 @@ fn declaring_two_members_lost_lets_the_other_three_recover() {
     assert_stays_down(&mut rig);
 
     rig.change_map(|map| [0, 1].into_iter().for_each(|node| map.fence(NodeId(node))));
-    rig.run_until(ms(1500), |rig| rig.leader().is_some());
-    assert!(rig.has_everything(rig.leader().unwrap()));
+    rig.run_until(ms(1500), Rig::has_leader);
+    assert!(rig.leader_has_everything());
 
     rig.start(0);
     rig.run_for(ms(3000));
@@ -83,8 +84,8 @@ fn recovery_refuses_while_three_disks_are_empty_or_lost() {
     assert!(advice(&rig, 3).contains("the disks of s0-0 s1-0 s2-0"));
 
     rig.restart_with(1, kept);
-    rig.run_until(ms(3000), |rig| rig.leader().is_some());
-    assert!(rig.has_everything(rig.leader().unwrap()));
+    rig.run_until(ms(3000), Rig::has_leader);
+    assert!(rig.leader_has_everything());
 }
 
 #[test]
@@ -93,23 +94,21 @@ fn empty_disks_never_found_a_shard() {
     rig.nodes().for_each(|node| rig.restart_with(node, MemoryDisk::default()));
     assert_stays_down(&mut rig);
 
-    rig.nodes().for_each(|node| rig.crash(node));
-    rig.nodes().for_each(|node| rig.start(node));
+    rig.restart_all();
     assert_stays_down(&mut rig);
 }
 
 #[test]
 fn a_member_that_restarts_between_the_rounds_makes_recovery_begin_again() {
     let mut rig = Rig::serving(5, 1, 1);
-    rig.nodes().for_each(|node| rig.crash(node));
-    rig.nodes().for_each(|node| rig.start(node));
+    rig.restart_all();
     while rig.status(0).unwrap().role != ShardRole::Recovering {
         rig.run_for(ms(1) / 10);
     }
     let term = rig.status(0).unwrap().term;
     rig.crash(4);
     rig.start(4);
-    rig.run_until(ms(3000), |rig| rig.leader().is_some());
+    rig.run_until(ms(3000), Rig::has_leader);
 
     assert!(rig.status(0).unwrap().term > term);
 }

@@ -1,3 +1,5 @@
+//! What a write costs, and how a member that lacks writes gets them.
+
 use std::ops::Bound;
 
 use roost_sdk::runtime::{Direction, Rows};

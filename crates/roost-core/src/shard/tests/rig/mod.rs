@@ -3,20 +3,22 @@
 //! It writes numbered rows to [`SHARD`], and checks after every step that no leaseholder lacks a
 //! write that was acknowledged.
 
+mod inspect;
+mod network;
+mod writes;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use fastrand::Rng;
-use roost_sdk::runtime::Rows;
 
 use crate::cluster::{ClusterMap, Topology, TopologySite};
 use crate::context::Context;
 use crate::ids::{Incarnation, LogIndex, NodeId, ShardId};
 use crate::io::{Output, PeerMessage};
-use crate::shard::{ShardEvent, ShardMessage, ShardStatus, Shards, founding_preamble};
-use crate::storage::{DiskTask, MemoryDisk, Patch, Space};
+use crate::shard::{ShardMessage, Shards, founding_preamble};
+use crate::storage::{DiskTask, MemoryDisk};
 use crate::time::Instant;
 
 /// Anchored at node 0, and founded by the first node of each of the first five sites.
@@ -140,6 +142,12 @@ impl Rig {
         }
     }
 
+    /// After a power cut everywhere.
+    pub fn restart_all(&mut self) {
+        self.nodes().for_each(|node| self.crash(node));
+        self.nodes().for_each(|node| self.start(node));
+    }
+
     pub fn restart_with(&mut self, node: u32, disk: MemoryDisk) {
         self.crash(node);
         self.machine(node).disk = disk;
@@ -159,83 +167,6 @@ impl Rig {
                 shards.on_map(cx);
             });
         }
-    }
-
-    pub fn leader_of(&self, shard: ShardId) -> Option<u32> {
-        self.nodes().find(|&node| self.holds_lease(node, shard))
-    }
-
-    pub fn leader(&self) -> Option<u32> {
-        self.leader_of(SHARD)
-    }
-
-    pub fn holds_lease(&self, node: u32, shard: ShardId) -> bool {
-        self.process(node).is_some_and(|it| it.shards.holds_lease(shard, self.clock(node)))
-    }
-
-    /// `None` unless the node is running and a member.
-    pub fn status(&self, node: u32) -> Option<ShardStatus> {
-        let Process { cx, shards, .. } = self.process(node)?;
-        shards.status(cx).shards.into_iter().find(|status| status.shard == SHARD)
-    }
-
-    /// According to the leader, and empty without one.
-    pub fn members(&self) -> BTreeSet<u32> {
-        let status = self.leader().and_then(|leader| self.status(leader));
-        status.iter().flat_map(|status| &status.members).map(|node| node.0).collect()
-    }
-
-    pub fn is_healthy(&self, node: u32) -> bool {
-        self.process(node).is_some_and(|it| it.shards.healthy(&it.cx))
-    }
-
-    pub fn anchors_lead(&self) -> bool {
-        self.map.shard_ids().all(|shard| self.holds_lease(self.map.shard(shard).anchor.0, shard))
-    }
-
-    pub fn is_well(&self) -> bool {
-        self.nodes().all(|node| self.is_healthy(node)) && self.anchors_lead()
-    }
-
-    pub fn elections(&self) -> u64 {
-        self.nodes().filter_map(|node| self.process(node)).map(|it| it.cx.counters.elections).sum()
-    }
-
-    /// Offers a write to every node that believes it leads.
-    pub fn write(&mut self) {
-        for node in self.nodes() {
-            let machine = self.machine(node);
-            let process = machine.process.as_mut().filter(|_| !machine.is_paused);
-            if process.and_then(|it| it.shards.leader(SHARD)).is_some_and(|it| it.has_room()) {
-                self.writes += 1;
-                let (number, now, row) = (self.writes, self.now, vec![0; self.row_bytes]);
-                self.drive(node, |process| {
-                    let mut leader = process.shards.leader(SHARD).expect("it leads");
-
-                    let (space, key) = place(number);
-                    let index = leader.write(&space, Patch::default().put(key, row));
-                    process.pending.push_back((index, number, now));
-                });
-            }
-        }
-    }
-
-    /// Makes a write every 2 ms.
-    pub fn write_for(&mut self, span: Duration) {
-        for _ in 0..span.as_millis() / 2 {
-            self.write();
-            self.run_for(ms(2));
-        }
-    }
-
-    pub fn has_written(&self, node: u32, number: u64) -> bool {
-        let (space, key) = place(number);
-        let rows = self.process(node).map(|it| it.shards.storage().committed(SHARD, &space));
-        rows.is_some_and(|rows| rows.get(&key).is_some())
-    }
-
-    pub fn has_everything(&self, node: u32) -> bool {
-        self.acknowledged.iter().rev().all(|&number| self.has_written(node, number))
     }
 
     #[track_caller]
@@ -266,18 +197,6 @@ impl Rig {
         }
     }
 
-    fn describe(&self) -> String {
-        let mut lines = String::new();
-        for Process { cx, shards, .. } in self.nodes().filter_map(|node| self.process(node)) {
-            for status in shards.status(cx).shards {
-                if status.shard == SHARD || (status.advice.is_some() && lines.len() < 8000) {
-                    lines += &format!("{}: {status:?}\n", cx.me);
-                }
-            }
-        }
-        lines
-    }
-
     fn clock(&self, node: u32) -> Instant {
         let machine = &self.machines[node as usize];
         let started = machine.process.as_ref().map_or(self.now, |process| process.started);
@@ -291,17 +210,6 @@ impl Rig {
             process.started.0 + (process.shards.wake_at().0 * 100).div_ceil(100 - machine.slowness);
         let task = machine.tasks.front().filter(|_| !machine.is_disk_hung);
         Some(task.map_or(Instant(timer), |&(done, _)| done.min(Instant(timer))))
-    }
-
-    fn deliver(&mut self) {
-        while let Some(entry) = self.in_flight.first_entry().filter(|it| it.key().0 <= self.now) {
-            let ((_, number), (from, to, message)) = entry.remove_entry();
-            if self.machines.get(to.0 as usize).is_some_and(|machine| machine.is_paused) {
-                self.in_flight.insert((self.now + ms(50), number), (from, to, message));
-            } else if self.nodes().contains(&to.0) {
-                self.drive(to.0, |it| it.shards.on_message(&mut it.cx, from, message));
-            }
-        }
     }
 
     fn wake(&mut self, node: u32) {
@@ -335,56 +243,6 @@ impl Rig {
             }
         }
         self.machine(node).process = Some(process);
-        for node in self.nodes().filter(|&node| self.holds_lease(node, SHARD)) {
-            let latest = self.acknowledged.last();
-            assert!(latest.is_none_or(|&it| self.has_written(node, it)), "{node} would read stale");
-        }
+        self.assert_no_leaseholder_is_stale();
     }
-
-    fn acknowledge(&mut self, process: &mut Process) {
-        let mut settle = |pending: &mut VecDeque<(LogIndex, u64, Instant)>, committed| {
-            while let Some((_, number, at)) = pending.pop_front_if(|it| it.0 <= committed) {
-                self.acknowledged.push(number);
-                self.latencies.push(self.now - at);
-            }
-        };
-        while let Some(event) = process.shards.poll_event() {
-            if let ShardEvent::SteppedDown { shard: SHARD, committed } = event {
-                settle(&mut process.pending, committed);
-                process.pending.clear();
-            }
-        }
-        if let Some(leader) = process.shards.leader(SHARD) {
-            settle(&mut process.pending, leader.committed());
-        }
-    }
-
-    /// How many writes were taken and never acknowledged.
-    pub fn unanswered(&self) -> u64 {
-        self.writes - self.acknowledged.len() as u64
-    }
-
-    fn send(&mut self, from: u32, to: u32, message: ShardMessage) {
-        let mut mishap = || self.random.f32() < self.mishaps;
-        let (is_lost, is_repeated, is_held) = (mishap(), mishap(), mishap());
-        if is_lost || self.cuts.contains(&(from, to)) {
-            return;
-        }
-        let site = |node| self.map.node(NodeId(node)).site;
-        let mut delay = self.map.rtt(site(from), site(to)) / 2;
-        delay += self.jitter.mul_f64(-(1.0 - self.random.f64()).ln());
-        delay += ms(if self.slow.contains(&(from, to)) { 100 } else { 0 });
-        delay += ms(if is_held { self.random.u64(..40) } else { 0 });
-        let again = is_repeated.then(|| delay + ms(self.random.u64(..3000)));
-        for delay in again.into_iter().chain([delay]) {
-            self.messages += 1;
-            let letter = (NodeId(from), NodeId(to), message.clone());
-            self.in_flight.insert((self.now + delay, self.messages), letter);
-        }
-    }
-}
-
-/// Spreads rows over spaces of several scans each.
-fn place(number: u64) -> (Space, Bytes) {
-    (Space(format!("rows{}", number / 100).into()), number.to_be_bytes().to_vec().into())
 }
