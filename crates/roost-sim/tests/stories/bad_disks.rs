@@ -1,6 +1,6 @@
 //! A node with an old, empty or damaged disk neither votes nor answers from it.
 
-use roost_sim::{Call, Reply, secs};
+use roost_sim::{Call, Class, Object, Reply, Seed, Sim, secs};
 
 use crate::{cluster_with_register, get, holds, put};
 
@@ -44,8 +44,8 @@ fn a_flipped_bit_in_a_candidates_log_loses_nothing() {
 
 #[test]
 fn a_replica_that_missed_a_delete_never_brings_the_old_data_back() {
-    let mut sim = roost_sim::Sim::new(roost_sim::Seed(7));
-    let log = roost_sim::Object::new(roost_sim::Class::Log, "sales@nyc1");
+    let mut sim = Sim::new(Seed(7));
+    let log = Object::new(Class::Log, "sales@nyc1");
     let [anchor, neighbour] = ["nyc1", "nyc2"].map(|site| sim.node(site));
     for value in [1, 2] {
         sim.call(anchor, &log, Call::Append { value });

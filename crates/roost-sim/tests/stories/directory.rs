@@ -8,8 +8,8 @@ use crate::{get, holds, put};
 fn first_writes_from_three_continents_as_the_nodes_start_make_one_object() {
     let mut sim = Sim::cold(Seed(7), &metros(&[5, 5, 5]), 1);
     let log = Object::new(Class::Log, "sales");
-    let append = |id| sim.begin(id, Ask::new(&log, Call::Append { value: id.0.into() }));
-    for write in (0..15).map(roost_core::ids::NodeId).map(append).collect::<Vec<_>>() {
+    let append = |value| Ask::new(&log, Call::Append { value });
+    for write in sim.nodes().map(|id| sim.begin(id, append(id.0.into()))).collect::<Vec<_>>() {
         assert!(sim.wait_for(write).unwrap().answer.is_ok());
     }
     let read = sim.call(sim.node("sin1"), &log, Call::Read { from: 0, limit: 100 });

@@ -4,6 +4,10 @@ use roost_core::request::Operation;
 use roost_sdk::Class;
 use roost_sim::diarist::{Diarist, Note};
 use roost_sim::{Errand, Hazards, Seed, Sim, diarist_key, ms, plain_request, secs};
+use serde_json::json;
+
+use crate::raw::{inspect, write};
+use crate::restart_in_turn;
 
 const ANN: &str = "ann@nyc1";
 
@@ -11,7 +15,7 @@ fn alarm(after_ms: u64) -> Errand {
     Errand::Alarm { after_ms, to: "bob@lon1".to_owned() }
 }
 
-fn write(sim: &mut Sim, call: roost_sdk::Call<Diarist, ()>) {
+fn tell_ann(sim: &mut Sim, call: roost_sdk::Call<Diarist, ()>) {
     let request = plain_request(&diarist_key(ANN), Operation::Write(call.into()));
     assert!(sim.request(sim.node("nyc1"), request).unwrap().answer.is_ok());
 }
@@ -37,7 +41,7 @@ fn the_state_behind_a_timers_message_survives_its_owner() {
 #[test]
 fn a_timer_that_sets_itself_for_now_runs_every_time() {
     let mut sim = Sim::new(Seed(7));
-    write(&mut sim, Diarist::CALL.chime(1000));
+    tell_ann(&mut sim, Diarist::CALL.chime(1000));
     sim.run_for(secs(5));
     assert_eq!(rings(&mut sim), 1000);
 }
@@ -49,11 +53,7 @@ fn every_timer_takes_effect_once_while_each_node_restarts_in_turn() {
         let set = sim.begin_errand(sim.node("nyc1"), ANN, alarm(n * 400));
         sim.wait_for(set);
     }
-    for id in sim.nodes() {
-        sim.restart(id);
-        sim.run_for(secs(1));
-        sim.wait_until_healthy();
-    }
+    restart_in_turn(&mut sim);
     // Only a timer that needed no request to wake it can have told Bob by now.
     assert_eq!(sim.diary(sim.node("lon1"), "bob@lon1").unwrap().len(), 20);
     assert_eq!(sim.finish().get("timers rung"), 20);
@@ -62,7 +62,7 @@ fn every_timer_takes_effect_once_while_each_node_restarts_in_turn() {
 #[test]
 fn an_object_that_deletes_itself_from_its_timer_leaves_nothing_running() {
     let mut sim = Sim::new(Seed(7));
-    write(&mut sim, Diarist::CALL.vanish_after(100));
+    tell_ann(&mut sim, Diarist::CALL.vanish_after(100));
     sim.run_for(secs(2));
     let turns = sim.total(|counters| counters.turns);
     sim.run_for(secs(30));
@@ -93,4 +93,18 @@ fn effects_that_fail_run_again_under_the_same_key() {
     }
     sim.run_for(secs(5));
     assert!(sim.finish().get("effect runs") > 10);
+}
+
+#[test]
+fn a_timer_that_keeps_failing_backs_off_and_is_visible_until_it_succeeds() {
+    let (mut sim, diarist) = (Sim::new(Seed(7)), diarist_key(ANN));
+    let home = sim.node("nyc1");
+    let until = sim.core(home).unwrap().context().now.wall + secs(20);
+    write(&mut sim, home, &diarist, "stumble", json!({"until": until}));
+    sim.run_for(secs(19));
+    let timers = inspect(&mut sim, &diarist).timers;
+    assert!(matches!(&timers[..], [timer] if timer.failures == 7), "{timers:?}");
+    assert!(timers[0].last_failure.as_ref().is_some_and(|why| why.contains("not yet")));
+    sim.run_for(secs(14));
+    assert!(inspect(&mut sim, &diarist).timers.is_empty());
 }

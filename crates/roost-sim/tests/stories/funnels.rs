@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use roost_core::ids::NodeId;
-use roost_core::request::{Operation, Placement};
+use roost_core::request::Operation;
 use roost_sim::{Ask, Call, Object, Packet, Sim, ms, plain_request, secs, us};
 
 use crate::cluster_with_register;
+use crate::raw::pinned;
 
 fn cluster_with_pinned_register() -> (Sim, Object, NodeId) {
     let (mut sim, register, owner) = cluster_with_register();
-    let pin = Placement { pin: Some(true), ..Placement::default() };
-    sim.request(owner, plain_request(&register.key, Operation::Place(pin)));
+    sim.request(owner, plain_request(&register.key, Operation::Place(pinned(true))));
     (sim, register, owner)
 }
 

@@ -1,5 +1,6 @@
 //! Short stories on a simulated cluster. Most end with [`Sim::finish`], which checks their history.
 
+mod backups;
 mod bad_disks;
 mod bugs;
 mod cold_objects;
@@ -12,7 +13,6 @@ mod funnels;
 mod holds;
 mod leases;
 mod lifetimes;
-mod limits;
 mod membership;
 mod moves;
 mod placement;
@@ -27,7 +27,7 @@ mod watches;
 use std::time::Duration;
 
 use roost_core::ids::NodeId;
-use roost_sim::{Call, Class, Object, Reply, Seed, Sim};
+use roost_sim::{Call, Class, Object, Reply, Seed, Sim, secs};
 
 /// A cluster with a register, owned in `nyc1`, that holds 1.
 fn cluster_with_register() -> (Sim, Object, NodeId) {
@@ -57,4 +57,12 @@ fn get(sim: &mut Sim, gateway: NodeId, register: &Object) -> Option<Reply> {
 
 const fn holds(value: u64) -> Option<Reply> {
     Some(Reply::Number(value))
+}
+
+fn restart_in_turn(sim: &mut Sim) {
+    for id in sim.nodes() {
+        sim.restart(id);
+        sim.run_for(secs(1));
+        sim.wait_until_healthy();
+    }
 }

@@ -1,6 +1,11 @@
-//! An object has exactly one holder, wherever its move is interrupted.
+//! An object arrives whole and has exactly one holder, wherever its move is interrupted.
 
-use roost_sim::{Call, Class, Object, Seed, Sim, Traffic, ms, secs};
+use roost_core::request::{Outcome, Problem, Request};
+use roost_sim::{Call, Class, Object, Seed, Sim, Traffic, metros, ms, object_key, secs};
+use serde_json::json;
+
+use crate::cluster_with_register;
+use crate::raw::{inspect, read, write, write_request};
 
 /// A log that is registered in `nyc2`, owned in `nyc1` and busy, and has been told to go to `lon1`.
 fn log_about_to_move() -> (Sim, Traffic) {
@@ -57,17 +62,64 @@ fn a_move_under_load_gives_no_error() {
 }
 
 #[test]
-fn moves_stop_under_steady_demand_whose_reports_arrive_late() {
-    let mut sim = Sim::new(Seed(7));
-    let register = Object::new(Class::Register, "price");
-    for (near, far) in sim.nodes().take(5).flat_map(|near| (5..10).map(move |far| (near, far))) {
-        sim.slow_link(near, roost_core::ids::NodeId(far), ms(600));
+fn an_order_that_began_a_move_is_never_reported_as_not_applied() {
+    let (mut sim, register, _) = cluster_with_register();
+    let far: Vec<_> = sim.nodes().skip(5).collect();
+    sim.isolate(&far);
+    let order = sim.begin_move(sim.node("nyc1"), &register.key, sim.site("lon1"));
+    sim.run_for(ms(100));
+    // Only so many orders wait for one move, so these push the first out.
+    for _ in 0..100 {
+        sim.run_for(ms(41));
+        for _ in 0..16 {
+            sim.begin_move(sim.node("nyc1"), &register.key, sim.site("nyc1"));
+        }
     }
-    let mut traffic = Traffic::to(std::slice::from_ref(&register));
-    traffic.run_for(&mut sim, secs(30));
-    let settled = sim.total(|counters| counters.moves);
-    traffic.run_for(&mut sim, secs(60));
-    assert!(settled <= 1);
-    assert_eq!(sim.total(|counters| counters.moves), settled);
-    sim.finish();
+    let response = sim.wait_for(order).unwrap();
+    assert_eq!(response.answer, Err((Problem::Unavailable, Outcome::Unknown)));
+}
+
+#[test]
+fn a_large_object_that_is_written_throughout_its_move_arrives_whole() {
+    let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "film@nyc1"));
+    let (home, frame) = (sim.node("nyc1"), "x".repeat(50_000));
+    for _ in 0..100 {
+        write(&mut sim, home, &log, "append", json!({"value": frame}));
+    }
+    let order = sim.begin_move(home, &log, sim.site("lon1"));
+    let mut length = 100;
+    while sim.poll(order).is_none() {
+        assert_eq!(write(&mut sim, home, &log, "append", json!({"value": length})), json!(length));
+        length += 1;
+    }
+    assert!(length > 150, "it was written only {length} times");
+    assert_eq!(inspect(&mut sim, &log).site, "lon1");
+    let expected: Vec<_> =
+        (0..length).map(|at| if at < 100 { json!(frame) } else { json!(at) }).collect();
+    assert!(read(&mut sim, home, &log, "read", json!({})) == json!(expected));
+}
+
+#[test]
+fn large_objects_that_reach_a_shard_together_make_no_entry_too_large_to_send() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[20, 5]), 1);
+    sim.set_checkpoint_bytes(1 << 30);
+    let (site, target) = (sim.site("lon1"), sim.node("lon1"));
+    let shard = sim.map().site(site).shards[0];
+    let register_from = |nyc| {
+        let mut keys = (0..).map(|n| object_key("register", &format!("poster{n}@nyc{nyc}")));
+        keys.find(|key| sim.map().home_shard(site, key) == Some(shard))
+    };
+    let registers: Vec<_> = (1..=20).filter_map(register_from).collect();
+    let put = write_request(&registers[0], "put", json!({"value": "x".repeat(7 << 19)}));
+
+    sim.pause(target);
+    for register in &registers {
+        let request = Request { object: register.clone(), birth_site: Some(site), ..put.clone() };
+        sim.begin_request(sim.registrar(register).unwrap(), request);
+    }
+    sim.run_for(ms(120));
+    sim.resume(target);
+
+    let all_arrived = |sim: &Sim| registers.iter().all(|key| sim.owner(key) == Some(target));
+    assert!(sim.run_until(ms(10_000), all_arrived));
 }

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use roost_core::ids::{ObjectKey, SiteId};
-use roost_core::request::Placement;
+use roost_core::ids::{NodeId, ObjectKey};
+use roost_core::request::{IdempotencyKey, Operation, Outcome, Placement, Problem, Request};
 use roost_sdk::runtime::Failure;
-use roost_sim::{Seed, Sim, metros, ms, object_key, secs};
+use roost_sim::{Class, Object, Seed, Sim, Traffic, metros, ms, object_key, plain_request, secs};
 use serde_json::json;
 
-use crate::raw::{answer, inspect, place, read, rows_anywhere, write, write_request};
+use crate::cluster_with_register;
+use crate::raw::{answer, inspect, pinned, place, rows_anywhere, write, write_request};
 
 /// Writes from `site` ten times a second, for `seconds`.
 fn use_from(sim: &mut Sim, site: &str, register: &ObjectKey, seconds: u64) {
@@ -26,8 +27,9 @@ fn register_in_new_york() -> (Sim, ObjectKey) {
     (sim, register)
 }
 
-fn new_york(sim: &Sim) -> Vec<SiteId> {
-    (1..=5).map(|number| sim.site(&format!("nyc{number}"))).collect()
+fn confine_to_new_york(sim: &mut Sim, object: &ObjectKey) {
+    let sites = (1..=5).map(|number| sim.site(&format!("nyc{number}"))).collect();
+    place(sim, object, Placement { confine: Some(sites), ..Placement::default() }).result.unwrap();
 }
 
 #[test]
@@ -63,9 +65,7 @@ fn a_pin_outlasts_demand_and_a_failover_until_it_is_lifted() {
     use_from(&mut sim, "lon2", &register, 12);
     assert_eq!(sim.owner(&register), Some(sim.node("nyc2")));
 
-    place(&mut sim, &register, Placement { pin: Some(false), ..Placement::default() })
-        .result
-        .unwrap();
+    place(&mut sim, &register, pinned(false)).result.unwrap();
     use_from(&mut sim, "lon2", &register, 3);
     assert!(inspect(&mut sim, &register).site.starts_with("lon"));
 }
@@ -87,8 +87,7 @@ fn an_object_born_by_a_hint_ignores_the_office_that_sets_it_up_but_not_its_buyer
 #[test]
 fn a_confined_object_has_no_copy_outside_its_sites_even_when_repair_would_want_one() {
     let (mut sim, register) = register_in_new_york();
-    let confine = Placement { confine: Some(new_york(&sim)), ..Placement::default() };
-    place(&mut sim, &register, confine).result.unwrap();
+    confine_to_new_york(&mut sim, &register);
     sim.destroy(sim.node("nyc5"));
     use_from(&mut sim, "lon2", &register, 90);
     let seen = inspect(&mut sim, &register);
@@ -104,32 +103,11 @@ fn confining_an_object_elsewhere_takes_it_there_and_leaves_nothing_behind() {
     let (mut sim, register) = (Sim::new(Seed(7)), object_key("register", "price"));
     use_from(&mut sim, "lon1", &register, 1);
     let rows = rows_anywhere(&sim, &register);
-    let confine = Placement { confine: Some(new_york(&sim)), ..Placement::default() };
-    place(&mut sim, &register, confine).result.unwrap();
+    confine_to_new_york(&mut sim, &register);
     assert!(inspect(&mut sim, &register).site.starts_with("nyc"));
     sim.run_for(secs(70));
     let journeys = 5;
     assert_eq!(rows_anywhere(&sim, &register), rows + journeys);
-}
-
-#[test]
-fn a_large_object_that_is_written_throughout_its_move_arrives_whole() {
-    let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "film@nyc1"));
-    let (home, frame) = (sim.node("nyc1"), "x".repeat(50_000));
-    for _ in 0..100 {
-        write(&mut sim, home, &log, "append", json!({"value": frame}));
-    }
-    let order = sim.begin_move(home, &log, sim.site("lon1"));
-    let mut length = 100;
-    while sim.poll(order).is_none() {
-        assert_eq!(write(&mut sim, home, &log, "append", json!({"value": length})), json!(length));
-        length += 1;
-    }
-    assert!(length > 150, "it was written only {length} times");
-    assert_eq!(inspect(&mut sim, &log).site, "lon1");
-    let expected: Vec<_> =
-        (0..length).map(|at| if at < 100 { json!(frame) } else { json!(at) }).collect();
-    assert!(read(&mut sim, home, &log, "read", json!({})) == json!(expected));
 }
 
 #[test]
@@ -167,4 +145,34 @@ fn a_node_that_joins_a_site_gets_its_share_of_the_objects_in_use() {
 
     assert!(keys.iter().all(|key| sim.owner(key) == sim.map().lane_node(site, key)));
     assert!(keys.iter().any(|key| sim.owner(key) == Some(second)));
+}
+
+#[test]
+fn a_key_that_placed_an_object_passes_for_no_other_order() {
+    let (mut sim, register, gateway) = cluster_with_register();
+    let key = Some(IdempotencyKey { text: "once".into(), sequence: 0 });
+    let mut send = |operation| {
+        let request = Request { key: key.clone(), ..plain_request(&register.key, operation) };
+        sim.request(gateway, request).unwrap().answer.map(drop)
+    };
+    let pin = |pin| Operation::Place(pinned(pin));
+    let reused = Err((Problem::KeyReused, Outcome::NotApplied));
+    assert_eq!([send(pin(true)), send(pin(true))], [Ok(()), Ok(())]);
+    assert_eq!([send(pin(false)), send(Operation::Delete)], [reused, reused]);
+}
+
+#[test]
+fn moves_stop_under_steady_demand_whose_reports_arrive_late() {
+    let mut sim = Sim::new(Seed(7));
+    let register = Object::new(Class::Register, "price");
+    for (near, far) in sim.nodes().take(5).flat_map(|near| (5..10).map(move |far| (near, far))) {
+        sim.slow_link(near, NodeId(far), ms(600));
+    }
+    let mut traffic = Traffic::to(std::slice::from_ref(&register));
+    traffic.run_for(&mut sim, secs(30));
+    let settled = sim.total(|counters| counters.moves);
+    traffic.run_for(&mut sim, secs(60));
+    assert!(settled <= 1);
+    assert_eq!(sim.total(|counters| counters.moves), settled);
+    sim.finish();
 }

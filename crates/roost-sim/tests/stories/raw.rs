@@ -1,11 +1,15 @@
 //! Requests by method name and JSON, for stories about more than the history checker models.
 
+use std::ops::Bound;
+
+use roost_core::codec;
 use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::owner::Inspection;
-use roost_core::request::{Answer, Operation, Placement, Request};
-use roost_sdk::runtime::{Call, Rows};
+use roost_core::owner::backup::{Cursor, Exported, Page};
+use roost_core::request::{Answer, IdempotencyKey, Operation, Placement, Request};
+use roost_sdk::runtime::{Call, Direction, Rows};
 use roost_sim::{Sim, plain_request};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 fn call(method: &str, args: &Value) -> Call {
     Call { method: method.to_owned(), args: args.to_string().into() }
@@ -13,6 +17,19 @@ fn call(method: &str, args: &Value) -> Call {
 
 pub fn write_request(object: &ObjectKey, method: &str, args: Value) -> Request {
     plain_request(object, Operation::Write(call(method, &args)))
+}
+
+pub fn keyed_append(log: &ObjectKey) -> Request {
+    let key = Some(IdempotencyKey { text: "order-1".to_owned(), sequence: 0 });
+    Request { key, ..write_request(log, "append", json!({"value": 1})) }
+}
+
+pub fn import_request(object: &ObjectKey, page: Page) -> Request {
+    plain_request(object, Operation::Import(Box::new(page)))
+}
+
+pub fn pinned(pin: bool) -> Placement {
+    Placement { pin: Some(pin), ..Placement::default() }
 }
 
 #[track_caller]
@@ -58,16 +75,23 @@ pub fn inspect(sim: &mut Sim, object: &ObjectKey) -> Inspection {
     serde_json::from_value(json(answer)).unwrap()
 }
 
+#[track_caller]
+pub fn export_page(
+    sim: &mut Sim,
+    gateway: NodeId,
+    object: &ObjectKey,
+    cursor: Option<Cursor>,
+) -> Exported {
+    let answer = answer(sim, gateway, plain_request(object, Operation::Export(cursor)));
+    codec::decode(&answer.result.expect("the export has not lapsed")).unwrap()
+}
+
 /// How many rows of the object's space there are on all running nodes together.
 pub fn rows_anywhere(sim: &Sim, object: &ObjectKey) -> usize {
-    let everything = (std::ops::Bound::Unbounded, std::ops::Bound::Unbounded);
+    let everything = (Bound::Unbounded, Bound::Unbounded);
     let shards = sim.nodes().filter_map(|id| sim.core(id)).map(|core| core.shards());
     let views = shards.flat_map(|shards| {
         shards.readable().map(|shard| shards.storage().committed(shard, &object.into()))
     });
-    views
-        .map(|view| {
-            view.scan(everything, roost_sdk::runtime::Direction::Ascending, usize::MAX).len()
-        })
-        .sum()
+    views.map(|view| view.scan(everything, Direction::Ascending, usize::MAX).len()).sum()
 }

@@ -1,12 +1,10 @@
 //! Whatever reads an object in pages goes on past those that end early among removed rows.
 
-use roost_core::codec;
 use roost_core::owner::DATA_PREFIX;
 use roost_core::owner::backup::Exported;
-use roost_core::request::Operation;
-use roost_sim::{Ask, Call, Class, Object, Reply, Seed, Sim, plain_request, secs};
+use roost_sim::{Ask, Call, Class, Object, Reply, Seed, Sim, secs};
 
-use crate::raw::{answer, rows_anywhere};
+use crate::raw::{export_page, rows_anywhere};
 
 const KEPT: usize = 3;
 
@@ -41,10 +39,13 @@ fn a_move_takes_every_row() {
 #[test]
 fn a_far_copy_gets_every_row() {
     let (mut sim, cart) = emptied_cart();
+    let (far, read) = (sim.node("lon1"), Ask::new(&cart, Call::Items).snapshot());
     for _ in 0..20 {
-        let items = sim.ask(sim.node("lon1"), Ask::new(&cart, Call::Items).snapshot());
-        assert_eq!(count(items), KEPT);
+        assert_eq!(count(sim.ask(far, read.clone())), KEPT);
     }
+    let forwarded = sim.total(|counters| counters.snapshot_reads_forwarded);
+    assert_eq!(count(sim.ask(far, read)), KEPT);
+    assert_eq!(sim.total(|counters| counters.snapshot_reads_forwarded), forwarded);
 }
 
 #[test]
@@ -63,8 +64,7 @@ fn an_export_has_every_row() {
     let (mut sim, cart) = emptied_cart();
     let (gateway, mut cursor, mut pages) = (sim.node("nyc1"), None, Vec::new());
     while cursor.is_some() || pages.is_empty() {
-        let answer = answer(&mut sim, gateway, plain_request(&cart.key, Operation::Export(cursor)));
-        let Exported { page, next, .. } = codec::decode(&answer.result.unwrap()).unwrap();
+        let Exported { page, next, .. } = export_page(&mut sim, gateway, &cart.key, cursor);
         pages.push(page.rows);
         cursor = next;
     }
@@ -76,10 +76,7 @@ fn an_export_has_every_row() {
 fn an_export_outlasts_those_that_were_left_unfinished_before_it() {
     let (mut sim, cart) = emptied_cart();
     let gateway = sim.node("nyc1");
-    let mut export = |cursor| {
-        let answer = answer(&mut sim, gateway, plain_request(&cart.key, Operation::Export(cursor)));
-        codec::decode::<Exported>(&answer.result.expect("it has not lapsed")).unwrap().next
-    };
+    let mut export = |cursor| export_page(&mut sim, gateway, &cart.key, cursor).next;
     // Each begins before the last one's second page, as when `roost export` works in parallel.
     let mut last = export(None);
     for _ in 0..200 {

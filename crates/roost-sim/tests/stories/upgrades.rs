@@ -7,6 +7,7 @@ use roost_sim::{Seed, Sim, object_key, plain_request, secs};
 use serde_json::json;
 
 use crate::raw::{inspect, read, write, write_request};
+use crate::restart_in_turn;
 
 #[derive(State)]
 struct Wallet {
@@ -47,14 +48,6 @@ impl ItemisedWallet {
 
     pub fn cents(&self) -> Vec<u64> {
         self.cents.iter_from(0).collect()
-    }
-}
-
-fn restart_in_turn(sim: &mut Sim) {
-    for id in sim.nodes() {
-        sim.restart(id);
-        sim.run_for(secs(1));
-        sim.wait_until_healthy();
     }
 }
 

@@ -1,0 +1,103 @@
+//! An export shows one moment of an object, and an import restores it or changes nothing.
+
+use roost_core::cluster::Slot;
+use roost_core::ids::{ObjectKey, Version};
+use roost_core::owner::backup::{Exported, Page};
+use roost_core::request::Problem;
+use roost_sdk::{Failure, Timestamp};
+use roost_sim::{Errand, Seed, Sim, diarist_key, object_key, secs};
+use serde_json::json;
+
+use crate::raw::{answer, export_page, import_request, inspect, keyed_append, read, write};
+
+/// Reads the object out page by page, appending to it between pages.
+fn export_while_writing(sim: &mut Sim, log: &ObjectKey) -> Vec<Page> {
+    let (gateway, mut pages, mut cursor) = (sim.node("nyc1"), Vec::new(), None);
+    loop {
+        let Exported { page, next, .. } = export_page(sim, gateway, log, cursor);
+        write(sim, gateway, log, "append", json!({"value": "late"}));
+        pages.push(page);
+        cursor = next;
+        if cursor.is_none() {
+            return pages;
+        }
+    }
+}
+
+#[test]
+fn an_export_shows_one_moment_and_an_import_restores_it_with_its_keys() {
+    let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "sales"));
+    let gateway = sim.node("nyc1");
+    let keyed = answer(&mut sim, gateway, keyed_append(&log));
+    for _ in 0..20 {
+        write(&mut sim, gateway, &log, "append", json!({"value": "x".repeat(50_000)}));
+    }
+    let before = read(&mut sim, gateway, &log, "read", json!({}));
+    let pages = export_while_writing(&mut sim, &log);
+    assert!(pages.len() > 2);
+
+    let mut fresh = Sim::new(Seed(8));
+    let import = |page: &Page| import_request(&log, page.clone());
+    for page in &pages {
+        answer(&mut fresh, gateway, import(page)).result.unwrap();
+    }
+    assert!(read(&mut fresh, gateway, &log, "read", json!({})) == before);
+    assert_eq!(answer(&mut fresh, gateway, keyed_append(&log)), keyed);
+    let again = answer(&mut fresh, gateway, import(&pages[0])).result;
+    assert!(matches!(again, Err(Failure::Refused { code, .. }) if code == "exists"));
+}
+
+#[test]
+fn mail_waits_for_an_import_without_writing_and_outlives_the_owner() {
+    let (mut sim, bob) = (Sim::new(Seed(7)), diarist_key("bob@lon1"));
+    let [gateway, owner] = ["lon2", "lon1"].map(|site| sim.node(site));
+    let empty = export_page(&mut sim, gateway, &bob, None).page;
+    let import = |first, last| import_request(&bob, Page { first, last, ..empty.clone() });
+    answer(&mut sim, owner, import(true, false)).result.unwrap();
+    for sender in ["ann@nyc1", "ann@nyc1", "cat@nyc2"] {
+        sim.begin_errand(sim.node("nyc1"), sender, Errand::Send { to: bob.id().to_owned() });
+    }
+    sim.run_for(secs(10));
+
+    let shard = sim.map().registrar(Slot::of(&bob));
+    let last_entry = |sim: &Sim| sim.core(owner).unwrap().shards().applied(shard).unwrap();
+    let before = last_entry(&sim);
+    sim.run_for(secs(2));
+    assert_eq!(last_entry(&sim), before);
+
+    sim.destroy(owner);
+    answer(&mut sim, gateway, import(false, true)).result.unwrap();
+    assert_eq!(sim.finish().get("messages delivered"), 3);
+}
+
+#[test]
+fn an_object_of_a_newer_schema_is_left_untouched_and_its_calls_may_be_retried() {
+    let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "sales"));
+    let gateway = sim.node("nyc1");
+    write(&mut sim, gateway, &log, "append", json!({"value": 1}));
+    let page = Page { schema: Some(99), ..export_while_writing(&mut sim, &log).remove(0) };
+    let newer = object_key("log", "newer");
+    let imported = answer(&mut sim, gateway, import_request(&newer, page));
+
+    let response = sim.request(gateway, keyed_append(&newer)).unwrap();
+    assert!(matches!(response.answer, Err((Problem::Unavailable, _))));
+    assert_eq!(inspect(&mut sim, &newer).version, imported.version);
+}
+
+#[test]
+fn an_import_refuses_what_would_stop_the_shard_that_stored_it() {
+    let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "sales"));
+    let (version, time, serial, rows) = (Version(1), Timestamp(0), 0, Vec::new());
+    let sound = Page { version, schema: Some(1), time, serial, first: true, last: true, rows };
+    let pages = [
+        Page { rows: vec![(vec![b'd'; 1 << 16].into(), "1".into())], ..sound.clone() },
+        Page { version: Version(u64::MAX), ..sound.clone() },
+        Page { serial: u64::MAX, ..sound },
+    ];
+    let gateway = sim.node("nyc1");
+    for page in pages {
+        let refusal = answer(&mut sim, gateway, import_request(&log, page)).result;
+        assert!(matches!(refusal, Err(Failure::BadArguments(_))), "{refusal:?}");
+    }
+    assert!(ObjectKey::new("default", &"c".repeat(1 << 16), "id").is_err());
+}
