@@ -94,6 +94,11 @@ impl Cluster {
         self.processes[node] = Some(process.unwrap());
     }
 
+    pub async fn until_listening(&self, node: usize) {
+        let client = self.client(node);
+        eventually("the node listens", async || client.connect().await.is_ok()).await;
+    }
+
     pub async fn until_healthy(&self, node: usize) {
         let client = self.client(node);
         eventually("the node is healthy", async || {

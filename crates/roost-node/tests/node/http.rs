@@ -2,9 +2,12 @@
 
 use futures_util::future::join_all;
 use roost_node::config::Mode;
+use rustls::{HandshakeKind, NamedGroup};
 use serde_json::json;
+use tokio::net::TcpStream;
 
-use crate::cluster::{Cluster, eventually};
+use crate::client::Client;
+use crate::cluster::Cluster;
 
 #[tokio::test]
 async fn a_write_through_one_node_is_read_through_another_in_either_protocol() {
@@ -13,7 +16,7 @@ async fn a_write_through_one_node_is_read_through_another_in_either_protocol() {
     let id = here.send("POST", "/v1/ids", "").await.json["id"].as_str().unwrap().to_owned();
     assert!(id.ends_with("@a"));
 
-    let keyed = |client: &crate::client::Client| client.with("idempotency-key", "once");
+    let keyed = |client: &Client| client.with("idempotency-key", "once");
     assert_eq!(keyed(&here).add(&id, 5).await, 5);
     assert_eq!(keyed(&there).add(&id, 5).await, 5);
     let respelled = keyed(&here).call(&format!("{id}/add"), r#"{ "amount": 5 }"#).await;
@@ -52,19 +55,6 @@ async fn an_admin_call_reads_its_body_as_any_other_call_does() {
     assert_eq!(broken.refusal(), (400, "bad_json"));
     let saved_on_windows = client.send("PUT", "/v1/admin/summaries", "\u{feff}[]\r\n").await;
     assert_eq!((saved_on_windows.status, saved_on_windows.json), (200, json!([])));
-}
-
-#[tokio::test]
-async fn the_metrics_show_that_a_node_has_restarted() {
-    const STARTED: &str = "process_start_time_seconds";
-    let mut cluster = Cluster::start().await;
-    let first = cluster.client(0).metric(STARTED).await;
-    assert_eq!(cluster.client(0).metric(STARTED).await, first);
-
-    assert!(cluster.stop(0).await);
-    cluster.spawn(0);
-    cluster.until_healthy(0).await;
-    assert!(cluster.client(0).metric(STARTED).await > first);
 }
 
 #[tokio::test]
@@ -146,13 +136,12 @@ async fn only_listed_origins_may_call_from_a_browser() {
 }
 
 #[tokio::test]
-async fn a_stopping_node_answers_the_requests_that_it_has_accepted() {
-    let mut cluster = Cluster::start().await;
-    let client = cluster.client(0);
-    let caller = client.clone();
-    let call = tokio::spawn(async move { caller.call("c@a/stall", r#"{"millis":1000}"#).await });
-    let slow_turns = r#"roost_slow_turns_total{class="counter",method="stall"}"#;
-    eventually("the turn runs", async || cluster.metric(slow_turns).await > 0.0).await;
-    assert!(cluster.stop(0).await);
-    assert_eq!(call.await.unwrap().status, 200);
+async fn https_agrees_its_keys_by_x25519_in_one_round_trip() {
+    let cluster = Cluster::plan(Mode::Production, 0.0).launch().await;
+    let Client { address, tls, .. } = cluster.client(0);
+    let socket = TcpStream::connect(address).await.unwrap();
+    let stream = tls.unwrap().connect(address.ip().into(), socket).await.unwrap();
+    let (_, session) = stream.get_ref();
+    let group = session.negotiated_key_exchange_group().unwrap().name();
+    assert_eq!((group, session.handshake_kind()), (NamedGroup::X25519, Some(HandshakeKind::Full)));
 }

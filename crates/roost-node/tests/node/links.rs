@@ -45,7 +45,7 @@ async fn a_node_that_was_down_for_a_partition_and_for_its_end_learns_of_both() {
     set_faults(&cluster, 0..4, json!({ "partition": cut })).await;
     cluster.spawn(4);
     let outsider = cluster.client(4);
-    eventually("it listens", async || outsider.connect().await.is_ok()).await;
+    cluster.until_listening(4).await;
 
     let unanswered = outsider.read("c@a/total").await;
     assert_eq!(unanswered.refusal(), (503, "unavailable"));
@@ -77,7 +77,7 @@ async fn a_node_with_the_certificate_of_another_cluster_is_refused() {
     cluster.spawn(4);
 
     let stranger = cluster.client(4);
-    eventually("it listens", async || stranger.connect().await.is_ok()).await;
+    cluster.until_listening(4).await;
     assert_eq!(stranger.read("c@a/total").await.status, 503);
     assert_eq!(stranger.metric("roost_links").await, 0.0);
     assert!(cluster.client(0).metric("roost_peers_refused_total").await > 0.0);

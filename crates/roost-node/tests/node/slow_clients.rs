@@ -14,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
 use crate::cluster::Cluster;
-use crate::watches::Socket;
+use crate::streams::Socket;
 
 #[tokio::test]
 async fn silent_and_half_sent_connections_make_way_for_real_clients() {

@@ -6,13 +6,11 @@ use futures_util::future::join_all;
 use jsonwebtoken::{Algorithm, EncodingKey, Header, get_current_timestamp};
 use rcgen::{KeyPair, PKCS_ED25519};
 use roost_node::config::{Mode, Quota, TokenKey};
-use rustls::{HandshakeKind, NamedGroup};
 use serde_json::{Value, json};
-use tokio::net::TcpStream;
 
 use crate::client::Client;
 use crate::cluster::{Cluster, eventually};
-use crate::watches::{Events, Socket};
+use crate::streams::{Events, Socket};
 
 struct Signer(&'static str, KeyPair);
 
@@ -104,26 +102,28 @@ async fn a_user_reaches_only_what_is_opened_and_only_as_themselves() {
     let mut socket = Socket::open(&cluster.client(0), &format!("?access_token={token}")).await;
     socket.send(1, "watch", "note", Value::Null).await;
     assert_eq!(socket.next().await["error"]["status"], 403);
+}
 
-    let keyed = |name| {
-        bearing(&cluster.client(0), &ours.sign("server", name, "default", 600))
-            .with("idempotency-key", "k")
-    };
-    assert_eq!(
-        [
-            keyed("a").add("c@a", 1).await,
-            keyed("b").add("c@a", 1).await,
-            keyed("a").add("c@a", 1).await
-        ],
-        [1, 2, 1]
-    );
+#[tokio::test]
+async fn each_caller_has_its_own_idempotency_keys() {
+    let (cluster, ours, _) = production().await;
+    for (name, total) in [("a", 1), ("b", 2), ("a", 1)] {
+        let server = bearing(&cluster.client(0), &ours.sign("server", name, "default", 600));
+        assert_eq!(server.with("idempotency-key", "k").add("c@a", 1).await, total);
+    }
+}
 
+#[tokio::test]
+async fn a_watch_ends_with_its_token() {
+    let (cluster, ours, _) = production().await;
+    let server = bearing(&cluster.client(0), &ours.sign("server", "shop", "default", 600));
+    server.add("c@a", 2).await;
     let brief = ours.sign("user", "ann", "default", 3);
     let mut events =
         Events::open(&cluster.client(0), &format!("c@a/total?access_token={brief}")).await;
     let lapsed = bearing(&cluster.client(0), &brief);
     eventually("it expires", async || lapsed.read("c@a/total").await.status == 401).await;
-    keyed("c").add("c@a", 1).await;
+    assert_eq!(server.add("c@a", 1).await, 3);
     while let Some(event) = events.next().await {
         assert_ne!(event["result"], 3, "it saw a write made after its token had expired");
     }
@@ -162,15 +162,4 @@ async fn callers_and_tenants_are_held_to_their_own_limits() {
     let _first = Events::open(&ann, "c@a/total").await;
     let second = ann.with("accept", "text/event-stream").read("d@a/total").await;
     assert_eq!(second.refusal(), (429, "too_many_watches"));
-}
-
-#[tokio::test]
-async fn https_agrees_its_keys_by_x25519_in_one_round_trip() {
-    let (cluster, ..) = production().await;
-    let Client { address, tls, .. } = cluster.client(0);
-    let socket = TcpStream::connect(address).await.unwrap();
-    let stream = tls.unwrap().connect(address.ip().into(), socket).await.unwrap();
-    let (_, session) = stream.get_ref();
-    let group = session.negotiated_key_exchange_group().unwrap().name();
-    assert_eq!((group, session.handshake_kind()), (NamedGroup::X25519, Some(HandshakeKind::Full)));
 }

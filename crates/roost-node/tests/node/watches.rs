@@ -1,69 +1,9 @@
 //! Watches as server-sent events, and everything over a WebSocket.
 
-use bytes::Bytes;
-use futures_util::{SinkExt, StreamExt};
-use http_body_util::BodyExt;
-use hyper::body::Incoming;
 use serde_json::{Value, json};
-use tokio_tungstenite::tungstenite::Message;
-use tokio_tungstenite::{WebSocketStream, client_async};
 
-use crate::client::{Client, Io};
 use crate::cluster::{Cluster, eventually};
-
-pub struct Events {
-    body: Incoming,
-    unread: String,
-}
-
-impl Events {
-    pub async fn open(client: &Client, call: &str) -> Self {
-        let (client, path) =
-            (client.with("accept", "text/event-stream"), format!("/v1/objects/counter/{call}"));
-        let response = client.open("GET", &path, Bytes::new()).await;
-        assert_eq!(response.headers()["content-type"], "text/event-stream");
-        Self { body: response.into_body(), unread: String::new() }
-    }
-
-    /// The next event's data, or `None` at the end of the stream.
-    pub async fn next(&mut self) -> Option<Value> {
-        loop {
-            let Some(end) = self.unread.find("\n\n") else {
-                let chunk = self.body.frame().await?.unwrap().into_data().unwrap();
-                self.unread += str::from_utf8(&chunk).unwrap();
-                continue;
-            };
-            let event: String = self.unread.drain(..end + 2).collect();
-            if let Some((id, data)) = event.split_once("\ndata: ") {
-                let data: Value = serde_json::from_str(data).unwrap();
-                assert_eq!(id, format!("id: {}", data["version"]));
-                return Some(data);
-            }
-        }
-    }
-}
-
-pub struct Socket(WebSocketStream<Box<dyn Io>>);
-
-impl Socket {
-    pub async fn open(client: &Client, query: &str) -> Self {
-        let url = format!("ws://{}/v1/socket{query}", client.address);
-        Self(client_async(url, client.connect().await.unwrap()).await.unwrap().0)
-    }
-
-    pub async fn send(&mut self, id: u64, op: &str, method: &str, args: Value) {
-        let command = json!({ "id": id, "op": op, "class": "counter", "object": "c@a", "method": method, "args": args });
-        self.0.send(Message::text(command.to_string())).await.unwrap();
-    }
-
-    pub async fn next(&mut self) -> Value {
-        loop {
-            if let Message::Text(text) = self.0.next().await.unwrap().unwrap() {
-                return serde_json::from_str(&text).unwrap();
-            }
-        }
-    }
-}
+use crate::streams::{Events, Socket};
 
 #[tokio::test]
 async fn watchers_share_one_watch_and_resume_on_another_node() {
@@ -155,6 +95,6 @@ async fn one_socket_carries_calls_watches_and_errors() {
             "{op} {method}"
         );
     }
-    socket.0.send(Message::text("{")).await.unwrap();
+    socket.send_text("{").await;
     assert_eq!(socket.next().await["error"]["code"], "bad_json");
 }

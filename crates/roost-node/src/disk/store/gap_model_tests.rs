@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 use std::ops::RangeBounds;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -42,6 +42,10 @@ impl Trial {
 
     fn store(&mut self) -> &mut Store {
         self.store.as_mut().unwrap()
+    }
+
+    fn gap_file_path(&self) -> PathBuf {
+        self.folder.path().join("gaps")
     }
 
     /// Any key, but mostly one at the end of a gap or just beside it.
@@ -92,7 +96,7 @@ impl Trial {
                 None => self.model.remove(&key),
             };
         }
-        self.gap_files.push(fs::read(self.folder.path().join("gaps")).unwrap());
+        self.gap_files.push(fs::read(self.gap_file_path()).unwrap());
     }
 
     fn restart(&mut self, meanwhile: impl FnOnce(&mut Self)) {
@@ -107,7 +111,7 @@ impl Trial {
             let offset = self.random.usize(..file.len());
             file[offset] ^= 1;
         }
-        fs::write(self.folder.path().join("gaps"), file).unwrap();
+        fs::write(self.gap_file_path(), file).unwrap();
     }
 
     fn back_up(&mut self) {
@@ -117,7 +121,7 @@ impl Trial {
     /// The newest gap file stays. Before the first backup, the tables are emptied.
     fn roll_the_tables_back(&mut self) {
         let restored = copy_of(self.backup.0.path());
-        fs::copy(self.folder.path().join("gaps"), restored.path().join("gaps")).unwrap();
+        fs::copy(self.gap_file_path(), restored.path().join("gaps")).unwrap();
         (self.folder, self.model) = (restored, self.backup.1.clone());
         self.gap_files = self.backup.2.clone();
     }

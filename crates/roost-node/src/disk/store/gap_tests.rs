@@ -1,3 +1,5 @@
+//! Which gaps the store finds, keeps and forgets, and what they save a scan.
+
 use std::fs;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
