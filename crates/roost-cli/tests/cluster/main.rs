@@ -7,6 +7,7 @@ mod bench;
 mod checkout;
 mod dev;
 mod disks;
+mod format_1;
 mod membership;
 mod on_sale;
 mod recovery;

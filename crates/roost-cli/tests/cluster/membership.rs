@@ -9,7 +9,9 @@ use serde_json::{Value, json};
 
 use crate::harness::{Cluster, NYC, Writers, get, put, roost, until};
 
-async fn until_in_service(cluster: &Cluster, name: &str) {
+async fn start_added_node(cluster: &mut Cluster, name: &str) {
+    cluster.relist().await;
+    cluster.start(&[name]);
     until("the node is in service", async || {
         let status = cluster.status().await;
         let is_up = |node: &Value| node["name"] == name && node["state"] == "up";
@@ -67,9 +69,7 @@ async fn a_site_is_added_and_another_removed_under_load() {
 
     let address = cluster.free_address();
     cluster.roost(&["add", "ams1", &address, "--lat", "52.4", "--lon", "4.9"]).await.ok();
-    cluster.relist().await;
-    cluster.start(&["ams1-0"]);
-    until_in_service(&cluster, "ams1-0").await;
+    start_added_node(&mut cluster, "ams1-0").await;
     let amsterdam = cluster.client("ams1-0");
     let minted = amsterdam.mint_id().await.unwrap();
     put(&amsterdam, &minted, "kept").await;
@@ -112,9 +112,7 @@ async fn five_sites_that_lose_two_for_good_get_back_to_five_copies() {
         let (address, folder) = (cluster.free_address(), cluster.dir().join(name));
         let token = cluster.roost(&["add", site, &address]).await.ok();
         roost(&["join", "--dir", folder.to_str().unwrap(), &token]).await.ok();
-        cluster.relist().await;
-        cluster.start(&[name]);
-        until_in_service(&cluster, name).await;
+        start_added_node(&mut cluster, name).await;
     }
     cluster.roost(&["remove", "nyc1-0", "nyc2-0"]).await.ok();
 
@@ -161,9 +159,7 @@ async fn a_join_token_works_once_and_the_node_that_was_replaced_is_shut_out() {
     roost(&["join", "--dir", folder.to_str().unwrap(), &token]).await.ok();
     let repeat = roost(&["join", "--dir", second.to_str().unwrap(), &token]).await.error();
     assert!(repeat.contains("unknown, used or expired") && !second.exists(), "{repeat}");
-    cluster.relist().await;
-    cluster.start(&["nyc1-1"]);
-    until_in_service(&cluster, "nyc1-1").await;
+    start_added_node(&mut cluster, "nyc1-1").await;
 
     // It is down throughout, so it returns with a good certificate and no idea that it is out.
     cluster.roost(&["drain", "nyc1-0"]).await.ok();

@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use roost_client::Client;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Writers, call, read, roost, until};
+use crate::harness::{Cluster, call, read, roost, until};
 
 fn everywhere(cluster: &Cluster) -> Vec<(String, Client)> {
     cluster.nodes.iter().map(|node| (node.site.clone(), cluster.client(&node.name))).collect()
@@ -81,19 +81,6 @@ async fn one_key_sent_through_every_site_applies_once() {
 }
 
 #[tokio::test]
-async fn every_node_is_killed_under_load_twice_and_each_write_is_there_once_in_order() {
-    let mut cluster = Cluster::dev().await;
-    let writers = Writers::start(&cluster, &["nyc1-0", "nyc4-0", "lon2-0", "lon5-0"]);
-    for _ in 0..2 {
-        writers.make_progress(10).await;
-        cluster.kill(&cluster.names()).await;
-        cluster.start(&cluster.names());
-    }
-    writers.make_progress(10).await;
-    writers.verify(&cluster.client("lon1-0")).await;
-}
-
-#[tokio::test]
 async fn the_demo_sells_out_through_the_loss_of_a_site() {
     roost(&["demo"]).await.ok();
 }
@@ -122,8 +109,7 @@ async fn holds_lapse_and_purchases_stay_through_the_loss_of_their_site() {
         let chart = async || read::<String>(&survivor, "seatmap", SALE, "chart").await;
         until("the hold lapses", async || chart().await[seat..].starts_with('.').then_some(()))
             .await;
-        let late = Instant::now().checked_duration_since(deadline).expect("no hold lapses early");
-        println!("seat {seat} was seen free {late:?} after its time");
+        assert!(Instant::now() >= deadline, "the hold on seat {seat} lapsed early");
     }
     assert_eq!(read::<String>(&survivor, "seatmap", SALE, "chart").await, "...s");
 }

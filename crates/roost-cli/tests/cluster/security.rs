@@ -87,7 +87,7 @@ async fn the_authority_and_the_token_key_are_replaced_while_the_cluster_serves()
 
     cluster.roost(&["certs", "new-authority"]).await.ok();
     cluster.roost(&["key", "rotate"]).await.ok();
-    cluster.target.token = Some(cluster.token(&["server", "test"]).await);
+    cluster.renew_token().await;
     let writers = Writers::start(&cluster, &["nyc1-0", "nyc4-0"]);
     assert_eq!(get(&cluster, Some(&old_token)).await, Ok(json!(7)));
     cluster.roost(&["certs", "renew"]).await.ok();

@@ -6,7 +6,7 @@ use roost_client::Method;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, NYC, Writers, put, until};
+use crate::harness::{Cluster, Writers, put, until};
 
 #[tokio::test]
 async fn top_shows_a_hot_object_a_slow_link_and_a_site_that_is_down() {
@@ -102,11 +102,7 @@ async fn the_manual_and_the_alerts_name_the_metrics_that_a_node_serves() {
 async fn a_json_log_has_one_object_on_each_line_and_no_token() {
     let mut cluster = Cluster::empty();
     cluster.environment = vec![("ROOST_LOG_FORMAT", "json".into()), ("ROOST_LOG", "debug".into())];
-    cluster.init().await;
-    cluster.start(&NYC);
-    let token = cluster.token(&["server", "test"]).await;
-    cluster.target.token = Some(token.clone());
-    cluster.until_healthy(&NYC).await;
+    cluster.run_production().await;
     let client = cluster.client("nyc1-0");
     put(&client, "r", 1).await;
     cluster.end(&["nyc1-0"], Signal::TERM).await;
@@ -114,5 +110,5 @@ async fn a_json_log_has_one_object_on_each_line_and_no_token() {
     let log = cluster.log("nyc1-0");
     let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     assert!(lines.iter().any(|line| line["message"] == "started" && line["node"] == "nyc1-0"));
-    assert!(!log.contains(&token));
+    assert!(!log.contains(cluster.target.token.as_ref().unwrap()));
 }

@@ -80,7 +80,7 @@ async fn busy_and_idle_objects_migrate_once_through_a_rolling_upgrade() {
     let mut cluster = Cluster::empty();
     cluster.init().await;
     NYC.iter().for_each(|name| start(&mut cluster, name, "old"));
-    cluster.target.token = Some(cluster.token(&["server", "test"]).await);
+    cluster.renew_token().await;
     cluster.until_healthy(&NYC).await;
     let (client, done) = (cluster.roaming_client("nyc1-0"), AtomicBool::new(false));
     let deposit = async |id: &str| {

@@ -44,11 +44,21 @@ impl Cluster {
     /// have a server's token.
     pub async fn production() -> Self {
         let mut cluster = Self::empty();
-        cluster.init().await;
-        cluster.start(&NYC);
-        cluster.target.token = Some(cluster.token(&["server", "test"]).await);
-        cluster.until_healthy(&NYC).await;
+        cluster.run_production().await;
         cluster
+    }
+
+    /// Makes this a [`Self::production`] cluster, and waits until it serves.
+    pub async fn run_production(&mut self) {
+        self.init().await;
+        self.start(&NYC);
+        self.renew_token().await;
+        self.until_healthy(&NYC).await;
+    }
+
+    /// Gives the clients that are made from now on a new server's token.
+    pub async fn renew_token(&mut self) {
+        self.target.token = Some(self.token(&["server", "test"]).await);
     }
 
     /// Founds the five [`NYC`] nodes, from a topology that has no round trips.
@@ -156,6 +166,15 @@ impl Cluster {
 
     pub fn data_dir(&self, name: &str) -> PathBuf {
         self.dir().join(name).join("data")
+    }
+
+    pub fn last_checkpoint(&self, name: &str) -> Vec<u8> {
+        std::fs::read(self.data_dir(name).join("store/current")).unwrap()
+    }
+
+    pub async fn until_checkpoint_after(&self, name: &str, earlier: &[u8]) {
+        let is_later = async || (self.last_checkpoint(name) != earlier).then_some(());
+        until("a checkpoint is written", is_later).await;
     }
 
     pub fn log(&self, name: &str) -> String {
