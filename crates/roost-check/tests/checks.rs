@@ -1,5 +1,7 @@
 //! Each check passes a right history and fails a wrong one that differs from it in one answer.
 
+use roost_check::Promise::{Durable, Fresh, Linearizable, NotApplied, OnceOnly, SessionOrder};
+use roost_check::Reply::{Null, Number, Values};
 use roost_check::{
     Call, Class, Counts, History, Limits, Mode, Operation, Outcome, Promise, Reply, Seat,
 };
@@ -72,9 +74,6 @@ impl Story {
         assert_eq!(self.clone().gets(call, wrong, version).broken(), Some(promise));
     }
 }
-
-use Promise::{Durable, Fresh, Linearizable, NotApplied, OnceOnly, SessionOrder};
-use Reply::{Null, Number, Values};
 
 const READ_ALL: Call = Call::Read { from: 0, limit: 100 };
 
