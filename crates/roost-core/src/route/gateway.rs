@@ -151,7 +151,7 @@ impl Gateway {
     }
 
     /// Lines up what may have been lost with `peer`.
-    pub fn on_silence(&mut self, cx: &mut Context, shards: &Shards, post: &Post, peer: NodeId) {
+    pub fn on_break(&mut self, cx: &mut Context, shards: &Shards, post: &Post, peer: NodeId) {
         self.errands.line_up(cx, |cx, errand| {
             errand.stage == Stage::Awaiting && post.relies_on(cx, shards, errand.shard, peer)
         });

@@ -75,7 +75,7 @@ impl Router {
         self.post.on_round_trip(cx, peer, sent);
     }
 
-    pub fn on_link_down(&mut self, cx: &mut Context, peer: NodeId) {
+    pub fn on_link_down(&mut self, cx: &Context, peer: NodeId) {
         self.post.on_link_down(cx, peer);
     }
 
@@ -113,7 +113,7 @@ impl Router {
                 Arrival::LeaderFound { shard, is_new } => {
                     gateway.on_leader_found(cx, shard, is_new);
                 }
-                Arrival::Silence(peer) => gateway.on_silence(cx, shards, post, peer),
+                Arrival::Break(peer) => gateway.on_break(cx, shards, post, peer),
             }
         }
     }

@@ -11,7 +11,7 @@ use super::farewell::Farewell;
 use super::funnels::wait_for_ride;
 use super::lanes::{Lanes, forwarders};
 use super::leaders::Leaders;
-use super::link::{LinkHealth, Links, RouteMessage, Silence};
+use super::link::{Break, LinkHealth, Links, RouteMessage};
 use crate::cluster::{MEMBERS, NodeState};
 use crate::context::Context;
 use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
@@ -47,7 +47,7 @@ pub(super) enum Arrival {
         is_new: bool,
     },
     /// Whatever was lately sent to this peer may be lost.
-    Silence(NodeId),
+    Break(NodeId),
 }
 
 pub(super) struct Post {
@@ -95,14 +95,15 @@ impl Post {
         self.links.on_round_trip(cx, peer, sent);
     }
 
-    pub fn on_link_down(&mut self, cx: &mut Context, peer: NodeId) {
-        if let Some(silence) = self.links.on_link_down(cx, peer) {
-            self.on_silence(cx, silence);
-        }
+    pub fn on_link_down(&mut self, cx: &Context, peer: NodeId) {
+        self.links.on_link_down(cx, peer);
     }
 
     /// Sorts the post until something turns up for this node.
     pub fn next_arrival(&mut self, cx: &mut Context, shards: &Shards) -> Option<Arrival> {
+        while let Some(broken) = self.links.next_break() {
+            self.on_break(cx, broken);
+        }
         loop {
             if let Some(arrival) = self.arrivals.pop_front() {
                 return Some(arrival);
@@ -122,9 +123,7 @@ impl Post {
     }
 
     pub fn tick(&mut self, cx: &mut Context, shards: &Shards) {
-        for silence in self.links.tick(cx) {
-            self.on_silence(cx, silence);
-        }
+        self.links.tick(cx);
         for (to, note) in self.leaders.tick(cx, shards) {
             self.send_note(cx, to, note);
         }
@@ -192,10 +191,10 @@ impl Post {
         self.links.health(cx)
     }
 
-    /// Gateways that sent by way of this node cannot see the silence, so they are told. Nor can
+    /// Gateways that sent by way of this node cannot see the break, so they are told. Nor can
     /// they see that an answer was lost with its forwarder, so that takes the other way.
-    fn on_silence(&mut self, cx: &mut Context, Silence { peer, in_doubt }: Silence) {
-        self.arrivals.push_back(Arrival::Silence(peer));
+    fn on_break(&mut self, cx: &mut Context, Break { peer, in_doubt }: Break) {
+        self.arrivals.push_back(Arrival::Break(peer));
         for envelope in in_doubt {
             if let Address::Shard(shard) = envelope.to {
                 give_verdict(cx, &envelope, Verdict::Unknown { shard });
@@ -342,7 +341,8 @@ impl Post {
         if envelope.origin != cx.me {
             self.farewell.on_needed(cx.now.instant);
         }
-        let forwarder = self.lanes.ways(cx, &mut envelope).find(|&node| self.is_sound(cx, node));
+        let forwarder =
+            self.lanes.ways(cx, &mut envelope).find(|&node| self.is_responsive(cx, node));
         let next = forwarder.unwrap_or(envelope.target);
         let patience = wait_for_ride(cx, &envelope, next);
         self.links.send(cx, next, envelope, patience);
@@ -350,7 +350,7 @@ impl Post {
 
     /// Whether to choose the node where others would do as well. A frozen one fails this long
     /// before it counts as dead.
-    pub fn is_sound(&mut self, cx: &Context, node: NodeId) -> bool {
+    pub fn is_responsive(&mut self, cx: &Context, node: NodeId) -> bool {
         !self.is_dead(cx, node) && !self.links.is_suspect(cx, node)
     }
 

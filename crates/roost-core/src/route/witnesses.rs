@@ -27,7 +27,7 @@ impl Witnesses {
     ) -> Vec<NodeId> {
         // An id that names its site is most likely in that very shard, which no witness changes.
         let is_stuck = |post: &mut Post| {
-            Slot::of(object).is_plain() && !post.is_sound(cx, cx.map.shard(registrar).anchor)
+            Slot::of(object).is_plain() && !post.is_responsive(cx, cx.map.shard(registrar).anchor)
         };
         if cx.map.is_nearby(cx.site(), cx.map.shard_site(registrar)) && !is_stuck(post) {
             return Vec::new();
@@ -37,7 +37,8 @@ impl Witnesses {
         }
         let nodes = self.sites.iter().filter_map(|&site| cx.map.lane_node(site, object));
         // The nearest counterpart of a dead witness has most of the same replicas.
-        let stand_in = |witness| cx.map.candidates(witness).find(|&node| post.is_sound(cx, node));
+        let stand_in =
+            |witness| cx.map.candidates(witness).find(|&node| post.is_responsive(cx, node));
         nodes.filter_map(stand_in).filter(|&node| node != cx.me).collect()
     }
 

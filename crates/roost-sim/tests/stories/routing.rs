@@ -293,3 +293,18 @@ fn a_gateway_whose_clock_is_an_hour_out_still_writes_once() {
         sim.finish();
     }
 }
+
+#[test]
+fn a_request_that_a_restarted_node_refuses_is_sent_again_at_once() {
+    let (mut sim, register, owner) = cluster_with_register();
+    let gateway = sim.node("lon1");
+    put(&mut sim, gateway, &register, 2);
+    let usual = time_to_put(&mut sim, gateway, &register, 3);
+    sim.run_for(secs(1));
+    sim.restart(owner);
+    sim.run_for(secs(10));
+    assert_eq!(sim.owner(&register.key), Some(owner));
+    let took = time_to_put(&mut sim, gateway, &register, 4);
+    assert!(took < 2 * usual + ms(10), "{took:?}, where {usual:?} is usual");
+    sim.finish();
+}

@@ -7,12 +7,12 @@ use super::restraint::Lateness;
 use crate::time::Instant;
 
 /// A queue up to this long threatens no lease.
-const HARMLESS: Duration = Duration::from_millis(20);
+pub(super) const HARMLESS: Duration = Duration::from_millis(20);
 /// After a hiccup all that was in flight is late, but the next round trips are not.
 const STANDING: Duration = Duration::from_millis(50);
 /// A queue empties now and then. A delay that never lets up is excused at this pace.
 const EXCUSED_PER_SECOND: Duration = Duration::from_millis(5);
-const MOST_EXCUSED: Duration = Duration::from_millis(200);
+const MAX_EXCUSED: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct Congestion {
@@ -32,7 +32,7 @@ impl Congestion {
     pub fn on_backlog(&mut self, now: Instant, backlog: Duration) {
         let gap = now - std::mem::replace(&mut self.sampled_at, now);
         let more = EXCUSED_PER_SECOND.mul_f64(gap.as_secs_f64().min(1.0));
-        self.excused = (self.excused + more).min(backlog).min(MOST_EXCUSED);
+        self.excused = (self.excused + more).min(backlog).min(MAX_EXCUSED);
         let queue = backlog - self.excused;
         if queue <= HARMLESS {
             self.late_since = None;

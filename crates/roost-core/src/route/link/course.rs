@@ -120,12 +120,13 @@ impl Course {
         due.max(self.acked_at) + SILENCE + network + self.gauge.pause()
     }
 
-    /// When to prefer another node, where any would do. Never for a far or congested peer.
-    pub fn suspect_at(&self, cx: &Context, due: Instant) -> Option<Instant> {
+    /// Whether to prefer another node, where any would do. Never for a far or congested peer.
+    pub fn is_suspect(&self, cx: &Context, due: Instant) -> bool {
         let gauge = &self.gauge;
         let network = gauge.expected(cx, self.path) + gauge.queueing();
-        (cx.map.is_nearby(cx.site(), gauge.site(cx)) && !gauge.is_congested())
-            .then(|| due.max(self.acked_at) + SUSPICION + network)
+        cx.map.is_nearby(cx.site(), gauge.site(cx))
+            && !gauge.is_congested()
+            && due.max(self.acked_at) + SUSPICION + network <= cx.now.instant
     }
 
     /// Gives up the present path. Returns whether there is another that is worth a second copy.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::congestion::HARMLESS;
 use super::pacer;
 use super::packet::{Path, Urgency};
 use super::restraint::Lateness;
@@ -91,7 +92,7 @@ impl Gauge {
 
     /// Whether either end is so far behind that any extra packet would do harm.
     pub fn is_congested(&self) -> bool {
-        self.backlog() > SLOW
+        self.backlog() > HARMLESS
     }
 
     /// Allows for a queue that is still growing.

@@ -47,8 +47,8 @@ const REPORTED_FOR: Duration = Duration::from_secs(5);
 const MAX_TROUBLED: usize = 16;
 const SURVEY_EVERY: Duration = Duration::from_millis(50);
 
-/// A peer has fallen silent.
-pub(super) struct Silence {
+/// A peer has fallen silent, or has restarted.
+pub(super) struct Break {
     pub peer: NodeId,
     /// Sent to it, and perhaps lost.
     pub in_doubt: Vec<Envelope>,
@@ -81,6 +81,7 @@ pub(super) struct Links {
     /// Those whose entry `is_touched`.
     touched: Vec<NodeId>,
     timers: BTreeSet<(Instant, NodeId)>,
+    breaks: VecDeque<Break>,
     restraint: Restraint,
     backlog: Backlog,
     pacer: Pacer,
@@ -105,6 +106,7 @@ impl Links {
             links: Map::default(),
             touched: Vec::new(),
             timers: BTreeSet::new(),
+            breaks: VecDeque::new(),
             restraint: Restraint::default(),
             backlog: Backlog::default(),
             pacer: Pacer::default(),
@@ -180,13 +182,18 @@ impl Links {
         }
     }
 
-    pub fn on_link_down(&mut self, cx: &Context, peer: NodeId) -> Option<Silence> {
-        let link = &mut cx.map.has_node(peer).then(|| self.touch(peer))?.link;
-        link.on_down(cx.now.instant).map(|in_doubt| Silence { peer, in_doubt })
+    pub fn on_link_down(&mut self, cx: &Context, peer: NodeId) {
+        if cx.map.has_node(peer) {
+            let in_doubt = self.touch(peer).link.on_down(cx.now.instant);
+            self.note_break(peer, in_doubt);
+        }
     }
 
-    pub fn tick(&mut self, cx: &mut Context) -> Vec<Silence> {
-        let mut silences = Vec::new();
+    pub fn next_break(&mut self) -> Option<Break> {
+        self.breaks.pop_front()
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
         while let Some(&(at, peer)) = self.timers.first()
             && at <= cx.now.instant
         {
@@ -196,9 +203,8 @@ impl Links {
             self.touch(peer).timer = None;
             let link = &mut self.links.get_mut(&peer).expect("only links have timers").link;
             let in_doubt = link.tick(cx, &relays, &mut self.restraint);
-            silences.extend(in_doubt.map(|in_doubt| Silence { peer, in_doubt }));
+            self.note_break(peer, in_doubt);
         }
-        silences
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
@@ -258,6 +264,7 @@ impl Links {
         let link = &mut self.links.get_mut(&peer).expect("just touched").link;
         let (was_alarmed, was_leaving) =
             (link.course.is_on_new_detour(now), link.course.is_leaving);
+        let in_doubt = link.meet(now, packet.from_epoch, packet.path);
         let carried = link.receive(cx, packet, to, &mut self.backlog);
         let has_said_farewell = link.course.is_leaving && !was_leaving;
         if was_alarmed && link.course.path == Path::Direct {
@@ -269,7 +276,12 @@ impl Links {
                 course.take(now, Path::Direct);
             }
         }
+        self.note_break(peer, in_doubt);
         carried
+    }
+
+    fn note_break(&mut self, peer: NodeId, in_doubt: Option<Vec<Envelope>>) {
+        self.breaks.extend(in_doubt.map(|in_doubt| Break { peer, in_doubt }));
     }
 
     /// Checks the links on which entries are going out, and sends replication by their detours.
@@ -340,11 +352,11 @@ impl Links {
             return Vec::new();
         }
         let mut relays = link.course.gauge.relays(cx);
-        relays.retain(|&relay| self.is_sound(relay));
+        relays.retain(|&relay| self.reaches_directly(relay));
         relays
     }
 
-    fn is_sound(&self, peer: NodeId) -> bool {
+    fn reaches_directly(&self, peer: NodeId) -> bool {
         let course = self.links.get(&peer).map(|entry| &entry.link.course);
         course.is_none_or(|course| !course.is_gone() && course.path == Path::Direct)
     }

@@ -158,12 +158,26 @@ impl Link {
     }
 
     pub fn is_suspect(&self, cx: &Context) -> bool {
-        let at = self.unacked.first_watched().and_then(|it| self.course.suspect_at(cx, it.due));
-        at.is_some_and(|at| at <= cx.now.instant)
+        self.unacked.first_watched().is_some_and(|first| self.course.is_suspect(cx, first.due))
     }
 
     pub fn wants_ride(&self) -> bool {
         self.receipts.due().is_some() || self.outbox.is_some()
+    }
+
+    /// Notes which start of the peer a packet is from. If it had been another, returns what may be
+    /// lost. Starts have no order, so a late packet from an earlier one counts as a restart too.
+    pub fn meet(&mut self, now: Instant, epoch: Epoch, path: Path) -> Option<Vec<Envelope>> {
+        let former = self.peer_epoch.replace(epoch);
+        if former == Some(epoch) {
+            return None;
+        }
+        self.receipts.owe_nothing();
+        self.course.is_leaving = false;
+        if self.course.is_silent {
+            self.course.revive(now, path);
+        }
+        former.map(|_| self.unacked.give_up())
     }
 
     /// Appends the packet's envelopes to `to`, or returns the replication that it carries.
@@ -175,9 +189,6 @@ impl Link {
         backlog: &mut Backlog,
     ) -> Option<ShardMessage> {
         let RouteMessage { from_epoch, is_leaving, to_epoch, path, ack, body, .. } = packet;
-        if self.peer_epoch != Some(from_epoch) {
-            self.meet(cx, from_epoch, path);
-        }
         self.course.is_leaving |= is_leaving;
         self.course.gauge.peer_backlog = Duration::from_millis(packet.backlog_millis.into());
         self.heard_at = Some(cx.now.instant);
@@ -294,18 +305,6 @@ impl Link {
         self.was_used_within(at, span).then_some(at)
     }
 
-    /// The peer is heard for the first time, or has restarted.
-    fn meet(&mut self, cx: &Context, epoch: Epoch, path: Path) {
-        if self.peer_epoch.replace(epoch).is_some() {
-            self.unacked = Unacked::default();
-        }
-        self.receipts.owe_nothing();
-        self.course.is_leaving = false;
-        if self.course.is_silent {
-            self.course.revive(cx.now.instant, path);
-        }
-    }
-
     /// The peer found its path slow, which it most likely is in this direction too.
     fn follow(&mut self, cx: &mut Context, path: Path, restraint: &mut Restraint) {
         if self.course.path != path
@@ -406,7 +405,7 @@ impl Link {
 
     fn fall_silent(&mut self, now: Instant) -> Vec<Envelope> {
         self.course.fall_silent(now);
-        std::mem::take(&mut self.unacked).into_envelopes()
+        self.unacked.give_up()
     }
 
     fn emit(&mut self, cx: &mut Context, path: Path, body: Body) {

@@ -27,7 +27,7 @@ struct World {
     repeats_packets: bool,
     /// For each envelope, when it was sent and how long each of its arrivals took.
     journeys: Vec<(Instant, Vec<Duration>)>,
-    silences: Vec<(NodeId, Instant)>,
+    breaks: Vec<(NodeId, Instant)>,
 }
 
 impl World {
@@ -43,7 +43,7 @@ impl World {
             delays: Map::default(),
             repeats_packets: false,
             journeys: Vec::new(),
-            silences: Vec::new(),
+            breaks: Vec::new(),
         };
         world.nodes = world.map.node_ids().map(|node| world.start(node, node.0.into())).collect();
         world.stream(20);
@@ -111,7 +111,8 @@ impl World {
 
     fn flush(&mut self, node: usize) {
         let (cx, links) = &mut self.nodes[node];
-        self.silences.extend(links.tick(cx).into_iter().map(|it| (it.peer, self.now)));
+        links.tick(cx);
+        self.breaks.extend(std::iter::from_fn(|| links.next_break()).map(|it| (it.peer, self.now)));
         links.flush(cx);
         assert!(links.wake_at().is_none_or(|at| at >= self.now), "a timer was left overdue");
         for output in cx.outputs.drain(..) {
@@ -263,7 +264,7 @@ fn a_one_way_cut_loses_and_repeats_nothing() {
         world.delays.insert(cut, None);
         world.stream(500);
         assert!(world.times().iter().all(|&time| time < 9 * MS));
-        assert_eq!(world.silences, []);
+        assert_eq!(world.breaks, []);
     }
 }
 
@@ -282,7 +283,7 @@ fn a_peer_that_no_path_reaches_falls_silent_once_and_is_found_when_it_returns() 
     (0..10).for_each(|node| world.set_delay(NodeId(node), B, None));
     let cut_at = world.now;
     world.stream(1000);
-    assert!(matches!(world.silences[..], [(B, at)] if at - cut_at < 350 * MS));
+    assert!(matches!(world.breaks[..], [(B, at)] if at - cut_at < 350 * MS));
     world.delays.clear();
     world.stream(20);
     assert_eq!(world.state(), LinkState::Healthy);
@@ -325,5 +326,5 @@ fn a_node_whose_own_packets_queue_draws_no_extra_ones_and_is_not_given_up() {
     let before = world.extra_packets();
     queue_for(&mut world, 250 * MS);
     queue_for(&mut world, 400 * MS);
-    assert_eq!((world.extra_packets() - before, world.silences), (0, Vec::new()));
+    assert_eq!((world.extra_packets() - before, world.breaks), (0, Vec::new()));
 }

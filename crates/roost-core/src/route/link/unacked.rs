@@ -85,7 +85,9 @@ impl Unacked {
         self.parcels.iter_mut().filter(|sent| !sent.is_cold).map(again).collect()
     }
 
-    pub fn into_envelopes(self) -> Vec<Envelope> {
-        self.parcels.into_iter().flat_map(|sent| Arc::unwrap_or_clone(sent.envelopes)).collect()
+    /// Forgets all, and returns what they held.
+    pub fn give_up(&mut self) -> Vec<Envelope> {
+        let Self { parcels, .. } = std::mem::take(self);
+        parcels.into_iter().flat_map(|sent| Arc::unwrap_or_clone(sent.envelopes)).collect()
     }
 }
