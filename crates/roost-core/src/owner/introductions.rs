@@ -11,7 +11,9 @@ use crate::cluster::{MEMBERS, Slot};
 impl Owner<'_> {
     /// Does so once for each instance, as far as the node's ration allows.
     pub fn introduce(&mut self, object: &mut Object) {
-        if object.life != Life::Here || std::mem::replace(&mut object.is_introduced, true) {
+        let location = object.location(self.shard).filter(|_| object.life == Life::Here);
+        let Some(location) = location else { return };
+        if std::mem::replace(&mut object.is_introduced, true) {
             return;
         }
         let (map, here) = (&*self.cx.map, self.site());
@@ -24,10 +26,10 @@ impl Owner<'_> {
         if near.peek().is_none() || !self.capacity.allows_introduction(self.cx.now.instant) {
             return;
         }
-        let location = object.location(self.shard).expect("it is here");
-        let arrival = self.log.last_write(&object.space);
+        let last_write = self.log.last_write(&object.space);
         for gateway in near.filter_map(|site| map.lane_node(site, &object.key)) {
-            self.tenure.output.hold(arrival, Held::Located(gateway, object.key.clone(), location));
+            let hint = Held::Located(gateway, object.key.clone(), location);
+            self.tenure.output.hold(last_write, hint);
         }
     }
 }
