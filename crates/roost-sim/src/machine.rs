@@ -25,6 +25,10 @@ const TURNS_PER_STEP: usize = 64;
 /// A node that asks this often to be woken at once, and does nothing, would burn a core.
 const MAX_IDLE_STEPS: u32 = 5_000;
 
+/// Messages that breed would fill the memory before any other check failed. A follower that catches
+/// up may be sent a third of this.
+const MAX_PACKET_BYTES: usize = 64 << 20;
+
 pub struct Machine {
     pub process: Option<Process>,
     pub disk: MemoryDisk,
@@ -273,6 +277,7 @@ impl Sim {
         for batch in messages.chunk_by(|a, b| a.0 == b.0) {
             let packet: Vec<_> = batch.iter().map(|(_, message)| message).collect();
             let bytes = codec::encode(&packet);
+            assert!(bytes.len() <= MAX_PACKET_BYTES, "node {id} floods node {}", batch[0].0);
             let fits = |message| codec::encoded_len(message) <= MAX_FRAME_BYTES;
             assert!(
                 bytes.len() <= MAX_FRAME_BYTES || packet.iter().all(fits),

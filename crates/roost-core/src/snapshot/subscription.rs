@@ -213,7 +213,9 @@ impl Subscription {
             }
             News::Unborn | News::Waiting => false,
         };
-        if self.served() != served {
+        // Two nodes may feed each other until a subscription lapses. If `Unborn` were pushed as well
+        // as `Waiting`, each would undo the other for ever, so it is only ever an answer.
+        if self.served() != served && !self.awaits_birth {
             let offer = self.offer(cx);
             self.feed.push(cx, &self.object, &offer);
         }

@@ -94,3 +94,29 @@ fn a_watch_from_outside_an_objects_sites_works_without_a_copy() {
     assert_eq!(sim.core(far).unwrap().snapshots().census().bytes, 0);
     sim.finish();
 }
+
+/// A relay that turns to another hub may still be feeding that very node.
+#[test]
+fn nodes_that_feed_each_other_do_not_bounce_news_of_an_unborn_object() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    let register = Object::new(Class::Register, "price@nyc4");
+    let [next_hub, hub, direct, owner, relay] =
+        ["nyc1", "nyc2", "nyc3", "nyc4", "nyc5"].map(|site| sim.node(site));
+    let lasting = [direct, owner, relay, hub].map(|gateway| {
+        sim.run_for(ms(100));
+        sim.watch(gateway, &register, Call::Get)
+    });
+    sim.run_for(secs(1));
+    sim.crash(hub);
+    let passing = sim.watch(next_hub, &register, Call::Get);
+    sim.run_for(ms(100));
+    sim.unwatch(passing);
+
+    let packets_before = sim.packets_sent();
+    sim.run_for(secs(2));
+    let packets = sim.packets_sent() - packets_before;
+    assert!(packets < 1000, "{packets} packets, where heartbeats and renewals take about 650");
+    put(&mut sim, owner, &register, 1);
+    lasting[..3].iter().for_each(|&watch| assert_shows(&mut sim, watch, holds(1), ms(250)));
+    sim.finish();
+}
