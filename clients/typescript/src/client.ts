@@ -15,7 +15,7 @@ export interface Options {
 }
 
 /** A retry is only safe while the object remembers its key, which it does for 15 minutes. */
-const LONGEST_TIMEOUT_MS = 600_000;
+const MAX_TIMEOUT_MS = 600_000;
 
 type Untyped = Record<string, Record<string, Method>>;
 
@@ -24,8 +24,8 @@ export class Roost<Api extends { [Name in keyof Api]: Methods<Api[Name]> } = Unt
   readonly #connection: Connection;
 
   constructor({ gateways: urls, token, timeoutMs = 30_000 }: Options) {
-    if (!(timeoutMs > 0 && timeoutMs <= LONGEST_TIMEOUT_MS)) {
-      throw new RangeError(`timeoutMs must be between 1 and ${LONGEST_TIMEOUT_MS}`);
+    if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS)) {
+      throw new RangeError(`timeoutMs must be between 1 and ${MAX_TIMEOUT_MS}`);
     }
     const gateways = new Gateways(urls, token, timeoutMs);
     this.#connection = { gateways, session: new Session(), watches: new Watches(gateways) };

@@ -1,13 +1,13 @@
 // Sends a request until a gateway gives a final answer or time runs out. Every request that comes
 // here must be safe to send twice.
 
-import { isProblem, type Problem, RoostError, unanswered } from "./answer.js";
+import { OVERLOADED, RoostError, readError, unanswered } from "./answer.js";
+import { backoffMs, sleep } from "./backoff.js";
 import { callTheRoll } from "./roll-call.js";
 import { Vigil } from "./vigil.js";
 
 /** A gateway answers within five seconds, so one that takes longer is frozen or cut off. */
-export const SILENCE_MS = 6_000;
-const OVERLOADED = 429;
+export const ATTEMPT_TIMEOUT_MS = 6_000;
 /** After leaving one silent gateway, a call gives the next at least this long. */
 const FIRST_STAY_MS = 50;
 
@@ -62,10 +62,10 @@ export class Gateways {
   async send<Body>(request: HttpRequest): Promise<HttpReply<Body>> {
     const deadline = performance.now() + this.#timeoutMs;
     let mayHaveApplied = false;
-    let leastStayMs = 0;
+    let minStayMs = 0;
     for (let failures = 0; ; failures++) {
       const gateway = this.#inUse;
-      const reply = await this.#attempt<Body>(gateway, request, deadline, leastStayMs);
+      const reply = await this.#attempt<Body>(gateway, request, deadline, minStayMs);
       if ("body" in reply) return reply;
 
       const { error, retryAfterMs, dismissed } = reply;
@@ -73,7 +73,7 @@ export class Gateways {
       const overloaded = error.status === OVERLOADED;
       if (error.retryable && !overloaded && !dismissed) this.abandon(gateway.url);
       // So that a call makes few copies, and a long upload that silences every gateway gets through.
-      if (dismissed) leastStayMs = Math.max(FIRST_STAY_MS, 4 * leastStayMs);
+      if (dismissed) minStayMs = Math.max(FIRST_STAY_MS, 4 * minStayMs);
       const waitMs = backoffMs(failures) + (overloaded ? retryAfterMs : 0);
       if (!error.retryable || performance.now() + waitMs >= deadline) {
         // A refusal is recorded under the key, so it speaks for the earlier attempts too.
@@ -101,7 +101,7 @@ export class Gateways {
     gateway: Vigil,
     { method, path, body, signal, ...request }: HttpRequest,
     deadline: number,
-    leastStayMs: number,
+    minStayMs: number,
   ): Promise<HttpReply<Body> | Failure> {
     const headers = new Headers({ "content-type": "application/json", ...request.headers });
     const token = await this.token();
@@ -110,9 +110,9 @@ export class Gateways {
     signal?.throwIfAborted();
     const attempt = new AbortController();
     const abort = () => attempt.abort();
-    const timer = setTimeout(abort, Math.min(SILENCE_MS, deadline - performance.now()));
+    const timer = setTimeout(abort, Math.min(ATTEMPT_TIMEOUT_MS, deadline - performance.now()));
     signal?.addEventListener("abort", abort);
-    const staysUntil = performance.now() + leastStayMs;
+    const staysUntil = performance.now() + minStayMs;
     let [answered, dismissed] = [false, false];
     const end = gateway.wait(() => {
       dismissed = performance.now() >= staysUntil;
@@ -146,36 +146,4 @@ function baseUrl(text: string): string {
     throw new TypeError(`the gateway "${text}" must start with http:// or https://`);
   }
   return new URL(text).href.replace(/\/$/, "");
-}
-
-async function readError(response: Response): Promise<RoostError> {
-  const { status } = response;
-  const text = await response.text();
-  if (isProblem(response)) {
-    return new RoostError({ ...(JSON.parse(text) as Problem), status });
-  }
-  // It came from a proxy, which cannot know what became of the request.
-  const detail = `${response.url} answered ${status}`;
-  const retryable = status >= 500 || status === OVERLOADED;
-  return new RoostError({ status, code: "bad_gateway", detail, retryable, outcome: "unknown" });
-}
-
-/** Random, so that clients that failed together do not return together. */
-export function backoffMs(failures: number): number {
-  return Math.random() * Math.min(2_000, 25 * 2 ** failures);
-}
-
-export function sleep(ms: number, signal?: AbortSignal): Promise<void> {
-  return new Promise((resolve, reject) => {
-    signal?.throwIfAborted();
-    const abort = () => {
-      clearTimeout(timer);
-      reject(signal?.reason);
-    };
-    const timer = setTimeout(() => {
-      signal?.removeEventListener("abort", abort);
-      resolve();
-    }, ms);
-    signal?.addEventListener("abort", abort, { once: true });
-  });
 }

@@ -5,7 +5,7 @@
 
 import { WebSocket } from "#websocket";
 import { type Answer, type Problem, RoostError, unanswered } from "./answer.js";
-import { SILENCE_MS } from "./gateways.js";
+import { ATTEMPT_TIMEOUT_MS } from "./gateways.js";
 
 export interface Query {
   class: string;
@@ -25,7 +25,7 @@ export class Socket {
   readonly #gateway: string;
   readonly #onBroken: () => void;
   readonly #watches = new Map<number, { query: Query; after: number; listener: Listener }>();
-  readonly #probeTimer = setInterval(() => this.#probe(), SILENCE_MS);
+  readonly #probeTimer = setInterval(() => this.#probe(), ATTEMPT_TIMEOUT_MS);
   #lastId = PROBE_ID;
   #awaitingGateway = true;
   #closed = false;

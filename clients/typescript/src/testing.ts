@@ -6,7 +6,7 @@ import { existsSync } from "node:fs";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { sleep } from "./gateways.js";
+import { sleep } from "./backoff.js";
 
 export interface DevNode {
   name: string;

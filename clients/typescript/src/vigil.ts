@@ -6,9 +6,9 @@
 import { isProblem } from "./answer.js";
 
 /** Collecting garbage or drawing a page takes this long now and then. */
-const LEAST_USUAL_MS = 20;
+const MIN_USUAL_MS = 20;
 const FIRST_USUAL_MS = 250;
-const MOST_USUAL_MS = 600;
+const MAX_USUAL_MS = 600;
 /** A silence is remembered for one to two periods, each of at least this time and these answers. */
 const PERIOD_MS = 1_000;
 const PERIOD_ANSWERS = 16;
@@ -40,15 +40,15 @@ export class Vigil {
 
   /** The longest of the recent silences. */
   get usualMs(): number {
-    const longestMs = Math.max(LEAST_USUAL_MS, this.#period.longestMs, this.#longestBeforeMs);
-    return Math.min(longestMs, MOST_USUAL_MS);
+    const longestMs = Math.max(MIN_USUAL_MS, this.#period.longestMs, this.#longestBeforeMs);
+    return Math.min(longestMs, MAX_USUAL_MS);
   }
 
   /** Counts a call as waiting until the returned function is told how it ended. */
   wait(leave: () => void): (answered: boolean) => void {
     this.#calls.add(leave);
     this.#silentSince ??= performance.now();
-    if (this.#timer === undefined) this.#watch(0);
+    if (this.#timer === undefined) this.#scheduleCheck(0);
     return (answered) => {
       this.#calls.delete(leave);
       if (answered) this.#hear();
@@ -91,17 +91,17 @@ export class Vigil {
     return (this.#silentSince ?? Infinity) + 2 * this.usualMs - performance.now();
   }
 
-  #watch(leastMs: number): void {
+  #scheduleCheck(minMs: number): void {
     if (this.#isAlarmed || this.#calls.size === 0) return;
-    this.#timer = setTimeout(() => this.#check(), Math.max(leastMs, this.#untilSuspectMs()));
+    this.#timer = setTimeout(() => this.#check(), Math.max(minMs, this.#untilSuspectMs()));
   }
 
   async #check(): Promise<void> {
     this.#timer = undefined;
-    if (this.#untilSuspectMs() > 0) return this.#watch(0);
+    if (this.#untilSuspectMs() > 0) return this.#scheduleCheck(0);
     this.#isAlarmed = true;
     await this.#alarm(this);
     this.#isAlarmed = false;
-    this.#watch(PAUSE_MS);
+    this.#scheduleCheck(PAUSE_MS);
   }
 }

@@ -1,7 +1,8 @@
 // Keeps each watch alive across broken sockets and gateways, with versions that only rise.
 
 import { type Answer, RoostError } from "./answer.js";
-import { backoffMs, type Gateways, sleep } from "./gateways.js";
+import { backoffMs, sleep } from "./backoff.js";
+import type { Gateways } from "./gateways.js";
 import { type Query, Socket } from "./socket.js";
 
 export class Watches {

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import type { ServerResponse } from "node:http";
 import { test } from "node:test";
-import { sleep } from "../src/gateways.js";
+import { sleep } from "../src/backoff.js";
 import { Roost } from "../src/index.js";
 import { Session } from "../src/session.js";
 import { answer, fakeGateway, hangUp, problem, type Step } from "./fake-gateway.js";

@@ -17,7 +17,7 @@ use crate::allowance::{Allowance, is_busy};
 use crate::http::{Http, request};
 use crate::http2::Http2;
 use crate::line::Line;
-use crate::roll_call::keep_watch;
+use crate::roll_call::keep_vigil;
 use crate::silence::Silence;
 use crate::socket::SocketSlot;
 
@@ -40,7 +40,7 @@ pub(crate) struct Gateway {
 
 struct Vigil {
     silence: Silence,
-    watcher: Option<JoinHandle<()>>,
+    sentry: Option<JoinHandle<()>>,
     /// When it was last asked whether it is back.
     asked: Instant,
 }
@@ -49,7 +49,7 @@ impl Gateway {
     fn new(url: &str) -> Result<Self, Error> {
         let (http2, socket, allowance, failed, absent, found_absent) = Default::default();
         let (url, now) = (base_url(url)?, Instant::now());
-        let vigil = Mutex::new(Vigil { silence: Silence::new(now), watcher: None, asked: now });
+        let vigil = Mutex::new(Vigil { silence: Silence::new(now), sentry: None, asked: now });
         Ok(Self { url, http2, socket, allowance, failed, absent, found_absent, vigil })
     }
 
@@ -80,10 +80,10 @@ impl Gateway {
         self.vigil().silence.usual()
     }
 
-    /// When its watcher should look again. After `None` the next call starts another watcher.
-    pub fn watch_until(&self) -> Option<Instant> {
-        let Vigil { silence, watcher, .. } = &mut *self.vigil();
-        watcher.take_if(|_| silence.suspect_at().is_none());
+    /// When its sentry should look again. After `None` the next call starts another sentry.
+    pub fn next_check(&self) -> Option<Instant> {
+        let Vigil { silence, sentry, .. } = &mut *self.vigil();
+        sentry.take_if(|_| silence.suspect_at().is_none());
         silence.suspect_at()
     }
 
@@ -140,7 +140,7 @@ impl Gateways {
     /// Waits beside an attempt, and ends if `gateway` is absent and there is another to turn to.
     pub async fn until_absent(self: &Arc<Self>, gateway: &Arc<Gateway>, http: &Arc<Http>) {
         let _waiting = Waiting::at(gateway, || {
-            tokio::spawn(keep_watch(gateway.clone(), self.clone(), http.clone()))
+            tokio::spawn(keep_vigil(gateway.clone(), self.clone(), http.clone()))
         });
         loop {
             let found_absent = gateway.found_absent.notified();
@@ -152,16 +152,16 @@ impl Gateways {
     }
 }
 
-/// Counts a call as waiting for its gateway, which has a watcher as long as any does.
+/// Counts a call as waiting for its gateway, which has a sentry as long as any does.
 struct Waiting<'a>(&'a Gateway);
 
 impl<'a> Waiting<'a> {
-    fn at(gateway: &'a Gateway, start_watcher: impl FnOnce() -> JoinHandle<()>) -> Self {
-        let Vigil { silence, watcher, .. } = &mut *gateway.vigil();
+    fn at(gateway: &'a Gateway, start_sentry: impl FnOnce() -> JoinHandle<()>) -> Self {
+        let Vigil { silence, sentry, .. } = &mut *gateway.vigil();
         silence.on_sent(Instant::now());
-        // A watcher ends with its runtime, which the client may outlive.
-        if watcher.as_ref().is_none_or(JoinHandle::is_finished) {
-            *watcher = Some(start_watcher());
+        // A sentry ends with its runtime, which the client may outlive.
+        if sentry.as_ref().is_none_or(JoinHandle::is_finished) {
+            *sentry = Some(start_sentry());
         }
         Self(gateway)
     }

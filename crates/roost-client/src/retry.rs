@@ -11,7 +11,7 @@ use crate::gateways::Gateway;
 use crate::{Error, Outcome, Problem};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
-const LONGEST_BACKOFF: Duration = Duration::from_secs(2);
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// After leaving one silent gateway, a call gives the next at least this long.
 const FIRST_STAY: Duration = Duration::from_millis(50);
 
@@ -32,7 +32,7 @@ pub(crate) struct Retries<'a> {
     turn: usize,
     failures: usize,
     backoff: Duration,
-    least_stay: Duration,
+    min_stay: Duration,
     in_doubt: bool,
 }
 
@@ -46,7 +46,7 @@ impl<'a> Retries<'a> {
             turn: 0,
             failures: 0,
             backoff: FIRST_BACKOFF,
-            least_stay: Duration::ZERO,
+            min_stay: Duration::ZERO,
             in_doubt: false,
         }
     }
@@ -73,11 +73,11 @@ impl<'a> Retries<'a> {
         if self.repeat != Repeat::Harmless || gateways.all.len() == 1 {
             return pending().await;
         }
-        if !self.least_stay.is_zero() {
-            Box::pin(sleep(self.least_stay)).await;
+        if !self.min_stay.is_zero() {
+            Box::pin(sleep(self.min_stay)).await;
         }
         gateways.until_absent(gateway, http).await;
-        self.least_stay = FIRST_STAY.max(self.least_stay * 4);
+        self.min_stay = FIRST_STAY.max(self.min_stay * 4);
     }
 
     /// The pause before the next attempt, or the call's final error.
@@ -118,7 +118,7 @@ impl<'a> Retries<'a> {
     /// Jitter keeps callers that were turned away together from coming back together.
     fn back_off(&mut self, asked: Option<Duration>) -> Duration {
         let least = asked.unwrap_or_default().max(self.backoff);
-        self.backoff = (self.backoff * 2).min(LONGEST_BACKOFF);
+        self.backoff = (self.backoff * 2).min(MAX_BACKOFF);
         least.mul_f64(1.0 + fastrand::f64() / 2.0)
     }
 }

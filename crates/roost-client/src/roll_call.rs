@@ -20,9 +20,9 @@ const MAX_WAVES: usize = 4;
 /// Between roll calls for one silence.
 const PAUSE: Duration = Duration::from_millis(100);
 
-/// Runs for as long as calls wait for `gateway`.
-pub(crate) async fn keep_watch(gateway: Arc<Gateway>, gateways: Arc<Gateways>, http: Arc<Http>) {
-    while let Some(suspect_at) = gateway.watch_until() {
+/// The gateway's sentry, which runs for as long as calls wait for it.
+pub(crate) async fn keep_vigil(gateway: Arc<Gateway>, gateways: Arc<Gateways>, http: Arc<Http>) {
+    while let Some(suspect_at) = gateway.next_check() {
         if Instant::now() < suspect_at {
             sleep_until(suspect_at).await;
             continue;

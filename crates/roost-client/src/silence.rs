@@ -9,9 +9,9 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// Any machine stalls for this long now and then.
-const LEAST_USUAL: Duration = Duration::from_millis(4);
+const MIN_USUAL: Duration = Duration::from_millis(4);
 const FIRST_USUAL: Duration = Duration::from_millis(250);
-const MOST_USUAL: Duration = Duration::from_millis(600);
+const MAX_USUAL: Duration = Duration::from_millis(600);
 /// A silence is remembered for one to two periods, each of at least this time and these answers.
 const PERIOD: Duration = Duration::from_secs(1);
 const PERIOD_ANSWERS: u64 = 16;
@@ -71,7 +71,7 @@ impl Silence {
 
     /// The longest of the recent silences.
     pub fn usual(&self) -> Duration {
-        self.period.longest.max(self.longest_before).clamp(LEAST_USUAL, MOST_USUAL)
+        self.period.longest.max(self.longest_before).clamp(MIN_USUAL, MAX_USUAL)
     }
 
     /// When the gateway becomes suspect unless it answers, or `None` if no call waits for it.
