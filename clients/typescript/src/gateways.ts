@@ -14,7 +14,7 @@ const FIRST_STAY_MS = 50;
 export type Token = string | (() => string | Promise<string>);
 
 export interface HttpRequest {
-  method: "POST" | "DELETE";
+  method: "GET" | "QUERY" | "POST" | "DELETE";
   path: string;
   headers?: Record<string, string>;
   body?: string;
@@ -103,7 +103,8 @@ export class Gateways {
     deadline: number,
     minStayMs: number,
   ): Promise<HttpReply<Body> | Failure> {
-    const headers = new Headers({ "content-type": "application/json", ...request.headers });
+    const headers = new Headers(request.headers);
+    if (body !== undefined) headers.set("content-type", "application/json");
     const token = await this.token();
     if (token !== undefined) headers.set("authorization", `Bearer ${token}`);
 
@@ -123,6 +124,8 @@ export class Gateways {
         method,
         headers,
         body,
+        // A browser may otherwise answer a read from its cache, or queue it behind an equal one.
+        cache: "no-store",
         signal: attempt.signal,
       });
       answered = true;

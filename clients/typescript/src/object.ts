@@ -5,6 +5,9 @@ import type { Gateways, HttpRequest } from "./gateways.js";
 import type { Session } from "./session.js";
 import type { Watches } from "./watches.js";
 
+/** Proxies often refuse a URL of over 8 KiB. */
+const MAX_URL_ARGUMENTS_BYTES = 6 << 10;
+
 export interface Method {
   args: object;
   result: unknown;
@@ -87,7 +90,7 @@ export class ObjectHandle<Class extends Methods<Class>> {
     method: Name,
     ...[args, options]: Rest<Class[Name], ReadOptions>
   ): Promise<Answer<Class[Name]["result"]>> {
-    return this.#read(this.#post(method, args), options ?? {});
+    return this.#read(this.#get(method, args), options ?? {});
   }
 
   /**
@@ -100,7 +103,7 @@ export class ObjectHandle<Class extends Methods<Class>> {
   ): AsyncGenerator<Answer<Class[Name]["result"]>, void> {
     const signal = options?.signal;
     const query = { class: this.#className, object: this.id, method, args: args ?? {} };
-    const read = () => this.#read(this.#post(method, args), { snapshot: true, signal });
+    const read = () => this.#read(this.#get(method, args), { snapshot: true, signal });
     for await (const answer of this.#connection.watches.watch(query, read, signal)) {
       this.#connection.session.saw(this.#path, answer.version);
       yield answer;
@@ -111,9 +114,17 @@ export class ObjectHandle<Class extends Methods<Class>> {
     await this.#write({ method: "DELETE", path: this.#path }, options);
   }
 
-  #post(method: string, args: object | undefined): HttpRequest {
+  #post(method: string, args: object | undefined): HttpRequest & { body: string } {
     const path = `${this.#path}/${segment(method)}`;
     return { method: "POST", path, body: JSON.stringify(args ?? {}) };
+  }
+
+  /** A read is repeated with no key, so it goes by a verb under which a node runs no write. */
+  #get(method: string, args: object | undefined): HttpRequest {
+    const { path, body } = this.#post(method, args);
+    const escaped = encodeURIComponent(body);
+    if (escaped.length > MAX_URL_ARGUMENTS_BYTES) return { method: "QUERY", path, body };
+    return { method: "GET", path: `${path}?roost-args=${escaped}` };
   }
 
   #write(request: HttpRequest, { key, birthSite, signal }: WriteOptions): Promise<Answer> {

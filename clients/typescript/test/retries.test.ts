@@ -100,6 +100,19 @@ test("a snapshot read asks for the highest version seen, in a refusal too", asyn
   assert.equal(gateway.requests[2]?.["roost-min-version"], "9");
 });
 
+test("a read or a watch, which has no key, goes by a verb that cannot write", async (t) => {
+  const verbs: unknown[] = [];
+  const gateway = await fakeGateway(t, (response) => {
+    verbs.push(response.req.method);
+    answer(null, 1)(response);
+  });
+  const log = logAt(gateway);
+  await log.read("append");
+  await log.read("append", { value: "x".repeat(10_000) }, { snapshot: true });
+  for await (const _ of log.watch("append")) break;
+  assert.deepEqual(verbs, ["GET", "QUERY", "GET"]);
+});
+
 test("a session that has forgotten an object no longer trusts copies of it", () => {
   const session = new Session();
   assert.equal(session.floor("0"), 0);

@@ -33,9 +33,20 @@ test("wrong calls fail to compile, and at the cluster too", async () => {
   // @ts-expect-error: there is no such method.
   await assert.rejects(hall.call("demolish"), { status: 404 });
   // @ts-expect-error: only read-only methods can be watched.
-  hall.watch("create", { seats: 1 });
+  await assert.rejects(hall.watch("create", { seats: 1 }).next(), { code: "not_read_only" });
+  // @ts-expect-error: only read-only methods can be read.
+  await assert.rejects(hall.read("create", { seats: 1 }), { code: "not_read_only" });
   const hold = await hall.attempt("hold", { buyer: "ann", seats: [0], ttl_ms: 1 });
   assert.equal(!hold.ok && hold.code, "no_such_seat");
+});
+
+test("a read's arguments arrive as they were given, however long", async () => {
+  const queue = through(0).object("queue", "arguments");
+  for (const [position, buyer] of ["7", "a+b&c=d é%#", "é".repeat(100)].entries()) {
+    await queue.call("join", { buyer });
+    assert.equal((await queue.read("position", { buyer })).result?.position, position);
+  }
+  assert.deepEqual((await queue.read("buyers", { after: "ÿ".repeat(1_500) })).result, {});
 });
 
 test("one key applies once through any site, whatever the id holds", async () => {
