@@ -58,6 +58,13 @@ export function unanswered(detail: string, cause?: unknown): RoostError {
   );
 }
 
+/** Accounts for an earlier attempt that may have been applied. */
+export function afterDoubt(error: RoostError): RoostError {
+  // A refusal is recorded under the key, so it speaks for the earlier attempts too.
+  if (error.refused) return error;
+  return new RoostError({ ...error, outcome: "unknown" }, { cause: error.cause });
+}
+
 /** Whether an error is a node's own, and not that of a proxy on the way. */
 export function isProblem(response: Response): boolean {
   return response.headers.get("content-type")?.startsWith("application/problem+json") ?? false;

@@ -1,6 +1,6 @@
 // The entry point: one session with a cluster.
 
-import { Gateways, type Token } from "./gateways.js";
+import { Gateways, MAX_TIMEOUT_MS, type Token } from "./gateways.js";
 import { type Connection, type Method, type Methods, ObjectHandle } from "./object.js";
 import { Session } from "./session.js";
 import { Watches } from "./watches.js";
@@ -13,9 +13,6 @@ export interface Options {
   /** How long a call is retried: 30 seconds by default, and ten minutes at most. */
   timeoutMs?: number;
 }
-
-/** A retry is only safe while the object remembers its key, which it does for 15 minutes. */
-const MAX_TIMEOUT_MS = 600_000;
 
 type Untyped = Record<string, Record<string, Method>>;
 

@@ -1,13 +1,15 @@
 // Sends a request until a gateway gives a final answer or time runs out. Every request that comes
 // here must be safe to send twice.
 
-import { OVERLOADED, RoostError, readError, unanswered } from "./answer.js";
+import { afterDoubt, OVERLOADED, type RoostError, readError, unanswered } from "./answer.js";
 import { backoffMs, sleep } from "./backoff.js";
 import { callTheRoll } from "./roll-call.js";
 import { Vigil } from "./vigil.js";
 
 /** A gateway answers within five seconds, so one that takes longer is frozen or cut off. */
 export const ATTEMPT_TIMEOUT_MS = 6_000;
+/** A retry is only safe while the object remembers its key, which it does for 15 minutes. */
+export const MAX_TIMEOUT_MS = 600_000;
 /** After leaving one silent gateway, a call gives the next at least this long. */
 const FIRST_STAY_MS = 50;
 
@@ -60,12 +62,16 @@ export class Gateways {
   }
 
   async send<Body>(request: HttpRequest): Promise<HttpReply<Body>> {
-    const deadline = performance.now() + this.#timeoutMs;
-    let mayHaveApplied = false;
+    const [began, deadline] = [Date.now(), performance.now() + this.#timeoutMs];
+    /** The latest error, with the outcome of all the attempts so far. */
+    let verdict: RoostError | undefined;
     let minStayMs = 0;
     for (let failures = 0; ; failures++) {
+      const token = await this.token();
+      // A token may need a sign-in, and only the wall clock runs while a laptop sleeps.
+      if (verdict && Date.now() - began > MAX_TIMEOUT_MS) throw verdict;
       const gateway = this.#inUse;
-      const reply = await this.#attempt<Body>(gateway, request, deadline, minStayMs);
+      const reply = await this.#attempt<Body>(gateway, request, token, deadline, minStayMs);
       if ("body" in reply) return reply;
 
       const { error, retryAfterMs, dismissed } = reply;
@@ -75,12 +81,8 @@ export class Gateways {
       // So that a call makes few copies, and a long upload that silences every gateway gets through.
       if (dismissed) minStayMs = Math.max(FIRST_STAY_MS, 4 * minStayMs);
       const waitMs = backoffMs(failures) + (overloaded ? retryAfterMs : 0);
-      if (!error.retryable || performance.now() + waitMs >= deadline) {
-        // A refusal is recorded under the key, so it speaks for the earlier attempts too.
-        if (error.refused || !mayHaveApplied) throw error;
-        throw new RoostError({ ...error, outcome: "unknown" }, { cause: error.cause });
-      }
-      mayHaveApplied ||= error.outcome === "unknown";
+      verdict = verdict?.outcome === "unknown" ? afterDoubt(error) : error;
+      if (!error.retryable || performance.now() + waitMs >= deadline) throw verdict;
       await sleep(waitMs, request.signal);
     }
   }
@@ -100,12 +102,12 @@ export class Gateways {
   async #attempt<Body>(
     gateway: Vigil,
     { method, path, body, signal, ...request }: HttpRequest,
+    token: string | undefined,
     deadline: number,
     minStayMs: number,
   ): Promise<HttpReply<Body> | Failure> {
     const headers = new Headers(request.headers);
     if (body !== undefined) headers.set("content-type", "application/json");
-    const token = await this.token();
     if (token !== undefined) headers.set("authorization", `Bearer ${token}`);
 
     signal?.throwIfAborted();

@@ -40,6 +40,17 @@ test("after a lost answer, only a refusal may claim that nothing was applied", a
   await assert.rejects(logAt(refusing).call("append"), { status: 409, outcome: "not_applied" });
 });
 
+test("a write is not repeated after a sleep that its key may not have outlasted", async (t) => {
+  t.mock.timers.enable({ apis: ["Date"] });
+  const closeTheLid: Step = (response) => {
+    t.mock.timers.setTime(Date.now() + 3_600_000);
+    hangUp(response);
+  };
+  const gateway = await fakeGateway(t, closeTheLid, answer(null, 2));
+  await assert.rejects(logAt(gateway).call("append"), { outcome: "unknown" });
+  assert.equal(gateway.requests.length, 1);
+});
+
 test("overload is waited out at the same gateway", async (t) => {
   const busy = await fakeGateway(t, problem(429, "not_applied"), answer(null, 1));
   const spare = await fakeGateway(t, answer(null, 1));
