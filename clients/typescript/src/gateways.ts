@@ -12,6 +12,8 @@ export const ATTEMPT_TIMEOUT_MS = 6_000;
 export const MAX_TIMEOUT_MS = 600_000;
 /** After leaving one silent gateway, a call gives the next at least this long. */
 const FIRST_STAY_MS = 50;
+/** Calls come back after a mere stall and watches do not, so they wait this much longer. */
+const WATCH_GRACE_MS = 250;
 
 export type Token = string | (() => string | Promise<string>);
 
@@ -40,6 +42,8 @@ export class Gateways {
   readonly #token: Token | undefined;
   readonly #timeoutMs: number;
   #index = 0;
+  /** Told of a gateway that the calls have left, and that has stayed silent since. */
+  onGone: ((url: string) => void) | undefined;
 
   constructor(urls: string[], token: Token | undefined, timeoutMs: number) {
     if (urls.length === 0) throw new TypeError("Roost needs at least one gateway");
@@ -96,7 +100,15 @@ export class Gateways {
     const others = [...this.#all.slice(at + 1), ...this.#all.slice(0, at)];
     return callTheRoll(suspect, others, (from, to) => {
       if (from === this.#inUse) this.#index = this.#all.indexOf(to);
+      if (from === suspect) this.#reportIfStillSilent(suspect);
     });
+  }
+
+  #reportIfStillSilent(gateway: Vigil): void {
+    const { answers } = gateway;
+    setTimeout(() => {
+      if (gateway.answers === answers) this.onGone?.(gateway.url);
+    }, WATCH_GRACE_MS);
   }
 
   async #attempt<Body>(

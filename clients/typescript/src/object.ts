@@ -104,9 +104,14 @@ export class ObjectHandle<Class extends Methods<Class>> {
     const signal = options?.signal;
     const query = { class: this.#className, object: this.id, method, args: args ?? {} };
     const read = () => this.#read(this.#get(method, args), { snapshot: true, signal });
-    for await (const answer of this.#connection.watches.watch(query, read, signal)) {
-      this.#connection.session.saw(this.#path, answer.version);
-      yield answer;
+    try {
+      for await (const answer of this.#connection.watches.watch(query, read, signal)) {
+        this.#saw(answer);
+        yield answer;
+      }
+    } catch (error) {
+      if (error instanceof RoostError) this.#saw(error);
+      throw error;
     }
   }
 
@@ -144,17 +149,19 @@ export class ObjectHandle<Class extends Methods<Class>> {
   }
 
   async #send(request: HttpRequest): Promise<Answer> {
-    const { gateways, session } = this.#connection;
     try {
-      const { body, headers } = await gateways.send<Answer>(request);
-      session.saw(this.#path, body.version);
+      const { body, headers } = await this.#connection.gateways.send<Answer>(request);
+      this.#saw(body);
       return { ...body, owner: headers.get("roost-owner") ?? undefined };
     } catch (error) {
-      if (error instanceof RoostError && error.version !== undefined) {
-        session.saw(this.#path, error.version);
-      }
+      if (error instanceof RoostError) this.#saw(error);
       throw error;
     }
+  }
+
+  /** A refusal shows the object at a version too, and later reads must not fall behind it. */
+  #saw({ version }: Answer | RoostError): void {
+    if (version !== undefined) this.#connection.session.saw(this.#path, version);
   }
 }
 

@@ -60,6 +60,11 @@ export class Socket {
     };
   }
 
+  /** Breaks the socket if it leads to this gateway. */
+  leave(gateway: string): void {
+    if (gateway === this.#gateway) this.#break();
+  }
+
   #subscribe(id: number): void {
     const watch = this.#watches.get(id);
     if (watch) this.#send({ id, op: "watch", ...watch.query, after: watch.after });

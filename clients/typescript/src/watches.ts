@@ -11,6 +11,7 @@ export class Watches {
 
   constructor(gateways: Gateways) {
     this.#gateways = gateways;
+    gateways.onGone = (url) => this.#socket?.leave(url);
   }
 
   /**

@@ -5,6 +5,7 @@ import { createServer, type IncomingHttpHeaders, type ServerResponse } from "nod
 import type { AddressInfo } from "node:net";
 import type { TestContext } from "node:test";
 import { WebSocketServer } from "ws";
+import { Roost } from "../src/index.js";
 
 export type Step = (response: ServerResponse) => void;
 
@@ -32,4 +33,9 @@ export async function fakeGateway(test: TestContext, ...steps: Step[]) {
   await once(server.listen(0, "127.0.0.1"), "listening");
   test.after(() => server.close().closeAllConnections());
   return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, requests, sockets };
+}
+
+/** One object, through a new client of these gateways. */
+export function logAt(...gateways: { url: string }[]) {
+  return new Roost({ gateways: gateways.map(({ url }) => url) }).object("log", "a");
 }

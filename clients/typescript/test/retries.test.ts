@@ -4,11 +4,7 @@ import { test } from "node:test";
 import { sleep } from "../src/backoff.js";
 import { Roost } from "../src/index.js";
 import { Session } from "../src/session.js";
-import { answer, fakeGateway, hangUp, problem, type Step } from "./fake-gateway.js";
-
-function logAt(...gateways: { url: string }[]) {
-  return new Roost({ gateways: gateways.map(({ url }) => url) }).object("log", "a");
-}
+import { answer, fakeGateway, hangUp, logAt, problem, type Step } from "./fake-gateway.js";
 
 function keyOf(headers: Record<string, unknown>): string {
   return `${headers["idempotency-key"]} ${headers["idempotency-sequence"]}`;

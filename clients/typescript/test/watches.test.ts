@@ -1,22 +1,26 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import type { ServerResponse } from "node:http";
 import { test } from "node:test";
 import type { WebSocket, WebSocketServer } from "ws";
-import { Roost } from "../src/index.js";
-import { answer, fakeGateway, problem } from "./fake-gateway.js";
+import { sleep } from "../src/backoff.js";
+import { answer, fakeGateway, logAt, problem } from "./fake-gateway.js";
 
 /** The next socket to open, once it has sent its first frame. */
 async function nextWatch(sockets: WebSocketServer) {
   const [socket] = (await once(sockets, "connection")) as [WebSocket];
   const { id, after } = JSON.parse(String((await once(socket, "message"))[0]));
   const push = (version: number) => socket.send(JSON.stringify({ id, result: null, version }));
-  return { socket, after, push };
+  return { socket, id, after, push };
+}
+
+function versionsOf(log: ReturnType<typeof logAt>, signal?: AbortSignal) {
+  const watch = log.watch("length", {}, { signal });
+  return async () => (await watch.next()).value?.version;
 }
 
 function watchAt(gateways: { url: string }[], signal?: AbortSignal) {
-  const roost = new Roost({ gateways: gateways.map(({ url }) => url) });
-  const watch = roost.object("log", "a").watch("length", {}, { signal });
-  return async () => (await watch.next()).value?.version;
+  return versionsOf(logAt(...gateways), signal);
 }
 
 test("a watch resumes at the next gateway with no step back", async (t) => {
@@ -63,6 +67,52 @@ test("a watch leaves a gateway that has gone silent", async (t) => {
   await nextWatch(frozen.sockets);
   t.mock.timers.tick(12_000);
   assert.equal(await resumed, 2);
+});
+
+test("a watch follows the calls that have left a frozen gateway", {
+  timeout: 30_000,
+}, async (t) => {
+  // The socket's own probes never fire.
+  t.mock.timers.enable({ apis: ["setInterval"] });
+  const frozen = await fakeGateway(t, answer(null, 1), () => {});
+  const healthy = await fakeGateway(t, answer(null, 2));
+  const log = logAt(frozen, healthy);
+  const nextVersion = versionsOf(log, t.signal);
+  await nextVersion();
+  const resumed = nextVersion();
+  await nextWatch(frozen.sockets);
+  await log.call("append");
+  assert.equal(await resumed, 2);
+});
+
+test("a watch stays through a stall that moves a call", { timeout: 30_000 }, async (t) => {
+  const held: ServerResponse[] = [];
+  const stalled = await fakeGateway(t, answer(null, 1), (response) => held.push(response));
+  const spare = await fakeGateway(t, (response) => {
+    // Only a write is a POST, and the stall ends as it arrives here.
+    if (response.req.method === "POST") held.forEach(answer(null, 1));
+    answer(null, 2)(response);
+  });
+  const log = logAt(stalled, spare);
+  const nextVersion = versionsOf(log, t.signal);
+  await nextVersion();
+  const [changed, { push }] = [nextVersion(), await nextWatch(stalled.sockets)];
+  await log.call("append");
+  await sleep(1_000);
+  push(3);
+  assert.equal(await changed, 3);
+});
+
+test("a refusal that ends a watch counts as seen", async (t) => {
+  const gateway = await fakeGateway(t, answer(null, 1));
+  const log = logAt(gateway);
+  const nextVersion = versionsOf(log);
+  await nextVersion();
+  const [refused, { socket, id }] = [nextVersion(), await nextWatch(gateway.sockets)];
+  socket.send(JSON.stringify({ id, error: { status: 409, retryable: false, version: 9 } }));
+  await assert.rejects(refused, { status: 409 });
+  await log.read("length", {}, { snapshot: true });
+  assert.equal(gateway.requests.at(-1)?.["roost-min-version"], "9");
 });
 
 test("a watch that is not allowed fails at once", async (t) => {
