@@ -1,103 +1,13 @@
-//! The client against gateways that follow a script.
+//! Retries, keys and failover.
 
-use std::convert::Infallible;
-use std::future::pending;
-use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use futures_util::FutureExt;
-use http::request::Parts;
-use http::{Request, Response};
-use http_body_util::Full;
-use hyper_util::rt::{TokioExecutor, TokioIo};
-use hyper_util::server::conn::auto;
 use roost_client::{Client, Method, Outcome, Placement, Protocol};
 use serde_json::{Value, json};
-use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::watch;
+use tokio::net::TcpSocket;
 use tokio::task::JoinSet;
 
-/// In a script, an answer that never comes.
-const NEVER: (u16, String) = (0, String::new());
-
-/// Gives the scripted answers in order, the last one for ever, and keeps the requests.
-struct Gateway {
-    url: String,
-    requests: Arc<Mutex<Vec<Parts>>>,
-    /// Answers wait while this is true.
-    frozen: watch::Sender<bool>,
-}
-
-impl Gateway {
-    async fn start(script: Vec<(u16, String)>) -> Self {
-        let (listener, url) = listen().await;
-        let requests = Arc::new(Mutex::new(Vec::new()));
-        let (seen, (frozen, state)) = (requests.clone(), watch::channel(false));
-        let service = hyper::service::service_fn(move |request: Request<_>| {
-            let mut seen = seen.lock().unwrap();
-            let (status, body) = script[seen.len().min(script.len() - 1)].clone();
-            seen.push(request.into_parts().0);
-            let response = Response::builder()
-                .status(status)
-                .header("retry-after", u16::from(status == 429))
-                .body(Full::<bytes::Bytes>::from(body));
-            let mut state = state.clone();
-            async move {
-                let _ = state.wait_for(|frozen| !frozen).await;
-                if status == NEVER.0 {
-                    pending::<()>().await;
-                }
-                Ok::<_, Infallible>(response.unwrap())
-            }
-        });
-        tokio::spawn(async move {
-            while let Ok((stream, _)) = listener.accept().await {
-                let (server, service) = (auto::Builder::new(TokioExecutor::new()), service.clone());
-                let stream = TokioIo::new(stream);
-                tokio::spawn(async move { server.serve_connection(stream, service).await });
-            }
-        });
-        Self { url, requests, frozen }
-    }
-
-    fn client(&self) -> Client {
-        Client::builder([&self.url]).build().unwrap()
-    }
-
-    fn headers(&self, name: &str) -> Vec<String> {
-        let header = |request: &Parts| {
-            request.headers.get(name).map_or("", |value| value.to_str().unwrap()).to_owned()
-        };
-        self.requests.lock().unwrap().iter().map(header).collect()
-    }
-
-    /// The key and sequence of each write, without the probes.
-    fn writes(&self) -> Vec<(String, String)> {
-        let keys = self.headers("idempotency-key").into_iter();
-        keys.zip(self.headers("idempotency-sequence")).filter(|(key, _)| !key.is_empty()).collect()
-    }
-}
-
-async fn listen() -> (TcpListener, String) {
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    (listener, url)
-}
-
-fn success(version: u64) -> (u16, String) {
-    (200, json!({"result": null, "version": version}).to_string())
-}
-
-fn problem(status: u16, outcome: &str) -> (u16, String) {
-    let retryable = matches!(status, 429 | 503);
-    let body = json!({"code": "taken", "detail": "", "retryable": retryable, "outcome": outcome});
-    (status, body.to_string())
-}
-
-fn busy(outcome: &str) -> (u16, String) {
-    let (status, body) = problem(429, outcome);
-    (status, body.replace("taken", "gateway_busy"))
-}
+use crate::scripted::{Gateway, NEVER, busy, drive_the_clock, listen, problem, success, write};
 
 #[tokio::test]
 async fn a_retry_keeps_its_key_and_sequence_and_the_next_write_raises_the_sequence() {
@@ -207,16 +117,6 @@ async fn a_busy_gateway_that_freezes_is_passed_over_while_calls_are_held_back() 
     assert!(crowd.join_all().await.iter().all(Result::is_ok));
 }
 
-/// Moves a paused clock by a millisecond for each round of I/O, however long the machine takes.
-fn drive_the_clock() {
-    tokio::spawn(async {
-        loop {
-            std::thread::sleep(Duration::from_micros(300));
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
-    });
-}
-
 /// Two gateways, and a client that has learnt how promptly the first one answers.
 async fn in_use(protocol: Protocol) -> (Client, [Gateway; 2]) {
     let first = Gateway::start(vec![success(1)]).await;
@@ -228,10 +128,6 @@ async fn in_use(protocol: Protocol) -> (Client, [Gateway; 2]) {
     }
     first.requests.lock().unwrap().clear();
     (client, [first, second])
-}
-
-async fn write(client: &Client) -> u64 {
-    client.object("cart", "c").call::<()>("add", &()).await.unwrap().version
 }
 
 #[tokio::test(start_paused = true)]
@@ -296,40 +192,4 @@ async fn ids_and_arguments_stay_text_in_a_url() {
         gateway.requests.lock().unwrap()[0].uri.path_and_query().unwrap().as_str(),
         "/v1/objects/queue/%2E%2E%2Fx%3F@nyc1/position?roost-args=%7B%22buyer%22%3A%22a%26b%3Dc%20d%22%7D"
     );
-}
-
-#[tokio::test]
-async fn a_watch_resumes_after_its_last_version_and_never_steps_back() {
-    let events = |versions: [u64; 2]| {
-        (200, versions.map(|version| format!("data: {}\n\n", success(version).1)).concat())
-    };
-    let gateway = Gateway::start(vec![events([1, 5]), events([3, 6])]).await;
-    let mut watch = gateway.client().object("register", "r").watch::<()>("get", &()).unwrap();
-    for version in [1, 5, 6] {
-        assert_eq!(watch.next().await.unwrap().version, version);
-    }
-    assert_eq!(gateway.headers("last-event-id"), ["", "5"]);
-}
-
-#[tokio::test]
-async fn a_watch_leaves_a_connection_that_has_frozen() {
-    let (listener, url) = listen().await;
-    let client = Client::builder([url]).build().unwrap();
-    let mut watch = client.object("register", "r").watch::<()>("get", &()).unwrap();
-    // Sends one event on each connection, and then neither reads it nor closes it.
-    tokio::spawn(async move {
-        let mut frozen = Vec::new();
-        for version in 1.. {
-            let socket = listener.accept().await.unwrap().0;
-            let mut connection = h2::server::handshake(socket).await.unwrap();
-            let (_, mut reply) = connection.accept().await.unwrap().unwrap();
-            let mut events = reply.send_response(Response::new(()), false).unwrap();
-            events.send_data(format!("data: {}\n\n", success(version).1).into(), false).unwrap();
-            assert!(connection.accept().now_or_never().is_none(), "this only flushes");
-            frozen.push((connection, events));
-        }
-    });
-    for version in [1, 2] {
-        assert_eq!(watch.next().await.unwrap().version, version);
-    }
 }

@@ -1,0 +1,5 @@
+//! The client against gateways that misbehave on purpose.
+
+mod calls;
+mod scripted;
+mod watches;

@@ -1,0 +1,112 @@
+//! A gateway that follows a script.
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use http::request::Parts;
+use http::{Request, Response};
+use http_body_util::Full;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto;
+use roost_client::Client;
+use serde_json::json;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+
+/// In a script, an answer that never comes.
+pub const NEVER: (u16, String) = (0, String::new());
+
+/// Gives the scripted answers in order, the last one for ever, and keeps the requests.
+pub struct Gateway {
+    pub url: String,
+    pub requests: Arc<Mutex<Vec<Parts>>>,
+    /// Answers wait while this is true.
+    pub frozen: watch::Sender<bool>,
+}
+
+impl Gateway {
+    pub async fn start(script: Vec<(u16, String)>) -> Self {
+        let (listener, url) = listen().await;
+        let requests = Arc::new(Mutex::new(Vec::new()));
+        let (seen, (frozen, state)) = (requests.clone(), watch::channel(false));
+        let service = hyper::service::service_fn(move |request: Request<_>| {
+            let mut seen = seen.lock().unwrap();
+            let (status, body) = script[seen.len().min(script.len() - 1)].clone();
+            seen.push(request.into_parts().0);
+            let response = Response::builder()
+                .status(status)
+                .header("retry-after", u16::from(status == 429))
+                .body(Full::<bytes::Bytes>::from(body));
+            let mut state = state.clone();
+            async move {
+                let _ = state.wait_for(|frozen| !frozen).await;
+                if status == NEVER.0 {
+                    pending::<()>().await;
+                }
+                Ok::<_, Infallible>(response.unwrap())
+            }
+        });
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                let (server, service) = (auto::Builder::new(TokioExecutor::new()), service.clone());
+                let stream = TokioIo::new(stream);
+                tokio::spawn(async move { server.serve_connection(stream, service).await });
+            }
+        });
+        Self { url, requests, frozen }
+    }
+
+    pub fn client(&self) -> Client {
+        Client::builder([&self.url]).build().unwrap()
+    }
+
+    pub fn headers(&self, name: &str) -> Vec<String> {
+        let header = |request: &Parts| {
+            request.headers.get(name).map_or("", |value| value.to_str().unwrap()).to_owned()
+        };
+        self.requests.lock().unwrap().iter().map(header).collect()
+    }
+
+    /// The key and sequence of each write, without the probes.
+    pub fn writes(&self) -> Vec<(String, String)> {
+        let keys = self.headers("idempotency-key").into_iter();
+        keys.zip(self.headers("idempotency-sequence")).filter(|(key, _)| !key.is_empty()).collect()
+    }
+}
+
+pub async fn listen() -> (TcpListener, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    (listener, url)
+}
+
+pub fn success(version: u64) -> (u16, String) {
+    (200, json!({"result": null, "version": version}).to_string())
+}
+
+pub fn problem(status: u16, outcome: &str) -> (u16, String) {
+    let retryable = matches!(status, 429 | 503);
+    let body = json!({"code": "taken", "detail": "", "retryable": retryable, "outcome": outcome});
+    (status, body.to_string())
+}
+
+pub fn busy(outcome: &str) -> (u16, String) {
+    let (status, body) = problem(429, outcome);
+    (status, body.replace("taken", "gateway_busy"))
+}
+
+/// Moves a paused clock by a millisecond for each round of I/O, however long the machine takes.
+pub fn drive_the_clock() {
+    tokio::spawn(async {
+        loop {
+            std::thread::sleep(Duration::from_micros(300));
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    });
+}
+
+pub async fn write(client: &Client) -> u64 {
+    client.object("cart", "c").call::<()>("add", &()).await.unwrap().version
+}
