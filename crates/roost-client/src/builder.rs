@@ -10,6 +10,7 @@ use rustls::pki_types::pem::PemObject;
 use crate::gateways::Gateways;
 use crate::http::Http;
 use crate::lanes::Lanes;
+use crate::retry::MAX_PATIENCE;
 use crate::{Client, Error};
 
 /// How calls travel to a gateway.
@@ -70,7 +71,8 @@ impl Builder {
         self
     }
 
-    /// The longest that a call may take, retries included. The default is 30 s.
+    /// The longest that a call may take, retries included. The default is 30 s, and the limit ten
+    /// minutes.
     pub fn patience(mut self, patience: Duration) -> Self {
         self.patience = patience;
         self
@@ -99,6 +101,10 @@ impl Builder {
 
     /// Connections open on first use, on the Tokio runtime that makes the call.
     pub fn build(self) -> Result<Client, Error> {
+        if self.patience > MAX_PATIENCE {
+            let why = format!("a patience of over {MAX_PATIENCE:?} could outlast a write's key");
+            return Err(Error::Invalid(why));
+        }
         let http = Http::new(self.tls()?, self.protocol, self.authorization()?);
         let gateways = Gateways::new(&self.gateways, self.lanes.count)?;
         if !self.holds_back {

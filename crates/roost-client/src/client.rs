@@ -7,11 +7,11 @@ use bytes::Bytes;
 use http::Method;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use crate::call::{Call, Mode, ObjectKey, RawReply, encode};
 use crate::gateways::{Gateway, Gateways};
-use crate::http::{Http, request};
+use crate::http::{Http, KEY, request, with};
 use crate::keys::Keys;
 use crate::lanes::Lanes;
 use crate::retry::{Repeat, Retries};
@@ -66,7 +66,14 @@ impl Client {
         struct Minted {
             id: String,
         }
-        Ok(self.request::<Minted>(Method::POST, "/v1/ids", &()).await?.id)
+        let http = &self.0.http;
+        let attempt = |gateway| async move {
+            let head = http.head(Method::POST, gateway, "/v1/ids");
+            http.exchange(gateway, request(head, None)?).await
+        };
+        // An id that nobody receives costs nothing.
+        let reply = self.retrying(0, Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await?;
+        Ok(serde_json::from_slice::<Minted>(&reply.body).map_err(Error::bad_reply)?.id)
     }
 
     /// Makes any JSON request, such as an admin call. `()` stands for no body, either way.
@@ -82,7 +89,8 @@ impl Client {
     }
 
     /// Like [`Client::request`], for a response that is not JSON. One attempt may take all of the
-    /// client's patience. A `POST` is repeated only if it was certainly not applied.
+    /// client's patience. A `PUT` or `DELETE` is repeated under one idempotency key, and a `POST`
+    /// only if it was certainly not applied.
     pub async fn request_bytes(
         &self,
         method: Method,
@@ -91,10 +99,13 @@ impl Client {
     ) -> Result<Bytes, Error> {
         let repeat =
             if method.is_idempotent() { Repeat::Harmless } else { Repeat::OnlyIfNotApplied };
+        // Without a key, a repeat or a late copy could undo a write that came in between.
+        let key = (repeat == Repeat::Harmless && !method.is_safe()).then(|| self.0.keys.unique());
         let (http, body) = (&self.0.http, encode(body)?);
-        let (method, body) = (&method, body.as_deref());
+        let (method, key, body) = (&method, key.as_deref(), body.as_deref());
         let attempt = |gateway| async move {
-            http.exchange(gateway, request(http.head(method.clone(), gateway, path), body)?).await
+            let head = with(http.head(method.clone(), gateway, path), &KEY, key);
+            http.exchange(gateway, request(head, body)?).await
         };
         Ok(self.retrying(0, repeat, self.0.patience, attempt).await?.body)
     }
@@ -142,12 +153,9 @@ impl Client {
             let result = ended
                 .inspect(|result| gateway.note(result.as_ref().err()))
                 .unwrap_or_else(|| Err(Error::lost(&gateway.url, "it has fallen silent")));
-            let pause = match result {
+            match result {
                 Ok(answer) => return Ok(answer),
-                Err(error) => retries.after(error)?,
-            };
-            if !pause.is_zero() {
-                sleep(pause).await;
+                Err(error) => retries.pause_after(error).await?,
             }
         }
     }

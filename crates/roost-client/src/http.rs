@@ -150,7 +150,11 @@ pub(crate) fn request(head: request::Builder, json: Option<&RawValue>) -> Result
     request.map(Box::new).map_err(|error| Error::Invalid(format!("bad request: {error}")))
 }
 
-fn with<V>(head: request::Builder, name: &HeaderName, value: Option<V>) -> request::Builder
+pub(crate) fn with<V>(
+    head: request::Builder,
+    name: &HeaderName,
+    value: Option<V>,
+) -> request::Builder
 where
     V: TryInto<HeaderValue, Error: Into<http::Error>>,
 {

@@ -55,6 +55,13 @@ impl Keys {
         KeyLoan { keys: self, object, slot, sequence: lent.last_sequence }
     }
 
+    /// A key for one write only, when the client cannot tell which object it is for.
+    pub fn unique(&self) -> String {
+        let mut lent = self.lent();
+        lent.last_sequence += 1;
+        format!("{}.{}", self.client, lent.last_sequence)
+    }
+
     fn lent(&self) -> MutexGuard<'_, Lent> {
         self.lent.lock().expect("nothing panics under this lock")
     }

@@ -2,7 +2,7 @@
 
 use std::future::pending;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tokio::time::{Instant, sleep};
 
@@ -10,6 +10,8 @@ use crate::client::Shared;
 use crate::gateways::Gateway;
 use crate::{Error, Outcome, Problem};
 
+/// A retry is only safe while the object remembers its key, which it does for 15 minutes.
+pub(crate) const MAX_PATIENCE: Duration = Duration::from_mins(10);
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// After leaving one silent gateway, a call gives the next at least this long.
@@ -28,6 +30,8 @@ pub(crate) struct Retries<'a> {
     lane: usize,
     repeat: Repeat,
     pub deadline: Instant,
+    /// By the wall clock, since the other stands still while a machine is suspended.
+    began: SystemTime,
     /// How far along the lane's order of gateways the call has come.
     turn: usize,
     failures: usize,
@@ -43,6 +47,7 @@ impl<'a> Retries<'a> {
             lane,
             repeat,
             deadline: Instant::now() + client.patience,
+            began: SystemTime::now(),
             turn: 0,
             failures: 0,
             backoff: FIRST_BACKOFF,
@@ -80,8 +85,8 @@ impl<'a> Retries<'a> {
         self.min_stay = FIRST_STAY.max(self.min_stay * 4);
     }
 
-    /// The pause before the next attempt, or the call's final error.
-    pub fn after(&mut self, error: Error) -> Result<Duration, Error> {
+    /// Waits until the next attempt is due, or returns the call's final error.
+    pub async fn pause_after(&mut self, error: Error) -> Result<(), Error> {
         self.failures += 1;
         let was_in_doubt = self.in_doubt;
         self.in_doubt |= error.outcome() == Outcome::Unknown;
@@ -90,11 +95,22 @@ impl<'a> Retries<'a> {
             Repeat::OnlyIfNotApplied => !self.in_doubt,
             Repeat::Never => false,
         };
-        match self.choose_next(&error) {
-            Some(pause) if safe && Instant::now() + pause < self.deadline => Ok(pause),
-            _ if was_in_doubt => Err(error.after_doubt()),
-            _ => Err(error),
+        if let Some(pause) = self.choose_next(&error).filter(|it| safe && self.has_time_after(*it))
+        {
+            if !pause.is_zero() {
+                sleep(pause).await;
+            }
+            // The process may have been stopped meanwhile, for longer than a key lasts.
+            if self.has_time_after(Duration::ZERO) {
+                return Ok(());
+            }
         }
+        Err(if was_in_doubt { error.after_doubt() } else { error })
+    }
+
+    fn has_time_after(&self, pause: Duration) -> bool {
+        Instant::now() + pause < self.deadline
+            && self.began.elapsed().unwrap_or_default() <= MAX_PATIENCE
     }
 
     fn choose_next(&mut self, error: &Error) -> Option<Duration> {

@@ -1,11 +1,13 @@
 //! Retries, keys and failover.
 
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use roost_client::{Client, Method, Outcome, Placement, Protocol};
 use serde_json::{Value, json};
 use tokio::net::TcpSocket;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::scripted::{Gateway, NEVER, busy, drive_the_clock, listen, problem, success, write};
 
@@ -81,6 +83,52 @@ async fn a_post_without_a_key_is_not_repeated_once_it_may_have_applied() {
 }
 
 #[tokio::test]
+async fn a_raw_put_or_delete_is_repeated_under_a_key_of_its_own() {
+    for method in [Method::PUT, Method::DELETE] {
+        let gateway = Gateway::start(vec![problem(503, "unknown"), success(1)]).await;
+        let client = gateway.client();
+        for _ in 0..2 {
+            client.request::<Value>(method.clone(), "/v1/objects/cart/c", &()).await.unwrap();
+        }
+        let keys = gateway.headers("idempotency-key");
+        assert!(keys[0] == keys[1] && keys[1] != keys[2], "{keys:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_is_not_repeated_after_a_stop_that_its_key_may_not_have_outlasted() {
+    drive_the_clock();
+    let gateway = Gateway::start(vec![problem(429, "unknown"), success(1)]).await;
+    let client = gateway.client();
+    let cart = client.object("cart", "c");
+    let mut add = pin!(cart.call::<()>("add", &()));
+    // The call is now waiting out its `Retry-After`.
+    timeout(Duration::from_millis(500), &mut add).await.unwrap_err();
+    tokio::time::advance(Duration::from_hours(1)).await;
+    let error = add.await.unwrap_err();
+    assert_eq!(
+        (error.problem().map(|it| it.status), error.outcome()),
+        (Some(429), Outcome::Unknown)
+    );
+    assert_eq!(gateway.writes().len(), 1);
+}
+
+#[test]
+fn a_patience_that_could_outlast_a_key_is_refused() {
+    let build = |patience| Client::builder(["http://127.0.0.1:7100"]).patience(patience).build();
+    assert!(build(Duration::from_mins(10)).is_ok());
+    assert!(build(Duration::from_mins(11)).is_err());
+}
+
+#[tokio::test]
+async fn an_id_is_minted_elsewhere_if_its_gateway_is_frozen() {
+    let (_frozen, frozen_url) = listen().await;
+    let healthy = Gateway::start(vec![(200, json!({"id": "a@nyc2"}).to_string())]).await;
+    let client = Client::builder([&frozen_url, &healthy.url]).build().unwrap();
+    assert_eq!(client.mint_id().await.unwrap(), "a@nyc2");
+}
+
+#[tokio::test]
 async fn a_gateway_that_hangs_up_is_passed_over() {
     let (broken, broken_url) = listen().await;
     tokio::spawn(async move { while broken.accept().await.is_ok() {} });
@@ -137,7 +185,7 @@ async fn a_prompt_gateway_is_left_as_soon_as_it_freezes_and_used_again_as_soon_a
     for protocol in [Protocol::Http1, Protocol::Http2] {
         let (client, [first, second]) = in_use(protocol).await;
         first.frozen.send_replace(true);
-        assert_eq!(tokio::time::timeout(soon, write(&client)).await, Ok(2));
+        assert_eq!(timeout(soon, write(&client)).await, Ok(2));
         assert_eq!(first.writes(), second.writes());
         assert_eq!(write(&client).await, 2);
         assert_eq!(first.writes().len(), 1);
@@ -168,7 +216,7 @@ async fn a_slow_call_stays_at_a_gateway_that_answers_probes() {
     let first = Gateway::start(vec![NEVER, success(1)]).await;
     let second = Gateway::start(vec![success(2)]).await;
     let client = Client::builder([&first.url, &second.url]).build().unwrap();
-    tokio::time::timeout(Duration::from_secs(4), write(&client)).await.unwrap_err();
+    timeout(Duration::from_secs(4), write(&client)).await.unwrap_err();
     assert!(second.requests.lock().unwrap().is_empty());
     assert!(first.requests.lock().unwrap().len() < 10);
 }
