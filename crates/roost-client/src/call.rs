@@ -38,6 +38,14 @@ impl RawReply {
     }
 }
 
+/// The version of the object that an answer shows, which a refusal has too.
+pub(crate) fn version_of<R>(answer: &Result<Reply<R>, Error>) -> Option<u64> {
+    match answer {
+        Ok(reply) => Some(reply.version),
+        Err(error) => error.problem()?.version,
+    }
+}
+
 /// A class and an id in fixed space, with no realistic chance of a collision.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct ObjectKey(u128);

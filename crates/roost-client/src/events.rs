@@ -1,14 +1,21 @@
 //! Reads a watch's server-sent events.
 
+use std::time::Duration;
+
 use bytes::{Buf, BytesMut};
+use tokio::time::{Instant, timeout_at};
 
 use crate::call::RawReply;
 use crate::response::Response;
 use crate::{Error, Problem};
 
+/// A gateway sends a comment every 15 s. Over HTTP/1.1 nothing else shows that it has frozen.
+const MAX_SILENCE: Duration = Duration::from_secs(20);
+
 pub(crate) struct Events {
     response: Response,
     parser: Parser,
+    heard: Instant,
 }
 
 impl Events {
@@ -16,7 +23,7 @@ impl Events {
         if !response.status.is_success() {
             response.finish(gateway).await?;
         }
-        Ok(Self { response, parser: Parser::default() })
+        Ok(Self { response, parser: Parser::default(), heard: Instant::now() })
     }
 
     pub async fn next(&mut self, gateway: &str) -> Result<RawReply, Error> {
@@ -31,8 +38,11 @@ impl Events {
                 }
                 None => {}
             }
-            let chunk = self.response.chunk(gateway).await?;
+            let chunk = timeout_at(self.heard + MAX_SILENCE, self.response.chunk(gateway)).await;
+            let chunk =
+                chunk.map_err(|_| Error::lost(gateway, "the stream has fallen silent"))??;
             let chunk = chunk.ok_or_else(|| Error::lost(gateway, "the stream ended"))?;
+            self.heard = Instant::now();
             self.parser.unread.extend_from_slice(&chunk);
         }
     }

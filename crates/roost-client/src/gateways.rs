@@ -10,7 +10,7 @@ use std::time::Duration;
 use http::{Method, Uri};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Error;
 use crate::allowance::{Allowance, is_busy};
@@ -24,8 +24,12 @@ use crate::socket::SocketSlot;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a shunned gateway is asked whether it is back.
 const PARDON_PERIOD: Duration = Duration::from_secs(2);
+/// Calls come back after a mere stall and watches do not, so they wait this much longer.
+const WATCH_GRACE: Duration = Duration::from_millis(250);
 
 pub(crate) struct Gateway {
+    /// In [`Gateways::all`].
+    pub index: usize,
     /// Scheme and authority, with no slash at the end.
     pub url: String,
     pub http2: Line<Http2>,
@@ -43,14 +47,21 @@ struct Vigil {
     sentry: Option<JoinHandle<()>>,
     /// When it was last asked whether it is back.
     asked: Instant,
+    /// When it last became absent.
+    absent_since: Instant,
 }
 
 impl Gateway {
-    fn new(url: &str) -> Result<Self, Error> {
+    fn new(index: usize, url: &str) -> Result<Self, Error> {
         let (http2, socket, allowance, failed, absent, found_absent) = Default::default();
         let (url, now) = (base_url(url)?, Instant::now());
-        let vigil = Mutex::new(Vigil { silence: Silence::new(now), sentry: None, asked: now });
-        Ok(Self { url, http2, socket, allowance, failed, absent, found_absent, vigil })
+        let vigil = Mutex::new(Vigil {
+            silence: Silence::new(now),
+            sentry: None,
+            asked: now,
+            absent_since: now,
+        });
+        Ok(Self { index, url, http2, socket, allowance, failed, absent, found_absent, vigil })
     }
 
     /// Notes how an attempt ended. Even an error, if it is the gateway's own, shows it alive.
@@ -89,9 +100,11 @@ impl Gateway {
 
     /// Turns its calls away, unless it has added to this count of `answers`.
     pub fn mark_absent(&self, answers: u64) {
-        let vigil = self.vigil();
+        let mut vigil = self.vigil();
         if vigil.silence.answers() == answers {
-            self.absent.store(true, Relaxed);
+            if !self.absent.swap(true, Relaxed) {
+                vigil.absent_since = Instant::now();
+            }
             self.found_absent.notify_waiters();
         }
     }
@@ -133,7 +146,8 @@ impl Gateways {
         if urls.is_empty() {
             return Err(Error::Invalid("a client needs at least one gateway".to_owned()));
         }
-        let all = urls.iter().map(|url| Gateway::new(url).map(Arc::new));
+        let all =
+            urls.iter().enumerate().map(|(index, url)| Gateway::new(index, url).map(Arc::new));
         Ok(Self { all: all.collect::<Result<_, _>>()?, per_site: per_site.max(1) })
     }
 
@@ -142,6 +156,22 @@ impl Gateways {
         let _waiting = Waiting::at(gateway, || {
             tokio::spawn(keep_vigil(gateway.clone(), self.clone(), http.clone()))
         });
+        self.until_replaceable(gateway).await;
+    }
+
+    /// The same beside an open watch, which is owed no answer and so relies on what calls find out.
+    pub async fn until_long_absent(&self, gateway: &Gateway) {
+        loop {
+            self.until_replaceable(gateway).await;
+            let due = gateway.vigil().absent_since + WATCH_GRACE;
+            if Instant::now() >= due {
+                return;
+            }
+            sleep_until(due).await;
+        }
+    }
+
+    async fn until_replaceable(&self, gateway: &Gateway) {
         loop {
             let found_absent = gateway.found_absent.notified();
             if gateway.absent.load(Relaxed) && self.all.iter().any(|it| !it.is_shunned()) {

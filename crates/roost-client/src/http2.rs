@@ -17,9 +17,10 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::http::{KEEP_ALIVE, Request, Transport};
 use crate::line::Connection;
 
-/// What the gateway may send ahead of its being read, on one stream and on all together.
+/// What the gateway may send on one stream ahead of its being read.
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
-const WINDOW_BYTES: u32 = 5 << 20;
+/// The same for all together. Watches that nobody reads must not use it up, or no call is answered.
+const WINDOW_BYTES: u32 = 1 << 30;
 const MAX_HEAD_BYTES: u32 = 16 << 10;
 /// Until the gateway has said how many it takes.
 const FIRST_STREAMS: usize = 100;

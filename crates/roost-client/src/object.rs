@@ -5,7 +5,7 @@ use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::value::RawValue;
 
-use crate::call::{Call, Mode, ObjectKey, RawReply, encode, path_of};
+use crate::call::{Call, Mode, ObjectKey, RawReply, encode, path_of, version_of};
 use crate::client::ATTEMPT_TIMEOUT;
 use crate::http::{KEY, SEQUENCE, request};
 use crate::retry::Repeat;
@@ -148,17 +148,13 @@ impl<'a> Object<'a> {
         self.finish(self.client.call(&call).await)
     }
 
-    /// Parses an answer and notes its version, which a refusal has too.
+    /// Parses an answer and notes its version.
     fn finish<R: DeserializeOwned>(
         &self,
         answer: Result<RawReply, Error>,
     ) -> Result<Reply<R>, Error> {
         let reply = answer.and_then(RawReply::parse);
-        let version = match &reply {
-            Ok(reply) => Some(reply.version),
-            Err(error) => error.problem().and_then(|problem| problem.version),
-        };
-        if let Some(version) = version {
+        if let Some(version) = version_of(&reply) {
             self.client.observe(self.key, version);
         }
         reply

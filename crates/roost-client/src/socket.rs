@@ -86,6 +86,17 @@ impl Answers {
         self.latest.changed().await.map_err(closed)?;
         self.latest.borrow_and_update().clone().expect("only answers are sent")
     }
+
+    /// Waits until a watch has begun, and leaves its first answer to be read.
+    pub async fn begun(mut self, gateway: &str) -> Result<Self, Error> {
+        match self.next(gateway).await {
+            Err(error) if error.refusal().is_none() => Err(error),
+            _ => {
+                self.latest.mark_changed();
+                Ok(self)
+            }
+        }
+    }
 }
 
 impl Drop for Answers {
@@ -168,10 +179,10 @@ fn deliver(waiters: &mut HashMap<u64, Waiter>, body: Bytes) -> Option<()> {
     let AnswerFrame { id, error } = serde_json::from_slice(&body).ok()?;
     // An answer that nobody awaits belongs to a request that was cancelled.
     if let Some(waiter) = waiters.get(&id) {
-        let is_last = error.is_some() || !waiter.is_watch;
         let answer = error.map_or(Ok(RawReply { body, owner: None }), |error| Err(error.into()));
         waiter.answers.send_replace(Some(answer));
-        if is_last {
+        // A watch may go on after an error, so it stays until it is cancelled.
+        if !waiter.is_watch {
             waiters.remove(&id);
         }
     }
@@ -201,8 +212,6 @@ struct RequestFrame<'a> {
     read: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     min_version: Option<u64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    after: Option<u64>,
 }
 
 impl<'a> RequestFrame<'a> {
@@ -213,7 +222,8 @@ impl<'a> RequestFrame<'a> {
             Mode::Write { key, sequence, .. } => Self { key: Some(key), sequence, ..frame },
             Mode::Read => Self { read: Some("linearizable"), ..frame },
             Mode::Snapshot { min_version } => Self { read: Some("snapshot"), min_version, ..frame },
-            Mode::Watch { after } => Self { op: "watch", after, ..frame },
+            // Without `after`, since only its first answer shows that a watch has begun.
+            Mode::Watch { .. } => Self { op: "watch", ..frame },
         }
     }
 }

@@ -1,13 +1,14 @@
 //! A live view of a read-only method. Its versions only rise, also across gateways.
 
 use std::marker::PhantomData;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use tokio::time::Instant;
 
-use crate::call::{Call, Mode, ObjectKey, RawReply};
+use crate::call::{Call, Mode, ObjectKey, RawReply, version_of};
 use crate::client::ATTEMPT_TIMEOUT;
 use crate::events::Events;
 use crate::gateways::Gateway;
@@ -26,7 +27,7 @@ pub struct Watch<R> {
     names: [String; 3],
     args: Option<Box<RawValue>>,
     version: Option<u64>,
-    feed: Option<(String, Feed)>,
+    feed: Option<(Arc<Gateway>, Feed)>,
     reconnect_at: Option<Instant>,
     reconnects: u64,
     result: PhantomData<fn() -> R>,
@@ -35,6 +36,15 @@ pub struct Watch<R> {
 enum Feed {
     Events(Events),
     Socket(Answers),
+}
+
+impl Feed {
+    async fn next(&mut self, gateway: &str) -> Result<RawReply, Error> {
+        match self {
+            Self::Events(events) => events.next(gateway).await,
+            Self::Socket(answers) => answers.next(gateway).await,
+        }
+    }
 }
 
 impl<R: DeserializeOwned> Watch<R> {
@@ -52,20 +62,20 @@ impl<R: DeserializeOwned> Watch<R> {
     }
 
     /// Waits for the next result. A broken connection is resumed, on another gateway if need be.
-    /// After an error, calling this again resumes too.
+    /// After an error, calling this again goes on. A refusal is the result at its version.
     pub async fn next(&mut self) -> Result<Reply<R>, Error> {
         loop {
-            match self.receive().await? {
-                Ok(raw) => {
-                    let reply = raw.parse()?;
-                    if self.version < Some(reply.version) {
-                        self.version = Some(reply.version);
-                        let [class, id, _] = &self.names;
-                        self.client.observe(ObjectKey::new(class, id), reply.version);
-                        return Ok(reply);
-                    }
+            let answer = self.receive().await?.and_then(RawReply::parse);
+            match (version_of(&answer), answer) {
+                (Some(version), answer) if self.version < Some(version) => {
+                    self.version = Some(version);
+                    let [class, id, _] = &self.names;
+                    self.client.observe(ObjectKey::new(class, id), version);
+                    return answer;
                 }
-                Err(error) => {
+                (Some(_), _) => {}
+                (None, answer @ (Ok(_) | Err(Error::BadReply(_)))) => return answer,
+                (None, Err(error)) => {
                     self.feed = None;
                     self.reconnects += 1;
                     if error.problem().is_some_and(|problem| !problem.retryable) {
@@ -81,7 +91,7 @@ impl<R: DeserializeOwned> Watch<R> {
         self.reconnects
     }
 
-    /// The outer error is a failure to connect, and the inner one ends a feed that was open.
+    /// The outer error is a failure to connect, and the inner one comes from an open feed.
     async fn receive(&mut self) -> Result<Result<RawReply, Error>, Error> {
         let (gateway, feed) = match &mut self.feed {
             Some(open) => open,
@@ -95,25 +105,28 @@ impl<R: DeserializeOwned> Watch<R> {
                 self.feed.insert(open)
             }
         };
-        Ok(match feed {
-            Feed::Events(events) => events.next(gateway).await,
-            Feed::Socket(answers) => answers.next(gateway).await,
+        Ok(tokio::select! {
+            biased;
+            answer = feed.next(&gateway.url) => answer,
+            () = self.client.0.gateways.until_long_absent(gateway) => {
+                Err(Error::lost(&gateway.url, "it has fallen silent"))
+            }
         })
     }
 
-    async fn connect(&self) -> Result<(String, Feed), Error> {
+    async fn connect(&self) -> Result<(Arc<Gateway>, Feed), Error> {
         let (shared, [class, id, method]) = (&*self.client.0, &self.names);
         let mode = Mode::Watch { after: self.version };
         let call = &Call { class, id, method, args: self.args.as_deref(), mode };
         let attempt = |gateway| async move {
-            let (Gateway { url, socket, .. }, http): (&Gateway, _) = (gateway, &shared.http);
+            let (Gateway { index, url, socket, .. }, http): (&Gateway, _) = (gateway, &shared.http);
             let feed = if shared.protocol == Protocol::WebSocket {
-                Feed::Socket(socket.send(http, url, call).await?)
+                Feed::Socket(socket.send(http, url, call).await?.begun(url).await?)
             } else {
                 let response = http.send(gateway, http.request_for(gateway, call)?).await?;
                 Feed::Events(Events::of(response, url).await?)
             };
-            Ok((url.clone(), feed))
+            Ok((shared.gateways.all[*index].clone(), feed))
         };
         self.client
             .retrying(shared.lanes.of(class, id), Repeat::Harmless, ATTEMPT_TIMEOUT, attempt)

@@ -5,9 +5,12 @@ use std::future::pending;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures_util::{StreamExt, stream};
 use http::request::Parts;
 use http::{Request, Response};
-use http_body_util::Full;
+use http_body_util::StreamBody;
+use hyper::body::Frame;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto;
 use roost_client::Client;
@@ -17,6 +20,9 @@ use tokio::sync::watch;
 
 /// In a script, an answer that never comes.
 pub const NEVER: (u16, String) = (0, String::new());
+
+/// In a script, the status of a success whose body stays open.
+pub const ENDLESS: u16 = 206;
 
 /// Gives the scripted answers in order, the last one for ever, and keeps the requests.
 pub struct Gateway {
@@ -35,10 +41,12 @@ impl Gateway {
             let mut seen = seen.lock().unwrap();
             let (status, body) = script[seen.len().min(script.len() - 1)].clone();
             seen.push(request.into_parts().0);
+            let rest = stream::pending().take(usize::from(status == ENDLESS));
+            let body = stream::iter([Ok::<_, Infallible>(Frame::data(Bytes::from(body)))]);
             let response = Response::builder()
                 .status(status)
                 .header("retry-after", u16::from(status == 429))
-                .body(Full::<bytes::Bytes>::from(body));
+                .body(StreamBody::new(body.chain(rest)));
             let mut state = state.clone();
             async move {
                 let _ = state.wait_for(|frozen| !frozen).await;

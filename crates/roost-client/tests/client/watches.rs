@@ -1,20 +1,62 @@
 //! Watches, through broken connections and frozen gateways.
 
-use futures_util::FutureExt;
-use http::Response;
-use roost_client::Client;
+use std::time::Duration;
 
-use crate::scripted::{Gateway, listen, success};
+use futures_util::{FutureExt, SinkExt, StreamExt};
+use http::Response;
+use roost_client::{Client, Protocol, Watch};
+use serde_json::{Value, json};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use crate::scripted::{ENDLESS, Gateway, drive_the_clock, listen, success, write};
+
+/// Well short of the time after which a connection is given up.
+const SOON: Duration = Duration::from_secs(3);
+
+fn events(versions: &[u64]) -> String {
+    versions.iter().map(|&version| format!("data: {}\n\n", success(version).1)).collect()
+}
+
+fn watch_of(client: &Client) -> Watch<()> {
+    client.object("register", "r").watch("get", &()).unwrap()
+}
+
+async fn next_version(watch: &mut Watch<()>) -> u64 {
+    watch.next().await.unwrap().version
+}
+
+fn refusal(version: u64) -> Value {
+    json!({
+        "status": 409, "code": "closed", "detail": "", "retryable": false,
+        "outcome": "not_applied", "version": version,
+    })
+}
+
+/// A gateway that gives each watch on its one WebSocket this answer, and passes on what it is sent.
+async fn socket_gateway(mut answer: Value) -> (String, mpsc::UnboundedReceiver<Value>) {
+    let ((listener, url), (heard, frames)) = (listen().await, mpsc::unbounded_channel());
+    tokio::spawn(async move {
+        let stream = listener.accept().await.unwrap().0;
+        let mut socket = tokio_tungstenite::accept_async(stream).await.unwrap();
+        while let Some(Ok(message)) = socket.next().await {
+            let Ok(frame) = serde_json::from_slice::<Value>(&message.into_data()) else { continue };
+            if frame["op"] == "watch" {
+                answer["id"] = frame["id"].clone();
+                socket.send(answer.to_string().into()).await.unwrap();
+            }
+            let _ = heard.send(frame);
+        }
+    });
+    (url, frames)
+}
 
 #[tokio::test]
 async fn a_watch_resumes_after_its_last_version_and_never_steps_back() {
-    let events = |versions: [u64; 2]| {
-        (200, versions.map(|version| format!("data: {}\n\n", success(version).1)).concat())
-    };
-    let gateway = Gateway::start(vec![events([1, 5]), events([3, 6])]).await;
-    let mut watch = gateway.client().object("register", "r").watch::<()>("get", &()).unwrap();
+    let gateway = Gateway::start(vec![(200, events(&[1, 5])), (200, events(&[3, 6]))]).await;
+    let mut watch = watch_of(&gateway.client());
     for version in [1, 5, 6] {
-        assert_eq!(watch.next().await.unwrap().version, version);
+        assert_eq!(next_version(&mut watch).await, version);
     }
     assert_eq!(gateway.headers("last-event-id"), ["", "5"]);
 }
@@ -22,8 +64,7 @@ async fn a_watch_resumes_after_its_last_version_and_never_steps_back() {
 #[tokio::test]
 async fn a_watch_leaves_a_connection_that_has_frozen() {
     let (listener, url) = listen().await;
-    let client = Client::builder([url]).build().unwrap();
-    let mut watch = client.object("register", "r").watch::<()>("get", &()).unwrap();
+    let mut watch = watch_of(&Client::builder([url]).build().unwrap());
     // Sends one event on each connection, and then neither reads it nor closes it.
     tokio::spawn(async move {
         let mut frozen = Vec::new();
@@ -31,13 +72,116 @@ async fn a_watch_leaves_a_connection_that_has_frozen() {
             let socket = listener.accept().await.unwrap().0;
             let mut connection = h2::server::handshake(socket).await.unwrap();
             let (_, mut reply) = connection.accept().await.unwrap().unwrap();
-            let mut events = reply.send_response(Response::new(()), false).unwrap();
-            events.send_data(format!("data: {}\n\n", success(version).1).into(), false).unwrap();
+            let mut body = reply.send_response(Response::new(()), false).unwrap();
+            body.send_data(events(&[version]).into(), false).unwrap();
             assert!(connection.accept().now_or_never().is_none(), "this only flushes");
-            frozen.push((connection, events));
+            frozen.push((connection, body));
         }
     });
     for version in [1, 2] {
-        assert_eq!(watch.next().await.unwrap().version, version);
+        assert_eq!(next_version(&mut watch).await, version);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_over_http1_leaves_a_stream_that_has_fallen_silent() {
+    drive_the_clock();
+    let gateway = Gateway::start(vec![(ENDLESS, events(&[1])), (ENDLESS, events(&[2]))]).await;
+    let client = Client::builder([&gateway.url]).protocol(Protocol::Http1).build().unwrap();
+    let mut watch = watch_of(&client);
+    assert_eq!(next_version(&mut watch).await, 1);
+    timeout(SOON, watch.next()).await.unwrap_err();
+    tokio::time::advance(Duration::from_secs(20)).await;
+    assert_eq!(timeout(SOON, next_version(&mut watch)).await, Ok(2));
+}
+
+/// A watch at a gateway that has just frozen, and that a call has left for a spare.
+async fn deserted_watch(protocol: Protocol) -> (Watch<()>, [Gateway; 2]) {
+    let first = Gateway::start(vec![(ENDLESS, events(&[5])), success(5)]).await;
+    // It is asked for a probe, the call and the watch.
+    let spare = Gateway::start(vec![success(6), success(6), (ENDLESS, events(&[4, 6]))]).await;
+    let client = Client::builder([&first.url, &spare.url]).protocol(protocol).build().unwrap();
+    let mut watch = watch_of(&client);
+    assert_eq!(next_version(&mut watch).await, 5);
+    first.frozen.send_replace(true);
+    tokio::select! {
+        version = write(&client) => assert_eq!(version, 6),
+        _ = watch.next() => panic!("the watch left before the call"),
+    }
+    (watch, [first, spare])
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_follows_the_calls_that_have_left_a_frozen_gateway() {
+    drive_the_clock();
+    for protocol in [Protocol::Http1, Protocol::Http2] {
+        let (mut watch, _gateways) = deserted_watch(protocol).await;
+        assert_eq!(timeout(SOON, next_version(&mut watch)).await, Ok(6));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_stays_through_a_stall_that_moves_a_call() {
+    drive_the_clock();
+    let (mut watch, [first, _spare]) = deserted_watch(Protocol::Http2).await;
+    let thaw = async {
+        sleep(Duration::from_millis(100)).await;
+        first.frozen.send_replace(false);
+    };
+    tokio::join!(timeout(SOON, watch.next()), thaw).0.unwrap_err();
+    assert_eq!(watch.reconnects(), 0);
+}
+
+#[tokio::test]
+async fn a_refusal_is_one_version_of_a_watch_like_any_other() {
+    let refused = format!("event: problem\ndata: {}\n\n", refusal(7));
+    let script =
+        vec![(200, refused.clone()), success(7), (200, events(&[6]) + &refused + &events(&[8]))];
+    let gateway = Gateway::start(script).await;
+    let client = gateway.client();
+    let mut watch = watch_of(&client);
+    assert_eq!(watch.next().await.unwrap_err().refusal(), Some("closed"));
+    client.object("register", "r").snapshot::<()>("get", &()).await.unwrap();
+    assert_eq!(gateway.headers("roost-min-version"), ["", "7"]);
+    assert_eq!(next_version(&mut watch).await, 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_that_has_met_a_refusal_is_still_cancelled_on_its_socket() {
+    drive_the_clock();
+    let (url, mut frames) = socket_gateway(json!({"error": refusal(1)})).await;
+    let client = Client::builder([url]).protocol(Protocol::WebSocket).build().unwrap();
+    assert_eq!(watch_of(&client).next().await.unwrap_err().refusal(), Some("closed"));
+    for op in ["watch", "cancel"] {
+        assert_eq!(timeout(SOON, frames.recv()).await.unwrap().unwrap()["op"], op);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_on_a_socket_passes_over_a_gateway_that_cannot_start_it() {
+    drive_the_clock();
+    let unavailable = json!({
+        "status": 503, "code": "unavailable", "detail": "", "retryable": true,
+        "outcome": "not_applied",
+    });
+    let (cut_off, _) = socket_gateway(json!({"error": unavailable})).await;
+    let (healthy, _) = socket_gateway(json!({"result": null, "version": 3})).await;
+    let client = Client::builder([cut_off, healthy]).protocol(Protocol::WebSocket).build().unwrap();
+    assert_eq!(timeout(SOON, next_version(&mut watch_of(&client))).await, Ok(3));
+}
+
+#[tokio::test]
+async fn watches_that_nobody_reads_do_not_hold_up_calls() {
+    const UNREAD: usize = 4;
+    let backlog = (ENDLESS, events(&[1]) + &":\n".repeat(2 << 20));
+    let gateway = Gateway::start([vec![backlog; UNREAD], vec![success(2)]].concat()).await;
+    let client = gateway.client();
+    let mut watches = [(); UNREAD].map(|()| watch_of(&client));
+    for watch in &mut watches {
+        assert_eq!(timeout(Duration::from_secs(60), next_version(watch)).await, Ok(1));
+        // Lets its backlog arrive.
+        sleep(Duration::from_millis(200)).await;
+    }
+    assert_eq!(write(&client).await, 2);
+    assert_eq!(gateway.requests.lock().unwrap().len(), UNREAD + 1);
 }
