@@ -115,6 +115,11 @@ impl Sample {
         !self.operation.call.is_read_only()
     }
 
+    /// A refused write changes nothing, so the figures keep it apart from the others.
+    pub fn counts_as_write(&self) -> bool {
+        self.is_write() && !self.was_refused()
+    }
+
     /// Whether it is a write or an owner read.
     pub fn needs_owner(&self) -> bool {
         self.operation.mode == Mode::Linearizable

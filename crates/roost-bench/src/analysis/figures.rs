@@ -126,7 +126,7 @@ impl Tally {
     fn add_request(&mut self, history: &History<'_>, sample: &Sample, reach: Reach) {
         let ms = sample.latency_ms();
         let mut time = |kind, ms| self.kinds.entry(kind).or_default().add(ms);
-        let writes = sample.is_write() && !sample.was_refused();
+        let writes = sample.counts_as_write();
         time(Kind::All, ms);
         match reach {
             Reach::Near if writes => {

@@ -49,7 +49,7 @@ impl<'a> History<'a> {
 
     /// The writes that were seen to succeed, by version.
     pub fn acknowledged_writes(&self) -> Vec<&'a Sample> {
-        let succeeded = |it: &&Sample| it.is_write() && it.version().is_some() && !it.was_refused();
+        let succeeded = |it: &&Sample| it.counts_as_write() && it.version().is_some();
         let mut writes: Vec<_> = self.samples.iter().filter(succeeded).collect();
         writes.sort_by_key(|write| write.version());
         writes

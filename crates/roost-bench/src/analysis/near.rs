@@ -25,7 +25,7 @@ pub enum Reach {
 
 impl Reach {
     pub fn is_near_write(self, sample: &Sample) -> bool {
-        self == Self::Near && sample.is_write() && !sample.was_refused()
+        self == Self::Near && sample.counts_as_write()
     }
 }
 

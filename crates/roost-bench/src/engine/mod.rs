@@ -165,14 +165,10 @@ impl Generator<'_> {
     }
 
     fn set_up(&mut self, crew: Crew<'_>, plan: &Plan) -> Result<()> {
-        let (mut read_back, streams) = (ReadBack::default(), &plan.streams);
-        let jobs = streams.iter().flat_map(|stream| stream.setup()).map(|job| (0, job));
+        let jobs = plan.streams.iter().flat_map(|stream| stream.setup()).map(|job| (0, job));
         let failed = |_: &(Micros, Job)| !crew.run.live.troubles().counts.is_empty();
-        crew.send(
-            Pace::Bulk,
-            noting(jobs.take_while(|job| !failed(job)), crew.run, &mut read_back),
-        )?;
-        self.read_back = read_back;
+        let jobs = jobs.take_while(|job| !failed(job));
+        crew.send(Pace::Bulk, noting(jobs, crew.run, &mut self.read_back))?;
         match &*self.run.live.troubles() {
             Troubles { unexpected: Some(error), .. } => bail!("cannot set the objects up: {error}"),
             Troubles { counts, .. } if counts.is_empty() => Ok(()),

@@ -1,4 +1,4 @@
-//! A stream of requests to one object, for the workloads that study a single one.
+//! A stream at a fixed rate, for the workloads whose requests a closure can describe.
 
 use fastrand::Rng;
 

@@ -11,7 +11,6 @@ use super::{Audience, OnSale, pick};
 use crate::faults::{self, Fault, Move, Moves, Processes};
 use crate::job::{Job, Object};
 use crate::plan::{Brief, Plan, Stream, Workload};
-use crate::world::Site;
 
 const LOG_RATE: f64 = 200.0;
 const SECONDS_BETWEEN_MOVES: f64 = 0.3;
@@ -65,7 +64,7 @@ impl Workload for Chaos {
 }
 
 /// Appends and reads from any site, so that a stale owner anywhere would be asked.
-fn everyone_writes(logs: Vec<Object>, sites: Site) -> impl Stream {
+fn everyone_writes(logs: Vec<Object>, sites: usize) -> impl Stream {
     let mut lengths = vec![0u64; logs.len()];
     Audience::new([], LOG_RATE, move |_, _, rng: &mut Rng| {
         let (log, site) = (pick(&logs, rng), rng.usize(..sites));

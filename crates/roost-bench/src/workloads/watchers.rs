@@ -39,11 +39,11 @@ impl Workload for Watchers {
         let home = map.homes(&mut brief.rng)[0];
         let (hall, rate) =
             (Object::new(Class::SeatMap, 'w', 0, home), brief.asked_rate.unwrap_or(CHANGE_RATE));
-        let (create, buyers) =
+        let (create, buyers_site) =
             (Job::new(home, hall, Call::Create { seats: SEATS }), map.neighbours(home)[0]);
         let holds = Audience::new([create], rate, move |at, buyer, _: &mut Rng| {
             let hold = Call::Hold { buyer, seats: vec![buyer as u32 % SEATS], ttl_ms: 86_400_000 };
-            (at >= 0.0).then(|| Job::new(buyers, hall, hold))
+            (at >= 0.0).then(|| Job::new(buyers_site, hall, hold))
         });
         let (sites, count) = (map.sites().len(), self.watchers as usize);
         let arrivals =
