@@ -11,6 +11,8 @@ export class Seating {
   readonly #visit: Visit;
   readonly #holds: Holds;
   readonly #paint = drawHall((seat) => this.#pick(seat));
+  /** Seats with a call in flight. A second hold would be refused as taken, by the first. */
+  readonly #pending = new Set<number>();
   #chart = "";
   #bought: number[] = [];
   #admitted = false;
@@ -49,10 +51,11 @@ export class Seating {
   }
 
   async #pick(seat: number): Promise<void> {
-    if (this.#buying) return;
+    if (this.#buying || this.#pending.has(seat)) return;
     if (!this.#admitted) return say("notice", "Hang on: it is not your turn yet.");
     say("notice", "");
     const choice = { buyer: this.#visit.buyer, seats: [seat] };
+    this.#pending.add(seat);
     try {
       if (this.#holds.has(seat)) {
         await timed(this.#seatMap.call("release", choice));
@@ -67,6 +70,8 @@ export class Seating {
       if (error.code === "not_held") this.#holds.remove([seat]);
       else if (error.code === "taken") say("notice", `${seatName(seat)} is taken.`);
       else say("notice", `Sorry: ${error.detail}.`);
+    } finally {
+      this.#pending.delete(seat);
     }
     this.#render();
   }

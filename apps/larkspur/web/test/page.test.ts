@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Page } from "playwright-core";
+import type { Page, Route } from "playwright-core";
 import { browser } from "./browser.js";
 import { through, urlOf } from "./cluster.js";
 
@@ -55,6 +55,19 @@ test("a seat that the buyer no longer holds can still be put back", async () => 
   await seat(ann, "A1", "mine").click();
   await seat(ann, "A1", "free").waitFor();
   assert.equal(await ann.locator("#notice").textContent(), "");
+});
+
+test("a double click asks for a seat once, so a buyer does not race themselves", async () => {
+  const ann = await enter("twice", "ann", 1);
+  const holds: Route[] = [];
+  await ann.route("**/hold", (route) => holds.push(route));
+  await seat(ann, "A1", "free").dblclick();
+  await seat(ann, "A2", "free").click();
+  const seats = () => holds.flatMap((hold) => hold.request().postDataJSON().seats);
+  while (!seats().includes(1)) await ann.waitForTimeout(10);
+  const keys = holds.map((hold) => hold.request().headers()["idempotency-key"]);
+  assert.equal(new Set(keys).size, 2);
+  await ann.close();
 });
 
 test("a buyer who holds too many seats is told that, and not that the seat is taken", async () => {
