@@ -15,18 +15,18 @@ from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 from signal import SIGKILL
+from typing import NoReturn
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
+import faults
 import payments
-from check_state import appends, is_denied
+from checks import judge
+from checks.state import appends, is_denied
 from cluster import Cluster
-from forgeries import CHECKS
 from local_cluster import ROOT, Stuck
 from record import Record
-from session import Session
-
-BREACHES_SHOWN = 5
+from run import Run
 
 
 def parse_options() -> argparse.Namespace:
@@ -40,9 +40,19 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--nodes-per-site", type=int, default=1)
     parser.add_argument("--sites", type=int, choices=[10, 30], default=10)
     parser.add_argument(
-        "--only", nargs="+", default=[], metavar="FAULT", help="to narrow a failure down"
+        "--only",
+        nargs="+",
+        default=[],
+        choices=faults.BY_NAME,
+        metavar="FAULT",
+        help="to narrow a failure down: %(choices)s",
     )
     return parser.parse_args()
+
+
+def fail(record: Record, folder: Path, why: object) -> NoReturn:
+    record.save(folder / "record.jsonl")
+    sys.exit(f"FAILED: {why}\nThe record, logs and disks are in {folder}")
 
 
 def record_run(options: argparse.Namespace, folder: Path) -> Record:
@@ -52,14 +62,13 @@ def record_run(options: argparse.Namespace, folder: Path) -> Record:
     cluster = Cluster(folder / "cluster", topology, record, payment_url)
     try:
         cluster.found("--topology", topology, "--nodes-per-site", options.nodes_per_site)
-        Session(cluster, options.seed).run(options.seconds, options.only)
+        Run(cluster, options.seed).perform(options.seconds, options.only)
         # The watchers still run, and will soon find their streams cut.
         streams = [replace(stream) for stream in record.streams]
         return replace(record, calls=list(record.calls), streams=streams)
     except Stuck as stuck:
         (folder / "status.txt").write_text(cluster.run("status"))
-        record.save(folder / "record.jsonl")
-        sys.exit(f"FAILED: {stuck}\nThe record, logs and disks are in {folder}")
+        fail(record, folder, stuck)
     finally:
         cluster.stop(SIGKILL)
 
@@ -77,19 +86,6 @@ def summarize(record: Record) -> None:
     print(f"longest wait for an object after a fault: {longest:.2f} s")
 
 
-def judge(record: Record) -> bool:
-    passed = True
-    for check, forgeries in CHECKS.items():
-        breaches = list(check(record))
-        is_blind = not all(any(check(forge(record))) for forge in forgeries)
-        verdict = f"BROKEN {len(breaches)} times" if breaches else "BLIND" if is_blind else "held"
-        print(f"{verdict}: {check.__doc__}")
-        for breach in breaches[:BREACHES_SHOWN]:
-            print(f"    {breach}")
-        passed &= verdict == "held"
-    return passed
-
-
 def main() -> None:
     options = parse_options()
     folder = Path(tempfile.mkdtemp(prefix="roost-audit-"))
@@ -97,8 +93,7 @@ def main() -> None:
     record = record_run(options, folder)
     summarize(record)
     if not judge(record):
-        record.save(folder / "record.jsonl")
-        sys.exit(f"FAILED. The record, logs and disks are in {folder}")
+        fail(record, folder, "see the verdicts above")
     shutil.rmtree(folder)
     print("Every promise held.")
 

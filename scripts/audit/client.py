@@ -5,9 +5,8 @@ import select
 from http.client import HTTPConnection, HTTPException
 from urllib.parse import urlencode, urlsplit
 
-from cluster import now
 from local_cluster import Node
-from record import NO_ANSWER, Call, Json, Record, Send
+from record import NO_ANSWER, Call, Json, Send, now
 
 TIMEOUT_S = 20
 
@@ -24,12 +23,11 @@ def parse(body: bytes) -> Json:
 
 
 class Client:
-    """For one thread at a time."""
+    """For one thread at a time. It adds each call to `calls` when it has first sent it."""
 
-    def __init__(self, record: Record) -> None:
-        self.record = record
+    def __init__(self, calls: list[Call]) -> None:
+        self.calls = calls
         self.connections: dict[str, HTTPConnection] = {}
-        self.owner = ""
 
     def send(self, node: Node, call: Call) -> Send:
         sent = now()
@@ -40,13 +38,13 @@ class Client:
             body = parse(reply.read())
             kind, retry_after = reply.getheader("Content-Type", ""), reply.getheader("Retry-After")
             send = Send(node.name, sent, now(), reply.status, body, kind, retry_after is not None)
-            self.owner = reply.getheader("Roost-Owner", "")
+            send.owner = reply.getheader("Roost-Owner", "")
         except (OSError, HTTPException) as error:
             connection.close()
             send = Send(node.name, sent, now(), NO_ANSWER, {"error": repr(error)})
         call.sends.append(send)
         if call.sends[0] is send:
-            self.record.calls.append(call)
+            self.calls.append(call)
         return send
 
     def connection(self, node: Node) -> HTTPConnection:

@@ -1,19 +1,26 @@
 """The cluster under audit, which records when each node was down."""
 
 import json
-import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from math import inf
 from pathlib import Path
-from signal import Signals
+from signal import SIGCONT, SIGSTOP, Signals
 
 from local_cluster import PATIENCE_S, LocalCluster, Node, until
-from record import Record, Span
-
-_STARTED = time.monotonic()
+from record import Record, Span, now
 
 
-def now() -> float:
-    return time.monotonic() - _STARTED
+def sites_of(nodes: list[Node]) -> list[str]:
+    return sorted({node.site for node in nodes})
+
+
+def region_of(site: str) -> str:
+    return site[:3]
+
+
+def in_region(nodes: list[Node], region: str) -> list[Node]:
+    return [node for node in nodes if region_of(node.site) == region]
 
 
 class Cluster(LocalCluster):
@@ -24,6 +31,17 @@ class Cluster(LocalCluster):
         self.env["LARKSPUR_PAYMENT_URL"] = payment_url
         self.topology, self.record = topology, record
         self.downtimes: dict[str, Span] = {}
+        self.removed: list[Node] = []
+
+    def others(self, nodes: list[Node]) -> list[Node]:
+        return [node for node in self.nodes if node not in nodes]
+
+    def nearest_sites(self, node: Node) -> list[str]:
+        """The node's site and the four nearest to it."""
+        topology = json.loads(self.topology.read_text())
+        names = [site["name"] for site in topology["sites"]]
+        round_trips = topology["rtt_ms"][names.index(node.site)]
+        return [name for _, name in sorted(zip(round_trips, names))[:5]]
 
     def mark_down(self, node: Node) -> None:
         if node.name not in self.downtimes:
@@ -42,13 +60,33 @@ class Cluster(LocalCluster):
             if downtime := self.downtimes.pop(node.name, None):
                 downtime.ended = now()
 
-    def nearest_sites(self, node: Node) -> list[str]:
-        """The node's site and the four nearest to it."""
-        topology = json.loads(self.topology.read_text())
-        names = [site["name"] for site in topology["sites"]]
-        round_trips = topology["rtt_ms"][names.index(node.site)]
-        return [name for _, name in sorted(zip(round_trips, names))[:5]]
+    def restart(self, nodes: list[Node]) -> None:
+        self.kill(nodes)
+        self.start(nodes)
 
-    def supervise(self, nodes: list[Node]) -> None:
-        """A node that finds its disk damaged may end itself, to be started again."""
-        self.start([node for node in nodes if not self.is_running(node)])
+    @contextmanager
+    def pausing(self, nodes: list[Node]) -> Iterator[None]:
+        self.signal(nodes, SIGSTOP)
+        yield
+        self.signal(nodes, SIGCONT)
+
+    def cut(self, first: list[Node], second: list[Node], one_way: bool = False) -> None:
+        sides = (",".join(sites_of(side)) for side in (first, second))
+        self.run("fault", "partition", *sides, *(["--one-way"] if one_way else []))
+
+    def cut_off(self, nodes: list[Node]) -> None:
+        self.cut(nodes, self.others(nodes))
+
+    def heal(self) -> None:
+        self.run("fault", "heal")
+
+    def move(self, target: str, *options: str) -> None:
+        self.run("move", *target.split("/"), *options)
+
+    def remove(self, site: list[Node]) -> None:
+        for node in site:
+            self.mark_down(node)
+        self.run("remove", "--site", site[0].site)
+        self.nodes = self.others(site)
+        self.removed += site
+        self.wait_for_repair()

@@ -6,9 +6,10 @@ Scans jump stretches of removed rows, and copies end their pages early among the
 import random
 from concurrent.futures import ThreadPoolExecutor
 
+from targets import PANTRY
 from users import User
 
-PANTRY, ITEMS = "cart/pantry", 2000
+ITEMS = 2000
 LONGEST_STRETCH = 700
 
 

@@ -4,6 +4,7 @@ Times are seconds on the recorder's monotonic clock. The checks see nothing but 
 """
 
 import json
+import time
 from collections import defaultdict
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
@@ -13,7 +14,13 @@ Json = Any
 Mode = Literal["write", "read", "snapshot", "watch"]
 Post = tuple[str, int | str, float]
 """Its text, its position or else its error, and how long the answer took."""
+Rule = Literal["pin", "confinement"]
 NO_ANSWER = 0
+_STARTED = time.monotonic()
+
+
+def now() -> float:
+    return time.monotonic() - _STARTED
 
 
 @dataclass
@@ -27,6 +34,7 @@ class Send:
     body: Json
     content_type: str = "application/json"
     has_retry_after: bool = False
+    owner: str = ""
 
     @property
     def is_definite(self) -> bool:
@@ -91,6 +99,10 @@ class Stream:
     ids: list[int] = field(default_factory=list)
     cut: float | None = None
 
+    @property
+    def last(self) -> int | None:
+        return self.ids[-1] if self.ids else self.after
+
 
 @dataclass
 class Payment:
@@ -107,6 +119,16 @@ class Crowd:
     target: str
     posts: list[Post] = field(default_factory=list)
     kept: list[str] = field(default_factory=list)
+
+
+@dataclass
+class Whereabouts:
+    """The sites where a rule allows an object to be, and those where it was found."""
+
+    rule: Rule
+    target: str
+    allowed: list[str]
+    found: list[str]
 
 
 @dataclass
@@ -128,10 +150,11 @@ class Record:
     """From SIGTERM until the named node had gone."""
     stalls: list[Span] = field(default_factory=list)
     """When the recorder itself could not run. That time is not held against the cluster."""
-    owners: list[tuple[str, str]] = field(default_factory=list)
-    """For each pinned object at the end, the site of its pin and that of its owner."""
-    copies: list[tuple[list[str], list[str]]] = field(default_factory=list)
-    """The sites that an object was confined to, and those that kept its rows."""
+    whereabouts: list[Whereabouts] = field(default_factory=list)
+    rings_before_the_lull: int = 0
+    """How often the door's timer had rung when, near the end, all calls ceased for a while."""
+    watched_after_the_lull: list[tuple[str, str, int | None]] = field(default_factory=list)
+    """The node, object and last version of each open watch."""
     final: dict[str, Json] = field(default_factory=dict)
     """The body of a last read of each `CLASS/ID/METHOD`, after all else has ended."""
 
@@ -153,8 +176,9 @@ class Record:
 
     def save(self, path: Path) -> None:
         with path.open("w") as file:
-            for kind, entries in asdict(self).items():
-                for entry in entries.items() if isinstance(entries, dict) else entries:
+            for kind, value in asdict(self).items():
+                entries = list(value.items()) if isinstance(value, dict) else value
+                for entry in entries if isinstance(entries, list) else [entries]:
                     print(json.dumps({kind: entry}), file=file)
 
 

@@ -4,28 +4,40 @@ import itertools
 import random
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 
 from client import Client
-from cluster import Cluster, now
+from cluster import Cluster, region_of
 from local_cluster import Node, until
-from record import Call, Json, Mode, Send
+from record import Call, Json, Mode, Send, now
+from targets import (
+    CART_IDS,
+    DOOR,
+    HALL,
+    REGISTERS,
+    ROAMING_LOGS,
+    SALE,
+    SALE_HALL,
+    SALE_QUEUE,
+)
 
-HALL, HALL_SEATS = "seatmap/hall", 100_000
-SALE = "shop"
-DOOR, DOOR_BUYERS = "queue/door", 3600
-"""A queue whose timer admits one buyer a second."""
-REGISTERS = ["register/a", "register/b", "register/c@nyc2", "register/d@lon2"]
-ROAMING_LOGS = ["log/roaming", "log/roaming@lon4"]
 BIRTH_EVERY_S = 2
 _numbers = itertools.count()
 
 
-def pinned_log(site: str) -> str:
-    return f"log/pinned-{site}"
-
-
 def unique(prefix: str) -> str:
     return f"{prefix}{next(_numbers)}"
+
+
+def append(log: str, key: str | None = None) -> Call:
+    return Call(log, "append", {"value": unique("v")}, "write", key)
+
+
+def calls_of(logs: list[str]) -> Iterator[Call]:
+    """An owner read, a snapshot read and a write of each log."""
+    for log in logs:
+        yield from (Call(log, "length", {}, "read"), Call(log, "length", {}, "snapshot"))
+        yield append(log)
 
 
 class User:
@@ -33,7 +45,7 @@ class User:
 
     def __init__(self, cluster: Cluster, home: Node, logs: list[str], seed: str) -> None:
         self.cluster, self.home, self.logs = cluster, home, logs
-        self.client, self.dice = Client(cluster.record), random.Random(seed)
+        self.client, self.dice = Client(cluster.record.calls), random.Random(seed)
         self.versions: dict[str, int] = defaultdict(int)
         self.lengths: dict[str, int] = defaultdict(int)
         self.keyed: list[Call] = []
@@ -57,6 +69,9 @@ class User:
         self.keyed.append(Call(target, method, args, "write", unique("key")))
         return self.insist(self.keyed[-1])
 
+    def append(self, log: str) -> None:
+        self.write(log, "append", value=unique("v"))
+
     def read(self, target: str, method: str, **args: Json) -> Send:
         mode: Mode = "read" if self.dice.random() < 0.5 else "snapshot"
         # Half go without the session's version, which would otherwise hide a stale copy.
@@ -65,14 +80,13 @@ class User:
         return self.send(Call(target, method, args, mode, min_version=floor), node)
 
     def use_log(self) -> None:
-        near = [log for log in self.logs if self.home.site[:3] in log]
+        near = [log for log in self.logs if region_of(self.home.site) in log]
         log = self.dice.choice(self.dice.choice([near or self.logs, self.logs, ROAMING_LOGS]))
         luck = self.dice.random()
         if luck < 0.4:
-            key = unique("key") if luck < 0.1 else None
-            self.send(Call(log, "append", {"value": unique("v")}, "write", key))
+            self.send(append(log, unique("key") if luck < 0.1 else None))
         elif luck < 0.5:
-            self.write(log, "append", value=unique("v"))
+            self.append(log)
         else:
             start = max(0, self.lengths[log] - 2)
             if (tail := self.read(log, "read", **{"from": start})).status == 200:
@@ -99,17 +113,17 @@ class User:
 
     def check_out(self) -> None:
         buyer = unique("")
-        self.write(f"queue/{SALE}", "join", buyer=buyer)
-        self.write(f"queue/{SALE}", "admit", count=100)
+        self.write(SALE_QUEUE, "join", buyer=buyer)
+        self.write(SALE_QUEUE, "admit", count=100)
         seats = [int(buyer)]
-        self.write(f"seatmap/{SALE}", "hold", buyer=buyer, seats=seats, ttl_ms=600_000)
+        self.write(SALE_HALL, "hold", buyer=buyer, seats=seats, ttl_ms=600_000)
         self.write(
             f"checkout/{buyer}~order",
             "start",
             sale=SALE,
             seats=seats,
             card="card",
-            cart=f"cart{self.dice.randrange(3)}",
+            cart=self.dice.choice(CART_IDS),
             pay_within_ms=self.dice.choice([500, 60_000]),
         )
 
@@ -132,4 +146,4 @@ class User:
         log = f"log/born-{turn}"
         if turn % 2:
             self.send(shared.setdefault(log, Call(log, "append", {"value": log}, "write", log)))
-        self.send(Call(log, "append", {"value": unique("v")}, "write"))
+        self.send(append(log))

@@ -4,12 +4,13 @@ import json
 import random
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 from http.client import HTTPException, HTTPResponse
 
 from client import connect
-from cluster import Cluster, now
+from cluster import Cluster
 from local_cluster import Node
-from record import Call, Send, Stream
+from record import Call, Send, Stream, now
 
 
 def events(reply: HTTPResponse) -> Iterator[dict[str, str]]:
@@ -44,11 +45,9 @@ def watch(cluster: Cluster, node: Node, target: str, method: str, seed: str) -> 
     dice, after = random.Random(seed), None
     while True:
         stream = Stream(node.name, target, after)
-        try:
+        with suppress(OSError, HTTPException):
             follow(cluster, node, stream, method)
-        except (OSError, HTTPException):
-            pass
         stream.cut = now()
-        after = stream.ids[-1] if stream.ids else after
+        after = stream.last
         node = dice.choice(cluster.nodes)
         time.sleep(0.1)

@@ -1,4 +1,4 @@
-"""Promises that hold for any class: order, freshness, keys and watches. Each yields its breaches."""
+"""Promises that hold for any class: order, freshness, keys and watches."""
 
 import json
 from bisect import bisect_left
@@ -94,8 +94,7 @@ def watches_last(record: Record) -> Iterator[str]:
             yield f"versions fell or repeated on {stream.target} at {stream.node}"
         if stream.cut and not record.was_down(stream.node, stream.cut - 1, stream.cut):
             yield f"{stream.node} ended its watch of {stream.target} at {stream.cut:.3f}"
-    for name, version in record.final["watched"].items():
-        node, target = name.split()
+    for node, target, version in record.watched_after_the_lull:
         last = next(body for path, body in record.final.items() if path.startswith(f"{target}/"))
         if version != last["version"]:
             yield f"{node}'s watch of {target} stayed at {version}, short of {last['version']}"

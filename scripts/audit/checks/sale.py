@@ -5,9 +5,10 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from math import inf
 
-from check_time import CLOCK_GRAIN_S
 from record import Call, Record, Send
-from users import HALL, HALL_SEATS, SALE
+from targets import HALL, HALL_SEATS, SALE_HALL
+
+from .timing import CLOCK_GRAIN_S
 
 LAPSES_WITHIN_S = 2
 
@@ -105,7 +106,7 @@ def seats_replay(record: Record) -> Iterator[str]:
 
 def orders_add_up(record: Record) -> Iterator[str]:
     """Each charge ends in one sale or one refund, and the cart hears of each sale once."""
-    sold = {s["seat"]: s["buyer"] for s in record.final[f"seatmap/{SALE}/sold"]["result"]}
+    sold = {s["seat"]: s["buyer"] for s in record.final[f"{SALE_HALL}/sold"]["result"]}
     tickets = Counter(
         (path.split("/")[1], *ticket["seats"])
         for path, body in record.final.items()

@@ -3,8 +3,9 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from check_time import BOUND_S
 from record import Record
+
+from .timing import BOUND_S
 
 RETRYABLE = {
     f"{status} {outcome}" for status in (429, 503) for outcome in ("not_applied", "unknown")

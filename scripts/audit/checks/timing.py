@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from record import NO_ANSWER, Record, Send, Span
-from users import DOOR
+from targets import DOOR
 
 BOUND_S = 5
 CLOCK_GRAIN_S = 0.002
@@ -77,7 +77,7 @@ def timers_ring_once(record: Record) -> Iterator[str]:
             if call.mode == "read":
                 # The owner had not run the next ring, so a late one delays all that follow.
                 next_ring = max(next_ring, call.began)
-    if record.final[f"{DOOR}/progress"]["result"]["admitted"] <= record.final["rings"]:
+    if record.final[f"{DOOR}/progress"]["result"]["admitted"] <= record.rings_before_the_lull:
         yield f"the timer stopped after {rung} rings"
 
 

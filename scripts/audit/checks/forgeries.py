@@ -3,12 +3,6 @@
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 
-import check_crowd
-import check_order
-import check_sale
-import check_state
-import check_time
-from pantry import PANTRY
 from record import (
     NO_ANSWER,
     Call,
@@ -18,11 +12,15 @@ from record import (
     Payment,
     Post,
     Record,
+    Rule,
     Send,
     Span,
     Stream,
+    Whereabouts,
 )
-from users import DOOR, HALL, REGISTERS, ROAMING_LOGS
+from targets import DOOR, HALL, PANTRY, REGISTERS, ROAMING_LOGS
+
+from . import crowd, order, placement, sale, state, timing
 
 Check = Callable[[Record], Iterator[str]]
 Forgery = Callable[[Record], Record]
@@ -93,7 +91,7 @@ def door_shown(rings: int, versions: int) -> Forgery:
     return forge
 
 
-def crowd(posts: list[Post], kept: list[str]) -> Forgery:
+def crowd_of(posts: list[Post], kept: list[str]) -> Forgery:
     return lambda record: replace(record, crowds=[Crowd("chat/forged", posts, kept)])
 
 
@@ -111,12 +109,12 @@ def hidden_row(record: Record) -> Record:
     return answering(record, Call(PANTRY, "items", {}, "read"), {}, added.version)
 
 
-def seat_shown(after: str, state: str) -> Forgery:
+def seat_shown(after: str, shown: str) -> Forgery:
     def forge(record: Record) -> Record:
         call, answer = first(record, HALL, after)
         read = Call(HALL, "seat", {"seat": call.args["seats"][0]}, "read")
-        seat = {"state": state, "buyer": call.args["buyer"]}
-        if (after, state) == ("hold", "free"):
+        seat = {"state": shown, "buyer": call.args["buyer"]}
+        if (after, shown) == ("hold", "free"):
             body = {"result": seat, "version": answer.version}
             return adding(record, read, replace(answer, answered=call.began, body=body))
         return answering(record, read, seat, answer.version)
@@ -144,53 +142,58 @@ def stream(ids: list[int], cut: float | None) -> Forgery:
     return lambda record: replace(record, streams=[Stream("a running node", LOG, 4, ids, cut)])
 
 
+def astray(rule: Rule) -> Forgery:
+    whereabouts = [Whereabouts(rule, LOG, ["nyc1"], ["nyc1", "lon1"])]
+    return lambda record: replace(record, whereabouts=whereabouts)
+
+
 TOO_LONG = [Span("forged", LATER, LATER + 5.1)]
 CHECKS: dict[Check, list[Forgery]] = {
-    check_state.writes_survive: [lambda r: ending_with(r, f"{LOG}/read", lambda log: log[1:])],
-    check_state.registers_replay: [resurrection],
-    check_state.removed_rows_hide_nothing: [hidden_row],
-    check_order.real_time_order: [old_read("read")],
-    check_order.leases_end: [answer_without_lease],
-    check_order.one_history: [rival_write],
-    check_state.reads_show_durable_state: [dirty_read],
-    check_order.fresh_snapshots: [old_read("snapshot")],
-    check_order.sessions_never_go_back: [old_read("snapshot", min_version=1)],
-    check_time.objects_recover: [lambda r: replace(r, outages=TOO_LONG)],
-    check_time.errors_are_retryable: [exchange(500, 1), exchange(503, 1)],
-    check_order.keys_repeat_answers: [second_answer, denied_repeat],
-    check_state.writes_apply_once: [lambda r: ending_with(r, f"{LOG}/read", lambda log: log * 2)],
-    check_state.not_applied_is_true: [denied_write],
-    check_time.gateways_answer: [exchange(503, 5.1), exchange(NO_ANSWER, 1)],
-    check_crowd.crowds_are_kept: [
-        crowd([("a", 0, 0)], []),
-        crowd([("a", 0, 0)], ["a", "a"]),
-        crowd([("a", "429 not_applied", 0)], ["a"]),
+    state.writes_survive: [lambda r: ending_with(r, f"{LOG}/read", lambda log: log[1:])],
+    state.registers_replay: [resurrection],
+    state.removed_rows_hide_nothing: [hidden_row],
+    order.real_time_order: [old_read("read")],
+    order.leases_end: [answer_without_lease],
+    order.one_history: [rival_write],
+    state.reads_show_durable_state: [dirty_read],
+    order.fresh_snapshots: [old_read("snapshot")],
+    order.sessions_never_go_back: [old_read("snapshot", min_version=1)],
+    timing.objects_recover: [lambda r: replace(r, outages=TOO_LONG)],
+    timing.errors_are_retryable: [exchange(500, 1), exchange(503, 1)],
+    order.keys_repeat_answers: [second_answer, denied_repeat],
+    state.writes_apply_once: [lambda r: ending_with(r, f"{LOG}/read", lambda log: log * 2)],
+    state.not_applied_is_true: [denied_write],
+    timing.gateways_answer: [exchange(503, 5.1), exchange(NO_ANSWER, 1)],
+    crowd.crowds_are_kept: [
+        crowd_of([("a", 0, 0)], []),
+        crowd_of([("a", 0, 0)], ["a", "a"]),
+        crowd_of([("a", "429 not_applied", 0)], ["a"]),
     ],
-    check_crowd.crowds_are_answered: [
-        crowd([("a", 0, 5.1)], ["a"]),
-        crowd([("a", "500 unknown", 0)], []),
+    crowd.crowds_are_answered: [
+        crowd_of([("a", 0, 5.1)], ["a"]),
+        crowd_of([("a", "500 unknown", 0)], []),
     ],
-    check_time.timers_ring_once: [
+    timing.timers_ring_once: [
         door_shown(rings=1, versions=0),
         door_shown(rings=2, versions=2),
-        lambda r: replace(r, final=r.final | {"rings": LATER}),
+        lambda r: replace(r, rings_before_the_lull=int(LATER)),
     ],
-    check_time.drains_fail_nothing: [failure_in_a_drain(503), failure_in_a_drain(NO_ANSWER)],
-    check_time.nodes_stop: [lambda r: replace(r, stops=TOO_LONG)],
-    check_order.watches_last: [
+    timing.drains_fail_nothing: [failure_in_a_drain(503), failure_in_a_drain(NO_ANSWER)],
+    timing.nodes_stop: [lambda r: replace(r, stops=TOO_LONG)],
+    order.watches_last: [
         stream([4], None),
         stream([5], LATER),
-        lambda r: replace(r, final=r.final | {"watched": {f"nyc1-0 {LOG}": 1}}),
+        lambda r: replace(r, watched_after_the_lull=[("nyc1-0", LOG, 1)]),
     ],
-    check_state.pins_hold: [lambda r: replace(r, owners=[("nyc1", "nyc2")])],
-    check_state.confinements_hold: [lambda r: replace(r, copies=[(["nyc1"], ["nyc1", "lon1"])])],
-    check_sale.seats_replay: [
+    placement.pins_hold: [astray("pin")],
+    placement.confinements_hold: [astray("confinement")],
+    sale.seats_replay: [
         double_sale,
         seat_shown("buy", "free"),
         seat_shown("hold", "free"),
         seat_shown("hold", "held"),
     ],
-    check_sale.orders_add_up: [
+    sale.orders_add_up: [
         double_charge,
         lambda r: ending_with(r, "cart/cart0/tickets", lambda tickets: tickets[1:]),
         lambda r: ending_with(r, "cart/cart0/tickets", lambda tickets: tickets * 2),

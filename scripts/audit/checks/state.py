@@ -3,8 +3,8 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from pantry import PANTRY
 from record import Call, Json, Record, is_change
+from targets import PANTRY
 
 
 def final_logs(record: Record) -> dict[str, list[Json]]:
@@ -24,9 +24,8 @@ def writes_survive(record: Record) -> Iterator[str]:
     """Durable: each acknowledged append is still at the position that it was given."""
     logs = final_logs(record)
     for call in appends(record):
-        if (answer := call.answer) and logs[call.target][answer.outcome :][:1] != [
-            call.args["value"]
-        ]:
+        value, answer = call.args["value"], call.answer
+        if answer and logs[call.target][answer.outcome : answer.outcome + 1] != [value]:
             yield f"lost {call}"
 
 
@@ -92,17 +91,3 @@ def removed_rows_hide_nothing(record: Record) -> Iterator[str]:
             items.clear()
         elif wrong := items.items() ^ answer.outcome.items():
             yield f"wrong about {len(wrong)} items, from {min(wrong)}: {call}"
-
-
-def confinements_hold(record: Record) -> Iterator[str]:
-    """A confined object's rows stay in its sites, even while one of them is lost."""
-    for allowed, holders in record.copies:
-        if not holders or set(holders) - set(allowed):
-            yield f"confined to {allowed}, and kept in {holders}"
-
-
-def pins_hold(record: Record) -> Iterator[str]:
-    """A pin outlasts failovers and drains."""
-    for pin, owner in record.owners:
-        if owner != pin:
-            yield f"the log pinned to {pin} ended in {owner}"
