@@ -80,6 +80,8 @@ def summarize(record: Record) -> None:
     print(f"statuses, with 0 for no answer: {dict(sorted(statuses.items()))}")
     print(f"appends said to be not_applied: {sum(map(is_denied, appends(record)))}")
     print(f"orders: {sum(call.method == 'start' for call in record.calls)}")
+    print(f"exports: {len(record.exports)}")
+    print(f"calls of removed nodes: {len(record.calls_of_the_removed)}")
     for crowd in record.crowds:
         errors = Counter(outcome for _, outcome, _ in crowd.posts if isinstance(outcome, str))
         print(f"a crowd: {len(crowd.posts)} posts, {len(crowd.kept)} kept, errors {dict(errors)}")

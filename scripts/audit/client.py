@@ -71,5 +71,6 @@ def headers(call: Call) -> dict[str, str]:
         "Idempotency-Key": call.key,
         "Roost-Read": call.mode == "snapshot" and "snapshot",
         "Roost-Min-Version": call.min_version,
+        "Roost-Birth-Site": call.birth_site,
     }
     return {name: str(value) for name, value in chosen.items() if value}

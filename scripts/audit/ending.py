@@ -59,5 +59,6 @@ class Ending:
         self.read(PANTRY, "items")
         for hall in HALL, SALE_HALL:
             self.read(hall, "sold", EVERYTHING)
+        self.read(SALE_HALL, "counts")
         for cart in CART_IDS:
             self.read(f"cart/{cart}", "tickets")

@@ -14,7 +14,7 @@ Json = Any
 Mode = Literal["write", "read", "snapshot", "watch"]
 Post = tuple[str, int | str, float]
 """Its text, its position or else its error, and how long the answer took."""
-Rule = Literal["pin", "confinement"]
+Rule = Literal["birth", "move", "demand", "pin", "confinement"]
 NO_ANSWER = 0
 _STARTED = time.monotonic()
 
@@ -60,6 +60,7 @@ class Call:
     mode: Mode
     key: str | None = None
     min_version: int = 0
+    birth_site: str | None = None
     sends: list[Send] = field(default_factory=list)
 
     @property
@@ -122,6 +123,12 @@ class Crowd:
 
 
 @dataclass
+class Export:
+    began: float
+    lines: list[str]
+
+
+@dataclass
 class Whereabouts:
     """The sites where a rule allows an object to be, and those where it was found."""
 
@@ -137,6 +144,11 @@ class Record:
     streams: list[Stream] = field(default_factory=list)
     payments: list[Payment] = field(default_factory=list)
     crowds: list[Crowd] = field(default_factory=list)
+    exports: list[Export] = field(default_factory=list)
+    reused_keys: list[Call] = field(default_factory=list)
+    """Writes under a key that another write had used."""
+    calls_of_the_removed: list[Call] = field(default_factory=list)
+    """Calls of nodes that were removed, and then started again."""
     faults: list[Span] = field(default_factory=list)
     downtimes: list[Span] = field(default_factory=list)
     """When the named node was stopped or paused."""

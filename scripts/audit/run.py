@@ -8,13 +8,15 @@ from contextlib import suppress
 from functools import partial
 from itertools import cycle
 
+import aftermath
 import faults
+import placements
 from cluster import Cluster
 from ending import Ending
 from faults.stage import Stage
 from local_cluster import Stuck
 from pantry import Pantry
-from record import Call, Record, Span, now
+from record import Call, Export, Record, Span, now
 from repeating import Act, repeating
 from targets import (
     CART_IDS,
@@ -34,6 +36,7 @@ from users import User
 from watcher import watch
 
 USERS = 50
+EXPORT_EVERY_S = 5
 
 
 def note_stalls(record: Record) -> None:
@@ -56,10 +59,15 @@ class Run:
 
     def perform(self, seconds: float, only: list[str]) -> None:
         threading.Thread(target=note_stalls, args=[self.record], daemon=True).start()
+        placements.try_from_every_node(self.cluster)
         self.set_up()
-        with repeating(self.load()):
-            faults.inflict_all(Stage(self.cluster, self.logs, self.seed), now() + seconds, only)
-        Ending(self.cluster, self.dice).read_everything()
+        with repeating([self.export_the_logs]):
+            with repeating(self.load()):
+                faults.inflict_all(Stage(self.cluster, self.logs, self.seed), now() + seconds, only)
+            Ending(self.cluster, self.dice).read_everything()
+        aftermath.try_the_sites(self.cluster, founders=list(self.homes))
+        aftermath.call_the_removed(self.cluster, self.logs)
+        aftermath.reuse_keys(self.cluster, self.dice)
 
     def set_up(self) -> None:
         office = self.user("nyc1", "office")
@@ -95,3 +103,11 @@ class Run:
         with suppress(Stuck):
             self.cluster.move(target, self.dice.choice(self.cluster.nodes).site)
         time.sleep(0.3)
+
+    def export_the_logs(self) -> None:
+        began = now()
+        # An export may give up during a fault. One that succeeds must be whole.
+        with suppress(Stuck):
+            lines = self.cluster.run("export", "--class", "log", "-").splitlines()
+            self.record.exports.append(Export(began, lines))
+        time.sleep(EXPORT_EVERY_S)

@@ -9,7 +9,6 @@ from record import (
     Crowd,
     Json,
     Mode,
-    Payment,
     Post,
     Record,
     Rule,
@@ -18,9 +17,9 @@ from record import (
     Stream,
     Whereabouts,
 )
-from targets import DOOR, HALL, PANTRY, REGISTERS, ROAMING_LOGS
+from targets import DOOR, HALL, PANTRY, REGISTERS, ROAMING_LOGS, SALE_HALL, pinned_log
 
-from . import crowd, order, placement, sale, state, timing
+from . import crowd, exports, order, placement, sale, state, timing
 
 Check = Callable[[Record], Iterator[str]]
 Forgery = Callable[[Record], Record]
@@ -127,10 +126,44 @@ def double_sale(record: Record) -> Record:
     return adding(record, replace(call, args=call.args | {"buyer": "rival"}), answer)
 
 
-def double_charge(record: Record) -> Record:
-    paid = next(p for p in record.payments if p.path == "/charges" and p.approved)
-    again = Payment(paid.path, "another key", paid.reference, approved=True)
-    return replace(record, payments=[*record.payments, again])
+def charged_again(**changes: Json) -> Forgery:
+    def forge(record: Record) -> Record:
+        paid = next(p for p in record.payments if p.path == "/charges" and p.approved)
+        return replace(record, payments=[*record.payments, replace(paid, **changes)])
+
+    return forge
+
+
+def order_ended(stage: str, reason: str) -> Forgery:
+    def forge(record: Record) -> Record:
+        order = next(call.target for call in record.calls if call.method == "start")
+        status = {"stage": stage, "reason": reason}
+        others = [paid for paid in record.payments if sale.order_of(paid) != order]
+        return replace(ending_with(record, f"{order}/status", lambda _: status), payments=others)
+
+    return forge
+
+
+def late_ring(record: Record) -> Record:
+    call, answer = first(record, DOOR, "progress")
+    return answering(record, replace(call, mode="read"), answer.outcome, answer.version)
+
+
+def key_forgotten(record: Record) -> Record:
+    _, answer = first(record, LOG, "append")
+    return replace(record, reused_keys=[replace(c, sends=[answer]) for c in record.reused_keys])
+
+
+def answer_of_the_removed(record: Record) -> Record:
+    return replace(record, calls_of_the_removed=[first(record, LOG, "append")[0]])
+
+
+def exporting(change: Callable[[list[str]], list[str]]) -> Forgery:
+    def forge(record: Record) -> Record:
+        forged = [replace(export, lines=change(export.lines)) for export in record.exports[-1:]]
+        return replace(record, exports=forged)
+
+    return forge
 
 
 def exchange(status: int, seconds: float) -> Forgery:
@@ -161,6 +194,7 @@ CHECKS: dict[Check, list[Forgery]] = {
     timing.objects_recover: [lambda r: replace(r, outages=TOO_LONG)],
     timing.errors_are_retryable: [exchange(500, 1), exchange(503, 1)],
     order.keys_repeat_answers: [second_answer, denied_repeat],
+    order.keys_serve_one_write: [key_forgotten],
     state.writes_apply_once: [lambda r: ending_with(r, f"{LOG}/read", lambda log: log * 2)],
     state.not_applied_is_true: [denied_write],
     timing.gateways_answer: [exchange(503, 5.1), exchange(NO_ANSWER, 1)],
@@ -178,6 +212,7 @@ CHECKS: dict[Check, list[Forgery]] = {
         door_shown(rings=2, versions=2),
         lambda r: replace(r, rings_before_the_lull=int(LATER)),
     ],
+    timing.due_timers_ring_first: [late_ring],
     timing.drains_fail_nothing: [failure_in_a_drain(503), failure_in_a_drain(NO_ANSWER)],
     timing.nodes_stop: [lambda r: replace(r, stops=TOO_LONG)],
     order.watches_last: [
@@ -185,6 +220,15 @@ CHECKS: dict[Check, list[Forgery]] = {
         stream([5], LATER),
         lambda r: replace(r, watched_after_the_lull=[("nyc1-0", LOG, 1)]),
     ],
+    order.the_removed_are_fenced: [answer_of_the_removed],
+    exports.exports_are_whole: [
+        exporting(lambda lines: [line for line in lines if "pinned-nyc1" not in line]),
+        exporting(lambda lines: lines[:2] + lines[1:]),
+        lambda r: ending_with(r, f"{pinned_log('nyc1')}/read", lambda log: log[1:]),
+    ],
+    placement.births_are_in_place: [astray("birth")],
+    placement.moves_arrive: [astray("move")],
+    placement.objects_follow_demand: [astray("demand")],
     placement.pins_hold: [astray("pin")],
     placement.confinements_hold: [astray("confinement")],
     sale.seats_replay: [
@@ -194,8 +238,18 @@ CHECKS: dict[Check, list[Forgery]] = {
         seat_shown("hold", "held"),
     ],
     sale.orders_add_up: [
-        double_charge,
+        charged_again(key="another key"),
         lambda r: ending_with(r, "cart/cart0/tickets", lambda tickets: tickets[1:]),
         lambda r: ending_with(r, "cart/cart0/tickets", lambda tickets: tickets * 2),
+    ],
+    sale.effects_keep_their_keys: [
+        charged_again(key="another key", approved=False),
+        charged_again(reference="another~order/0"),
+    ],
+    sale.orders_hear_the_truth: [
+        order_ended("failed", "not_held"),
+        order_ended("failed", "declined"),
+        order_ended("refunded", "paid_too_late"),
+        lambda r: ending_with(r, f"{SALE_HALL}/counts", lambda counts: counts | {"held": 1}),
     ],
 }

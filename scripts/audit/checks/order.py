@@ -86,6 +86,18 @@ def keys_repeat_answers(record: Record) -> Iterator[str]:
                     yield f"{send} denies {call}"
 
 
+def keys_serve_one_write(record: Record) -> Iterator[str]:
+    """Once only: after moves and failovers, another write under a used key is refused."""
+    for call in record.reused_keys:
+        if (call.sends[-1].status, call.sends[-1].body.get("code")) != (422, "key_reused"):
+            yield str(call)
+
+
+def the_removed_are_fenced(record: Record) -> Iterator[str]:
+    """A node that was removed or declared lost serves nothing, though it keeps its disk."""
+    return (str(call) for call in record.calls_of_the_removed if call.answer)
+
+
 def watches_last(record: Record) -> Iterator[str]:
     """A watch's versions only rise and reach the last, and it ends only with its node."""
     for stream in record.streams:

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from math import inf
 
-from record import Call, Record, Send
+from record import Call, Payment, Record, Send
 from targets import HALL, HALL_SEATS, SALE_HALL
 
 from .timing import CLOCK_GRAIN_S
@@ -104,6 +104,10 @@ def seats_replay(record: Record) -> Iterator[str]:
         yield f"{held} holds never lapsed"
 
 
+def order_of(payment: Payment) -> str:
+    return f"checkout/{payment.reference.split('/')[0]}"
+
+
 def orders_add_up(record: Record) -> Iterator[str]:
     """Each charge ends in one sale or one refund, and the cart hears of each sale once."""
     sold = {s["seat"]: s["buyer"] for s in record.final[f"{SALE_HALL}/sold"]["result"]}
@@ -115,11 +119,10 @@ def orders_add_up(record: Record) -> Iterator[str]:
     )
     charges, refunded = defaultdict(set), set()
     for payment in record.payments:
-        order = f"checkout/{payment.reference.split('/')[0]}"
         if payment.path == "/refunds":
-            refunded.add(order)
+            refunded.add(order_of(payment))
         elif payment.approved:
-            charges[order].add(payment.key)
+            charges[order_of(payment)].add(payment.key)
     for call in (call for call in record.calls if call.method == "start"):
         order, [seat] = call.target, call.args["seats"]
         stage = record.final[f"{order}/status"]["result"]["stage"]
@@ -127,3 +130,32 @@ def orders_add_up(record: Record) -> Iterator[str]:
         facts = [int(sold.get(seat) == str(seat)), tickets[call.args["cart"], seat], kept]
         if facts != [int(stage == "sold")] * 3 or len(charges[order]) > 1:
             yield f"{order} is {stage}, with seats, tickets and charges kept {facts}"
+
+
+def effects_keep_their_keys(record: Record) -> Iterator[str]:
+    """Every attempt at an effect has one key, which no other effect has."""
+    effects: dict[str, tuple[str, str]] = {}
+    charges: dict[str, str] = {}
+    for payment in record.payments:
+        effect = payment.path, payment.reference
+        if effects.setdefault(payment.key, effect) != effect:
+            yield f"{effects[payment.key]} had the key of {payment}"
+        # An order may need several refunds, but has one charge.
+        order, is_charge = order_of(payment), payment.path == "/charges"
+        if is_charge and charges.setdefault(order, payment.key) != payment.key:
+            yield f"{charges[order]} came before {payment}"
+
+
+def orders_hear_the_truth(record: Record) -> Iterator[str]:
+    """A message arrives and sees earlier writes, and an effect's result is the one it was given."""
+    answers = {(order_of(paid), paid.path, paid.approved) for paid in record.payments}
+    for order in (call.target for call in record.calls if call.method == "start"):
+        status = record.final[f"{order}/status"]["result"]
+        # Every buyer is admitted and holds their seat, so only the payment server can fail one.
+        was_declined = status.get("reason") == "declined" and (order, "/charges", False) in answers
+        if status["stage"] == "failed" and not was_declined:
+            yield f"{order} is {status}, though its card was not declined"
+        if status["stage"] == "refunded" and (order, "/refunds", True) not in answers:
+            yield f"{order} is {status}, though no refund was asked for"
+    if held := record.final[f"{SALE_HALL}/counts"]["result"]["held"]:
+        yield f"{held} seats are still held for orders that have ended"

@@ -5,6 +5,8 @@ from collections.abc import Iterator
 from record import NO_ANSWER, Record, Send, Span
 from targets import DOOR
 
+from .order import newest_before
+
 BOUND_S = 5
 CLOCK_GRAIN_S = 0.002
 
@@ -79,6 +81,16 @@ def timers_ring_once(record: Record) -> Iterator[str]:
                 next_ring = max(next_ring, call.began)
     if record.final[f"{DOOR}/progress"]["result"]["admitted"] <= record.rings_before_the_lull:
         yield f"the timer stopped after {rung} rings"
+
+
+def due_timers_ring_first(record: Record) -> Iterator[str]:
+    """A timer that is due runs before any other turn at the owner."""
+    pairs = record.answered(DOOR)[DOOR]
+    newest = newest_before([pair for pair in pairs if pair[0].method != "join"])
+    for call, answer in pairs:
+        # Each version from `pace` on was made by a turn that set the timer for a second later.
+        if call.mode == "read" and answer.version <= newest(call.began - 1 - CLOCK_GRAIN_S):
+            yield f"a second after that version was shown: {call}"
 
 
 def nodes_stop(record: Record) -> Iterator[str]:
