@@ -22,8 +22,9 @@ use crate::{Event, Sim, trace};
 /// A real driver flushes after a bounded number of turns too.
 const TURNS_PER_STEP: usize = 64;
 
-/// A node that asks this often to be woken at once, and does nothing, would burn a core.
-const MAX_IDLE_STEPS: u32 = 5_000;
+/// A node that asks this often in a row to be woken at once, and does nothing, would burn a core.
+/// They take far less time than a heartbeat, which would begin the count again.
+const MAX_IDLE_STEPS: u32 = 300;
 
 /// Messages that breed would fill the memory before any other check failed. A follower that catches
 /// up may be sent a third of this.
@@ -224,7 +225,8 @@ impl Sim {
         let longest_us = if process.owes_flush { 1000 } else { 100 };
         process.busy_until = self.now + us(self.dice.u64(10..longest_us));
         let idle = !worked && outputs.is_empty() && process.node.wake_at() <= now.instant;
-        process.idle_steps = if idle { process.idle_steps + 1 } else { 0 };
+        let has_flushed = u32::from(!process.owes_flush);
+        process.idle_steps = if idle { process.idle_steps + has_flushed } else { 0 };
         assert!(process.idle_steps < MAX_IDLE_STEPS, "node {id} spins");
         let is_doomed = process.doomed_in == Some(0);
         process.doomed_in = process.doomed_in.map(|steps| steps.saturating_sub(1));

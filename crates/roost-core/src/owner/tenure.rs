@@ -86,11 +86,11 @@ impl Tenure {
         if self.unflushed || self.has_turns() {
             return Some(now.instant);
         }
-        // While the log is full, the commit that makes room is itself an input.
         let alarm = self.alarms.next().map(|at| now.instant + at.since(now.wall));
-        let writes = alarm.into_iter().chain(self.review_mail_at).filter(|_| !self.log_full);
         let transfers = self.transfers.values().map(Transfer::wake_at);
-        transfers.chain(writes).chain(self.channels.wake_at()).min()
+        // While the log is full, the commit that makes room is itself an input.
+        let writes = transfers.chain(alarm).chain(self.review_mail_at).filter(|_| !self.log_full);
+        writes.chain(self.channels.wake_at()).min()
     }
 
     /// Tells every waiting request what is known of it.
