@@ -24,8 +24,9 @@ pub const INVITATION_LIFE: Duration = Duration::from_hours(1);
 pub struct Ledger {
     /// As JSON, so that a release can hold amendments that it does not know.
     amendments: List<String>,
-    /// Each joining node's identity, sealed under its join token, and when that ends.
-    invitations: Table<String, (String, Timestamp)>,
+    /// Each joining node's identity, sealed under its join token, and when that ends. A used one
+    /// stays without its identity, so that a late copy of the invitation cannot renew it.
+    invitations: Table<String, (Option<String>, Timestamp)>,
 }
 
 #[derive(Debug, thiserror::Error, Refusal)]
@@ -55,22 +56,24 @@ impl Ledger {
         self.amendments.iter_from(after).collect()
     }
 
-    /// Also drops the invitations that ended unused, since each holds a node's key.
+    /// Also drops the invitations that have ended, since an unused one holds a node's key.
     #[roost(internal)]
     pub fn invite(&mut self, turn: &mut Turn<Self>, id: String, sealed: String) {
         let ended = self.invitations.iter().filter(|&(_, (_, end))| end <= turn.now());
         for (ended, _) in ended.collect::<Vec<_>>() {
             self.invitations.remove(&ended);
         }
-        self.invitations.insert(&id, &(sealed, turn.now() + INVITATION_LIFE));
+        if self.invitations.get(&id).is_none() {
+            self.invitations.insert(&id, &(Some(sealed), turn.now() + INVITATION_LIFE));
+        }
     }
 
     /// Gives a sealed identity out once.
     #[roost(internal)]
     pub fn redeem(&mut self, turn: &mut Turn<Self>, id: String) -> Result<String, LedgerRefusal> {
         let invitation = self.invitations.get(&id).filter(|&(_, end)| turn.now() < end);
-        let (sealed, _) = invitation.ok_or(LedgerRefusal::NotInvited)?;
-        self.invitations.remove(&id);
+        let Some((Some(sealed), end)) = invitation else { return Err(LedgerRefusal::NotInvited) };
+        self.invitations.insert(&id, &(None, end));
         Ok(sealed)
     }
 }
@@ -130,33 +133,60 @@ mod tests {
     use std::collections::BTreeMap;
     use std::sync::Arc;
 
+    use bytes::Bytes;
     use roost_sdk::runtime::{Classes, Invocation};
     use roost_sdk::{App, Caller};
 
     use super::*;
 
-    #[test]
-    fn an_invitation_is_kept_only_until_the_first_after_its_end() {
-        let (app, mut rows) = (App::new().with_class::<Ledger>(), BTreeMap::new());
-        let mut kept_after_inviting = |id: &str, time| {
-            let args = json!({"id": id, "sealed": "key"}).to_string().into();
+    #[derive(Default)]
+    struct Rows(BTreeMap<Bytes, Bytes>);
+
+    impl Rows {
+        /// `None` if the ledger refuses.
+        fn call(&mut self, method: &str, args: &Value, time: Duration) -> Option<Bytes> {
             let invocation = Invocation {
                 class: Ledger::NAME,
                 id: "charter",
-                call: &Call { method: "invite".into(), args },
+                call: &Call { method: method.into(), args: args.to_string().into() },
                 caller: &Caller::Itself,
                 time: Timestamp(0) + time,
                 schema: None,
-                rows: Arc::new(rows.clone()),
+                rows: Arc::new(self.0.clone()),
             };
-            for (key, value) in app.invoke(invocation).unwrap().changes.rows {
-                rows.remove(&key);
-                rows.extend(value.map(|value| (key, value)));
+            let completion = App::new().with_class::<Ledger>().invoke(invocation).ok()?;
+            for (key, value) in completion.changes.rows {
+                self.0.remove(&key);
+                self.0.extend(value.map(|value| (key, value)));
             }
-            rows.len()
+            Some(completion.result)
+        }
+
+        fn invite(&mut self, id: &str, time: Duration) {
+            self.call("invite", &json!({"id": id, "sealed": "key"}), time).unwrap();
+        }
+    }
+
+    #[test]
+    fn an_invitation_is_kept_only_until_the_first_after_its_end() {
+        let mut rows = Rows::default();
+        let mut kept_after_inviting = |id, time| {
+            rows.invite(id, time);
+            rows.0.len()
         };
         assert_eq!(kept_after_inviting("first", Duration::ZERO), 1);
         assert_eq!(kept_after_inviting("second", INVITATION_LIFE / 2), 2);
         assert_eq!(kept_after_inviting("third", INVITATION_LIFE), 2);
+    }
+
+    #[test]
+    fn a_late_copy_of_an_invitation_does_not_renew_its_used_token() {
+        let mut rows = Rows::default();
+        let mut invite_and_redeem = || {
+            rows.invite("token", Duration::ZERO);
+            rows.call("redeem", &json!({"id": "token"}), Duration::ZERO)
+        };
+        assert_eq!(invite_and_redeem(), Some(r#""key""#.into()));
+        assert_eq!(invite_and_redeem(), None);
     }
 }
