@@ -7,7 +7,7 @@ use roost_sdk::runtime::{Call, Caller, Failure};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{ChannelSeq, MoveNumber, NodeId, ObjectKey, ShardId, SiteId, Version};
-use crate::owner::backup::{Cursor, Page};
+use crate::owner::backup::{Cursor, Page, PageNumber};
 use crate::time::Timestamp;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,18 +38,18 @@ pub enum Operation {
     /// Answered with an [`Exported`](crate::owner::backup::Exported). `None` asks for the first
     /// page.
     Export(Option<Cursor>),
-    Import(Box<Page>),
+    Import(Box<Page>, PageNumber),
 }
 
 impl Operation {
     /// Whether running it twice could differ from running it once.
     pub fn writes(&self) -> bool {
-        matches!(self, Self::Write(_) | Self::Delete | Self::Place(_) | Self::Import(_))
+        matches!(self, Self::Write(_) | Self::Delete | Self::Place(_) | Self::Import(..))
     }
 
     pub fn payload_bytes(&self) -> usize {
         match self {
-            Self::Import(page) => page.bytes(),
+            Self::Import(page, _) => page.bytes(),
             _ => self.call().map_or(0, |call| call.args.len()),
         }
     }

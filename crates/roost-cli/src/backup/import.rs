@@ -13,10 +13,12 @@ use futures_util::stream::FuturesUnordered;
 use roost_client::{Method, Target};
 use roost_core::cluster::Slot;
 use roost_core::ids::{NodeId, ObjectKey};
+use roost_core::owner::backup::PageNumber;
 use roost_node::admin::backup::{Imported, Record};
 
 use super::format::Reader;
 use super::progress::Progress;
+use crate::operator::random_bytes;
 use crate::remote::{Gateways, Remote};
 
 const BATCH_BYTES: usize = 256 << 10;
@@ -48,6 +50,7 @@ async fn import(remote: &Remote, reader: Reader<impl BufRead>, total: Option<u64
     let import = Import {
         remote,
         gateways: Gateways::new(remote),
+        first_page: PageNumber { run: u64::from_le_bytes(random_bytes()?), index: 0 },
         progress: Progress::new("Imported", total).into(),
         imported: Cell::new(0),
         existing: Cell::new(0),
@@ -63,6 +66,7 @@ async fn import(remote: &Remote, reader: Reader<impl BufRead>, total: Option<u64
 struct Import<'a> {
     remote: &'a Remote,
     gateways: Gateways<'a>,
+    first_page: PageNumber,
     progress: RefCell<Progress>,
     imported: Cell<u64>,
     existing: Cell<u64>,
@@ -109,54 +113,62 @@ impl Import<'_> {
         Ok(map.shard(map.registrar(Slot::of(&key))).anchor)
     }
 
-    /// Objects of one record each, which are safe to send again.
-    async fn small(&self, node: NodeId, mut records: Vec<Record>) -> Result<()> {
-        let began = Instant::now();
-        while !records.is_empty() {
-            let outcomes = self.send(node, Method::PUT, &records).await?;
-            for (record, outcome) in std::mem::take(&mut records).into_iter().zip(outcomes) {
-                match outcome {
-                    Imported::Failed { retryable: true, .. } if began.elapsed() < PATIENCE => {
-                        records.push(record)
-                    }
-                    outcome => self.count(&record, outcome)?,
-                }
-            }
-            if !records.is_empty() {
-                tokio::time::sleep(Duration::from_millis(200)).await;
-            }
-        }
-        Ok(())
+    /// Objects of one record each.
+    async fn small(&self, node: NodeId, records: Vec<Record>) -> Result<()> {
+        let numbered = records.into_iter().map(|record| (record, self.first_page)).collect();
+        let outcomes = self.send(node, numbered).await?;
+        outcomes.into_iter().try_for_each(|(record, outcome)| self.count(&record, outcome))
     }
 
-    /// An object's records in order, each at most once.
+    /// An object's records, in order.
     async fn large(
         &self,
         node: NodeId,
         mut record: Record,
         reader: &mut Reader<impl BufRead>,
     ) -> Result<()> {
-        let mut outcome = Imported::Done;
+        let (mut outcome, mut number) = (Imported::Done, self.first_page);
         loop {
             if outcome == Imported::Done {
-                let outcomes = self.send(node, Method::POST, std::slice::from_ref(&record)).await?;
-                outcome = outcomes.into_iter().next().context("the node sent no outcome")?;
+                let mut outcomes = self.send(node, vec![(record, number)]).await?;
+                (record, outcome) = outcomes.pop().context("the node sent no outcome")?;
             }
             if record.page.last {
                 return self.count(&record, outcome);
             }
             record = reader.next()?.expect("the reader refuses a file that ends within an object");
+            number = number.next();
         }
     }
 
-    /// The client repeats a `PUT` whose outcome is unknown, but never a `POST`.
+    /// Repeats each record for as long as that may help, since its object takes it only once.
     async fn send(
         &self,
         node: NodeId,
-        method: Method,
-        records: &[Record],
-    ) -> Result<Vec<Imported>> {
-        Ok(self.gateways.near(node)?.request(method, "/v1/admin/import", &records).await?)
+        mut records: Vec<(Record, PageNumber)>,
+    ) -> Result<Vec<(Record, Imported)>> {
+        let (began, mut ended) = (Instant::now(), Vec::new());
+        while !records.is_empty() {
+            let outcomes: Vec<Imported> = self
+                .gateways
+                .near(node)?
+                .request(Method::PUT, "/v1/admin/import", &records)
+                .await?;
+            for ((record, number), outcome) in
+                std::mem::take(&mut records).into_iter().zip(outcomes)
+            {
+                match outcome {
+                    Imported::Failed { retryable: true, .. } if began.elapsed() < PATIENCE => {
+                        records.push((record, number))
+                    }
+                    outcome => ended.push((record, outcome)),
+                }
+            }
+            if !records.is_empty() {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+            }
+        }
+        Ok(ended)
     }
 
     fn count(&self, record: &Record, outcome: Imported) -> Result<()> {

@@ -35,6 +35,8 @@ pub(super) const UNSENT: &[u8] = b"m";
 pub(super) const AWAITED: &[u8] = b"w";
 /// The object's last few moves.
 pub(super) const JOURNEY_ROW: &[u8] = b"j";
+/// The last page that an unfinished import has brought.
+pub(super) const IMPORT_ROW: &[u8] = b"i";
 /// The other rows are a copy that is still arriving.
 pub(super) const STAGING_ROW: &[u8] = b"s";
 

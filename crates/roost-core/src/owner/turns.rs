@@ -108,7 +108,7 @@ impl Owner<'_> {
         }
         match &request.operation {
             Operation::Inspect => self.conclude(object, serving, Ok(self.inspect(object)), None),
-            Operation::Import(page) => match self.import(object, page) {
+            Operation::Import(page, number) => match self.import(object, page, *number) {
                 Ok(applied) => self.conclude(object, serving, Ok(NULL), Some(applied)),
                 Err(failure) => self.conclude(object, serving, Err(failure), None),
             },

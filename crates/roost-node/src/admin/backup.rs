@@ -9,7 +9,7 @@ use futures_util::{StreamExt, stream};
 use roost_core::cluster::ClusterMap;
 use roost_core::codec;
 use roost_core::ids::{ObjectKey, SiteId};
-use roost_core::owner::backup::{Cursor, Exported, Page};
+use roost_core::owner::backup::{Cursor, Exported, Page, PageNumber};
 use roost_core::request::{Operation, Placement, Request};
 use serde::{Deserialize, Serialize};
 
@@ -115,9 +115,9 @@ async fn export_one(
 }
 
 /// The records are of different objects, since they are put back all at once.
-pub(super) async fn import(node: &Handle, records: Vec<Record>) -> Vec<Imported> {
-    let outcomes = stream::iter(records).map(|record| async move {
-        match import_one(node, &record).await {
+pub(super) async fn import(node: &Handle, records: Vec<(Record, PageNumber)>) -> Vec<Imported> {
+    let outcomes = stream::iter(records).map(|(record, number)| async move {
+        match import_one(node, &record, number).await {
             Ok(outcome) => outcome,
             Err(problem) if problem.code == "exists" => Imported::Exists,
             Err(problem) => {
@@ -128,7 +128,11 @@ pub(super) async fn import(node: &Handle, records: Vec<Record>) -> Vec<Imported>
     outcomes.buffered(OBJECTS_AT_ONCE).collect().await
 }
 
-async fn import_one(node: &Handle, record: &Record) -> Result<Imported, Problem> {
+async fn import_one(
+    node: &Handle,
+    record: &Record,
+    number: PageNumber,
+) -> Result<Imported, Problem> {
     let (object, map) = (record.name.key()?, node.map());
     let page = record.page.recoded(|text| STANDARD.decode(text).map(Bytes::from));
     let page = page.map_err(|why| Problem::new(422, "bad_record", why))?;
@@ -145,8 +149,8 @@ async fn import_one(node: &Handle, record: &Record) -> Result<Imported, Problem>
         place(node, &map, object.clone(), record, site).await?;
     }
     if page.schema.is_some() {
-        let request =
-            Request { birth_site: site, ..own_request(object, Operation::Import(page.into())) };
+        let operation = Operation::Import(page.into(), number);
+        let request = Request { birth_site: site, ..own_request(object, operation) };
         Problem::check(node.request(request).await)?;
     }
     Ok(Imported::Done)

@@ -76,7 +76,7 @@ pub(crate) async fn serve(
         ("POST", "/v1/admin/list") => json(&catalog::list(node, parse(body)?)?),
         ("PUT", "/v1/admin/summaries") => json(&catalog::summarize(node, parse(body)?).await?),
         ("PUT", "/v1/admin/export") => json(&backup::export(node, parse(body)?).await?),
-        ("PUT" | "POST", "/v1/admin/import") => json(&backup::import(node, parse(body)?).await),
+        ("PUT", "/v1/admin/import") => json(&backup::import(node, parse(body)?).await),
         ("GET", "/v1/admin/charter") => json(&*folder.charter()),
         ("GET", "/v1/admin/charter/agreed") => {
             ledger::refresh(node).await?;

@@ -2,13 +2,29 @@
 
 use roost_core::cluster::Slot;
 use roost_core::ids::{ObjectKey, Version};
-use roost_core::owner::backup::{Exported, Page};
-use roost_core::request::Problem;
+use roost_core::owner::backup::{Exported, Page, PageNumber};
+use roost_core::request::{Operation, Problem, Request};
 use roost_sdk::{Failure, Timestamp};
-use roost_sim::{Errand, Seed, Sim, diarist_key, object_key, secs};
+use roost_sim::{Errand, Seed, Sim, diarist_key, object_key, plain_request, secs};
 use serde_json::json;
 
-use crate::raw::{answer, export_page, import_request, inspect, keyed_append, read, write};
+use crate::raw::{answer, export_page, inspect, keyed_append, read, write};
+
+fn import_request(object: &ObjectKey, page: Page, run: u64, index: usize) -> Request {
+    let number = PageNumber { run, index: index as u64 };
+    plain_request(object, Operation::Import(Box::new(page), number))
+}
+
+fn is_refusal<T>(result: &Result<T, Failure>, expected: &str) -> bool {
+    matches!(result, Err(Failure::Refused { code, .. }) if code == expected)
+}
+
+/// Makes the log large enough for several pages.
+fn fill(sim: &mut Sim, log: &ObjectKey) {
+    for _ in 0..20 {
+        write(sim, sim.node("nyc1"), log, "append", json!({"value": "x".repeat(50_000)}));
+    }
+}
 
 /// Reads the object out page by page, appending to it between pages.
 fn export_while_writing(sim: &mut Sim, log: &ObjectKey) -> Vec<Page> {
@@ -29,22 +45,44 @@ fn an_export_shows_one_moment_and_an_import_restores_it_with_its_keys() {
     let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "sales"));
     let gateway = sim.node("nyc1");
     let keyed = answer(&mut sim, gateway, keyed_append(&log));
-    for _ in 0..20 {
-        write(&mut sim, gateway, &log, "append", json!({"value": "x".repeat(50_000)}));
-    }
+    fill(&mut sim, &log);
     let before = read(&mut sim, gateway, &log, "read", json!({}));
     let pages = export_while_writing(&mut sim, &log);
     assert!(pages.len() > 2);
 
     let mut fresh = Sim::new(Seed(8));
-    let import = |page: &Page| import_request(&log, page.clone());
-    for page in &pages {
-        answer(&mut fresh, gateway, import(page)).result.unwrap();
+    let import = |index: usize| import_request(&log, pages[index].clone(), 1, index);
+    for index in 0..pages.len() {
+        answer(&mut fresh, gateway, import(index)).result.unwrap();
     }
     assert!(read(&mut fresh, gateway, &log, "read", json!({})) == before);
     assert_eq!(answer(&mut fresh, gateway, keyed_append(&log)), keyed);
-    let again = answer(&mut fresh, gateway, import(&pages[0])).result;
-    assert!(matches!(again, Err(Failure::Refused { code, .. }) if code == "exists"));
+    assert!(is_refusal(&answer(&mut fresh, gateway, import(0)).result, "exists"));
+}
+
+#[test]
+fn an_import_ends_whole_among_late_pages_and_those_of_another_run() {
+    let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "sales"));
+    let gateway = sim.node("nyc1");
+    fill(&mut sim, &log);
+    let before = read(&mut sim, gateway, &log, "read", json!({}));
+    let pages = export_while_writing(&mut sim, &log);
+
+    let mut fresh = Sim::new(Seed(8));
+    let mut import = |run, index: usize| {
+        answer(&mut fresh, gateway, import_request(&log, pages[index].clone(), run, index)).result
+    };
+    let (overtaken, winner) = (1, 2);
+    for (run, index) in [(overtaken, 0), (overtaken, 1), (winner, 0)] {
+        import(run, index).unwrap();
+    }
+    for (run, index) in [(overtaken, 2), (overtaken, 1), (winner, 2)] {
+        assert!(is_refusal(&import(run, index), "import_lapsed"), "page {index} of run {run}");
+    }
+    for index in [1, 0, 1].into_iter().chain(2..pages.len()) {
+        import(winner, index).unwrap();
+    }
+    assert!(read(&mut fresh, gateway, &log, "read", json!({})) == before);
 }
 
 #[test]
@@ -52,7 +90,9 @@ fn mail_waits_for_an_import_without_writing_and_outlives_the_owner() {
     let (mut sim, bob) = (Sim::new(Seed(7)), diarist_key("bob@lon1"));
     let [gateway, owner] = ["lon2", "lon1"].map(|site| sim.node(site));
     let empty = export_page(&mut sim, gateway, &bob, None).page;
-    let import = |first, last| import_request(&bob, Page { first, last, ..empty.clone() });
+    let import = |first, last: bool| {
+        import_request(&bob, Page { first, last, ..empty.clone() }, 1, last.into())
+    };
     answer(&mut sim, owner, import(true, false)).result.unwrap();
     for sender in ["ann@nyc1", "ann@nyc1", "cat@nyc2"] {
         sim.begin_errand(sim.node("nyc1"), sender, Errand::Send { to: bob.id().to_owned() });
@@ -77,7 +117,7 @@ fn an_object_of_a_newer_schema_is_left_untouched_and_its_calls_may_be_retried() 
     write(&mut sim, gateway, &log, "append", json!({"value": 1}));
     let page = Page { schema: Some(99), ..export_while_writing(&mut sim, &log).remove(0) };
     let newer = object_key("log", "newer");
-    let imported = answer(&mut sim, gateway, import_request(&newer, page));
+    let imported = answer(&mut sim, gateway, import_request(&newer, page, 1, 0));
 
     let response = sim.request(gateway, keyed_append(&newer)).unwrap();
     assert!(matches!(response.answer, Err((Problem::Unavailable, _))));
@@ -96,7 +136,7 @@ fn an_import_refuses_what_would_stop_the_shard_that_stored_it() {
     ];
     let gateway = sim.node("nyc1");
     for page in pages {
-        let refusal = answer(&mut sim, gateway, import_request(&log, page)).result;
+        let refusal = answer(&mut sim, gateway, import_request(&log, page, 1, 0)).result;
         assert!(matches!(refusal, Err(Failure::BadArguments(_))), "{refusal:?}");
     }
     assert!(ObjectKey::new("default", &"c".repeat(1 << 16), "id").is_err());

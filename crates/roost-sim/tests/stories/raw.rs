@@ -5,7 +5,7 @@ use std::ops::Bound;
 use roost_core::codec;
 use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::owner::Inspection;
-use roost_core::owner::backup::{Cursor, Exported, Page};
+use roost_core::owner::backup::{Cursor, Exported};
 use roost_core::request::{Answer, IdempotencyKey, Operation, Placement, Request};
 use roost_sdk::runtime::{Call, Direction, Rows};
 use roost_sim::{Sim, plain_request};
@@ -22,10 +22,6 @@ pub fn write_request(object: &ObjectKey, method: &str, args: Value) -> Request {
 pub fn keyed_append(log: &ObjectKey) -> Request {
     let key = Some(IdempotencyKey { text: "order-1".to_owned(), sequence: 0 });
     Request { key, ..write_request(log, "append", json!({"value": 1})) }
-}
-
-pub fn import_request(object: &ObjectKey, page: Page) -> Request {
-    plain_request(object, Operation::Import(Box::new(page)))
 }
 
 pub fn pinned(pin: bool) -> Placement {

@@ -1,8 +1,11 @@
 //! Puts an exported object back, a page at a time, and never over one that exists.
+//!
+//! An object is made of all the pages of one run, each once, whatever else arrives between them.
 
 use bytes::Bytes;
 use roost_sdk::limits;
 use roost_sdk::runtime::Failure;
+use serde::{Deserialize, Serialize};
 
 use super::{PORTABLE, Page};
 use crate::codec;
@@ -12,7 +15,8 @@ use crate::owner::effects::EffectRecord;
 use crate::owner::header::Header;
 use crate::owner::keys::{KeyRecord, MIN_LIFETIME};
 use crate::owner::layout::{
-    AWAITED, DATA_PREFIX, EFFECT, Edit, FAILED_EFFECTS_ROW, KEY, TASK, TIMER, Typed, UNSENT,
+    AWAITED, DATA_PREFIX, EFFECT, Edit, FAILED_EFFECTS_ROW, IMPORT_ROW, KEY, TASK, TIMER, Typed,
+    UNSENT,
 };
 use crate::owner::mail::Item;
 use crate::owner::object::Object;
@@ -26,19 +30,48 @@ const MAX_ROW_KEY_BYTES: usize = 2 * limits::KEY_BYTES;
 /// Leaves an imported version or serial room to rise for ever.
 const MAX_COUNT: u64 = u64::MAX / 2;
 
+/// A page's place among those that one run of an import sends to its object.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageNumber {
+    /// Random.
+    pub run: u64,
+    pub index: u64,
+}
+
+impl PageNumber {
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self { index: self.index.saturating_add(1), ..self }
+    }
+}
+
 impl Owner<'_> {
     /// Calls get a retryable error from an import's first page until its last.
     pub(in crate::owner) fn import(
         &mut self,
         object: &mut Object,
         page: &Page,
+        number: PageNumber,
     ) -> Result<Applied, Failure> {
         check_import(&object.header, page)?;
+        let taken: Option<PageNumber> = self.read(&object.space, IMPORT_ROW);
+        if taken.is_some_and(|taken| taken.run == number.run && taken.index >= number.index) {
+            return Ok(Applied::default());
+        }
         if page.first {
             self.discard_import(object);
+        } else if taken.map(PageNumber::next) != Some(number) {
+            let why = "another import of it began, or it was deleted";
+            return Err(Failure::refused("import_lapsed", why));
         }
         object.header.importing = !page.last;
-        self.write(object, Patch::of_rows(page.rows.clone()));
+        let mut patch = Patch::of_rows(page.rows.clone());
+        if !page.last {
+            patch = patch.with(IMPORT_ROW.into(), &number);
+        } else if !page.first {
+            patch = patch.remove(IMPORT_ROW);
+        }
+        self.write(object, patch);
         count_imported_rows(&mut object.header, page, self.cx.now.wall);
         if page.last {
             self.rise_to_floor(object);
@@ -70,7 +103,7 @@ impl Owner<'_> {
                 .filter(|&prefix| prefix != KEY)
                 .map(Bytes::from_static)
                 .collect();
-            self.write(object, Patch { cleared, ..Patch::default() });
+            self.write(object, Patch { cleared, ..Patch::default() }.remove(IMPORT_ROW));
             (object.header.unsent, object.header.awaited) = (0, 0);
         }
     }
@@ -84,8 +117,6 @@ fn check_import(header: &Header, page: &Page) -> Result<(), Failure> {
         Err(Failure::BadArguments("the page's version or serial is too high".to_owned()))
     } else if is_in_use && !header.importing {
         Err(Failure::refused("exists", "an import never overwrites an object"))
-    } else if !page.first && !header.importing {
-        Err(Failure::refused("import_lapsed", "start this object again"))
     } else {
         Ok(())
     }

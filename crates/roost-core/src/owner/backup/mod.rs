@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::export::Exports;
 pub use self::export::{Cursor, Exported};
+pub use self::import::PageNumber;
 pub use self::listing::{SlotTraffic, registered};
 use super::layout::{
     AWAITED, DATA_PREFIX, EFFECT, FAILED_EFFECTS_ROW, KEY, TASK, TIMER, UNSENT, row_bytes,
