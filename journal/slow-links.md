@@ -13,7 +13,7 @@ numbered, the far end drops repeats, and replies, snapshot feeds and replication
 ## Five tactics
 
 Commit `e729060` has them all behind `ROOST_TACTIC`, and `5fca7d4` adds the measurement:
-`cargo run --release -p roost-sim --example slow_links`. Five sites of one metro write to one object for
+`cargo run --release -p roost-sim --example slow_links`, last at `44961d5`; `on_sale` has since replaced it. Five sites of one metro write to one object for
 120 simulated seconds. Every 3 s the link from one of them to the owner turns slow, and 1% of all others.
 With no slow link the p99 is 3.9 ms at 50 writes/s and 4.3 ms at 2,000.
 

@@ -71,7 +71,7 @@ impl Audience {
                 let gateway = readers[random.usize(..readers.len())];
                 sim.begin(gateway, Ask::new(register, Call::Get).snapshot());
             }
-            sim.run_for(secs(1).mul_f64(-(1.0 - random.f64()).ln() / rate));
+            sim.run_for(roost_sim::poisson_gap(random, rate));
         }
     }
 }

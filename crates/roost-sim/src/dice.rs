@@ -45,6 +45,11 @@ impl DerefMut for Dice {
     }
 }
 
+/// The wait for the next of events that come independently, `rate` times a second.
+pub fn poisson_gap(random: &mut fastrand::Rng, rate: f64) -> Duration {
+    secs(1).mul_f64(-(1.0 - random.f64()).ln() / rate)
+}
+
 pub const fn us(micros: u64) -> Duration {
     Duration::from_micros(micros)
 }

@@ -51,7 +51,7 @@ use std::time::Duration;
 pub use ask::{Ask, Object, object_key, plain_request};
 pub use audit::{Errand, diarist_key};
 pub use cue::Cue;
-pub use dice::{Seed, ms, secs, us};
+pub use dice::{Seed, ms, poisson_gap, secs, us};
 pub use faults::Hazards;
 pub use link::Packet;
 pub use nemesis::Nemesis;

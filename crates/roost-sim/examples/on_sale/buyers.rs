@@ -5,7 +5,7 @@ use std::time::Duration;
 use roost_core::cluster::{ClusterMap, MEMBERS};
 use roost_core::ids::{NodeId, SiteId};
 use roost_core::request::{Operation, Placement};
-use roost_sim::{Ask, Call, Class, Object, Sim, ms, plain_request, secs};
+use roost_sim::{Ask, Call, Class, Object, Sim, ms, plain_request};
 
 use crate::Options;
 
@@ -53,7 +53,7 @@ impl Buyers {
     }
 
     pub fn gap(&mut self) -> Duration {
-        secs(1).mul_f64(-(1.0 - self.random.f64()).ln() / self.rate)
+        roost_sim::poisson_gap(&mut self.random, self.rate)
     }
 
     /// A gateway, the object's site, and what to ask.

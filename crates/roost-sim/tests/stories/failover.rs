@@ -1,5 +1,6 @@
 //! Losing nodes costs time, and never an acknowledged write.
 
+use roost_core::io::ClientId;
 use roost_core::request::Outcome;
 use roost_sim::{
     Ask, Call, Class, Object, Reply, Seat, Seed, Sim, Traffic, Weather, metros, ms, secs, us,
@@ -116,26 +117,43 @@ fn replacing_a_member_while_the_owner_is_cut_off_leaves_one_history() {
     sim.finish();
 }
 
+/// Heals the cluster once the write has ended, and checks that its outcome was the truth.
+fn outcome_borne_out(mut sim: Sim, register: &Object, write: ClientId) -> Result<(), Outcome> {
+    let outcome = sim.wait_for(write).unwrap().answer.map(drop).map_err(|(_, outcome)| outcome);
+    sim.mend_links();
+    sim.run_for(secs(3));
+    let reader = sim.node("nyc3");
+    match outcome {
+        Ok(()) => assert_eq!(get(&mut sim, reader, register), holds(2)),
+        Err(Outcome::NotApplied) => assert_eq!(get(&mut sim, reader, register), holds(1)),
+        Err(Outcome::Unknown) => {}
+    }
+    sim.finish();
+    outcome
+}
+
 #[test]
-fn a_write_reported_not_applied_while_ownership_is_lost_never_appears() {
+fn a_write_is_answered_whenever_its_owner_is_cut_off() {
     for cut_after in (0..6000).step_by(400) {
         let (mut sim, register, owner) = cluster_with_register();
-        let gateway = sim.node("nyc3");
-        let write = sim.begin(gateway, Ask::new(&register, Call::Put { value: 2 }));
+        let write = sim.begin(sim.node("nyc3"), Ask::new(&register, Call::Put { value: 2 }));
         sim.run_for(us(cut_after));
         sim.isolate(&[owner]);
-        let answer = sim.wait_for(write).unwrap().answer;
-        sim.mend_links();
-        sim.run_for(secs(3));
-        match answer {
-            Ok(_) => assert_eq!(get(&mut sim, gateway, &register), holds(2)),
-            Err((_, Outcome::NotApplied)) => {
-                assert_eq!(get(&mut sim, gateway, &register), holds(1))
-            }
-            Err((_, Outcome::Unknown)) => {}
-        }
-        sim.finish();
+        assert_eq!(outcome_borne_out(sim, &register, write), Ok(()));
     }
+}
+
+#[test]
+fn a_write_reported_not_applied_while_ownership_is_lost_never_appears() {
+    let outcome = |sent_after| {
+        let (mut sim, register, owner) = cluster_with_register();
+        sim.isolate(&[owner]);
+        sim.run_for(ms(sent_after));
+        let write = sim.begin(owner, Ask::new(&register, Call::Put { value: 2 }));
+        outcome_borne_out(sim, &register, write).unwrap_err()
+    };
+    let outcomes: Vec<_> = (0..2000).step_by(100).map(outcome).collect();
+    assert!(outcomes.contains(&Outcome::Unknown) && outcomes.contains(&Outcome::NotApplied));
 }
 
 #[test]
@@ -176,7 +194,9 @@ fn a_flapping_node_with_many_idle_objects_causes_bounded_work() {
             sim.run_for(ms(1500));
             assert_eq!(sim.owner(&bystander.key), Some(steady));
         }
-        sim.bytes_sent() - before
+        let bytes = sim.bytes_sent() - before;
+        sim.finish();
+        bytes
     };
     assert!(traffic_while_flapping(100_000) < 2 * traffic_while_flapping(100));
 }

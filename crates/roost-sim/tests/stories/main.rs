@@ -17,6 +17,7 @@ mod membership;
 mod moves;
 mod placement;
 mod raw;
+mod relays;
 mod removed_rows;
 mod routing;
 mod seeds;

@@ -66,6 +66,14 @@ pub fn place(sim: &mut Sim, object: &ObjectKey, placement: Placement) -> Answer 
 }
 
 #[track_caller]
+pub fn confine_to_nyc(sim: &mut Sim, object: &ObjectKey) {
+    let confine = Some(sim.map().site_ids().take(5).collect());
+    let place = Operation::Place(Placement { confine, ..Placement::default() });
+    let placed = sim.request(sim.node("nyc1"), plain_request(object, place));
+    assert!(placed.unwrap().answer.unwrap().result.is_ok());
+}
+
+#[track_caller]
 pub fn inspect(sim: &mut Sim, object: &ObjectKey) -> Inspection {
     let answer = answer(sim, sim.node("nyc4"), plain_request(object, Operation::Inspect));
     serde_json::from_value(json(answer)).unwrap()

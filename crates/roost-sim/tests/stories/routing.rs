@@ -2,9 +2,10 @@
 
 use roost_core::cluster::Slot;
 use roost_core::ids::NodeId;
-use roost_core::request::{Operation, Outcome, Placement, Problem};
+use roost_core::request::{Operation, Outcome, Problem};
 use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, plain_request, secs};
 
+use crate::raw::pinned;
 use crate::{cluster_with_register, get, holds, put, time_to_put};
 
 fn retries(sim: &Sim) -> u64 {
@@ -156,8 +157,7 @@ fn a_drained_node_stops_and_returns_with_no_request_delayed() {
     let (drained, prices) = (sim.node("nyc1"), registers(8, |n| format!("{n}@nyc1")));
     for price in &prices {
         put(&mut sim, drained, price, 1);
-        let pin = Placement { pin: Some(true), ..Placement::default() };
-        sim.request(drained, plain_request(&price.key, Operation::Place(pin)));
+        sim.request(drained, plain_request(&price.key, Operation::Place(pinned(true))));
     }
     let mut turns = sim.others(&[drained]).into_iter().cycle().zip(prices.iter().cycle());
     let mut write_until = |sim: &mut Sim, done: &dyn Fn(&Sim) -> bool| {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use roost_core::io::ClientId;
 use roost_sim::{Call, Class, Object, Reply, Seed, Sim, metros, ms, secs};
 
-use crate::snapshots::confine_to_nyc;
+use crate::raw::confine_to_nyc;
 use crate::{cluster_with_register, holds, put};
 
 /// One way across the ocean, and the 250 ms that are promised beyond it.
@@ -83,7 +83,7 @@ fn a_watch_outlives_the_owners_site() {
 #[test]
 fn a_watch_from_outside_an_objects_sites_works_without_a_copy() {
     let (mut sim, register, owner) = cluster_with_register();
-    confine_to_nyc(&mut sim, &register);
+    confine_to_nyc(&mut sim, &register.key);
     let far = sim.node("lon3");
     let watch = sim.watch(far, &register, Call::Get);
     for value in 2..12 {
