@@ -77,12 +77,17 @@ The store was also run against a plain map, with keys and bounds drawn from the 
 damaged gap files, and tables rolled back or emptied under the newest file. It agreed through 500 seeds of 100
 steps. The file does not name its store, though, so one copied in by hand from another node could hide rows.
 
+A fresh list of the promises then gave nine more checks, 34 in all: where an object is born, that a move arrives, that an object
+follows demand, that an export under faults is whole, that a removed node serves nothing, a key reused with other arguments, due timers
+first, an effect's one key, and that an order fails only if its card was declined. Each fails on a doctored record. None was tried
+against a planted bug, and none found a real one.
+
 ## What it cannot see
 
 - Unsynced writes that a power cut would drop, hung disks, and clocks that step or drift.
 - The order of messages between two objects, since no built-in class shows it. That each arrives once is
   checked through the checkout.
-- A key at the end of its 15 minutes, exports, imports, tokens, `QUERY` and HTTP/2.
+- A key at the end of its 15 minutes, imports, tokens, `QUERY` and HTTP/2.
 - The Rust and TypeScript clients, since it has its own.
 
 ## What it found

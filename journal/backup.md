@@ -47,6 +47,18 @@ would delay all other mail between the shard's objects. Keeping the mail in the 
 of an import (the last page, a delete, a fresh start) responsible for it. So it waits in rows of the shard, and the
 leader looks four times a second whether the import is over, which writes nothing.
 
+## Pages are numbered
+
+A first page dropped whatever an unfinished import had brought, and any other page was taken while one was unfinished. So when two
+runs met in a large object, or a frozen gateway let an old first page go, the object ended with its middle missing and both runs
+reported success: 15 rows of 21 in the story. We found it by reading, while asking what late copies of admin requests can do. No
+random test sends imports.
+
+An idempotency key would have numbered the pages with no new code, but would leave a row and an alarm in each of a million objects.
+Instead a page carries its run and its index, and one row remembers the last until the import ends. A repeat is then harmless, so the
+command also retries a large object's pages, where a failover used to stop it. A late copy of a whole one-page object can still restore
+it after a delete, if that delete falls between the import's answer and the thaw.
+
 ## The format
 
 JSON Lines with base64 rows is about a third larger than binary, and any tool can read it. Rows stay as they are

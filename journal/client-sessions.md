@@ -82,3 +82,16 @@ server picks P-384 whenever both ends have it, so the nodes' order had only adde
 | No P-384 | X25519 | 0.34 ms | 1.04 ms |
 
 The price is that a peer with nothing but P-384 cannot connect, and that the exchange is of 128-bit strength, like the nodes' keys.
+
+## What a close reading found
+
+The simulator and the audit each have a client of their own, so nothing random had run these two. Reading them found:
+
+- **Writes that could run twice.** Both clients would retry after a key's 15 minutes, as when a laptop wakes. Rust repeated a raw `PUT` or
+  `DELETE` with no key, which we had documented and not fixed. TypeScript's `read` of a method that writes ran it on each retry; it now
+  goes by `GET`, which the node refuses for such a method.
+- **Watches that hung.** Three unread ones could fill an HTTP/2 connection's window and block every call. One on a frozen gateway stayed
+  for 15 s, or for ever on HTTP/1.1. They now follow the calls after 250 ms more of silence. They wait because calls come back to a gateway
+  that only stalled, and watches do not.
+
+A Rust watch is still quiet on a gateway that answers but is cut off from its cluster. TypeScript's heartbeat is a real read and notices.

@@ -71,7 +71,5 @@ Except where said, the drills ran at 4,000 requests/s, on a busy machine.
 
 ## What is left
 
-- Measured round trips reorder the map's neighbours, but a shard keeps the members that it was founded with.
-  Poor coordinates therefore cost latency until a member is replaced. A matrix at founding avoids that.
 - The list of amendments is never compacted. Measurement only amends for a change of over 25% and 0.5 ms, to keep
   noise out of it.

@@ -97,19 +97,36 @@ new owner found it out for itself, by losing a reply. Its link even handed those
 post dropped them. Now they take the other way. A verdict also resets the patience, since it shows
 that the path works. A lower cap would have passed the seed and kept the loss.
 
-## Two failures that are open
+## Two more in 100,000
 
-100,000 seeds from 900000000 passed at `78c353c`. The 100,000 from 910000000, at `d3e4c7b`, which only drops one hint, found two
-failures. Both are probably older than that change. Neither is fixed.
+100,000 seeds from 900000000 passed at `78c353c`. The next 100,000, from 910000000 at `d3e4c7b`, found two old bugs. So one clean run of
+that size says little about faults this rare.
 
-**Seed 910064547.** A read of `o0@lon2` through node 12, asked at 10.4 s, got a retryable 503 where the simulator's check expects an
-answer. It repeats with `roost-sim 910064547 --count 1`, and has not been traced.
+**A seed that never ended.** The process reached 16 GiB, and printed nothing, since a seed reports only when it ends. A limit on a
+packet's size named it: 910032093. Our guess had been relays that disagree about the owner. They agreed. A relay whose hub fell silent
+turned to the next, which was one of its own subscribers until that subscription lapsed. The object was unborn. The new hub answered
+`Waiting` and a millisecond later pushed `Unborn`, the relay passed both back, and each undid the other for ever. With two such
+subscribers the letters doubled on every round. Watching an object before its birth and losing one node is enough for the mild form.
 
-**A seed that never ends.** One thread ran on for minutes and the process reached 16 GiB, so the run printed no summary and the seed is
-not known. One sample of its stack was in `Subscription::on_news`, pushing to its feed, and another was encoding an envelope. On a real
-node that would be a flood of snapshot letters.
+| Option | |
+|---|---|
+| Bound the pushes between reviews, as hops are | A counter and a constant, and the letters still bounce until it is reached |
+| Heed only the present upstream | Needs the upstream remembered, and a ring that is current could still spin |
+| **Never push `Unborn`; give it only as an answer** | One condition. All that is pushed unasked then leads to the same state, so it ends in any topology. A watcher may poll once more |
 
-The guess, not tested: relays that disagree about the owner subscribe to each other. `on_news` pushes whenever `awaits_birth` or
-`is_lost` changes, and unlike a version those can change back, so opposite letters would go round such a ring and multiply at each
-branch. Bounding those pushes between reviews, as `hops` is bounded, would end it. The simulator should also fail a seed that passes a
-budget of steps, so that it names this one.
+The story sends 650 packets in two seconds, and sent 2,224.
+
+**Seed 910064547.** A read got a 503 four seconds after all faults had ended. Its gateway's sibling had restarted, and duplicates of
+packets from the earlier start were still arriving. Each made the gateway address its next parcel to that start, which the sibling
+refused; the link then dropped the parcel without a word. This hit all four copies. Remembering which starts are over looked like the
+fix, but starts have no order, and a link that guessed wrong would be deaf for good. The fault was the silence. A link now hands such
+parcels back, as it does when a peer falls silent. That also mends the plain case, which no check had seen: a far site's first write to
+an owner that has restarted took 728 ms, and now takes under 165.
+
+## Looking at the seeds that pass
+
+A flood that stops short of filling the memory fails nothing, so we printed every 200 ms in which a world sent or stepped far more than
+its requests explain. There was no other flood, but in 419 seeds of 100,000 a node was stepping without pause. A leader whose log was
+full asked to be woken for a move that could not go on, and would have burned a core for as long as its disk was behind. The check for
+spinning had allowed 5,000 idle steps in a row, and a heartbeat always came first. It now allows 300, and seed 4 fails without the fix.
+At 20 it also fired in three seeds of 30,000 and one story, on bursts of work with no output that ended by themselves.
