@@ -1,11 +1,13 @@
 //! Objects leave one cluster in a file and enter another.
 
+use std::io::Write;
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, Writers, get, put, read, roost};
+use crate::harness::{Cluster, ROOST, Writers, get, put, read, roost};
 
 const LONDON: [&str; 5] = ["lon1", "lon2", "lon3", "lon4", "lon5"];
 
@@ -16,6 +18,15 @@ fn contents(export: &str) -> Vec<String> {
     let mut contents: Vec<_> = records.filter(|it| it["rows"].is_array()).map(content).collect();
     contents.sort();
     contents
+}
+
+/// Returns whether it succeeded. `path` is a name of standard input.
+fn import_from_pipe(cluster: &Cluster, path: &str, export: &str) -> bool {
+    let mut command = Command::new(ROOST);
+    command.args(["import", path, "--dir"]).arg(cluster.dir()).stdin(Stdio::piped());
+    let mut import = command.spawn().unwrap();
+    import.stdin.take().unwrap().write_all(export.as_bytes()).unwrap();
+    import.wait().unwrap().success()
 }
 
 #[tokio::test]
@@ -108,4 +119,39 @@ async fn every_export_is_whole_while_a_node_is_added_and_a_site_removed() {
     };
     tokio::join!(exports, changes);
     assert_eq!(contents(&cluster.roost(&["export", "-"]).await.ok()), whole);
+}
+
+#[tokio::test]
+async fn an_import_that_stopped_within_a_pinned_object_is_finished_by_the_next() {
+    let cluster = Cluster::dev().await;
+    let client = cluster.client("lon1-0");
+    let (log, entry) = (client.object("log", "large"), json!({"value": "x".repeat(50_000)}));
+    for _ in 0..16 {
+        log.call::<u64>("append", &entry).await.unwrap();
+    }
+    let confine = LONDON.join(",");
+    cluster.roost(&["move", "log", "large", "lon4", "--pin", "--confine", &confine]).await.ok();
+    let export = cluster.roost(&["export", "-"]).await.ok();
+    log.delete().await.unwrap();
+
+    let first_record: String = export.split_inclusive('\n').take(2).collect();
+    assert!(!import_from_pipe(&cluster, "-", &first_record));
+    assert!(import_from_pipe(&cluster, "-", &export));
+    assert_eq!(read::<Vec<Value>>(&client, "log", "large", "read").await.len(), 16);
+    let log = cluster.roost(&["inspect", "log", "large", "--json"]).await.json();
+    assert_eq!(
+        json!([log["site"], log["pinned"], log["confined_to"]]),
+        json!(["lon4", true, LONDON])
+    );
+}
+
+#[tokio::test]
+async fn an_object_is_exported_with_the_site_of_its_pin_while_a_neighbour_serves_it() {
+    let cluster = Cluster::dev().await;
+    put(&cluster.client("lon1-0"), "r", 1).await;
+    cluster.roost(&["move", "register", "r", "lon4", "--pin"]).await.ok();
+    cluster.roost(&["drain", "lon4-0"]).await.ok();
+    let export = cluster.roost(&["export", "-"]).await.ok();
+    let record: Value = serde_json::from_str(export.lines().nth(1).unwrap()).unwrap();
+    assert_eq!(json!([record["site"], record["pinned"]]), json!(["lon4", true]));
 }

@@ -1,5 +1,6 @@
 //! Reads objects out and puts them back, many to a call, as the records of an export file.
 
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 
 use base64::Engine;
@@ -8,7 +9,8 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use roost_core::cluster::ClusterMap;
 use roost_core::codec;
-use roost_core::ids::{ObjectKey, SiteId};
+use roost_core::ids::SiteId;
+use roost_core::owner::Inspection;
 use roost_core::owner::backup::{Cursor, Exported, Page, PageNumber};
 use roost_core::request::{Operation, Placement, Request};
 use serde::{Deserialize, Serialize};
@@ -97,20 +99,25 @@ async fn export_one(
     bookmark: Bookmark,
 ) -> Result<(Record, Option<Cursor>), Problem> {
     let Bookmark { name, cursor } = bookmark;
-    let response = node.request(own_request(name.key()?, Operation::Export(cursor))).await;
+    let object = name.key()?;
+    let response = node.request(own_request(object.clone(), Operation::Export(cursor))).await;
     let (map, owner) = (node.map(), response.owner);
     let exported = codec::decode(&Problem::check(response)?.0);
     let Exported { page, next, pinned, confined_to } =
         exported.map_err(|why| Problem::new(500, "bad_export", why))?;
     let Ok(page) = page.recoded(|bytes| Ok::<_, Infallible>(STANDARD.encode(bytes)));
     let site_name = |site| map.site(site).name.clone();
-    let record = Record {
+    let mut record = Record {
         name,
         site: owner.map(site_name),
         pinned,
         confined_to: confined_to.into_iter().map(site_name).collect(),
         page,
     };
+    if record.is_constrained() {
+        // The site that answered may only be standing in for the object's own.
+        record.site = Some(catalog::inspect(node, object).await?.site);
+    }
     Ok((record, next))
 }
 
@@ -143,10 +150,16 @@ async fn import_one(
     let site = site.map(|site| map.site_in_service(site));
     // Placed while it is still empty, so that no row is ever stored outside its confinement.
     if page.first && record.is_constrained() {
-        if catalog::inspect(node, object.clone()).await?.exists {
+        let found = catalog::inspect(node, object.clone()).await?;
+        if found.exists {
             return Ok(Imported::Exists);
         }
-        place(node, &map, object.clone(), record, site).await?;
+        let placement = placement_of(record, &map, site)?;
+        // An object that an unfinished import has left takes no orders, but it has had this one.
+        if !is_in_place(&found, &placement, &map) {
+            let order = own_request(object.clone(), Operation::Place(placement));
+            Problem::check(node.request(order).await)?;
+        }
     }
     if page.schema.is_some() {
         let operation = Operation::Import(page.into(), number);
@@ -156,13 +169,11 @@ async fn import_one(
     Ok(Imported::Done)
 }
 
-async fn place(
-    node: &Handle,
-    map: &ClusterMap,
-    object: ObjectKey,
+fn placement_of(
     record: &Record,
+    map: &ClusterMap,
     site: Option<SiteId>,
-) -> Result<(), Problem> {
+) -> Result<Placement, Problem> {
     let confine: Vec<_> =
         record.confined_to.iter().filter_map(|name| map.site_named(name)).collect();
     let lacks_confinement = confine.is_empty() && !record.confined_to.is_empty();
@@ -170,6 +181,13 @@ async fn place(
         let detail = "it is pinned or confined to sites that this cluster lacks";
         return Err(Problem::new(422, "no_such_site", detail));
     }
-    let placement = Placement { site, pin: Some(record.pinned), confine: Some(confine) };
-    Problem::check(node.request(own_request(object, Operation::Place(placement))).await).map(drop)
+    Ok(Placement { site, pin: Some(record.pinned), confine: Some(confine) })
+}
+
+fn is_in_place(object: &Inspection, placement: &Placement, map: &ClusterMap) -> bool {
+    let Placement { site, pin, confine } = placement;
+    let confined_to = object.confined_to.iter().filter_map(|name| map.site_named(name));
+    *pin == Some(object.pinned)
+        && (!object.pinned || *site == map.site_named(&object.site))
+        && BTreeSet::from_iter(confined_to) == confine.iter().flatten().copied().collect()
 }
