@@ -40,7 +40,8 @@ pub async fn run(args: Args) -> Result<()> {
     if super::is_pipe(&args.file) {
         return export(&remote, &filter, std::io::stdout()).await;
     }
-    let path = std::path::absolute(&args.file)?;
+    // Through any link, which would otherwise be replaced and leave its file as it was.
+    let path = args.file.canonicalize().or_else(|_| std::path::absolute(&args.file))?;
     let (folder, cannot_write) =
         (path.parent().unwrap_or(Path::new("/")), || format!("cannot write {}", path.display()));
     anyhow::ensure!(!path.exists() || path.is_file(), "{} is not a plain file", path.display());

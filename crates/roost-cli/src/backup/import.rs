@@ -40,10 +40,12 @@ pub async fn run(args: Args) -> Result<()> {
     if super::is_pipe(&args.file) {
         return import(&remote, Reader::begin(std::io::stdin().lock())?, None).await;
     }
-    let path = args.file.display();
+    let cannot_import = || format!("cannot import {}", args.file.display());
     let open = || Reader::begin(BufReader::new(File::open(&args.file)?));
-    let total = open().and_then(Reader::verify).with_context(|| format!("cannot import {path}"))?;
-    import(&remote, open()?, Some(total)).await
+    // A pipe may have a path too, and can be read only once.
+    let total = args.file.is_file().then(|| open()?.verify());
+    let total = total.transpose().with_context(cannot_import)?;
+    import(&remote, open().with_context(cannot_import)?, total).await
 }
 
 async fn import(remote: &Remote, reader: Reader<impl BufRead>, total: Option<u64>) -> Result<()> {

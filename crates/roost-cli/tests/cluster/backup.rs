@@ -155,3 +155,26 @@ async fn an_object_is_exported_with_the_site_of_its_pin_while_a_neighbour_serves
     let record: Value = serde_json::from_str(export.lines().nth(1).unwrap()).unwrap();
     assert_eq!(json!([record["site"], record["pinned"]]), json!(["lon4", true]));
 }
+
+#[tokio::test]
+async fn an_import_reads_a_pipe_that_has_a_path() {
+    let cluster = Cluster::dev().await;
+    let client = cluster.client("lon1-0");
+    put(&client, "r", 1).await;
+    let export = cluster.roost(&["export", "-"]).await.ok();
+    client.object("register", "r").delete().await.unwrap();
+    assert!(import_from_pipe(&cluster, "/dev/stdin", &export));
+    assert_eq!(get(&client, "r").await, 1);
+}
+
+#[tokio::test]
+async fn an_export_to_a_link_replaces_the_file_that_it_leads_to() {
+    let cluster = Cluster::dev().await;
+    put(&cluster.client("lon1-0"), "r", 1).await;
+    let [file, link] = ["offsite.jsonl", "latest.jsonl"].map(|name| cluster.dir().join(name));
+    std::fs::write(&file, "").unwrap();
+    std::os::unix::fs::symlink(&file, &link).unwrap();
+    cluster.roost(&["export", link.to_str().unwrap()]).await.ok();
+    assert_eq!(contents(&std::fs::read_to_string(file).unwrap()).len(), 1);
+    assert!(link.is_symlink());
+}
