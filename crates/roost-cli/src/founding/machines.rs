@@ -115,6 +115,7 @@ pub fn listeners(addresses: &Addresses) -> Result<(SocketAddr, SocketAddr)> {
         let interface = match name.trim_matches(['[', ']']).parse::<IpAddr>() {
             Ok(ip) if ip.is_loopback() => ip,
             Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ if name == "localhost" => Ipv4Addr::LOCALHOST.into(),
             _ => Ipv4Addr::UNSPECIFIED.into(),
         };
         Ok(SocketAddr::new(interface, port.context("a node's address has a port")?))
@@ -138,6 +139,13 @@ mod tests {
             ["https://a:7102", "https://a:7100", "https://[fd00::5]:7100", "https://a:7104"]
         );
         assert!(assign(&["a:7100", "a:7101"]).unwrap_err().to_string().contains("a:7101"));
+    }
+
+    #[test]
+    fn a_node_that_is_known_as_localhost_listens_only_there() {
+        let addresses = assign_ports(&["localhost".parse().unwrap()], "http", []).unwrap();
+        let (client, peer) = listeners(&addresses[0]).unwrap();
+        assert!(client.ip().is_loopback() && peer.ip().is_loopback());
     }
 
     #[test]
