@@ -7,14 +7,16 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use roost_core::cluster::ClusterMap;
+use roost_core::cluster::{ClusterMap, MEMBERS};
 use roost_core::ids::NodeId;
 use roost_core::time::Timestamp;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 
+use super::handshake;
 use crate::Handle;
+use crate::config::Mode;
 use crate::driver::Event;
 
 const MAX_SLOW_RTT_MS: f64 = 60_000.0;
@@ -125,18 +127,32 @@ pub fn save_faults(node: &Handle) -> io::Result<()> {
     file.write_all(&[text, vec![b' '; blanks as usize]].concat())
 }
 
-/// `roost fault` cannot call a paused node, so it leaves the change in the node's folder.
+/// `roost fault` cannot call a paused node. Under `roost dev` it leaves the change in the node's
+/// folder, and on a test bed only the node's peers have it.
 pub async fn reload_faults_after_pauses(node: Handle) -> io::Result<()> {
     let mut resumed = signal(SignalKind::from_raw(Signal::CONT.as_raw()))?;
+    let is_dev = node.folder().charter().mode == Mode::Dev;
     while resumed.recv().await.is_some() {
-        let Ok(saved) = FaultsInForce::load(&node.folder().faults_path()) else { continue };
-        let mut in_force = node.shared().faults.lock();
-        if saved.set_at > in_force.set_at {
-            (in_force.faults, in_force.set_at) = (saved.faults, saved.set_at);
-            node.shared().inbox.push(Event::Faults);
-        }
+        if is_dev { reload_from_folder(&node) } else { reload_from_neighbours(&node) }
     }
     Ok(())
+}
+
+fn reload_from_folder(node: &Handle) {
+    let Ok(saved) = FaultsInForce::load(&node.folder().faults_path()) else { return };
+    let mut in_force = node.shared().faults.lock();
+    if saved.set_at > in_force.set_at {
+        (in_force.faults, in_force.set_at) = (saved.faults, saved.set_at);
+        node.shared().inbox.push(Event::Faults);
+    }
+}
+
+/// Only a new connection brings a peer's faults.
+fn reload_from_neighbours(node: &Handle) {
+    node.shared().faults.lock().told = false;
+    for neighbour in node.map().candidates(node.me()).take(MEMBERS).skip(1) {
+        tokio::spawn(handshake::dial(node.clone(), neighbour));
+    }
 }
 
 /// The faults in force on one node. Peers exchange these as they connect, so that a node which was
@@ -145,7 +161,7 @@ pub async fn reload_faults_after_pauses(node: Handle) -> io::Result<()> {
 pub struct FaultsInForce {
     pub faults: Faults,
     set_at: Timestamp,
-    /// A node that has been told since its start missed nothing, whatever the clocks say.
+    /// A node that has been told since it started or resumed missed nothing, whatever the clocks say.
     #[serde(skip)]
     told: bool,
 }

@@ -107,10 +107,14 @@ impl Cluster {
         .await;
     }
 
+    pub fn signal(&self, node: usize, signal: Signal) {
+        kill_process(Pid::from_child(self.processes[node].as_ref().unwrap()), signal).unwrap();
+    }
+
     /// Returns whether the node ended with success.
     pub async fn stop(&mut self, node: usize) -> bool {
+        self.signal(node, Signal::TERM);
         let mut process = self.processes[node].take().unwrap();
-        kill_process(Pid::from_child(&process), Signal::TERM).unwrap();
         eventually("the node has stopped", async || process.try_wait().unwrap().is_some()).await;
         process.wait().unwrap().success()
     }

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use roost_core::ids::NodeId;
 use roost_node::config::{Authority, CHARTER_FILE, Mode, NodeFolder};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, SITES, eventually};
@@ -59,6 +60,17 @@ async fn a_node_that_was_down_for_a_partition_and_for_its_end_learns_of_both() {
     cluster.spawn(4);
     cluster.until_healthy(4).await;
     assert_eq!(outsider.add("c@a", 1).await, 2);
+}
+
+#[tokio::test]
+async fn a_node_of_a_test_bed_that_was_paused_while_a_partition_healed_is_not_left_cut_off() {
+    let cluster = Cluster::plan(Mode::TestBed, 0.0).launch().await;
+    set_faults(&cluster, 0..5, json!({ "partition": { "from": ["e"], "to": &SITES[..4] } })).await;
+    cluster.signal(4, Signal::STOP);
+    set_faults(&cluster, 0..4, json!({ "partition": { "from": [], "to": [] } })).await;
+    cluster.signal(4, Signal::CONT);
+    let resumed = cluster.client(4);
+    eventually("it is answered", async || resumed.read("c@a/total").await.status == 200).await;
 }
 
 #[tokio::test]
