@@ -1,6 +1,7 @@
 //! Nodes and sites come, go and restart while the cluster serves.
 
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use roost_core::ids::SiteId;
 use roost_node::config::Charter;
@@ -169,4 +170,15 @@ async fn a_join_token_works_once_and_the_node_that_was_replaced_is_shut_out() {
     assert_eq!(cluster.status_from_outcast("nyc1-0", ["log", "shared", "read"]).await, 503);
     writers.make_progress(4).await;
     writers.verify(&cluster.client("nyc1-1")).await;
+}
+
+#[tokio::test]
+async fn a_write_that_hints_at_a_site_is_answered_again_once_that_site_is_removed() {
+    let cluster = Cluster::dev().await;
+    let client = cluster.client("nyc1-0");
+    let log = client.object("log", "hinted").born_in("lon1");
+    let append = async || log.call_once::<u64>("once", "append", &json!({"value": 0})).await;
+    assert_eq!(append().await.unwrap().result, 0);
+    cluster.roost(&["remove", "--site", "lon1"]).await.ok();
+    assert_eq!(append().await.unwrap().result, 0);
 }

@@ -160,6 +160,11 @@ impl Place {
         Busy(self.clone())
     }
 
+    /// Starts the wait for its next request afresh. A new client may still take its place.
+    pub fn renew(&self) {
+        self.0.activity.expires.store((clock::instant() + NEXT_REQUEST_WITHIN).0, Relaxed);
+    }
+
     /// Ends once the connection has lost its place. One task at a time may wait for this.
     pub async fn lost(&self) {
         self.0.activity.closed.notified().await;
@@ -168,9 +173,8 @@ impl Place {
 
 impl Drop for Busy {
     fn drop(&mut self) {
-        let activity = &(self.0).0.activity;
-        activity.expires.store((clock::instant() + NEXT_REQUEST_WITHIN).0, Relaxed);
-        activity.busy.fetch_sub(1, Relaxed);
+        self.0.renew();
+        (self.0).0.activity.busy.fetch_sub(1, Relaxed);
     }
 }
 

@@ -24,10 +24,11 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let node = exchange.node.clone();
     let identity = access::identify(&node, &exchange.head)?.map(|grant| grant.identity);
     identity.iter().try_for_each(|identity| access::charge(&node, identity))?;
-    let request = exchange.take_request(MAX_BODY_BYTES).await?;
+    let body = exchange.body(MAX_BODY_BYTES).await?;
     let _busy = exchange.place.busy();
     let share = node.shared().clients.handlers.take(1).ok_or_else(Problem::overloaded)?;
 
+    let request = exchange.take_request(body);
     let tenant = identity.as_ref().map_or(DEFAULT_TENANT, |identity| &identity.tenant).into();
     let objects = Arc::new(TenantObjects { node: node.clone(), tenant });
     let handler = node.app().serve(request, identity.map(|it| it.caller.clone()), objects);

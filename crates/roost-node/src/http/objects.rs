@@ -25,7 +25,7 @@ pub const CALLS: &str = "/v1/objects/";
 pub const PLACEMENTS: &str = "/v1/placement/";
 pub const INSPECTIONS: &str = "/v1/admin/objects/";
 
-static KEY: HeaderName = HeaderName::from_static("idempotency-key");
+pub static KEY: HeaderName = HeaderName::from_static("idempotency-key");
 static SEQUENCE: HeaderName = HeaderName::from_static("idempotency-sequence");
 static READ: HeaderName = HeaderName::from_static("roost-read");
 static MIN_VERSION: HeaderName = HeaderName::from_static("roost-min-version");
@@ -36,14 +36,6 @@ static SERVER_TIMING: HeaderName = HeaderName::from_static("server-timing");
 
 /// Calls or watches a method, or deletes the object.
 pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
-    try_call(exchange).await.map_err(|problem| {
-        let is_keyed_write =
-            !exchange.head.method.is_safe() && exchange.head.headers.contains_key(&KEY);
-        if is_keyed_write { problem.for_keyed_write() } else { problem }
-    })
-}
-
-async fn try_call(exchange: &mut Exchange) -> Result<Response, Problem> {
     let grant = exchange.admit()?;
     let (object, method) = target(exchange, &grant, CALLS)?;
     let Some(method) = method else {
@@ -173,7 +165,17 @@ fn min_version(headers: &HeaderMap) -> Result<Version, Problem> {
 fn site_named(node: &Handle, name: &str) -> Result<SiteId, Problem> {
     let map = node.map();
     let site = map.site_named(name).filter(|&site| !map.site(site).nodes.is_empty());
-    site.ok_or_else(|| Problem::new(422, "no_such_site", format!("there is no site {name:.64?}")))
+    site.ok_or_else(|| no_such_site(name))
+}
+
+/// A site that has been removed stands for its nearest neighbour, as it does in an id.
+fn birth_site(node: &Handle, name: &str) -> Result<SiteId, Problem> {
+    let map = node.map();
+    map.site_named(name).map(|site| map.site_in_service(site)).ok_or_else(|| no_such_site(name))
+}
+
+fn no_such_site(name: &str) -> Problem {
+    Problem::new(422, "no_such_site", format!("there is no site {name:.64?}"))
 }
 
 fn send<'a>(
@@ -186,7 +188,7 @@ fn send<'a>(
     let key = text(&head.headers, &KEY)?.map(String::from);
     let key = call::idempotency_key(key, number(&head.headers, &SEQUENCE)?)?;
     let birth_site =
-        text(&head.headers, &BIRTH_SITE)?.map(|name| site_named(node, name)).transpose()?;
+        text(&head.headers, &BIRTH_SITE)?.map(|name| birth_site(node, name)).transpose()?;
     let (caller, wrote) = (grant.identity.caller.clone(), operation.writes());
     let min_version = if wrote { Version(0) } else { min_version(&head.headers)? };
     let sent =

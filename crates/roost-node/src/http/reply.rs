@@ -5,11 +5,11 @@ use std::io;
 
 use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
-use http::header::{CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use http::header::{CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, StatusCode};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Either, Full, StreamBody};
-use hyper::body::Frame;
+use hyper::body::{Body as _, Frame};
 use roost_core::ids::Version;
 use roost_core::request::{self, Answer, Outcome};
 use roost_sdk::edge;
@@ -47,6 +47,14 @@ pub(super) fn keep_until_sent(response: Response, guard: impl Send + 'static) ->
         }
         whole => whole,
     })
+}
+
+/// The answer to a `HEAD`. Over HTTP/2 hyper would send the body, which clients take for an error.
+pub(super) fn without_body(mut response: Response) -> Response {
+    if let Some(length) = response.body().size_hint().exact() {
+        response.headers_mut().entry(CONTENT_LENGTH).or_insert(length.into());
+    }
+    response.map(|_| Either::Left(Full::default()))
 }
 
 fn typed(content_type: &'static str, body: Body) -> Response {
@@ -102,7 +110,7 @@ impl Problem {
     /// moment cannot rule that out.
     #[must_use]
     pub(super) fn for_keyed_write(self) -> Self {
-        if self.retryable || matches!(self.status, 401 | 408) {
+        if self.retryable || matches!(self.status, 401 | 408) || self.code == "no_such_tenant" {
             self.with_outcome(Outcome::Unknown)
         } else {
             self

@@ -10,7 +10,7 @@ use super::connections::Place;
 use super::server::MAX_HEAD_BYTES;
 use super::token::Grant;
 use super::upload::{MAX_BODY_BYTES, Upload};
-use super::{Problem, Response, access, call, cors, edge, json, objects, response, socket};
+use super::{Problem, Response, access, call, cors, edge, json, objects, reply, response, socket};
 use crate::driver::Event;
 use crate::link::{self, Faults};
 use crate::{Handle, admin, clock, metrics};
@@ -27,14 +27,14 @@ pub struct Exchange {
 
 impl Exchange {
     pub async fn body(&mut self, max_bytes: usize) -> Result<Bytes, Problem> {
+        self.place.renew();
         self.upload.read(max_bytes, &self.node.shared().clients.bytes).await
     }
 
     /// Takes the whole request, for a handler that knows nothing of connections.
-    pub async fn take_request(&mut self, max_bytes: usize) -> Result<Request<Bytes>, Problem> {
-        let body = self.body(max_bytes).await?;
+    pub fn take_request(&mut self, body: Bytes) -> Request<Bytes> {
         let head = std::mem::replace(&mut self.head, Request::new(()).into_parts().0);
-        Ok(Request::from_parts(head, body))
+        Request::from_parts(head, body)
     }
 
     /// Checks the token, and counts the request against its limits.
@@ -49,6 +49,12 @@ impl Exchange {
         let is_head_of_get = self.head.method == Method::HEAD && method == Method::GET;
         (self.head.method == method || is_head_of_get).then_some(()).ok_or_else(wrong)
     }
+
+    fn refuse(&self, problem: Problem) -> Response {
+        let Parts { method, headers, .. } = &self.head;
+        let is_keyed_write = !method.is_safe() && headers.contains_key(&objects::KEY);
+        if is_keyed_write { problem.for_keyed_write() } else { problem }.into()
+    }
 }
 
 /// Not an `async fn`, which would keep room for the request twice.
@@ -58,11 +64,13 @@ pub fn respond(
     request: Request<Incoming>,
 ) -> impl Future<Output = Response> {
     let (head, body) = request.into_parts();
+    let is_head = head.method == Method::HEAD;
     let mut exchange = Exchange { node, place, head, upload: Upload::new(body) };
     async move {
         let response = match cors::check(&exchange.node, &exchange.head) {
             Ok(origin) => {
-                let mut response = route(&mut exchange).await.unwrap_or_else(Response::from);
+                let routed = route(&mut exchange).await;
+                let mut response = routed.unwrap_or_else(|problem| exchange.refuse(problem));
                 if let Some(origin) = origin {
                     cors::allow(origin, &mut response);
                 }
@@ -71,7 +79,7 @@ pub fn respond(
             Err(refusal) => refusal.into(),
         };
         exchange.node.shared().metrics.count_response(response.status().as_u16());
-        response
+        if is_head { reply::without_body(response) } else { response }
     }
 }
 
@@ -140,9 +148,9 @@ pub fn is_healthy(node: &Handle) -> bool {
 }
 
 async fn administer(exchange: &mut Exchange, max_bytes: usize) -> Result<Response, Problem> {
-    let request = exchange.take_request(max_bytes).await?;
+    let body = exchange.body(max_bytes).await?;
     let _busy = exchange.place.busy();
-    admin::serve(exchange.node.clone(), request).await
+    admin::serve(exchange.node.clone(), exchange.take_request(body)).await
 }
 
 /// The driver takes up the change before it next sends anything.

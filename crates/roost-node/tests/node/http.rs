@@ -48,6 +48,18 @@ async fn a_write_through_one_node_is_read_through_another_in_either_protocol() {
 }
 
 #[tokio::test]
+async fn a_head_request_gets_a_length_and_no_body_in_either_protocol() {
+    let cluster = Cluster::start().await;
+    for client in [cluster.client(0), cluster.client(0).over_http2()] {
+        for path in ["/healthz", "/v1/objects/counter/c/total", "/v1/nowhere"] {
+            let (head, get) = (client.send("HEAD", path, "").await, client.get(path).await);
+            assert_eq!((head.status, &*head.text), (get.status, ""));
+            assert_eq!(head.headers["content-length"], get.headers["content-length"]);
+        }
+    }
+}
+
+#[tokio::test]
 async fn an_admin_call_reads_its_body_as_any_other_call_does() {
     let cluster = Cluster::start().await;
     let client = cluster.client(0);

@@ -72,3 +72,19 @@ async fn a_websocket_that_is_never_read_is_held_back_while_others_are_served() {
     assert_eq!(client.add("c", 1).await, 1);
     assert_eq!(deaf.next().await["id"], 0);
 }
+
+#[tokio::test]
+async fn a_slow_body_outlasts_the_wait_for_a_first_request() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    let mut slow = client.connect().await.unwrap();
+    let head = "POST /v1/objects/counter/c/add HTTP/1.1\r\nhost: a\r\ncontent-length: 12\r\n\r\n";
+    slow.write_all(format!(r#"{head}{{"amount""#).as_bytes()).await.unwrap();
+    let mut silent = client.connect().await.unwrap();
+    assert_eq!(silent.read(&mut [0]).await.unwrap(), 0);
+
+    slow.write_all(b":1}").await.unwrap();
+    let mut status = [0; 12];
+    slow.read_exact(&mut status).await.unwrap();
+    assert_eq!(&status, b"HTTP/1.1 200");
+}

@@ -5,7 +5,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use futures_util::future::join_all;
 use jsonwebtoken::{Algorithm, EncodingKey, Header, get_current_timestamp};
 use rcgen::{KeyPair, PKCS_ED25519};
-use roost_node::config::{Mode, Quota, TokenKey};
+use roost_node::config::{Amendment, CHARTER_FILE, Mode, Quota, TokenKey};
 use serde_json::{Value, json};
 
 use crate::client::Client;
@@ -48,6 +48,17 @@ async fn production() -> (Cluster, Signer, Signer) {
 
 fn bearing(client: &Client, token: &str) -> Client {
     client.with("authorization", format!("Bearer {token}"))
+}
+
+/// Nodes amend too, so it may take several tries.
+async fn amend(admin: &Client, amendment: Amendment) {
+    eventually("the charter is amended", async || {
+        let charter = admin.get("/v1/admin/charter").await.json;
+        let after = charter["amendments"].as_array().unwrap().len();
+        let proposal = json!({ "after": after, "amendment": amendment });
+        admin.send("PUT", "/v1/admin/amendments", proposal.to_string()).await.status == 200
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -162,4 +173,21 @@ async fn callers_and_tenants_are_held_to_their_own_limits() {
     let _first = Events::open(&ann, "c@a/total").await;
     let second = ann.with("accept", "text/event-stream").read("d@a/total").await;
     assert_eq!(second.refusal(), (429, "too_many_watches"));
+}
+
+#[tokio::test]
+async fn a_repeat_that_is_refused_at_the_door_does_not_deny_that_it_applied() {
+    let (cluster, ours, _) = production().await;
+    let keyed = |token: &str| bearing(&cluster.client(0), token).with("idempotency-key", "k");
+    let server = keyed(&ours.sign("server", "shop", "rival", 600));
+    assert_eq!(server.add("c@a", 1).await, 1);
+    let admin = bearing(&cluster.client(0), &ours.sign("admin", "ada", "default", 600));
+    amend(&admin, Amendment::RemoveTenant("rival".into())).await;
+    let repeat = server.call("c@a/add", r#"{"amount":1}"#).await;
+    assert_eq!(repeat.refusal(), (403, "no_such_tenant"));
+    assert_eq!(repeat.json["outcome"], "unknown");
+
+    let lapsed = keyed(&ours.sign("server", "shop", "default", -1));
+    let order = lapsed.send("PUT", "/v1/placement/counter/c@a", r#"{"site":"b"}"#).await;
+    assert_eq!((order.status, &order.json["outcome"]), (401, &json!("unknown")));
 }
