@@ -80,7 +80,7 @@ impl Ledger {
 
 /// Brings this node's charter up to the ledger.
 pub async fn refresh(node: &Handle) -> Result<(), Problem> {
-    let after = node.folder().charter().edition().amendments;
+    let after = node.folder().charter().amendment_count();
     let texts: Vec<String> = call(node, Operation::Read, "since", json!({"after": after})).await?;
     let amendments = texts.iter().map(|text| serde_json::from_str(text)).collect::<Result<_, _>>();
     let amendments = amendments.map_err(|error| Problem::new(500, "newer_release", error))?;
@@ -94,7 +94,7 @@ pub async fn amend(node: &Handle, after: usize, amendment: Amendment) -> Result<
     refresh(node).await?;
     let mut trial = Charter::clone(&node.folder().charter());
     let text = serde_json::to_string(&amendment).expect("an amendment has string keys");
-    match trial.edition().amendments {
+    match trial.amendment_count() {
         known if known == after => {
             trial.amend(amendment).map_err(super::unusable("bad_amendment"))?
         }

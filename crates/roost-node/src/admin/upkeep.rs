@@ -86,7 +86,7 @@ fn differs_clearly(mapped: Duration, measured: Duration) -> bool {
 }
 
 async fn propose(node: &Handle, change: MapChange) -> bool {
-    let after = node.folder().charter().edition().amendments;
+    let after = node.folder().charter().amendment_count();
     let result = ledger::amend(node, after, Amendment::Map(change)).await;
     result.inspect_err(|problem| tracing::info!(%problem, "an amendment must wait")).is_ok()
 }

@@ -104,6 +104,13 @@ pub struct Edition {
     lost_digest: u64,
 }
 
+impl Edition {
+    /// Whether the holder of this edition may know something that the other's does not.
+    pub fn may_have_news_for(self, other: Self) -> bool {
+        self.amendments > other.amendments || self.lost_digest != other.lost_digest
+    }
+}
+
 /// What one charter has that an earlier edition may lack.
 #[derive(Serialize, Deserialize)]
 struct News {
@@ -163,6 +170,10 @@ impl Charter {
         self.map.find_node(node).is_none_or(|info| info.state != NodeState::Gone)
     }
 
+    pub fn amendment_count(&self) -> usize {
+        self.amendments.len()
+    }
+
     pub fn edition(&self) -> Edition {
         let digest = |node: &NodeId| xxhash_rust::xxh3::xxh3_64(&node.0.to_le_bytes());
         let lost_digest = self.lost.iter().map(digest).fold(0, u64::wrapping_add);
@@ -172,7 +183,7 @@ impl Charter {
     /// What to tell the holder of that edition, if anything.
     pub fn news_since(&self, theirs: Edition) -> Option<Bytes> {
         let ours = self.edition();
-        if theirs.amendments >= ours.amendments && theirs.lost_digest == ours.lost_digest {
+        if !ours.may_have_news_for(theirs) {
             return None;
         }
         let after = theirs.amendments.min(ours.amendments);
@@ -186,6 +197,12 @@ impl Charter {
         let News { after, amendments, lost } = serde_json::from_slice(news)?;
         self.extend(after, amendments)?;
         lost.into_iter().try_for_each(|node| self.declare_lost(node))
+    }
+
+    /// Takes in all that another charter of the same cluster has.
+    pub fn merge(&mut self, other: &Self) -> Result<()> {
+        ensure!(other.id == self.id, "{} and {} are different clusters", self.id, other.id);
+        other.news_since(self.edition()).map_or(Ok(()), |news| self.learn(&news))
     }
 
     /// Applies those of the amendments that are new. `after` counts the ones before them.

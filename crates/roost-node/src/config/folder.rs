@@ -97,7 +97,7 @@ impl NodeFolder {
         if new.authorities != old.authorities {
             credentials.tls = configure(&credentials.identity, &new, self.me, &self.settings)?;
         }
-        tracing::info!(amendments = new.edition().amendments, "the charter has changed");
+        tracing::info!(amendments = new.amendment_count(), "the charter has changed");
         self.charter.send_replace(new.into());
         Ok(())
     }

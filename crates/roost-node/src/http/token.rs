@@ -29,8 +29,22 @@ pub struct Identity {
 pub struct Grant {
     pub identity: Arc<Identity>,
     pub expires: Timestamp,
-    /// The id of the key that vouches for it, unless tokens are off.
-    key: Option<Arc<str>>,
+    /// `None` if tokens are off.
+    voucher: Option<Arc<Voucher>>,
+}
+
+/// The key that signed a token, as the charter with this many amendments had it.
+#[derive(Debug)]
+struct Voucher {
+    key: TokenKey,
+    amendments: usize,
+}
+
+impl Voucher {
+    /// Its id is not enough, since another key may have taken that.
+    fn is_trusted_by(&self, charter: &Charter) -> bool {
+        charter.amendment_count() == self.amendments || charter.token_keys.contains(&self.key)
+    }
 }
 
 #[derive(Deserialize)]
@@ -56,15 +70,15 @@ impl Grant {
     pub fn open() -> Self {
         let (tenant, caller) = (DEFAULT_TENANT.into(), Caller::Server(String::new()));
         let identity = Arc::new(Identity { tenant, caller, is_admin: true });
-        Self { identity, expires: Timestamp(u64::MAX), key: None }
+        Self { identity, expires: Timestamp(u64::MAX), voucher: None }
     }
 
     /// Whether the token is still good, which a long-lived connection asks again and again.
     pub fn check(&self, charter: &Charter, now: Timestamp) -> Result<(), Problem> {
-        let Some(key) = &self.key else { return Ok(()) };
+        let Some(voucher) = &self.voucher else { return Ok(()) };
         if now >= self.expires {
             Err(Problem::new(401, "token_expired", "the token has expired"))
-        } else if !charter.token_keys.iter().any(|known| *known.id == **key) {
+        } else if !voucher.is_trusted_by(charter) {
             Err(bad_token("its key has been withdrawn"))
         } else if !charter.tenants.contains_key(&self.identity.tenant) {
             Err(Problem::new(403, "no_such_tenant", "the token's tenant does not exist"))
@@ -89,7 +103,7 @@ impl Tokens {
         token: &str,
         now: Timestamp,
     ) -> Result<Grant, Problem> {
-        let amendments = charter.edition().amendments;
+        let amendments = charter.amendment_count();
         if amendments != self.amendments || self.bytes > REMEMBERED_BYTES {
             *self = Self { amendments, ..Self::default() };
         }
@@ -136,7 +150,7 @@ fn verify(charter: &Charter, token: &str) -> Result<Grant, Problem> {
     Ok(Grant {
         identity: Arc::new(Identity { tenant, caller, is_admin: role == Role::Admin }),
         expires: Timestamp(exp.saturating_mul(1000)),
-        key: Some(key.id.as_str().into()),
+        voucher: Some(Voucher { key: key.clone(), amendments: charter.amendment_count() }.into()),
     })
 }
 

@@ -16,6 +16,7 @@ use std::sync::Arc;
 use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
+use bytes::Bytes;
 pub use connection::Connection;
 pub use faults::{Faults, FaultsInForce, Partition, Slow, reload_faults_after_pauses, save_faults};
 use foldhash::HashMap;
@@ -156,6 +157,7 @@ impl Links {
             Frame::News(news) => {
                 if let Err(why) = self.node.folder().learn(&news) {
                     tracing::warn!(%peer, %why, "cannot take up a peer's charter");
+                    tokio::spawn(learn_later(self.node.clone(), news));
                 }
                 self.follow_charter(inputs);
             }
@@ -304,6 +306,19 @@ impl Links {
 
     pub fn count_open(&self) -> usize {
         self.links.values().filter(|link| link.open().is_some()).count()
+    }
+}
+
+/// A peer tells each piece of news once, so one that cannot be saved now must be kept.
+async fn learn_later(node: Handle, news: Bytes) {
+    const FIRST_WAIT: Duration = Duration::from_millis(100);
+    const LONGEST_WAIT: Duration = Duration::from_secs(30);
+
+    for wait in std::iter::successors(Some(FIRST_WAIT), |&wait| Some(LONGEST_WAIT.min(2 * wait))) {
+        tokio::time::sleep(wait).await;
+        if node.folder().learn(&news).is_ok() {
+            return;
+        }
     }
 }
 

@@ -176,6 +176,19 @@ async fn callers_and_tenants_are_held_to_their_own_limits() {
 }
 
 #[tokio::test]
+async fn a_socket_is_refused_once_another_key_has_the_id_of_its_own() {
+    let (cluster, ours, rivals) = production().await;
+    let token = rivals.sign("server", "shop", "rival", 600);
+    let mut socket = Socket::open(&cluster.client(0), &format!("?access_token={token}")).await;
+    let admin = bearing(&cluster.client(0), &ours.sign("admin", "ada", "default", 600));
+    amend(&admin, Amendment::RemoveTokenKey("rivals".into())).await;
+    amend(&admin, Amendment::AddTokenKey(Signer::new("rivals").public_key(Some("rival")))).await;
+
+    socket.send(1, "call", "add", json!({ "amount": 1 })).await;
+    assert_eq!(socket.next().await["error"]["code"], "bad_token");
+}
+
+#[tokio::test]
 async fn a_repeat_that_is_refused_at_the_door_does_not_deny_that_it_applied() {
     let (cluster, ours, _) = production().await;
     let keyed = |token: &str| bearing(&cluster.client(0), token).with("idempotency-key", "k");
@@ -190,4 +203,20 @@ async fn a_repeat_that_is_refused_at_the_door_does_not_deny_that_it_applied() {
     let lapsed = keyed(&ours.sign("server", "shop", "default", -1));
     let order = lapsed.send("PUT", "/v1/placement/counter/c@a", r#"{"site":"b"}"#).await;
     assert_eq!((order.status, &order.json["outcome"]), (401, &json!("unknown")));
+}
+
+#[tokio::test]
+async fn a_node_that_could_not_save_a_revocation_takes_it_up_once_it_can() {
+    let (cluster, ours, rivals) = production().await;
+    let file = cluster.folder(4).join(CHARTER_FILE);
+    std::fs::remove_file(&file).unwrap();
+    std::fs::create_dir(&file).unwrap();
+    let admin = bearing(&cluster.client(0), &ours.sign("admin", "ada", "default", 600));
+    amend(&admin, Amendment::RemoveTokenKey("rivals".into())).await;
+    let failures = || cluster.log(4).matches("cannot take up a peer's charter").count();
+    eventually("all its peers have told it", async || failures() >= 4).await;
+
+    std::fs::remove_dir(&file).unwrap();
+    let rival = bearing(&cluster.client(4), &rivals.sign("server", "shop", "rival", 600));
+    eventually("the key is revoked", async || rival.read("c@a/total").await.status == 401).await;
 }
