@@ -97,8 +97,7 @@ fn merged_charter(dir: &Path) -> Result<Charter> {
         match &mut merged {
             Some((_, last)) if *last == bytes => {}
             Some((charter, last)) => {
-                let news = Charter::load(&path)?.news_since(charter.edition());
-                news.iter().try_for_each(|news| charter.learn(news))?;
+                charter.merge(&Charter::load(&path)?)?;
                 *last = bytes;
             }
             None => merged = Some((Charter::load(&path)?, bytes)),

@@ -8,9 +8,10 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use anyhow::{Context, Error, Result, ensure};
+use anyhow::{Context, Error, Result, anyhow, ensure};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use futures_util::future::join_all;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
 use ring::digest::{SHA256, digest};
 use roost_client::{Client, Method};
@@ -20,8 +21,8 @@ use roost_node::admin::{Invitation, Welcome};
 use roost_node::config::{CHARTER_FILE, Charter, Identity};
 use serde::{Deserialize, Serialize};
 
-use crate::founding;
 use crate::operator::{hex, random_bytes};
+use crate::{founding, remote};
 
 const PREFIX: &str = "roost1_";
 
@@ -47,7 +48,7 @@ pub async fn run(args: Args) -> Result<()> {
     authorities.write_all(token.authorities.as_bytes())?;
 
     let trusted = args.authority.as_deref().unwrap_or(authorities.path());
-    let client = Client::builder(&token.urls).authority_file(trusted).build()?;
+    let client = client_of_running(&token.urls, trusted).await?;
     let Welcome { sealed, charter } =
         client.request(Method::POST, "/v1/admin/join", &token.id()).await?;
     let (node, identity) = token.unseal(&sealed)?;
@@ -56,6 +57,24 @@ pub async fn run(args: Args) -> Result<()> {
     let name = &charter.map.node(node).name;
     println!("This is {name}. Start it with: roost node --dir {}", args.dir.display());
     Ok(())
+}
+
+/// A request to join is not repeated if it may have arrived, so it must not go to a frozen node.
+async fn client_of_running(urls: &[String], trusted: &Path) -> Result<Client> {
+    let builder = |urls: &[&String]| Client::builder(urls.iter().copied()).authority_file(trusted);
+    let probe = async |url| {
+        let answer = remote::call::<()>(builder(&[url]), Method::HEAD, "/healthz", &()).await;
+        (url, answer.err().filter(|error| error.problem().is_none()))
+    };
+    let (mut running, mut failure) = (Vec::new(), anyhow!("the token names none"));
+    for (url, silence) in join_all(urls.iter().map(probe)).await {
+        match silence {
+            None => running.push(url),
+            Some(error) => failure = error.into(),
+        }
+    }
+    ensure!(!running.is_empty(), failure.context("no neighbour of the node answers"));
+    Ok(builder(&running).build()?)
 }
 
 pub fn write_folder(

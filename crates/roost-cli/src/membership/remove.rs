@@ -103,9 +103,10 @@ pub async fn declare_lost(args: DeclareLostArgs) -> Result<()> {
     const MAX_LOST: usize = MEMBERS / 2;
 
     let mut remote = Remote::connect(args.target).await?;
+    let survey = Survey::take_afresh(&mut remote).await;
     let nodes = named(&remote, &args.nodes)?;
     if !args.force {
-        for (shard, view) in Survey::take(&remote).await.shards {
+        for (shard, view) in survey.shards {
             let is_lost = |node: &&NodeId| nodes.contains(node) || !remote.charter.admits(**node);
             let lost: Vec<_> = view.members.iter().filter(is_lost).collect();
             if lost.len() > MAX_LOST {

@@ -1,4 +1,4 @@
-//! Getting a first answer from a cluster, whichever of its nodes are dead or frozen.
+//! Getting a first answer from a cluster, whichever of its nodes are dead, frozen or out of date.
 
 use std::path::Path;
 use std::time::Duration;
@@ -61,15 +61,16 @@ pub async fn first_answer<R: DeserializeOwned>(
     };
     let ask = async |url| (call(target.client([&url]), Method::GET, path, &()).await, url);
     let mut answers = stream::iter(urls).map(ask).buffer_unordered(TRIED_AT_ONCE);
-    let mut failure = anyhow!("none is listed");
+    let (mut silence, mut refusal) = (anyhow!("none is listed"), None);
     while let Some((answer, url)) = answers.next().await {
         match answer {
             Ok(answer) => return Ok((Target { url: Some(url), ..target.clone() }, answer)),
-            Err(error @ Error::Unreachable { .. }) => failure = error.into(),
-            Err(refusal) => return Err(refusal.into()),
+            Err(error @ Error::Unreachable { .. }) => silence = error.into(),
+            // It may be a node that is fenced or cut off, and has not heard of the token's key.
+            Err(error) => refusal = Some(error.into()),
         }
     }
-    Err(failure.context("no node of the cluster answers"))
+    Err(refusal.unwrap_or_else(|| silence.context("no node of the cluster answers")))
 }
 
 /// Fills in what the operator did not have to say: the default folder, and the keys in a folder.

@@ -16,7 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
-pub use self::contact::{any_gateway, complete};
+pub use self::contact::{any_gateway, call, complete};
 pub use self::gateways::Gateways;
 pub use self::targeted::Targeted;
 use crate::operator::Operator;
@@ -52,12 +52,29 @@ impl Remote {
         charter.context("cannot read the cluster's ledger; `roost status` may say why")
     }
 
+    /// Takes in what the reporting nodes know beyond this charter. Returns whether that was anything.
+    pub async fn catch_up(&mut self, reports: &[(NodeId, Result<NodeReport, Error>)]) -> bool {
+        let before = self.charter.edition();
+        let mut merged = Vec::new();
+        for (node, report) in reports {
+            let Ok(NodeReport { edition, .. }) = report else { continue };
+            if edition.may_have_news_for(self.charter.edition())
+                && !merged.contains(edition)
+                && let Ok(theirs) = self.call(*node, Method::GET, "/v1/admin/charter", &()).await
+                && self.charter.merge(&theirs).is_ok()
+            {
+                merged.push(*edition);
+            }
+        }
+        self.charter.edition() != before
+    }
+
     /// Amends the charter, and has every running node take that up. The others hear it from their
     /// peers once they are back.
     pub async fn amend(&mut self, amendment: Amendment) -> Result<()> {
         let (client, mut proposal) = (self.client()?, Proposal { after: 0, amendment });
         loop {
-            proposal.after = self.charter.edition().amendments;
+            proposal.after = self.charter.amendment_count();
             match client.request(Method::PUT, "/v1/admin/amendments", &proposal).await {
                 Ok(()) => break,
                 // Nodes amend too, but never anything that a command builds its amendment from.

@@ -56,8 +56,9 @@ struct Finding {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let remote = Remote::connect(args.target).await?;
-    let status = Status::of(&remote, &Survey::take(&remote).await);
+    let mut remote = Remote::connect(args.target).await?;
+    let survey = Survey::take_afresh(&mut remote).await;
+    let status = Status::of(&remote, &survey);
     if args.json { output::print_json(&status) } else { output::print(&status) }
 }
 

@@ -26,6 +26,17 @@ pub struct ShardView {
 }
 
 impl Survey {
+    /// First brings the charter up to date, since it may have come from a node that was fenced or cut
+    /// off.
+    pub async fn take_afresh(remote: &mut Remote) -> Self {
+        loop {
+            let survey = Self::take(remote).await;
+            if !remote.catch_up(&survey.reports).await {
+                return survey;
+            }
+        }
+    }
+
     pub async fn take(remote: &Remote) -> Self {
         let reports = remote.reports_of(remote.charter.nodes()).await;
         let rank =

@@ -173,6 +173,53 @@ async fn a_join_token_works_once_and_the_node_that_was_replaced_is_shut_out() {
 }
 
 #[tokio::test]
+async fn a_node_joins_though_its_nearest_neighbour_is_frozen() {
+    let mut cluster = Cluster::production().await;
+    let (address, folder) = (cluster.free_address(), cluster.dir().join("nyc1-1"));
+    let token = cluster.roost(&["add", "nyc1", &address]).await.ok();
+    let charter = Charter::load(&cluster.dir().join("nyc3-0/charter.json")).unwrap();
+    let nearest = charter.map.candidates(charter.map.node_named("nyc1-1").unwrap()).nth(1);
+    cluster.signal(&charter.map.node(nearest.unwrap()).name, Signal::STOP);
+    roost(&["join", "--dir", folder.to_str().unwrap(), &token]).await.ok();
+}
+
+/// `nyc1-0` and `nyc2-0` are lost, and the first has returned with no idea that it is.
+async fn cluster_with_outcast() -> Cluster {
+    let mut cluster = Cluster::production().await;
+    cluster.kill(&NYC[..2]).await;
+    cluster.roost(&["declare-lost", "nyc1-0", "nyc2-0"]).await.ok();
+    cluster.start(&["nyc1-0"]);
+    assert_eq!(cluster.status_from_outcast("nyc1-0", ["register", "r", "get"]).await, 503);
+    cluster
+}
+
+#[tokio::test]
+async fn a_command_that_first_reaches_a_lost_node_still_knows_what_is_lost() {
+    let cluster = cluster_with_outcast().await;
+    let admin = cluster.token(&["admin", "on-call"]).await;
+    let (url, trusted) = (&cluster.node("nyc1-0").url, cluster.target.authority.as_ref().unwrap());
+    let outcast = ["--url", url, "--token", &admin, "--authority", trusted.to_str().unwrap()];
+
+    let third = roost(&[&["declare-lost", "nyc3-0"], &outcast[..]].concat()).await.error();
+    assert!(third.contains("could never recover"), "{third}");
+    let status = roost(&[&["status"], &outcast[..]].concat()).await.ok();
+    assert!(status.contains("Declared lost: nyc1-0 nyc2-0"), "{status}");
+}
+
+#[tokio::test]
+async fn a_lost_node_that_knows_no_newer_key_does_not_lock_the_operator_out() {
+    let cluster = cluster_with_outcast().await;
+    cluster.roost(&["key", "rotate"]).await.ok();
+    NYC[2..].iter().for_each(|name| cluster.signal(name, Signal::STOP));
+    let thaw = async {
+        // So that the refusal is the first answer.
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        NYC[2..].iter().for_each(|name| cluster.signal(name, Signal::CONT));
+    };
+    tokio::join!(cluster.roost(&["status"]), thaw).0.ok();
+}
+
+#[tokio::test]
 async fn a_write_that_hints_at_a_site_is_answered_again_once_that_site_is_removed() {
     let cluster = Cluster::dev().await;
     let client = cluster.client("nyc1-0");

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::Handle;
-use crate::config::{Charter, expiry_of};
+use crate::config::{Charter, Edition, expiry_of};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
@@ -18,12 +18,16 @@ pub struct NodeReport {
     pub drained: bool,
     /// In seconds since the Unix epoch.
     pub certificate_expiry: Option<i64>,
+    /// Of its charter.
+    #[serde(default)]
+    pub edition: Edition,
     pub status: Status,
 }
 
 impl NodeReport {
     pub(super) fn of(node: &Handle) -> Self {
         let certificate_expiry = expiry_of(&node.folder().certificate()).ok();
+        let edition = node.folder().charter().edition();
         node.with_node(|core| {
             let (shards, cx) = (core.shards(), core.context());
             let status = shards.status(cx);
@@ -33,6 +37,7 @@ impl NodeReport {
                 serving: shards.anchored_serve(cx),
                 drained: shards.leads_nothing() && core.router().may_stop(crate::clock::instant()),
                 certificate_expiry,
+                edition,
                 status,
             }
         })
