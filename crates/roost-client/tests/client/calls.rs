@@ -149,8 +149,9 @@ async fn a_frozen_site_is_passed_over_whole_and_not_one_timeout_at_a_time() {
     }
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_busy_gateway_that_freezes_is_passed_over_while_calls_are_held_back() {
+    drive_the_clock();
     let frozen = Gateway::start(vec![busy("not_applied"), NEVER]).await;
     let healthy = Gateway::start(vec![success(4)]).await;
     // Less than one attempt's timeout, so only noticing the silence can save a call.
