@@ -3,6 +3,9 @@
 //! No transaction spans the order, the seat map and the payment server. Instead the seat map alone
 //! decides whether an order gets its seats, and the order refunds whatever it may have charged
 //! whenever the answer is not a sale.
+//!
+//! Each step hands the order to the next. So it runs to its end even if its object is deleted, and
+//! its results are never taken for those of a later order with the same id.
 
 use std::time::Duration;
 
@@ -35,6 +38,9 @@ struct Order {
     card: Option<String>,
     pay_within: Duration,
 }
+
+/// `None` in a callback that an earlier build recorded, which means the stored order.
+type Handed = Option<Order>;
 
 /// How far an order has got. `sold`, `failed` and `refunded` are final.
 #[data]
@@ -111,12 +117,14 @@ impl Checkout {
         } else if cart.as_ref().is_some_and(|cart| !is_valid_id(cart)) {
             return Err(CheckoutRefusal::NoSuchCart);
         }
-        turn.ask(&sale, Queue::CALL.position(&buyer), Self::CALL.on_place());
         let reference = format!("{}/{}", turn.id(), turn.now().0);
         let pay_within = pay_within_ms.map_or(Duration::MAX, Duration::from_millis);
         let pay_within = pay_within.min(MAX_PAYMENT_TIME);
-        self.order.set(&Order { reference, buyer, sale, seats, cart, card, pay_within });
-        self.enter(Stage::Reserving);
+        let order = Order { reference, buyer, sale, seats, cart, card, pay_within };
+        self.order.set(&order);
+        self.stage.set(&Some(Stage::Reserving));
+        let position = Queue::CALL.position(&order.buyer);
+        turn.ask(&order.sale, position, Self::CALL.on_place(order.handed_on()));
         Ok(())
     }
 
@@ -127,84 +135,106 @@ impl Checkout {
     }
 
     #[roost(internal)]
-    fn on_place(&mut self, turn: &mut Turn<Self>, outcome: Outcome<Option<Place>>) {
+    fn on_place(&mut self, turn: &mut Turn<Self>, order: Handed, outcome: Outcome<Option<Place>>) {
+        let order = self.receive(order);
         let Ok(Some(Place { admitted: true, .. })) = outcome else {
-            return self.enter(Stage::Failed { reason: Reason::NotAdmitted });
+            return self.enter(&order, Stage::Failed { reason: Reason::NotAdmitted });
         };
-        let Order { reference, buyer, sale, seats, pay_within, .. } = self.order.get();
-        let lock = SeatMap::CALL.lock(&reference, &buyer, seats, pay_within);
-        turn.ask(&sale, lock, Self::CALL.on_locked());
+        let Order { reference, buyer, sale, seats, pay_within, .. } = &order;
+        let lock = SeatMap::CALL.lock(reference, buyer, seats.clone(), *pay_within);
+        turn.ask(sale, lock, Self::CALL.on_locked(order.handed_on()));
     }
 
     #[roost(internal)]
-    fn on_locked(&mut self, turn: &mut Turn<Self>, outcome: Outcome<()>) {
+    fn on_locked(&mut self, turn: &mut Turn<Self>, order: Handed, outcome: Outcome<()>) {
+        let order = self.receive(order);
         if outcome.is_err() {
-            return self.enter(Stage::Failed { reason: Reason::NotHeld });
+            return self.enter(&order, Stage::Failed { reason: Reason::NotHeld });
         }
-        let Order { reference, seats, card, .. } = self.order.get();
-        let Some(card) = card else { return self.sell(turn) };
-        let amount_cents = SEAT_PRICE_CENTS * seats.len() as u64;
-        turn.run_then(Charge { reference, card, amount_cents }, Self::CALL.on_charged());
-        self.enter(Stage::Paying);
+        let Some(card) = order.card.clone() else { return order.sell(turn) };
+        let amount_cents = SEAT_PRICE_CENTS * order.seats.len() as u64;
+        let charge = Charge { reference: order.reference.clone(), card, amount_cents };
+        turn.run_then(charge, Self::CALL.on_charged(order.handed_on()));
+        self.enter(&order, Stage::Paying);
     }
 
     #[roost(internal)]
-    fn on_charged(&mut self, turn: &mut Turn<Self>, outcome: Outcome<Verdict>) {
+    fn on_charged(&mut self, turn: &mut Turn<Self>, order: Handed, outcome: Outcome<Verdict>) {
+        let order = self.receive(order);
         match outcome {
-            Ok(Verdict::Approved) => self.sell(turn),
+            Ok(Verdict::Approved) => order.sell(turn),
             Ok(Verdict::Declined) => {
-                self.unlock(turn);
-                self.enter(Stage::Failed { reason: Reason::Declined });
+                order.unlock(turn);
+                self.enter(&order, Stage::Failed { reason: Reason::Declined });
             }
             // An attempt that went unanswered may still have charged the card.
             Err(_) => {
-                self.unlock(turn);
-                self.refund(turn, Reason::PaymentUnanswered);
+                order.unlock(turn);
+                self.refund(turn, &order, Reason::PaymentUnanswered);
             }
         }
     }
 
     #[roost(internal)]
-    fn on_sold(&mut self, turn: &mut Turn<Self>, outcome: Outcome<()>) {
-        let Order { sale, seats, cart, card, .. } = self.order.get();
+    fn on_sold(&mut self, turn: &mut Turn<Self>, order: Handed, outcome: Outcome<()>) {
+        let order = self.receive(order);
         if outcome.is_err() {
-            return match card {
-                Some(_) => self.refund(turn, Reason::PaidTooLate),
-                None => self.enter(Stage::Failed { reason: Reason::NotHeld }),
+            return match order.card {
+                Some(_) => self.refund(turn, &order, Reason::PaidTooLate),
+                None => self.enter(&order, Stage::Failed { reason: Reason::NotHeld }),
             };
         }
-        if let Some(cart) = cart {
+        self.enter(&order, Stage::Sold);
+        if let Order { cart: Some(cart), sale, seats, .. } = order {
             turn.send(&cart, Cart::CALL.purchased(Tickets { sale, seats }));
         }
-        self.enter(Stage::Sold);
     }
 
     #[roost(internal)]
-    fn on_refunded(&mut self, turn: &mut Turn<Self>, reason: Reason, outcome: Outcome<()>) {
+    fn on_refunded(
+        &mut self,
+        turn: &mut Turn<Self>,
+        order: Handed,
+        reason: Reason,
+        outcome: Outcome<()>,
+    ) {
+        let order = self.receive(order);
         match outcome {
-            Ok(()) => self.enter(Stage::Refunded { reason }),
+            Ok(()) => self.enter(&order, Stage::Refunded { reason }),
             // The buyer is owed the money however long the payment server is down.
-            Err(_) => self.refund(turn, reason),
+            Err(_) => self.refund(turn, &order, reason),
         }
     }
 
-    fn sell(&self, turn: &mut Turn<Self>) {
-        let Order { reference, buyer, sale, seats, .. } = self.order.get();
-        turn.ask(&sale, SeatMap::CALL.sell(&reference, &buyer, seats), Self::CALL.on_sold());
+    fn receive(&self, order: Handed) -> Order {
+        order.unwrap_or_else(|| self.order.get())
     }
 
-    fn unlock(&self, turn: &mut Turn<Self>) {
-        let Order { reference, sale, seats, .. } = self.order.get();
-        turn.send(&sale, SeatMap::CALL.unlock(&reference, seats));
+    fn refund(&mut self, turn: &mut Turn<Self>, order: &Order, reason: Reason) {
+        let refund = Refund { reference: order.reference.clone() };
+        turn.run_then(refund, Self::CALL.on_refunded(order.handed_on(), reason.clone()));
+        self.enter(order, Stage::Refunding { reason });
     }
 
-    fn refund(&mut self, turn: &mut Turn<Self>, reason: Reason) {
-        let refund = Refund { reference: self.order.get().reference };
-        turn.run_then(refund, Self::CALL.on_refunded(reason.clone()));
-        self.enter(Stage::Refunding { reason });
+    /// An order that has been deleted has no status.
+    fn enter(&mut self, order: &Order, stage: Stage) {
+        if self.order.get() == *order {
+            self.stage.set(&Some(stage));
+        }
+    }
+}
+
+impl Order {
+    fn handed_on(&self) -> Handed {
+        Some(self.clone())
     }
 
-    fn enter(&mut self, stage: Stage) {
-        self.stage.set(&Some(stage));
+    fn sell(&self, turn: &mut Turn<Checkout>) {
+        let sell = SeatMap::CALL.sell(&self.reference, &self.buyer, self.seats.clone());
+        turn.ask(&self.sale, sell, Checkout::CALL.on_sold(self.handed_on()));
+    }
+
+    fn unlock(&self, turn: &mut Turn<Checkout>) {
+        turn.send(&self.sale, SeatMap::CALL.unlock(&self.reference, self.seats.clone()));
     }
 }

@@ -1,14 +1,18 @@
 //! Each charge ends in one sale or one refund.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use larkspur::cart::{Cart, Tickets};
 use larkspur::checkout::{Checkout, Reason, Stage};
 use larkspur::payments::{Charge, Refund, Verdict};
 use larkspur::queue::Queue;
 use larkspur::seatmap::SeatMap;
+use roost_sdk::runtime::{Callback, Classes, Invocation};
 use roost_sdk::testing::World;
-use roost_sdk::{Class, Failure, Outcome};
+use roost_sdk::{Caller, Class, Failure, Outcome, Timestamp};
 
 use crate::{HALL, assert_refused, chart, hall_of};
 
@@ -130,4 +134,57 @@ fn order_for_a_cart_that_cannot_exist_is_refused_before_any_charge() {
         assert_refused(start(&world.user("ann"), ORDER, Some("visa"), &cart), "no_such_cart");
     }
     assert!(world.take_effect::<Charge>().is_none());
+}
+
+#[test]
+fn order_that_is_deleted_while_paying_still_gets_its_tickets() {
+    let world = ann_paying();
+    world.delete::<Checkout>(ORDER);
+    world.take_effect::<Charge>().unwrap().succeed(Verdict::Approved);
+    assert_eq!(chart(&world), "ss.");
+    assert_eq!(world.call(CART, Cart::CALL.tickets()).unwrap().len(), 1);
+    assert!(!world.exists::<Checkout>(ORDER));
+}
+
+#[test]
+fn order_that_is_deleted_while_paying_still_gets_its_refund() {
+    let world = ann_paying();
+    world.delete::<Checkout>(ORDER);
+    let charge = world.take_effect::<Charge>().unwrap();
+    let reference = charge.args.reference.clone();
+    charge.give_up();
+    world.take_effect::<Refund>().unwrap().give_up();
+    assert_eq!(world.take_effect::<Refund>().unwrap().args.reference, reference);
+}
+
+#[test]
+fn charge_of_a_deleted_order_does_not_pay_for_the_next_with_its_id() {
+    let world = ann_paying();
+    let first = world.take_effect::<Charge>().unwrap();
+    world.delete::<Checkout>(ORDER);
+    world.advance(Duration::from_mins(2));
+    ann_holds_two_seats(&world);
+    start(&world, ORDER, Some("stolen"), CART).unwrap();
+
+    first.succeed(Verdict::Approved);
+    world.take_effect::<Refund>().unwrap().succeed(());
+    assert_eq!((stage(&world, ORDER), chart(&world)), (Stage::Paying, "hh.".into()));
+}
+
+#[test]
+fn callback_that_an_earlier_build_recorded_acts_on_the_stored_order() {
+    let order = r#"{"reference":"ann~1/7","buyer":"ann","sale":"hall","seats":[0],"cart":null,
+        "card":"visa","pay_within":{"secs":120,"nanos":0}}"#;
+    let callback = Callback { method: "on_charged".into(), context: "{}".into() };
+    let turn = Invocation {
+        class: "checkout",
+        id: ORDER,
+        call: &callback.call(Err(&Failure::effect_failed("no answer"))),
+        caller: &Caller::Itself,
+        time: Timestamp(8),
+        schema: Some(1),
+        rows: Arc::new(BTreeMap::from([(Bytes::from("order\0"), Bytes::from(order))])),
+    };
+    let effects = larkspur::app().invoke(turn).unwrap().changes.effects;
+    assert_eq!(effects[0].args, r#"{"reference":"ann~1/7"}"#);
 }

@@ -59,6 +59,10 @@ impl Host {
         self.objects.contains_key(object)
     }
 
+    pub fn delete(&mut self, object: &Address) {
+        self.objects.remove(object);
+    }
+
     pub fn writes(&self, class: &str, method: &str) -> bool {
         self.app.class(class).and_then(|class| class.method(method)).is_some_and(|it| !it.read_only)
     }
@@ -110,10 +114,7 @@ impl Host {
     }
 
     fn ring(&mut self, address: &Address, alarm: Alarm) {
-        let Alarm::Timer(name) = alarm else {
-            self.objects.remove(address);
-            return;
-        };
+        let Alarm::Timer(name) = alarm else { return self.delete(address) };
         let timer = self.objects.get_mut(address).and_then(|object| object.timers.remove(&name));
         self.own_turn(address, &timer.expect("the alarm came from this timer").call);
     }
@@ -156,7 +157,7 @@ impl Host {
         self.messages.extend(changes.messages.into_iter().map(|sent| (address.clone(), sent)));
         self.effects.extend(changes.effects.into_iter().map(|started| (address.clone(), started)));
         if changes.delete {
-            self.objects.remove(address);
+            self.delete(address);
         }
         if !self.exists(address) && !fills {
             return;

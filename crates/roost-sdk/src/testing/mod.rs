@@ -75,6 +75,11 @@ impl World {
         self.host().exists(&address(C::NAME, id))
     }
 
+    /// Deletes the object, as a server can over HTTP. Its effects still report to it.
+    pub fn delete<C: Class>(&self, id: &str) {
+        self.host().delete(&address(C::NAME, id));
+    }
+
     /// Replaces the code and keeps the objects, to test a migration.
     pub fn deploy(&self, app: App) {
         self.host().deploy(app);
