@@ -1,6 +1,7 @@
 //! Any JSON value, kept as its caller wrote it.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde::de::Error;
@@ -15,23 +16,66 @@ use serde_json::value::RawValue;
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Json(Box<RawValue>);
 
-impl Json {
-    fn parse(&self) -> serde_json::Result<Value> {
-        serde_json::from_str(self.0.get())
-    }
-}
-
 impl From<Value> for Json {
     fn from(value: Value) -> Self {
         Self(serde_json::value::to_raw_value(&value).expect("a value has a JSON form"))
     }
 }
 
-/// Ignores spacing and the order of members. Numbers beyond 64 bits are compared as floats.
+/// Ignores spacing, the order of members, and how a string or a number is spelt.
 impl PartialEq for Json {
     fn eq(&self, other: &Self) -> bool {
         self.0.get() == other.0.get()
-            || matches!((self.parse(), other.parse()), (Ok(ours), Ok(theirs)) if ours == theirs)
+            || Meaning::of(&self.0).is_some_and(|ours| Some(ours) == Meaning::of(&other.0))
+    }
+}
+
+/// A [`Value`] would round long numbers, and so take two of them for one.
+#[derive(PartialEq)]
+enum Meaning<'a> {
+    Object(BTreeMap<String, Self>),
+    Array(Vec<Self>),
+    Text(String),
+    /// `digits` times ten to the `exponent`. The digits have no zero at either end.
+    Number {
+        negative: bool,
+        digits: String,
+        exponent: i64,
+    },
+    Word(&'a str),
+}
+
+impl<'a> Meaning<'a> {
+    fn of(json: &'a RawValue) -> Option<Self> {
+        let text = json.get();
+        Some(match text.as_bytes().first()? {
+            b'{' => {
+                let members: BTreeMap<String, &RawValue> = serde_json::from_str(text).ok()?;
+                let members = members.into_iter().map(|(name, it)| Some((name, Self::of(it)?)));
+                Self::Object(members.collect::<Option<_>>()?)
+            }
+            b'[' => {
+                let items: Vec<&RawValue> = serde_json::from_str(text).ok()?;
+                Self::Array(items.into_iter().map(Self::of).collect::<Option<_>>()?)
+            }
+            b'"' => Self::Text(serde_json::from_str(text).ok()?),
+            b'-' | b'0'..=b'9' => Self::of_number(text)?,
+            _ => Self::Word(text),
+        })
+    }
+
+    fn of_number(text: &str) -> Option<Self> {
+        let (decimal, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+        let (whole, fraction) = decimal.split_once('.').unwrap_or((decimal, ""));
+        let padded = [whole, fraction].concat();
+        let padded = padded.trim_start_matches(['-', '0']);
+        let digits = padded.trim_end_matches('0');
+        if digits.is_empty() {
+            return Some(Self::Word("0"));
+        }
+        let shift = (padded.len() - digits.len()) as i64 - fraction.len() as i64;
+        let exponent = exponent.parse::<i64>().ok()?.checked_add(shift)?;
+        Some(Self::Number { negative: text.starts_with('-'), digits: digits.into(), exponent })
     }
 }
 
