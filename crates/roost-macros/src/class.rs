@@ -85,6 +85,11 @@ fn take_methods(block: &mut ItemImpl) -> Result<(Vec<Method>, Option<Ident>)> {
     for item in &mut block.items {
         let ImplItem::Fn(function) = item else { continue };
         match MethodOptions::take(&mut function.attrs)? {
+            Some(options) if options.migrate && migration.is_some() => {
+                let problem =
+                    "a class has one migration, which looks at `from` to choose its steps";
+                return Err(Error::new_spanned(&function.sig, problem));
+            }
             Some(options) if options.migrate => migration = Some(function.sig.ident.clone()),
             None if !matches!(function.vis, Visibility::Public(_)) => {}
             options => methods.push(Method::read(function, options.unwrap_or_default())?),

@@ -1,9 +1,10 @@
 //! One method of a class: what its signature says, and the code that calls it with JSON.
 
 use proc_macro2::TokenStream;
-use quote::quote;
+use quote::{quote, quote_spanned};
 use syn::ext::IdentExt;
 use syn::meta::ParseNestedMeta;
+use syn::spanned::Spanned;
 use syn::{Attribute, Error, Expr, FnArg, Ident, ImplItemFn, Pat, Result, ReturnType, Type};
 
 use crate::doc_comment;
@@ -140,9 +141,11 @@ impl Method {
                 quote!(UserNamedBy(|json| Ok(glue::parse::<Arguments>(json)?.#user.into())))
             }
         };
-        let signature = self.signature();
+        let (signature, alias_check) = (self.signature(), self.alias_check());
         quote! {{
             use ::roost_sdk::glue;
+
+            #alias_check
 
             #[derive(::roost_sdk::serde::Deserialize)]
             #[serde(crate = "::roost_sdk::serde", deny_unknown_fields)]
@@ -161,6 +164,20 @@ impl Method {
                 },
             }
         }}
+    }
+
+    /// A macro sees only names, so the compiler is asked whether another one hides a `Result`. Its
+    /// `Err` would pass for a success, and undo nothing.
+    fn alias_check(&self) -> Option<TokenStream> {
+        let Self { output, fallible: false, .. } = self else { return None };
+        Some(quote_spanned! {output.span()=>
+            const _: () = {
+                #[allow(unused_imports)]
+                use ::roost_sdk::glue::NoResult as _;
+                let is_result = ::roost_sdk::glue::Returned::<#output>::IS_RESULT;
+                assert!(!is_result, "write this as `Result<...>`, so that an `Err` undoes the turn");
+            };
+        })
     }
 
     fn signature(&self) -> TokenStream {

@@ -1,6 +1,7 @@
 //! What a class is, as `#[class]` describes it to an [`App`](crate::App).
 
 use std::fmt::Display;
+use std::marker::PhantomData;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -143,6 +144,19 @@ pub fn codes<C, T, R: Refusal>(_method: fn(&mut C) -> Result<T, R>) -> &'static 
 pub fn any<T>() -> T {
     unreachable!("only its type is used")
 }
+
+/// Tells whether `T` is a `Result`: the constant of the type itself wins over that of [`NoResult`].
+pub struct Returned<T>(PhantomData<T>);
+
+impl<T, E> Returned<Result<T, E>> {
+    pub const IS_RESULT: bool = true;
+}
+
+pub trait NoResult {
+    const IS_RESULT: bool = false;
+}
+
+impl<T> NoResult for Returned<T> {}
 
 pub fn refused(refusal: impl Refusal) -> Failure {
     Failure::refused(refusal.code(), refusal.to_string())

@@ -32,8 +32,8 @@ pub use {http, schemars, serde, serde_json};
 pub mod glue {
     pub use crate::call::Members;
     pub use crate::class::{
-        Audience, ClassDefinition, DEFAULT_KEY_LIFETIME, MethodDefinition, Parameter, Signature,
-        any, codes, encode_result, parse, refused,
+        Audience, ClassDefinition, DEFAULT_KEY_LIFETIME, MethodDefinition, NoResult, Parameter,
+        Returned, Signature, any, codes, encode_result, parse, refused,
     };
     pub use crate::state::{Draft, Field};
 }
@@ -42,3 +42,7 @@ pub mod glue {
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/classes.md")]
 struct Manual;
+
+#[cfg(doctest)]
+#[doc = include_str!("../tests/mistakes.md")]
+struct Mistakes;
