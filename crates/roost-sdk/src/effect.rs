@@ -41,7 +41,8 @@ impl EffectHandlers {
             let attempt = serde_json::from_slice(&args).map(|effect| handler(key, effect));
             async move { encode_output(&attempt?.await?) }.boxed()
         };
-        self.0.insert(E::NAME, Arc::new(untyped));
+        let earlier = self.0.insert(E::NAME, Arc::new(untyped));
+        assert!(earlier.is_none(), "two effects are named `{}`", E::NAME);
     }
 
     pub fn attempt(&self, name: &str, key: String, args: Bytes) -> Attempt {

@@ -52,6 +52,9 @@ impl App {
 
     /// Sets the handler of the effect `E`. Its first argument is a key that every attempt at one
     /// effect shares, for the outside service to recognise repeats by.
+    ///
+    /// # Panics
+    /// If the app already has a handler for an effect of that name.
     pub fn with_effect<E: Effect, F>(
         mut self,
         handler: impl Fn(String, E) -> F + Send + Sync + 'static,

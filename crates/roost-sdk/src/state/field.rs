@@ -27,7 +27,8 @@ impl Field {
     }
 
     pub(super) fn get<V: DeserializeOwned>(&self, key: &(impl KeyRef + ?Sized)) -> Option<V> {
-        self.draft.get(&self.row_key(key)).map(|json| self.decode(&json))
+        let row_key = self.row_key(key);
+        self.draft.get(&row_key).map(|json| self.decode(&row_key, &json))
     }
 
     pub(super) fn set(&mut self, key: &(impl KeyRef + ?Sized), value: &impl Serialize) {
@@ -54,7 +55,7 @@ impl Field {
             let mut rest = &row_key[self.name.len() + 1..];
             let key = K::decode(&mut rest).filter(|_| rest.is_empty());
             let key = key.unwrap_or_else(|| panic!("`{}` has a key of another type", self.name));
-            (key, self.decode(&json))
+            (key, self.decode(&row_key, &json))
         })
     }
 
@@ -71,8 +72,8 @@ impl Field {
         self.row_key(key).into_boxed_slice().into()
     }
 
-    fn decode<V: DeserializeOwned>(&self, json: &[u8]) -> V {
-        self.draft.count_read(json.len());
+    fn decode<V: DeserializeOwned>(&self, row_key: &[u8], json: &[u8]) -> V {
+        self.draft.count_read(row_key.len() + json.len());
         serde_json::from_slice(json).unwrap_or_else(|error| {
             panic!("`{}` holds a value of another type, and needs a migration: {error}", self.name)
         })

@@ -93,6 +93,10 @@ impl Account {
         self.tags.insert(&tag, &());
     }
 
+    pub fn tag_count(&self) -> usize {
+        self.tags.iter().count()
+    }
+
     pub fn notes(&self) -> Vec<String> {
         self.notes.iter_from(0).collect()
     }
@@ -218,4 +222,29 @@ fn turn_stops_at_each_limit() {
     passed(world.call("ann", Account::CALL.notes()).err(), limits::RESULT_BYTES);
     (3..11).for_each(add_3_mib);
     passed(world.call("ann", Account::CALL.note_bytes()).err(), limits::READ_BYTES);
+}
+
+#[test]
+fn keys_count_towards_what_a_turn_reads() {
+    const TAG_BYTES: usize = 4000;
+    let world = world();
+    for number in 0..=limits::READ_BYTES / TAG_BYTES {
+        world.call("ann", Account::CALL.tag(&format!("{number:TAG_BYTES$}"))).unwrap();
+    }
+    assert!(matches!(world.call("ann", Account::CALL.tag_count()), Err(Failure::TooLarge(_))));
+}
+
+#[test]
+#[should_panic = "two effects are named `quote`"]
+fn one_effect_cannot_take_over_the_handler_of_another() {
+    #[data]
+    struct Proverb {}
+
+    impl Effect for Proverb {
+        const NAME: &'static str = "quote";
+        type Output = ();
+    }
+    App::new()
+        .with_effect(|_key, _: Quote| async { Ok(1) })
+        .with_effect(|_key, _: Proverb| async { Ok(()) });
 }
