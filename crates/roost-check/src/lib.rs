@@ -67,5 +67,6 @@ fn unconfirmed_writes(
     timeline.check_real_time(limits.staleness)?;
     order::check_sessions(&requests.answered)?;
     replay::check(class, &timeline, &requests, limits)?;
+    timeline.check_reads_agree()?;
     Ok(timeline.unconfirmed_writes())
 }

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use foldhash::{HashMap, HashMapExt};
+
 use crate::keys::Answer;
 use crate::report::Breach;
 use crate::{Call, Micros, Mode, Promise};
@@ -64,6 +66,22 @@ impl<'a> Timeline<'a> {
                 newer.version, answer.version
             );
             return Err(Breach::new(promise, detail, &[newer.operation, answer.operation]));
+        }
+        Ok(())
+    }
+
+    /// One version gives a read one answer, however little is known of the turns that made it.
+    pub fn check_reads_agree(&self) -> Result<(), Breach> {
+        for version in self.answers.chunk_by(|a, b| a.version == b.version) {
+            let mut first_reads = HashMap::new();
+            for read in version.iter().filter(|answer| answer.operation.call.is_read_only()) {
+                let first = *first_reads.entry(&read.operation.call).or_insert(read);
+                if first.reply != read.reply {
+                    let detail = format!("version {} gave two answers", read.version);
+                    let witnesses = [first.operation, read.operation];
+                    return Err(Breach::new(Promise::Linearizable, detail, &witnesses));
+                }
+            }
         }
         Ok(())
     }

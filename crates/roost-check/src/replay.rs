@@ -79,15 +79,19 @@ impl Replay<'_> {
     }
 
     fn run_from_empty<M: Model>(&self, start: usize) -> Result<(), Stuck> {
-        let (mut model, mut suspected, mut unseen) = (M::default(), 0, 0);
+        let (mut model, mut suspected, mut unseen, mut filled) = (M::default(), 0, 0, false);
         for (at, answer) in self.timeline.answers.iter().enumerate().skip(start) {
-            let call = &answer.operation.call;
+            let (call, existed_by) = (&answer.operation.call, self.timeline.existed_by(at));
             if *call == Call::Delete && answer.is_accepted_write() {
-                (model, suspected, unseen) = (M::default(), 0, 0);
+                if filled && answer.sent > existed_by {
+                    let reason = "it was empty before this delete was sent".to_owned();
+                    return Err(Stuck { at, reason });
+                }
+                (model, suspected, unseen, filled) = (M::default(), 0, 0, false);
                 continue;
             }
+            filled |= answer.made_its_version();
             unseen += self.unseen_before(at);
-            let existed_by = self.timeline.existed_by(at);
             for operation in self.unknown[suspected..].iter().take_while(|it| it.sent <= existed_by)
             {
                 model.suspect(&operation.call);

@@ -93,6 +93,10 @@ fn buy(buyer: u64, seat: u32) -> Call {
     Call::Buy { buyer, seats: vec![seat] }
 }
 
+fn counts(free: u32, held: u32, sold: u32) -> Reply {
+    Reply::Counts(Counts { free, held, sold })
+}
+
 fn refused(code: &str) -> Reply {
     Reply::Refused(code.to_owned())
 }
@@ -259,10 +263,92 @@ fn a_hold_lapses_only_once_its_time_is_up() {
 
 #[test]
 fn a_wrong_seat_count_is_caught() {
-    let counts = |free, held, sold| Reply::Counts(Counts { free, held, sold });
     let sale = hall().does(hold(1, 0), 2).does(buy(1, 0), 3).does(hold(2, 1), 4);
     sale.then(Call::Counts, 4, counts(1, 1, 1), counts(2, 0, 1), Linearizable);
     sale.wait_ms(1000).then(Call::Counts, 5, counts(2, 0, 1), counts(3, 0, 0), Linearizable);
+}
+
+#[test]
+fn a_live_hold_keeps_out_every_other_hold() {
+    let held = hall().does(hold(1, 0), 2);
+    assert_eq!(held.clone().does(hold(1, 0), 3).broken(), Some(Linearizable));
+    held.then(buy(2, 0), 2, refused("not_held"), refused("taken"), Linearizable);
+    let seat = |buyer| Reply::Seat(Seat::Held { buyer });
+    held.tries(hold(2, 0)).then(Call::Seat { seat: 0 }, 4, seat(1), seat(2), Linearizable);
+}
+
+#[test]
+fn a_seat_named_twice_counts_once() {
+    let held = hall().does(Call::Hold { buyer: 1, seats: vec![0, 0], ttl_ms: 1000 }, 2);
+    let sold = held.does(Call::Buy { buyer: 1, seats: vec![0, 0] }, 3);
+    sold.then(Call::Counts, 3, counts(2, 0, 1), counts(1, 0, 2), Linearizable);
+}
+
+#[test]
+fn a_count_includes_every_live_hold_whatever_else_has_lapsed() {
+    let lapsed = hall().does(hold(1, 0), 2).wait_ms(1000).does(hold(2, 1), 3);
+    lapsed.then(Call::Counts, 4, counts(2, 1, 0), counts(3, 0, 0), Linearizable);
+    let released = lapsed.tries(Call::Release { buyer: 2, seats: vec![1] });
+    assert_eq!(released.gets(Call::Counts, counts(3, 0, 0), 5).broken(), None);
+}
+
+#[test]
+fn an_unknown_purchase_that_was_counted_does_not_stand_in_for_a_later_one() {
+    let first = hall().does(hold(1, 0), 2).tries(buy(1, 0)).gets(Call::Counts, counts(2, 0, 1), 3);
+    let second = first.does(hold(2, 1), 4).does(buy(2, 1), 5);
+    second.then(Call::Counts, 6, counts(1, 0, 2), counts(2, 0, 1), Linearizable);
+}
+
+#[test]
+fn one_version_gives_one_answer() {
+    let held = hall().tries(hold(1, 0)).gets(Call::Counts, counts(2, 1, 0), 2);
+    let held = held.gets(Call::Seat { seat: 0 }, Reply::Seat(Seat::Held { buyer: 1 }), 2);
+    held.then(Call::Counts, 2, counts(2, 1, 0), counts(3, 0, 0), Linearizable);
+}
+
+#[test]
+fn a_loss_is_not_excused_by_a_removal_that_was_sent_after_it_showed() {
+    let deleted = two_puts().gets(Call::Get, Null, 3).does(Call::Delete, 3);
+    assert_eq!(deleted.broken(), Some(Linearizable));
+    assert_eq!(deleted.with(|delete| delete.sent = 0).broken(), None);
+    let twice = two_puts().tries(Call::Delete).gets(Call::Get, Null, 3).does(Call::Delete, 3);
+    assert_eq!(twice.broken(), None);
+
+    let (add, remove) = (Call::Add { item: 1, qty: 2 }, Call::Remove { item: 1 });
+    let empty = |cart: Story| cart.gets(Call::Items, Reply::Items([].into()), 2);
+    let cart = Story::of(Class::Cart).does(add, 1);
+    let removed = empty(cart.clone()).does(remove.clone(), 2);
+    assert_eq!(removed.broken(), Some(Linearizable));
+    assert_eq!(removed.with(|remove| remove.sent = 0).broken(), None);
+    assert_eq!(empty(cart.tries(remove.clone())).does(remove, 2).broken(), None);
+}
+
+#[test]
+fn an_unknown_removal_takes_nothing_that_was_added_after_its_last_chance() {
+    let add = |qty| Call::Add { item: 1, qty };
+    let cart = Story::of(Class::Cart).does(add(2), 1).tries(Call::Remove { item: 1 });
+    let (kept, lost) = (Reply::Items([(1, 3)].into()), Reply::Items([].into()));
+    cart.does(add(3), 3).then(Call::Items, 3, kept, lost, Linearizable);
+}
+
+#[test]
+fn a_queue_admits_only_those_who_joined_and_never_takes_it_back() {
+    let queue = Story::of(Class::Queue).gets(Call::Join { buyer: 1 }, Number(0), 1);
+    queue.then(Call::Admit { count: 5 }, 2, Number(1), Number(2), Linearizable);
+    let (position, place) =
+        (Call::Position { buyer: 1 }, |admitted| Reply::Place { position: 0, admitted });
+    let admitted = queue.tries(Call::Admit { count: 1 }).gets(position.clone(), place(true), 2);
+    admitted.then(position, 3, place(true), place(false), Linearizable);
+}
+
+#[test]
+fn an_unknown_post_shows_only_where_a_version_is_unaccounted_for() {
+    let post = |text| Call::Post { user: 0, text };
+    let chat = Story::of(Class::Chat).gets(post(1), Number(0), 1).tries(post(2));
+    let latest = Call::Recent { limit: 1 };
+    chat.then(latest.clone(), 1, Values(vec![1]), Values(vec![2]), Linearizable);
+    let shown = chat.gets(latest.clone(), Values(vec![2]), 2);
+    shown.then(latest, 3, Values(vec![2]), Values(vec![1]), Linearizable);
 }
 
 #[test]

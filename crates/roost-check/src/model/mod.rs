@@ -41,6 +41,11 @@ pub struct Step<'a> {
 }
 
 impl Step<'_> {
+    /// Whether it was sent in time to be the turn that made its version.
+    fn may_have_made_its_version(&self) -> bool {
+        self.sent <= self.existed_by
+    }
+
     fn misfit(&self) -> Verdict {
         Err(format!("{:?} is no answer to {:?}", self.reply, self.call))
     }

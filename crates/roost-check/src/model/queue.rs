@@ -35,8 +35,7 @@ impl Model for Queue {
     fn step(&mut self, step: &Step<'_>) -> Verdict {
         match (step.call, step.reply) {
             (Call::Join { buyer }, Reply::Number(position)) => {
-                let may_be_first = step.sent <= step.existed_by;
-                self.stands_at(*buyer, *position, may_be_first, step)
+                self.stands_at(*buyer, *position, step.may_have_made_its_version(), step)
             }
             (Call::Position { buyer }, Reply::Null) => {
                 require!(!self.positions.contains_key(buyer), "buyer {buyer} had joined");
@@ -46,11 +45,15 @@ impl Model for Queue {
                 let may_be = *position < self.admitted + self.suspected_admissions;
                 let must_be = *position < self.admitted;
                 require!(if *admitted { may_be } else { !must_be }, "{} were in", self.admitted);
+                if *admitted {
+                    self.admitted = self.admitted.max(position + 1);
+                }
                 self.stands_at(*buyer, *position, false, step)
             }
             (Call::Admit { count }, Reply::Number(total)) => {
                 let least = (self.admitted + count).min(self.length).max(self.admitted);
-                let most = self.admitted + count + self.suspected_admissions;
+                let joined = self.length + (self.suspects.len() - self.holes.len()) as u64;
+                let most = (self.admitted + count + self.suspected_admissions).min(joined);
                 require!((least..=most).contains(total), "{least} to {most} should be admitted");
                 self.admitted = *total;
                 Ok(())

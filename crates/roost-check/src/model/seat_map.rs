@@ -1,5 +1,7 @@
 //! A seat is held by one buyer at a time, until its time is up, and is sold once and for good.
 
+use std::collections::BTreeSet;
+
 use foldhash::HashMap;
 
 use super::{Model, Step, Verdict, require};
@@ -16,8 +18,10 @@ pub struct SeatMap {
     sold: u32,
     /// The exact counts, with the number of unseen turns at which they held.
     counted: Option<(Counts, u64)>,
-    /// The most that any count has shown.
-    counted_sold: u32,
+    /// What the last count showed, and the purchases since.
+    least_sold: u32,
+    /// Held seats that no suspect names, by the time before which they cannot lapse.
+    firm_holds: BTreeSet<(Micros, u32)>,
     /// The seats named by all suspected holds, and by all suspected purchases.
     suspected_held: u32,
     suspected_sold: u32,
@@ -46,7 +50,12 @@ impl Model for SeatMap {
             Call::Release { seats, .. } => seats,
             _ => return,
         };
-        named.iter().for_each(|seat| self.known(*seat).suspects.push(call.clone()));
+        for &number in named {
+            let known = self.known(number);
+            known.suspects.push(call.clone());
+            let hold = (known.held_until, number);
+            self.firm_holds.remove(&hold);
+        }
     }
 
     fn step(&mut self, step: &Step<'_>) -> Verdict {
@@ -57,23 +66,19 @@ impl Model for SeatMap {
                 Ok(())
             }
             (Call::Hold { buyer, seats, ttl_ms }, Reply::Null) => {
-                let held = Seat::Held { buyer: *buyer };
-                self.change(seats, &[Seat::Free, held], held, step)?;
+                self.change(seats, Seat::Free, Seat::Held { buyer: *buyer }, step)?;
                 let error = step.limits.clock_error.as_micros() as Micros;
-                let until = (step.sent + ttl_ms * 1000).saturating_sub(error);
-                seats.iter().for_each(|seat| self.known(*seat).held_until = until);
+                self.hold_until(seats, (step.sent + ttl_ms * 1000).saturating_sub(error));
                 Ok(())
             }
             (Call::Release { buyer, seats }, Reply::Null) => {
-                self.change(seats, &[Seat::Held { buyer: *buyer }], Seat::Free, step)
+                self.change(seats, Seat::Held { buyer: *buyer }, Seat::Free, step)
             }
             (Call::Buy { buyer, seats }, Reply::Null) => {
                 let buyer = *buyer;
-                self.change(seats, &[Seat::Held { buyer }], Seat::Sold { buyer }, step)
+                self.change(seats, Seat::Held { buyer }, Seat::Sold { buyer }, step)
             }
-            (Call::Seat { seat }, Reply::Seat(seen)) => {
-                self.change(&[*seat], &[*seen], *seen, step)
-            }
+            (Call::Seat { seat }, Reply::Seat(seen)) => self.change(&[*seat], *seen, *seen, step),
             (Call::Counts, Reply::Counts(seen)) => self.counts(*seen, step),
             (_, Reply::Refused(code)) => {
                 require!(self.may_refuse(code, step), "there was no ground for `{code}`");
@@ -95,18 +100,20 @@ impl SeatMap {
         suspected.chain([self.size.unwrap_or(0)])
     }
 
-    /// Each of `seats` was in one of the states `from`, and is now `to`.
-    fn change(&mut self, seats: &[u32], from: &[Seat], to: Seat, step: &Step<'_>) -> Verdict {
-        for &number in seats {
+    /// Each of `seats` was `from`, and is now `to`.
+    fn change(&mut self, seats: &[u32], from: Seat, to: Seat, step: &Step<'_>) -> Verdict {
+        for &number in BTreeSet::from_iter(seats) {
             require!(self.possible_sizes().any(|size| number < size), "there is no seat {number}");
             let known = self.known(number);
             let possible = known.possible(step);
-            require!(possible.iter().any(|it| from.contains(it)), "seat {number} was {possible:?}");
+            require!(possible.contains(&from), "seat {number} was {possible:?}");
             let before = std::mem::replace(&mut known.seat, to);
-            if before != to {
-                known.held_until = 0;
-            }
             known.certain_at = step.unseen;
+            if before != to || from != to {
+                let hold = (std::mem::take(&mut known.held_until), number);
+                self.firm_holds.remove(&hold);
+            }
+            self.least_sold += tally(to).sold - tally(from).sold;
             let (was, is) = (tally(before), tally(to));
             self.held = self.held + is.held - was.held;
             self.sold = self.sold + is.sold - was.sold;
@@ -120,6 +127,16 @@ impl SeatMap {
         Ok(())
     }
 
+    fn hold_until(&mut self, seats: &[u32], until: Micros) {
+        for &number in seats {
+            let known = self.known(number);
+            known.held_until = until;
+            if known.suspects.is_empty() {
+                self.firm_holds.insert((until, number));
+            }
+        }
+    }
+
     fn counts(&mut self, seen: Counts, step: &Step<'_>) -> Verdict {
         let total = u64::from(seen.free) + u64::from(seen.held) + u64::from(seen.sold);
         require!(
@@ -129,11 +146,16 @@ impl SeatMap {
         if let Some((exact, _)) = self.counted.filter(|(_, at)| *at == step.unseen) {
             require!(seen == exact, "the counts were {exact:?}");
         }
-        let sold = self.sold.max(self.counted_sold)..=self.sold + self.suspected_sold;
+        let sold = self.sold.max(self.least_sold)..=self.sold + self.suspected_sold;
         require!(sold.contains(&seen.sold), "{sold:?} were sold");
         let taken = self.held + self.sold + self.suspected_held;
         require!(seen.held + seen.sold <= taken, "at most {taken} were held or sold");
-        (self.counted, self.counted_sold) = (Some((seen, step.unseen)), seen.sold);
+        while self.firm_holds.first().is_some_and(|(until, _)| *until <= step.existed_by) {
+            self.firm_holds.pop_first();
+        }
+        let firm = self.firm_holds.len();
+        require!(seen.held as usize >= firm, "at least {firm} were held");
+        (self.counted, self.least_sold) = (Some((seen, step.unseen)), seen.sold);
         Ok(())
     }
 
@@ -153,7 +175,7 @@ impl SeatMap {
                 return seats.iter().any(|seat| *seat >= self.size.unwrap_or(0));
             }
             ("taken", Call::Hold { .. }) => Seat::Free,
-            ("not_held" | "taken", Call::Release { .. } | Call::Buy { .. }) => Seat::Held { buyer },
+            ("not_held", Call::Release { .. } | Call::Buy { .. }) => Seat::Held { buyer },
             _ => return false,
         };
         seats.iter().any(|seat| self.known(*seat).possible(step) != [needed])
@@ -167,8 +189,8 @@ impl Known {
         let mut next = 0;
         while step.unseen > self.certain_at && next < states.len() {
             let state = states[next];
-            let renewed = self.suspects.iter().any(|call| matches!(call, Call::Hold { .. }));
-            let due = renewed || self.held_until <= step.existed_by;
+            // Only the known hold's lapse matters: any other was made when the seat was free.
+            let due = self.held_until <= step.existed_by;
             let lapsed = (due && matches!(state, Seat::Held { .. })).then_some(Seat::Free);
             for after in self.suspects.iter().filter_map(|call| apply(call, state)).chain(lapsed) {
                 if !states.contains(&after) {

@@ -66,7 +66,8 @@ impl Sequence {
         let Some(from) = (if seen.len() < limit { Some(0) } else { anchored() }) else {
             let stray = seen.iter().find(|value| !self.suspects.contains(value));
             require!(stray.is_none(), "{stray:?} does not belong there");
-            return Ok(());
+            let known = self.values.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
+            return self.grow_to(known + seen.len(), step);
         };
         self.has_length(from + seen.len(), step)?;
         self.holds(from, seen)
