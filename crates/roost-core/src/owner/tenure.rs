@@ -49,7 +49,8 @@ pub(super) struct Tenure {
     pub exports: Exports,
     /// Since when the wall clock has kept pace with the monotonic one, as seen by this leader.
     pub clock_steady_since: Instant,
-    last_flush: Now,
+    /// When the wall clock was last seen to change.
+    last_tick: Now,
     /// Something may have happened that the last flush did not see.
     unflushed: bool,
     /// No turn starts until the log has room again.
@@ -72,7 +73,7 @@ impl Tenure {
             stray_slots: StraySlots::default(),
             exports: Exports::default(),
             clock_steady_since: now.instant,
-            last_flush: now,
+            last_tick: now,
             unflushed: true,
             log_full: false,
         }
@@ -91,6 +92,19 @@ impl Tenure {
         // While the log is full, the commit that makes room is itself an input.
         let writes = transfers.chain(alarm).chain(self.review_mail_at).filter(|_| !self.log_full);
         writes.chain(self.channels.wake_at()).min()
+    }
+
+    /// Comes before all else, since a turn may be the first to see a clock that has been set.
+    fn watch_clock(&mut self, now: Now) {
+        if now.wall == self.last_tick.wall {
+            return;
+        }
+        let then = std::mem::replace(&mut self.last_tick, now);
+        if now.wall < then.wall {
+            self.alarms.rewind();
+        } else if now.wall.since(then.wall) > now.instant - then.instant + CLOCK_STEP {
+            self.clock_steady_since = now.instant;
+        }
     }
 
     /// Tells every waiting request what is known of it.
@@ -128,6 +142,7 @@ impl<'a> Owner<'a> {
     ) -> Option<Self> {
         let log = shards.leader(shard).filter(|log| log.term() == tenure.term)?;
         tenure.unflushed = true;
+        tenure.watch_clock(cx.now);
         Some(Self { cx, log, shard, tenure, capacity })
     }
 
@@ -139,7 +154,6 @@ impl<'a> Owner<'a> {
     }
 
     pub fn flush(&mut self) {
-        self.watch_clock();
         self.tenure.log_full = !self.log.has_room();
         if !self.tenure.log_full {
             self.ring_alarms();
@@ -154,18 +168,6 @@ impl<'a> Owner<'a> {
         let leased = self.log.holds_lease(self.cx.now.instant);
         self.tenure.output.release(self.cx, self.log.committed(), leased);
         self.tenure.unflushed = false;
-    }
-
-    fn watch_clock(&mut self) {
-        let (then, now) = (self.tenure.last_flush, self.cx.now);
-        let stepped = now.wall.since(then.wall) > now.instant - then.instant + CLOCK_STEP;
-        if stepped {
-            self.tenure.clock_steady_since = now.instant;
-        }
-        if now.wall < then.wall {
-            self.tenure.alarms.rewind();
-        }
-        self.tenure.last_flush = now;
     }
 
     /// Any number of records and slow turns can come in one batch, whether the log has room or not.

@@ -1,7 +1,7 @@
 //! What is left of an object or a key, and for how long.
 
 use roost_core::request::Operation;
-use roost_sim::{Seed, Sim, metros, object_key, plain_request, secs};
+use roost_sim::{Seed, Sim, metros, ms, object_key, plain_request, secs};
 use serde_json::json;
 
 use crate::raw::{answer, inspect, keyed_append, read, rows_anywhere, write, write_request};
@@ -41,7 +41,9 @@ fn a_key_outlives_a_clock_that_jumps_ahead_and_is_forgotten_in_the_end() {
     let home = sim.node("nyc1");
     sim.run_for(secs(16 * 60));
     let first = answer(&mut sim, home, keyed_append(&log));
+    sim.run_for(ms(5));
     sim.step_clock(home, 24 * 3600 * 1000);
+    assert_eq!(answer(&mut sim, home, keyed_append(&log)), first);
     sim.run_for(secs(14 * 60));
     assert_eq!(answer(&mut sim, home, keyed_append(&log)), first);
     sim.run_for(secs(3 * 60));
