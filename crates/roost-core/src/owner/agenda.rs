@@ -171,9 +171,12 @@ impl Owner<'_> {
         if let Task::Own { timer: Some(name), .. } = &task {
             self.write(object, Patch::default().remove(timer_row(name)));
         }
-        object.header.time = object.header.time.max(time);
         let (outcome, applied) = match result {
-            Ok(Completion { result, changes }) => (Ok(result), self.apply(object, changes, time)),
+            Ok(Completion { result, changes }) => {
+                object.header.time = object.header.time.max(time);
+                (Ok(result), self.apply(object, changes, time))
+            }
+            // It is no write, so it does not put the object's expiry off.
             Err(failure) => (Err(failure), None),
         };
         match (task, outcome) {

@@ -1,10 +1,32 @@
 //! What is left of an object or a key, and for how long.
 
+use std::time::Duration;
+
 use roost_core::request::Operation;
+use roost_sdk::{App, Cell, Class, State, Turn, class};
 use roost_sim::{Seed, Sim, metros, ms, object_key, plain_request, secs};
 use serde_json::json;
 
 use crate::raw::{answer, inspect, keyed_append, read, rows_anywhere, write, write_request};
+use crate::restart_in_turn;
+
+#[derive(State)]
+struct Draft {
+    text: Cell<String>,
+}
+
+#[class(expire_after = Duration::from_secs(60))]
+impl Draft {
+    pub fn save(&mut self, turn: &mut Turn<Self>, text: String) {
+        self.text.set(&text);
+        turn.set_timer("publish", turn.now(), Self::CALL.publish());
+    }
+
+    #[roost(internal)]
+    fn publish(&mut self) {
+        assert!(!self.text.take().is_empty(), "there is nothing to publish");
+    }
+}
 
 #[test]
 fn a_deleted_object_leaves_nothing_and_its_id_starts_clean_at_a_higher_version() {
@@ -65,6 +87,19 @@ fn a_cart_expires_thirty_days_after_its_last_write_though_it_sleeps() {
     write(&mut sim, home, &cart, "add", json!({"item": "scarf", "qty": 1}));
     assert!(exists_on_day(&mut sim, 49));
     assert!(!exists_on_day(&mut sim, 51));
+}
+
+#[test]
+fn a_timer_that_keeps_failing_does_not_keep_its_object_from_expiring() {
+    let (mut sim, draft) = (Sim::new(Seed(7)), object_key("draft", "ann@nyc1"));
+    let home = sim.node("nyc1");
+    sim.install(App::new().with_class::<Draft>());
+    restart_in_turn(&mut sim);
+    write(&mut sim, home, &draft, "save", json!({"text": ""}));
+    sim.run_for(secs(59));
+    assert_eq!(inspect(&mut sim, &draft).timers.len(), 1);
+    sim.run_for(secs(2));
+    assert!(!inspect(&mut sim, &draft).exists);
 }
 
 #[test]
