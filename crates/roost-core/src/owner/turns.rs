@@ -121,10 +121,10 @@ impl Owner<'_> {
                 let exported = self.export(object, cursor.as_ref());
                 self.conclude(object, serving, exported, None);
             }
+            Operation::Place(placement) => self.place(object, placement.clone(), serving),
             _ if !object.can_run() => {
                 self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable));
             }
-            Operation::Place(placement) => self.place(object, placement.clone(), serving),
             operation => {
                 let (call, caller) = (operation.call()?.clone(), request.caller.clone());
                 let cause = Cause::Request(Box::new(serving));

@@ -3,12 +3,12 @@
 use roost_core::cluster::Slot;
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::owner::backup::{Exported, Page, PageNumber};
-use roost_core::request::{Operation, Problem, Request};
+use roost_core::request::{Operation, Placement, Problem, Request};
 use roost_sdk::{Failure, Timestamp};
 use roost_sim::{Errand, Seed, Sim, diarist_key, object_key, plain_request, secs};
 use serde_json::json;
 
-use crate::raw::{answer, export_page, inspect, keyed_append, read, write};
+use crate::raw::{answer, export_page, inspect, keyed_append, place, read, write};
 
 fn import_request(object: &ObjectKey, page: Page, run: u64, index: usize) -> Request {
     let number = PageNumber { run, index: index as u64 };
@@ -26,17 +26,31 @@ fn fill(sim: &mut Sim, log: &ObjectKey) {
     }
 }
 
-/// Reads the object out page by page, appending to it between pages.
+pub fn export_all(sim: &mut Sim, object: &ObjectKey) -> Vec<Page> {
+    export_with(sim, object, |_| {})
+}
+
 fn export_while_writing(sim: &mut Sim, log: &ObjectKey) -> Vec<Page> {
+    let gateway = sim.node("nyc1");
+    export_with(sim, log, |sim| _ = write(sim, gateway, log, "append", json!({"value": "late"})))
+}
+
+fn export_with(sim: &mut Sim, object: &ObjectKey, after_each_page: impl Fn(&mut Sim)) -> Vec<Page> {
     let (gateway, mut pages, mut cursor) = (sim.node("nyc1"), Vec::new(), None);
     loop {
-        let Exported { page, next, .. } = export_page(sim, gateway, log, cursor);
-        write(sim, gateway, log, "append", json!({"value": "late"}));
+        let Exported { page, next, .. } = export_page(sim, gateway, object, cursor);
+        after_each_page(sim);
         pages.push(page);
         cursor = next;
         if cursor.is_none() {
             return pages;
         }
+    }
+}
+
+pub fn import_all(sim: &mut Sim, object: &ObjectKey, pages: Vec<Page>) {
+    for (index, page) in pages.into_iter().enumerate() {
+        answer(sim, sim.node("nyc1"), import_request(object, page, 1, index)).result.unwrap();
     }
 }
 
@@ -51,13 +65,11 @@ fn an_export_shows_one_moment_and_an_import_restores_it_with_its_keys() {
     assert!(pages.len() > 2);
 
     let mut fresh = Sim::new(Seed(8));
-    let import = |index: usize| import_request(&log, pages[index].clone(), 1, index);
-    for index in 0..pages.len() {
-        answer(&mut fresh, gateway, import(index)).result.unwrap();
-    }
+    let again = import_request(&log, pages[0].clone(), 1, 0);
+    import_all(&mut fresh, &log, pages);
     assert!(read(&mut fresh, gateway, &log, "read", json!({})) == before);
     assert_eq!(answer(&mut fresh, gateway, keyed_append(&log)), keyed);
-    assert!(is_refusal(&answer(&mut fresh, gateway, import(0)).result, "exists"));
+    assert!(is_refusal(&answer(&mut fresh, gateway, again).result, "exists"));
 }
 
 #[test]
@@ -83,6 +95,24 @@ fn an_import_ends_whole_among_late_pages_and_those_of_another_run() {
         import(winner, index).unwrap();
     }
     assert!(read(&mut fresh, gateway, &log, "read", json!({})) == before);
+}
+
+#[test]
+fn the_import_of_a_pinned_object_can_be_run_again_after_it_stopped() {
+    let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "sales"));
+    let gateway = sim.node("nyc1");
+    fill(&mut sim, &log);
+    let before = read(&mut sim, gateway, &log, "read", json!({}));
+    let pages = export_all(&mut sim, &log);
+
+    let mut fresh = Sim::new(Seed(8));
+    answer(&mut fresh, gateway, import_request(&log, pages[0].clone(), 2, 0)).result.unwrap();
+    // Each run places such an object before it sends the first page.
+    let pin = Placement { site: Some(fresh.site("lon2")), pin: Some(true), confine: None };
+    place(&mut fresh, &log, pin).result.unwrap();
+    import_all(&mut fresh, &log, pages);
+    assert!(read(&mut fresh, gateway, &log, "read", json!({})) == before);
+    assert_eq!(inspect(&mut fresh, &log).site, "lon2");
 }
 
 #[test]

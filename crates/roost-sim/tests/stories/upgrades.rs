@@ -1,12 +1,12 @@
 //! A class changes its schema while the cluster serves, one node at a time.
 
 use roost_core::ids::ObjectKey;
-use roost_core::request::Operation;
+use roost_core::request::{Operation, Placement};
 use roost_sdk::{App, Cell, Class, List, State, Turn, class};
 use roost_sim::{Seed, Sim, object_key, plain_request, secs};
 use serde_json::json;
 
-use crate::raw::{inspect, read, write, write_request};
+use crate::raw::{inspect, place, read, write, write_request};
 use crate::restart_in_turn;
 
 #[derive(State)]
@@ -98,4 +98,16 @@ fn a_migrated_object_that_falls_to_an_old_build_waits_and_loses_no_message() {
     restart_in_turn(&mut sim);
     assert_eq!(read(&mut sim, gateway, &ann, "cents", json!({})), json!([100, 200, 300]));
     sim.finish();
+}
+
+#[test]
+fn a_migrated_object_that_falls_to_an_old_build_can_be_moved_to_a_new_one() {
+    let (mut sim, ann) = half_upgraded();
+    let upgraded = sim.node("lon1");
+    sim.restart(upgraded);
+    sim.run_for(secs(30));
+    sim.crash(sim.node("nyc1"));
+    let to_london = Placement { site: Some(sim.site("lon1")), ..Placement::default() };
+    place(&mut sim, &ann, to_london).result.unwrap();
+    assert_eq!(read(&mut sim, upgraded, &ann, "cents", json!({})), json!([100]));
 }
