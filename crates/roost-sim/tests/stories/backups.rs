@@ -73,6 +73,16 @@ fn an_export_shows_one_moment_and_an_import_restores_it_with_its_keys() {
 }
 
 #[test]
+fn an_export_does_not_lapse_because_many_others_begin() {
+    let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "sales@nyc1"));
+    let gateway = sim.node("nyc1");
+    fill(&mut sim, &log);
+    let begin_others =
+        |sim: &mut Sim| (0..100).for_each(|_| _ = export_page(sim, gateway, &log, None));
+    assert!(export_with(&mut sim, &log, begin_others) == export_all(&mut sim, &log));
+}
+
+#[test]
 fn an_import_ends_whole_among_late_pages_and_those_of_another_run() {
     let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "sales"));
     let gateway = sim.node("nyc1");

@@ -19,7 +19,7 @@ use crate::time::Instant;
 
 const PAGE_BYTES: usize = 256 << 10;
 const EXPORT_IDLE: Duration = Duration::from_secs(30);
-const MAX_EXPORTS: usize = 64;
+const REVIEW_GAP: Duration = Duration::from_secs(1);
 
 /// Asks for the next page of an export. It lapses if the object moves or its owner changes, which
 /// is a refusal with the code `export_lapsed`.
@@ -38,20 +38,22 @@ pub struct Exported {
     pub confined_to: Vec<SiteId>,
 }
 
-/// The views behind exports that need more than one page, and when each was last read.
+/// The views behind exports that need more than one page.
+///
+/// Only time ends them. What a view keeps in memory depends on its age, and a limit on their number
+/// would let the exports that begin push out those that are under way.
 #[derive(Default)]
-pub(in crate::owner) struct Exports(BTreeMap<u64, (SpaceView, Instant)>);
+pub(in crate::owner) struct Exports {
+    /// With when each was last read. A finished one stays, in case its last page is asked for again.
+    views: BTreeMap<u64, (SpaceView, Instant)>,
+    review_at: Instant,
+}
 
 impl Exports {
     pub(in crate::owner) fn expire(&mut self, now: Instant) {
-        self.0.retain(|_, (_, used)| now - *used < EXPORT_IDLE);
-    }
-
-    /// Finished exports stay too, in case their last page is asked for again, so they must go first.
-    fn make_room(&mut self) {
-        let stalest = self.0.iter().min_by_key(|(_, (_, used))| *used).map(|(&export, _)| export);
-        if let Some(export) = stalest.filter(|_| self.0.len() >= MAX_EXPORTS) {
-            self.0.remove(&export);
+        if self.review_at <= now {
+            self.review_at = now + REVIEW_GAP;
+            self.views.retain(|_, (_, used)| now - *used < EXPORT_IDLE);
         }
     }
 }
@@ -66,11 +68,11 @@ impl Owner<'_> {
         object: &Object,
         cursor: Option<&Cursor>,
     ) -> Result<Bytes, Failure> {
-        let exports = &mut self.tenure.exports;
+        let views = &mut self.tenure.exports.views;
         let (export, view) = match cursor {
             Some(cursor) => {
                 let lapsed = || Failure::refused("export_lapsed", "start this object again");
-                (cursor.export, exports.0.get(&cursor.export).ok_or_else(lapsed)?.0.clone())
+                (cursor.export, views.get(&cursor.export).ok_or_else(lapsed)?.0.clone())
             }
             None => (self.cx.random.u64(..), self.log.space(&object.space)),
         };
@@ -81,10 +83,7 @@ impl Owner<'_> {
         let Stride { mut rows, more_after: after } =
             view.page(b"", cursor.map(|cursor| &cursor.after[..]), PAGE_BYTES);
         if after.is_some() {
-            if cursor.is_none() {
-                exports.make_room();
-            }
-            exports.0.insert(export, (view, self.cx.now.instant));
+            views.insert(export, (view, self.cx.now.instant));
         }
         rows.retain(|(row, _)| is_portable(row));
         let page = Page {
