@@ -136,6 +136,8 @@ impl Owner<'_> {
                 "an effect failed for good"
             );
             record.last_error = Some(error);
+            // These are of no more use, and may be large. All the failures share one row.
+            (record.effect.args, record.effect.then) = (Bytes::new(), None);
             let mut failed: Vec<EffectRecord> =
                 self.read(&object.space, FAILED_EFFECTS_ROW).unwrap_or_default();
             failed.insert(0, record);

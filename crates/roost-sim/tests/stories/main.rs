@@ -11,6 +11,7 @@ mod failover;
 mod full_networks;
 mod funnels;
 mod holds;
+mod large_values;
 mod leases;
 mod lifetimes;
 mod membership;

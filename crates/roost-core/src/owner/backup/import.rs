@@ -87,10 +87,9 @@ impl Owner<'_> {
         object.header.next_task =
             space.under(TASK, None, 1).first().map(|(row, _)| TaskId::of_row(row));
         let awaited = space.under(AWAITED, None, usize::MAX);
-        drop(space);
         for (row, _) in awaited {
             if let Ok(receiver) = ObjectKey::try_from(row.slice(AWAITED.len()..)) {
-                self.send_next_batch(object, &receiver);
+                self.acknowledge_for(receiver, &object.key);
             }
         }
     }
