@@ -6,9 +6,9 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use roost_client::{Method, Target};
-use roost_core::cluster::{MEMBERS, MapChange};
+use roost_core::cluster::{MEMBERS, MapChange, MembershipError};
 use roost_core::ids::NodeId;
-use roost_node::config::Amendment;
+use roost_node::config::{Amendment, Charter};
 
 use crate::remote::Remote;
 use crate::status::Survey;
@@ -47,6 +47,7 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
         let site = remote.site_named(site)?;
         nodes.extend(map.node_ids().filter(|&node| map.node(node).site == site));
     }
+    require_five_sites_without(&remote.charter, &nodes)?;
     // The shards of a node that never ran wait for it, and only a fence lets them be founded.
     let joiners =
         remote.reports_of(nodes.iter().copied().filter(|&node| map.is_joining(node))).await;
@@ -66,6 +67,16 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
         "Removed {}. They hold nothing now, and their folders can be deleted.",
         remote.names(&nodes)
     );
+    Ok(())
+}
+
+/// The map counts sites too, but must not ask which are lost, since fences come in no order.
+fn require_five_sites_without(charter: &Charter, nodes: &[NodeId]) -> Result<()> {
+    let sites_without = |leaving: &[NodeId]| {
+        let stays = |node: &NodeId| charter.admits(*node) && !leaving.contains(node);
+        charter.map.sites.iter().filter(|site| site.nodes.iter().any(stays)).count()
+    };
+    ensure!(sites_without(nodes) >= MEMBERS.min(sites_without(&[])), MembershipError::TooFewSites);
     Ok(())
 }
 

@@ -8,7 +8,7 @@ use roost_node::config::Charter;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, NYC, Writers, get, put, roost, until};
+use crate::harness::{Cluster, DEADLINE, NYC, Writers, get, put, roost, until};
 
 async fn start_added_node(cluster: &mut Cluster, name: &str) {
     cluster.relist().await;
@@ -228,4 +228,15 @@ async fn a_write_that_hints_at_a_site_is_answered_again_once_that_site_is_remove
     assert_eq!(append().await.unwrap().result, 0);
     cluster.roost(&["remove", "--site", "lon1"]).await.ok();
     assert_eq!(append().await.unwrap().result, 0);
+}
+
+#[tokio::test]
+async fn a_site_that_is_lost_does_not_count_among_the_five_that_a_removal_must_leave() {
+    let mut cluster = Cluster::dev().await;
+    cluster.kill(&["nyc1-0"]).await;
+    cluster.roost(&["declare-lost", "nyc1-0"]).await.ok();
+    let removal = cluster.roost(&["remove", "lon1-0", "lon2-0", "lon3-0", "lon4-0", "lon5-0"]);
+    let ended = tokio::time::timeout(DEADLINE, removal).await;
+    let refusal = ended.expect("no site can take their place").error();
+    assert!(refusal.contains("fewer than five sites"), "{refusal}");
 }

@@ -8,7 +8,7 @@ mod cluster;
 mod writers;
 
 use std::path::Path;
-use std::process::{Command, Output};
+use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
 pub use calls::{call, get, put, read};
@@ -22,10 +22,9 @@ pub const DEADLINE: Duration = Duration::from_secs(90);
 
 /// Runs the command to its end, without holding up the test's other tasks.
 pub async fn roost(args: &[&str]) -> Ran {
-    let mut command = Command::new(ROOST);
-    command.args(args);
-    let output = tokio::task::spawn_blocking(move || command.output().expect("roost starts"));
-    Ran(output.await.unwrap())
+    let mut command = tokio::process::Command::new(ROOST);
+    command.args(args).stdin(Stdio::null()).kill_on_drop(true);
+    Ran(command.output().await.expect("roost starts"))
 }
 
 pub struct Ran(Output);
