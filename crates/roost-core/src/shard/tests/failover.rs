@@ -141,9 +141,7 @@ fn draining_and_restarting_every_node_leaves_no_write_in_doubt() {
         rig.crash(node);
         rig.write_for(ms(300));
         rig.start(node);
-        while !rig.is_healthy(node) {
-            rig.write_for(ms(10));
-        }
+        rig.write_until(ms(3000), |rig| rig.is_healthy(node));
     }
     rig.write_for(ms(3000));
     rig.run_for(ms(10));

@@ -102,9 +102,7 @@ fn empty_disks_never_found_a_shard() {
 fn a_member_that_restarts_between_the_rounds_makes_recovery_begin_again() {
     let mut rig = Rig::serving(5, 1, 1);
     rig.restart_all();
-    while rig.status(0).unwrap().role != ShardRole::Recovering {
-        rig.run_for(ms(1) / 10);
-    }
+    rig.creep_until(ms(3000), |rig| rig.status(0).unwrap().role == ShardRole::Recovering);
     let term = rig.status(0).unwrap().term;
     rig.crash(4);
     rig.start(4);

@@ -171,10 +171,26 @@ impl Rig {
 
     #[track_caller]
     pub fn run_until(&mut self, limit: Duration, is_done: impl Fn(&Self) -> bool) {
+        self.step_until(limit, |rig| rig.run_for(ms(5)), is_done);
+    }
+
+    /// As [`Self::run_until`], to catch a state that lasts less than a round trip.
+    #[track_caller]
+    pub fn creep_until(&mut self, limit: Duration, is_done: impl Fn(&Self) -> bool) {
+        self.step_until(limit, |rig| rig.run_for(ms(1) / 10), is_done);
+    }
+
+    #[track_caller]
+    fn step_until(
+        &mut self,
+        limit: Duration,
+        step: fn(&mut Self),
+        is_done: impl Fn(&Self) -> bool,
+    ) {
         let deadline = self.now + limit;
         while !is_done(self) {
             assert!(self.now < deadline, "not done within {limit:?}:\n{}", self.describe());
-            self.run_for(ms(5));
+            step(self);
         }
     }
 

@@ -39,6 +39,12 @@ impl Rig {
         }
     }
 
+    /// As [`Self::run_until`], with a write every 2 ms.
+    #[track_caller]
+    pub fn write_until(&mut self, limit: Duration, is_done: impl Fn(&Self) -> bool) {
+        self.step_until(limit, |rig| rig.write_for(ms(10)), is_done);
+    }
+
     pub fn has_written(&self, node: u32, number: u64) -> bool {
         let (space, key) = place(number);
         let rows = self.process(node).map(|it| it.shards.storage().committed(SHARD, &space));
