@@ -16,11 +16,12 @@ use crate::time::Instant;
 /// An append ends with the entry that reaches this size. A backlog this large is never held back.
 const APPEND_BYTES: u64 = 128 << 10;
 
-/// How much applied log a leader keeps for followers that lag. Beyond it they need a copy.
+/// How much applied log a leader keeps for a silent follower. Beyond it that needs a copy.
 const KEPT_BYTES: u64 = 8 << 20;
 
-/// The same while a copy is under way, since its receiver will need all that came after it.
-const KEPT_BYTES_DURING_COPY: u64 = 64 << 20;
+/// The same for one that is catching up. It needs all that was written during its copy, and takes
+/// that only when the copy has ended.
+const KEPT_BYTES_TO_CATCH_UP: u64 = 64 << 20;
 
 /// The node's timers that are due in this flush.
 #[derive(Clone, Copy)]
@@ -117,7 +118,7 @@ impl Replica {
 impl Leadership {
     fn replicate(&mut self, cx: &mut Context, host: &mut Host, ledger: &mut Ledger, due: Due) {
         let now = cx.now.instant;
-        let floor = self.trim(ledger);
+        let floor = self.trim(now, ledger);
         let eager = self.entry_audience(cx, &host.peers, ledger);
         let renewers = match due {
             Due { roll_call: true, .. } => Audience::Everyone,
@@ -155,11 +156,12 @@ impl Leadership {
     }
 
     /// Frees the log that no follower needs, and returns how far all of them have it.
-    fn trim(&self, ledger: &mut Ledger) -> LogIndex {
+    fn trim(&self, now: Instant, ledger: &mut Ledger) -> LogIndex {
         let matched = self.followers.iter().map(|follower| follower.matched);
         let floor = matched.fold(ledger.durable(), LogIndex::min);
-        let is_copying = self.followers.iter().any(|follower| follower.transfer.is_some());
-        ledger.trim(floor, if is_copying { KEPT_BYTES_DURING_COPY } else { KEPT_BYTES });
+        let is_catching_up = |it: &Progress| !it.is_silent(now) && !it.is_fit(now, ledger.log());
+        let is_needed = self.followers.iter().any(is_catching_up);
+        ledger.trim(floor, if is_needed { KEPT_BYTES_TO_CATCH_UP } else { KEPT_BYTES });
         floor
     }
 }

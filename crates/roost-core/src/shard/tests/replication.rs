@@ -91,6 +91,18 @@ fn a_follower_far_behind_catches_up_from_a_copy_while_writes_go_on() {
 }
 
 #[test]
+fn a_member_that_has_its_copy_gets_all_that_was_written_meanwhile_from_the_log() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.row_bytes = 20_000;
+    rig.write_for(ms(4000));
+    rig.restart_with(1, MemoryDisk::default());
+    // The 40 MB take over a second, in which 12 MB more are written.
+    rig.write_for(ms(3000));
+    rig.run_for(ms(50));
+    assert!(rig.is_healthy(1) && rig.has_everything(1));
+}
+
+#[test]
 fn a_copy_has_every_row_of_a_space_that_takes_several_chunks() {
     let mut rig = Rig::serving(5, 1, 1);
     let (space, keys) = (Space("long".into()), (0..5000u32).map(|n| n.to_be_bytes().to_vec()));
