@@ -165,15 +165,12 @@ impl Progress {
             return;
         };
         let Some(source) = &transfer.source else { return };
-        let acknowledged = transfer.chunks.front().map_or(source.chunks_read, |chunk| chunk.number);
         match has {
             Has::Log(index) if index >= source.base.position.index => {
                 self.transfer = None;
                 self.resume_after(now, index);
             }
-            Has::Chunks { copy, count, is_full }
-                if copy == source.began && count >= acknowledged =>
-            {
+            Has::Chunks { copy, count, is_full } if copy == source.began => {
                 while transfer.chunks.pop_front_if(|chunk| chunk.number < count).is_some() {
                     transfer.sent = transfer.sent.saturating_sub(1);
                     transfer.resend_at = now + RESEND_AFTER;
@@ -183,8 +180,7 @@ impl Progress {
                     transfer.sent = 0;
                 }
             }
-            // It has lost its place, or has a tombstone that is newer than the copy.
-            Has::Chunks { copy, .. } if copy == source.began => self.needs_copy(now),
+            // It has a tombstone that is newer than the copy.
             Has::Nothing if now - source.began >= SILENCE => self.needs_copy(now),
             _ => {}
         }
@@ -219,18 +215,20 @@ impl Replica {
             following.verified = following.verified.max(index);
             return;
         }
-        let is_new = following.copy.is_none_or(|(current, _)| copy > current);
+        let is_new = self.copy.is_none_or(|(current, _)| copy > current);
         let undoes_tombstone =
             self.ledger.holding() == Holding::Tombstone && index < self.ledger.commit();
         if is_new && number == 0 && !undoes_tombstone {
             // The base was committed without this member, so three others hold all that it drops.
             let reset = Record::Reset { base, holding: Holding::Partial };
             self.ledger.record(&mut host.storage, reset);
-            (following.copy, following.verified) = (Some((copy, 0)), index);
+            (self.copy, following.verified) = (Some((copy, 0)), index);
         }
+        let is_next =
+            self.ledger.holding() == Holding::Partial && self.copy == Some((copy, number));
         // Copies can come faster than checkpoints take them. What is dropped here comes again.
-        if following.copy == Some((copy, number)) && !host.storage.is_behind() {
-            following.copy = Some((copy, number + 1));
+        if is_next && !host.storage.is_behind() {
+            self.copy = Some((copy, number + 1));
             self.ledger.record(&mut host.storage, Record::Chunk { rows, is_last });
         }
     }

@@ -1,7 +1,7 @@
 //! Following a leader: taking its entries, promising not to replace it, and saying what is synced.
 
 use super::host::Host;
-use super::ledger::Ledger;
+use super::ledger::{Holding, Ledger};
 use super::log::{Entry, Position};
 use super::message::{Ack, Body, Has, Lead, Sender, Task};
 use super::replica::{Promise, Replica, Role};
@@ -23,8 +23,6 @@ pub struct Following {
     commit: LogIndex,
     /// Whether the leader held its lease when it last spoke.
     pub is_leased: bool,
-    /// The latest copy that has begun, and how many of its chunks are in.
-    pub copy: Option<(Instant, u32)>,
     /// `None` if an ack is due even with nothing new to report.
     reported: Option<Has>,
 }
@@ -38,16 +36,7 @@ impl Following {
             verified: if last.term == ledger.term() { last.index } else { ledger.commit() },
             commit: LogIndex::default(),
             is_leased: false,
-            copy: None,
             reported: None,
-        }
-    }
-
-    fn has(&self, ledger: &Ledger, host: &Host) -> Has {
-        match self.copy {
-            _ if ledger.is_whole() => Has::Log(self.verified.min(ledger.durable())),
-            Some((copy, count)) => Has::Chunks { copy, count, is_full: host.storage.is_behind() },
-            None => Has::Nothing,
         }
     }
 }
@@ -123,7 +112,13 @@ impl Replica {
     /// Sends one ack for the whole batch, if it has anything to say.
     pub fn flush_ack(&mut self, host: &mut Host) {
         let Role::Following(following) = &mut self.role else { return };
-        let has = following.has(&self.ledger, host);
+        let has = match (self.ledger.holding(), self.copy) {
+            (Holding::Whole, _) => Has::Log(following.verified.min(self.ledger.durable())),
+            (Holding::Partial, Some((copy, count))) => {
+                Has::Chunks { copy, count, is_full: host.storage.is_behind() }
+            }
+            _ => Has::Nothing,
+        };
         if following.reported.replace(has) != Some(has) {
             let (leader, promised) = (following.leader, following.promised);
             let ack = Ack { promised, confirmed: self.confirmed, draining: host.draining, has };

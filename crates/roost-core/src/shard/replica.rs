@@ -26,6 +26,9 @@ pub struct Replica {
     pub has_voted: bool,
     /// The current term is durable once this record is.
     pub term_record: RecordSeq,
+    /// The latest copy that has begun in this term, and how many of its chunks are in. It outlasts
+    /// the role, so that a late chunk of an earlier copy is always known for one.
+    pub copy: Option<(Instant, u32)>,
     pub promise: Promise,
     /// No leader of this term or an earlier one has a lease.
     pub released: Term,
@@ -64,6 +67,7 @@ impl Replica {
             named_by: None,
             has_voted: true,
             term_record: RecordSeq::default(),
+            copy: None,
             promise: Promise::default(),
             released: Term::default(),
             timeout: Instant::default(),
@@ -174,7 +178,7 @@ impl Replica {
             _ => self.role = Role::Waiting { heir: None },
         }
         self.term_record = self.ledger.record(&mut host.storage, Record::Term(term));
-        self.has_voted = false;
+        (self.has_voted, self.copy) = (false, None);
     }
 
     /// Applies the log through `index`. Returns whether a membership was among the entries.

@@ -5,6 +5,9 @@ use std::ops::Bound;
 use roost_sdk::runtime::{Direction, Rows};
 
 use super::rig::{Rig, SHARD, ms};
+use crate::ids::NodeId;
+use crate::io::Priority;
+use crate::shard::ShardMessage;
 use crate::storage::{MemoryDisk, Patch, Space};
 
 #[test]
@@ -100,6 +103,29 @@ fn a_member_that_has_its_copy_gets_all_that_was_written_meanwhile_from_the_log()
     rig.write_for(ms(3000));
     rig.run_for(ms(50));
     assert!(rig.is_healthy(1) && rig.has_everything(1));
+}
+
+#[test]
+fn a_late_chunk_of_an_earlier_copy_does_not_stall_the_next() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.row_bytes = 20_000;
+    rig.write_for(ms(1000));
+    rig.restart_with(1, MemoryDisk::default());
+    let first_chunk = |rig: &Rig| {
+        let is_chunk = |it: &ShardMessage| it.priority() == Priority::Bulk;
+        rig.in_flight().find(|it| is_chunk(it) && it.notes[0].shard == SHARD).cloned()
+    };
+    rig.creep_until(ms(1000), |rig| first_chunk(rig).is_some());
+    let late = first_chunk(&rig).unwrap();
+    rig.restart_with(1, MemoryDisk::default());
+    rig.run_until(ms(1000), |rig| rig.has_written(1, 200));
+
+    // It gives its leader up, but the leader has not yet given it up.
+    rig.cuts.insert((0, 1));
+    rig.run_until(ms(1000), |rig| rig.status(1).unwrap().leader.is_none());
+    rig.drive(1, |it| it.shards.on_message(&mut it.cx, NodeId(0), late));
+    rig.cuts.clear();
+    rig.run_until(ms(5000), |rig| rig.is_healthy(1) && rig.has_everything(1));
 }
 
 #[test]

@@ -24,6 +24,10 @@ impl Rig {
         }
     }
 
+    pub fn in_flight(&self) -> impl Iterator<Item = &ShardMessage> {
+        self.in_flight.values().map(|(_, _, message)| message)
+    }
+
     pub(super) fn deliver(&mut self) {
         while let Some(entry) = self.in_flight.first_entry().filter(|it| it.key().0 <= self.now) {
             let ((_, number), (from, to, message)) = entry.remove_entry();
