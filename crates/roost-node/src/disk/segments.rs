@@ -1,6 +1,6 @@
 //! The log's files. The core decides what goes where, and this makes it durable.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -38,8 +38,21 @@ impl Segments {
             segments.files.push((file, bytes.len() as u64));
             contents.push(bytes.into());
         }
+        segments.check_none_is_missing()?;
         sync_folder(&segments.folder)?;
         Ok((segments, contents))
+    }
+
+    /// Segments are made in order and never removed.
+    fn check_none_is_missing(&self) -> io::Result<()> {
+        for entry in fs::read_dir(&self.folder)? {
+            let number = entry?.file_name().to_string_lossy().parse::<usize>();
+            if number.is_ok_and(|number| number > self.files.len()) {
+                let why = format!("log segment {} is missing", self.files.len());
+                return Err(io::Error::new(ErrorKind::NotFound, why));
+            }
+        }
+        Ok(())
     }
 
     pub fn write(&mut self, append: &Append) -> io::Result<()> {

@@ -22,6 +22,7 @@ use std::sync::Arc;
 
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::{PinningPolicy, RestartIntervalPolicy};
+use lsm_tree::file::TABLES_FOLDER;
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, SeqNo, SequenceNumberCounter};
 use roost_core::storage::{Change, StoreView};
 use xxhash_rust::xxh3::xxh3_128;
@@ -134,14 +135,18 @@ impl Store {
 }
 
 /// The tree's `current` file names its list of tables and that list's checksum, but the tree
-/// itself never compares them.
+/// itself never compares them. Without that file, it would begin anew among the old tables.
 fn check_table_list(folder: &Path) -> io::Result<()> {
+    let corrupt = || {
+        io::Error::new(ErrorKind::InvalidData, "the store's list of tables is missing or corrupt")
+    };
     let current = match fs::read(folder.join("current")) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            let tables = fs::read_dir(folder.join(TABLES_FOLDER)).map_or(0, Iterator::count);
+            return if tables == 0 { Ok(()) } else { Err(corrupt()) };
+        }
         current => current?,
     };
-    let corrupt =
-        || io::Error::new(ErrorKind::InvalidData, "the store's list of tables is corrupt");
     let (version, rest) = current.split_first_chunk().ok_or_else(corrupt)?;
     let list = fs::read(folder.join(format!("v{}", u64::from_le_bytes(*version))))?;
     if rest.starts_with(&xxh3_128(&list).to_le_bytes()) { Ok(()) } else { Err(corrupt()) }

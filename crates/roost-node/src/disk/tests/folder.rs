@@ -3,7 +3,7 @@
 use std::fs;
 
 use bytes::Bytes;
-use roost_core::storage::Disk;
+use roost_core::storage::{Append, Disk, DiskTask};
 use roost_sdk::runtime::Direction;
 use tempfile::tempdir;
 
@@ -64,4 +64,19 @@ fn a_condemned_disk_is_set_aside_with_the_reason() {
     assert!(!is_founded(&open(folder.path(), drop).unwrap().1));
     let reason = fs::read_to_string(folder.path().join("set-aside/condemned")).unwrap();
     assert_eq!(reason, "a bit flipped\n");
+}
+
+#[test]
+fn a_disk_that_lacks_a_file_is_set_aside() {
+    for missing in ["format", "log/0", "store/current", "store/v1", "store/tables/0"] {
+        let folder = tempdir().unwrap();
+        found(folder.path(), Bytes::new()).unwrap();
+        let (disks, _) = open(folder.path(), drop).unwrap();
+        disks.submit(DiskTask::Append(Append { segment: 1, offset: 0, bytes: "frame".into() }));
+        drop(disks);
+
+        fs::remove_file(folder.path().join(missing)).unwrap();
+        drop(open(folder.path(), drop).unwrap());
+        assert!(folder.path().join("set-aside/condemned").exists(), "without {missing}");
+    }
 }
