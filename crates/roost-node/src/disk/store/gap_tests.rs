@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::os::unix::fs::MetadataExt;
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -104,6 +105,18 @@ fn gaps_outlast_a_restart_with_their_file_or_without() {
 }
 
 #[test]
+fn a_start_after_merges_takes_the_file_as_it_is() {
+    let (folder, mut store) = filled();
+    (0..8).for_each(|_| checkpoint(&mut store, (0..100).map(remove)));
+    while store.merge().unwrap() {}
+    drop(store);
+    let inode = || fs::metadata(folder.path().join("gaps")).unwrap().ino();
+    let before = inode();
+    Store::open_intact(folder.path());
+    assert_eq!(inode(), before);
+}
+
+#[test]
 fn a_file_that_is_newer_than_the_tables_hides_no_row() {
     let [(older, mut behind), (newer, mut ahead)] = [filled(), filled()];
     checkpoint(&mut behind, (0..100).map(remove));
@@ -114,6 +127,22 @@ fn a_file_that_is_newer_than_the_tables_hides_no_row() {
 
     let view = Store::open_intact(older.path()).view();
     assert_eq!(view.scan((Unbounded, Unbounded), Direction::Ascending, 1)[0].0, key(100));
+}
+
+#[test]
+fn the_file_of_another_store_hides_no_row() {
+    for later_checkpoints in 0..2 {
+        let [(own, mut store), (foreign, mut other)] = [filled(), filled()];
+        let summary = (key(999_999), Some("of another log".into()));
+        other.write((0..ROWS).map(remove).chain([summary])).unwrap();
+        checkpoint(&mut store, (0..100).map(remove));
+        (0..later_checkpoints).for_each(|_| checkpoint(&mut store, []));
+        drop(store);
+        fs::copy(foreign.path().join("gaps"), own.path().join("gaps")).unwrap();
+
+        let view = Store::open_intact(own.path()).view();
+        assert_eq!(view.scan((Unbounded, Unbounded), Direction::Ascending, 1)[0].0, key(100));
+    }
 }
 
 /// An old file is what a crash just after a checkpoint leaves, or a spell under an older version.
