@@ -83,6 +83,6 @@ fn removals(
     store: &StoreView,
     prefixes: impl IntoIterator<Item = Bytes>,
 ) -> impl Iterator<Item = Change> {
-    let rows = |prefix| store::scan(&**store, Span::of_prefix(&prefix), Direction::Ascending, 64);
-    prefixes.into_iter().flat_map(rows).map(|(key, _)| (key, None))
+    let keys = |prefix| store::keys(&**store, Span::of_prefix(&prefix));
+    prefixes.into_iter().flat_map(keys).map(|key| (key, None))
 }

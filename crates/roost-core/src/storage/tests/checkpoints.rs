@@ -1,10 +1,14 @@
 //! The memory that changes take, and how checkpoints give it back.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use bytes::Bytes;
-use roost_sdk::runtime::{Direction, Rows};
+use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
 
 use super::{EVERYTHING, Rig, SHARD, SPACE};
-use crate::storage::{DiskEvent, Patch};
+use crate::storage::store::row_key;
+use crate::storage::{DiskEvent, DiskTask, MemoryStore, Patch, StoreView};
 use crate::time::Instant;
 
 #[test]
@@ -49,4 +53,40 @@ fn a_merge_that_ends_during_a_checkpoint_hides_none_of_its_rows() {
     rig.storage.on_disk(&mut rig.cx, DiskEvent::Merged(rig.disk.open().store));
     assert!(rig.storage.is_checkpointing());
     assert_eq!(rig.storage.committed(SHARD, &SPACE).get(b"row"), Some("new".into()));
+}
+
+/// Ends each stride after two rows, and notes the most bytes that one read gave.
+struct Weighed(StoreView, AtomicUsize);
+
+impl Rows for Weighed {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        self.0.get(key)
+    }
+
+    fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
+        let rows = self.0.scan(range, direction, limit);
+        self.1.fetch_max(rows.iter().map(|(_, value)| value.len()).sum(), Ordering::Relaxed);
+        rows
+    }
+
+    fn stride(&self, range: KeyRange<'_>, _: usize) -> Stride {
+        Stride::of(self.scan(range, Direction::Ascending, 2), 2)
+    }
+}
+
+#[test]
+fn a_checkpoint_reads_the_large_rows_that_it_removes_a_few_at_a_time() {
+    let mut rig = Rig::new();
+    let megabyte = Bytes::from(vec![1; 1 << 20]);
+    let row =
+        |n: u16| (row_key(SHARD, &SPACE.0, &n.to_be_bytes()).to_vec().into(), megabyte.clone());
+    let rows = Arc::new(MemoryStore((0..2000).map(row).collect()));
+    let store = Arc::new(Weighed(rows, AtomicUsize::new(0)));
+    rig.storage.clear_shard(SHARD);
+    rig.storage.checkpoint(&mut rig.cx, Bytes::new());
+    let DiskTask::Checkpoint(checkpoint) = rig.take_task(0) else { panic!("no checkpoint") };
+
+    let view: StoreView = store.clone();
+    assert_eq!(checkpoint.changes(&view).filter(|(_, value)| value.is_none()).count(), 2000);
+    assert_eq!(store.1.load(Ordering::Relaxed), 2 << 20);
 }

@@ -96,6 +96,22 @@ fn checkpoints_and_merges_of_many_slices_and_tables_keep_every_row() {
 }
 
 #[test]
+fn a_stride_ends_early_among_large_rows() {
+    let folder = tempdir().unwrap();
+    let mut store = Store::open_intact(folder.path());
+    let row = |key: u8| (Bytes::from(vec![key]), Some(vec![key; 600 << 10].into()));
+    store.write((1..=3).map(row)).unwrap();
+    let stride = |after: u8, limit| {
+        let stride = store.view().stride((Bound::Excluded(&[after]), Bound::Unbounded), limit);
+        (stride.rows.len(), stride.more_after.map(|key| key[0]))
+    };
+    assert_eq!(
+        [stride(0, 1), stride(0, 99), stride(2, 99)],
+        [(1, Some(1)), (2, Some(2)), (1, None)]
+    );
+}
+
+#[test]
 fn a_flipped_bit_in_the_store_never_changes_a_row_unnoticed() {
     let folder = tempdir().unwrap();
     let mut random = Rng::with_seed(2);
