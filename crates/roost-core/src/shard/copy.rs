@@ -17,7 +17,7 @@ use super::message::{Chunk, Has, Task};
 use super::progress::Progress;
 use super::replica::{Replica, Role};
 use super::replication::Courier;
-use super::timing::SILENCE;
+use super::timing::{REPAIR_GRACE, SILENCE};
 use crate::storage::{Patch, ShardView, Space, WriteSet};
 use crate::time::Instant;
 
@@ -189,11 +189,12 @@ impl Progress {
 
 impl Courier<'_> {
     pub fn send_chunk(&self, host: &mut Host, follower: &mut Progress) {
-        if follower.is_silent(self.now) {
+        if self.now - follower.heard >= REPAIR_GRACE {
             follower.transfer = None; // It holds a view of the rows, and the log since.
         }
+        let is_silent = follower.is_silent(self.now);
         let Some(transfer) = &mut follower.transfer else { return };
-        if self.now >= transfer.resend_at {
+        if self.now >= transfer.resend_at && !is_silent {
             transfer.sent = 0;
         }
         if transfer.has_more() && self.now >= host.copy_budget.next_at {

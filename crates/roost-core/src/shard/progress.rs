@@ -143,6 +143,10 @@ impl Progress {
         self.transfer.is_none() && !self.is_silent(now) && in_flight < WINDOW_BYTES
     }
 
+    pub fn is_catching_up(&self, now: Instant, log: &Log) -> bool {
+        self.transfer.is_some() || !(self.is_silent(now) || self.is_fit(now, log))
+    }
+
     /// Whether its ack of a new entry would count, and come soon.
     pub fn is_fit(&self, now: Instant, log: &Log) -> bool {
         let is_near = self.matched >= log.base_index()

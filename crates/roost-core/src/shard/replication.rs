@@ -159,8 +159,7 @@ impl Leadership {
     fn trim(&self, now: Instant, ledger: &mut Ledger) -> LogIndex {
         let matched = self.followers.iter().map(|follower| follower.matched);
         let floor = matched.fold(ledger.durable(), LogIndex::min);
-        let is_catching_up = |it: &Progress| !it.is_silent(now) && !it.is_fit(now, ledger.log());
-        let is_needed = self.followers.iter().any(is_catching_up);
+        let is_needed = self.followers.iter().any(|it| it.is_catching_up(now, ledger.log()));
         ledger.trim(floor, if is_needed { KEPT_BYTES_TO_CATCH_UP } else { KEPT_BYTES });
         floor
     }

@@ -106,6 +106,23 @@ fn a_member_that_has_its_copy_gets_all_that_was_written_meanwhile_from_the_log()
 }
 
 #[test]
+fn a_copy_goes_on_from_where_it_was_after_a_few_seconds_of_silence() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.row_bytes = 20_000;
+    rig.write_for(ms(1000));
+    rig.restart_with(1, MemoryDisk::default());
+    rig.run_until(ms(1000), |rig| rig.has_written(1, 250));
+    rig.isolate(1);
+    rig.write_for(ms(3000));
+    rig.cuts.clear();
+
+    rig.run_until(ms(3000), |rig| {
+        assert!(rig.has_written(1, 250), "the copy has begun again");
+        rig.has_everything(1)
+    });
+}
+
+#[test]
 fn a_late_chunk_of_an_earlier_copy_does_not_stall_the_next() {
     let mut rig = Rig::serving(5, 1, 1);
     rig.row_bytes = 20_000;
