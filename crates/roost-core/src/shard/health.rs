@@ -2,7 +2,7 @@
 //! it as dead.
 
 use super::roster;
-use super::timing::{CHECKPOINT_TIMEOUT, DISK_TIMEOUT};
+use super::timing::{CHECKPOINT_TIMEOUT, DISK_TIMEOUT, LONGEST_CHECKPOINT};
 use crate::context::Context;
 use crate::storage::Storage;
 use crate::time::Instant;
@@ -12,6 +12,8 @@ pub enum Fault {
     #[error("its disk is hung: a write to the log has not finished in {DISK_TIMEOUT:?}")]
     Log,
     #[error("its disk is hung: a checkpoint has held up writes for {CHECKPOINT_TIMEOUT:?}")]
+    Backlog,
+    #[error("its disk is hung: a checkpoint has not finished in {LONGEST_CHECKPOINT:?}")]
     Checkpoint,
     #[error("it has been declared lost or removed, and is fenced for good")]
     Fenced,
@@ -34,8 +36,10 @@ impl Health {
             Some(Fault::Fenced)
         } else if has_lasted(storage.syncing_since(), DISK_TIMEOUT) {
             Some(Fault::Log)
+        } else if has_lasted(storage.checkpointing_since(), LONGEST_CHECKPOINT) {
+            Some(Fault::Checkpoint)
         } else {
-            has_lasted(self.behind_since, CHECKPOINT_TIMEOUT).then_some(Fault::Checkpoint)
+            has_lasted(self.behind_since, CHECKPOINT_TIMEOUT).then_some(Fault::Backlog)
         };
         let was_well = std::mem::replace(&mut self.fault, fault).is_none();
         match fault {

@@ -38,5 +38,8 @@ pub const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 /// too.
 pub const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// So has one whose checkpoint takes this long, however little waits for it.
+pub const LONGEST_CHECKPOINT: Duration = Duration::from_secs(120);
+
 /// How long a member may be silent before it is replaced. A restart takes less.
 pub const REPAIR_GRACE: Duration = Duration::from_secs(10);

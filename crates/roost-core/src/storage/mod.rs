@@ -34,7 +34,6 @@ mod write_set;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -61,8 +60,6 @@ use crate::context::Context;
 use crate::ids::{LogIndex, ShardId};
 use crate::io::Output;
 use crate::time::Instant;
-
-const LONGEST_CHECKPOINT: Duration = Duration::from_secs(120);
 
 /// A record's position in the node's log. The first is 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -166,11 +163,13 @@ impl Storage {
         }
     }
 
-    /// When the sync in flight began, so that a hung disk can be noticed. A checkpoint counts as
-    /// a sync once it has taken far too long.
+    /// When the sync in flight began, so that a hung disk can be noticed.
     pub fn syncing_since(&self) -> Option<Instant> {
-        let overdue = self.checkpointing.map(|(_, began)| began + LONGEST_CHECKPOINT);
-        self.wal.syncing_since().into_iter().chain(overdue).min()
+        self.wal.syncing_since()
+    }
+
+    pub fn checkpointing_since(&self) -> Option<Instant> {
+        self.checkpointing.map(|(_, began)| began)
     }
 
     pub fn wants_checkpoint(&self, now: Instant) -> bool {

@@ -130,6 +130,15 @@ fn a_leader_whose_checkpoint_hangs_stands_aside() {
 }
 
 #[test]
+fn a_quiet_node_whose_checkpoint_never_ends_stands_aside_and_says_why() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.machine(0).are_checkpoints_hung = true;
+    rig.run_until(ms(180_000), has_new_leader);
+
+    assert!(fault(&rig, 0).contains("checkpoint"), "{}", fault(&rig, 0));
+}
+
+#[test]
 fn draining_and_restarting_every_node_leaves_no_write_in_doubt() {
     let mut rig = Rig::serving(5, 1, 1);
     for node in rig.nodes() {
