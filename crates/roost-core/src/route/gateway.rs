@@ -193,6 +193,8 @@ impl Gateway {
                 self.throttles.on_accepted(now, object);
             }
             Verdict::Elsewhere(location) => {
+                // The way to a slot has no move number, and would lose to the hint that led astray.
+                self.locations.learn(cx, object, None);
                 self.locations.learn(cx, object, location);
                 errand.lead = location.map_or(Lead::Misled(errand.shard), |_| Lead::Hints);
             }

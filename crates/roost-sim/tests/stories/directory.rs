@@ -76,3 +76,24 @@ fn an_old_pointer_at_a_new_registrar_hides_no_object() {
     assert_eq!(get(&mut sim, founder, &register), holds(1));
     sim.finish();
 }
+
+#[test]
+fn a_long_trail_that_ends_at_a_former_registrar_is_not_followed_twice() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[7, 5]), 1);
+    let register = Object::new(Class::Register, "price@nyc1");
+    let [registrar, stale, stranger] = ["nyc1", "lon1", "lon2"].map(|site| sim.node(site));
+    let move_to = |sim: &mut Sim, site| {
+        let moving = sim.begin_move(registrar, &register.key, sim.site(site));
+        assert!(sim.wait_for(moving).unwrap().answer.is_ok());
+    };
+    put(&mut sim, registrar, &register, 1);
+    move_to(&mut sim, "nyc7");
+    assert_eq!(get(&mut sim, stale, &register), holds(1));
+    ["nyc3", "nyc4", "nyc5", "nyc1", "nyc6"].into_iter().for_each(|site| move_to(&mut sim, site));
+    sim.retire(registrar);
+    sim.run_for(secs(5));
+    assert_eq!(get(&mut sim, stranger, &register), holds(1));
+    sim.run_for(secs(1));
+    assert_eq!(get(&mut sim, stale, &register), holds(1));
+    sim.finish();
+}
