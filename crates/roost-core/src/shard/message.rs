@@ -177,6 +177,8 @@ pub struct Canvass {
     pub round: Round,
     pub last: Position,
     pub confirmed: bool,
+    /// How many sets of five it would need for a recovery.
+    pub sides: usize,
     /// No leader of this term or an earlier one has a lease.
     pub released: Term,
 }

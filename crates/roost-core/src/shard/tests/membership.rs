@@ -88,6 +88,33 @@ fn tombstones_veto_the_recovery_of_a_membership_that_has_passed() {
 }
 
 #[test]
+fn a_member_that_missed_the_end_of_a_repair_does_not_hold_up_a_recovery() {
+    let mut rig = Rig::serving(6, 1, 1);
+    let lose = |rig: &mut Rig, node| {
+        rig.crash(node);
+        rig.change_map(|map| map.fence(NodeId(node)));
+    };
+    lose(&mut rig, 4);
+    rig.run_until(ms(30_000), |rig| rig.members().contains(&5));
+    // In small steps, since the entry that ends the change soon commits.
+    let has_ended = |_: &_| {
+        rig.run_for(ms(1) / 10);
+        !rig.status(1).unwrap().members.contains(&NodeId(4))
+    };
+    (0..10_000).find(has_ended).expect("the repair ends within a second");
+    rig.cuts.insert((0, 1));
+    rig.run_for(ms(200));
+    assert!(rig.status(1).unwrap().commit < rig.status(2).unwrap().commit);
+
+    // For all that node 1 knows, the five that had node 4 still count, and three of them are gone.
+    [0, 3].into_iter().for_each(|node| lose(&mut rig, node));
+    rig.crash(1);
+    rig.start(1);
+    rig.run_until(ms(3000), Rig::has_leader);
+    assert!(rig.leader_has_everything());
+}
+
+#[test]
 fn a_node_that_joins_gets_its_shards_founded() {
     let mut rig = Rig::serving(5, 1, 1);
     rig.change_map(|map| {
