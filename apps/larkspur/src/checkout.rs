@@ -39,6 +39,9 @@ struct Order {
     pay_within: Duration,
 }
 
+/// `None` in a callback that an earlier build recorded, which means the stored order.
+type Handed = Option<Order>;
+
 /// How far an order has got. `sold`, `failed` and `refunded` are final.
 #[data]
 #[serde(tag = "stage", rename_all = "snake_case")]
@@ -121,7 +124,7 @@ impl Checkout {
         self.order.set(&order);
         self.stage.set(&Some(Stage::Reserving));
         let position = Queue::CALL.position(&order.buyer);
-        turn.ask(&order.sale, position, Self::CALL.on_place(order.clone()));
+        turn.ask(&order.sale, position, Self::CALL.on_place(order.handed_on()));
         Ok(())
     }
 
@@ -132,29 +135,32 @@ impl Checkout {
     }
 
     #[roost(internal)]
-    fn on_place(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Option<Place>>) {
+    fn on_place(&mut self, turn: &mut Turn<Self>, order: Handed, outcome: Outcome<Option<Place>>) {
+        let order = self.receive(order);
         let Ok(Some(Place { admitted: true, .. })) = outcome else {
             return self.enter(&order, Stage::Failed { reason: Reason::NotAdmitted });
         };
         let Order { reference, buyer, sale, seats, pay_within, .. } = &order;
         let lock = SeatMap::CALL.lock(reference, buyer, seats.clone(), *pay_within);
-        turn.ask(sale, lock, Self::CALL.on_locked(order.clone()));
+        turn.ask(sale, lock, Self::CALL.on_locked(order.handed_on()));
     }
 
     #[roost(internal)]
-    fn on_locked(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<()>) {
+    fn on_locked(&mut self, turn: &mut Turn<Self>, order: Handed, outcome: Outcome<()>) {
+        let order = self.receive(order);
         if outcome.is_err() {
             return self.enter(&order, Stage::Failed { reason: Reason::NotHeld });
         }
         let Some(card) = order.card.clone() else { return order.sell(turn) };
         let amount_cents = SEAT_PRICE_CENTS * order.seats.len() as u64;
         let charge = Charge { reference: order.reference.clone(), card, amount_cents };
-        turn.run_then(charge, Self::CALL.on_charged(order.clone()));
+        turn.run_then(charge, Self::CALL.on_charged(order.handed_on()));
         self.enter(&order, Stage::Paying);
     }
 
     #[roost(internal)]
-    fn on_charged(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Verdict>) {
+    fn on_charged(&mut self, turn: &mut Turn<Self>, order: Handed, outcome: Outcome<Verdict>) {
+        let order = self.receive(order);
         match outcome {
             Ok(Verdict::Approved) => order.sell(turn),
             Ok(Verdict::Declined) => {
@@ -170,7 +176,8 @@ impl Checkout {
     }
 
     #[roost(internal)]
-    fn on_sold(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<()>) {
+    fn on_sold(&mut self, turn: &mut Turn<Self>, order: Handed, outcome: Outcome<()>) {
+        let order = self.receive(order);
         if outcome.is_err() {
             return match order.card {
                 Some(_) => self.refund(turn, &order, Reason::PaidTooLate),
@@ -187,10 +194,11 @@ impl Checkout {
     fn on_refunded(
         &mut self,
         turn: &mut Turn<Self>,
-        order: Order,
+        order: Handed,
         reason: Reason,
         outcome: Outcome<()>,
     ) {
+        let order = self.receive(order);
         match outcome {
             Ok(()) => self.enter(&order, Stage::Refunded { reason }),
             // The buyer is owed the money however long the payment server is down.
@@ -198,9 +206,13 @@ impl Checkout {
         }
     }
 
+    fn receive(&self, order: Handed) -> Order {
+        order.unwrap_or_else(|| self.order.get())
+    }
+
     fn refund(&mut self, turn: &mut Turn<Self>, order: &Order, reason: Reason) {
         let refund = Refund { reference: order.reference.clone() };
-        turn.run_then(refund, Self::CALL.on_refunded(order.clone(), reason.clone()));
+        turn.run_then(refund, Self::CALL.on_refunded(order.handed_on(), reason.clone()));
         self.enter(order, Stage::Refunding { reason });
     }
 
@@ -213,9 +225,13 @@ impl Checkout {
 }
 
 impl Order {
+    fn handed_on(&self) -> Handed {
+        Some(self.clone())
+    }
+
     fn sell(&self, turn: &mut Turn<Checkout>) {
         let sell = SeatMap::CALL.sell(&self.reference, &self.buyer, self.seats.clone());
-        turn.ask(&self.sale, sell, Checkout::CALL.on_sold(self.clone()));
+        turn.ask(&self.sale, sell, Checkout::CALL.on_sold(self.handed_on()));
     }
 
     fn unlock(&self, turn: &mut Turn<Checkout>) {
