@@ -1,6 +1,5 @@
 //! Reads objects out and puts them back, many to a call, as the records of an export file.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 
 use base64::Engine;
@@ -9,8 +8,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use roost_core::cluster::ClusterMap;
 use roost_core::codec;
-use roost_core::ids::SiteId;
-use roost_core::owner::Inspection;
+use roost_core::ids::{ObjectKey, SiteId};
 use roost_core::owner::backup::{Cursor, Exported, Page, PageNumber};
 use roost_core::request::{Operation, Placement, Request};
 use serde::{Deserialize, Serialize};
@@ -150,16 +148,10 @@ async fn import_one(
     let site = site.map(|site| map.site_in_service(site));
     // Placed while it is still empty, so that no row is ever stored outside its confinement.
     if page.first && record.is_constrained() {
-        let found = catalog::inspect(node, object.clone()).await?;
-        if found.exists {
+        if catalog::inspect(node, object.clone()).await?.exists {
             return Ok(Imported::Exists);
         }
-        let placement = placement_of(record, &map, site)?;
-        // An object that an unfinished import has left takes no orders, but it has had this one.
-        if !is_in_place(&found, &placement, &map) {
-            let order = own_request(object.clone(), Operation::Place(placement));
-            Problem::check(node.request(order).await)?;
-        }
+        place(node, &map, object.clone(), record, site).await?;
     }
     if page.schema.is_some() {
         let operation = Operation::Import(page.into(), number);
@@ -169,11 +161,13 @@ async fn import_one(
     Ok(Imported::Done)
 }
 
-fn placement_of(
-    record: &Record,
+async fn place(
+    node: &Handle,
     map: &ClusterMap,
+    object: ObjectKey,
+    record: &Record,
     site: Option<SiteId>,
-) -> Result<Placement, Problem> {
+) -> Result<(), Problem> {
     let confine: Vec<_> =
         record.confined_to.iter().filter_map(|name| map.site_named(name)).collect();
     let lacks_confinement = confine.is_empty() && !record.confined_to.is_empty();
@@ -181,13 +175,6 @@ fn placement_of(
         let detail = "it is pinned or confined to sites that this cluster lacks";
         return Err(Problem::new(422, "no_such_site", detail));
     }
-    Ok(Placement { site, pin: Some(record.pinned), confine: Some(confine) })
-}
-
-fn is_in_place(object: &Inspection, placement: &Placement, map: &ClusterMap) -> bool {
-    let Placement { site, pin, confine } = placement;
-    let confined_to = object.confined_to.iter().filter_map(|name| map.site_named(name));
-    *pin == Some(object.pinned)
-        && (!object.pinned || *site == map.site_named(&object.site))
-        && BTreeSet::from_iter(confined_to) == confine.iter().flatten().copied().collect()
+    let placement = Placement { site, pin: Some(record.pinned), confine: Some(confine) };
+    Problem::check(node.request(own_request(object, Operation::Place(placement))).await).map(drop)
 }
