@@ -16,6 +16,7 @@ use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::owner::backup::PageNumber;
 use roost_node::admin::backup::{Imported, Record};
 
+use super::endings::Endings;
 use super::format::Reader;
 use super::progress::Progress;
 use crate::operator::random_bytes;
@@ -52,13 +53,13 @@ async fn import(remote: &Remote, reader: Reader<impl BufRead>, total: Option<u64
     let import = Import {
         remote,
         gateways: Gateways::new(remote),
-        first_page: PageNumber { run: u64::from_le_bytes(random_bytes()?), index: 0 },
+        endings: Endings::new()?.into(),
         progress: Progress::new("Imported", total).into(),
         imported: Cell::new(0),
         existing: Cell::new(0),
     };
     let stopped = "the import stopped part of the way; run again, it skips what is there";
-    import.all(reader).await.context(stopped)?;
+    import.file(reader).await.context(stopped)?;
     let (imported, existing) = (import.imported.get(), import.existing.get());
     let summary = format!("Imported {imported} objects, and left alone {existing} that existed,");
     import.progress.into_inner().finish(&summary);
@@ -68,34 +69,45 @@ async fn import(remote: &Remote, reader: Reader<impl BufRead>, total: Option<u64
 struct Import<'a> {
     remote: &'a Remote,
     gateways: Gateways<'a>,
-    first_page: PageNumber,
+    endings: RefCell<Endings>,
     progress: RefCell<Progress>,
     imported: Cell<u64>,
     existing: Cell<u64>,
 }
 
+type Numbered = (Record, PageNumber);
+
 #[derive(Default)]
 struct Batch {
-    records: Vec<Record>,
+    records: Vec<Numbered>,
     bytes: usize,
 }
 
 impl Import<'_> {
-    async fn all(&self, mut reader: Reader<impl BufRead>) -> Result<()> {
+    async fn file(&self, mut reader: Reader<impl BufRead>) -> Result<()> {
+        let first_page = PageNumber { run: u64::from_le_bytes(random_bytes()?), index: 0 };
+        let records = std::iter::from_fn(|| reader.next().transpose());
+        self.all(records.map(|record| Ok((record?, first_page)))).await?;
+        let endings = self.endings.borrow_mut().read()?;
+        self.all(endings).await
+    }
+
+    async fn all(&self, mut records: impl Iterator<Item = Result<Numbered>>) -> Result<()> {
         let batch_bytes = BATCH_BYTES.min(WAITING_BYTES / self.remote.charter.map.nodes.len());
         let (mut filling, mut sent) = (BTreeMap::<NodeId, Batch>::new(), FuturesUnordered::new());
-        while let Some(record) = reader.next()? {
+        while let Some((mut record, number)) = records.next().transpose()? {
             let node = self.registrar(&record)?;
             if !record.page.last {
                 // Calls in flight would otherwise sit unread, and time out, while a large one
                 // loads.
                 while sent.next().await.transpose()?.is_some() {}
-                self.large(node, record, &mut reader).await?;
+                self.large(node, (record, number), &mut records).await?;
                 continue;
             }
+            record.page.last = !record.has_work();
             let batch = filling.entry(node).or_default();
             batch.bytes += record.bytes();
-            batch.records.push(record);
+            batch.records.push((record, number));
             if batch.bytes >= batch_bytes {
                 sent.push(self.small(node, std::mem::take(batch).records));
             }
@@ -116,29 +128,29 @@ impl Import<'_> {
     }
 
     /// Objects of one record each.
-    async fn small(&self, node: NodeId, records: Vec<Record>) -> Result<()> {
-        let numbered = records.into_iter().map(|record| (record, self.first_page)).collect();
-        let outcomes = self.send(node, numbered).await?;
-        outcomes.into_iter().try_for_each(|(record, outcome)| self.count(&record, outcome))
+    async fn small(&self, node: NodeId, records: Vec<Numbered>) -> Result<()> {
+        let outcomes = self.send(node, records).await?;
+        outcomes.into_iter().try_for_each(|(sent, outcome)| self.conclude(sent, outcome))
     }
 
-    /// An object's records, in order.
+    /// An object's records, in order. Any of them may hold work, so none goes as the last.
     async fn large(
         &self,
         node: NodeId,
-        mut record: Record,
-        reader: &mut Reader<impl BufRead>,
+        (mut record, mut number): Numbered,
+        rest: &mut impl Iterator<Item = Result<Numbered>>,
     ) -> Result<()> {
-        let (mut outcome, mut number) = (Imported::Done, self.first_page);
+        let mut outcome = Imported::Done;
         loop {
+            let is_last = std::mem::take(&mut record.page.last);
             if outcome == Imported::Done {
                 let mut outcomes = self.send(node, vec![(record, number)]).await?;
-                (record, outcome) = outcomes.pop().context("the node sent no outcome")?;
+                ((record, _), outcome) = outcomes.pop().context("the node sent no outcome")?;
             }
-            if record.page.last {
-                return self.count(&record, outcome);
+            if is_last {
+                return self.conclude((record, number), outcome);
             }
-            record = reader.next()?.expect("the reader refuses a file that ends within an object");
+            (record, _) = rest.next().expect("the reader refuses a file that ends in an object")?;
             number = number.next();
         }
     }
@@ -147,8 +159,8 @@ impl Import<'_> {
     async fn send(
         &self,
         node: NodeId,
-        mut records: Vec<(Record, PageNumber)>,
-    ) -> Result<Vec<(Record, Imported)>> {
+        mut records: Vec<Numbered>,
+    ) -> Result<Vec<(Numbered, Imported)>> {
         let (began, mut ended) = (Instant::now(), Vec::new());
         while !records.is_empty() {
             let outcomes: Vec<Imported> = self
@@ -156,14 +168,12 @@ impl Import<'_> {
                 .near(node)?
                 .request(Method::PUT, "/v1/admin/import", &records)
                 .await?;
-            for ((record, number), outcome) in
-                std::mem::take(&mut records).into_iter().zip(outcomes)
-            {
+            for (sent, outcome) in std::mem::take(&mut records).into_iter().zip(outcomes) {
                 match outcome {
                     Imported::Failed { retryable: true, .. } if began.elapsed() < PATIENCE => {
-                        records.push((record, number))
+                        records.push(sent)
                     }
-                    outcome => ended.push((record, outcome)),
+                    outcome => ended.push((sent, outcome)),
                 }
             }
             if !records.is_empty() {
@@ -173,8 +183,11 @@ impl Import<'_> {
         Ok(ended)
     }
 
-    fn count(&self, record: &Record, outcome: Imported) -> Result<()> {
+    fn conclude(&self, (record, number): Numbered, outcome: Imported) -> Result<()> {
         match outcome {
+            Imported::Done if !record.page.last => {
+                return self.endings.borrow_mut().add(record, number);
+            }
             Imported::Done => self.imported.update(|count| count + 1),
             Imported::Exists => self.existing.update(|count| count + 1),
             Imported::Failed { detail, .. } => bail!("cannot import {}: {detail}", record.name),

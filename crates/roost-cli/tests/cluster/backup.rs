@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, ROOST, Writers, get, put, read, roost};
+use crate::harness::{Cluster, ROOST, Writers, call, get, put, read, roost, until};
 
 const LONDON: [&str; 5] = ["lon1", "lon2", "lon3", "lon4", "lon5"];
 
@@ -154,6 +154,57 @@ async fn an_object_is_exported_with_the_site_of_its_pin_while_a_neighbour_serves
     let export = cluster.roost(&["export", "-"]).await.ok();
     let record: Value = serde_json::from_str(export.lines().nth(1).unwrap()).unwrap();
     assert_eq!(json!([record["site"], record["pinned"]]), json!(["lon4", true]));
+}
+
+#[tokio::test]
+async fn an_object_with_work_does_not_start_while_the_file_may_hold_one_that_it_would_create() {
+    let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
+    let client = old.client("nyc1-0");
+    call(&client, "seatmap", "hall@nyc1", "create", json!({"seats": 3})).await;
+    let hold = json!({"buyer": "ada", "seats": [1], "ttl_ms": 600_000});
+    call(&client, "seatmap", "hall@nyc1", "hold", hold).await;
+    // The registers fill the hall's batch, and the command sends that before a large object.
+    for n in 0..6 {
+        put(&client, &format!("{n}@nyc1"), "x".repeat(50_000)).await;
+        call(&client, "log", "large", "append", json!({"value": "x".repeat(60_000)})).await;
+    }
+    let export = old.roost(&["export", "-"]).await.ok();
+    let lines_with = |text| export.split_inclusive('\n').filter(move |line| line.contains(text));
+    let parts = ["roost_export", "\"seatmap\"", "\"register\"", "\"log\""];
+    let without_its_end: String = parts.into_iter().flat_map(lines_with).collect();
+
+    let exists = async |class, id| {
+        new.roost(&["inspect", class, id, "--json"]).await.json()["exists"] == json!(true)
+    };
+    assert!(!import_from_pipe(&new, "-", &without_its_end));
+    assert!(new.roost(&["list", "register"]).await.ok().contains("@nyc1"));
+    assert!(!exists("seatmap", "hall@nyc1").await && !exists("log", "large").await);
+    assert!(import_from_pipe(&new, "-", &export));
+    assert!(exists("seatmap", "hall@nyc1").await && exists("log", "large").await);
+}
+
+#[tokio::test]
+async fn a_deleted_order_that_owes_a_refund_still_owes_it_after_a_restore() {
+    let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
+    let client = old.client("nyc1-0");
+    call(&client, "seatmap", "gig", "create", json!({"seats": 3})).await;
+    call(&client, "queue", "gig", "join", json!({"buyer": "ada"})).await;
+    call(&client, "queue", "gig", "admit", json!({"count": 1})).await;
+    let hold = json!({"buyer": "ada", "seats": [1], "ttl_ms": 600_000});
+    call(&client, "seatmap", "gig", "hold", hold).await;
+    let start = json!({"sale": "gig", "seats": [1], "card": "visa"});
+    call(&client, "checkout", "ada~1", "start", start).await;
+    client.object("checkout", "ada~1").delete().await.unwrap();
+
+    // With no payment server the charge goes unanswered, and its refund is tried for ever.
+    let owes_refund = async |cluster: &Cluster| {
+        let order = cluster.roost(&["inspect", "checkout", "ada~1", "--json"]).await.json();
+        let is_owed = |effect: &Value| effect["name"] == "refund" && effect["failed"] == false;
+        (order["exists"] == false && order["effects"].as_array()?.iter().any(is_owed)).then_some(())
+    };
+    until("the order owes a refund", async || owes_refund(&old).await).await;
+    assert!(import_from_pipe(&new, "-", &old.roost(&["export", "-"]).await.ok()));
+    until("the restored order does", async || owes_refund(&new).await).await;
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@ use futures_util::{StreamExt, stream};
 use roost_core::cluster::ClusterMap;
 use roost_core::codec;
 use roost_core::ids::{ObjectKey, SiteId};
-use roost_core::owner::backup::{Cursor, Exported, Page, PageNumber};
+use roost_core::owner::backup::{Cursor, Exported, Page, PageNumber, is_work};
 use roost_core::request::{Operation, Placement, Request};
 use serde::{Deserialize, Serialize};
 
@@ -61,9 +61,18 @@ impl Record {
         self.page.rows.iter().map(|(key, value)| key.len() + value.len() + 8).sum::<usize>() + 512
     }
 
-    /// An empty object is worth keeping only for where it must be once it is written.
+    pub fn has_work(&self) -> bool {
+        self.page.rows.iter().any(|(row, _)| STANDARD.decode(row).is_ok_and(|row| is_work(&row)))
+    }
+
+    /// A blank object is worth keeping only for where it must be once it is written.
     pub fn is_void(&self) -> bool {
-        self.page.schema.is_none() && !self.is_constrained()
+        self.is_blank() && !self.is_constrained()
+    }
+
+    /// A deleted object may still have messages to send and effects to finish.
+    fn is_blank(&self) -> bool {
+        self.page.schema.is_none() && self.page.first && self.page.last && !self.has_work()
     }
 
     fn is_constrained(&self) -> bool {
@@ -153,7 +162,7 @@ async fn import_one(
         }
         place(node, &map, object.clone(), record, site).await?;
     }
-    if page.schema.is_some() {
+    if !record.is_blank() {
         let operation = Operation::Import(page.into(), number);
         let request = Request { birth_site: site, ..own_request(object, operation) };
         Problem::check(node.request(request).await)?;

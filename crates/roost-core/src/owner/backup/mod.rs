@@ -21,6 +21,11 @@ use crate::time::Timestamp;
 const PORTABLE: [&[u8]; 8] =
     [DATA_PREFIX, TASK, TIMER, EFFECT, FAILED_EFFECTS_ROW, KEY, UNSENT, AWAITED];
 
+/// Whether the row makes its object act without being called.
+pub fn is_work(row: &[u8]) -> bool {
+    [TASK, UNSENT, AWAITED].iter().any(|prefix| row.starts_with(prefix))
+}
+
 /// Some of an object's rows. Those that start with [`DATA_PREFIX`] are the tenant's; the rest are
 /// its timers, idempotency records, effects and unsent messages.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
