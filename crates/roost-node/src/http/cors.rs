@@ -3,12 +3,15 @@
 //! A refusal is a 403, not just a missing header, since browsers send some writes and every
 //! WebSocket without asking first.
 
+use std::net::IpAddr;
+
 use http::header::{
     ACCESS_CONTROL_ALLOW_HEADERS, ACCESS_CONTROL_ALLOW_METHODS, ACCESS_CONTROL_ALLOW_ORIGIN,
     ACCESS_CONTROL_EXPOSE_HEADERS, ACCESS_CONTROL_MAX_AGE, ACCESS_CONTROL_REQUEST_HEADERS,
     ACCESS_CONTROL_REQUEST_METHOD, HOST, ORIGIN, VARY,
 };
 use http::request::Parts;
+use http::uri::Authority;
 use http::{HeaderValue, Method, StatusCode};
 
 use super::{Problem, Response, response};
@@ -20,6 +23,8 @@ pub fn check(node: &Handle, request: &Parts) -> Result<Option<HeaderValue>, Prob
     let origin = value.to_str().unwrap_or_default();
     let host = request.uri.authority().map(|authority| authority.as_str());
     let host = host.or_else(|| request.headers.get(HOST)?.to_str().ok());
+    // Anyone can point their own name at this node, and only a token would stop their page.
+    let host = host.filter(|host| !node.is_open() || cannot_be_rebound(host));
     let is_ours = origin.split_once("://").is_some_and(|(_, theirs)| Some(theirs) == host);
     let listed = &node.folder().settings.cors_origins;
     // A page that one node served may turn to another.
@@ -28,6 +33,13 @@ pub fn check(node: &Handle, request: &Parts) -> Result<Option<HeaderValue>, Prob
         return Ok(Some(value.clone()));
     }
     Err(Problem::new(403, "origin_refused", "the page's origin is not in cors_origins"))
+}
+
+fn cannot_be_rebound(authority: &str) -> bool {
+    authority.parse::<Authority>().is_ok_and(|authority| {
+        let host = authority.host();
+        host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+    })
 }
 
 /// The answer, if the request is a browser asking what it may send.
