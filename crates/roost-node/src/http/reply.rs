@@ -107,10 +107,11 @@ impl Problem {
     }
 
     /// An earlier send under the same key may have applied, and a refusal that depends on the
-    /// moment cannot rule that out.
+    /// moment, or on this node's build, cannot rule that out.
     #[must_use]
     pub(super) fn for_keyed_write(self) -> Self {
-        if self.retryable || matches!(self.status, 401 | 408) || self.code == "no_such_tenant" {
+        if self.retryable || matches!(self.status, 401 | 404 | 408) || self.code == "no_such_tenant"
+        {
             self.with_outcome(Outcome::Unknown)
         } else {
             self

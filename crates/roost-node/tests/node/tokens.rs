@@ -203,6 +203,10 @@ async fn a_repeat_that_is_refused_at_the_door_does_not_deny_that_it_applied() {
     let lapsed = keyed(&ours.sign("server", "shop", "default", -1));
     let order = lapsed.send("PUT", "/v1/placement/counter/c@a", r#"{"site":"b"}"#).await;
     assert_eq!((order.status, &order.json["outcome"]), (401, &json!("unknown")));
+
+    let server = keyed(&ours.sign("server", "shop", "default", 600));
+    let newer = server.call("c@a/method_of_a_newer_build", "").await;
+    assert_eq!((newer.status, &newer.json["outcome"]), (404, &json!("unknown")));
 }
 
 #[tokio::test]
