@@ -39,6 +39,7 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [history-checker](history-checker.md) | Histories are sorted by version, not searched |
 | [simulator](simulator.md) | How we know that the simulator looks in the right places, and the bugs that it found |
 | [audit](audit.md) | A second checker that shares no code with the first |
+| [close-reading](close-reading.md) | What reading every line found after both checkers had passed, and why they had missed it |
 | **Speed** | |
 | [load-generator](load-generator.md) | A load generator whose figures can be trusted |
 | [baseline](baseline.md) | The first commit that did the whole job, and its figures |

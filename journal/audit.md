@@ -75,7 +75,8 @@ row gave 16 wrong answers in 322 reads.
 
 The store was also run against a plain map, with keys and bounds drawn from the ends of its own gaps, old and
 damaged gap files, and tables rolled back or emptied under the newest file. It agreed through 500 seeds of 100
-steps. The file does not name its store, though, so one copied in by hand from another node could hide rows.
+steps. The file did not name its store, though, so one copied in by hand from another node could hide rows
+([since fixed](close-reading.md)).
 
 A fresh list of the promises then gave nine more checks, 34 in all: where an object is born, that a move arrives, that an object
 follows demand, that an export under faults is whole, that a removed node serves nothing, a key reused with other arguments, due timers

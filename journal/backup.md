@@ -59,6 +59,19 @@ Instead a page carries its run and its index, and one row remembers the last unt
 command also retries a large object's pages, where a failover used to stop it. A late copy of a whole one-page object can still restore
 it after a delete, if that delete falls between the import's answer and the thaw.
 
+## Work starts last
+
+An imported object's timers and messages ran at once. They could create an object that came later in the file, whose import then found it
+there and left it alone: a cart restored as nothing but its newest purchase, and counted as a success.
+
+| Option | |
+|---|---|
+| Put objects with work last in the file | Two of them can still message each other |
+| Pause the whole cluster's timers and mail | New state on every node, which a command that dies must not leave set |
+| **Hold back each such object's last page** | An unfinished import already runs nothing and holds its mail. It costs a second request for those objects, and a temporary file |
+
+A deleted object was left out of an export even if it still owed a refund, and is now kept while it has work.
+
 ## The format
 
 JSON Lines with base64 rows is about a third larger than binary, and any tool can read it. Rows stay as they are

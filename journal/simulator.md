@@ -123,6 +123,21 @@ fix, but starts have no order, and a link that guessed wrong would be deaf for g
 parcels back, as it does when a peer falls silent. That also mends the plain case, which no check had seen: a far site's first write to
 an owner that has restarted took 728 ms, and now takes under 165.
 
+## Three in the next 300,000
+
+From 920000000, with those two fixed.
+
+**Seeds 920145663 and 920293437: a trail followed for ever.** A shard forwards a request four times and then tells the gateway where to go
+on. If that fifth shard was a former registrar, it gave the way to the slot, which has no move number. The gateway's cache keeps the higher
+number, so it kept the hint that had begun the trail, and every copy walked it again until the pointers lapsed a minute later. The
+verdict now replaces the hint. A late verdict may replace a good one, which costs hops, and only after four forwards.
+
+**Seed 920152188: a shard that never served again.** A repair had ended, and two of the new five were then lost, which is within the promise.
+One survivor had the entry that ends the repair but had not heard that it was committed. So it also needed the old five, of whom three
+were gone, and could not win. It was first in the succession, so it refused the other two, whose logs were equal and who could have won.
+Teaching it the commit from their polls would also work, but lets a poll change a log. Now a tie in a recovery goes first to whoever needs
+fewer sets of five, and safety rests on nothing new.
+
 ## Looking at the seeds that pass
 
 A flood that stops short of filling the memory fails nothing, so we printed every 200 ms in which a world sent or stepped far more than

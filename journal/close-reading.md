@@ -1,0 +1,57 @@
+# Reading for bugs that the checkers cannot meet
+
+## The problem
+
+The simulator passed 100,000 seeds at a time and the audit passed every run. Then a question about late copies of admin requests led, in ten
+minutes, to [an import that lost rows](backup.md#pages-are-numbered). Neither checker sends an import. So we asked what else they never do,
+and read the whole tree for that: operators' commands, backups, large values, the real files, tenants' mistakes and the clients.
+
+The rule was a failing test before any change. It gave over thirty fixes, where 400,000 more seeds gave [four](simulator.md#two-more-in-100000).
+We had expected a handful, since most of this code had been reviewed before. Those reviews asked whether it was right. This one
+named kinds of mistake, and looked for each everywhere: a late copy, two runs at once, a command stopped half way, a limit times a count.
+
+## What could lose data or mislead
+
+| Bug | Why no checker met it |
+|---|---|
+| `declare-lost` believed the first node to answer. A fenced one that had come back knew of no earlier loss, so the guard let a third member go | The simulator's operator has the true map |
+| Only a flush noticed a stepped clock, and turns run before it. The first request after a jump swept its object's keys, so a retry ran twice | Its steps are two minutes, and keys last fifteen |
+| A checkout that was deleted while paying got neither seats nor a refund, and its charge could pay for the next order with that id | Nothing deleted checkouts |
+| An export recorded the site that answered as the site of a pin | Needs a drain during the export |
+| A log without its first file, or a store without its `current`, opened as if whole. Another store's gap file hid live rows | Disks were emptied or rolled back whole |
+| `cas` compared long numbers as floats | Values were small |
+| A `Result` under another name came back as a success with its writes kept; of two migrations one ran; of two effects with one name the last won | These are a tenant's mistakes. They now fail to compile or to start |
+| A keyed repeat was called `not_applied` once its tenant or birth site was gone, or on a gateway with an older build | Needs a change between a write and its repeat |
+| A revocation that failed to save was never heard again, and a socket outlived its key if a new key took the id | Needs a failing disk, or a reused id |
+| A page on a name that was pointed at a dev cluster passed as the cluster's own | Needs a browser |
+
+The history checker itself passed some wrong histories: a seat held twice, two answers from one version, a lost addition to a cart, and a
+loss excused by a later delete. Once it failed those, no seed showed one in Roost.
+
+## What could stop for good
+
+| Bug | Cause |
+|---|---|
+| A busy shard never got a member back | The leader kept 64 MiB of log during a copy, and cut it to 8 the moment that the copy ended |
+| A copy stalled for a whole term, or began again at each second of silence | A late first chunk displaced the current copy; no copy could resume |
+| An import stopped its shard | Its last page sent all waiting mail in one entry, larger than a frame |
+| A backup could not be restored | Eight failed effects shared one row with their arguments |
+| An export gave up on a healthy cluster | A shard kept 64 views, and one run begins thousands |
+| A stopped import of a pinned object could not be run again | Its first step was an order that a half-imported object refused |
+| `remove` retired nodes and then waited for ever; `join` hung | It counted lost sites among the five; every try went to one frozen node |
+| Removing large rows took gigabytes | A checkpoint read 1,024 values to learn their keys |
+
+A kill, and then a full disk, at each of the store's 964 file operations left the right rows every time. Power cuts were only reasoned
+about, from a trace of the syncs.
+
+## Seen and left
+
+None was reproduced.
+
+- An order's reference is its id and its object's time. A server that deletes an order and reuses the id before that time has moved on
+  gives both one reference, and so one refund.
+- A restore may deliver `sell` again, which refunds an order whose seats stay sold. Objects are exported at different moments.
+- Repeating the request that opens a sale sets its pace again, even after a pause.
+- A move sends its chunks again while they still wait for a commit, so one packet of 19 MB was mostly repeats. Its 4 s limit bounds that.
+- A callback that always fails outlives its object's deletion, and is tried every ten minutes.
+- `roost dev` cannot resume after an interrupted `roost add`, and two equal `roost add` runs at once both get a token for one node.
