@@ -17,6 +17,7 @@ named kinds of mistake, and looked for each everywhere: a late copy, two runs at
 | `declare-lost` believed the first node to answer. A fenced one that had come back knew of no earlier loss, so the guard let a third member go | The simulator's operator has the true map |
 | Only a flush noticed a stepped clock, and turns run before it. The first request after a jump swept its object's keys, so a retry ran twice | Its steps are two minutes, and keys last fifteen |
 | A checkout that was deleted while paying got neither seats nor a refund, and its charge could pay for the next order with that id | Nothing deleted checkouts |
+| Two orders with one id had one reference, and so one refund, if their object's time had not moved on. A turn now sees its version | The same |
 | An export recorded the site that answered as the site of a pin | Needs a drain during the export |
 | A log without its first file, or a store without its `current`, opened as if whole. Another store's gap file hid live rows | Disks were emptied or rolled back whole |
 | `cas` compared long numbers as floats | Values were small |
@@ -46,10 +47,8 @@ about, from a trace of the syncs.
 
 ## Seen and left
 
-None was reproduced.
+These are from reading, but for the packet.
 
-- An order's reference is its id and its object's time. A server that deletes an order and reuses the id before that time has moved on
-  gives both one reference, and so one refund.
 - A restore may deliver `sell` again, which refunds an order whose seats stay sold. Objects are exported at different moments.
 - Repeating the request that opens a sale sets its pace again, even after a pause.
 - A move sends its chunks again while they still wait for a commit, so one packet of 19 MB was mostly repeats. Its 4 s limit bounds that.

@@ -24,7 +24,16 @@ impl Object<'_> {
     fn call<C: Class, R>(&mut self, call: roost_sdk::Call<C, R>) -> Duration {
         let (call, caller) = (&Call::from(call), &Caller::Server(String::new()));
         let (time, rows) = (Timestamp(1_800_000_000_000), self.rows.clone());
-        let turn = Invocation { class: C::NAME, id: "a", call, caller, time, schema: None, rows };
+        let turn = Invocation {
+            class: C::NAME,
+            id: "a",
+            call,
+            caller,
+            time,
+            version: 0,
+            schema: None,
+            rows,
+        };
         let start = Instant::now();
         let completion = self.app.invoke(turn).expect("the turn succeeds");
         let spent = start.elapsed();

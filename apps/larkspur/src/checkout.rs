@@ -117,7 +117,7 @@ impl Checkout {
         } else if cart.as_ref().is_some_and(|cart| !is_valid_id(cart)) {
             return Err(CheckoutRefusal::NoSuchCart);
         }
-        let reference = format!("{}/{}", turn.id(), turn.now().0);
+        let reference = format!("{}/{}.{}", turn.id(), turn.now().0, turn.version());
         let pay_within = pay_within_ms.map_or(Duration::MAX, Duration::from_millis);
         let pay_within = pay_within.min(MAX_PAYMENT_TIME);
         let order = Order { reference, buyer, sale, seats, cart, card, pay_within };

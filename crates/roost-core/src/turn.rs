@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use roost_sdk::runtime::{Call, Caller, Classes, Completion, Failure, Invocation, Rows};
 
-use crate::ids::ObjectKey;
+use crate::ids::{ObjectKey, Version};
 use crate::owner::OwnerTicket;
 use crate::snapshot::SnapshotTicket;
 use crate::time::Timestamp;
@@ -17,6 +17,7 @@ pub struct Turn {
     pub call: Call,
     pub(crate) caller: Caller,
     pub(crate) time: Timestamp,
+    pub(crate) version: Version,
     pub(crate) schema: Option<u32>,
     pub(crate) rows: Arc<dyn Rows>,
     pub(crate) ticket: Ticket,
@@ -42,6 +43,7 @@ impl Turn {
             call: &self.call,
             caller: &self.caller,
             time: self.time,
+            version: self.version.0,
             schema: self.schema,
             rows: self.rows,
         });

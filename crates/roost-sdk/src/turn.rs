@@ -34,6 +34,12 @@ impl<'a, C> Turn<'a, C> {
         self.invocation.time
     }
 
+    /// The object's version before this turn. No two writes to one id see the same, even across a
+    /// delete, so with the id it names something once and for all.
+    pub fn version(&self) -> u64 {
+        self.invocation.version
+    }
+
     /// Makes `call` once, no earlier than `at`. Replaces any timer of the same name.
     pub fn set_timer<R>(&mut self, name: &str, at: Timestamp, call: Call<C, R>) {
         self.draft.set_timer(name, Some(Timer { at, call: call.untyped }));

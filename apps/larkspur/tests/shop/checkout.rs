@@ -158,6 +158,18 @@ fn order_that_is_deleted_while_paying_still_gets_its_refund() {
 }
 
 #[test]
+fn orders_with_one_id_at_one_time_are_not_refunded_together() {
+    let world = ann_paying();
+    let first = world.take_effect::<Charge>().unwrap();
+    let reference = first.args.reference.clone();
+    first.give_up();
+    world.delete::<Checkout>(ORDER);
+    ann_holds_two_seats(&world);
+    start(&world, ORDER, Some("visa"), CART).unwrap();
+    assert_ne!(world.take_effect::<Charge>().unwrap().args.reference, reference);
+}
+
+#[test]
 fn charge_of_a_deleted_order_does_not_pay_for_the_next_with_its_id() {
     let world = ann_paying();
     let first = world.take_effect::<Charge>().unwrap();
@@ -182,6 +194,7 @@ fn callback_that_an_earlier_build_recorded_acts_on_the_stored_order() {
         call: &callback.call(Err(&Failure::effect_failed("no answer"))),
         caller: &Caller::Itself,
         time: Timestamp(8),
+        version: 0,
         schema: Some(1),
         rows: Arc::new(BTreeMap::from([(Bytes::from("order\0"), Bytes::from(order))])),
     };

@@ -195,6 +195,7 @@ fn hold_writes_four_rows_in_a_hall_of_any_size() {
             call: &call,
             caller,
             time,
+            version: 0,
             schema: None,
             rows,
         };

@@ -180,6 +180,7 @@ impl Owner<'_> {
             call,
             caller,
             time,
+            version: object.header.version,
             schema: object.header.schema,
             rows: Arc::new(TenantRows(self.log.space(&object.space))),
             ticket: Ticket::Owner(ticket),

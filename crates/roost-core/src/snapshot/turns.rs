@@ -86,7 +86,7 @@ impl Turns {
         let (ticket, asker, since) = (self.started, Some(asker), cx.now.instant);
         self.running.push(Running { ticket, asker, question, version, owner, since });
         let ticket = Ticket::Snapshot(SnapshotTicket(ticket));
-        Turn { object, call, caller, time: cx.now.wall, schema, rows, ticket }
+        Turn { object, call, caller, time: cx.now.wall, version, schema, rows, ticket }
     }
 
     pub fn finish(&mut self, ticket: SnapshotTicket) -> Running {

@@ -151,6 +151,7 @@ mod tests {
                 call: &Call { method: method.into(), args: args.to_string().into() },
                 caller: &Caller::Itself,
                 time: Timestamp(0) + time,
+                version: 0,
                 schema: None,
                 rows: Arc::new(self.0.clone()),
             };

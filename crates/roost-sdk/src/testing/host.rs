@@ -17,6 +17,8 @@ pub struct Host {
     app: Arc<App>,
     now: Timestamp,
     objects: BTreeMap<Address, Object>,
+    /// They outlast their objects.
+    versions: BTreeMap<Address, u64>,
     /// Each with its sender.
     messages: VecDeque<(Address, Message)>,
     effects: Vec<(Address, Effect)>,
@@ -39,8 +41,8 @@ enum Alarm {
 
 impl Host {
     pub fn new(app: App) -> Self {
-        let (objects, messages, effects) = Default::default();
-        Self { app: Arc::new(app), now: START, objects, messages, effects, minted_ids: 0 }
+        let (objects, versions, messages, effects) = Default::default();
+        Self { app: Arc::new(app), now: START, objects, versions, messages, effects, minted_ids: 0 }
     }
 
     pub fn app(&self) -> Arc<App> {
@@ -143,6 +145,7 @@ impl Host {
             call,
             caller,
             time: self.now,
+            version: self.versions.get(address).copied().unwrap_or_default(),
             schema: object.map(|object| object.schema),
             rows: object.map(|object| Arc::clone(&object.rows)).unwrap_or_default(),
         })?;
@@ -153,6 +156,7 @@ impl Host {
     }
 
     fn commit(&mut self, address: &Address, changes: Changes) {
+        *self.versions.entry(address.clone()).or_default() += 1;
         let fills = changes.fills();
         self.messages.extend(changes.messages.into_iter().map(|sent| (address.clone(), sent)));
         self.effects.extend(changes.effects.into_iter().map(|started| (address.clone(), started)));
