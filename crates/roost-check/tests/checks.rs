@@ -342,6 +342,17 @@ fn a_queue_admits_only_those_who_joined_and_never_takes_it_back() {
 }
 
 #[test]
+fn one_unknown_admission_admits_one_buyer() {
+    let place = |position, admitted| Reply::Place { position, admitted };
+    let queue = Story::of(Class::Queue)
+        .gets(Call::Join { buyer: 1 }, Number(0), 1)
+        .gets(Call::Join { buyer: 2 }, Number(1), 2)
+        .tries(Call::Admit { count: 1 })
+        .gets(Call::Position { buyer: 1 }, place(0, true), 3);
+    queue.then(Call::Position { buyer: 2 }, 3, place(1, false), place(1, true), Linearizable);
+}
+
+#[test]
 fn an_unknown_post_shows_only_where_a_version_is_unaccounted_for() {
     let post = |text| Call::Post { user: 0, text };
     let chat = Story::of(Class::Chat).gets(post(1), Number(0), 1).tries(post(2));

@@ -17,7 +17,7 @@ pub struct Queue {
     suspects: HashSet<u64>,
     /// At least this many are admitted.
     admitted: u64,
-    /// The sum of all suspected admissions.
+    /// How many more suspected calls may have admitted.
     suspected_admissions: u64,
 }
 
@@ -46,7 +46,9 @@ impl Model for Queue {
                 let must_be = *position < self.admitted;
                 require!(if *admitted { may_be } else { !must_be }, "{} were in", self.admitted);
                 if *admitted {
-                    self.admitted = self.admitted.max(position + 1);
+                    let more = (position + 1).saturating_sub(self.admitted);
+                    self.admitted += more;
+                    self.suspected_admissions -= more;
                 }
                 self.stands_at(*buyer, *position, false, step)
             }
