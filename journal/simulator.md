@@ -135,8 +135,9 @@ verdict now replaces the hint. A late verdict may replace a good one, which cost
 **Seed 920152188: a shard that never served again.** A repair had ended, and two of the new five were then lost, which is within the promise.
 One survivor had the entry that ends the repair but had not heard that it was committed. So it also needed the old five, of whom three
 were gone, and could not win. It was first in the succession, so it refused the other two, whose logs were equal and who could have won.
-Teaching it the commit from their polls would also work, but lets a poll change a log. Now a tie in a recovery goes first to whoever needs
-fewer sets of five, and safety rests on nothing new.
+The first fix gave a tie to whoever needed fewer sets of five. A review then built the same case with one more write on that
+survivor, so that there was no tie and it still could not win. Voters already told a removed member of the committed membership,
+and now they tell any candidate that is unsure of its own.
 
 ## Looking at the seeds that pass
 

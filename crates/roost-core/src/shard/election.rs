@@ -133,8 +133,9 @@ impl Replica {
             self.role = Role::Campaigning(Campaign { round, grants: BTreeMap::new() });
         }
         let (last, confirmed, released) = (self.ledger.log().last(), self.confirmed, self.released);
-        let sides = self.ledger.sides().count();
-        let note = self.note(Body::Canvass(Canvass { round, last, confirmed, sides, released }));
+        let is_settled = self.ledger.is_settled();
+        let note =
+            self.note(Body::Canvass(Canvass { round, last, confirmed, is_settled, released }));
         for voter in self.ledger.electorate().into_iter().filter(|&voter| voter != cx.me) {
             host.outbox.send_once_synced(self.term_record, voter, note.clone());
         }
@@ -148,7 +149,7 @@ impl Replica {
         is_current: bool,
         canvass: Canvass,
     ) {
-        self.tell_of_removal(host, from.node);
+        self.tell_of_members(host, from.node, canvass.is_settled);
         if matches!(self.role, Role::Following(_)) && canvass.released >= self.ledger.term() {
             self.await_heir(cx, canvass.released, None, self.leader(cx.me));
         }
@@ -174,13 +175,9 @@ impl Replica {
         let now = cx.now.instant;
         let last = self.ledger.log().last();
         let order = self.succession(cx);
-        // A recovery needs every vote, so all must agree on one of two equal candidates. One that
-        // has not heard of a repair's end still needs the old members too, who may be gone.
+        let is_ahead = order.iter().find(|&&it| it == cx.me || it == candidate) == Some(&cx.me);
+        // A recovery needs every vote, so all must agree on one of two equal candidates.
         let is_recovery = !(self.confirmed && poll.confirmed);
-        let is_ahead = match self.ledger.sides().count().cmp(&poll.sides) {
-            by_sides if is_recovery && by_sides.is_ne() => by_sides.is_lt(),
-            _ => order.iter().find(|&&it| it == cx.me || it == candidate) == Some(&cx.me),
-        };
         let wins_tie = is_recovery && is_ahead && self.can_stand(cx) && !host.draining;
         let granted = poll.last > last || (poll.last == last && !wins_tie);
         if granted && (poll.confirmed || !self.confirmed) {

@@ -88,8 +88,8 @@ pub enum Body {
     Ballot(Ballot),
     /// From a node that hears no leader and cannot stand: is it still a member?
     Enquiry,
-    /// Tells a node that it, or the sender, is not a member as of this committed entry.
-    Removal(Base),
+    /// Tells a node with no leader who the members are as of this committed entry.
+    Members(Base),
 }
 
 impl Body {
@@ -177,8 +177,8 @@ pub struct Canvass {
     pub round: Round,
     pub last: Position,
     pub confirmed: bool,
-    /// How many sets of five it would need for a recovery.
-    pub sides: usize,
+    /// It knows that its latest membership is committed.
+    pub is_settled: bool,
     /// No leader of this term or an earlier one has a lease.
     pub released: Term,
 }

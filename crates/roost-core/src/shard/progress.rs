@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::copy::Transfer;
 use super::log::Log;
 use super::message::{Ack, Has, Sender};
-use super::timing::SILENCE;
+use super::timing::{REPAIR_GRACE, SILENCE};
 use crate::ids::{Incarnation, LogIndex, NodeId};
 use crate::time::Instant;
 
@@ -144,7 +144,7 @@ impl Progress {
     }
 
     pub fn is_catching_up(&self, now: Instant, log: &Log) -> bool {
-        self.transfer.is_some() || !(self.is_silent(now) || self.is_fit(now, log))
+        now - self.heard < REPAIR_GRACE && !self.is_fit(now, log)
     }
 
     /// Whether its ack of a new entry would count, and come soon.

@@ -1,4 +1,5 @@
-//! How a member finds out that it has been replaced, and what it leaves behind.
+//! How a member with no leader finds out who has been replaced, and what it leaves behind if that
+//! is itself.
 //!
 //! A leader just stops talking to a removed member, which may be down. The member asks around when
 //! it misses the heartbeats, and anyone who has applied its removal tells it.
@@ -26,21 +27,23 @@ impl Replica {
         nodes.into_iter().for_each(|node| self.send(host, node, Body::Enquiry));
     }
 
-    pub fn tell_of_removal(&self, host: &mut Host, node: NodeId) {
+    /// A node that is not settled counts on old members too, who may be gone. If it has the best
+    /// log, nobody could win a recovery until it learns that the change has ended.
+    pub fn tell_of_members(&self, host: &mut Host, node: NodeId, is_settled: bool) {
         let base = self.ledger.committed_base();
         let is_news = match self.ledger.holding() {
             Holding::Blank => false,
-            Holding::Partial | Holding::Whole => !base.membership.contains(node),
+            Holding::Partial | Holding::Whole => !is_settled || !base.membership.contains(node),
             Holding::Tombstone => true,
         };
         if is_news {
             // It travels with any ballot, so no candidate counts a tombstone's without knowing
             // this.
-            host.outbox.send_once_synced(self.term_record, node, self.note(Body::Removal(base)));
+            host.outbox.send_once_synced(self.term_record, node, self.note(Body::Members(base)));
         }
     }
 
-    pub fn on_removal(&mut self, cx: &Context, host: &mut Host, base: Base) {
+    pub fn on_members(&mut self, cx: &Context, host: &mut Host, base: Base) {
         let has_leader = matches!(self.role, Role::Following(_) | Role::Leading(_));
         if has_leader || !self.is_member() {
             return;

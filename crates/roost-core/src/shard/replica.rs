@@ -98,8 +98,8 @@ impl Replica {
             }
             Body::Canvass(canvass) => self.on_canvass(cx, host, from, is_current, canvass),
             Body::Ballot(ballot) => self.on_ballot(cx, host, from, is_current, ballot),
-            Body::Enquiry => self.tell_of_removal(host, from.node),
-            Body::Removal(base) => self.on_removal(cx, host, base),
+            Body::Enquiry => self.tell_of_members(host, from.node, true),
+            Body::Members(base) => self.on_members(cx, host, base),
         }
     }
 

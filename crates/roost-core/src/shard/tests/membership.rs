@@ -87,31 +87,50 @@ fn tombstones_veto_the_recovery_of_a_membership_that_has_passed() {
     assert!(rig.leader_has_everything());
 }
 
-#[test]
-fn a_member_that_missed_the_end_of_a_repair_does_not_hold_up_a_recovery() {
+fn lose(rig: &mut Rig, node: u32) {
+    rig.crash(node);
+    rig.change_map(|map| map.fence(NodeId(node)));
+}
+
+/// Stops as soon as `node` has the entry that ends the replacement of node 4.
+fn near_the_end_of_a_repair(node: u32) -> Rig {
     let mut rig = Rig::serving(6, 1, 1);
-    let lose = |rig: &mut Rig, node| {
-        rig.crash(node);
-        rig.change_map(|map| map.fence(NodeId(node)));
-    };
     lose(&mut rig, 4);
     rig.run_until(ms(30_000), |rig| rig.members().contains(&5));
-    // In small steps, since the entry that ends the change soon commits.
-    let has_ended = |_: &_| {
-        rig.run_for(ms(1) / 10);
-        !rig.status(1).unwrap().members.contains(&NodeId(4))
-    };
-    (0..10_000).find(has_ended).expect("the repair ends within a second");
-    rig.cuts.insert((0, 1));
-    rig.run_for(ms(200));
-    assert!(rig.status(1).unwrap().commit < rig.status(2).unwrap().commit);
+    rig.creep_until(ms(1000), |rig| !rig.status(node).unwrap().members.contains(&NodeId(4)));
+    rig
+}
 
-    // For all that node 1 knows, the five that had node 4 still count, and three of them are gone.
+/// For all that node 1 knows, the five that had node 4 still count, and three of them are gone.
+fn assert_recovers_without_nodes_0_and_3(mut rig: Rig) {
+    assert!(rig.status(1).unwrap().commit < rig.status(2).unwrap().commit);
     [0, 3].into_iter().for_each(|node| lose(&mut rig, node));
     rig.crash(1);
     rig.start(1);
     rig.run_until(ms(3000), Rig::has_leader);
     assert!(rig.leader_has_everything());
+}
+
+#[test]
+fn a_member_that_missed_the_end_of_a_repair_does_not_hold_up_a_recovery() {
+    let mut rig = near_the_end_of_a_repair(1);
+    rig.cuts.insert((0, 1));
+    rig.run_for(ms(200));
+    assert_recovers_without_nodes_0_and_3(rig);
+}
+
+#[test]
+fn a_member_that_missed_the_end_of_a_repair_leads_the_recovery_if_its_log_is_longest() {
+    let mut rig = near_the_end_of_a_repair(0);
+    rig.cuts.extend([(0, 2), (0, 3), (0, 5)]);
+    rig.write();
+    rig.cuts.clear();
+    rig.cuts.insert((0, 1));
+    rig.run_for(ms(8));
+    rig.cuts.extend([(2, 0), (3, 0), (5, 0)]);
+    rig.run_for(ms(300));
+    assert!(rig.status(1).unwrap().last > rig.status(2).unwrap().last);
+    assert_recovers_without_nodes_0_and_3(rig);
 }
 
 #[test]

@@ -123,6 +123,27 @@ fn a_copy_goes_on_from_where_it_was_after_a_few_seconds_of_silence() {
 }
 
 #[test]
+fn a_silence_just_after_a_copy_does_not_begin_it_again() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.row_bytes = 20_000;
+    rig.write_for(ms(4000));
+    rig.restart_with(1, MemoryDisk::default());
+    let logged_during_the_copy = 2100;
+    let has_it = |_: &_| {
+        rig.write_for(ms(2));
+        rig.has_written(1, logged_during_the_copy)
+    };
+    (0..5000).find(has_it).expect("the copy ends");
+    rig.isolate(1);
+    rig.write_for(ms(1500));
+    rig.cuts.clear();
+    rig.run_until(ms(4000), |rig| {
+        assert!(rig.has_written(1, logged_during_the_copy), "the copy has begun again");
+        rig.has_everything(1)
+    });
+}
+
+#[test]
 fn a_late_chunk_of_an_earlier_copy_does_not_stall_the_next() {
     let mut rig = Rig::serving(5, 1, 1);
     rig.row_bytes = 20_000;
