@@ -70,7 +70,8 @@ there and left it alone: a cart restored as nothing but its newest purchase, and
 | Pause the whole cluster's timers and mail | New state on every node, which a command that dies must not leave set |
 | **Hold back each such object's last page** | An unfinished import already runs nothing and holds its mail. It costs a second request for those objects, and a temporary file |
 
-A deleted object was left out of an export even if it still owed a refund, and is now kept while it has work.
+The price is that a run which stops leaves those objects unavailable until the next. So a record that can never be imported no longer stops
+it. A deleted object was left out of an export even if it still owed a refund, and is now kept while it has work.
 
 ## The format
 

@@ -7,7 +7,7 @@ use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use roost_client::{Method, Target};
@@ -57,12 +57,15 @@ async fn import(remote: &Remote, reader: Reader<impl BufRead>, total: Option<u64
         progress: Progress::new("Imported", total).into(),
         imported: Cell::new(0),
         existing: Cell::new(0),
+        refused: Cell::new(0),
     };
     let stopped = "the import stopped part of the way; run again, it skips what is there";
     import.file(reader).await.context(stopped)?;
     let (imported, existing) = (import.imported.get(), import.existing.get());
     let summary = format!("Imported {imported} objects, and left alone {existing} that existed,");
     import.progress.into_inner().finish(&summary);
+    let refused = import.refused.get();
+    ensure!(refused == 0, "{refused} objects were refused; remove the causes above and run again");
     Ok(())
 }
 
@@ -73,6 +76,7 @@ struct Import<'a> {
     progress: RefCell<Progress>,
     imported: Cell<u64>,
     existing: Cell<u64>,
+    refused: Cell<u64>,
 }
 
 type Numbered = (Record, PageNumber);
@@ -190,7 +194,14 @@ impl Import<'_> {
             }
             Imported::Done => self.imported.update(|count| count + 1),
             Imported::Exists => self.existing.update(|count| count + 1),
-            Imported::Failed { detail, .. } => bail!("cannot import {}: {detail}", record.name),
+            Imported::Failed { detail, retryable: true } => {
+                bail!("cannot import {}: {detail}", record.name)
+            }
+            // Stopping would leave all that wait for their endings unavailable.
+            Imported::Failed { detail, retryable: false } => {
+                eprintln!("cannot import {}: {detail}", record.name);
+                self.refused.update(|count| count + 1);
+            }
         }
         self.progress.borrow_mut().count_one();
         Ok(())

@@ -208,6 +208,29 @@ async fn a_deleted_order_that_owes_a_refund_still_owes_it_after_a_restore() {
 }
 
 #[tokio::test]
+async fn an_object_that_is_refused_strands_no_other() {
+    let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
+    let client = old.client("nyc1-0");
+    call(&client, "seatmap", "hall", "create", json!({"seats": 3})).await;
+    let hold = json!({"buyer": "ada", "seats": [1], "ttl_ms": 600_000});
+    call(&client, "seatmap", "hall", "hold", hold).await;
+    put(&client, "pinned", 1).await;
+    old.roost(&["move", "register", "pinned", "lon4", "--pin"]).await.ok();
+
+    let export = old.roost(&["export", "-"]).await.ok().replace("lon4", "mars");
+    let [header, first, second, _] = export.lines().collect::<Vec<_>>()[..] else { panic!() };
+    let records = format!("{first}\n{second}\n");
+    let digest = ring::digest::digest(&ring::digest::SHA256, records.as_bytes());
+    let sha256: String = digest.as_ref().iter().map(|byte| format!("{byte:02x}")).collect();
+    let (file, trailer) = (new.dir().join("export.jsonl"), json!({"objects": 2, "sha256": sha256}));
+    std::fs::write(&file, format!("{header}\n{records}{trailer}\n")).unwrap();
+
+    let error = new.roost(&["import", file.to_str().unwrap()]).await.error();
+    assert!(error.contains("register/pinned") && error.contains("lacks"), "{error}");
+    assert_eq!(read::<Value>(&new.client("nyc1-0"), "seatmap", "hall", "counts").await["held"], 1);
+}
+
+#[tokio::test]
 async fn an_import_reads_a_pipe_that_has_a_path() {
     let cluster = Cluster::dev().await;
     let client = cluster.client("lon1-0");

@@ -19,7 +19,7 @@ use crate::owner::layout::{
     UNSENT,
 };
 use crate::owner::mail::Item;
-use crate::owner::object::Object;
+use crate::owner::object::{Life, Object};
 use crate::owner::tenure::Owner;
 use crate::owner::turns::Applied;
 use crate::storage::Patch;
@@ -53,7 +53,7 @@ impl Owner<'_> {
         page: &Page,
         number: PageNumber,
     ) -> Result<Applied, Failure> {
-        check_import(&object.header, page)?;
+        check_import(object, page)?;
         let taken: Option<PageNumber> = self.read(&object.space, IMPORT_ROW);
         if taken.is_some_and(|taken| taken.run == number.run && taken.index >= number.index) {
             return Ok(Applied::default());
@@ -108,13 +108,15 @@ impl Owner<'_> {
     }
 }
 
-fn check_import(header: &Header, page: &Page) -> Result<(), Failure> {
+fn check_import(Object { header, life, .. }: &Object, page: &Page) -> Result<(), Failure> {
     let is_in_use = header.schema.is_some() || header.next_task.is_some() || header.awaited > 0;
+    // A deleted object brings only work, which one that has got this far has done.
+    let is_done = page.schema.is_none() && *life == Life::Here && header.version >= page.version;
     if !page.rows.iter().all(|(row, value)| is_well_formed(row, value)) {
         Err(Failure::BadArguments("the page has a row that no export would".to_owned()))
     } else if page.version.0.max(page.serial) > MAX_COUNT {
         Err(Failure::BadArguments("the page's version or serial is too high".to_owned()))
-    } else if is_in_use && !header.importing {
+    } else if (is_in_use || is_done) && !header.importing {
         Err(Failure::refused("exists", "an import never overwrites an object"))
     } else {
         Ok(())
