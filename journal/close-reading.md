@@ -29,6 +29,8 @@ named kinds of mistake, and looked for each everywhere: a late copy, two runs at
 The history checker itself passed some wrong histories: a seat held twice, two answers from one version, a lost addition to a cart, and a
 loss excused by a later delete. Once it failed those, no seed showed one in Roost.
 
+A review of the fixes themselves found that three were incomplete, and that the stricter checker now passed one history that it had failed.
+
 ## What could stop for good
 
 | Bug | Cause |

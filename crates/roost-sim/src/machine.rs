@@ -23,7 +23,7 @@ use crate::{Event, Sim, trace};
 const TURNS_PER_STEP: usize = 64;
 
 /// A node that asks this often in a row to be woken at once, and does nothing, would burn a core.
-/// They take far less time than a heartbeat, which would begin the count again.
+/// They mostly take far less time than a heartbeat, which begins the count again.
 const MAX_IDLE_STEPS: u32 = 300;
 
 /// Messages that breed would fill the memory before any other check failed. A follower that catches

@@ -50,7 +50,7 @@ pub(super) struct Tenure {
     /// Since when the wall clock has kept pace with the monotonic one, as seen by this leader.
     pub clock_steady_since: Instant,
     /// When the wall clock was last seen to change.
-    last_tick: Now,
+    wall_changed: Now,
     /// Something may have happened that the last flush did not see.
     unflushed: bool,
     /// No turn starts until the log has room again.
@@ -73,7 +73,7 @@ impl Tenure {
             stray_slots: StraySlots::default(),
             exports: Exports::default(),
             clock_steady_since: now.instant,
-            last_tick: now,
+            wall_changed: now,
             unflushed: true,
             log_full: false,
         }
@@ -96,10 +96,10 @@ impl Tenure {
 
     /// Comes before all else, since a turn may be the first to see a clock that has been set.
     fn watch_clock(&mut self, now: Now) {
-        if now.wall == self.last_tick.wall {
+        if now.wall == self.wall_changed.wall {
             return;
         }
-        let then = std::mem::replace(&mut self.last_tick, now);
+        let then = std::mem::replace(&mut self.wall_changed, now);
         if now.wall < then.wall {
             self.alarms.rewind();
         } else if now.wall.since(then.wall) > now.instant - then.instant + CLOCK_STEP {

@@ -9,7 +9,9 @@ use roost_sim::{Class, Object, Seed, Sim, Traffic, metros, ms, object_key, plain
 use serde_json::json;
 
 use crate::cluster_with_register;
-use crate::raw::{answer, inspect, pinned, place, rows_anywhere, write, write_request};
+use crate::raw::{
+    answer, confine_to_nyc, inspect, pinned, place, rows_anywhere, write, write_request,
+};
 
 /// Writes from `site` ten times a second, for `seconds`.
 fn use_from(sim: &mut Sim, site: &str, register: &ObjectKey, seconds: u64) {
@@ -25,11 +27,6 @@ fn register_in_new_york() -> (Sim, ObjectKey) {
     use_from(&mut sim, "nyc1", &register, 1);
     assert_eq!(inspect(&mut sim, &register).site, "nyc1");
     (sim, register)
-}
-
-fn confine_to_new_york(sim: &mut Sim, object: &ObjectKey) {
-    let sites = (1..=5).map(|number| sim.site(&format!("nyc{number}"))).collect();
-    place(sim, object, Placement { confine: Some(sites), ..Placement::default() }).result.unwrap();
 }
 
 #[test]
@@ -87,7 +84,7 @@ fn an_object_born_by_a_hint_ignores_the_office_that_sets_it_up_but_not_its_buyer
 #[test]
 fn a_confined_object_has_no_copy_outside_its_sites_even_when_repair_would_want_one() {
     let (mut sim, register) = register_in_new_york();
-    confine_to_new_york(&mut sim, &register);
+    confine_to_nyc(&mut sim, &register);
     sim.destroy(sim.node("nyc5"));
     use_from(&mut sim, "lon2", &register, 90);
     let seen = inspect(&mut sim, &register);
@@ -103,7 +100,7 @@ fn confining_an_object_elsewhere_takes_it_there_and_leaves_nothing_behind() {
     let (mut sim, register) = (Sim::new(Seed(7)), object_key("register", "price"));
     use_from(&mut sim, "lon1", &register, 1);
     let rows = rows_anywhere(&sim, &register);
-    confine_to_new_york(&mut sim, &register);
+    confine_to_nyc(&mut sim, &register);
     assert!(inspect(&mut sim, &register).site.starts_with("nyc"));
     sim.run_for(secs(70));
     let journeys = 5;
