@@ -121,7 +121,8 @@ packets from the earlier start were still arriving. Each made the gateway addres
 refused; the link then dropped the parcel without a word. This hit all four copies. Remembering which starts are over looked like the
 fix, but starts have no order, and a link that guessed wrong would be deaf for good. The fault was the silence. A link now hands such
 parcels back, as it does when a peer falls silent. That also mends the plain case, which no check had seen: a far site's first write to
-an owner that has restarted took 728 ms, and now takes under 165.
+an owner that has restarted took 728 ms, and now takes under 165. That was half of the fix. Seed 930079506, one in 250,000, then lost
+its questions about a leader in the same way, since what was for the peer itself was still dropped, as if the peer were dead.
 
 ## Three in the next 300,000
 

@@ -16,6 +16,11 @@ pub struct Packet {
 }
 
 impl Sim {
+    /// Delivers a packet that was [tapped](Self::tap) again, now.
+    pub fn replay(&mut self, Packet { from, to, bytes }: Packet) {
+        self.deliver(to, Arrival::Packet { from, map: self.map.clone(), bytes });
+    }
+
     pub(crate) fn deliver(&mut self, id: NodeId, arrival: Arrival) {
         if let Arrival::Packet { from, .. } = arrival
             && (!self.is_up(from) || self.network.cuts.contains(&(from, id)))

@@ -192,13 +192,15 @@ impl Post {
     }
 
     /// Gateways that sent by way of this node cannot see the break, so they are told. Nor can
-    /// they see that an answer was lost with its forwarder, so that takes the other way.
+    /// they see that an answer was lost with its forwarder, so that takes the other way. What was
+    /// for the peer itself goes again if it still listens.
     fn on_break(&mut self, cx: &mut Context, Break { peer, in_doubt }: Break) {
         self.arrivals.push_back(Arrival::Break(peer));
+        let is_listening = !self.links.is_silent(peer);
         for envelope in in_doubt {
             if let Address::Shard(shard) = envelope.to {
                 give_verdict(cx, &envelope, Verdict::Unknown { shard });
-            } else if envelope.target != peer && envelope.may_repeat() {
+            } else if (is_listening || envelope.target != peer) && envelope.may_repeat() {
                 self.unsorted.push_back(envelope);
             }
         }

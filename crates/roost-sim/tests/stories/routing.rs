@@ -308,3 +308,22 @@ fn a_request_that_a_restarted_node_refuses_is_sent_again_at_once() {
     assert!(took < 2 * usual + ms(10), "{took:?}, where {usual:?} is usual");
     sim.finish();
 }
+
+#[test]
+fn a_late_packet_from_a_gateways_last_start_does_not_lose_a_reply_to_this_one() {
+    let (mut sim, register, owner) = cluster_with_register();
+    let gateway = sim.node("nyc3");
+    let mut late = sim.tap(|sim| put(sim, gateway, &register, 2));
+    late.retain(|packet| (packet.from, packet.to) == (gateway, owner));
+    sim.restart(gateway);
+    sim.run_for(secs(5));
+    put(&mut sim, gateway, &register, 3);
+
+    let (began, turns) = (sim.now(), sim.total(|counters| counters.turns));
+    let write = sim.begin(gateway, Ask::new(&register, Call::Put { value: 4 }));
+    assert!(sim.run_until(ms(10), |sim| sim.total(|counters| counters.turns) > turns));
+    late.into_iter().for_each(|packet| sim.replay(packet));
+    assert!(sim.wait_for(write).unwrap().answer.is_ok());
+    assert!(sim.now() - began < ms(20), "{:?}", sim.now() - began);
+    sim.finish();
+}
