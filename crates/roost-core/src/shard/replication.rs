@@ -16,7 +16,7 @@ use crate::time::Instant;
 /// An append ends with the entry that reaches this size. A backlog this large is never held back.
 const APPEND_BYTES: u64 = 128 << 10;
 
-/// How much applied log a leader keeps for a silent follower. Beyond it that needs a copy.
+/// How much applied log a leader keeps for a long silent follower. Beyond it that needs a copy.
 const KEPT_BYTES: u64 = 8 << 20;
 
 /// The same for one that is catching up. It needs all that was written during its copy, and takes

@@ -165,13 +165,18 @@ fn an_object_of_a_newer_schema_is_left_untouched_and_its_calls_may_be_retried() 
 }
 
 #[test]
-fn a_deleted_object_that_was_imported_for_its_work_is_not_imported_again_at_once() {
+fn a_deleted_object_is_imported_for_its_work_once_even_where_its_id_has_had_a_longer_life() {
     let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "sales"));
-    let (version, time, serial, rows) = (Version(4), Timestamp(0), 0, Vec::new());
+    let gateway = sim.node("nyc1");
+    fill(&mut sim, &log);
+    answer(&mut sim, gateway, plain_request(&log, Operation::Delete));
+    sim.run_for(secs(60));
+    place(&mut sim, &log, Placement { pin: Some(true), ..Placement::default() }).result.unwrap();
+
+    let (version, time, serial, rows) = (Version(4), Timestamp(0), 1, Vec::new());
     let deleted = Page { version, schema: None, time, serial, first: true, last: true, rows };
     let mut import = |run, index| {
         let page = Page { first: index == 0, last: index == 1, ..deleted.clone() };
-        let gateway = sim.node("nyc1");
         answer(&mut sim, gateway, import_request(&log, page, run, index)).result
     };
     assert!(import(1, 0).is_ok() && import(1, 1).is_ok());

@@ -110,8 +110,8 @@ impl Owner<'_> {
 
 fn check_import(Object { header, life, .. }: &Object, page: &Page) -> Result<(), Failure> {
     let is_in_use = header.schema.is_some() || header.next_task.is_some() || header.awaited > 0;
-    // A deleted object brings only work, which one that has got this far has done.
-    let is_done = page.schema.is_none() && *life == Life::Here && header.version >= page.version;
+    // A deleted object brings only work, and one that has given out its serials has had that.
+    let is_done = page.schema.is_none() && *life == Life::Here && header.serial >= page.serial;
     if !page.rows.iter().all(|(row, value)| is_well_formed(row, value)) {
         Err(Failure::BadArguments("the page has a row that no export would".to_owned()))
     } else if page.version.0.max(page.serial) > MAX_COUNT {
