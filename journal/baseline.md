@@ -83,3 +83,18 @@ Commit `78c353c` against the baseline, alternating, four runs each, on a 32-core
 | Requests/s for each core | 2,554 · 2,601 · 2,557 · 2,584 | 3,189 · 3,207 · 3,194 · 3,147 | 1.24 |
 | Packets for each write | 9.0 · 8.8 · 9.2 · 9.0 | 6.7 in each | 0.74 |
 | All owner reads, far ones too, p99 | 74 · 77 · 74 · 74 | 83 · 83 · 83 · 82 | **1.12** |
+
+## The fourth comparison
+
+After [some fifty fixes](close-reading.md) and no speed work. Four alternating runs each, on Zen 3.
+
+| Ten sites at peak, with slow links | Baseline | `727d4ec` | Ratio of medians |
+|---|---|---|---|
+| Near writes, p99 | 10.0 · 9.34 · 9.66 · 9.36 | 7.90 · 8.42 · 8.41 · 8.32 | 0.88 |
+| p99.9 | 30 · 36 · 20 · 18 | 12.0 · 11.6 · 11.8 · 11.7 | 0.47 |
+| Requests/s for each core | 2,615 · 2,599 · 2,552 · 2,507 | 3,192 · 3,187 · 3,090 · 3,132 | 1.23 |
+| All owner reads, far ones too, p99 | 75 · 77 · 76 · 75 | 80 · 82 · 83 · 83 | **1.09** |
+
+The generator ran late in the third run of `727d4ec`. An earlier sitting of the same code met a contended host: p99 was 13 · 21 · 42 · 11 for
+the baseline and 9.9 · 42 · 14 · 8.6, and the load for each core 1.18 times. Against `9b31764`, from before the fixes, the load for each core
+was 1.02 times, and p99 8.2 ms against 8.1.

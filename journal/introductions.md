@@ -46,8 +46,8 @@ With both, a recorded run showed first requests as quick as later ones: 1.4 ms b
 
 We expected arrival to matter most, but it lost five pairs of seven. It also costs every birth, and flatters a benchmark that makes its
 objects just before it uses them. So it was removed (`d3e4c7b`). The choice is close: three fresh seeds then gave 11.0 to 12.4 ms, against 8.7
-to 9.9 half an hour earlier with it. Their best paths were 2 ms longer and the machine was slower, but those two builds were not run on the
-same seeds.
+to 9.9 half an hour earlier with it. Their best paths were 2 ms longer and the machine was slower, and it was the machine. In a later slow
+spell, on the same three seeds, `78c353c` with arrival took 14.6 · 11.2 · 14.0 ms, and `50a8cb4` without it 14.1 · 12.3 · 9.4.
 
 On a contended Zen 3 host, alternating, the p99 was 1,938 · 27 · 27 · 18 ms before and 97 · 5,382 · 15 · 15 with both, which shows little.
 Thirty sites did not change: their tail is the shared disk.
