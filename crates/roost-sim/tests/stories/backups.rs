@@ -165,22 +165,28 @@ fn an_object_of_a_newer_schema_is_left_untouched_and_its_calls_may_be_retried() 
 }
 
 #[test]
-fn a_deleted_object_is_imported_for_its_work_once_even_where_its_id_has_had_a_longer_life() {
-    let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "sales"));
-    let gateway = sim.node("nyc1");
-    fill(&mut sim, &log);
-    answer(&mut sim, gateway, plain_request(&log, Operation::Delete));
-    sim.run_for(secs(60));
-    place(&mut sim, &log, Placement { pin: Some(true), ..Placement::default() }).result.unwrap();
+fn a_deleted_object_is_imported_once_even_if_it_is_pinned_or_its_id_has_had_a_longer_life() {
+    for (has_lived, is_pinned, serial) in [(false, false, 0), (false, true, 0), (true, true, 1)] {
+        let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "sales"));
+        let gateway = sim.node("nyc1");
+        if has_lived {
+            fill(&mut sim, &log);
+            answer(&mut sim, gateway, plain_request(&log, Operation::Delete));
+            sim.run_for(secs(60));
+        }
+        if is_pinned {
+            place(&mut sim, &log, crate::raw::pinned(true)).result.unwrap();
+        }
 
-    let (version, time, serial, rows) = (Version(4), Timestamp(0), 1, Vec::new());
-    let deleted = Page { version, schema: None, time, serial, first: true, last: true, rows };
-    let mut import = |run, index| {
-        let page = Page { first: index == 0, last: index == 1, ..deleted.clone() };
-        answer(&mut sim, gateway, import_request(&log, page, run, index)).result
-    };
-    assert!(import(1, 0).is_ok() && import(1, 1).is_ok());
-    assert!(is_refusal(&import(1, 1), "exists") && is_refusal(&import(2, 0), "exists"));
+        let (version, time, rows) = (Version(4), Timestamp(0), Vec::new());
+        let deleted = Page { version, schema: None, time, serial, first: true, last: true, rows };
+        let mut import = |run, index| {
+            let page = Page { first: index == 0, last: index == 1, ..deleted.clone() };
+            answer(&mut sim, gateway, import_request(&log, page, run, index)).result
+        };
+        assert!(import(1, 0).is_ok() && import(1, 1).is_ok());
+        assert!(is_refusal(&import(1, 1), "exists") && is_refusal(&import(2, 0), "exists"));
+    }
 }
 
 #[test]

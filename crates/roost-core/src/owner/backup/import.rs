@@ -110,8 +110,9 @@ impl Owner<'_> {
 
 fn check_import(Object { header, life, .. }: &Object, page: &Page) -> Result<(), Failure> {
     let is_in_use = header.schema.is_some() || header.next_task.is_some() || header.awaited > 0;
-    // A deleted object brings only work, and one that has given out its serials has had that.
-    let is_done = page.schema.is_none() && *life == Life::Here && header.serial >= page.serial;
+    // A deleted object leaves nothing but its numbers. An earlier life may have raised the version.
+    let has_its_numbers = header.version >= page.version && header.serial >= page.serial;
+    let is_done = page.schema.is_none() && *life == Life::Here && has_its_numbers;
     if !page.rows.iter().all(|(row, value)| is_well_formed(row, value)) {
         Err(Failure::BadArguments("the page has a row that no export would".to_owned()))
     } else if page.version.0.max(page.serial) > MAX_COUNT {
