@@ -6,7 +6,7 @@ The simulator passed 100,000 seeds at a time and the audit passed every run. The
 minutes, to [an import that lost rows](backup.md#pages-are-numbered). Neither checker sends an import. So we asked what else they never do,
 and read the whole tree for that: operators' commands, backups, large values, the real files, tenants' mistakes and the clients.
 
-The rule was a failing test before any change. It gave over thirty fixes, where 400,000 more seeds gave [four](simulator.md#two-more-in-100000).
+The rule was a failing test before any change. It gave over thirty fixes, where 650,000 more seeds gave [four](simulator.md#two-more-in-100000).
 We had expected a handful, since most of this code had been reviewed before. Those reviews asked whether it was right. This one
 named kinds of mistake, and looked for each everywhere: a late copy, two runs at once, a command stopped half way, a limit times a count.
 
@@ -30,6 +30,7 @@ The history checker itself passed some wrong histories: a seat held twice, two a
 loss excused by a later delete. Once it failed those, no seed showed one in Roost.
 
 A review of the fixes themselves found that three were incomplete, and that the stricter checker now passed one history that it had failed.
+The rule for whether a deleted object has been imported took three tries.
 
 ## What could stop for good
 
