@@ -5,6 +5,7 @@ use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures_util::future::join_all;
+use roost_client::Client;
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, ROOST, Writers, call, get, put, read, roost, until};
@@ -29,6 +30,13 @@ fn import_from_pipe(cluster: &Cluster, path: &str, export: &str) -> bool {
     import.wait().unwrap().success()
 }
 
+/// The hold outlasts any test, so the hall has a timer.
+async fn create_hall_with_hold(client: &Client, id: &str) {
+    call(client, "seatmap", id, "create", json!({"seats": 3})).await;
+    let hold = json!({"buyer": "ada", "seats": [1], "ttl_ms": 600_000});
+    call(client, "seatmap", id, "hold", hold).await;
+}
+
 #[tokio::test]
 async fn a_fresh_cluster_gets_equal_objects_with_their_timers_keys_and_places() {
     let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
@@ -39,11 +47,7 @@ async fn a_fresh_cluster_gets_equal_objects_with_their_timers_keys_and_places() 
     for position in 0..16 {
         large.call_once::<u64>(&format!("entry {position}"), "append", &entry).await.unwrap();
     }
-    let hall = client.object("seatmap", "hall");
-    hall.call::<()>("create", &json!({"seats": 3})).await.unwrap();
-    hall.call::<()>("hold", &json!({"buyer": "ada", "seats": [1], "ttl_ms": 600_000}))
-        .await
-        .unwrap();
+    create_hall_with_hold(&client, "hall").await;
     old.roost(&["move", "seatmap", "hall", "lon4", "--pin", "--confine", &LONDON.join(",")])
         .await
         .ok();
@@ -160,9 +164,7 @@ async fn an_object_is_exported_with_the_site_of_its_pin_while_a_neighbour_serves
 async fn an_object_with_work_does_not_start_while_the_file_may_hold_one_that_it_would_create() {
     let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
     let client = old.client("nyc1-0");
-    call(&client, "seatmap", "hall@nyc1", "create", json!({"seats": 3})).await;
-    let hold = json!({"buyer": "ada", "seats": [1], "ttl_ms": 600_000});
-    call(&client, "seatmap", "hall@nyc1", "hold", hold).await;
+    create_hall_with_hold(&client, "hall@nyc1").await;
     // The registers fill the hall's batch, and the command sends that before a large object.
     for n in 0..6 {
         put(&client, &format!("{n}@nyc1"), "x".repeat(50_000)).await;
@@ -187,11 +189,9 @@ async fn an_object_with_work_does_not_start_while_the_file_may_hold_one_that_it_
 async fn a_deleted_order_that_owes_a_refund_still_owes_it_after_a_restore() {
     let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
     let client = old.client("nyc1-0");
-    call(&client, "seatmap", "gig", "create", json!({"seats": 3})).await;
+    create_hall_with_hold(&client, "gig").await;
     call(&client, "queue", "gig", "join", json!({"buyer": "ada"})).await;
     call(&client, "queue", "gig", "admit", json!({"count": 1})).await;
-    let hold = json!({"buyer": "ada", "seats": [1], "ttl_ms": 600_000});
-    call(&client, "seatmap", "gig", "hold", hold).await;
     let start = json!({"sale": "gig", "seats": [1], "card": "visa"});
     call(&client, "checkout", "ada~1", "start", start).await;
     client.object("checkout", "ada~1").delete().await.unwrap();
@@ -211,9 +211,7 @@ async fn a_deleted_order_that_owes_a_refund_still_owes_it_after_a_restore() {
 async fn an_object_that_is_refused_strands_no_other() {
     let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
     let client = old.client("nyc1-0");
-    call(&client, "seatmap", "hall", "create", json!({"seats": 3})).await;
-    let hold = json!({"buyer": "ada", "seats": [1], "ttl_ms": 600_000});
-    call(&client, "seatmap", "hall", "hold", hold).await;
+    create_hall_with_hold(&client, "hall").await;
     put(&client, "pinned", 1).await;
     old.roost(&["move", "register", "pinned", "lon4", "--pin"]).await.ok();
 

@@ -1,6 +1,7 @@
 //! What a write costs, and how a member that lacks writes gets them.
 
 use std::ops::Bound;
+use std::time::Duration;
 
 use roost_sdk::runtime::{Direction, Rows};
 
@@ -9,6 +10,15 @@ use crate::ids::NodeId;
 use crate::io::Priority;
 use crate::shard::ShardMessage;
 use crate::storage::{MemoryDisk, Patch, Space};
+
+/// Node 1 has just lost its disk, and needs a copy of 10 MB for each second of `span`.
+fn emptied_after_large_writes(span: Duration) -> Rig {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.row_bytes = 20_000;
+    rig.write_for(span);
+    rig.restart_with(1, MemoryDisk::default());
+    rig
+}
 
 #[test]
 fn a_new_cluster_elects_each_anchor_once_and_then_stays_quiet() {
@@ -95,10 +105,7 @@ fn a_follower_far_behind_catches_up_from_a_copy_while_writes_go_on() {
 
 #[test]
 fn a_member_that_has_its_copy_gets_all_that_was_written_meanwhile_from_the_log() {
-    let mut rig = Rig::serving(5, 1, 1);
-    rig.row_bytes = 20_000;
-    rig.write_for(ms(4000));
-    rig.restart_with(1, MemoryDisk::default());
+    let mut rig = emptied_after_large_writes(ms(4000));
     // The 40 MB take over a second, in which 12 MB more are written.
     rig.write_for(ms(3000));
     rig.run_for(ms(50));
@@ -107,10 +114,7 @@ fn a_member_that_has_its_copy_gets_all_that_was_written_meanwhile_from_the_log()
 
 #[test]
 fn a_copy_goes_on_from_where_it_was_after_a_few_seconds_of_silence() {
-    let mut rig = Rig::serving(5, 1, 1);
-    rig.row_bytes = 20_000;
-    rig.write_for(ms(1000));
-    rig.restart_with(1, MemoryDisk::default());
+    let mut rig = emptied_after_large_writes(ms(1000));
     rig.run_until(ms(1000), |rig| rig.has_written(1, 250));
     rig.isolate(1);
     rig.write_for(ms(3000));
@@ -124,10 +128,7 @@ fn a_copy_goes_on_from_where_it_was_after_a_few_seconds_of_silence() {
 
 #[test]
 fn a_silence_just_after_a_copy_does_not_begin_it_again() {
-    let mut rig = Rig::serving(5, 1, 1);
-    rig.row_bytes = 20_000;
-    rig.write_for(ms(4000));
-    rig.restart_with(1, MemoryDisk::default());
+    let mut rig = emptied_after_large_writes(ms(4000));
     let logged_during_the_copy = 2100;
     let has_it = |_: &_| {
         rig.write_for(ms(2));
@@ -145,10 +146,7 @@ fn a_silence_just_after_a_copy_does_not_begin_it_again() {
 
 #[test]
 fn a_late_chunk_of_an_earlier_copy_does_not_stall_the_next() {
-    let mut rig = Rig::serving(5, 1, 1);
-    rig.row_bytes = 20_000;
-    rig.write_for(ms(1000));
-    rig.restart_with(1, MemoryDisk::default());
+    let mut rig = emptied_after_large_writes(ms(1000));
     let first_chunk = |rig: &Rig| {
         let is_chunk = |it: &ShardMessage| it.priority() == Priority::Bulk;
         rig.in_flight().find(|it| is_chunk(it) && it.notes[0].shard == SHARD).cloned()
