@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub const WIRE_VERSION: u16 = 2;
+pub const WIRE_VERSION: u16 = 3;
 pub const DISK_FORMAT: u16 = 1;
 
 /// The largest encoded message that a link carries. Whatever must arrive has to fit.
