@@ -1,4 +1,5 @@
-//! `roost fault`: cuts and slows emulated links. Every running node has the fault when it returns.
+//! `roost fault`: cuts and slows emulated links, and shifts clocks. Every running node has the
+//! fault when it returns.
 
 use anyhow::{Context, Result, bail, ensure};
 use roost_client::{Error, Method};
@@ -31,6 +32,13 @@ pub enum Fault {
     },
     /// End the partition
     Heal,
+    /// Shift one node's wall clock. The machine's own clock is left alone
+    Clock {
+        node: String,
+        /// How far ahead of the machine's clock. Negative is behind, and 0 corrects it
+        #[arg(long, allow_negative_numbers = true)]
+        offset_ms: i64,
+    },
 }
 
 pub async fn run(args: Targeted<Fault>) -> Result<()> {
@@ -82,7 +90,7 @@ impl Fault {
     fn into_change(self) -> Result<Faults> {
         let cut = |from, to, one_way| Faults {
             partition: Some(Partition { from, to, one_way }),
-            slow: None,
+            ..Faults::default()
         };
         Ok(match self {
             Self::Partition { from, to, one_way } => {
@@ -95,7 +103,10 @@ impl Fault {
             Self::Heal => cut(Vec::new(), Vec::new(), false),
             Self::Slow { links, rtt_ms } => {
                 let links = links.iter().map(|link| parse_link(link)).collect::<Result<_>>()?;
-                Faults { partition: None, slow: Some(Slow { links, rtt_ms }) }
+                Faults { slow: Some(Slow { links, rtt_ms }), ..Faults::default() }
+            }
+            Self::Clock { node, offset_ms } => {
+                Faults { clocks: [(node, offset_ms)].into(), ..Faults::default() }
             }
         })
     }

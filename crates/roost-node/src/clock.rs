@@ -5,6 +5,7 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -20,6 +21,9 @@ const NANOS_PER_SECOND: u64 = 1_000_000_000;
 /// An alarm that is set this much too early takes about as long to wake its task.
 const CLOSE_ENOUGH: Duration = Duration::from_micros(50);
 
+/// Zero, unless `roost fault clock` has shifted this node's wall clock.
+static WALL_OFFSET_MS: AtomicI64 = AtomicI64::new(0);
+
 pub fn now() -> Now {
     Now { instant: instant(), wall: wall() }
 }
@@ -29,7 +33,17 @@ pub fn instant() -> Instant {
 }
 
 pub fn wall() -> Timestamp {
+    Timestamp(unshifted_wall().0.saturating_add_signed(WALL_OFFSET_MS.load(Relaxed)))
+}
+
+/// The machine's own wall clock, whatever fault is in force.
+pub fn unshifted_wall() -> Timestamp {
     Timestamp(nanos(ClockId::Realtime) / 1_000_000)
+}
+
+/// Makes this process see a wall clock that is `offset_ms` ahead of the machine's.
+pub fn shift_wall(offset_ms: i64) {
+    WALL_OFFSET_MS.store(offset_ms, Relaxed);
 }
 
 fn nanos(clock: ClockId) -> u64 {

@@ -47,14 +47,10 @@ impl Handle {
         app: Arc<App>,
         core: Node,
         inbox: Arc<Inbox>,
-    ) -> anyhow::Result<Self> {
+        faults: FaultsInForce,
+    ) -> Self {
         let is_open = folder.charter().mode.is_open();
-        let faults = if is_open {
-            FaultsInForce::load(&folder.faults_path())?
-        } else {
-            FaultsInForce::default()
-        };
-        Ok(Self(Arc::new(Shared {
+        Self(Arc::new(Shared {
             clients: Clients::new(&folder),
             folder,
             app,
@@ -67,7 +63,7 @@ impl Handle {
             tenant: Tenant::default(),
             metrics: Metrics::default(),
             started: crate::clock::wall(),
-        })))
+        }))
     }
 
     pub(crate) fn shared(&self) -> &Shared {

@@ -45,13 +45,14 @@ fn log_panic(panic: &PanicHookInfo<'_>) {
 
 fn start(folder: NodeFolder, app: Arc<App>) -> anyhow::Result<Driver> {
     let inbox = Arc::new(Inbox::default());
+    let faults = link::FaultsInForce::resume(&folder)?;
     let (core, disks) = open_core(&folder, &app, &inbox)?;
     // Until now peers and clients are refused, which sends them elsewhere faster than silence.
     let clients = net::listen(folder.settings.listen)?;
     let peers = net::listen(folder.settings.peer_listen)?;
     tracing::info!(node = folder.settings.name, listen = %folder.settings.listen, "started");
 
-    let node = Handle::new(folder, app, core, inbox)?;
+    let node = Handle::new(folder, app, core, inbox, faults);
     tokio::spawn(link::accept(node.clone(), peers));
     tokio::spawn(wake_on_new_charters(node.clone()));
     let (mut terminate, mut interrupt) =

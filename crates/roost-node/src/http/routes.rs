@@ -13,7 +13,7 @@ use super::upload::{MAX_BODY_BYTES, Upload};
 use super::{Problem, Response, access, call, cors, edge, json, objects, reply, response, socket};
 use crate::driver::Event;
 use crate::link::{self, Faults};
-use crate::{Handle, admin, clock, metrics};
+use crate::{Handle, admin, metrics};
 
 const MAX_ADMIN_BODY_BYTES: usize = 16 << 20;
 
@@ -164,7 +164,7 @@ async fn set_faults(exchange: &mut Exchange) -> Result<Response, Problem> {
     change.check(&node.map()).map_err(|why| Problem::new(422, "bad_faults", why))?;
     let in_force = {
         let mut in_force = node.shared().faults.lock();
-        in_force.change(change, clock::wall());
+        in_force.change(change);
         json(&in_force.faults)
     };
     node.shared().inbox.push(Event::Faults);

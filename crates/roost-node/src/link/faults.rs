@@ -1,5 +1,6 @@
 //! Emulated distance and faults. Outside `roost dev` and a test bed there is neither.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path as FilePath;
@@ -15,17 +16,22 @@ use serde::{Deserialize, Serialize};
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::handshake;
-use crate::Handle;
-use crate::config::Mode;
+use crate::config::{Mode, NodeFolder};
 use crate::driver::Event;
+use crate::{Handle, clock};
 
 const MAX_SLOW_RTT_MS: f64 = 60_000.0;
+/// Fifty years, which keeps a shifted clock after 1970.
+const MAX_CLOCK_OFFSET_MS: u64 = 50 * 365 * 86_400_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Faults {
     pub partition: Option<Partition>,
     pub slow: Option<Slow>,
+    /// How many milliseconds each named node's wall clock is ahead of its machine's.
+    #[serde(default)]
+    pub clocks: BTreeMap<String, i64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,6 +70,8 @@ impl Faults {
     pub fn apply(&mut self, change: Self) {
         self.partition = change.partition.or(self.partition.take());
         self.slow = change.slow.or(self.slow.take());
+        self.clocks.extend(change.clocks);
+        self.clocks.retain(|_, offset_ms| *offset_ms != 0);
     }
 
     pub fn check(&self, map: &ClusterMap) -> Result<(), String> {
@@ -76,16 +84,29 @@ impl Faults {
         if self.slow.as_ref().is_some_and(|slow| !(0.0..=MAX_SLOW_RTT_MS).contains(&slow.rtt_ms)) {
             return Err(format!("rtt_ms must be from 0 to {MAX_SLOW_RTT_MS}"));
         }
+        if let Some(name) = self.clocks.keys().find(|name| map.node_named(name).is_none()) {
+            return Err(format!("there is no node named {name:?}"));
+        }
+        if self.clocks.values().any(|offset_ms| offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS) {
+            return Err(format!("a clock can be shifted by {MAX_CLOCK_OFFSET_MS} ms at most"));
+        }
         Ok(())
     }
 
-    /// Without the slow links that do not touch `site`, which are most of them.
+    /// Puts the fault of this node's clock into effect.
+    pub(crate) fn shift_clock(&self, folder: &NodeFolder) {
+        let offset_ms = self.clocks.get(&folder.settings.name);
+        let is_open = folder.charter().mode.is_open();
+        clock::shift_wall(offset_ms.copied().filter(|_| is_open).unwrap_or(0));
+    }
+
+    /// The faults of links, without the slow ones that do not touch `site`, which are most.
     pub fn at(&self, site: &str) -> Self {
         let slow = self.slow.as_ref().map(|Slow { links, rtt_ms }| {
             let links = links.iter().filter(|(a, b)| a == site || b == site).cloned().collect();
             Slow { links, rtt_ms: *rtt_ms }
         });
-        Self { partition: self.partition.clone(), slow }
+        Self { partition: self.partition.clone(), slow, ..Self::default() }
     }
 
     pub fn path(&self, map: &ClusterMap, me: NodeId, peer: NodeId) -> Path {
@@ -167,7 +188,17 @@ pub struct FaultsInForce {
 }
 
 impl FaultsInForce {
-    pub fn load(file: &FilePath) -> anyhow::Result<Self> {
+    /// Those that a node starts with. Its clock is shifted before anything reads it.
+    pub fn resume(folder: &NodeFolder) -> anyhow::Result<Self> {
+        if !folder.charter().mode.is_open() {
+            return Ok(Self::default());
+        }
+        let saved = Self::load(&folder.faults_path())?;
+        saved.faults.shift_clock(folder);
+        Ok(saved)
+    }
+
+    fn load(file: &FilePath) -> anyhow::Result<Self> {
         let text = match fs::read(file) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
             text => text?,
@@ -180,9 +211,9 @@ impl FaultsInForce {
         Ok(Self { faults, set_at: Timestamp(0) + modified, told: false })
     }
 
-    pub fn change(&mut self, change: Faults, now: Timestamp) {
+    pub fn change(&mut self, change: Faults) {
         self.faults.apply(change);
-        (self.set_at, self.told) = (now, true);
+        (self.set_at, self.told) = (clock::unshifted_wall(), true);
     }
 
     /// Returns whether the peer's faults replaced ours.

@@ -184,6 +184,7 @@ impl Links {
 
     /// The node's faults have changed.
     pub fn on_faults(&mut self) {
+        self.node.shared().faults.lock().faults.shift_clock(self.node.folder());
         self.faults = faults_here(&self.node, &self.charter);
         self.touched.extend(self.links.keys());
         for (&peer, link) in &mut self.links {
