@@ -15,6 +15,7 @@ pub mod cluster;
 pub mod codec;
 pub mod collections;
 mod context;
+mod counters;
 pub mod ids;
 pub mod io;
 mod node;
@@ -29,5 +30,6 @@ pub mod storage;
 pub mod time;
 pub mod turn;
 
-pub use context::{Context, Counters};
+pub use context::Context;
+pub use counters::Counters;
 pub use node::{Node, Start};

@@ -1,0 +1,62 @@
+//! What the core counts. Each field becomes the metric `roost_<name>_total`, and its comment
+//! becomes that metric's help.
+
+macro_rules! counters {
+    ($($(#[doc = $help:literal])+ pub $name:ident: u64,)*) => {
+        /// Totals since the node started.
+        #[derive(Clone, Debug, Default)]
+        pub struct Counters {
+            $($(#[doc = $help])+ pub $name: u64,)*
+        }
+
+        impl Counters {
+            /// The name, the help and the total of each.
+            pub fn describe(&self) -> Vec<(&'static str, &'static str, u64)> {
+                vec![$((stringify!($name), concat!($($help),+).trim(), self.$name)),*]
+            }
+        }
+    };
+}
+
+counters! {
+    /// Calls of handlers.
+    pub turns: u64,
+    /// Turns that changed an object.
+    pub writes: u64,
+    /// Handlers that panicked.
+    pub handler_panics: u64,
+    /// Timers whose handler failed.
+    pub timer_failures: u64,
+    /// Attempts at effects that failed.
+    pub effect_failures: u64,
+    /// Objects created.
+    pub births: u64,
+    /// Objects moved.
+    pub moves: u64,
+    /// Moves given up.
+    pub moves_aborted: u64,
+    /// Directory slots sent or received.
+    pub slot_moves: u64,
+    /// Requests declined for overload.
+    pub shed: u64,
+    /// Elections. A calm cluster has none.
+    pub elections: u64,
+    /// Log entries made as a leader.
+    pub entries: u64,
+    /// Commits that were late enough for all four followers to be asked.
+    pub late_commits: u64,
+    /// Messages to other members of shards. Each covers every shard that the two share.
+    pub shard_messages: u64,
+    /// Copies of requests that this gateway sent after their first.
+    pub retries: u64,
+    /// Overdue parcels sent again through a third site.
+    pub hedges: u64,
+    /// Probes of links that are slow or silent.
+    pub probes: u64,
+    /// Packets carried for two other sites.
+    pub relayed: u64,
+    /// Snapshot reads that this node answered itself.
+    pub snapshot_reads_local: u64,
+    /// Snapshot reads that this node sent on to the owner.
+    pub snapshot_reads_forwarded: u64,
+}

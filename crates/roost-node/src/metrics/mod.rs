@@ -1,0 +1,162 @@
+//! `/metrics`, as Prometheus text. No label names an object, a caller or a peer, so the number of
+//! series does not grow with the data, the traffic or the cluster.
+
+mod page;
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use prometheus_client::metrics::counter::{self, ConstCounter};
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::Histogram;
+
+use self::page::Page;
+use crate::Handle;
+
+const LATENCY_BUCKETS_SECONDS: [f64; 13] =
+    [0.000_25, 0.000_5, 0.001, 0.002_5, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 5.0];
+const STATUSES: [u16; 11] = [200, 400, 401, 403, 404, 409, 413, 422, 429, 500, 503];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Write,
+    Read,
+    SnapshotRead,
+}
+
+const KINDS: [&str; 3] = ["write", "read", "snapshot_read"];
+
+#[derive(Default)]
+pub struct Counter(counter::Counter);
+
+impl Counter {
+    /// Returns the new total.
+    pub fn add(&self, amount: u64) -> u64 {
+        self.0.inc_by(amount) + amount
+    }
+
+    pub fn set(&self, total: u64) {
+        self.0.inner().store(total, Relaxed);
+    }
+
+    fn get(&self) -> u64 {
+        self.0.get()
+    }
+}
+
+#[derive(Default)]
+pub struct Metrics {
+    pub batches: Counter,
+    pub packets_sent: Counter,
+    pub messages_dropped: Counter,
+    pub peers_refused: Counter,
+    pub calls_refused: Counter,
+    pub fsyncs: Counter,
+    /// The last is any other status.
+    responses: [Counter; STATUSES.len() + 1],
+    latencies: [Latencies; KINDS.len()],
+}
+
+struct Latencies(Histogram);
+
+impl Default for Latencies {
+    fn default() -> Self {
+        Self(Histogram::new(LATENCY_BUCKETS_SECONDS))
+    }
+}
+
+impl Metrics {
+    pub fn count_response(&self, status: u16) {
+        let position = STATUSES.iter().position(|&known| known == status);
+        self.responses[position.unwrap_or(STATUSES.len())].add(1);
+    }
+
+    pub fn count_call(&self, kind: Kind, took: Duration) {
+        self.latencies[kind as usize].0.observe(took.as_secs_f64());
+    }
+}
+
+pub async fn render(node: &Handle) -> String {
+    let mut page = Page::default();
+    process(&mut page, node);
+    core(&mut page, node);
+    links(&mut page, node, node.open_links().await);
+    clients(&mut page, node);
+    handlers(&mut page, node);
+    page.into_text()
+}
+
+fn process(page: &mut Page, node: &Handle) {
+    let started = node.shared().started.0 as f64 / 1e3;
+    page.gauge("process_start_time_seconds", "When the node last started.", started);
+    let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    let cpu = ConstCounter::new(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);
+    page.add("process_cpu_seconds_total", "CPU time of all threads.", cpu);
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let field = |name: &str| -> Option<u64> {
+        let line = status.lines().find_map(|line| line.strip_prefix(name))?;
+        line.split_whitespace().next()?.parse().ok()
+    };
+    if let (Some(resident_kib), Some(threads)) = (field("VmRSS:"), field("Threads:")) {
+        page.gauge("process_resident_memory_bytes", "Resident memory.", resident_kib * 1024);
+        page.gauge("process_threads", "Threads.", threads);
+    }
+}
+
+fn core(page: &mut Page, node: &Handle) {
+    let (counters, copies) =
+        node.with_node(|core| (core.context().counters.clone(), core.snapshots().census()));
+    for (name, help, total) in counters.describe() {
+        page.counter(&format!("roost_{name}_total"), help, total);
+    }
+    page.gauge("roost_snapshot_copies", "Snapshot copies.", copies.whole_copies);
+    page.gauge("roost_snapshot_bytes", "Memory that snapshot copies take.", copies.bytes);
+    page.gauge("roost_snapshot_subscribers", "Copies that this node feeds.", copies.subscribers);
+    let is_healthy = crate::http::is_healthy(node);
+    page.gauge("roost_healthy", "1 while /healthz is 200.", u32::from(is_healthy));
+    let metrics = &node.shared().metrics;
+    page.counter("roost_batches_total", "Batches ended.", metrics.batches.get());
+    page.counter("roost_fsyncs_total", "Syncs of the log.", metrics.fsyncs.get());
+    if let Ok(expiry) = crate::config::expiry_of(&node.folder().certificate()) {
+        let help = "When the node's certificate ends.";
+        page.gauge("roost_certificate_expiry_timestamp_seconds", help, expiry);
+    }
+}
+
+fn links(page: &mut Page, node: &Handle, open: usize) {
+    let metrics = &node.shared().metrics;
+    page.gauge("roost_links", "Open links to other nodes.", open);
+    page.counter("roost_packets_sent_total", "Writes to links.", metrics.packets_sent.get());
+    let help = "Messages that found their link's queue full.";
+    page.counter("roost_messages_dropped_total", help, metrics.messages_dropped.get());
+    let help = "Connections to the peer port that failed the handshake.";
+    page.counter("roost_peers_refused_total", help, metrics.peers_refused.get());
+}
+
+fn clients(page: &mut Page, node: &Handle) {
+    let (shared, metrics) = (node.shared(), &node.shared().metrics);
+    let (watches, watchers) = shared.watches.count();
+    page.gauge("roost_connections", "Open client connections.", shared.clients.connections.count());
+    page.gauge("roost_watches", "Distinct things watched.", watches);
+    page.gauge("roost_watchers", "Clients that watch.", watchers);
+    let help = "Calls that this node refused for its own overload.";
+    page.counter("roost_calls_refused_total", help, metrics.calls_refused.get());
+
+    let statuses = STATUSES.iter().map(u16::to_string).chain(["other".into()]);
+    let responses = statuses.zip(&metrics.responses);
+    let responses = responses.map(|(status, total)| ([("status", status)], total.0.clone()));
+    page.family("roost_responses_total", "Replies by HTTP status.", responses);
+    let latencies = KINDS.into_iter().zip(&metrics.latencies);
+    let latencies = latencies.map(|(kind, took)| ([("kind", kind)], took.0.clone()));
+    page.family("roost_call_seconds", "Calls through this gateway.", latencies);
+}
+
+/// Classes and methods are identifiers in the tenant's code, so they need no escaping.
+fn handlers(page: &mut Page, node: &Handle) {
+    let slow = node.shared().turns.slow_methods();
+    let labels = |(class, method)| [("class", class), ("method", method)];
+    let turns = slow.iter().map(|&(method, turns, _)| (labels(method), ConstCounter::new(turns)));
+    page.family("roost_slow_turns_total", "Turns that took 10 ms or more.", turns);
+    let threads = slow.iter().map(|&(method, _, count)| (labels(method), ConstGauge::new(count)));
+    page.family("roost_slow_threads", "Threads that a slow method occupies now.", threads);
+}
