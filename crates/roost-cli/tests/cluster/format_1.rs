@@ -1,6 +1,5 @@
 //! A data folder that was written in disk format 1 always opens.
 
-use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,15 +8,15 @@ use roost_core::ids::{Incarnation, ObjectKey};
 use roost_core::owner::{Presence, TenantRows};
 use roost_core::{Node, Start};
 use roost_sdk::runtime::{Call, Caller, Classes, Invocation};
-use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, call, copy_folder, put};
+use crate::harness::copy_folder;
 
-/// The data folder of `nyc1-0` in the default cluster, after [`write_the_folder_of_format_1`].
+/// The data folder of `nyc1-0` in the default cluster, as Roost 0.1.0 left it. The last
+/// change of each object is only in its log.
 const FORMAT_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1");
 
-/// If this fails, clusters that exist can no longer start. Raise `DISK_FORMAT`, and keep reading 1.
+/// If this fails, clusters that exist can no longer start.
 #[test]
 fn a_folder_of_format_1_opens_and_its_objects_read_back() {
     let scratch = tempfile::tempdir().unwrap();
@@ -55,36 +54,4 @@ fn a_folder_of_format_1_opens_and_its_objects_read_back() {
     );
     assert_eq!(read("cart", "ann", "items", json!({})), json!({"poster": 2}));
     assert_eq!(read("log", "sales", "read", json!({})), json!(["in the store", "in the log"]));
-}
-
-#[tokio::test]
-#[ignore = "writes the folder that the test above opens"]
-async fn write_the_folder_of_format_1() {
-    let mut cluster = Cluster::dev().await;
-    let (client, data) = (&cluster.client("nyc1-0"), cluster.data_dir("nyc1-0"));
-    let founding = cluster.last_checkpoint("nyc1-0");
-    call(client, "seatmap", "hall@nyc1", "create", json!({"seats": 10})).await;
-    call(
-        client,
-        "seatmap",
-        "hall@nyc1",
-        "hold",
-        json!({"buyer": "ann", "seats": [3, 4], "ttl_ms": 600_000}),
-    )
-    .await;
-    call(client, "cart", "ann@nyc1", "add", json!({"item": "poster", "qty": 2})).await;
-    call(client, "cart", "ann@nyc1", "add", json!({"item": "scarf", "qty": 1})).await;
-    call(client, "log", "sales@nyc1", "append", json!({"value": "in the store"})).await;
-    cluster.until_checkpoint_after("nyc1-0", &founding).await;
-
-    call(client, "seatmap", "hall@nyc1", "buy", json!({"buyer": "ann", "seats": [3]})).await;
-    call(client, "cart", "ann@nyc1", "remove", json!({"item": "scarf"})).await;
-    call(client, "log", "sales@nyc1", "append", json!({"value": "in the log"})).await;
-    // A shard logs that an entry is committed only with a later one.
-    for id in 0..40 {
-        put(client, &format!("{id}@nyc1"), id).await;
-    }
-    cluster.end(&["nyc1-0"], Signal::TERM).await;
-    fs::remove_dir_all(FORMAT_1).unwrap();
-    copy_folder(&data, Path::new(FORMAT_1));
 }

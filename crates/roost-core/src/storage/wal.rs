@@ -15,13 +15,16 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Append, Damage, RecordSeq};
-use crate::codec::{self, DISK_FORMAT};
+use crate::codec;
 use crate::time::{Instant, earliest};
 
 /// The tag, the checksum of all that follows it, the number of records before the frame, and the
 /// count and bytes of its own. All are little-endian.
 const HEADER_BYTES: usize = 8 + 8 + 8 + 4 + 4;
 const CHECKSUMMED_FROM: usize = 16;
+/// Seeds the checksum. It does not follow the disk format: a log holds frames from before and after
+/// an upgrade, and an older frame that failed its checksum would pass for a torn tail.
+const FRAME_FORMAT: u64 = 1;
 
 /// Where replay begins.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -220,7 +223,7 @@ fn live_frames(segments: &[Bytes], tag: u64, covered: RecordSeq) -> Vec<Frame> {
 }
 
 fn checksum(tag: u64, frame: &[u8]) -> u64 {
-    xxh3_64_with_seed(&frame[CHECKSUMMED_FROM..], tag ^ u64::from(DISK_FORMAT))
+    xxh3_64_with_seed(&frame[CHECKSUMMED_FROM..], tag ^ FRAME_FORMAT)
 }
 
 fn narrow(count: impl TryInto<u32>) -> u32 {

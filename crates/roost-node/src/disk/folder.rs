@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use roost_core::codec::DISK_FORMAT;
+use roost_core::codec::{DISK_FORMAT, OLDEST_DISK_FORMAT};
 
 use super::DiskError;
 
@@ -37,8 +37,9 @@ impl Folder {
             TryLockError::WouldBlock => DiskError::Locked(path.to_owned()),
             TryLockError::Error(cause) => failed(cause),
         })?;
+        let known = u64::from(OLDEST_DISK_FORMAT)..=u64::from(DISK_FORMAT);
         match folder.format().map_err(failed)? {
-            Some(found) if found != u64::from(DISK_FORMAT) => {
+            Some(found) if !known.contains(&found) => {
                 Err(DiskError::UnknownFormat { path: path.to_owned(), found })
             }
             _ => Ok(folder),
@@ -57,19 +58,20 @@ impl Folder {
         self.log().exists() || self.store().exists()
     }
 
-    /// Lays out an empty folder, or checks that a used one may be read.
+    /// Lays out an empty folder, or checks that a used one may be read. One of an older format is
+    /// marked as of this one first, since an older build would misread what is written next.
     pub fn prepare(&self) -> io::Result<()> {
         if let Some(reason) = self.read(CONDEMNED)? {
             return Err(io::Error::new(ErrorKind::InvalidData, reason.trim()));
         }
-        if self.format()?.is_none() {
-            if self.has_data() {
-                return Err(io::Error::new(
-                    ErrorKind::InvalidData,
-                    "the format file is unreadable",
-                ));
-            }
+        let format = self.format()?;
+        if format.is_none() && self.has_data() {
+            return Err(io::Error::new(ErrorKind::InvalidData, "the format file is unreadable"));
+        }
+        if format != Some(DISK_FORMAT.into()) {
             self.write(FORMAT, &format!("{FORMAT_PREFIX}{DISK_FORMAT}"))?;
+        }
+        if format.is_none() {
             sync_folder(&self.path.join(".."))?;
         }
         fs::create_dir_all(self.log())?;
@@ -81,7 +83,7 @@ impl Folder {
     pub fn set_aside(&self, reason: &str) -> io::Result<()> {
         let aside = self.path.join(SET_ASIDE);
         tracing::error!(reason, kept_in = %aside.display(), "the disk is lost: starting empty");
-        self.write(CONDEMNED, reason)?;
+        self.mark_condemned(reason)?;
         if aside.exists() {
             fs::remove_dir_all(&aside)?;
         }
@@ -105,7 +107,7 @@ impl Folder {
     }
 
     pub fn condemn(&self, reason: &str) {
-        if let Err(error) = self.check_in_place().and_then(|()| self.write(CONDEMNED, reason)) {
+        if let Err(error) = self.check_in_place().and_then(|()| self.mark_condemned(reason)) {
             tracing::error!(%error, path = %self.path.display(), "cannot mark the disk as lost");
         }
     }
@@ -137,10 +139,19 @@ impl Folder {
         }
     }
 
+    /// The file's name is the mark, so it is made first: a failing disk may take no more than that.
+    fn mark_condemned(&self, reason: &str) -> io::Result<()> {
+        File::options().create(true).append(true).open(self.path.join(CONDEMNED))?;
+        self.write(CONDEMNED, reason)
+    }
+
+    /// A crash leaves the old file or the new one, and never a part of either.
     fn write(&self, name: &str, line: &str) -> io::Result<()> {
-        let mut file = File::create(self.path.join(name))?;
+        let draft = self.path.join(name).with_extension("new");
+        let mut file = File::create(&draft)?;
         writeln!(file, "{line}")?;
         file.sync_all()?;
+        fs::rename(draft, self.path.join(name))?;
         self.handle.sync_all()
     }
 }

@@ -22,7 +22,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_core::codec::DISK_FORMAT;
+use roost_core::codec::{DISK_FORMAT, OLDEST_DISK_FORMAT};
 use roost_core::storage::{Append, Checkpoint, Disk, DiskEvent, DiskTask};
 
 use self::chores::{Chore, Chores};
@@ -43,7 +43,8 @@ pub enum DiskError {
     #[error("{} is in use by another process", .0.display())]
     Locked(PathBuf),
     #[error(
-        "{} has disk format {found}, and this version of Roost knows only format {DISK_FORMAT}",
+        "{} has disk format {found}, and this version of Roost knows only formats \
+         {OLDEST_DISK_FORMAT} to {DISK_FORMAT}",
         .path.display()
     )]
     UnknownFormat { path: PathBuf, found: u64 },
