@@ -5,13 +5,15 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Call, Caller, Completion, Failure, Message, Timer};
+use roost_sdk::runtime::{Call, Caller, Completion, Failure, Message, Rows, Timer};
 use serde::{Deserialize, Serialize};
 
 use super::layout::{Edit, TASK, TIMER, Typed, decode, number, row};
+use super::lineage::Lineage;
 use super::object::Object;
 use super::tenure::Owner;
 use super::turns::Cause;
+use crate::codec;
 use crate::ids::ObjectKey;
 use crate::storage::Patch;
 use crate::time::{Timestamp, earliest};
@@ -83,9 +85,16 @@ fn timer_row(name: &str) -> Bytes {
 }
 
 impl Owner<'_> {
-    pub fn schedule(&mut self, object: &mut Object, due: Timestamp, task: &Task) -> TaskId {
+    /// A task that runs a handler has a lineage, which follows it in its row.
+    pub fn schedule(
+        &mut self,
+        object: &mut Object,
+        due: Timestamp,
+        task: &Task,
+        lineage: Option<Lineage>,
+    ) -> TaskId {
         let id = TaskId { due, serial: object.header.next_serial() };
-        let mut patch = Patch::default().with(id.row(), task);
+        let mut patch = Patch::default().with(id.row(), &(task, lineage));
         if let Task::Own { timer: Some(name), .. } = task {
             patch = patch.with(timer_row(name), &id);
         }
@@ -95,9 +104,14 @@ impl Owner<'_> {
     }
 
     /// Behind everything that is due already, whatever the clocks of earlier owners said.
-    pub fn schedule_now(&mut self, object: &mut Object, task: &Task) -> TaskId {
+    pub fn schedule_now(
+        &mut self,
+        object: &mut Object,
+        task: &Task,
+        lineage: Option<Lineage>,
+    ) -> TaskId {
         object.header.time = object.time(self.cx.now.wall);
-        self.schedule(object, object.header.time, task)
+        self.schedule(object, object.header.time, task, lineage)
     }
 
     pub fn unschedule(&mut self, object: &mut Object, id: TaskId) {
@@ -109,13 +123,18 @@ impl Owner<'_> {
     }
 
     /// Replaces or cancels the timer of that name.
-    pub fn set_timer(&mut self, object: &mut Object, name: String, timer: Option<Timer>) {
+    pub fn set_timer(
+        &mut self,
+        object: &mut Object,
+        name: String,
+        timer: Option<(Timer, Lineage)>,
+    ) {
         if let Some(id) = self.read(&object.space, &timer_row(&name)) {
             self.write(object, Patch::default().remove(timer_row(&name)));
             self.unschedule(object, id);
         }
-        if let Some(Timer { at, call }) = timer {
-            self.schedule(object, at, &Task::first_try(Some(name), call));
+        if let Some((Timer { at, call }, lineage)) = timer {
+            self.schedule(object, at, &Task::first_try(Some(name), call), Some(lineage));
         }
     }
 
@@ -131,8 +150,7 @@ impl Owner<'_> {
 
     pub fn start_task(&mut self, object: &mut Object) -> Option<Turn> {
         let id = object.header.next_task?;
-        let task: Task =
-            self.read(&object.space, &id.row()).expect("the header names a task that exists");
+        let (task, lineage) = self.read_task(object, id);
         let is_cancelled = |name| self.read(&object.space, &timer_row(name)) != Some(id);
         let (call, caller) = match &task {
             Task::Own { timer: Some(name), .. } if is_cancelled(name) => {
@@ -156,7 +174,15 @@ impl Owner<'_> {
                 return None;
             }
         };
-        Some(self.start_turn(object, call, caller, Cause::Task(id, Box::new(task))))
+        Some(self.start_turn(object, call, caller, Cause::Task(id, Box::new(task), lineage)))
+    }
+
+    fn read_task(&self, object: &Object, id: TaskId) -> (Task, Lineage) {
+        let row = self.log.space(&object.space).get(&id.row());
+        let row = row.expect("the header names a task that exists");
+        // In disk format 1 the row ends with the task, so its chain begins there.
+        let (task, lineage) = codec::decode(&row).unwrap_or_else(|_| (decode(&row), None));
+        (task, Option::unwrap_or_else(lineage, || Lineage::from_name(&(&object.key, id))))
     }
 
     pub fn finish_task(
@@ -164,6 +190,7 @@ impl Owner<'_> {
         object: &mut Object,
         id: TaskId,
         task: Task,
+        lineage: Lineage,
         time: Timestamp,
         result: Result<Completion, Failure>,
     ) {
@@ -174,7 +201,7 @@ impl Owner<'_> {
         let (outcome, applied) = match result {
             Ok(Completion { result, changes }) => {
                 object.header.time = object.header.time.max(time);
-                (Ok(result), self.apply(object, changes, time))
+                (Ok(result), self.apply(object, changes, time, Some(lineage)))
             }
             // It is no write, so it does not put the object's expiry off.
             Err(failure) => (Err(failure), None),
@@ -188,10 +215,10 @@ impl Owner<'_> {
                     "a timer or callback failed"
                 );
                 let retry = Task::Own { timer, call, failures, last_failure: Some(failure) };
-                self.schedule(object, time + backoff(failures), &retry);
+                self.schedule(object, time + backoff(failures), &retry, Some(lineage));
             }
             (Task::Message { from, message }, outcome) => {
-                self.answer_message(object, &from, message, &outcome)
+                self.answer_message(object, &from, message, lineage, &outcome)
             }
             _ => {}
         }

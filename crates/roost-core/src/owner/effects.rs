@@ -8,15 +8,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_sdk::runtime::{Effect, Failure};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::agenda::{Task, TaskId, backoff};
 use super::layout::{EFFECT, Edit, FAILED_EFFECTS_ROW, row};
+use super::lineage::Lineage;
 use super::mail::Contents;
 use super::object::Object;
 use super::output_gate::Held;
 use super::tenure::Owner;
-use crate::codec;
 use crate::ids::{ObjectKey, ShardId};
 use crate::io::EffectRun;
 use crate::storage::Patch;
@@ -51,11 +50,9 @@ fn effect_row(id: u64) -> Bytes {
 }
 
 impl Owner<'_> {
-    pub fn record_effect(&mut self, object: &mut Object, effect: Effect) {
-        let id = object.header.next_serial();
-        let origin = (&object.key, object.header.version, id, object.header.time);
-        let key = format!("{:032x}", xxh3_128(&codec::encode(&origin)));
-        let task = self.schedule_now(object, &Task::Effect { id });
+    pub fn record_effect(&mut self, object: &mut Object, lineage: Lineage, effect: Effect) {
+        let (id, key) = (object.header.next_serial(), lineage.to_string());
+        let task = self.schedule_now(object, &Task::Effect { id }, None);
         let record = EffectRecord { effect, key, runs: 0, last_error: None, task };
         self.write(object, Patch::default().with(effect_row(id), &record));
     }
@@ -73,7 +70,7 @@ impl Owner<'_> {
         }
         record.runs += 1;
         let retry_at = object.time(self.cx.now.wall) + EFFECT_TIMEOUT + backoff(record.runs);
-        record.task = self.schedule(object, retry_at, &Task::Effect { id });
+        record.task = self.schedule(object, retry_at, &Task::Effect { id }, None);
         let index = self.save(object, Patch::default().with(effect_row(id), &record));
         let EffectRecord { effect: Effect { name, args, .. }, key, runs: run, .. } = record;
         let ticket = EffectTicket {
@@ -110,7 +107,8 @@ impl Owner<'_> {
         match result {
             Err(error) if record.runs < record.effect.max_attempts => {
                 let retry_at = object.time(self.cx.now.wall) + backoff(record.runs);
-                record.task = self.schedule(object, retry_at, &Task::Effect { id: ticket.id });
+                record.task =
+                    self.schedule(object, retry_at, &Task::Effect { id: ticket.id }, None);
                 record.last_error = Some(error);
                 self.save(object, Patch::default().with(effect_row(ticket.id), &record));
             }
@@ -127,7 +125,7 @@ impl Owner<'_> {
     ) {
         if let Some(callback) = &record.effect.then {
             let call = callback.call(result.clone().map_err(Failure::effect_failed).as_deref());
-            self.schedule_now(object, &Task::callback(call));
+            self.schedule_now(object, &Task::callback(call), Some(Lineage::from_name(&record.key)));
         }
         let mut patch = Patch::default().remove(effect_row(id));
         if let Err(error) = result {

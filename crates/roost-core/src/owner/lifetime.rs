@@ -48,7 +48,7 @@ impl Owner<'_> {
             return self.retire(object);
         }
         if is_due(object.expires_at()) {
-            self.apply(object, Changes { delete: true, ..Changes::default() }, wall);
+            self.apply(object, Changes { delete: true, ..Changes::default() }, wall, None);
         } else if is_due(object.header.sweep_at) {
             self.sweep_keys(object);
         }

@@ -13,6 +13,7 @@ use super::directory::Found;
 use super::effects::EffectTicket;
 use super::layout::{AWAITED, Edit, Typed, UNSENT, decode, row};
 use super::letters::Record;
+use super::lineage::{Lineage, Step};
 use super::object::{Life, Object};
 use super::tenure::Owner;
 use crate::cluster::Slot;
@@ -31,7 +32,7 @@ const WHEREABOUTS_KEPT: usize = 16_384;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Parcel {
     pub to: ObjectKey,
-    contents: Contents,
+    pub contents: Contents,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,14 +45,17 @@ pub(super) enum Contents {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Sender {
-    object: ObjectKey,
+    pub object: ObjectKey,
     shard: ShardId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Item {
-    Message(Message),
-    Reply(Call),
+    /// As disk format 1 has them, without a lineage.
+    PlainMessage(Message),
+    PlainReply(Call),
+    Message(Message, Lineage),
+    Reply(Call, Lineage),
 }
 
 /// Where correspondents last wrote from, which saves mail the way by their registrars.
@@ -71,7 +75,7 @@ fn awaited_row(receiver: &ObjectKey) -> Bytes {
     row(&[AWAITED, receiver.as_bytes()])
 }
 
-fn unsent_prefix(receiver: &ObjectKey) -> Bytes {
+pub(super) fn unsent_prefix(receiver: &ObjectKey) -> Bytes {
     row(&[UNSENT, receiver.as_bytes(), &[0]])
 }
 
@@ -80,14 +84,15 @@ impl Owner<'_> {
         object.header.unsent < MAX_UNSENT && !self.tenure.channels.is_full()
     }
 
-    pub fn send_message(&mut self, object: &mut Object, message: Message) {
+    pub fn send_message(&mut self, object: &mut Object, lineage: Lineage, message: Message) {
         match ObjectKey::new(object.key.tenant(), &message.to.class, &message.to.id) {
-            Ok(to) => self.send_item(object, &to, Item::Message(message)),
+            Ok(to) => self.send_item(object, &to, Item::Message(message, lineage)),
             Err(invalid) => {
                 let failure = Failure::BadArguments(invalid.to_string());
                 tracing::warn!(object = ?object.key, ?failure, "a message had no valid receiver");
                 if let Some(callback) = message.reply {
-                    self.schedule_now(object, &Task::callback(callback.call(Err(&failure))));
+                    let task = Task::callback(callback.call(Err(&failure)));
+                    self.schedule_now(object, &task, Some(lineage.then(Step::Reply)));
                 }
             }
         }
@@ -98,11 +103,13 @@ impl Owner<'_> {
         object: &mut Object,
         from: &ObjectKey,
         message: Message,
+        lineage: Lineage,
         outcome: &Result<Bytes, Failure>,
     ) {
         match (message.reply, outcome) {
             (Some(callback), _) => {
-                self.send_item(object, from, Item::Reply(callback.call(outcome.as_deref())))
+                let reply = callback.call(outcome.as_deref());
+                self.send_item(object, from, Item::Reply(reply, lineage.then(Step::Reply)));
             }
             (None, Ok(_) | Err(Failure::Refused { .. })) => {}
             (None, Err(failure)) => {
@@ -211,13 +218,16 @@ impl Owner<'_> {
     fn receive_batch(&mut self, object: &mut Object, sender: Sender, items: Vec<Item>) {
         self.tenure.whereabouts.learn(&sender);
         for item in items {
-            let task = match item {
-                Item::Message(message) => Task::Message { from: sender.object.clone(), message },
-                Item::Reply(call) => Task::callback(call),
+            let received = |message| Task::Message { from: sender.object.clone(), message };
+            let (task, lineage) = match item {
+                Item::PlainMessage(message) => (received(message), None),
+                Item::PlainReply(call) => (Task::callback(call), None),
+                Item::Message(message, lineage) => (received(message), Some(lineage)),
+                Item::Reply(call, lineage) => (Task::callback(call), Some(lineage)),
             };
-            self.schedule_now(object, &task);
+            self.schedule_now(object, &task, lineage);
         }
-        self.schedule_now(object, &Task::Acknowledge { to: sender.object });
+        self.schedule_now(object, &Task::Acknowledge { to: sender.object }, None);
         let was_unborn = object.life == Life::Unborn;
         self.save(object, Patch::default());
         if was_unborn {

@@ -27,6 +27,7 @@ mod keys;
 mod layout;
 mod letters;
 mod lifetime;
+mod lineage;
 mod mail;
 mod moves;
 mod object;

@@ -9,6 +9,7 @@ use super::agenda::{Task, TaskId};
 use super::header::TenantRows;
 use super::keys::KeyRow;
 use super::layout::{DATA_PREFIX, row};
+use super::lineage::{Descendants, Lineage, Step};
 use super::object::{Life, Object};
 use super::output_gate::{Held, HeldReply};
 use super::tenure::Owner;
@@ -36,7 +37,7 @@ pub(crate) struct OwnerTicket {
 
 pub(super) enum Cause {
     Request(Box<Serving>),
-    Task(TaskId, Box<Task>),
+    Task(TaskId, Box<Task>, Lineage),
 }
 
 /// A request that has passed the input gate.
@@ -49,7 +50,7 @@ pub(super) struct Serving {
 
 impl OwnerTicket {
     pub(crate) fn is_for_message(&self) -> bool {
-        matches!(&self.cause, Cause::Task(_, task) if matches!(**task, Task::Message { .. }))
+        matches!(&self.cause, Cause::Task(_, task, _) if matches!(**task, Task::Message { .. }))
     }
 
     pub(super) fn into_delivery(self) -> Option<Delivery> {
@@ -217,12 +218,13 @@ impl Owner<'_> {
             (Cause::Request(serving), None) => {
                 self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable))
             }
-            (Cause::Task(id, task), result) => {
+            (Cause::Task(id, task, lineage), result) => {
                 let skipped = || Err(Failure::Panicked("its turn could not be run".to_owned()));
                 self.finish_task(
                     &mut object,
                     id,
                     *task,
+                    lineage,
                     ticket.time,
                     result.unwrap_or_else(skipped),
                 )
@@ -245,7 +247,7 @@ impl Owner<'_> {
         if !changes.messages.is_empty() && !self.has_room_for_mail(object) {
             return self.shed(serving.delivery.reply_to);
         }
-        let applied = self.apply(object, changes, time);
+        let applied = self.apply(object, changes, time, None);
         self.conclude(object, serving, result, applied);
     }
 
@@ -311,11 +313,13 @@ impl Owner<'_> {
     }
 
     /// Puts a turn's changes into effect, but for the returned patch, which the caller saves.
+    /// `cause` is that of the turn's task, if it had one.
     pub fn apply(
         &mut self,
         object: &mut Object,
         changes: Changes,
         time: Timestamp,
+        cause: Option<Lineage>,
     ) -> Option<Applied> {
         let (fills, was_empty) = (changes.fills(), object.header.schema.is_none());
         let Changes { delete, rows, timers, messages, effects } = changes;
@@ -334,14 +338,20 @@ impl Owner<'_> {
         if fills || object.header.schema.is_some() {
             object.header.schema = object.class_schema;
         }
-        for (name, timer) in timers {
-            self.set_timer(object, name, timer);
-        }
-        for effect in effects {
-            self.record_effect(object, effect);
-        }
-        for message in messages {
-            self.send_message(object, message);
+        if sends || !timers.is_empty() {
+            let (node, version) = (self.cx.incarnation, object.header.version);
+            let cause = cause.unwrap_or_else(|| Lineage::of_request(node, &object.key, version));
+            let mut descendants = Descendants::of(cause);
+            for (name, timer) in timers {
+                let timer = timer.map(|timer| (timer, descendants.next(Step::Timer(&name))));
+                self.set_timer(object, name, timer);
+            }
+            for effect in effects {
+                self.record_effect(object, descendants.next(&effect), effect);
+            }
+            for message in messages {
+                self.send_message(object, descendants.next(&message), message);
+            }
         }
         let mut patch = Patch::default();
         patch.rows.extend(rows.into_iter().map(|(key, value)| (row(&[DATA_PREFIX, &key]), value)));
