@@ -6,6 +6,7 @@ use std::sync::Arc;
 use roost_sdk::runtime::Classes;
 
 use crate::cluster::ClusterMap;
+use crate::copier::Pacer;
 use crate::counters::Counters;
 use crate::ids::{Incarnation, NodeId, SiteId};
 use crate::io::{Address, Letter, Output, PeerMessage};
@@ -20,6 +21,7 @@ pub struct Context {
     pub classes: Arc<dyn Classes>,
     pub random: fastrand::Rng,
     pub counters: Counters,
+    pub pacer: Pacer,
     /// For the driver.
     pub outputs: Vec<Output>,
     /// For the router.
@@ -42,6 +44,7 @@ impl Context {
             classes,
             random: fastrand::Rng::with_seed(incarnation.0 as u64),
             counters: Counters::default(),
+            pacer: Pacer::default(),
             outputs: Vec::new(),
             letters: VecDeque::new(),
         }

@@ -45,6 +45,12 @@ counters! {
     pub entries: u64,
     /// Commits that were late enough for all four followers to be asked.
     pub late_commits: u64,
+    /// Copies of a shard's rows to a member that were begun from the start.
+    pub copies_begun: u64,
+    /// Those that went on from what the member had already.
+    pub copies_resumed: u64,
+    /// Times that a shard's or an object's writers were held back so that a copy could catch up.
+    pub writers_slowed: u64,
     /// Messages to other members of shards. Each covers every shard that the two share.
     pub shard_messages: u64,
     /// Copies of requests that this gateway sent after their first.

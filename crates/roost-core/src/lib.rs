@@ -4,6 +4,7 @@
 //! on its [`io::Output`]s. From the bottom up:
 //!
 //! - [`storage`]: rows in layers, the write-ahead log and checkpoints.
+//! - [`copier`]: paced, resumable copies of rows that go on changing.
 //! - [`shard`]: one replicated log and one lease for each shard.
 //! - [`owner`]: what a shard's leader does with it: objects, the directory and moves.
 //! - [`placement`]: when an object should move, and where.
@@ -15,6 +16,7 @@ pub mod cluster;
 pub mod codec;
 pub mod collections;
 mod context;
+pub mod copier;
 mod counters;
 pub mod ids;
 pub mod io;

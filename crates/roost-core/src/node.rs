@@ -6,6 +6,7 @@ use roost_sdk::runtime::Classes;
 
 use crate::cluster::ClusterMap;
 use crate::context::Context;
+use crate::copier::Limits;
 use crate::ids::{Incarnation, NodeId};
 use crate::io::{Address, Input, Letter, Output, PeerMessage};
 use crate::owner::Owners;
@@ -152,6 +153,11 @@ impl Node {
         let others =
             [self.owners.wake_at(&self.cx), self.snapshots.wake_at(), self.router.wake_at()];
         others.into_iter().flatten().fold(self.shards.wake_at(), Instant::min)
+    }
+
+    /// For the simulator, which scales them down.
+    pub fn set_copy_limits(&mut self, limits: Limits) {
+        self.cx.pacer.limits = limits;
     }
 
     pub fn context(&self) -> &Context {

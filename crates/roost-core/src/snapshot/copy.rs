@@ -9,8 +9,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::freshness::is_fresh;
-use super::letter::{Head, Page, Position, Step, Update};
+use super::letter::{Head, Position, Step, Update};
 use crate::context::Context;
+use crate::copier::Page;
 use crate::storage::MemoryStore;
 use crate::time::Instant;
 

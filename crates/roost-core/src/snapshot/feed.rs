@@ -12,10 +12,10 @@ use roost_sdk::runtime::Rows;
 
 use super::freshness::FRESH_FOR;
 use super::letter::{
-    Head, News, Page, Position, Rank, SnapshotLetter, Stamp, Step, Subscribe, Update, may_hold,
+    Head, News, Position, Rank, SnapshotLetter, Stamp, Step, Subscribe, Update, may_hold,
 };
-use super::pages::{pause_after, read_page};
 use crate::context::Context;
+use crate::copier::{Page, RoundRobin};
 use crate::ids::{NodeId, ObjectKey, SiteId, Version};
 use crate::io::{Address, Letter};
 use crate::time::Instant;
@@ -140,28 +140,31 @@ impl Feed {
         self.subscribers.clear();
     }
 
-    pub fn has_pages_to_send(&self) -> bool {
-        self.subscribers.iter().any(|subscriber| subscriber.wanted_page().is_some())
+    /// Gets in line under `key`, if it has pages to send.
+    pub fn enlist<K: PartialEq + Clone>(&self, line: &mut RoundRobin<K>, key: &K) {
+        if self.subscribers.iter().any(|subscriber| subscriber.wanted_page().is_some()) {
+            line.enlist(key);
+        }
     }
 
-    /// Sends one page to all who want it next. Returns the pause that must follow, or `None` if
-    /// there is no page to send.
+    /// Sends one page to all who want it next. Returns its cost, or `None` if there is no page to
+    /// send.
     pub fn send_page(
         &mut self,
         cx: &mut Context,
         object: &ObjectKey,
         offer: &Offer,
-    ) -> Option<Duration> {
+    ) -> Option<usize> {
         let Offer::Rows { rows, .. } = offer else { return None };
         self.push(cx, object, offer);
         let mut wanted = self.subscribers.iter().map(Subscriber::wanted_page).enumerate();
         let (turn, start) = wanted.find_map(|(turn, start)| Some((turn, start?.clone())))?;
         self.subscribers.rotate_left(turn + 1);
         let wants_it = |subscriber: &Subscriber| subscriber.wanted_page() == Some(&start);
-        let page = Arc::new(read_page(&**rows, &start));
+        let page = Arc::new(Page::read(&**rows, &start, cx.pacer.limits.page_bytes));
         let receivers = self.subscribers.iter().filter(|each| wants_it(each)).count();
         self.send(cx, object, offer, Some(&page), wants_it);
-        Some(pause_after(&page, receivers))
+        Some(page.cost + page.bytes * (receivers - 1))
     }
 
     fn send(

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::copier::Page;
 use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId, Version};
 use crate::io::Priority;
 use crate::request::Location;
@@ -152,14 +153,6 @@ pub struct Step {
     pub from: Version,
     pub to: Version,
     pub changes: Patch,
-    pub bytes: usize,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Page {
-    pub rows: Vec<(Bytes, Bytes)>,
-    /// Where the next page begins, unless this is the last.
-    pub next: Option<Bytes>,
     pub bytes: usize,
 }
 

@@ -14,7 +14,6 @@ mod feed;
 mod freshness;
 mod letter;
 mod members;
-mod pages;
 mod reads;
 mod relays;
 mod source;

@@ -10,9 +10,9 @@ use std::time::Duration;
 use super::feed::{Feed, Offer, SUBSCRIPTION, tell};
 use super::freshness::FRESH_FOR;
 use super::letter::{Head, News, Rank, Step, Subscribe};
-use super::pages::PageTurns;
 use crate::collections::Map;
 use crate::context::Context;
+use crate::copier::RoundRobin;
 use crate::ids::{MoveNumber, ObjectKey, ShardId, Version};
 use crate::owner::{DATA_PREFIX, Header, Standing, TenantRows};
 use crate::request::Location;
@@ -36,7 +36,7 @@ pub struct Sources {
     next_push_at: Instant,
     /// One for each source.
     expiries: BTreeSet<(Instant, Key)>,
-    pages: PageTurns<Key>,
+    pages: RoundRobin<Key>,
 }
 
 #[derive(Default)]
@@ -63,7 +63,7 @@ impl Sources {
         let Some(offer) = source.offer(cx, shards, &key) else { return };
         if source.has_room_for(&request) {
             source.feed.subscribe(cx, request, &offer);
-            self.pages.enlist(&key, &source.feed);
+            source.feed.enlist(&mut self.pages, &key);
         } else {
             // A pointer is as short an answer, and spares the subscriber the wrong hub.
             let news = match offer {
@@ -100,11 +100,13 @@ impl Sources {
         if self.push_at().is_some_and(|at| at <= now) {
             self.push(cx, shards);
         }
-        self.pages.run(now, |key| {
-            let source = self.sources.get_mut(key)?;
-            let offer = source.offer(cx, shards, key)?;
-            source.feed.send_page(cx, &key.1, &offer)
-        });
+        while let Some(key) = self.pages.begin_turn(now, &mut cx.pacer) {
+            let cost = self.sources.get_mut(&key).and_then(|source| {
+                let offer = source.offer(cx, shards, &key)?;
+                source.feed.send_page(cx, &key.1, &offer)
+            });
+            self.pages.end_turn(&mut cx.pacer, key, cost);
+        }
     }
 
     fn push_at(&self) -> Option<Instant> {
@@ -118,7 +120,7 @@ impl Sources {
                 && let Some(offer) = source.offer(cx, shards, &key)
             {
                 source.feed.push(cx, &key.1, &offer);
-                self.pages.enlist(&key, &source.feed);
+                source.feed.enlist(&mut self.pages, &key);
             }
         }
     }

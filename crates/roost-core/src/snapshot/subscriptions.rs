@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use super::demand::Candidates;
 use super::freshness::next_renewal;
 use super::letter::{News, Subscribe};
-use super::pages::PageTurns;
 use super::relays::Relays;
 use super::subscription::Subscription;
 use super::watches::Watches;
 use crate::collections::Map;
 use crate::context::Context;
+use crate::copier::RoundRobin;
 use crate::ids::{NodeId, ObjectKey};
 use crate::request::Location;
 use crate::shard::Shards;
@@ -26,7 +26,7 @@ pub struct Subscriptions {
     renewals: BTreeSet<(Instant, ObjectKey)>,
     candidates: Candidates,
     relays: Relays,
-    pages: PageTurns<ObjectKey>,
+    pages: RoundRobin<ObjectKey>,
     /// The sum over `by_object`.
     held_bytes: usize,
 }
@@ -71,7 +71,7 @@ impl Subscriptions {
             let others_bytes = self.held_bytes - subscription.held_bytes();
             subscription.renew(cx, shards, &mut self.relays, room_beside(others_bytes));
         }
-        self.pages.enlist(&object, &subscription.feed);
+        subscription.feed.enlist(&mut self.pages, &object);
     }
 
     pub fn on_news(
@@ -92,7 +92,7 @@ impl Subscriptions {
         }
         if subscription.served() != served {
             watches.recheck(&subscription.watchers);
-            self.pages.enlist(object, &subscription.feed);
+            subscription.feed.enlist(&mut self.pages, object);
         }
         self.held_bytes = others_bytes + subscription.held_bytes();
     }
@@ -116,11 +116,13 @@ impl Subscriptions {
             watches.recheck(&subscription.watchers);
             self.renewals.insert((next_renewal(cx, subscription.shard(cx), must_poll), object));
         }
-        self.pages.run(now, |object| {
-            let subscription = self.by_object.get_mut(object)?;
-            let offer = subscription.offer(cx);
-            subscription.feed.send_page(cx, object, &offer)
-        });
+        while let Some(object) = self.pages.begin_turn(now, &mut cx.pacer) {
+            let cost = self.by_object.get_mut(&object).and_then(|subscription| {
+                let offer = subscription.offer(cx);
+                subscription.feed.send_page(cx, &object, &offer)
+            });
+            self.pages.end_turn(&mut cx.pacer, object, cost);
+        }
     }
 
     pub fn wake_at(&self) -> Option<Instant> {

@@ -1,0 +1,52 @@
+//! Every size and rate that bounds a copy.
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// For all the pages that one node sends.
+    pub bytes_per_second: usize,
+    /// Small enough that reading or storing a page holds no request up for long.
+    pub page_bytes: usize,
+    /// In flight in one stream: enough to use the pace across an ocean.
+    pub window_bytes: usize,
+    /// The most changes that are kept for a receiver. Beyond that, its copy begins again.
+    pub backlog_bytes: usize,
+    /// What writers may still write while they are slowed, however little the receiver takes.
+    pub least_bytes_per_second: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            bytes_per_second: 32 << 20,
+            page_bytes: 32 << 10,
+            window_bytes: 4 << 20,
+            backlog_bytes: 64 << 20,
+            least_bytes_per_second: 1 << 20,
+        }
+    }
+}
+
+impl Limits {
+    /// Lets a test or the simulator reach every limit with little data.
+    #[must_use]
+    pub fn scaled_down(self, divisor: usize) -> Self {
+        Self {
+            bytes_per_second: self.bytes_per_second / divisor,
+            page_bytes: self.page_bytes / divisor,
+            window_bytes: self.window_bytes / divisor,
+            backlog_bytes: self.backlog_bytes / divisor,
+            least_bytes_per_second: self.least_bytes_per_second / divisor,
+        }
+    }
+
+    /// A piece takes no more changes once it has this many bytes of them.
+    pub fn change_bytes_per_piece(self) -> usize {
+        self.window_bytes / 8
+    }
+
+    /// How far writers may run ahead before they are slowed. The rest of the backlog is for a
+    /// receiver's silences, during which nobody is slowed.
+    pub fn debt_bytes(self) -> usize {
+        self.backlog_bytes / 2
+    }
+}
