@@ -6,6 +6,8 @@
 //!
 //! Each step hands the order to the next. So it runs to its end even if its object is deleted, and
 //! its results are never taken for those of a later order with the same id.
+//!
+//! The card travels with the order only as far as the charge, and is never part of the state.
 
 use std::time::Duration;
 
@@ -35,7 +37,11 @@ struct Order {
     sale: String,
     seats: Seats,
     cart: Option<String>,
+    /// Until it is charged.
     card: Option<String>,
+    /// Whether there was a card, and so may be something to refund.
+    #[serde(default)]
+    had_card: bool,
     pay_within: Duration,
 }
 
@@ -120,8 +126,8 @@ impl Checkout {
         let reference = format!("{}/{}.{}", turn.id(), turn.now().0, turn.version());
         let pay_within = pay_within_ms.map_or(Duration::MAX, Duration::from_millis);
         let pay_within = pay_within.min(MAX_PAYMENT_TIME);
-        let order = Order { reference, buyer, sale, seats, cart, card, pay_within };
-        self.order.set(&order);
+        let order = Order { reference, buyer, sale, seats, cart, card, had_card: false, pay_within };
+        self.order.set(&order.clone().without_card());
         self.stage.set(&Some(Stage::Reserving));
         let position = Queue::CALL.position(&order.buyer);
         turn.ask(&order.sale, position, Self::CALL.on_place(order.handed_on()));
@@ -132,6 +138,18 @@ impl Checkout {
     #[roost(owner)]
     pub fn status(&self) -> Option<Stage> {
         self.stage.get()
+    }
+
+    /// Removes the card that release 0.1.0 kept with an order that has ended.
+    pub fn forget_card(&mut self) {
+        let order = self.order.get();
+        let has_ended = matches!(
+            self.stage.get(),
+            Some(Stage::Sold | Stage::Failed { .. } | Stage::Refunded { .. })
+        );
+        if has_ended && order.card.is_some() {
+            self.order.set(&order.without_card());
+        }
     }
 
     #[roost(internal)]
@@ -152,6 +170,7 @@ impl Checkout {
             return self.enter(&order, Stage::Failed { reason: Reason::NotHeld });
         }
         let Some(card) = order.card.clone() else { return order.sell(turn) };
+        let order = order.without_card();
         let amount_cents = SEAT_PRICE_CENTS * order.seats.len() as u64;
         let charge = Charge { reference: order.reference.clone(), card, amount_cents };
         turn.run_then(charge, Self::CALL.on_charged(order.handed_on()));
@@ -160,7 +179,7 @@ impl Checkout {
 
     #[roost(internal)]
     fn on_charged(&mut self, turn: &mut Turn<Self>, order: Handed, outcome: Outcome<Verdict>) {
-        let order = self.receive(order);
+        let order = self.receive(order).without_card();
         match outcome {
             Ok(Verdict::Approved) => order.sell(turn),
             Ok(Verdict::Declined) => {
@@ -177,11 +196,11 @@ impl Checkout {
 
     #[roost(internal)]
     fn on_sold(&mut self, turn: &mut Turn<Self>, order: Handed, outcome: Outcome<()>) {
-        let order = self.receive(order);
+        let order = self.receive(order).without_card();
         if outcome.is_err() {
-            return match order.card {
-                Some(_) => self.refund(turn, &order, Reason::PaidTooLate),
-                None => self.enter(&order, Stage::Failed { reason: Reason::NotHeld }),
+            return match order.had_card {
+                true => self.refund(turn, &order, Reason::PaidTooLate),
+                false => self.enter(&order, Stage::Failed { reason: Reason::NotHeld }),
             };
         }
         self.enter(&order, Stage::Sold);
@@ -198,7 +217,7 @@ impl Checkout {
         reason: Reason,
         outcome: Outcome<()>,
     ) {
-        let order = self.receive(order);
+        let order = self.receive(order).without_card();
         match outcome {
             Ok(()) => self.enter(&order, Stage::Refunded { reason }),
             // The buyer is owed the money however long the payment server is down.
@@ -218,13 +237,18 @@ impl Checkout {
 
     /// An order that has been deleted has no status.
     fn enter(&mut self, order: &Order, stage: Stage) {
-        if self.order.get() == *order {
+        if self.order.get().reference == order.reference {
             self.stage.set(&Some(stage));
+            self.forget_card();
         }
     }
 }
 
 impl Order {
+    fn without_card(self) -> Self {
+        Self { had_card: self.had_card || self.card.is_some(), card: None, ..self }
+    }
+
     fn handed_on(&self) -> Handed {
         Some(self.clone())
     }

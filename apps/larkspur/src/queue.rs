@@ -12,8 +12,8 @@ use crate::DEFAULT_PAGE;
 pub struct Queue {
     progress: Cell<Progress>,
     positions: Table<String, u64>,
-    /// While this is above zero and anyone waits, the door timer is set.
-    admitted_per_second: Cell<u64>,
+    /// While this is above zero and anyone waits, the door timer is set. `None` until it is first set.
+    admitted_per_second: Cell<Option<u64>>,
 }
 
 #[data]
@@ -50,8 +50,15 @@ impl Queue {
 
     /// From now on admits `per_second` buyers each second. Zero, as at first, admits nobody.
     pub fn pace(&mut self, turn: &mut Turn<Self>, per_second: u64) {
-        if self.admitted_per_second.update(|pace| std::mem::replace(pace, per_second)) == 0 {
+        if self.admitted_per_second.update(|pace| pace.replace(per_second)).unwrap_or(0) == 0 {
             self.schedule_door(turn);
+        }
+    }
+
+    /// Like `pace`, unless the pace has been set before, even to zero.
+    pub fn first_pace(&mut self, turn: &mut Turn<Self>, per_second: u64) {
+        if self.admitted_per_second.get().is_none() {
+            self.pace(turn, per_second);
         }
     }
 
@@ -84,13 +91,13 @@ impl Queue {
 
     #[roost(internal)]
     fn open_door(&mut self, turn: &mut Turn<Self>) {
-        if self.admit(self.admitted_per_second.get()) < self.progress.get().joined {
+        if self.admit(self.admitted_per_second.get().unwrap_or(0)) < self.progress.get().joined {
             self.schedule_door(turn);
         }
     }
 
     fn schedule_door(&self, turn: &mut Turn<Self>) {
-        if self.admitted_per_second.get() > 0 {
+        if self.admitted_per_second.get() > Some(0) {
             turn.set_timer("door", turn.now() + Duration::from_secs(1), Self::CALL.open_door());
         }
     }

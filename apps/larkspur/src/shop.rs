@@ -33,12 +33,17 @@ struct Opening {
     admitted_per_second: u64,
 }
 
-/// Puts a hall on sale and answers with its counts. A repeat finishes what a failure left undone.
+/// Puts a hall on sale and answers with its counts. A repeat finishes what a failure left undone,
+/// and keeps any pace that has been set since.
 async fn open_sale(edge: Edge) -> Result<Response, Problem> {
     let (sale, opening) = (edge.parameter("sale"), edge.body::<Opening>()?);
-    match edge.call(sale, SeatMap::CALL.create(opening.seats)).await {
-        Err(problem) if problem.code != "exists" => return Err(problem),
-        _ => edge.call(sale, Queue::CALL.pace(opening.admitted_per_second)).await?,
-    }
+    let pace = match edge.call(sale, SeatMap::CALL.create(opening.seats)).await {
+        Ok(()) => Queue::CALL.pace(opening.admitted_per_second),
+        Err(problem) if problem.code == "exists" => {
+            Queue::CALL.first_pace(opening.admitted_per_second)
+        }
+        Err(problem) => return Err(problem),
+    };
+    edge.call(sale, pace).await?;
     Ok(edge::json(&edge.call(sale, SeatMap::CALL.counts()).await?))
 }

@@ -10,7 +10,7 @@ use larkspur::checkout::{Checkout, Reason, Stage};
 use larkspur::payments::{Charge, Refund, Verdict};
 use larkspur::queue::Queue;
 use larkspur::seatmap::SeatMap;
-use roost_sdk::runtime::{Callback, Classes, Invocation};
+use roost_sdk::runtime::{Call, Callback, Changes, Classes, Invocation};
 use roost_sdk::testing::World;
 use roost_sdk::{Caller, Class, Failure, Outcome, Timestamp};
 
@@ -183,21 +183,41 @@ fn charge_of_a_deleted_order_does_not_pay_for_the_next_with_its_id() {
     assert_eq!((stage(&world, ORDER), chart(&world)), (Stage::Paying, "hh.".into()));
 }
 
-#[test]
-fn callback_that_an_earlier_build_recorded_acts_on_the_stored_order() {
+/// What a call changes in an order that release 0.1.0 stored, card and all.
+fn changes_to_released_order(stage: &str, call: &Call) -> Changes {
     let order = r#"{"reference":"ann~1/7","buyer":"ann","sale":"hall","seats":[0],"cart":null,
         "card":"visa","pay_within":{"secs":120,"nanos":0}}"#;
-    let callback = Callback { method: "on_charged".into(), context: "{}".into() };
+    let rows = [("order\0", order.to_owned()), ("stage\0", format!(r#"{{"stage":"{stage}"}}"#))];
     let turn = Invocation {
         class: "checkout",
         id: ORDER,
-        call: &callback.call(Err(&Failure::effect_failed("no answer"))),
+        call,
         caller: &Caller::Itself,
         time: Timestamp(8),
         version: 0,
         schema: Some(1),
-        rows: Arc::new(BTreeMap::from([(Bytes::from("order\0"), Bytes::from(order))])),
+        rows: Arc::new(BTreeMap::from(rows.map(|(row, json)| (Bytes::from(row), json.into())))),
     };
-    let effects = larkspur::app().invoke(turn).unwrap().changes.effects;
-    assert_eq!(effects[0].args, r#"{"reference":"ann~1/7"}"#);
+    larkspur::app().invoke(turn).unwrap().changes
+}
+
+#[test]
+fn callback_that_an_earlier_build_recorded_acts_on_the_stored_order() {
+    for method in ["on_charged", "on_sold"] {
+        let callback = Callback { method: method.into(), context: "{}".into() };
+        let call = callback.call(Err(&Failure::effect_failed("no answer")));
+        let effects = changes_to_released_order("paying", &call).effects;
+        assert_eq!(effects[0].args, r#"{"reference":"ann~1/7"}"#);
+    }
+}
+
+#[test]
+fn card_that_an_earlier_build_stored_goes_as_its_order_ends_or_on_request() {
+    let sold = Callback { method: "on_sold".into(), context: "{}".into() }.call(Ok(b"null"));
+    let forget = Call { method: "forget_card".into(), args: "{}".into() };
+    for (stage, call) in [("paying", &sold), ("sold", &forget)] {
+        let order = changes_to_released_order(stage, call).rows.remove(&b"order\0"[..]).flatten();
+        assert!(str::from_utf8(&order.unwrap()).unwrap().contains(r#""card":null"#));
+    }
+    assert_eq!(changes_to_released_order("reserving", &forget), Changes::default());
 }

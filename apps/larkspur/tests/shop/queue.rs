@@ -7,7 +7,21 @@ use roost_sdk::Class;
 use roost_sdk::http::Request;
 use roost_sdk::testing::World;
 
-use crate::{HALL, chart, play};
+use crate::{HALL, chart, hall_of, play};
+
+fn open_sale(world: &World) {
+    let opening = r#"{"seats":3,"admitted_per_second":2}"#;
+    let response = world.request(Request::post("/shop/sales/hall").body(opening).unwrap());
+    assert_eq!(response.body(), r#"{"free":3,"held":0,"sold":0}"#);
+}
+
+fn admitted_of_three_in_a_second(world: &World) -> u64 {
+    for buyer in ["ann", "bob", "cy"] {
+        world.call(HALL, Queue::CALL.join(buyer)).unwrap();
+    }
+    world.advance(Duration::from_secs(1));
+    world.call(HALL, Queue::CALL.progress()).unwrap().admitted
+}
 
 #[test]
 fn queue_keeps_positions_and_admits_only_those_who_wait() {
@@ -31,11 +45,8 @@ fn queue_keeps_positions_and_admits_only_those_who_wait() {
 #[test]
 fn opened_sale_admits_its_queue_at_a_steady_pace() {
     let world = World::new(larkspur::app());
-    let opening = r#"{"seats":3,"admitted_per_second":2}"#;
-    for _ in 0..2 {
-        let response = world.request(Request::post("/shop/sales/hall").body(opening).unwrap());
-        assert_eq!(response.body(), r#"{"free":3,"held":0,"sold":0}"#);
-    }
+    open_sale(&world);
+    open_sale(&world);
     assert_eq!(chart(&world), "...");
     for buyer in ["ann", "bob", "cy"] {
         world.call(HALL, Queue::CALL.join(buyer)).unwrap();
@@ -48,4 +59,20 @@ fn opened_sale_admits_its_queue_at_a_steady_pace() {
     world.advance(Duration::from_secs(1));
     let place = Place { position: 3, admitted: true };
     assert_eq!(world.call(HALL, Queue::CALL.position("dee")), Ok(Some(place)));
+}
+
+#[test]
+fn repeat_of_the_request_that_opened_a_sale_leaves_it_paused() {
+    let world = World::new(larkspur::app());
+    open_sale(&world);
+    world.call(HALL, Queue::CALL.pace(0)).unwrap();
+    open_sale(&world);
+    assert_eq!(admitted_of_three_in_a_second(&world), 0);
+}
+
+#[test]
+fn repeat_finishes_an_opening_that_stopped_after_the_hall() {
+    let world = hall_of(3);
+    open_sale(&world);
+    assert_eq!(admitted_of_three_in_a_second(&world), 2);
 }
