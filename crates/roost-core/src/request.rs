@@ -1,5 +1,6 @@
 //! What a client asks of an object, and what comes back.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -77,6 +78,28 @@ pub struct IdempotencyKey {
     pub text: String,
     /// A higher number reuses the key for a new write, so a session needs only one record.
     pub sequence: u64,
+}
+
+impl IdempotencyKey {
+    /// What tells it from other keys. The IETF's draft writes a key as a quoted string, and most
+    /// clients write it bare, so `"k1"` and `k1` have one name.
+    pub fn name(&self) -> Cow<'_, str> {
+        unquoted(&self.text).map_or(Cow::Borrowed(&self.text), Cow::Owned)
+    }
+}
+
+/// `None` unless all of `text` is one quoted string, with only `\"` and `\\` for escapes.
+fn unquoted(text: &str) -> Option<String> {
+    let mut characters = text.strip_prefix('"')?.strip_suffix('"')?.chars();
+    let mut content = String::with_capacity(text.len());
+    while let Some(character) = characters.next() {
+        content.push(match character {
+            '\\' => characters.next().filter(|escaped| matches!(escaped, '"' | '\\'))?,
+            '"' => return None,
+            plain => plain,
+        });
+    }
+    Some(content)
 }
 
 /// What an object said.

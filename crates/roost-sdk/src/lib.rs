@@ -7,6 +7,8 @@
 mod app;
 mod call;
 mod class;
+#[doc(hidden)]
+pub mod decimal;
 pub mod edge;
 mod effect;
 mod json;

@@ -14,6 +14,7 @@ pub const KEY_BYTES: usize = 4 << 10;
 
 /// An object's id.
 pub const ID_BYTES: usize = 256;
+pub const IDEMPOTENCY_KEY_BYTES: usize = 256;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("an id has 1 to {ID_BYTES} bytes of text and no control characters")]

@@ -1,15 +1,52 @@
 //! Tells a repeat of a call from another call. A client may encode its arguments afresh for each
-//! retry, so spacing, escapes and the order of members make no difference.
+//! retry, so spacing, escapes and the order of members make no difference. Every digit does.
+//!
+//! Fingerprints are stored, so that of a given call must never change.
 
 use std::fmt;
 
+use roost_sdk::decimal::Decimal;
 use roost_sdk::runtime::Call;
-use serde::de::{Deserialize, Deserializer, MapAccess, SeqAccess, Visitor};
+use serde::de::{DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub(super) fn fingerprint(call: &Call) -> u64 {
-    let args = serde_json::from_slice(&call.args).unwrap_or_else(|_| Digest(xxh3_64(&call.args)));
+    digest(call, Some(Numbers(&call.args)))
+}
+
+/// As release 0.1.0 took it, with each fraction or long integer rounded to an `f64`. For a call
+/// with such a number it is never [`fingerprint`], so it matches only that release's records.
+pub(super) fn rounded_fingerprint(call: &Call) -> u64 {
+    digest(call, None)
+}
+
+fn digest(call: &Call, numbers: Option<Numbers<'_>>) -> u64 {
+    let mut json = serde_json::Deserializer::from_slice(&call.args);
+    let args = Digester { numbers, integers_since: 0 }.deserialize(&mut json);
+    let args = args.and_then(|args| json.end().map(|()| args));
+    let args = args.unwrap_or_else(|_| Digest(xxh3_64(&call.args)));
     Digest::of(Kind::Text, call.method.as_bytes()).then(args).0
+}
+
+/// The numbers of a JSON text as they are written, which a serde visitor is never shown.
+struct Numbers<'a>(&'a [u8]);
+
+impl<'a> Iterator for Numbers<'a> {
+    type Item = &'a str;
+
+    fn next(&mut self) -> Option<&'a str> {
+        let (mut is_in_string, mut is_escaped) = (false, false);
+        let start = self.0.iter().position(|&byte| {
+            is_in_string ^= byte == b'"' && !is_escaped;
+            is_escaped = byte == b'\\' && !is_escaped;
+            !is_in_string && matches!(byte, b'-' | b'0'..=b'9')
+        })?;
+        let is_in_number = |byte: &&u8| byte.is_ascii_digit() || b"-+.eE".contains(byte);
+        let length = self.0[start..].iter().take_while(is_in_number).count();
+        let (number, rest) = self.0[start..].split_at(length);
+        self.0 = rest;
+        str::from_utf8(number).ok()
+    }
 }
 
 /// The hash of a JSON value, taken as it is parsed so that a keyed write allocates no tree.
@@ -24,6 +61,7 @@ enum Kind {
     Text,
     Array,
     Object,
+    Decimal,
 }
 
 impl Digest {
@@ -36,15 +74,36 @@ impl Digest {
     }
 }
 
-impl<'de> Deserialize<'de> for Digest {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(Digester)
+struct Digester<'a> {
+    /// Read only as far as the last number that did not fit an integer. `None` rounds those.
+    numbers: Option<Numbers<'a>>,
+    /// How many `numbers` lags behind the parser.
+    integers_since: usize,
+}
+
+impl Digester<'_> {
+    fn integer(&mut self, value: i128) -> Digest {
+        self.integers_since += 1;
+        Digest::of(Kind::Integer, &value.to_le_bytes())
+    }
+
+    fn decimal(&mut self) -> Option<Digest> {
+        let written = self.numbers.as_mut()?.nth(std::mem::take(&mut self.integers_since))?;
+        let Decimal { negative, digits, exponent } = Decimal::of(written)?;
+        let scale = Digest(exponent as u64).then(Digest(negative.into()));
+        Some(Digest::of(Kind::Decimal, digits.as_bytes()).then(scale))
     }
 }
 
-struct Digester;
+impl<'de> DeserializeSeed<'de> for &mut Digester<'_> {
+    type Value = Digest;
 
-impl<'de> Visitor<'de> for Digester {
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Digest, D::Error> {
+        deserializer.deserialize_any(self)
+    }
+}
+
+impl<'de> Visitor<'de> for &mut Digester<'_> {
     type Value = Digest;
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -60,15 +119,15 @@ impl<'de> Visitor<'de> for Digester {
     }
 
     fn visit_i64<E>(self, value: i64) -> Result<Digest, E> {
-        Ok(Digest::of(Kind::Integer, &i128::from(value).to_le_bytes()))
+        Ok(self.integer(value.into()))
     }
 
     fn visit_u64<E>(self, value: u64) -> Result<Digest, E> {
-        Ok(Digest::of(Kind::Integer, &i128::from(value).to_le_bytes()))
+        Ok(self.integer(value.into()))
     }
 
     fn visit_f64<E>(self, value: f64) -> Result<Digest, E> {
-        Ok(Digest::of(Kind::Float, &value.to_le_bytes()))
+        Ok(self.decimal().unwrap_or_else(|| Digest::of(Kind::Float, &value.to_le_bytes())))
     }
 
     fn visit_str<E>(self, value: &str) -> Result<Digest, E> {
@@ -77,7 +136,7 @@ impl<'de> Visitor<'de> for Digester {
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Digest, A::Error> {
         let mut digest = Digest::of(Kind::Array, &[]);
-        while let Some(element) = elements.next_element()? {
+        while let Some(element) = elements.next_element_seed(&mut *self)? {
             digest = digest.then(element);
         }
         Ok(digest)
@@ -85,8 +144,8 @@ impl<'de> Visitor<'de> for Digester {
 
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Digest, A::Error> {
         let mut sum = 0_u64;
-        while let Some((name, value)) = members.next_entry::<Digest, _>()? {
-            sum = sum.wrapping_add(name.then(value).0);
+        while let Some(name) = members.next_key_seed(&mut *self)? {
+            sum = sum.wrapping_add(name.then(members.next_value_seed(&mut *self)?).0);
         }
         Ok(Digest::of(Kind::Object, &sum.to_le_bytes()))
     }
@@ -98,8 +157,26 @@ mod tests {
 
     use super::*;
 
+    fn call(method: &str, args: &'static str) -> Call {
+        Call { method: method.into(), args: args.into() }
+    }
+
     fn of(method: &str, args: &'static str) -> u64 {
-        fingerprint(&Call { method: method.into(), args: args.into() })
+        fingerprint(&call(method, args))
+    }
+
+    #[test]
+    fn a_number_is_found_past_strings_and_words_that_resemble_one() {
+        let json = br#"{"1\"2":[true,-3,"4\\",5.0e+6,false],"-":7}"#;
+        assert_eq!(Vec::from_iter(Numbers(json)), ["-3", "5.0e+6", "7"]);
+    }
+
+    #[test]
+    fn the_fingerprints_that_release_0_1_0_stored_can_still_be_taken() {
+        let (whole, long) = (r#"{"a":[1,-2,"x",null,true]}"#, r#"{"a":100000000000000000001}"#);
+        assert_eq!(of("put", whole), 0x3a8402e823d27342);
+        assert_eq!(rounded_fingerprint(&call("put", long)), 0xed034b6aa6ab49e8);
+        assert_ne!(rounded_fingerprint(&call("put", long)), of("put", r#"{"a":1e20}"#));
     }
 
     #[test]
@@ -111,7 +188,8 @@ mod tests {
     #[test]
     fn another_method_or_value_does() {
         let values = r#"null false 0 1 -1 1.5 "1" "" [] {} [[]] [1,2] [2,1] [[1],2] [[1,2]]
-            18446744073709551615 {"a":1,"b":2} {"a":2,"b":1} {"a":"b"} {"b":"a"} {"a":null} { ["#;
+            18446744073709551615 {"a":1,"b":2} {"a":2,"b":1} {"a":"b"} {"b":"a"} {"a":null} { [
+            -1.5 15.0 0.1 0.10000000000000000001 [7,100000000000000000001] [7,100000000000000000002]"#;
         let calls = values.split_whitespace().flat_map(|args| [of("put", args), of("get", args)]);
         let calls: Vec<_> = calls.collect();
         assert_eq!(BTreeSet::from_iter(&calls).len(), calls.len());

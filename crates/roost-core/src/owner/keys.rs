@@ -8,12 +8,12 @@ use roost_sdk::runtime::Rows;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::fingerprint::fingerprint;
+use super::fingerprint::{fingerprint, rounded_fingerprint};
 use super::layout::{Edit, KEY, Typed, decode};
 use super::object::Object;
 use super::tenure::Owner;
 use crate::codec;
-use crate::request::{Answer, IdempotencyKey, Operation, Problem, Request};
+use crate::request::{Answer, Operation, Problem, Request};
 use crate::storage::Patch;
 use crate::time::{Timestamp, earliest};
 
@@ -37,18 +37,25 @@ pub(super) struct KeyRecord {
 /// Where a write's answer is kept.
 pub(super) struct KeyRow {
     row: Bytes,
+    /// Where release 0.1.0 kept it, if the key came in quotes.
+    quoted_row: Option<Bytes>,
     sequence: u64,
 }
 
 impl KeyRow {
     /// A key belongs to its caller, so nobody can guess their way to another's answer.
     pub fn of(request: &Request) -> Option<Self> {
-        let IdempotencyKey { text, sequence } = request.key.as_ref()?;
-        let name = (&request.caller, text);
-        let mut row = Vec::with_capacity(KEY.len() + codec::encoded_len(&name));
-        row.extend_from_slice(KEY);
-        codec::encode_into(&name, &mut row);
-        Some(Self { row: row.into(), sequence: *sequence })
+        let key = request.key.as_ref()?;
+        let row_of = |name: &str| {
+            let name = (&request.caller, name);
+            let mut row = Vec::with_capacity(KEY.len() + codec::encoded_len(&name));
+            row.extend_from_slice(KEY);
+            codec::encode_into(&name, &mut row);
+            Bytes::from(row)
+        };
+        let name = key.name();
+        let quoted_row = (name != key.text).then(|| row_of(&key.text));
+        Some(Self { row: row_of(&name), quoted_row, sequence: key.sequence })
     }
 }
 
@@ -56,6 +63,20 @@ fn fingerprint_of(request: &Request) -> u64 {
     match &request.operation {
         Operation::Place(placement) => xxh3_64(&codec::encode(placement)),
         operation => operation.call().map_or(0, fingerprint),
+    }
+}
+
+/// The answer in a key's record, or `None` if the record is of an earlier write.
+fn recall(stored: &[u8], request: &Request, sequence: u64) -> Result<Option<Answer>, Problem> {
+    match decode::<u64>(stored).cmp(&sequence) {
+        Ordering::Less => Ok(None),
+        Ordering::Greater => Err(Problem::KeySuperseded),
+        Ordering::Equal => {
+            let KeyRecord { fingerprint, answer, .. } = decode(stored);
+            let is_repeat = fingerprint == fingerprint_of(request)
+                || Some(fingerprint) == request.operation.call().map(rounded_fingerprint);
+            is_repeat.then_some(Some(answer)).ok_or(Problem::KeyReused)
+        }
     }
 }
 
@@ -68,17 +89,14 @@ impl Owner<'_> {
         key: &KeyRow,
     ) -> Result<Option<Answer>, Problem> {
         let has_keys = object.header.sweep_at.is_some();
-        let stored = has_keys.then(|| self.log.space(&object.space).get(&key.row)).flatten();
-        let Some(stored) = stored else { return Ok(None) };
-        match decode::<u64>(&stored).cmp(&key.sequence) {
-            Ordering::Less => Ok(None),
-            Ordering::Greater => Err(Problem::KeySuperseded),
-            Ordering::Equal => {
-                let KeyRecord { fingerprint, answer, .. } = decode(&stored);
-                let is_repeat = fingerprint == fingerprint_of(request);
-                is_repeat.then_some(Some(answer)).ok_or(Problem::KeyReused)
+        for row in key.quoted_row.iter().chain([&key.row]).filter(|_| has_keys) {
+            if let Some(stored) = self.log.space(&object.space).get(row)
+                && let Some(answer) = recall(&stored, request, key.sequence)?
+            {
+                return Ok(Some(answer));
             }
         }
+        Ok(None)
     }
 
     pub fn record_key(
