@@ -78,7 +78,7 @@ impl Ask {
         }
     }
 
-    pub(crate) fn outcome_of(&self, answer: &Answer) -> Outcome {
+    pub fn outcome_of(&self, answer: &Answer) -> Outcome {
         let reply = match &answer.result {
             Ok(json) => self.call.parse_result(json).expect("a result of the method's type"),
             Err(Failure::Refused { code, .. }) => Reply::Refused(code.clone()),

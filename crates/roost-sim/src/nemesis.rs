@@ -107,6 +107,7 @@ impl Nemesis {
             duplication: rate(&[0.01, 0.1]),
             reordering: rate(&[0.01, 0.2]),
             severance: 1.0 - rate(&[0.5, 1.0]),
+            ..Weather::default()
         };
         let hazards = Hazards {
             slow_turn: rate(&[0.01, 0.1]),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roost_core::cluster::ClusterMap;
+use roost_core::cluster::{ClusterMap, Noise};
 use roost_core::collections::{Map, Set};
 use roost_core::ids::NodeId;
 
@@ -19,6 +19,7 @@ pub struct Weather {
     pub reordering: f64,
     /// For a packet in flight when its link is cut or its sender dies.
     pub severance: f64,
+    pub noise: Noise,
 }
 
 type Link = (NodeId, NodeId);
@@ -91,6 +92,7 @@ impl Network {
         let usual = || map.rtt(map.node(from).site, map.node(to).site) / 2;
         let delay = self.slow.get(&(from, to)).copied().unwrap_or_else(usual);
         let mut arrival = leaves + delay + us(dice.u64(20..120));
+        arrival += self.weather.noise.lateness(2 * delay, dice);
         if dice.chance(self.weather.reordering) {
             tally.note("fault: packet reordered");
             arrival += dice.span(us(200)..secs(2));

@@ -2,6 +2,7 @@
 
 mod map;
 mod membership;
+mod noise;
 mod slot;
 #[cfg(test)]
 mod tests;
@@ -9,5 +10,6 @@ mod topology;
 
 pub use map::{ClusterMap, MEMBERS, NodeInfo, NodeState, ShardInfo, SiteInfo};
 pub use membership::{MapChange, MembershipError};
+pub use noise::Noise;
 pub use slot::Slot;
 pub use topology::{Topology, TopologyError, TopologySite};

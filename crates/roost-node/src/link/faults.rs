@@ -8,7 +8,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use foldhash::HashSet;
 use parking_lot::Mutex;
-use roost_core::cluster::{ClusterMap, MEMBERS};
+use roost_core::cluster::{ClusterMap, MEMBERS, Noise};
 use roost_core::ids::NodeId;
 use roost_core::time::Timestamp;
 use rustix::process::Signal;
@@ -29,6 +29,7 @@ const MAX_CLOCK_OFFSET_MS: u64 = 50 * 365 * 86_400_000;
 pub struct Faults {
     pub partition: Option<Partition>,
     pub slow: Option<Slow>,
+    pub noise: Option<Noise>,
     /// How many milliseconds each named node's wall clock is ahead of its machine's.
     #[serde(default)]
     pub clocks: BTreeMap<String, i64>,
@@ -61,6 +62,7 @@ impl Slow {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Path {
     pub rtt: Duration,
+    pub noise: Noise,
     pub loses_sent: bool,
     pub loses_received: bool,
 }
@@ -70,6 +72,7 @@ impl Faults {
     pub fn apply(&mut self, change: Self) {
         self.partition = change.partition.or(self.partition.take());
         self.slow = change.slow.or(self.slow.take());
+        self.noise = change.noise.or(self.noise);
         self.clocks.extend(change.clocks);
         self.clocks.retain(|_, offset_ms| *offset_ms != 0);
     }
@@ -90,7 +93,7 @@ impl Faults {
         if self.clocks.values().any(|offset_ms| offset_ms.unsigned_abs() > MAX_CLOCK_OFFSET_MS) {
             return Err(format!("a clock can be shifted by {MAX_CLOCK_OFFSET_MS} ms at most"));
         }
-        Ok(())
+        self.noise.map_or(Ok(()), Noise::check)
     }
 
     /// Puts the fault of this node's clock into effect.
@@ -106,7 +109,7 @@ impl Faults {
             let links = links.iter().filter(|(a, b)| a == site || b == site).cloned().collect();
             Slow { links, rtt_ms: *rtt_ms }
         });
-        Self { partition: self.partition.clone(), slow, ..Self::default() }
+        Self { partition: self.partition.clone(), slow, noise: self.noise, ..Self::default() }
     }
 
     pub fn path(&self, map: &ClusterMap, me: NodeId, peer: NodeId) -> Path {
@@ -120,6 +123,7 @@ impl Faults {
         let cuts = |from, to| self.partition.as_ref().is_some_and(|cut| cut.cuts(from, to));
         Path {
             rtt: map.rtt(my_site, peer.site).max(slow_rtt.unwrap_or_default()),
+            noise: self.noise.unwrap_or_default(),
             loses_sent: cuts(here, there),
             loses_received: cuts(there, here),
         }

@@ -25,7 +25,7 @@ use futures_util::task::AtomicWaker;
 pub use handshake::accept;
 use outbox::Outbox;
 use parking_lot::Mutex;
-use peer::{EARLY, Link};
+use peer::Link;
 use redial::Redials;
 use roost_core::codec;
 use roost_core::ids::NodeId;
@@ -250,7 +250,9 @@ impl Links {
         if link.path.loses_sent {
             return;
         }
-        let queued = has_room.then(|| link.outbox.push(now, priority, &Frame::Message(message)));
+        let departs = link.departure(now);
+        let queued =
+            has_room.then(|| link.outbox.push(departs, priority, &Frame::Message(message)));
         if let Some(bytes) = queued.flatten() {
             self.queued_bytes += bytes;
             self.touched.push(peer);
@@ -266,7 +268,7 @@ impl Links {
             self.close_idle(now);
         }
         let mut touched = std::mem::take(&mut self.touched);
-        touched.extend(std::iter::from_fn(|| pop_due(&mut self.timers, now + EARLY)));
+        touched.extend(std::iter::from_fn(|| pop_due(&mut self.timers, now)));
         touched.sort_unstable();
         touched.dedup();
         touched.drain(..).for_each(|peer| self.write(now, peer));

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
+use fastrand::Rng;
 use roost_core::time::Instant;
 
 use super::connection::Connection;
@@ -16,9 +17,6 @@ use crate::config::Charter;
 const CROSSED_WITHIN: Duration = Duration::from_secs(5);
 /// One write's worth, so that a heartbeat never has more than this ahead of it in the process.
 const WRITE_BYTES: usize = 256 << 10;
-/// The alarm for a delayed message is set this early, which is less than waking both ends adds.
-/// A message may leave twice as early, to share a wake-up that has happened anyway.
-pub const EARLY: Duration = Duration::from_micros(50);
 
 const RTT_SAMPLES: usize = 8;
 const FIRST_PINGS_EVERY: Duration = Duration::from_millis(50);
@@ -42,6 +40,9 @@ pub struct Link {
     control: Vec<u8>,
     rtts: VecDeque<Duration>,
     pinged: Instant,
+    /// When the last packet was queued, and when noise lets it set out.
+    last_packet: (Instant, Instant),
+    random: Rng,
 }
 
 impl Link {
@@ -58,6 +59,8 @@ impl Link {
             control: Vec::new(),
             rtts: VecDeque::new(),
             pinged: Instant(0),
+            last_packet: (Instant(0), Instant(0)),
+            random: Rng::new(),
         }
     }
 
@@ -98,6 +101,21 @@ impl Link {
         self.rtts.push_front(rtt);
     }
 
+    /// When a message that is queued `now` sets out. Those of one batch are one packet, and none
+    /// passes an earlier one.
+    pub fn departure(&mut self, now: Instant) -> Instant {
+        let (queued, departs) = self.last_packet;
+        if queued != now {
+            let mut noise = self.path.noise;
+            if self.open().is_some_and(|connection| !connection.same_machine) {
+                noise.jitter_ms = 0.0; // A real link has its own.
+            }
+            self.last_packet =
+                (now, departs.max(now + noise.lateness(self.path.rtt, &mut self.random)));
+        }
+        self.last_packet.1
+    }
+
     /// The real link's round trip. The least sample is the one that waited in no queue.
     fn real_rtt(&self) -> Option<Duration> {
         self.rtts.iter().copied().min()
@@ -113,7 +131,7 @@ impl Link {
     /// When the open connection next has something to write, if the socket is taking any.
     pub fn due(&self) -> Option<Instant> {
         self.open().filter(|connection| !connection.is_blocked())?;
-        Some(self.outbox.oldest()? + self.delay().saturating_sub(EARLY))
+        Some(self.outbox.oldest()? + self.delay())
     }
 
     /// Writes what is due, in one piece if the socket takes it, and counts the writes.
@@ -123,7 +141,7 @@ impl Link {
         charter: &Charter,
         buffer: &mut Vec<u8>,
     ) -> std::io::Result<u64> {
-        let delay = self.delay().saturating_sub(2 * EARLY);
+        let delay = self.delay();
         let Some(connection) = self.connections.iter_mut().find(|it| it.is_open()) else {
             return Ok(0);
         };
