@@ -97,8 +97,9 @@ pub(crate) struct Options {
     /// Requests a second, from all sites together [default: 2,000 for each node]
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     pub rate: Option<u32>,
-    /// How long to measure
-    #[arg(long, default_value_t = 30, value_parser = value_parser!(u32).range(1..=86_400))]
+    /// How long to measure. With `--rough` the default is 60
+    #[arg(long, default_value_t = 30, default_value_if("rough", "true", "60"))]
+    #[arg( value_parser = value_parser!(u32).range(1..=86_400))]
     pub seconds: u32,
     /// Seconds of load before measuring
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u32).range(0..=3_600))]

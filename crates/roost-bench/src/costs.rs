@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::{StreamExt, stream};
+use procfs::process::StatFlags;
 use roost_client::{Client, Method};
 use rustix::time::{ClockId, clock_gettime};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::engine::Stage;
 
@@ -113,11 +114,33 @@ async fn scrape(clients: &[Client]) -> Vec<Option<Metrics>> {
     stream::iter(clients).map(read).buffered(SCRAPES_AT_ONCE).collect().await
 }
 
-/// The CPU seconds that this process takes while the run is measured.
-pub async fn of_generator(stage: &Stage<'_>) -> f64 {
-    let spent = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+/// CPU time on a generator's machine that no node's process is charged with.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct SideCpu {
+    pub generator_seconds: f64,
+    /// The kernel's own threads, which finish the nodes' syncs and pass on some of their packets.
+    pub kernel_seconds: f64,
+}
+
+/// What is spent while the run is measured.
+pub async fn of_generator(stage: &Stage<'_>) -> SideCpu {
+    let own = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
     stage.reach(0.0).await;
-    let before = spent();
+    let (own_before, kernel_before) = (own(), kernel_threads());
     stage.reach(stage.window.seconds()).await;
-    (spent() - before).as_secs_f64()
+    let rise =
+        |(pid, ticks): (_, u64)| ticks.saturating_sub(*kernel_before.get(&pid).unwrap_or(&0));
+    let ticks: u64 = kernel_threads().into_iter().map(rise).sum();
+    SideCpu {
+        generator_seconds: (own() - own_before).as_secs_f64(),
+        kernel_seconds: ticks as f64 / procfs::ticks_per_second() as f64,
+    }
+}
+
+/// The clock ticks that each has run for, by its id. A container shows none.
+fn kernel_threads() -> BTreeMap<i32, u64> {
+    let processes = procfs::process::all_processes().into_iter().flatten().flatten();
+    let stats = processes.filter_map(|process| process.stat().ok());
+    let threads = stats.filter(|stat| stat.flags & StatFlags::PF_KTHREAD.bits() != 0);
+    threads.map(|stat| (stat.pid, stat.stime)).collect()
 }

@@ -79,7 +79,7 @@ struct Demo;
 
 impl Workload for Demo {
     fn plan(&self, brief: &mut Brief<'_>) -> Result<Plan> {
-        let (plan, busy) = OnSale { objects: None, slow_links: 0.0 }.plan_with_busy_sites(brief);
+        let (plan, busy) = OnSale::smooth(None, 0.0).plan_with_busy_sites(brief);
         let (hall, sites) = (Object::new(Class::SeatMap, 'h', 0, busy[0]), brief.world.map.sites());
         let create = Job::new(hall.home, hall, Call::Create { seats: SEATS });
         let mut buyer = 0;

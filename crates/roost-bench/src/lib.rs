@@ -13,6 +13,7 @@ mod engine;
 mod faults;
 mod job;
 mod plan;
+pub mod rehearsal;
 mod report;
 mod workloads;
 mod world;
@@ -21,6 +22,8 @@ use std::process::ExitCode;
 
 pub use args::BenchArgs;
 pub use demo::demo;
+pub use job::Job;
+pub use workloads::OnSale;
 
 /// Runs `roost bench` and prints its report. Fails unless every answer was right.
 ///

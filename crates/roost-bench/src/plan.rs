@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use fastrand::Rng;
 use futures_util::future::LocalBoxFuture;
+use roost_core::cluster::Noise;
 
 use crate::analysis::{Figures, History};
 use crate::costs::Usage;
@@ -39,11 +40,19 @@ impl Brief<'_> {
     pub fn rate(&self) -> f64 {
         self.asked_rate.unwrap_or(PEAK_RATE_PER_NODE * self.world.cluster.nodes.len() as f64)
     }
+
+    /// The first and the last second of the load.
+    pub fn span(&self) -> [f64; 2] {
+        [-self.warmup, self.seconds]
+    }
 }
 
 pub struct Plan {
     pub streams: Vec<Box<dyn Stream>>,
     pub slow_links: SlowLinks,
+    pub noise: Option<Noise>,
+    /// Whether each write has a key of its own, as a plain HTTP client's would.
+    pub fresh_keys: bool,
     /// Run beside the load, by the leading generator only.
     pub scripts: Vec<Box<dyn Script>>,
     pub study: Option<Box<dyn Study>>,
@@ -67,6 +76,8 @@ impl Plan {
         Self {
             streams,
             slow_links: SlowLinks::default(),
+            noise: None,
+            fresh_keys: false,
             scripts: Vec::new(),
             study: None,
             patience: Duration::from_secs(30),

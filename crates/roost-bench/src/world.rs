@@ -23,6 +23,8 @@ pub struct Geography {
     names: Vec<String>,
     by_name: HashMap<String, Site>,
     rtt_ms: Vec<Vec<f64>>,
+    /// The least round trips, directly or through one other site.
+    relayed_ms: Vec<Vec<f64>>,
     /// For each site, the others from nearest to farthest.
     neighbours: Vec<Vec<Site>>,
 }
@@ -45,7 +47,12 @@ impl Geography {
         };
         let neighbours = (0..names.len()).map(by_distance).collect();
         let by_name = names.iter().cloned().zip(0..).collect();
-        Ok(Self { names, by_name, rtt_ms, neighbours })
+        let relayed = |from: &Vec<f64>, to: &Vec<f64>| {
+            from.iter().zip(to).map(|(there, on)| there + on).fold(f64::INFINITY, f64::min)
+        };
+        let row = |from| rtt_ms.iter().map(|to| relayed(from, to)).collect();
+        let relayed_ms = rtt_ms.iter().map(row).collect();
+        Ok(Self { names, by_name, rtt_ms, relayed_ms, neighbours })
     }
 
     pub fn sites(&self) -> std::ops::Range<Site> {
@@ -67,6 +74,10 @@ impl Geography {
 
     pub fn rtt_ms(&self, a: Site, b: Site) -> f64 {
         self.rtt_ms[a][b]
+    }
+
+    pub fn relayed_ms(&self, a: Site, b: Site) -> f64 {
+        self.relayed_ms[a][b]
     }
 
     /// The other sites, from nearest to farthest.

@@ -5,12 +5,11 @@ use std::collections::BTreeMap;
 use roost_check::{Class, Mode};
 use serde::Serialize;
 
+use super::misses::{Miss, MissTally, Misses};
 use super::near::Reach;
-use super::{History, Latencies, Summary};
+use super::{GOAL_MS, History, Latencies, Summary};
 use crate::engine::Window;
 use crate::job::Sample;
-
-const GOAL_MS: f64 = 10.0;
 
 /// The kinds of request that are timed apart. One request may be of several.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -33,6 +32,16 @@ pub enum Kind {
     All,
 }
 
+impl Kind {
+    fn of_near(sample: &Sample) -> Self {
+        match (sample.counts_as_write(), sample.was_refused()) {
+            (true, _) => Self::NearWrites,
+            (false, true) => Self::NearRefusals,
+            (false, false) => Self::NearOwnerReads,
+        }
+    }
+}
+
 #[derive(Debug, Serialize)]
 pub struct Figures {
     pub requests: u64,
@@ -41,6 +50,9 @@ pub struct Figures {
     /// Of writes and owner reads.
     pub near_share: f64,
     pub writes_under_10_ms_share: f64,
+    pub requests_under_10_ms_share: f64,
+    /// Of near writes, near refusals and near owner reads.
+    pub over_10_ms: BTreeMap<Kind, Misses>,
     pub latency: BTreeMap<Kind, Summary>,
     pub near_writes_by_class: BTreeMap<Class, Summary>,
     pub worst_second: Second,
@@ -85,6 +97,7 @@ pub struct Tally {
     window: Window,
     kinds: BTreeMap<Kind, Latencies>,
     classes: BTreeMap<Class, Latencies>,
+    misses: MissTally,
     whole: Series,
     groups: BTreeMap<String, Series>,
     send_delay: Latencies,
@@ -92,6 +105,7 @@ pub struct Tally {
     unanswered: u64,
     acknowledged_writes: u64,
     writes_under_goal: u64,
+    under_goal: u64,
     near: u64,
     needing_owner: u64,
 }
@@ -102,6 +116,7 @@ impl Tally {
             window,
             kinds: BTreeMap::from([(Kind::NearWrites, Latencies::default())]),
             classes: BTreeMap::new(),
+            misses: MissTally::default(),
             whole: Series::new(window),
             groups: BTreeMap::new(),
             send_delay: Latencies::default(),
@@ -109,12 +124,18 @@ impl Tally {
             unanswered: 0,
             acknowledged_writes: 0,
             writes_under_goal: 0,
+            under_goal: 0,
             near: 0,
             needing_owner: 0,
         }
     }
 
-    pub fn add(&mut self, history: &History<'_>, group: Option<String>) {
+    pub fn add(&mut self, history: &History<'_>, misses: &[Option<Miss>], group: Option<String>) {
+        for ((sample, reach), miss) in history.samples.iter().zip(&history.reaches).zip(misses) {
+            if *reach == Reach::Near && self.window.contains(sample.due) {
+                self.misses.add(Kind::of_near(sample), *miss);
+            }
+        }
         requests(history).for_each(|(sample, reach)| self.add_request(history, sample, reach));
         self.most_owner_changes = self.most_owner_changes.max(owner_changes(history));
         self.whole.add(history);
@@ -136,8 +157,7 @@ impl Tally {
                 time(Kind::NearWritesFromActualSend, ms - sample.send_delay_ms());
                 self.classes.entry(sample.object.class).or_default().add(ms);
             }
-            Reach::Near if sample.was_refused() => time(Kind::NearRefusals, ms),
-            Reach::Near => time(Kind::NearOwnerReads, ms),
+            Reach::Near => time(Kind::of_near(sample), ms),
             Reach::Far => time(Kind::FarBeyondPath, history.beyond_path_ms(sample)),
             Reach::First if writes => time(Kind::FirstWritesToPlainIds, ms),
             Reach::First => {}
@@ -156,6 +176,7 @@ impl Tally {
         self.unanswered += u64::from(ms.is_infinite());
         self.acknowledged_writes += u64::from(writes && ms.is_finite());
         self.writes_under_goal += u64::from(writes && ms < GOAL_MS);
+        self.under_goal += u64::from(ms < GOAL_MS);
         self.near += u64::from(reach == Reach::Near);
         self.needing_owner += u64::from(sample.needs_owner());
         self.send_delay.add(sample.send_delay_ms());
@@ -173,6 +194,8 @@ impl Tally {
             acknowledged_writes: self.acknowledged_writes,
             near_share: share(self.near, self.needing_owner),
             writes_under_10_ms_share: share(self.writes_under_goal, writes),
+            requests_under_10_ms_share: share(self.under_goal, all.count),
+            over_10_ms: self.misses.shares(),
             latency: summaries(self.kinds),
             near_writes_by_class: summaries(self.classes),
             worst_second: seconds.iter().max_by(by_near_p99).copied().unwrap_or_default(),

@@ -18,7 +18,7 @@ pub struct History<'a> {
     pub reaches: Vec<Reach>,
     /// Every change of owner, by a move or a failover, in order.
     pub handovers: Vec<Handover>,
-    slow_links: &'a SlowLinks,
+    pub slow_links: &'a SlowLinks,
 }
 
 /// A change of the owner's site, as the answers show it.

@@ -2,9 +2,12 @@
 //!
 //! Memory follows the size of one part of the tape for each thread, not the length of the run.
 
+mod cause;
 mod figures;
+mod floor;
 mod history;
 mod latencies;
+mod misses;
 mod near;
 
 use std::fs::File;
@@ -18,8 +21,11 @@ use roost_check::{Limits, Micros, Operation};
 
 use self::figures::Tally;
 pub use self::figures::{Figures, Kind};
+use self::floor::Floors;
 pub use self::history::History;
 pub use self::latencies::{Latencies, Summary};
+use self::misses::Miss;
+pub use self::misses::Misses;
 use self::near::Nearness;
 use crate::costs::Usage;
 use crate::engine::{Part, Window};
@@ -28,6 +34,7 @@ use crate::job::{Object, Sample};
 use crate::plan::{Evidence, Findings, Study};
 use crate::world::Geography;
 
+const GOAL_MS: f64 = 10.0;
 const MAX_THREADS: usize = 8;
 
 #[derive(Clone, Copy)]
@@ -66,10 +73,10 @@ impl Analysis<'_> {
         };
         let history_file = history_path.map(create).transpose()?.map(BufWriter::new);
         let totals = Mutex::new(Totals { tally: Tally::new(self.window), study, history_file });
-        let parts = Mutex::new(parts);
+        let (parts, floors) = (Mutex::new(parts), Floors::new(self.map, self.slow_links));
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let checks: Vec<_> = std::thread::scope(|scope| {
-            let start = |_| scope.spawn(|| self.work(&parts, &totals));
+            let start = |_| scope.spawn(|| self.work(&parts, &floors, &totals));
             let threads: Vec<_> = (0..cores.min(MAX_THREADS)).map(start).collect();
             threads.into_iter().map(|it| it.join().expect("the analysis does not panic")).collect()
         });
@@ -92,6 +99,7 @@ impl Analysis<'_> {
     fn work(
         &self,
         parts: &Mutex<Vec<Part>>,
+        floors: &Floors<'_>,
         totals: &Mutex<Totals>,
     ) -> Result<roost_check::Report> {
         let (mut check, mut nearness) = (roost_check::Report::default(), Nearness::new(self.map));
@@ -103,7 +111,8 @@ impl Analysis<'_> {
                 samples.sort_by_key(|sample| sample.due);
                 let history = History::new(self, &samples, nearness.of(&samples));
                 let id = object.id(self.run, self.map);
-                totals.lock().expect("nothing panicked").add(&history, &id)?;
+                let misses = Miss::in_history(&history, floors);
+                totals.lock().expect("nothing panicked").add(&history, &misses, &id)?;
                 let operations: Vec<_> = samples.into_iter().map(|it| self.widened(it)).collect();
                 check.check_object(object.class, &id, &operations, Limits::default());
             }
@@ -119,15 +128,18 @@ impl Analysis<'_> {
 }
 
 impl Totals {
-    fn add(&mut self, history: &History<'_>, id: &str) -> Result<()> {
+    fn add(&mut self, history: &History<'_>, misses: &[Option<Miss>], id: &str) -> Result<()> {
         let group = self.study.as_mut().and_then(|study| study.observe(history));
-        self.tally.add(history, group);
+        self.tally.add(history, misses, group);
         let Some(file) = &mut self.history_file else { return Ok(()) };
-        for Sample { object, site, owner, operation, .. } in history.samples {
+        for (Sample { object, site, owner, operation, .. }, miss) in
+            history.samples.iter().zip(misses)
+        {
             let (class, site) = (object.class, history.map.name(*site));
             let owner = owner.map(|owner| history.map.name(owner));
             let line = serde_json::json!({
-                "class": class, "id": id, "site": site, "owner": owner, "operation": operation
+                "class": class, "id": id, "site": site, "owner": owner, "operation": operation,
+                "miss": miss,
             });
             writeln!(file, "{line}").context("cannot write the history")?;
         }

@@ -17,7 +17,8 @@ const ACTIVITY_SPAN: Micros = 10_000_000;
 pub enum Reach {
     Near,
     Far,
-    /// The first request to a plain id, which must ask a registrar that may be anywhere.
+    /// The first request to a plain id, which must ask a registrar that may be anywhere, or one
+    /// that was sent before its answer.
     First,
     /// A snapshot read or a watch, which needs no owner.
     Local,
@@ -46,7 +47,13 @@ impl Nearness {
 
     /// Takes one object's samples, in the order in which they were due.
     pub fn of(&mut self, samples: &[Sample]) -> Vec<Reach> {
-        let reaches = samples.iter().map(|sample| self.step(sample)).collect();
+        let first = samples.iter().find(|sample| sample.needs_owner() && !sample.object.minted);
+        let first_ends = first.map(|first| first.operation.ended);
+        let reach = |sample| match self.step(sample) {
+            Reach::Near | Reach::Far if Some(sample.due) < first_ends => Reach::First,
+            reach => reach,
+        };
+        let reaches = samples.iter().map(reach).collect();
         self.forget_before(Micros::MAX);
         reaches
     }
@@ -65,7 +72,6 @@ impl Nearness {
     fn judge(&self, sample: &Sample) -> Reach {
         let owners = &self.near_owners[sample.site];
         let near = match self.activity.len() {
-            0 if !sample.object.minted => return Reach::First,
             0 => owners.contains(&sample.object.home),
             all => owners.iter().any(|&owner| self.scores[owner] * 2 > all),
         };
@@ -102,6 +108,14 @@ mod tests {
     fn an_idle_object_remembers_its_last_ten_seconds_of_activity_and_no_more() {
         let requests = [(NEW_YORK, 0.0), (NEW_YORK, 60.0), (LONDON, 120.0), (LONDON, 121.0)];
         assert_eq!(reaches(&requests), [First, Near, Far, Near]);
+    }
+
+    #[test]
+    fn a_request_that_is_sent_before_the_first_answer_is_set_apart_too() {
+        assert_eq!(
+            reaches(&[(LONDON, 0.0), (LONDON, 0.004), (LONDON, 0.006)]),
+            [First, First, Near]
+        );
     }
 
     #[test]

@@ -15,7 +15,7 @@ use crate::job::{Job, Sample};
 use crate::world::Site;
 
 /// Between a user's call and the one that follows from it.
-const THOUGHT: Duration = Duration::from_millis(200);
+pub const THOUGHT: Duration = Duration::from_millis(200);
 
 type Answer = Result<roost_client::Reply<Box<RawValue>>, Error>;
 
@@ -24,6 +24,7 @@ pub struct Caller {
     pub run: Arc<Run>,
     pub client: Client,
     pub session: u32,
+    pub fresh_keys: bool,
     pub recorder: Rc<RefCell<Recorder>>,
 }
 
@@ -37,6 +38,10 @@ impl Caller {
             let answer = match job.mode {
                 Mode::Snapshot => object.snapshot(method, &args).await,
                 _ if job.call.is_read_only() => object.read(method, &args).await,
+                _ if self.fresh_keys => {
+                    let key = format!("{:032x}", fastrand::u128(..));
+                    object.call_once(&key, method, &args).await
+                }
                 _ => object.call(method, &args).await,
             };
             let next = job.then.take().filter(|_| answer.is_ok());

@@ -52,6 +52,7 @@ pub struct Crew<'a> {
     pub patience: Duration,
     pub retries: bool,
     pub holds_back: bool,
+    pub fresh_keys: bool,
     /// The tenant, if requests go to their objects' lanes.
     pub by_lane: Option<&'a str>,
 }
@@ -86,6 +87,7 @@ impl<'a> Crew<'a> {
             patience: plan.patience,
             retries: plan.retries,
             holds_back: plan.holds_back,
+            fresh_keys: plan.fresh_keys,
         }
     }
 
@@ -219,6 +221,7 @@ impl Worker<'_> {
             run: run.clone(),
             client: if retries { client } else { client.without_retries() }.build()?,
             session: run.new_session(),
+            fresh_keys: self.crew.fresh_keys,
             recorder: self.recorder.clone(),
         });
         self.callers.insert((site, nth), caller.clone());

@@ -17,6 +17,7 @@ use super::clock::Clock;
 use super::live::Troubles;
 use super::tape::Part;
 use crate::args::FleetOptions;
+use crate::costs::SideCpu;
 use crate::world::{Geography, Site};
 
 const MAX_MESSAGE_BYTES: u32 = 1 << 20;
@@ -50,7 +51,7 @@ pub struct Post {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Account {
     pub troubles: Troubles,
-    pub cpu_seconds: f64,
+    pub cpu: SideCpu,
     pub threads: usize,
     /// How far any generator's clock may have been from the leader's.
     pub clock_error: Micros,
@@ -142,7 +143,8 @@ impl Fleet {
                     peer.tell_time(clock)?;
                     let other: Account = peer.receive()?;
                     account.troubles.merge(other.troubles);
-                    account.cpu_seconds += other.cpu_seconds;
+                    account.cpu.generator_seconds += other.cpu.generator_seconds;
+                    account.cpu.kernel_seconds += other.cpu.kernel_seconds;
                     account.threads += other.threads;
                     account.clock_error = account.clock_error.max(other.clock_error);
                     parts.iter_mut().try_for_each(|part| part.receive(&mut peer.0))?;

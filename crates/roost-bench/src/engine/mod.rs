@@ -17,24 +17,26 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use fastrand::Rng;
+use futures_util::FutureExt;
 use futures_util::future::{join_all, select};
 use roost_check::Micros;
 use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
+pub use self::caller::THOUGHT;
 use self::clock::Clock;
 pub use self::clock::Window;
 use self::crew::{Crew, Pace};
 pub use self::fleet::Account;
 use self::fleet::{Fleet, Post, Terms};
 pub use self::live::{Live, Troubles};
-use self::schedule::ReadBack;
-pub use self::schedule::Schedule;
+pub use self::schedule::{ReadBack, Schedule};
 pub use self::stage::{Event, Stage};
-pub use self::tape::{Part, Tape};
+pub use self::tape::{Part, Recorder, Tape};
 use crate::analysis::Analysis;
 use crate::args::Options;
-use crate::costs::{self, Usage};
+use crate::costs::{self, SideCpu, Usage};
+use crate::faults::Network;
 use crate::job::Job;
 use crate::plan::{Brief, Plan, Workload};
 use crate::report::{Report, Setting};
@@ -139,7 +141,7 @@ impl Generator<'_> {
 
         announce(self.options, &run, "setting the objects up");
         self.set_up(bulk, &plan)?;
-        let (observed, cpu_seconds) = self.load(crew, &mut plan, rng)?;
+        let (observed, cpu) = self.load(crew, &mut plan, rng)?;
         self.fleet.meet(&run.clock, 0)?;
         announce(self.options, &run, "reading the objects back");
         let jobs = std::mem::take(&mut self.read_back).into_jobs();
@@ -147,7 +149,7 @@ impl Generator<'_> {
         plan.scripts.clear();
 
         let troubles = run.live.troubles().clone();
-        let own = Account { troubles, cpu_seconds, threads, clock_error: 0 };
+        let own = Account { troubles, cpu, threads, clock_error: 0 };
         let Some((account, parts)) = self.fleet.gather(&run.clock, own, tape.finish()?)? else {
             return Ok(None);
         };
@@ -176,8 +178,8 @@ impl Generator<'_> {
         }
     }
 
-    /// Also returns the CPU time that this process took.
-    fn load(&mut self, crew: Crew<'_>, plan: &mut Plan, rng: Rng) -> Result<(Observed, f64)> {
+    /// Also returns the CPU time that this machine spent outside the nodes.
+    fn load(&mut self, crew: Crew<'_>, plan: &mut Plan, rng: Rng) -> Result<(Observed, SideCpu)> {
         let (warmup, seconds) = (f64::from(self.options.warmup), f64::from(self.options.seconds));
         let (clock, lead_in) = (&crew.run.clock, HEAD_START + (warmup * 1e6) as Micros);
         let asked = self.options.start_at.map_or(0, |seconds| clock.at_unix(seconds));
@@ -197,6 +199,8 @@ impl Generator<'_> {
         let mut scripts: Vec<_> = plan.scripts.iter_mut().map(|script| script.run(stage)).collect();
         if leads {
             scripts.push(Box::pin(plan.slow_links.impose(stage)));
+            scripts
+                .extend(plan.noise.map(|noise| Network::impose_noise(stage, noise).boxed_local()));
         }
         let scripts =
             join_all(scripts.into_iter().map(|script| async move {
@@ -207,10 +211,10 @@ impl Generator<'_> {
             let (scripts, usage, cpu) = tokio::join!(scripts, usage, costs::of_generator(stage));
             scripts.into_iter().collect::<Result<()>>().map(|()| (usage, cpu))
         };
-        let (usage, cpu_seconds) =
+        let (usage, cpu) =
             self.alongside(|| crew.send(Pace::OpenLoop { end: window.end }, jobs), beside)?;
         self.read_back = read_back;
-        Ok((Observed { window, start_unix, usage, events: stage.take_events() }, cpu_seconds))
+        Ok((Observed { window, start_unix, usage, events: stage.take_events() }, cpu))
     }
 
     /// Runs `send` on another thread and `beside` on this one. If `send` fails, `beside` is asked

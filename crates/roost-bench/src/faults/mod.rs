@@ -12,4 +12,4 @@ pub use losses::Losses;
 pub use moves::{Move, Moves};
 pub use network::Network;
 pub use processes::Processes;
-pub use slow_links::{SPELL_SECONDS, SlowLinks};
+pub use slow_links::{SLOW_RTT_MS, SPELL_SECONDS, SlowLinks};

@@ -5,8 +5,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_client::{Client, Error, Method, Node};
+use roost_core::cluster::Noise;
 use serde_json::{Value, json};
 
+use crate::engine::Stage;
 use crate::world::{Site, World};
 
 const CALLS_AT_ONCE: usize = 64;
@@ -27,6 +29,14 @@ impl<'a> Network<'a> {
     pub async fn slow(&self, links: &[[Site; 2]], rtt_ms: f64) -> Result<()> {
         let links: Vec<_> = links.iter().map(|link| self.names(link)).collect();
         self.tell_all(json!({"slow": {"links": links, "rtt_ms": rtt_ms}})).await
+    }
+
+    /// Makes every link noisy from now to the end of the run.
+    pub async fn impose_noise(stage: &Stage<'_>, noise: Noise) -> Result<()> {
+        let network = Network::new(stage.world())?;
+        network.tell_all(json!({ "noise": noise })).await?;
+        stage.reach(stage.window.seconds()).await;
+        network.tell_all(json!({ "noise": Noise::default() })).await
     }
 
     /// Replaces the partition. Empty sides end it.

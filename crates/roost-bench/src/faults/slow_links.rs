@@ -7,9 +7,9 @@ use super::Network;
 use crate::engine::Stage;
 use crate::world::{Geography, Site};
 
-const SLOW_RTT_MS: f64 = 200.0;
+pub const SLOW_RTT_MS: f64 = 200.0;
 pub const SPELL_SECONDS: f64 = 3.0;
-/// The share of slow links that are aimed at a busy site's nearest neighbours.
+/// The chance that a slow link is aimed at a busy site's two nearest neighbours, while any is left.
 const AIMED_SHARE: f64 = 1.0 / 3.0;
 
 /// One spell after another, the first beginning with the warm-up. By default, none.
@@ -18,6 +18,7 @@ pub struct SlowLinks {
     begins: f64,
     spells: Vec<Spell>,
     percent: f64,
+    aimed: f64,
 }
 
 struct Spell {
@@ -36,7 +37,7 @@ impl SlowLinks {
         let spells: Vec<_> = (0..count).map(|_| Spell::new(map, draw())).collect();
         let slow =
             spells.iter().map(|spell| spell.links.len()).sum::<usize>() as f64 / count as f64;
-        Self { begins: span[0], spells, percent: slow / link_count(map) * 100.0 }
+        Self { begins: span[0], spells, percent: slow / link_count(map) * 100.0, aimed: 0.0 }
     }
 
     /// At least `percent` of all links, some of them aimed at the `busy` sites.
@@ -51,7 +52,8 @@ impl SlowLinks {
         if count == 0 {
             return Self::default();
         }
-        Self::new(map, span, || {
+        let mut aimed = 0.0;
+        let drawn = Self::new(map, span, || {
             let (mut links, mut busy) = (Vec::new(), busy.to_vec());
             rng.shuffle(&mut busy);
             // Each busy site loses at most two links, the most that a shard is built to hide.
@@ -64,10 +66,12 @@ impl SlowLinks {
                 let link = ordered(from, map.neighbours(from)[nth]);
                 if !links.contains(&link) {
                     links.push(link);
+                    aimed += f64::from(aim.is_some());
                 }
             }
             links
-        })
+        });
+        Self { aimed: aimed / drawn.spells.len() as f64, ..drawn }
     }
 
     /// The mean share of links that are slow, which small worlds round up.
@@ -75,15 +79,42 @@ impl SlowLinks {
         self.percent
     }
 
+    /// How many links of a spell are aimed at busy sites, on average.
+    pub fn aimed(&self) -> f64 {
+        self.aimed
+    }
+
+    pub fn spells(&self) -> usize {
+        self.spells.len()
+    }
+
+    pub fn spell_at(&self, second: f64) -> Option<usize> {
+        let spell = ((second - self.begins) / SPELL_SECONDS) as usize;
+        (spell < self.spells.len()).then_some(spell)
+    }
+
+    pub fn links_at(&self, second: f64) -> &[[Site; 2]] {
+        self.spell_at(second).map_or(&[], |spell| &self.spells[spell].links)
+    }
+
+    pub fn is_slow(&self, second: f64, a: Site, b: Site) -> bool {
+        self.links_at(second).binary_search(&ordered(a, b)).is_ok()
+    }
+
+    /// The round trip of the link itself.
+    pub fn direct_ms(&self, map: &Geography, second: f64, a: Site, b: Site) -> f64 {
+        direct_ms(map, self.links_at(second), a, b)
+    }
+
     /// The least that a durable write can take at `second`, going round slow links where it pays.
     pub fn best_path_ms(&self, map: &Geography, second: f64, client: Site, owner: Site) -> f64 {
-        match self.spells.get(((second - self.begins) / SPELL_SECONDS) as usize) {
+        match self.spell_at(second).map(|spell| &self.spells[spell]) {
             Some(spell) => spell.rtt_ms(map, client, owner) + spell.commits_ms[owner],
             None => map.path_ms(client, owner),
         }
     }
 
-    pub async fn impose(&self, stage: &Stage<'_>) -> Result<()> {
+    pub(crate) async fn impose(&self, stage: &Stage<'_>) -> Result<()> {
         if self.spells.is_empty() {
             return Ok(());
         }
@@ -103,10 +134,7 @@ impl Spell {
         let mut links: Vec<_> = links.into_iter().map(|[a, b]| ordered(a, b)).collect();
         links.sort_unstable();
         links.dedup();
-        let direct = |a, b| match links.binary_search(&ordered(a, b)) {
-            Ok(_) => map.rtt_ms(a, b).max(SLOW_RTT_MS),
-            Err(_) => map.rtt_ms(a, b),
-        };
+        let direct = |a, b| direct_ms(map, &links, a, b);
         let detour = |&[a, b]: &[Site; 2]| {
             map.sites().map(|via| direct(a, via) + direct(via, b)).fold(f64::INFINITY, f64::min)
         };
@@ -124,6 +152,14 @@ impl Spell {
     fn rtt_ms(&self, map: &Geography, a: Site, b: Site) -> f64 {
         let slow = self.links.binary_search(&ordered(a, b));
         slow.map_or(map.rtt_ms(a, b), |index| self.detours_ms[index])
+    }
+}
+
+/// `slow` is sorted.
+fn direct_ms(map: &Geography, slow: &[[Site; 2]], a: Site, b: Site) -> f64 {
+    match slow.binary_search(&ordered(a, b)) {
+        Ok(_) => map.rtt_ms(a, b).max(SLOW_RTT_MS),
+        Err(_) => map.rtt_ms(a, b),
     }
 }
 

@@ -1,5 +1,6 @@
 //! The result of a run. Its fields are those of the JSON.
 
+mod figures;
 mod text;
 
 use serde::Serialize;
@@ -46,12 +47,17 @@ pub struct Setting {
     asked_rate: f64,
     /// Whether the rate is at least the customer's peak for this many nodes.
     peak: bool,
+    rough: bool,
     slow_links_percent: f64,
+    /// How many of those are aimed at busy sites, on average.
+    slow_links_aimed: f64,
 }
 
 #[derive(Serialize)]
 pub struct Costs {
     requests_per_core_second: f64,
+    /// Counting the kernel's own threads on the generators' machines too.
+    requests_per_core_second_with_kernel: f64,
     packets_per_write: f64,
     fsyncs_per_write: f64,
     #[serde(flatten)]
@@ -87,7 +93,9 @@ impl Setting {
             measured_seconds: options.seconds,
             asked_rate,
             peak: asked_rate >= PEAK_RATE_PER_NODE * nodes as f64,
+            rough: plan.noise.is_some(),
             slow_links_percent: plan.slow_links.percent(),
+            slow_links_aimed: plan.slow_links.aimed(),
         }
     }
 }
@@ -99,6 +107,8 @@ impl Report {
         let writes = figures.acknowledged_writes.max(1) as f64;
         let costs = observed.usage.map(|usage| Costs {
             requests_per_core_second: answered / usage.cpu_seconds,
+            requests_per_core_second_with_kernel: answered
+                / (usage.cpu_seconds + account.cpu.kernel_seconds),
             packets_per_write: usage.packets / writes,
             fsyncs_per_write: usage.fsyncs / writes,
             usage,
@@ -106,7 +116,8 @@ impl Report {
         let generator = Generator {
             kept_up: troubles.unsent == 0 && figures.send_delay.p99_ms <= MAX_SEND_DELAY_MS,
             threads: account.threads,
-            cpu_micros_per_request: account.cpu_seconds * 1e6 / figures.requests.max(1) as f64,
+            cpu_micros_per_request: account.cpu.generator_seconds * 1e6
+                / figures.requests.max(1) as f64,
             clock_error_ms: account.clock_error as f64 / 1e3,
         };
         Self {

@@ -36,7 +36,7 @@ struct Aim {
 
 impl Workload for Aimed {
     fn plan(&self, brief: &mut Brief<'_>) -> Result<Plan> {
-        let buyers = OnSale { objects: self.objects, slow_links: 0.0 }.buyers(brief);
+        let buyers = OnSale::smooth(self.objects, 0.0).buyers(brief);
         let (map, begins) = (&brief.world.map, -brief.warmup);
         let spells: Vec<_> = buyers
             .busy_sites()
@@ -55,7 +55,7 @@ impl Workload for Aimed {
                 &spells[((at - begins) / SPELL_SECONDS) as usize % spells.len()][rng.usize(..2)];
             Some(Job::new(aim.client, aim.object, put_or_get(nth, rng)))
         });
-        Ok(Plan { slow_links, ..Plan::of(buyers) }
+        Ok(Plan { slow_links, ..Plan::of_all(vec![buyers.stream]) }
             .with_stream(users)
             .with_script(pins)
             .with_study(Victims))

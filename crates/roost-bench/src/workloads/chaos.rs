@@ -38,9 +38,9 @@ impl Workload for Chaos {
             .zip(0..)
             .map(|(&home, nth)| Object::new(Class::Log, 'l', nth, home))
             .collect();
-        let movable: Vec<_> = buyers.busiest().chain(logs.iter().copied()).collect();
-        let slow_links = self.on_sale.slow_links(brief, &busy);
-        let mut plan = Plan { slow_links, patience: PATIENCE, ..Plan::of(buyers) };
+        let movable: Vec<_> = buyers.busiest.iter().chain(&logs).copied().collect();
+        let mut plan =
+            Plan { patience: PATIENCE, ..self.on_sale.plan_of(brief, buyers.stream, &busy) };
         plan = plan.with_stream(everyone_writes(logs, sites));
 
         let chosen = if self.faults.is_empty() { Fault::value_variants() } else { &self.faults };

@@ -2,7 +2,6 @@
 
 mod aimed;
 mod audience;
-mod buyers;
 mod chaos;
 mod demand;
 mod drift;
@@ -40,22 +39,40 @@ use crate::plan::Study;
 use crate::world::{Geography, Site};
 
 const OVERSEAS_SHARE: f64 = 0.1;
+const BETWEEN_SHARE: f64 = 0.1;
+/// The longest round trip within a metro.
+const METRO_MS: f64 = 4.5;
 const WRITE_SHARE: f64 = 0.25;
 const MAX_CONTINENTS: usize = 5;
 
-/// Where a sale's buyers enter: in its home metro, except for a tenth who are overseas.
+/// Where a sale's buyers enter: in its home metro, except for a tenth who are overseas, and a tenth
+/// in between if there are such sites.
 struct Crowd {
     metro: Vec<Site>,
+    between: Vec<Site>,
     overseas: Vec<Site>,
 }
 
 impl Crowd {
     fn around(map: &Geography, home: Site) -> Self {
-        Self { metro: map.metro(home), overseas: map.overseas(home).to_vec() }
+        Self { metro: map.metro(home), between: Vec::new(), overseas: map.overseas(home).to_vec() }
+    }
+
+    /// Its metro also has the sites that are near only through a third.
+    fn at_every_distance(map: &Geography, home: Site) -> Self {
+        let overseas = map.overseas(home).to_vec();
+        let others = map.sites().filter(|site| !overseas.contains(site));
+        let (metro, between) = others.partition(|&site| map.relayed_ms(site, home) <= METRO_MS);
+        Self { metro, between, overseas }
     }
 
     fn site(&self, rng: &mut Rng) -> Site {
-        pick(if rng.f64() < OVERSEAS_SHARE { &self.overseas } else { &self.metro }, rng)
+        let sites = match rng.f64() {
+            draw if draw < OVERSEAS_SHARE => &self.overseas,
+            draw if draw > 1.0 - BETWEEN_SHARE && !self.between.is_empty() => &self.between,
+            _ => &self.metro,
+        };
+        pick(sites, rng)
     }
 }
 

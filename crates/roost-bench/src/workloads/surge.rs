@@ -6,7 +6,6 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 
 use super::OnSale;
-use super::buyers::Buyers;
 use crate::analysis::History;
 use crate::job::Job;
 use crate::plan::{Brief, Evidence, Findings, Plan, Stream, Study, Workload};
@@ -33,16 +32,16 @@ impl Workload for Surge {
         let third = brief.seconds as usize / 3;
         ensure!(third > 1, "a surge needs at least 6 seconds");
         let (buyers, seconds) = (self.on_sale.buyers(brief), third..2 * third);
-        let slow_links = self.on_sale.slow_links(brief, &buyers.busy_sites());
-        let surging = Surging { buyers, seconds: seconds.clone(), rate: self.surge_rate.into() };
+        let (busy, rate) = (buyers.busy_sites(), self.surge_rate.into());
+        let surging = Box::new(Surging { buyers: buyers.stream, seconds: seconds.clone(), rate });
         let (retries, holds_back) = (self.plain_clients, !self.plain_clients);
-        let plan = Plan { slow_links, retries, holds_back, ..Plan::of(surging) };
+        let plan = Plan { retries, holds_back, ..self.on_sale.plan_of(brief, surging, &busy) };
         Ok(plan.with_study(Goodput(seconds)))
     }
 }
 
 struct Surging {
-    buyers: Buyers,
+    buyers: Box<dyn Stream>,
     seconds: Range<usize>,
     rate: f64,
 }

@@ -1,0 +1,37 @@
+//! Counts packets by the most needed thing in each.
+
+use roost_core::codec;
+use roost_core::io::PeerMessage;
+use roost_sim::Packet;
+
+/// Each with the mark that it leaves in a message's debug form.
+const KINDS: [(&str, &str); 12] = [
+    ("detoured", "path: Relay("),
+    ("entries", "task: Append"),
+    ("followers' acks", "body: Ack("),
+    ("requests", "Letter(Delivery("),
+    ("replies", "Letter(Reply("),
+    ("snapshot feeds", "Letter(Snapshot("),
+    ("heartbeats", "task: Heartbeat"),
+    ("news of commits", "task: Notice"),
+    ("probes", "body: Probe("),
+    ("echoes", "body: Echo("),
+    ("lone acknowledgements", "body: Empty"),
+    ("others", ""),
+];
+
+#[derive(Default)]
+pub struct PacketKinds([u64; KINDS.len()]);
+
+impl PacketKinds {
+    pub fn add(&mut self, packet: &Packet) {
+        let text = format!("{:?}", codec::decode::<Vec<PeerMessage>>(&packet.bytes));
+        let kind = KINDS.iter().position(|(_, mark)| text.contains(mark));
+        self.0[kind.expect("any has the last")] += 1;
+    }
+
+    pub fn shares(&self) -> impl Iterator<Item = (&'static str, f64)> {
+        let all = self.0.iter().sum::<u64>().max(1) as f64;
+        KINDS.iter().zip(self.0).map(move |((name, _), count)| (*name, count as f64 / all))
+    }
+}
