@@ -1,7 +1,6 @@
 //! The clocks, and one precise timer.
-//!
-//! The monotonic clock is `CLOCK_BOOTTIME`, which keeps running while the machine is suspended. A
-//! lease measured on a clock that stood still could outlive its successor's election.
+
+mod monotonic;
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -17,9 +16,13 @@ use rustix::time::{
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
+use self::monotonic::Monotonic;
+
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 /// An alarm that is set this much too early takes about as long to wake its task.
 const CLOSE_ENOUGH: Duration = Duration::from_micros(50);
+
+static MONOTONIC: Monotonic = Monotonic::new();
 
 /// Zero, unless `roost fault clock` has shifted this node's wall clock.
 static WALL_OFFSET_MS: AtomicI64 = AtomicI64::new(0);
@@ -29,7 +32,7 @@ pub fn now() -> Now {
 }
 
 pub fn instant() -> Instant {
-    Instant(nanos(ClockId::Boottime))
+    Instant(MONOTONIC.read(nanos))
 }
 
 pub fn wall() -> Timestamp {
@@ -54,6 +57,7 @@ fn nanos(clock: ClockId) -> u64 {
 /// Wakes a task within about 0.1 ms of a deadline, where tokio's timers take up to 2 ms.
 pub struct Alarm {
     timer: AsyncFd<OwnedFd>,
+    /// On `CLOCK_BOOTTIME`, since no timer runs on a clock that is not slewed.
     set_for: Instant,
 }
 
@@ -68,15 +72,15 @@ impl Alarm {
 
     /// Wakes the task at `deadline`, or a moment before.
     pub fn wake_by(&mut self, cx: &mut Context<'_>, deadline: Instant) {
-        let now = instant();
-        if deadline <= now {
+        if deadline <= instant() {
             return cx.waker().wake_by_ref();
         }
         while let Poll::Ready(Ok(mut rung)) = self.timer.poll_read_ready(cx) {
             rung.clear_ready();
         }
-        // Read again: a ring that came since `now` may just have been cleared.
-        let has_rung = self.set_for <= instant();
+        // Read again: a ring that came since the last reading may just have been cleared.
+        let has_rung = self.set_for.0 <= nanos(ClockId::Boottime);
+        let deadline = Instant(MONOTONIC.boottime_at(deadline.0));
         if has_rung || !(self.set_for..=self.set_for + CLOSE_ENOUGH).contains(&deadline) {
             let time = |nanos: u64| Timespec {
                 tv_sec: (nanos / NANOS_PER_SECOND) as _,
