@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_sdk::runtime::Call;
+use roost_sdk::runtime::{Call, Failure};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::ClusterMap;
@@ -31,7 +31,7 @@ pub enum Input {
     LinkDown(NodeId),
     Disk(DiskEvent),
     /// The JSON result of an [`Output::RunEffect`], or why it failed.
-    EffectDone(EffectTicket, Result<Bytes, String>),
+    EffectDone(EffectTicket, Result<Bytes, Failure>),
     /// Takes effect if it is newer than the node's.
     Map(Arc<ClusterMap>),
     /// The node hands over all that it leads, and avoids leading until its next start.

@@ -8,6 +8,7 @@ use roost_sdk::runtime::{Call, Caller, Failure};
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{ChannelSeq, MoveNumber, NodeId, ObjectKey, ShardId, SiteId, Version};
+use crate::owner::FailedOrder;
 use crate::owner::backup::{Cursor, Page, PageNumber};
 use crate::time::Timestamp;
 
@@ -40,12 +41,14 @@ pub enum Operation {
     /// page.
     Export(Option<Cursor>),
     Import(Box<Page>, PageNumber),
+    Failed(FailedOrder),
 }
 
 impl Operation {
     /// Whether running it twice could differ from running it once.
     pub fn writes(&self) -> bool {
         matches!(self, Self::Write(_) | Self::Delete | Self::Place(_) | Self::Import(..))
+            || matches!(self, Self::Failed(order) if order.writes())
     }
 
     pub fn payload_bytes(&self) -> usize {

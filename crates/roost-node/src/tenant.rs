@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 
 use roost_core::io::{EffectRun, Input};
 use roost_core::owner::EFFECT_TIMEOUT;
+use roost_sdk::Failure;
 use tokio::runtime;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -40,12 +41,42 @@ pub fn run_effect(node: &Handle, effect: EffectRun) {
     let runtime = node.shared().tenant.runtime().clone();
     let node = node.clone();
     runtime.spawn(async move {
-        let attempt = async {
-            let _place = node.shared().tenant.effects.acquire().await;
-            node.app().run_effect(&name, key, args).await
-        };
-        let result = timeout(EFFECT_TIMEOUT, attempt).await;
-        let result = result.unwrap_or_else(|_| Err(format!("no result in {EFFECT_TIMEOUT:?}")));
-        node.input(Input::EffectDone(ticket, result));
+        let attempt = node.app().run_effect(&name, key, args);
+        if let Some(result) = in_time(&node.shared().tenant.effects, attempt).await {
+            node.input(Input::EffectDone(ticket, result));
+        }
     });
+}
+
+/// `None` if the time ran out and some of it had gone on waiting for a place. That is no failure of
+/// the effect, which may not even have begun, so the core hears nothing and starts it again.
+async fn in_time<T>(
+    places: &Semaphore,
+    attempt: impl Future<Output = Result<T, Failure>>,
+) -> Option<Result<T, Failure>> {
+    let Ok(_place) = places.try_acquire() else {
+        let queued = async {
+            let _place = places.acquire().await;
+            attempt.await
+        };
+        return timeout(EFFECT_TIMEOUT, queued).await.ok();
+    };
+    let late = |_| Err(Failure::effect_failed(format!("no result in {EFFECT_TIMEOUT:?}")));
+    Some(timeout(EFFECT_TIMEOUT, attempt).await.unwrap_or_else(late))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_effect_that_gets_no_place_in_time_uses_up_no_attempt() {
+        let places = Semaphore::new(1);
+        let hang = || in_time::<()>(&places, pending());
+        let (first, second) = tokio::join!(hang(), hang());
+        assert_eq!(first.unwrap().unwrap_err().refusal(), Some("effect_failed"));
+        assert_eq!(second, None);
+    }
 }

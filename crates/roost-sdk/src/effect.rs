@@ -10,6 +10,7 @@ use futures_util::future::BoxFuture;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::Failure;
 use crate::app::panic_message;
 use crate::call::to_json;
 use crate::limits::RESULT_BYTES;
@@ -17,7 +18,8 @@ use crate::limits::RESULT_BYTES;
 /// The arguments of a piece of outside work. Its handler is set on the [`App`](crate::App).
 pub trait Effect: Serialize + DeserializeOwned + Send + 'static {
     const NAME: &'static str;
-    /// After this many failed attempts the effect is marked failed, and its callback hears of it.
+    /// After its handler has returned this many errors, the effect's callback hears that it failed.
+    /// With no callback it is kept for an operator. A panic or a crash uses up no attempt.
     const MAX_ATTEMPTS: u32 = 10;
     type Output: Serialize;
 }
@@ -25,9 +27,8 @@ pub trait Effect: Serialize + DeserializeOwned + Send + 'static {
 /// Why an attempt failed. It is tried again later, under the same key.
 pub type EffectError = Box<dyn std::error::Error + Send + Sync>;
 
-type Attempt = BoxFuture<'static, Result<Bytes, String>>;
-type Handler =
-    dyn Fn(String, Bytes) -> BoxFuture<'static, Result<Bytes, EffectError>> + Send + Sync;
+type Attempt = BoxFuture<'static, Result<Bytes, Failure>>;
+type Handler = dyn Fn(String, Bytes) -> Attempt + Send + Sync;
 
 #[derive(Default)]
 pub(crate) struct EffectHandlers(BTreeMap<&'static str, Arc<Handler>>);
@@ -39,18 +40,23 @@ impl EffectHandlers {
     {
         let untyped = move |key, args: Bytes| {
             let attempt = serde_json::from_slice(&args).map(|effect| handler(key, effect));
-            async move { encode_output(&attempt?.await?) }.boxed()
+            let attempt = attempt.map_err(|error| Failure::BadArguments(error.to_string()));
+            async move {
+                let output = attempt?.await.and_then(|output| encode_output(&output));
+                output.map_err(|error| Failure::effect_failed(error.to_string()))
+            }
+            .boxed()
         };
         let earlier = self.0.insert(E::NAME, Arc::new(untyped));
         assert!(earlier.is_none(), "two effects are named `{}`", E::NAME);
     }
 
     pub fn attempt(&self, name: &str, key: String, args: Bytes) -> Attempt {
-        let missing = || format!("the effect `{name}` has no handler");
+        let missing = || Failure::BadArguments(format!("the effect `{name}` has no handler"));
         let handler = self.0.get(name).cloned().ok_or_else(missing);
-        let attempt = async move { handler?(key, args).await.map_err(|error| error.to_string()) };
-        let caught = AssertUnwindSafe(attempt).catch_unwind();
-        caught.map(|ended| ended.unwrap_or_else(|panic| Err(panic_message(&*panic)))).boxed()
+        let caught = AssertUnwindSafe(async move { handler?(key, args).await }).catch_unwind();
+        let panicked = |panic: Box<_>| Err(Failure::Panicked(panic_message(&*panic)));
+        caught.map(move |ended| ended.unwrap_or_else(panicked)).boxed()
     }
 }
 

@@ -11,6 +11,7 @@ mod class;
 pub mod decimal;
 pub mod edge;
 mod effect;
+pub mod failed;
 mod json;
 pub mod limits;
 pub mod runtime;

@@ -6,7 +6,7 @@ use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::io::{ClientId, EffectRun, Input};
 use roost_core::request::{Operation, Outcome, Response};
 use roost_sdk::runtime::Call;
-use roost_sdk::{Class, runtime};
+use roost_sdk::{Class, Failure, runtime};
 
 use crate::Sim;
 use crate::ask::{object_key, plain_request};
@@ -85,7 +85,7 @@ impl Sim {
         self.tally.note("effect runs");
         let result = if self.dice.chance(self.hazards.failed_effect) {
             self.tally.note("fault: effect failed");
-            Err("the payment server failed".to_owned())
+            Err(Failure::effect_failed("the payment server failed"))
         } else {
             Ok("null".into())
         };
@@ -119,8 +119,6 @@ struct Ledger {
     replied: BTreeSet<u64>,
     charged: BTreeSet<u64>,
     settled: BTreeSet<u64>,
-    /// Effects that failed for good. Each attempt may have died before it left its node.
-    unpaid: BTreeSet<u64>,
     stuffed: BTreeSet<u64>,
     /// For each sender and receiver, the order of sending and that of receiving.
     pairs: BTreeMap<(String, String), (Vec<u64>, Vec<u64>)>,
@@ -145,10 +143,7 @@ impl Ledger {
             Note::Replied { token } => self.replied.insert(token),
             Note::Charged { token } => self.charged.insert(token),
             Note::Stuffed { token } => self.stuffed.insert(token),
-            Note::Settled { token, paid } => {
-                self.unpaid.extend((!paid).then_some(token));
-                self.settled.insert(token)
-            }
+            Note::Settled { token, .. } => self.settled.insert(token),
         };
         assert!(is_first, "{note:?} happened twice at {diarist}");
     }
@@ -171,7 +166,7 @@ impl Ledger {
             ("alarms set and rung", &self.set, &self.rang),
             ("messages sent and received", &self.sent, &self.received),
             ("messages sent and answered", &self.sent, &self.replied),
-            ("effects recorded and run", &self.charged, &(&effects | &self.unpaid)),
+            ("effects recorded and run", &self.charged, &effects),
             ("effects recorded and settled", &self.charged, &self.settled),
         ] {
             if let Some(token) = begun.symmetric_difference(ended).next() {

@@ -2,12 +2,12 @@
 //!
 //! A task leaves the agenda in the same log entry as its turn's changes, so it takes effect once.
 
-use std::time::Duration;
-
 use bytes::Bytes;
+use roost_sdk::failed::{Kind, next_try};
 use roost_sdk::runtime::{Call, Caller, Completion, Failure, Message, Rows, Timer};
 use serde::{Deserialize, Serialize};
 
+use super::failed::FailedWork;
 use super::layout::{Edit, TASK, TIMER, Typed, decode, number, row};
 use super::lineage::Lineage;
 use super::object::Object;
@@ -19,18 +19,17 @@ use crate::storage::Patch;
 use crate::time::{Timestamp, earliest};
 use crate::turn::Turn;
 
-const FIRST_BACKOFF: Duration = Duration::from_millis(250);
-const MAX_BACKOFF: Duration = Duration::from_secs(600);
 const TIMERS_REMOVED_AT_ONCE: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct TaskId {
     pub due: Timestamp,
-    serial: u64,
+    /// Stays the same from try to try.
+    pub serial: u64,
 }
 
 impl TaskId {
-    fn row(self) -> Bytes {
+    pub fn row(self) -> Bytes {
         row(&[TASK, &self.due.0.to_be_bytes(), &self.serial.to_be_bytes()])
     }
 
@@ -44,14 +43,14 @@ impl TaskId {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Task {
-    /// A timer, or the delivery of a reply or an effect's result. Tried until it succeeds.
+    /// A timer, or the delivery of a reply or an effect's result.
     Own {
         timer: Option<String>,
         call: Call,
         failures: u32,
         last_failure: Option<Failure>,
     },
-    /// Tried once, since later messages may not pass it. A failure is its reply.
+    /// Its sender's later messages may not pass it.
     Message {
         from: ObjectKey,
         message: Message,
@@ -63,6 +62,10 @@ pub(super) enum Task {
     Effect {
         id: u64,
     },
+    /// Tries failed work again under a new owner, from the id after this on.
+    ReviewFailed {
+        after: u64,
+    },
 }
 
 impl Task {
@@ -73,11 +76,6 @@ impl Task {
     fn first_try(timer: Option<String>, call: Call) -> Self {
         Self::Own { timer, call, failures: 0, last_failure: None }
     }
-}
-
-/// How long to wait after the given number of failures in a row.
-pub(super) fn backoff(failures: u32) -> Duration {
-    (FIRST_BACKOFF * (1 << failures.saturating_sub(1).min(16))).min(MAX_BACKOFF)
 }
 
 fn timer_row(name: &str) -> Bytes {
@@ -94,13 +92,23 @@ impl Owner<'_> {
         lineage: Option<Lineage>,
     ) -> TaskId {
         let id = TaskId { due, serial: object.header.next_serial() };
+        self.insert_task(object, id, task, lineage);
+        id
+    }
+
+    pub fn insert_task(
+        &mut self,
+        object: &mut Object,
+        id: TaskId,
+        task: &Task,
+        lineage: Option<Lineage>,
+    ) {
         let mut patch = Patch::default().with(id.row(), &(task, lineage));
         if let Task::Own { timer: Some(name), .. } = task {
             patch = patch.with(timer_row(name), &id);
         }
         self.write(object, patch);
         object.header.next_task = earliest(object.header.next_task, id);
-        id
     }
 
     /// Behind everything that is due already, whatever the clocks of earlier owners said.
@@ -114,7 +122,35 @@ impl Owner<'_> {
         self.schedule(object, object.header.time, task, lineage)
     }
 
+    /// Gives the task another time, and returns its new id.
+    pub fn reschedule(&mut self, object: &mut Object, id: TaskId, due: Timestamp) -> TaskId {
+        let moved = TaskId { due, ..id };
+        if let Some((task, lineage)) = self.task(object, id) {
+            self.remove_task(object, id);
+            self.insert_task(object, moved, &task, Some(lineage));
+            if let Task::Effect { id: effect } = task {
+                self.set_next_run(object, effect, moved);
+            }
+        }
+        moved
+    }
+
+    /// Drops the task for good.
     pub fn unschedule(&mut self, object: &mut Object, id: TaskId) {
+        self.remove_task(object, id);
+        self.forget_failed(object, id.serial);
+    }
+
+    /// Also frees its timer's name.
+    pub fn end_task(&mut self, object: &mut Object, id: TaskId, task: &Task) {
+        self.unschedule(object, id);
+        if let Task::Own { timer: Some(name), .. } = task {
+            self.write(object, Patch::default().remove(timer_row(name)));
+        }
+    }
+
+    /// For a task that will be put back.
+    pub fn remove_task(&mut self, object: &mut Object, id: TaskId) {
         self.write(object, Patch::default().remove(id.row()));
         if object.header.next_task == Some(id) {
             let next = self.log.space(&object.space).under(TASK, Some(&id.row()), 1);
@@ -150,7 +186,11 @@ impl Owner<'_> {
 
     pub fn start_task(&mut self, object: &mut Object) -> Option<Turn> {
         let id = object.header.next_task?;
-        let (task, lineage) = self.read_task(object, id);
+        let (task, lineage) = self.task(object, id).expect("the header names a task that exists");
+        if self.queue_if_blocked(object, id, &task, lineage) {
+            self.save(object, Patch::default());
+            return None;
+        }
         let is_cancelled = |name| self.read(&object.space, &timer_row(name)) != Some(id);
         let (call, caller) = match &task {
             Task::Own { timer: Some(name), .. } if is_cancelled(name) => {
@@ -173,55 +213,91 @@ impl Owner<'_> {
                 self.run_effect(object, *effect);
                 return None;
             }
+            Task::ReviewFailed { after } => {
+                self.unschedule(object, id);
+                self.review_failed(object, *after);
+                self.save(object, Patch::default());
+                return None;
+            }
         };
         Some(self.start_turn(object, call, caller, Cause::Task(id, Box::new(task), lineage)))
     }
 
-    fn read_task(&self, object: &Object, id: TaskId) -> (Task, Lineage) {
-        let row = self.log.space(&object.space).get(&id.row());
-        let row = row.expect("the header names a task that exists");
+    pub fn task(&self, object: &Object, id: TaskId) -> Option<(Task, Lineage)> {
+        let row = self.log.space(&object.space).get(&id.row())?;
         // In disk format 1 the row ends with the task, so its chain begins there.
         let (task, lineage) = codec::decode(&row).unwrap_or_else(|_| (decode(&row), None));
-        (task, Option::unwrap_or_else(lineage, || Lineage::from_name(&(&object.key, id))))
+        Some((task, Option::unwrap_or_else(lineage, || Lineage::from_name(&(&object.key, id)))))
     }
 
     pub fn finish_task(
         &mut self,
         object: &mut Object,
         id: TaskId,
-        task: Task,
+        mut task: Task,
         lineage: Lineage,
         time: Timestamp,
         result: Result<Completion, Failure>,
     ) {
-        self.unschedule(object, id);
-        if let Task::Own { timer: Some(name), .. } = &task {
-            self.write(object, Patch::default().remove(timer_row(name)));
-        }
-        let (outcome, applied) = match result {
+        let result = result.and_then(|done| self.check_backlog(object, &task, done));
+        let mut patch = Patch::default();
+        match result {
             Ok(Completion { result, changes }) => {
+                self.end_task(object, id, &task);
                 object.header.time = object.header.time.max(time);
-                (Ok(result), self.apply(object, changes, time, Some(lineage)))
+                patch = self.apply(object, changes, time, Some(lineage)).unwrap_or_default().patch;
+                self.answer_task(object, task, lineage, &Ok(result));
             }
             // It is no write, so it does not put the object's expiry off.
-            Err(failure) => (Err(failure), None),
-        };
-        match (task, outcome) {
-            (Task::Own { timer, call, failures, .. }, Err(failure)) => {
-                self.cx.counters.timer_failures += 1;
-                let failures = failures.saturating_add(1);
-                tracing::warn!(
-                    object = ?object.key, method = call.method, failures, ?failure,
-                    "a timer or callback failed"
-                );
-                let retry = Task::Own { timer, call, failures, last_failure: Some(failure) };
-                self.schedule(object, time + backoff(failures), &retry, Some(lineage));
-            }
-            (Task::Message { from, message }, outcome) => {
-                self.answer_message(object, &from, message, lineage, &outcome)
-            }
-            _ => {}
+            Err(failure) => match self.plan_next_try(object, id, &mut task, &failure) {
+                Some(next) => {
+                    self.remove_task(object, id);
+                    self.insert_task(object, next, &task, Some(lineage));
+                }
+                None => {
+                    self.end_task(object, id, &task);
+                    self.answer_task(object, task, lineage, &Err(failure));
+                }
+            },
         }
-        self.save(object, applied.unwrap_or_default().patch);
+        self.save(object, patch);
+    }
+
+    /// Records the failure and says when to try again, unless the failure ends the task.
+    fn plan_next_try(
+        &mut self,
+        object: &Object,
+        id: TaskId,
+        task: &mut Task,
+        failure: &Failure,
+    ) -> Option<TaskId> {
+        let history = self.history_after(object, id.serial, failure);
+        let (kind, call, from) = match task {
+            Task::Own { timer, call, failures, last_failure } => {
+                self.cx.counters.timer_failures += 1;
+                (*failures, *last_failure) = (history.tries, Some(failure.clone()));
+                (if timer.is_some() { Kind::Timer } else { Kind::Callback }, &*call, None)
+            }
+            Task::Message { from, message } => (Kind::Message, &message.call, Some(&*from)),
+            _ => unreachable!("no other task runs a handler"),
+        };
+        let (exists, now) = (object.header.schema.is_some(), object.time(self.cx.now.wall));
+        let next = TaskId { due: next_try(kind, history.cause, history.tries, exists, now)?, ..id };
+        let (name, from) = (call.method.clone(), from.cloned());
+        self.keep_failed(object, id.serial, &FailedWork { kind, name, from, task: next, history });
+        Some(next)
+    }
+
+    /// Tells whoever waits for the task how it ended.
+    pub fn answer_task(
+        &mut self,
+        object: &mut Object,
+        task: Task,
+        lineage: Lineage,
+        outcome: &Result<Bytes, Failure>,
+    ) {
+        if let Task::Message { from, message: Message { reply: Some(callback), .. } } = task {
+            self.send_reply(object, &from, callback.call(outcome.as_deref()), lineage);
+        }
     }
 }

@@ -1,15 +1,18 @@
 //! Work in the outside world: recorded by a turn, run at least once, its result delivered once.
 //!
 //! Each run is logged before it starts, with the time of the next. So whoever owns the object then
-//! runs it again, under the same key, unless a result has come.
+//! runs it again, under the same key, unless a result has come. Only an error that its handler
+//! returned uses up an attempt: a crash, of the node or of the handler, delays the effect.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use roost_sdk::failed::{Cause, Kind, NEVER, backoff};
 use roost_sdk::runtime::{Effect, Failure};
 use serde::{Deserialize, Serialize};
 
-use super::agenda::{Task, TaskId, backoff};
+use super::agenda::{Task, TaskId};
+use super::failed::FailedWork;
 use super::layout::{EFFECT, Edit, FAILED_EFFECTS_ROW, row};
 use super::lineage::Lineage;
 use super::mail::Contents;
@@ -39,10 +42,18 @@ pub struct EffectTicket {
 pub(super) struct EffectRecord {
     pub effect: Effect,
     pub key: String,
+    /// Those that were begun, whatever came of them.
     pub runs: u32,
     pub last_error: Option<String>,
     /// Its next run.
     task: TaskId,
+}
+
+impl EffectRecord {
+    /// It has used up its attempts, and runs again only if an operator says so.
+    pub fn is_exhausted(&self) -> bool {
+        self.task.due == NEVER
+    }
 }
 
 fn effect_row(id: u64) -> Bytes {
@@ -57,20 +68,29 @@ impl Owner<'_> {
         self.write(object, Patch::default().with(effect_row(id), &record));
     }
 
+    pub fn effect(&self, object: &Object, id: u64) -> Option<EffectRecord> {
+        self.read(&object.space, &effect_row(id))
+    }
+
+    pub fn set_next_run(&mut self, object: &Object, id: u64, task: TaskId) {
+        if let Some(record) = self.effect(object, id) {
+            let record = EffectRecord { task, ..record };
+            self.write(object, Patch::default().with(effect_row(id), &record));
+        }
+    }
+
     /// The effect's task has come due, and has left the agenda.
     pub fn run_effect(&mut self, object: &mut Object, id: u64) {
-        let Some(mut record) = self.read::<EffectRecord>(&object.space, &effect_row(id)) else {
+        let Some(mut record) = self.effect(object, id) else {
             self.save(object, Patch::default()); // Only an edited backup can lack it.
             return;
         };
-        if record.runs >= record.effect.max_attempts.max(1) {
-            let error =
-                record.last_error.clone().unwrap_or_else(|| "no result came in time".to_owned());
-            return self.end_effect(object, id, record, Err(error));
-        }
-        record.runs += 1;
+        record.runs = record.runs.saturating_add(1);
         let retry_at = object.time(self.cx.now.wall) + EFFECT_TIMEOUT + backoff(record.runs);
         record.task = self.schedule(object, retry_at, &Task::Effect { id }, None);
+        if let Some(work) = self.failed_work(object, id) {
+            self.keep_failed(object, id, &FailedWork { task: record.task, ..work });
+        }
         let index = self.save(object, Patch::default().with(effect_row(id), &record));
         let EffectRecord { effect: Effect { name, args, .. }, key, runs: run, .. } = record;
         let ticket = EffectTicket {
@@ -84,7 +104,7 @@ impl Owner<'_> {
     }
 
     /// The result goes as mail, which finds the object even if it has moved meanwhile.
-    pub fn on_effect_done(&mut self, ticket: EffectTicket, result: Result<Bytes, String>) {
+    pub fn on_effect_done(&mut self, ticket: EffectTicket, result: Result<Bytes, Failure>) {
         if self.is_entry_full() {
             return; // As if it had been lost: the effect runs again.
         }
@@ -95,45 +115,63 @@ impl Owner<'_> {
         &mut self,
         object: &mut Object,
         ticket: EffectTicket,
-        result: Result<Bytes, String>,
+        result: Result<Bytes, Failure>,
     ) {
-        let record = self.read::<EffectRecord>(&object.space, &effect_row(ticket.id));
-        let Some(mut record) = record.filter(|record| record.key == ticket.key) else { return };
-        if result.is_err() && ticket.run != record.runs {
-            return; // A later run has begun, and may yet succeed.
-        }
-        self.unschedule(object, record.task);
-        self.cx.counters.effect_failures += u64::from(result.is_err());
+        let record = self.effect(object, ticket.id);
+        let Some(record) = record.filter(|record| record.key == ticket.key) else { return };
         match result {
-            Err(error) if record.runs < record.effect.max_attempts => {
-                let retry_at = object.time(self.cx.now.wall) + backoff(record.runs);
-                record.task =
-                    self.schedule(object, retry_at, &Task::Effect { id: ticket.id }, None);
-                record.last_error = Some(error);
-                self.save(object, Patch::default().with(effect_row(ticket.id), &record));
-            }
-            result => self.end_effect(object, ticket.id, record, result),
+            Ok(_) => self.end_effect(object, ticket.id, record, result),
+            Err(_) if ticket.run != record.runs => {} // A later run has begun, and may yet succeed.
+            Err(failure) => self.on_effect_failure(object, ticket.id, record, failure),
         }
     }
 
-    fn end_effect(
+    fn on_effect_failure(
         &mut self,
         object: &mut Object,
         id: u64,
         mut record: EffectRecord,
-        result: Result<Bytes, String>,
+        failure: Failure,
     ) {
+        self.cx.counters.effect_failures += 1;
+        let mut history = self.history_after(object, id, &failure);
+        let mut due = object.time(self.cx.now.wall) + backoff(history.tries);
+        if history.cause == Cause::Errored && history.errors >= record.effect.max_attempts {
+            if record.effect.then.is_some() {
+                // The callback will act on the failure, so the effect must never run again.
+                return self.end_effect(object, id, record, Err(failure));
+            }
+            (history.cause, due) = (Cause::Exhausted, NEVER);
+        }
+        self.unschedule(object, record.task);
+        record.task = self.schedule(object, due, &Task::Effect { id }, None);
+        record.last_error = Some(history.error.clone());
+        let (name, task) = (record.effect.name.clone(), record.task);
+        let work = FailedWork { kind: Kind::Effect, name, from: None, task, history };
+        self.keep_failed(object, id, &work);
+        self.save(object, Patch::default().with(effect_row(id), &record));
+    }
+
+    pub fn end_effect(
+        &mut self,
+        object: &mut Object,
+        id: u64,
+        mut record: EffectRecord,
+        result: Result<Bytes, Failure>,
+    ) {
+        self.unschedule(object, record.task);
+        self.forget_failed(object, id);
         if let Some(callback) = &record.effect.then {
-            let call = callback.call(result.clone().map_err(Failure::effect_failed).as_deref());
+            let call = callback.call(result.as_deref());
             self.schedule_now(object, &Task::callback(call), Some(Lineage::from_name(&record.key)));
         }
         let mut patch = Patch::default().remove(effect_row(id));
-        if let Err(error) = result {
+        if let Err(failure) = result {
             tracing::warn!(
-                object = ?object.key, effect = record.effect.name, error,
+                object = ?object.key, effect = record.effect.name, error = failure.to_string(),
                 "an effect failed for good"
             );
-            record.last_error = Some(error);
+            record.last_error = Some(failure.to_string());
             // These are of no more use, and may be large. All the failures share one row.
             (record.effect.args, record.effect.then) = (Bytes::new(), None);
             let mut failed: Vec<EffectRecord> =

@@ -97,7 +97,7 @@ pub struct EffectReport {
     pub name: String,
     pub key: String,
     pub runs: u32,
-    /// It has used up its attempts, and will not run again.
+    /// It has used up its attempts, or was discarded.
     pub failed: bool,
     pub last_error: Option<String>,
 }
@@ -198,6 +198,7 @@ fn effect_reports(space: &SpaceView) -> Vec<EffectReport> {
 }
 
 fn effect_report(record: EffectRecord, failed: bool) -> EffectReport {
+    let failed = failed || record.is_exhausted();
     let EffectRecord { effect, key, runs, last_error, .. } = record;
     EffectReport { name: effect.name, key, runs, failed, last_error }
 }

@@ -33,6 +33,10 @@ pub(super) const KEY: &[u8] = b"k";
 pub(super) const UNSENT: &[u8] = b"m";
 /// Receiver: messages to it are under way.
 pub(super) const AWAITED: &[u8] = b"w";
+/// Work that has failed, and messages that wait behind it: see `failed`.
+pub(super) const FAILED: &[u8] = b"x";
+/// Sender: its batch is to be acknowledged once its failed message is out of the way.
+pub(super) const OWED: &[u8] = b"y";
 /// The object's last few moves.
 pub(super) const JOURNEY_ROW: &[u8] = b"j";
 /// The last page that an unfinished import has brought.
@@ -58,6 +62,8 @@ pub(super) static CONFINEMENTS: Space = space(b"F");
 pub(super) static SLOT_TRAFFIC: Space = space(b"G");
 /// Object key, a zero and a random name: mail that waits for its import to end.
 pub(super) static HELD_MAIL: Space = space(b"H");
+/// Object key: how much failed work it has. The empty key: the sum.
+pub(super) static FAILING_OBJECTS: Space = space(b"X");
 /// The first slot's space sorts after this, and nothing else does.
 pub(super) static BEFORE_SLOTS: Space = space(b"s");
 

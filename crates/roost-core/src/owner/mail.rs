@@ -2,7 +2,7 @@
 //!
 //! The channel makes each hop happen once. Order comes from having one batch under way for each
 //! pair: the next leaves when the receiver has handled the last. That needs no counters, so it
-//! survives the deletion of either end, and a slow receiver holds its senders back.
+//! survives the deletion of either end, and a slow or failing receiver holds its senders back.
 
 use bytes::Bytes;
 use roost_sdk::runtime::{Call, Failure, Message};
@@ -23,9 +23,6 @@ use crate::storage::Patch;
 
 const BATCH_BYTES: usize = 64 << 10;
 
-/// While an object has this many messages waiting, requests that would add more are shed.
-const MAX_UNSENT: u32 = 100_000;
-
 const WHEREABOUTS_KEPT: usize = 16_384;
 
 /// What the channel carries from shard to shard until it finds its object.
@@ -40,7 +37,9 @@ pub(super) enum Contents {
     Batch(Sender, Vec<Item>),
     /// The receiver has handled the last batch.
     Acknowledgement(Sender),
-    EffectResult(EffectTicket, Result<Bytes, String>),
+    /// As disk format 1 has it, which knows only one way for an effect to fail.
+    PlainEffectResult(EffectTicket, Result<Bytes, String>),
+    EffectResult(EffectTicket, Result<Bytes, Failure>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,8 +79,9 @@ pub(super) fn unsent_prefix(receiver: &ObjectKey) -> Bytes {
 }
 
 impl Owner<'_> {
-    pub fn has_room_for_mail(&self, object: &Object) -> bool {
-        object.header.unsent < MAX_UNSENT && !self.tenure.channels.is_full()
+    /// Whether messages to `receiver` are under way.
+    pub fn awaits(&self, object: &Object, receiver: &ObjectKey) -> bool {
+        self.read::<()>(&object.space, &awaited_row(receiver)).is_some()
     }
 
     pub fn send_message(&mut self, object: &mut Object, lineage: Lineage, message: Message) {
@@ -98,31 +98,19 @@ impl Owner<'_> {
         }
     }
 
-    pub fn answer_message(
+    /// `lineage` is that of the message.
+    pub fn send_reply(
         &mut self,
         object: &mut Object,
-        from: &ObjectKey,
-        message: Message,
+        to: &ObjectKey,
+        call: Call,
         lineage: Lineage,
-        outcome: &Result<Bytes, Failure>,
     ) {
-        match (message.reply, outcome) {
-            (Some(callback), _) => {
-                let reply = callback.call(outcome.as_deref());
-                self.send_item(object, from, Item::Reply(reply, lineage.then(Step::Reply)));
-            }
-            (None, Ok(_) | Err(Failure::Refused { .. })) => {}
-            (None, Err(failure)) => {
-                tracing::warn!(
-                    object = ?object.key, ?from, method = message.call.method, ?failure,
-                    "a message failed"
-                );
-            }
-        }
+        self.send_item(object, to, Item::Reply(call, lineage.then(Step::Reply)));
     }
 
     fn send_item(&mut self, object: &mut Object, to: &ObjectKey, item: Item) {
-        if self.read::<()>(&object.space, &awaited_row(to)).is_some() {
+        if self.awaits(object, to) {
             let row = row(&[&unsent_prefix(to), &object.header.next_serial().to_be_bytes()]);
             object.header.unsent += 1;
             self.write(object, Patch::default().with(row, &item));
@@ -147,7 +135,7 @@ impl Owner<'_> {
 
     /// Nothing is under way to `to` any more.
     fn send_next_batch(&mut self, object: &mut Object, to: &ObjectKey) {
-        if self.read::<()>(&object.space, &awaited_row(to)).is_none() {
+        if !self.awaits(object, to) {
             return; // Only an imported object can be acknowledged for what it never sent.
         }
         let rows = self.next_unsent(object, to);
@@ -210,6 +198,9 @@ impl Owner<'_> {
             Contents::Acknowledgement(sender) => {
                 self.tenure.whereabouts.learn(&sender);
                 self.send_next_batch(object, &sender.object);
+            }
+            Contents::PlainEffectResult(ticket, result) => {
+                self.on_effect_result(object, ticket, result.map_err(Failure::effect_failed));
             }
             Contents::EffectResult(ticket, result) => self.on_effect_result(object, ticket, result),
         }

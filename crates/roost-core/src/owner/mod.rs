@@ -17,6 +17,7 @@ mod channel;
 mod confinement;
 mod directory;
 mod effects;
+mod failed;
 mod fingerprint;
 mod header;
 mod held_mail;
@@ -49,6 +50,7 @@ use roost_sdk::runtime::{Completion, Failure};
 use capacity::Capacity;
 pub use directory::{Floor, Standing, directory_entry};
 pub use effects::{EFFECT_TIMEOUT, EffectTicket};
+pub use failed::{FailedCounts, FailedOrder, FailedPage, FailedReport, objects_with_failed_work};
 pub use header::{Header, Presence, TenantRows};
 pub use inspect::{HotObject, Inspection};
 pub use layout::{DATA_PREFIX, HEADER_ROW};
@@ -120,7 +122,7 @@ impl Owners {
         cx: &mut Context,
         shards: &mut Shards,
         ticket: EffectTicket,
-        result: Result<Bytes, String>,
+        result: Result<Bytes, Failure>,
     ) {
         if let Some(mut owner) = self.owner(cx, shards, ticket.shard) {
             owner.on_effect_done(ticket, result);
@@ -183,6 +185,10 @@ impl Owners {
     /// The objects with the most turns in the last second, busiest first.
     pub fn hot_objects(&self, now: Instant, limit: usize) -> Vec<HotObject> {
         inspect::hottest(&self.tenures, now, limit)
+    }
+
+    pub fn failed_work(&self) -> FailedCounts {
+        self.tenures.values().map(|tenure| tenure.failed.total()).sum()
     }
 
     /// How many objects are in memory.

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cargo::Cargo;
 use super::directory::Floor;
+use super::failed::FailedCounts;
 use super::header::{Header, Presence};
 use super::keys::MIN_LIFETIME;
 use super::layout::{Edit, HEADER_ROW, JOURNEY_ROW, Typed};
@@ -123,6 +124,7 @@ impl Owner<'_> {
 
     fn vacate(&mut self, object: &mut Object, location: Location, leaves_pointer: bool) {
         self.set_confinement(object, Vec::new());
+        self.index_failed(&object.key, FailedCounts::default());
         object.life = Life::Left(location);
         let mut patch = Patch::clearing(b"");
         if leaves_pointer {
@@ -161,6 +163,7 @@ impl Owner<'_> {
         let confined_to = std::mem::take(&mut header.confined_to);
         let mut object = self.instantiate(&key, header, Life::Here);
         self.set_confinement(&mut object, confined_to);
+        self.adopt_failed_work(&mut object);
         let mut patch = Patch::default();
         if reason != Reason::Birth {
             let mut journey: Vec<Leg> = self.read(&object.space, JOURNEY_ROW).unwrap_or_default();

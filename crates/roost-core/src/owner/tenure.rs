@@ -12,6 +12,7 @@ use super::backup::Exports;
 use super::capacity::Capacity;
 use super::channel::Channels;
 use super::directory::StraySlots;
+use super::failed::FailedIndex;
 use super::input_gate::InputGate;
 use super::layout::{Edit, Typed};
 use super::mail::Whereabouts;
@@ -45,6 +46,7 @@ pub(super) struct Tenure {
     pub whereabouts: Whereabouts,
     /// `None` if no mail is held.
     pub review_mail_at: Option<Instant>,
+    pub failed: FailedIndex,
     pub stray_slots: StraySlots,
     pub exports: Exports,
     /// Since when the wall clock has kept pace with the monotonic one, as seen by this leader.
@@ -70,6 +72,7 @@ impl Tenure {
             transfers: BTreeMap::new(),
             whereabouts: Whereabouts::default(),
             review_mail_at: Some(now.instant),
+            failed: FailedIndex::default(),
             stray_slots: StraySlots::default(),
             exports: Exports::default(),
             clock_steady_since: now.instant,
@@ -90,7 +93,11 @@ impl Tenure {
         let alarm = self.alarms.next().map(|at| now.instant + at.since(now.wall));
         let transfers = self.transfers.values().map(Transfer::wake_at);
         // While the log is full, the commit that makes room is itself an input.
-        let writes = transfers.chain(alarm).chain(self.review_mail_at).filter(|_| !self.log_full);
+        let writes = transfers
+            .chain(alarm)
+            .chain(self.review_mail_at)
+            .chain(self.failed.wake_at())
+            .filter(|_| !self.log_full);
         writes.chain(self.channels.wake_at()).min()
     }
 
@@ -149,6 +156,7 @@ impl<'a> Owner<'a> {
     pub fn begin_tenure(&mut self) {
         self.tenure.attempts = Attempts::load(&self.log);
         self.load_channels();
+        self.load_failed_index();
         self.abort_inherited_transfers();
         self.publish_confinement();
     }
@@ -160,6 +168,7 @@ impl<'a> Owner<'a> {
             self.advance_transfers();
             self.send_stray_slot();
             self.review_held_mail();
+            self.wake_failing_objects();
         }
         self.expire_early_requests();
         self.flush_channels();

@@ -113,6 +113,10 @@ impl Owner<'_> {
                 Ok(applied) => self.conclude(object, serving, Ok(NULL), Some(applied)),
                 Err(failure) => self.conclude(object, serving, Err(failure), None),
             },
+            &Operation::Failed(order) => match self.obey(object, order) {
+                Ok((json, applied)) => self.conclude(object, serving, Ok(json), applied),
+                Err(failure) => self.conclude(object, serving, Err(failure), None),
+            },
             Operation::Delete => {
                 let changes = Changes { delete: true, ..Changes::default() };
                 let completion = Completion { result: NULL, changes };
@@ -244,7 +248,7 @@ impl Owner<'_> {
             Ok(Completion { result, changes }) => (Ok(result), changes),
             Err(failure) => (Err(failure), Changes::default()),
         };
-        if !changes.messages.is_empty() && !self.has_room_for_mail(object) {
+        if !self.has_room_for_request(object, &changes) {
             return self.shed(serving.delivery.reply_to);
         }
         let applied = self.apply(object, changes, time, None);

@@ -102,13 +102,14 @@ impl App {
         method.audience.admit(caller, id, &call.args)
     }
 
-    /// Makes one attempt at an effect. The result is JSON, and an error says why to try again.
+    /// Makes one attempt at an effect. The result is JSON. An error of the handler's own is the
+    /// refusal `effect_failed`, and any other failure is the build's.
     pub fn run_effect(
         &self,
         name: &str,
         key: String,
         args: Bytes,
-    ) -> BoxFuture<'static, Result<Bytes, String>> {
+    ) -> BoxFuture<'static, Result<Bytes, Failure>> {
         self.effects.attempt(name, key, args)
     }
 

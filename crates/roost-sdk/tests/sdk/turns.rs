@@ -180,9 +180,15 @@ fn effect_handler_gets_its_key_and_its_failures_are_only_failed_attempts() {
         app.run_effect(name, key.into(), args.into()).now_or_never().unwrap()
     };
     assert_eq!(attempt("quote", "7", "EUR"), Ok("7".into()));
-    assert_eq!(attempt("quote", "x", "EUR"), Err("invalid digit found in string".into()));
-    assert_eq!(attempt("quote", "7", "???"), Err("unheard of".into()));
-    assert_eq!(attempt("mail", "7", "EUR"), Err("the effect `mail` has no handler".into()));
+    assert_eq!(
+        attempt("quote", "x", "EUR"),
+        Err(Failure::effect_failed("invalid digit found in string"))
+    );
+    assert_eq!(attempt("quote", "7", "???"), Err(Failure::Panicked("unheard of".into())));
+    assert_eq!(
+        attempt("mail", "7", "EUR"),
+        Err(Failure::BadArguments("the effect `mail` has no handler".into()))
+    );
 }
 
 #[test]

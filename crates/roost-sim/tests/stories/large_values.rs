@@ -1,7 +1,7 @@
 //! Values that each keep within a turn's limits add up to nothing too large to send or restore.
 
 use roost_core::ids::ObjectKey;
-use roost_sdk::{App, Cell, Class, Effect, State, Turn, class, data};
+use roost_sdk::{App, Cell, Class, Effect, Outcome, State, Turn, class, data};
 use roost_sim::{Hazards, Seed, Sim, object_key, secs};
 use serde_json::json;
 
@@ -40,7 +40,12 @@ impl Printer {
     }
 
     pub fn upload(&mut self, turn: &mut Turn<Self>, token: u64) {
-        turn.run(Upload { token, poster: "x".repeat(POSTER_BYTES) });
+        turn.run_then(Upload { token, poster: "x".repeat(POSTER_BYTES) }, Self::CALL.uploaded());
+    }
+
+    #[roost(internal)]
+    fn uploaded(&mut self, outcome: Outcome<()>) {
+        assert!(outcome.is_err());
     }
 
     pub fn printed_bytes(&self) -> usize {

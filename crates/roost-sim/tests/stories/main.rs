@@ -7,6 +7,7 @@ mod cold_objects;
 mod decoders;
 mod directory;
 mod errands;
+mod failed_work;
 mod failover;
 mod full_networks;
 mod funnels;

@@ -12,11 +12,12 @@ use crate::codec;
 use crate::ids::ObjectKey;
 use crate::owner::agenda::{Task, TaskId};
 use crate::owner::effects::EffectRecord;
+use crate::owner::failed;
 use crate::owner::header::Header;
 use crate::owner::keys::{KeyRecord, MIN_LIFETIME};
 use crate::owner::layout::{
-    AWAITED, DATA_PREFIX, EFFECT, Edit, FAILED_EFFECTS_ROW, IMPORT_ROW, KEY, TASK, TIMER, Typed,
-    UNSENT,
+    AWAITED, DATA_PREFIX, EFFECT, Edit, FAILED, FAILED_EFFECTS_ROW, IMPORT_ROW, KEY, TASK, TIMER,
+    Typed, UNSENT,
 };
 use crate::owner::mail::Item;
 use crate::owner::object::{Life, Object};
@@ -78,6 +79,7 @@ impl Owner<'_> {
             object.header.version = object.header.version.next().max(page.version);
             object.header.schema = page.schema;
             self.resume_imported_work(object);
+            self.adopt_failed_work(object);
         }
         Ok(Applied { filled: page.last, ..Applied::default() })
     }
@@ -137,6 +139,7 @@ fn is_well_formed(row: &[u8], value: &[u8]) -> bool {
         TIMER => holds::<TaskId>(value),
         EFFECT => holds::<EffectRecord>(value),
         FAILED_EFFECTS_ROW => holds::<Vec<EffectRecord>>(value),
+        FAILED => failed::is_well_formed(row, value),
         KEY => holds::<KeyRecord>(value),
         UNSENT => holds::<Item>(value),
         AWAITED => value.is_empty(),

@@ -12,14 +12,14 @@ pub use self::export::{Cursor, Exported};
 pub use self::import::PageNumber;
 pub use self::listing::{SlotTraffic, registered};
 use super::layout::{
-    AWAITED, DATA_PREFIX, EFFECT, FAILED_EFFECTS_ROW, KEY, TASK, TIMER, UNSENT, row_bytes,
+    AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, KEY, TASK, TIMER, UNSENT, row_bytes,
 };
 use crate::ids::Version;
 use crate::time::Timestamp;
 
 /// The rows that mean the same in another cluster.
-const PORTABLE: [&[u8]; 8] =
-    [DATA_PREFIX, TASK, TIMER, EFFECT, FAILED_EFFECTS_ROW, KEY, UNSENT, AWAITED];
+const PORTABLE: [&[u8]; 9] =
+    [DATA_PREFIX, TASK, TIMER, EFFECT, FAILED_EFFECTS_ROW, KEY, UNSENT, AWAITED, FAILED];
 
 /// Whether the row makes its object act without being called.
 pub fn is_work(row: &[u8]) -> bool {

@@ -1,0 +1,168 @@
+//! Which of a shard's objects have failed work, and how much there is in all.
+//!
+//! While a shard has none, which is nearly always, nothing looks for any.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_sdk::failed::Cause;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::COUNTS_ROW;
+use crate::ids::ObjectKey;
+use crate::owner::agenda::Task;
+use crate::owner::layout::{Edit, FAILING_OBJECTS, Typed};
+use crate::owner::object::Object;
+use crate::owner::tenure::Owner;
+use crate::storage::{Patch, ShardView, Space};
+use crate::time::Instant;
+
+/// A new leader wakes this many objects in each gap, so that a failover costs requests nothing.
+const WOKEN_AT_ONCE: usize = 32;
+const WAKING_GAP: Duration = Duration::from_millis(20);
+
+/// Pieces of failed work, by [`Cause`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailedCounts([u64; Cause::ALL.len()]);
+
+impl FailedCounts {
+    pub fn of(self, cause: Cause) -> u64 {
+        self.0[cause as usize]
+    }
+
+    pub fn total(self) -> u64 {
+        self.0.into_iter().fold(0, u64::saturating_add)
+    }
+
+    fn one(cause: Option<Cause>) -> Self {
+        Self(Cause::ALL.map(|each| u64::from(Some(each) == cause)))
+    }
+
+    /// Saturates, since an edited backup can hold any counts.
+    fn replacing(self, old: Self, new: Self) -> Self {
+        Self(Cause::ALL.map(|it| self.of(it).saturating_sub(old.of(it)).saturating_add(new.of(it))))
+    }
+}
+
+impl std::iter::Sum for FailedCounts {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, counts| sum.replacing(Self::default(), counts))
+    }
+}
+
+#[derive(Default)]
+pub(in crate::owner) struct FailedIndex {
+    /// The sum of the index's rows.
+    total: FailedCounts,
+    /// While this leader has yet to try every object's work: when to go on, and after which.
+    waking: Option<(Instant, Option<ObjectKey>)>,
+}
+
+impl FailedIndex {
+    pub fn total(&self) -> FailedCounts {
+        self.total
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.waking.as_ref().map(|(at, _)| *at)
+    }
+}
+
+/// The shard's objects that have failed work, starting after `after`.
+pub fn objects_with_failed_work(
+    shard: &ShardView,
+    after: Option<&ObjectKey>,
+    limit: usize,
+) -> Vec<ObjectKey> {
+    listed(&shard.space(&FAILING_OBJECTS), after, limit)
+}
+
+fn listed(index: &impl Typed, after: Option<&ObjectKey>, limit: usize) -> Vec<ObjectKey> {
+    let rows = index.under(&[ObjectKey::TAG], after.map(|key| &key.as_bytes()[..]), limit);
+    rows.into_iter().map(|(row, _)| row.try_into().expect("the row is an object's key")).collect()
+}
+
+impl Owner<'_> {
+    pub fn load_failed_index(&mut self) {
+        let total: FailedCounts = self.read(&FAILING_OBJECTS, b"").unwrap_or_default();
+        let waking = (total.total() > 0).then_some((self.cx.now.instant, None));
+        self.tenure.failed = FailedIndex { total, waking };
+    }
+
+    /// Reads a row that exists only while there is failed work.
+    pub(super) fn read_if_any_failed<T: DeserializeOwned>(
+        &self,
+        space: &Space,
+        row: &[u8],
+    ) -> Option<T> {
+        (self.tenure.failed.total.total() > 0).then(|| self.read(space, row)).flatten()
+    }
+
+    pub fn failed_counts(&self, object: &ObjectKey) -> FailedCounts {
+        self.read_if_any_failed(&FAILING_OBJECTS, object.as_bytes()).unwrap_or_default()
+    }
+
+    /// One piece of the object's work had the cause `old`, if any, and now has `new`.
+    pub(super) fn recount_failed(
+        &mut self,
+        object: &Object,
+        old: Option<Cause>,
+        new: Option<Cause>,
+    ) {
+        let [old, new] = [old, new].map(FailedCounts::one);
+        let counts = self.failed_counts(&object.key).replacing(old, new);
+        self.write(object, store(Patch::default(), COUNTS_ROW.into(), counts));
+        self.index_failed(&object.key, counts);
+    }
+
+    /// Enters the object in the index, or with no counts takes it out.
+    pub fn index_failed(&mut self, object: &ObjectKey, counts: FailedCounts) {
+        let old = self.failed_counts(object);
+        if old != counts {
+            let total = self.tenure.failed.total.replacing(old, counts);
+            self.tenure.failed.total = total;
+            let patch = store(Patch::default(), object.as_bytes().clone(), counts);
+            self.log.write(&FAILING_OBJECTS, store(patch, Bytes::new(), total));
+        }
+    }
+
+    /// The object's rows have come from another shard, or from a backup.
+    pub fn adopt_failed_work(&mut self, object: &mut Object) {
+        if !object.header.importing
+            && let Some(counts) = self.read(&object.space, COUNTS_ROW)
+        {
+            self.index_failed(&object.key, counts);
+            self.begin_review(object);
+        }
+    }
+
+    /// This leader's build may run what the last one's could not.
+    pub fn wake_failing_objects(&mut self) {
+        let now = self.cx.now.instant;
+        let Some((_, after)) = self.tenure.failed.waking.take_if(|(at, _)| *at <= now) else {
+            return;
+        };
+        let keys = listed(&self.log.space(&FAILING_OBJECTS), after.as_ref(), WOKEN_AT_ONCE);
+        for key in &keys {
+            let mut object = self.wake(key).expect("an object leaves the index with its shard");
+            self.begin_review(&mut object);
+            self.save(&mut object, Patch::default());
+            self.put_back(object);
+        }
+        self.tenure.failed.waking =
+            keys.get(WOKEN_AT_ONCE - 1).map(|last| (now + WAKING_GAP, Some(last.clone())));
+    }
+
+    fn begin_review(&mut self, object: &mut Object) {
+        if object.can_run() {
+            let now = object.time(self.cx.now.wall);
+            self.schedule(object, now, &Task::ReviewFailed { after: 0 }, None);
+        }
+    }
+}
+
+/// Counts of nothing take no row.
+fn store(patch: Patch, row: Bytes, counts: FailedCounts) -> Patch {
+    if counts.total() == 0 { patch.remove(row) } else { patch.with(row, &counts) }
+}

@@ -1,0 +1,162 @@
+//! Work whose last try failed: a message, a timer, a callback or an effect.
+//!
+//! The work itself stays in its object's agenda, and is tried again with backoff, or at once by a
+//! new owner, which is what a deploy brings. This module keeps a record beside it, so that it can
+//! be counted, listed, retried and discarded. The records are rows of the object, and so go
+//! wherever it goes.
+
+mod backlog;
+mod index;
+mod orders;
+mod queue;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_sdk::failed::{Cause, Kind};
+use roost_sdk::runtime::Failure;
+use serde::{Deserialize, Serialize};
+
+pub(super) use self::index::FailedIndex;
+pub use self::index::{FailedCounts, objects_with_failed_work};
+pub use self::orders::{FailedOrder, FailedPage, FailedReport};
+use super::agenda::{Task, TaskId};
+use super::layout::{Edit, Typed, decode, number, row};
+use super::object::Object;
+use super::tenure::Owner;
+use crate::codec;
+use crate::ids::ObjectKey;
+use crate::storage::Patch;
+use crate::time::Timestamp;
+
+// An object's rows under `layout::FAILED`, by prefix. This is part of the disk format.
+
+/// Id: a [`FailedWork`].
+const RECORD: &[u8] = b"xr";
+/// The [`FailedCounts`] of those.
+const COUNTS_ROW: &[u8] = b"xc";
+/// Sender: the id of its message that has failed.
+const BLOCKER: &[u8] = b"xb";
+/// Sender, a zero and a task's row: a message that waits behind that one.
+const BEHIND: &[u8] = b"xq";
+
+const MAX_ERROR_BYTES: usize = 1024;
+
+/// A new owner tries this much of an object's work at once, so that its requests pass between.
+const REVIEWED_AT_ONCE: usize = 256;
+const REVIEW_GAP: Duration = Duration::from_millis(50);
+
+/// Its id is that of its effect, or else the serial of its task.
+#[derive(Serialize, Deserialize)]
+pub(super) struct FailedWork {
+    pub kind: Kind,
+    /// Of the method or the effect.
+    pub name: String,
+    /// The sender of a message.
+    pub from: Option<ObjectKey>,
+    /// Its next try.
+    pub task: TaskId,
+    pub history: History,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct History {
+    /// The first failure.
+    pub since: Timestamp,
+    pub tries: u32,
+    /// The tries whose handler returned an error. Only they use up an effect's attempts.
+    pub errors: u32,
+    /// Of the last try.
+    pub cause: Cause,
+    pub error: String,
+}
+
+impl History {
+    fn after(earlier: Option<Self>, failure: &Failure, now: Timestamp) -> Self {
+        let (since, tries, errors) =
+            earlier.map_or((now, 0, 0), |it| (it.since, it.tries, it.errors));
+        let (cause, mut error) = (Cause::of(failure), failure.to_string());
+        error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
+        let errors = errors.saturating_add(u32::from(cause == Cause::Errored));
+        Self { since, tries: tries.saturating_add(1), errors, cause, error }
+    }
+}
+
+fn record_row(id: u64) -> Bytes {
+    row(&[RECORD, &id.to_be_bytes()])
+}
+
+/// Whether the owner could use this row of an import.
+pub(super) fn is_well_formed(row: &[u8], value: &[u8]) -> bool {
+    match row.split_at_checked(RECORD.len()) {
+        Some((RECORD, id)) => id.len() == 8 && codec::decode::<FailedWork>(value).is_ok(),
+        Some((COUNTS_ROW, [])) => codec::decode::<FailedCounts>(value).is_ok(),
+        Some((BLOCKER, _)) => codec::decode::<u64>(value).is_ok(),
+        Some((BEHIND, _)) => codec::decode::<queue::Queued>(value).is_ok(),
+        _ => false,
+    }
+}
+
+impl Owner<'_> {
+    pub fn failed_work(&self, object: &Object, id: u64) -> Option<FailedWork> {
+        self.read_if_any_failed(&object.space, &record_row(id))
+    }
+
+    /// The history of the work `id`, with one more failure.
+    pub fn history_after(&self, object: &Object, id: u64, failure: &Failure) -> History {
+        let earlier = self.failed_work(object, id).map(|work| work.history);
+        History::after(earlier, failure, object.time(self.cx.now.wall))
+    }
+
+    /// Adds or replaces the record.
+    pub fn keep_failed(&mut self, object: &Object, id: u64, work: &FailedWork) {
+        let FailedWork { kind, name, from, history: History { cause, error, .. }, .. } = work;
+        let earlier = self.failed_work(object, id).map(|work| work.history.cause);
+        if earlier != Some(*cause) {
+            tracing::warn!(
+                object = ?object.key, id, %kind, name, %cause, error,
+                "work failed and is kept; `roost failed list` shows it"
+            );
+            self.recount_failed(object, earlier, Some(*cause));
+        }
+        if let Some(sender) = from {
+            self.block_sender(object, sender, id);
+        }
+        self.write(object, Patch::default().with(record_row(id), work));
+    }
+
+    /// The work has ended, whether it had failed before or not.
+    pub fn forget_failed(&mut self, object: &mut Object, id: u64) {
+        let Some(work) = self.failed_work(object, id) else { return };
+        self.write(object, Patch::default().remove(record_row(id)));
+        if let Some(sender) = &work.from {
+            self.unblock_sender(object, sender);
+        }
+        self.recount_failed(object, Some(work.history.cause), None);
+    }
+
+    /// Makes the work due now.
+    fn hasten(&mut self, object: &mut Object, id: u64, mut work: FailedWork) {
+        let now = object.time(self.cx.now.wall);
+        if work.task.due > now {
+            work.task = self.reschedule(object, work.task, now);
+        }
+        self.keep_failed(object, id, &work);
+    }
+
+    /// Hastens what another build may be able to run, from the id after `after` on.
+    pub fn review_failed(&mut self, object: &mut Object, after: u64) {
+        let mut records = self.failed_after(object, after, REVIEWED_AT_ONCE);
+        if let Some(&(after, _)) = records.get(REVIEWED_AT_ONCE - 1) {
+            let due = object.time(self.cx.now.wall) + REVIEW_GAP;
+            self.schedule(object, due, &Task::ReviewFailed { after }, None);
+        }
+        records.retain(|(_, work)| work.history.cause.blames_the_build());
+        records.into_iter().for_each(|(id, work)| self.hasten(object, id, work));
+    }
+
+    fn failed_after(&self, object: &Object, after: u64, limit: usize) -> Vec<(u64, FailedWork)> {
+        let rows = self.log.space(&object.space).under(RECORD, Some(&record_row(after)), limit);
+        rows.iter().map(|(row, work)| (number(&row[RECORD.len()..]), decode(work))).collect()
+    }
+}

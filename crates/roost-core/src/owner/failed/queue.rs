@@ -1,0 +1,76 @@
+//! Keeps a sender's later messages behind one that has failed, and holds up nothing else.
+//!
+//! The batch's acknowledgement waits too, so the sender sends no more. An object therefore
+//! holds one batch for each sender at most.
+
+use bytes::Bytes;
+
+use super::{BEHIND, BLOCKER};
+use crate::ids::ObjectKey;
+use crate::owner::agenda::{Task, TaskId};
+use crate::owner::layout::{Edit, OWED, Typed, decode, row};
+use crate::owner::lineage::Lineage;
+use crate::owner::object::Object;
+use crate::owner::tenure::Owner;
+use crate::storage::Patch;
+
+pub(super) type Queued = (TaskId, Task, Lineage);
+
+fn owed_row(sender: &ObjectKey) -> Bytes {
+    row(&[OWED, sender.as_bytes()])
+}
+
+fn blocker_row(sender: &ObjectKey) -> Bytes {
+    row(&[BLOCKER, sender.as_bytes()])
+}
+
+fn behind_prefix(sender: &ObjectKey) -> Bytes {
+    row(&[BEHIND, sender.as_bytes(), &[0]])
+}
+
+impl Owner<'_> {
+    pub(super) fn block_sender(&mut self, object: &Object, sender: &ObjectKey, message: u64) {
+        self.write(object, Patch::default().with(blocker_row(sender), &message));
+    }
+
+    /// Takes the task out of the agenda if it may not pass a failed message. Says whether it did.
+    pub fn queue_if_blocked(
+        &mut self,
+        object: &mut Object,
+        id: TaskId,
+        task: &Task,
+        lineage: Lineage,
+    ) -> bool {
+        let (Task::Message { from: sender, .. } | Task::Acknowledge { to: sender }) = task else {
+            return false;
+        };
+        let blocker = self.read_if_any_failed::<u64>(&object.space, &blocker_row(sender));
+        if blocker.is_none_or(|blocker| blocker == id.serial) {
+            return false;
+        }
+        self.remove_task(object, id);
+        let patch = if let Task::Acknowledge { .. } = task {
+            Patch::default().with(owed_row(sender), &())
+        } else {
+            Patch::default().with(row(&[&behind_prefix(sender), &id.row()]), &(id, task, lineage))
+        };
+        self.write(object, patch);
+        true
+    }
+
+    /// Each message gets its old place back, so they run in the order in which they came.
+    pub(super) fn unblock_sender(&mut self, object: &mut Object, sender: &ObjectKey) {
+        let mut patch = Patch::default().remove(blocker_row(sender));
+        let queued = self.log.space(&object.space).under(&behind_prefix(sender), None, usize::MAX);
+        for (row, message) in queued {
+            let (id, task, lineage): Queued = decode(&message);
+            self.insert_task(object, id, &task, Some(lineage));
+            patch = patch.remove(row);
+        }
+        if self.read::<()>(&object.space, &owed_row(sender)).is_some() {
+            self.schedule_now(object, &Task::Acknowledge { to: sender.clone() }, None);
+            patch = patch.remove(owed_row(sender));
+        }
+        self.write(object, patch);
+    }
+}

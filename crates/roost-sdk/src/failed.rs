@@ -1,0 +1,103 @@
+//! The words and rules for work that has failed, which a cluster and a test's
+//! [`World`](crate::testing::World) share.
+//!
+//! Only the code that was meant to judge a piece of work may end it. If a build lacks that code, or
+//! the code crashes, the work is kept and tried again, and nobody who waits for it hears anything.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Failure, Timestamp};
+
+const FIRST_BACKOFF: Duration = Duration::from_millis(250);
+const MAX_BACKOFF: Duration = Duration::from_secs(600);
+
+/// When work is due that only a new owner or an operator starts again.
+pub const NEVER: Timestamp = Timestamp(u64::MAX);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Message,
+    Timer,
+    Callback,
+    Effect,
+}
+
+/// Why the last try failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// The build lacks the class, the method or the effect, or cannot read the arguments.
+    Unsupported,
+    /// The handler panicked, passed a limit, or could not be started.
+    Crashed,
+    /// The handler of a timer, a callback or an effect returned an error.
+    Errored,
+    /// An effect has used up its attempts, and has no callback to tell.
+    Exhausted,
+}
+
+impl Cause {
+    pub const ALL: [Self; 4] = [Self::Unsupported, Self::Crashed, Self::Errored, Self::Exhausted];
+
+    pub fn of(failure: &Failure) -> Self {
+        match failure {
+            Failure::NoSuchMethod | Failure::BadArguments(_) | Failure::Forbidden(_) => {
+                Self::Unsupported
+            }
+            Failure::Panicked(_) | Failure::TooLarge(_) => Self::Crashed,
+            Failure::Refused { .. } => Self::Errored,
+        }
+    }
+
+    /// Whether a deploy is the likely cure, so that a new owner tries the work at once.
+    pub fn blames_the_build(self) -> bool {
+        matches!(self, Self::Unsupported | Self::Crashed)
+    }
+}
+
+/// When to try a call again that has failed `tries` times in a row, or `None` if the failure ends
+/// it. `exists` says whether its object has any state.
+pub fn next_try(
+    kind: Kind,
+    cause: Cause,
+    tries: u32,
+    exists: bool,
+    now: Timestamp,
+) -> Option<Timestamp> {
+    match (kind, cause) {
+        (Kind::Message, Cause::Errored) => None,
+        // An empty object has no state for time to change, so the same build would fail again.
+        (Kind::Callback, _) if !exists => cause.blames_the_build().then_some(NEVER),
+        _ => Some(now + backoff(tries)),
+    }
+}
+
+/// How long to wait after the given number of failures in a row.
+pub fn backoff(failures: u32) -> Duration {
+    (FIRST_BACKOFF * (1 << failures.saturating_sub(1).min(16))).min(MAX_BACKOFF)
+}
+
+/// What the callback of a discarded message or effect hears.
+pub fn discarded(kind: Kind) -> Failure {
+    let detail = "an operator discarded it";
+    match kind {
+        Kind::Effect => Failure::effect_failed(detail),
+        _ => Failure::refused("discarded", detail),
+    }
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+impl fmt::Display for Cause {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}

@@ -1,0 +1,110 @@
+//! What happens to work that fails, with no operator.
+
+use roost_sdk::App;
+use roost_sim::{object_key, secs, us};
+use serde_json::json;
+
+use super::builds::{
+    BookThatPanicsAtTwo, BookWithoutArgument, BookWithoutMethod, UNLUCKY, good, with_book,
+    without_book,
+};
+use super::{ann, book, cluster_of, deploy, heard, numbers, post, tell};
+use crate::raw::write_request;
+
+fn messages_wait_in_order_under(build: App) {
+    let mut sim = cluster_of(build);
+    post(&mut sim, &ann(), &[2, 3, 4]);
+    post(&mut sim, &ann(), &[5]);
+    assert_eq!(heard(&mut sim), json!([]));
+
+    deploy(&mut sim, good());
+    assert_eq!(numbers(&mut sim), json!([2, 3, 4, 5]));
+    assert_eq!(heard(&mut sim), json!(["ok", "ok", "ok", "ok"]));
+}
+
+#[test]
+fn messages_to_a_class_that_the_build_lacks_wait_in_order() {
+    messages_wait_in_order_under(without_book());
+}
+
+#[test]
+fn messages_to_a_method_that_the_build_lacks_wait_in_order() {
+    messages_wait_in_order_under(with_book::<BookWithoutMethod>());
+}
+
+#[test]
+fn messages_with_an_argument_that_the_build_lacks_wait_in_order() {
+    messages_wait_in_order_under(with_book::<BookWithoutArgument>());
+}
+
+#[test]
+fn a_message_whose_handler_panics_runs_after_the_fix_and_its_sender_hears_only_that() {
+    messages_wait_in_order_under(with_book::<BookThatPanicsAtTwo>());
+}
+
+#[test]
+fn a_failed_message_holds_up_only_its_own_sender() {
+    let mut sim = cluster_of(with_book::<BookThatPanicsAtTwo>());
+    post(&mut sim, &ann(), &[1, 2, 3]);
+    post(&mut sim, &object_key("clerk", "bob@nyc2"), &[7]);
+    tell(&mut sim, &book(), "enter", json!({"number": 8}));
+    assert_eq!(numbers(&mut sim), json!([1, 7, 8]));
+}
+
+#[test]
+fn a_refusal_is_final_and_holds_nothing_up() {
+    let mut sim = cluster_of(with_book::<BookThatPanicsAtTwo>());
+    post(&mut sim, &ann(), &[UNLUCKY, 1]);
+    assert_eq!(heard(&mut sim), json!(["no", "ok"]));
+    deploy(&mut sim, good());
+    assert_eq!((numbers(&mut sim), heard(&mut sim)), (json!([1]), json!(["no", "ok"])));
+}
+
+#[test]
+fn a_timer_that_has_backed_off_for_minutes_runs_as_soon_as_the_fix_is_deployed() {
+    let mut sim = cluster_of(with_book::<BookThatPanicsAtTwo>());
+    tell(&mut sim, &book(), "enter_later", json!({"number": 2}));
+    sim.run_for(secs(135));
+    deploy(&mut sim, good());
+    assert_eq!(numbers(&mut sim), json!([2]));
+}
+
+#[test]
+fn an_effect_with_one_attempt_runs_though_its_owner_crashes_as_it_begins() {
+    let mut recorded = 0;
+    for crash_after in (0..8000).step_by(1000) {
+        let mut sim = cluster_of(good());
+        tell(&mut sim, &ann(), "hire", json!({}));
+        let owner = sim.owner(&ann()).unwrap();
+        sim.begin_request(owner, write_request(&ann(), "mail", json!({"token": 1})));
+        sim.run_for(us(crash_after));
+        sim.crash(owner);
+        sim.run_for(secs(15));
+        let heard = heard(&mut sim);
+        assert!(heard == json!([]) || heard == json!(["ok"]), "{heard} after {crash_after} µs");
+        recorded += usize::from(heard != json!([]));
+    }
+    assert!(recorded > 0, "no crash came late enough");
+}
+
+#[test]
+fn a_callback_that_refuses_ends_with_its_deleted_object() {
+    let mut sim = cluster_of(good());
+    tell(&mut sim, &ann(), "hire", json!({}));
+    tell(&mut sim, &ann(), "mail_and_quit", json!({"panics": false}));
+    sim.run_for(secs(30));
+    assert_eq!(sim.owner(&ann()), None);
+}
+
+#[test]
+fn a_callback_that_panics_on_its_deleted_object_is_not_tried_again_by_the_same_owner() {
+    let mut sim = cluster_of(good());
+    tell(&mut sim, &ann(), "hire", json!({}));
+    tell(&mut sim, &ann(), "mail_and_quit", json!({"panics": true}));
+    sim.run_for(secs(30));
+    assert_eq!(sim.total(|counters| counters.handler_panics), 1);
+
+    tell(&mut sim, &ann(), "hire", json!({}));
+    deploy(&mut sim, good());
+    assert_eq!(heard(&mut sim), json!(["ok"]));
+}
