@@ -136,11 +136,20 @@ impl<P: Clone> Copier<P> {
         taken
     }
 
-    /// The receiver has dropped a piece of this pass, and waits for [`Self::oldest`].
-    pub fn go_back(&mut self, missed: Pass) {
-        if missed == self.pass {
+    /// The receiver has dropped a piece of the `missed` pass, and waits for [`Self::oldest`].
+    /// Returns whether that is news.
+    pub fn go_back(&mut self, missed: Pass) -> bool {
+        let is_news = missed == self.pass;
+        if is_news {
             (self.sent, self.pass) = (0, Pass(missed.0.wrapping_add(1)));
         }
+        is_news
+    }
+
+    /// Forgets the pieces in flight, for a stream that is to go on from elsewhere.
+    pub fn clear(&mut self) {
+        self.go_back(self.pass);
+        (self.unacked, self.unacked_bytes, self.booking) = Default::default();
     }
 
     pub fn oldest(&self) -> Option<&P> {

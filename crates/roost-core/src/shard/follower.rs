@@ -1,17 +1,19 @@
 //! Following a leader: taking its entries, promising not to replace it, and saying what is synced.
 
 use super::host::Host;
-use super::ledger::{Holding, Ledger};
+use super::ledger::Ledger;
 use super::log::{Entry, Position};
 use super::message::{Ack, Body, Has, Lead, Sender, Task};
 use super::replica::{Promise, Replica, Role};
 use super::timing::PROMISE;
 use crate::context::Context;
+use crate::copier::Pass;
 use crate::ids::{LogIndex, NodeId};
 use crate::time::Instant;
 
-/// How much applied log a follower keeps for others, in case it comes to lead.
-const KEPT_BYTES: u64 = 2 << 20;
+/// A follower keeps this part of [a backlog](crate::copier::Limits::backlog_bytes) of applied log
+/// for others, in case it comes to lead.
+const KEPT_SHARE: usize = 32;
 
 pub struct Following {
     pub leader: NodeId,
@@ -23,8 +25,10 @@ pub struct Following {
     commit: LogIndex,
     /// Whether the leader held its lease when it last spoke.
     pub is_leased: bool,
+    /// The pass of the last piece of a copy, if that had to be dropped.
+    pub missed: Option<Pass>,
     /// `None` if an ack is due even with nothing new to report.
-    reported: Option<Has>,
+    reported: Option<(Has, Option<Pass>)>,
 }
 
 impl Following {
@@ -36,6 +40,7 @@ impl Following {
             verified: if last.term == ledger.term() { last.index } else { ledger.commit() },
             commit: LogIndex::default(),
             is_leased: false,
+            missed: None,
             reported: None,
         }
     }
@@ -60,7 +65,7 @@ impl Replica {
             Task::Heartbeat => self.owe_ack(),
             Task::Notice => {}
             Task::Append { prev, entries } => self.on_append(host, from, prev, entries),
-            Task::Copy(chunk) => self.on_chunk(host, chunk),
+            Task::Copy(pass, piece) => self.on_piece(host, pass, *piece),
         }
 
         let Role::Following(following) = &mut self.role else { return };
@@ -71,8 +76,8 @@ impl Replica {
         if self.ledger.is_whole() {
             let commit = following.commit.min(following.verified);
             self.commit_through(cx, host, commit);
-            self.ledger.trim(lead.floor, KEPT_BYTES);
         }
+        self.ledger.trim(lead.floor, lead.needed, cx.pacer.limits.backlog_bytes, KEPT_SHARE);
     }
 
     fn on_append(&mut self, host: &mut Host, from: Sender, prev: Position, entries: Vec<Entry>) {
@@ -112,16 +117,19 @@ impl Replica {
     /// Sends one ack for the whole batch, if it has anything to say.
     pub fn flush_ack(&mut self, host: &mut Host) {
         let Role::Following(following) = &mut self.role else { return };
-        let has = match (self.ledger.holding(), self.copy) {
-            (Holding::Whole, _) => Has::Log(following.verified.min(self.ledger.durable())),
-            (Holding::Partial, Some((copy, count))) => {
-                Has::Chunks { copy, count, is_full: host.storage.is_behind() }
+        let has = match self.ledger.cursor() {
+            Some(cursor) => Has::Part(Box::new(cursor.clone())),
+            None if self.ledger.is_whole() => {
+                Has::Log(following.verified.min(self.ledger.durable()))
             }
-            _ => Has::Nothing,
+            None => Has::Nothing,
         };
-        if following.reported.replace(has) != Some(has) {
+        let report = (has, following.missed.filter(|_| !host.storage.is_behind()));
+        if following.reported.as_ref() != Some(&report) {
+            let (has, missed) = following.reported.insert(report).clone();
             let (leader, promised) = (following.leader, following.promised);
-            let ack = Ack { promised, confirmed: self.confirmed, draining: host.draining, has };
+            let ack =
+                Ack { promised, confirmed: self.confirmed, draining: host.draining, has, missed };
             self.send(host, leader, Body::Ack(ack));
         }
     }

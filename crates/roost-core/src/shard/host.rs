@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 
 use super::ShardEvent;
-use super::copy::Budget;
 use super::outbox::Outbox;
 use super::peers::Peers;
 use super::polls::Polls;
@@ -17,7 +16,6 @@ pub struct Host {
     pub outbox: Outbox,
     pub peers: Peers,
     pub events: VecDeque<ShardEvent>,
-    pub copy_budget: Budget,
     pub polls: Polls,
     pub started: Instant,
     /// The node is about to be stopped, and hands over whatever it leads.
@@ -35,7 +33,6 @@ impl Host {
             outbox: Outbox::default(),
             peers: Peers::default(),
             events: VecDeque::new(),
-            copy_budget: Budget::default(),
             polls: Polls::default(),
             started,
             draining: false,

@@ -49,13 +49,14 @@ impl Leader<'_> {
         self.leadership.holds_lease(now)
     }
 
-    /// False while too much is uncommitted, and while the lead is about to be handed over.
-    /// The owner then starts no turns, so that the log drains.
+    /// False while too much is uncommitted, while the lead is about to be handed over, and while a
+    /// member must catch up. The owner then starts no turns, so that the log drains.
     pub fn has_room(&self) -> bool {
         let log = self.ledger.log();
         let sealed = log.bytes_between(self.committed(), log.last_index());
         sealed + self.leadership.open_bytes.unwrap_or(0) < UNCOMMITTED_BYTES
             && self.leadership.handover.is_none()
+            && self.leadership.slowed_until.is_none()
             && !self.storage.is_behind()
     }
 

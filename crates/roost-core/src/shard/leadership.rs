@@ -10,7 +10,7 @@ use super::host::Host;
 use super::ledger::{Ledger, Record};
 use super::log::{Entry, Payload};
 use super::membership::{Membership, QUORUM};
-use super::message::{Ack, Body, Sender};
+use super::message::{Ack, Body, Has, Sender};
 use super::progress::Progress;
 use super::replica::{Replica, Role};
 use super::timing::{BEAT, LEASE, SILENCE};
@@ -39,6 +39,8 @@ pub struct Leadership {
     /// When to stop relying on the fastest followers alone.
     pub hedge_at: Option<Instant>,
     pub handover: Option<Handover>,
+    /// Writers wait for a follower that is catching up, until this moment at the latest.
+    pub slowed_until: Option<Instant>,
     /// The only sites in which members may be added.
     pub confined_to: Option<Vec<SiteId>>,
     /// Until this entry commits, a new member's copy would hold rows that `confined_to` ignores.
@@ -64,17 +66,18 @@ impl Leadership {
 
     /// Leaves out the deadline and retries, which the next heartbeat is soon enough for, unless
     /// entries are waiting.
-    pub fn wake_at(&self, ledger: &Ledger, host: &Host) -> Instant {
+    pub fn wake_at(&self, ledger: &Ledger) -> Instant {
         if self.open_bytes.is_some() || self.needs_review || self.needs_roll_call {
             return Instant::default();
         }
         let is_waiting = ledger.commit() < ledger.log().last_index();
         let followers = self.followers.iter().filter_map(|follower| match &follower.transfer {
-            Some(transfer) => transfer.wake_at(&host.copy_budget),
+            Some(transfer) => transfer.wake_at(),
             None => follower.retry_at().filter(|_| is_waiting),
         });
         let handover = self.handover.as_ref().map(|handover| handover.deadline);
-        followers.chain(self.hedge_at).chain(handover).fold(self.deadline, Instant::min)
+        let timers = [self.hedge_at, handover, self.slowed_until].into_iter().flatten();
+        followers.chain(timers).fold(self.deadline, Instant::min)
     }
 }
 
@@ -129,7 +132,7 @@ impl Replica {
         self.renew_lease(cx, host);
     }
 
-    pub fn on_ack(&mut self, cx: &Context, host: &mut Host, from: Sender, ack: Ack) {
+    pub fn on_ack(&mut self, cx: &mut Context, host: &mut Host, from: Sender, ack: Ack) {
         let now = cx.now.instant;
         let Role::Leading(leadership) = &mut self.role else { return };
         let pledge = leadership.pledges.as_ref().and_then(|pledges| pledges.get(&from.node));
@@ -144,10 +147,16 @@ impl Replica {
             *follower = Progress::new(from.node, self.ledger.log().last_index(), now);
         }
         let is_news = follower.latest.is_none() || follower.confirmed != ack.confirmed;
+        if let Has::Part(cursor) = &ack.has
+            && self.ledger.log().contains(cursor.applied)
+        {
+            // An earlier leader committed it, and the rows that go on from it must be no older.
+            self.ledger.commit_through(&mut host.storage, cursor.applied.index);
+        }
+        follower.follow_intake(cx, &self.ledger, &host.storage, &ack);
         if let Some(latency) = follower.on_ack(now, from, &ack) {
             host.peers.observe_latency(cx, from.node, latency);
         }
-        follower.follow_copy(now, ack.has);
         leadership.needs_review |= is_news;
         self.advance_commit(cx, host);
     }

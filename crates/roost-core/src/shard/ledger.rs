@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use super::log::{Base, Entry, Log, Payload, Position};
+use super::piece::{Cursor, Place};
 use crate::bugs::Bug;
 use crate::ids::{LogIndex, NodeId, ShardId, Term};
 use crate::storage::{RecordSeq, Storage, WriteSet};
@@ -24,7 +25,7 @@ pub enum Holding {
     /// Nothing, and no idea of what it had: the member is new, or its disk was lost.
     #[default]
     Blank,
-    /// Part of a copy. The member votes as if its log ended at the copy's base.
+    /// Part of a copy. Its log holds only entries that were committed without it.
     Partial,
     Whole,
     /// Nothing, since it was removed. It too votes as if its log ended at the base, which is
@@ -47,9 +48,17 @@ pub enum Record {
         base: Base,
         holding: Holding,
     },
+    /// Part of a copy that cannot be resumed. Only disks of format 1 have these.
     Chunk {
         rows: WriteSet,
         is_last: bool,
+    },
+    /// Committed entries that follow the log, and rows as of the last. They complete the copy up
+    /// to `next`, or else all of it.
+    Piece {
+        entries: Vec<Entry>,
+        rows: WriteSet,
+        next: Option<Place>,
     },
 }
 
@@ -65,10 +74,20 @@ pub enum Logged<R = Record> {
 #[derive(Serialize, Deserialize)]
 pub struct SavedLedger {
     term: Term,
-    holding: Holding,
+    holding: SavedHolding,
     base: Base,
     entries: Vec<Entry>,
     commit: LogIndex,
+}
+
+/// Encodes as [`Holding`] does, but for a copy that can be resumed.
+#[derive(Serialize, Deserialize)]
+enum SavedHolding {
+    Blank,
+    Partial,
+    Whole,
+    Tombstone,
+    PartialUpTo(Cursor),
 }
 
 pub struct Ledger {
@@ -76,6 +95,8 @@ pub struct Ledger {
     /// Votes are not kept: a member that has restarted takes this term's vote as spent.
     term: Term,
     holding: Holding,
+    /// Only while the holding is partial. It has applied the whole log.
+    cursor: Option<Cursor>,
     log: Log,
     /// Also the last entry applied. Between the log's base and its end.
     commit: LogIndex,
@@ -91,6 +112,7 @@ impl Ledger {
             shard,
             term: Term::default(),
             holding: Holding::Blank,
+            cursor: None,
             log: Log::default(),
             commit: LogIndex::default(),
             durable: LogIndex::default(),
@@ -102,14 +124,27 @@ impl Ledger {
         let SavedLedger { term, holding, base, entries, commit } = saved;
         let mut log = Log::after(base);
         entries.into_iter().for_each(|entry| log.push(entry));
-        Self { term, holding, commit, durable: log.last_index(), log, ..Self::blank(shard) }
+        let (holding, cursor) = match holding {
+            SavedHolding::Blank => (Holding::Blank, None),
+            SavedHolding::Partial => (Holding::Partial, None),
+            SavedHolding::PartialUpTo(cursor) => (Holding::Partial, Some(cursor)),
+            SavedHolding::Whole => (Holding::Whole, None),
+            SavedHolding::Tombstone => (Holding::Tombstone, None),
+        };
+        Self { term, holding, cursor, commit, durable: log.last_index(), log, ..Self::blank(shard) }
     }
 
     pub fn save(&self) -> SavedLedger {
         let from = self.log.index_within(SAVED_TAIL_BYTES, self.commit);
         SavedLedger {
             term: self.term,
-            holding: self.holding,
+            holding: match (self.holding, self.cursor.clone()) {
+                (Holding::Blank, _) => SavedHolding::Blank,
+                (Holding::Partial, None) => SavedHolding::Partial,
+                (Holding::Partial, Some(cursor)) => SavedHolding::PartialUpTo(cursor),
+                (Holding::Whole, _) => SavedHolding::Whole,
+                (Holding::Tombstone, _) => SavedHolding::Tombstone,
+            },
             base: self.log.base_at(from),
             entries: self.log.entries_after(from, u64::MAX),
             commit: self.commit,
@@ -122,6 +157,10 @@ impl Ledger {
 
     pub fn holding(&self) -> Holding {
         self.holding
+    }
+
+    pub fn cursor(&self) -> Option<&Cursor> {
+        self.cursor.as_ref()
     }
 
     pub fn is_whole(&self) -> bool {
@@ -176,7 +215,7 @@ impl Ledger {
         wanted: Instant,
     ) -> RecordSeq {
         let seq = storage.log_by(&Logged::Shard(self.shard, &record), wanted);
-        let extends_log = matches!(record, Record::Entries { .. } | Record::Chunk { .. });
+        let extends_log = matches!(record, Record::Entries { .. } | Record::Piece { .. });
         self.carry_out(storage, record);
         if extends_log && self.is_whole() {
             self.syncing.push_back((seq, self.log.last_index()));
@@ -219,9 +258,18 @@ impl Ledger {
         has_members
     }
 
-    /// Forgets applied entries through `floor`, and any more than `kept_bytes` old.
-    pub fn trim(&mut self, floor: LogIndex, kept_bytes: u64) {
-        self.log.trim(floor.max(self.log.index_within(kept_bytes, self.commit)).min(self.commit));
+    /// Forgets applied entries through `floor`, and those beyond a `share` of the backlog. Entries
+    /// after `needed` stay until they are a whole backlog old.
+    pub fn trim(
+        &mut self,
+        floor: LogIndex,
+        needed: Option<LogIndex>,
+        backlog: usize,
+        share: usize,
+    ) {
+        let within = |bytes| self.log.index_within(bytes as u64, self.commit);
+        let spared = needed.map_or(self.commit, |needed| needed.max(within(backlog)));
+        self.log.trim(floor.max(within(backlog / share)).min(spared).min(self.commit));
     }
 
     fn carry_out(&mut self, storage: &mut Storage, record: Record) {
@@ -235,16 +283,31 @@ impl Ledger {
             Record::Commit(index) => drop(self.apply_through(storage, index)),
             Record::Reset { base, holding } => {
                 storage.clear_shard(self.shard);
+                let cursor = (holding == Holding::Partial).then(|| Cursor::start(base.position));
                 let (term, commit, log) = (self.term, base.position.index, Log::after(base));
-                *self = Self { term, holding, commit, log, ..Self::blank(self.shard) };
+                *self = Self { term, holding, cursor, commit, log, ..Self::blank(self.shard) };
             }
             Record::Chunk { rows, is_last } => {
-                assert_eq!(self.holding, Holding::Partial);
-                storage.apply(self.shard, self.commit, &rows);
-                if is_last {
-                    self.holding = Holding::Whole;
-                }
+                self.cursor = None;
+                self.install(storage, &rows, is_last);
             }
+            Record::Piece { entries, rows, next } => {
+                let cursor = self.cursor.take().expect("a piece continues a copy");
+                entries.into_iter().for_each(|entry| self.log.push(entry));
+                self.apply_through(storage, self.log.last_index());
+                self.install(storage, &rows, next.is_none());
+                let (since, applied) = (cursor.since, self.log.last());
+                self.cursor =
+                    next.map(|next| Cursor { since, applied, next: next.max(cursor.next) });
+            }
+        }
+    }
+
+    fn install(&mut self, storage: &mut Storage, rows: &WriteSet, is_last: bool) {
+        assert_eq!(self.holding, Holding::Partial);
+        storage.apply(self.shard, self.commit, rows);
+        if is_last {
+            self.holding = Holding::Whole;
         }
     }
 

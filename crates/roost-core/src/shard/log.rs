@@ -30,12 +30,18 @@ pub enum Payload {
 }
 
 impl Entry {
+    pub fn bytes(&self) -> u64 {
+        self.payload.bytes()
+    }
+}
+
+impl Payload {
     /// Roughly, in memory.
     pub fn bytes(&self) -> u64 {
         const OVERHEAD: u64 = 96;
-        match &self.payload {
-            Payload::Writes(writes) => OVERHEAD + writes.len() as u64,
-            Payload::Members(_) => 4 * OVERHEAD,
+        match self {
+            Self::Writes(writes) => OVERHEAD + writes.len() as u64,
+            Self::Members(_) => 4 * OVERHEAD,
         }
     }
 }

@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::log::{Base, Entry, Position};
+use super::piece::{Cursor, Piece};
+use crate::copier::Pass;
 use crate::ids::{Incarnation, LogIndex, NodeId, ShardId, Term};
 use crate::io::Priority;
-use crate::storage::WriteSet;
 use crate::time::Instant;
 
 /// All that one node has to tell another at one priority, about every shard that they share.
@@ -99,7 +100,9 @@ impl Body {
             Self::Lead(Lead { task: Task::Append { entries, .. }, .. }) => {
                 entries.iter().map(Entry::bytes).sum()
             }
-            Self::Lead(Lead { task: Task::Copy(chunk), .. }) => chunk.rows.len() as u64,
+            Self::Lead(Lead { task: Task::Copy(_, piece), .. }) => {
+                piece.entries.iter().map(Entry::bytes).sum::<u64>() + piece.rows.len() as u64
+            }
             _ => 0,
         }
     }
@@ -107,7 +110,7 @@ impl Body {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Lead(Lead { task: Task::Append { .. }, .. }) => Priority::Request,
-            Self::Lead(Lead { task: Task::Copy(_), .. }) => Priority::Bulk,
+            Self::Lead(Lead { task: Task::Copy(..), .. }) => Priority::Bulk,
             _ => Priority::Lease,
         }
     }
@@ -119,6 +122,8 @@ pub struct Lead {
     pub commit: LogIndex,
     /// Every member has the log through here, so nobody need keep it in memory.
     pub floor: LogIndex,
+    /// A member that is catching up needs the log after here, from whoever leads next too.
+    pub needed: Option<LogIndex>,
     /// Whether the leader holds its lease, and so serves.
     pub leased: bool,
     pub task: Task,
@@ -135,18 +140,7 @@ pub enum Task {
         prev: Position,
         entries: Vec<Entry>,
     },
-    Copy(Chunk),
-}
-
-/// Part of the rows as of `base`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Chunk {
-    /// When the copy began, which orders the copies of one term.
-    pub copy: Instant,
-    pub number: u32,
-    pub is_last: bool,
-    pub base: Base,
-    pub rows: WriteSet,
+    Copy(Pass, Box<Piece>),
 }
 
 /// A follower's whole state, so only the latest matters.
@@ -157,18 +151,15 @@ pub struct Ack {
     pub confirmed: bool,
     pub draining: bool,
     pub has: Has,
+    /// It has dropped a piece of this pass, and is ready for that to come again.
+    pub missed: Option<Pass>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Has {
     /// The leader's log, synced through here.
     Log(LogIndex),
-    Chunks {
-        copy: Instant,
-        count: u32,
-        /// It drops any more until its checkpoints have caught up.
-        is_full: bool,
-    },
+    Part(Box<Cursor>),
     Nothing,
 }
 

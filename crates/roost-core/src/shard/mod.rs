@@ -11,9 +11,9 @@
 //! - When too few are confirmed, all five *recover* in two rounds (`election`, `leadership`).
 //! - Followers *promise* not to vote for a while, which makes the lease (`follower`, `timing`).
 //! - Entries go first to the fastest two followers (`fanout`, `replication`).
-//! - A shard picks its own leader (`handover`) and members (`repair`, `copy`, `removal`).
+//! - A shard picks its own leader (`handover`) and members (`repair`, `catch_up`, `removal`).
 
-mod copy;
+mod catch_up;
 mod election;
 mod fanout;
 mod follower;
@@ -29,6 +29,7 @@ mod message;
 mod outbox;
 mod peers;
 mod persist;
+mod piece;
 mod polls;
 mod progress;
 mod removal;
@@ -196,7 +197,7 @@ impl Shards {
         let storage = &self.host.storage;
         let timers = [self.host.lazy_at, storage.sync_due_at(), storage.checkpoint_due_at()];
         let timers = timers.into_iter().flatten().fold(self.beat_at, Instant::min);
-        replicas.map(|replica| replica.wake_at(&self.host)).fold(timers, Instant::min)
+        replicas.map(Replica::wake_at).fold(timers, Instant::min)
     }
 
     pub fn poll_event(&mut self) -> Option<ShardEvent> {

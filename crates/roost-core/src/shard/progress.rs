@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
-use super::copy::Transfer;
+use super::catch_up::Transfer;
+use super::ledger::Ledger;
 use super::log::Log;
 use super::message::{Ack, Has, Sender};
 use super::timing::{REPAIR_GRACE, SILENCE};
+use crate::context::Context;
+use crate::copier::{Backpressure, Limits};
 use crate::ids::{Incarnation, LogIndex, NodeId};
+use crate::storage::Storage;
 use crate::time::Instant;
 
 /// The most that may be sent and not yet acknowledged.
@@ -43,6 +47,8 @@ pub struct Progress {
     /// The commit index that it was last told, and when.
     pub told: (LogIndex, Instant),
     pub transfer: Option<Transfer>,
+    /// Holds the shard's writers back while the follower answers but cannot catch up.
+    backpressure: Backpressure,
     /// Since when it could have taken over the lead.
     pub fit_since: Option<Instant>,
 }
@@ -65,6 +71,7 @@ impl Progress {
             retry: (now, FIRST_RETRY),
             told: (LogIndex::default(), now),
             transfer: None,
+            backpressure: Backpressure::default(),
             fit_since: None,
         }
     }
@@ -99,6 +106,50 @@ impl Progress {
         let (_, sent_at) = self.timed.take_if(|(timed, _)| *timed <= index)?;
         self.timed = (self.sent > index).then_some((self.sent, self.last_sent_at));
         Some(now - sent_at)
+    }
+
+    /// Begins, advances or ends the follower's copy, and credits its writers with what it has
+    /// taken. Comes before [`Self::on_ack`].
+    pub fn follow_intake(
+        &mut self,
+        cx: &mut Context,
+        ledger: &Ledger,
+        storage: &Storage,
+        ack: &Ack,
+    ) {
+        let (now, log) = (cx.now.instant, ledger.log());
+        let cursor = if let Has::Part(cursor) = &ack.has { Some(&**cursor) } else { None };
+        let taken = match (&ack.has, &mut self.transfer) {
+            (&Has::Log(index), None) => log.bytes_between(self.matched, index) as usize,
+            (&Has::Log(index), Some(_)) if index >= log.base_index() => {
+                (self.transfer, self.matched) = (None, self.matched.max(index));
+                self.resume_after(now, index);
+                0
+            }
+            (_, Some(transfer)) => transfer.on_ack(cx, ledger, storage, cursor, ack.missed),
+            (_, None) => {
+                self.transfer = Some(Transfer::new(cx, ledger, storage, cursor));
+                0
+            }
+        };
+        self.backpressure.on_taken(now, taken);
+    }
+
+    /// The log has grown by an entry of this size.
+    pub fn on_written(&mut self, now: Instant, limits: Limits, log: &Log, bytes: usize) {
+        if self.is_fit(now, log) {
+            self.backpressure = Backpressure::default();
+        } else if self.is_silent(now) || self.latest.is_none() {
+            self.backpressure.waive(limits);
+        } else {
+            self.backpressure.on_written(now, limits, bytes);
+        }
+    }
+
+    /// Until when the shard's writers must wait for it, if they must.
+    pub fn holds_writers_until(&self, now: Instant, limits: Limits, log: &Log) -> Option<Instant> {
+        let until = self.backpressure.closed_until(now, limits)?.min(self.heard + SILENCE);
+        (now < until && !self.is_fit(now, log)).then_some(until)
     }
 
     pub fn on_sent(&mut self, now: Instant, through: LogIndex) {
@@ -143,8 +194,11 @@ impl Progress {
         self.transfer.is_none() && !self.is_silent(now) && in_flight < WINDOW_BYTES
     }
 
-    pub fn is_catching_up(&self, now: Instant, log: &Log) -> bool {
-        now - self.heard < REPAIR_GRACE && !self.is_fit(now, log)
+    /// The entry after which it needs the log, if it is catching up. A copy is dear, so the log is
+    /// kept for one through any silence.
+    pub fn needs_log_after(&self, now: Instant, log: &Log) -> Option<LogIndex> {
+        let is_catching_up = now - self.heard < REPAIR_GRACE && !self.is_fit(now, log);
+        self.transfer.as_ref().map(Transfer::applied).or(is_catching_up.then_some(self.matched))
     }
 
     /// Whether its ack of a new entry would count, and come soon.

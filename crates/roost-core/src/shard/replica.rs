@@ -26,9 +26,6 @@ pub struct Replica {
     pub has_voted: bool,
     /// The current term is durable once this record is.
     pub term_record: RecordSeq,
-    /// The latest copy that has begun in this term, and how many of its chunks are in. It outlasts
-    /// the role, so that a late chunk of an earlier copy is always known for one.
-    pub copy: Option<(Instant, u32)>,
     pub promise: Promise,
     /// No leader of this term or an earlier one has a lease.
     pub released: Term,
@@ -67,7 +64,6 @@ impl Replica {
             named_by: None,
             has_voted: true,
             term_record: RecordSeq::default(),
-            copy: None,
             promise: Promise::default(),
             released: Term::default(),
             timeout: Instant::default(),
@@ -90,7 +86,7 @@ impl Replica {
             Body::Lead(_) => self.send(host, from.node, Body::Outdated),
             Body::Ack(ack) if is_current => self.on_ack(cx, host, from, ack),
             Body::Gap { prev, hint, sent } if is_current => {
-                self.on_gap(cx, from, prev, hint, sent);
+                self.on_gap(cx, host, from, prev, hint, sent);
             }
             Body::Ack(_) | Body::Gap { .. } | Body::Outdated => {}
             Body::Release { term, successor } => {
@@ -111,7 +107,10 @@ impl Replica {
 
     pub fn tick(&mut self, cx: &mut Context, host: &mut Host) {
         match &self.role {
-            Role::Leading(_) => self.check_quorum(cx, host),
+            Role::Leading(_) => {
+                self.review_backpressure(cx);
+                self.check_quorum(cx, host);
+            }
             _ if cx.now.instant < self.timeout => {}
             Role::Following(following) => {
                 let leader = following.leader;
@@ -122,9 +121,9 @@ impl Replica {
         }
     }
 
-    pub fn wake_at(&self, host: &Host) -> Instant {
+    pub fn wake_at(&self) -> Instant {
         match &self.role {
-            Role::Leading(leadership) => leadership.wake_at(&self.ledger, host),
+            Role::Leading(leadership) => leadership.wake_at(&self.ledger),
             _ => self.timeout,
         }
     }
@@ -178,7 +177,7 @@ impl Replica {
             _ => self.role = Role::Waiting { heir: None },
         }
         self.term_record = self.ledger.record(&mut host.storage, Record::Term(term));
-        (self.has_voted, self.copy) = (false, None);
+        self.has_voted = false;
     }
 
     /// Applies the log through `index`. Returns whether a membership was among the entries.

@@ -1,5 +1,6 @@
 //! Getting a leader's entries and commits to its followers, and filling the gaps that they report.
 
+use super::catch_up::Transfer;
 use super::fanout::{self, Audience};
 use super::host::Host;
 use super::leadership::Leadership;
@@ -8,7 +9,7 @@ use super::log::Payload;
 use super::message::{Body, Lead, Note, Sender, Task};
 use super::progress::Progress;
 use super::replica::{Replica, Role};
-use super::timing::LAZY_DELAY;
+use super::timing::{LAZY_DELAY, REPAIR_GRACE};
 use crate::context::Context;
 use crate::ids::LogIndex;
 use crate::time::Instant;
@@ -16,12 +17,9 @@ use crate::time::Instant;
 /// An append ends with the entry that reaches this size. A backlog this large is never held back.
 const APPEND_BYTES: u64 = 128 << 10;
 
-/// How much applied log a leader keeps for a long silent follower. Beyond it that needs a copy.
-const KEPT_BYTES: u64 = 8 << 20;
-
-/// The same for one that is catching up. It needs all that was written during its copy, and takes
-/// that only when the copy has ended.
-const KEPT_BYTES_TO_CATCH_UP: u64 = 64 << 20;
+/// A leader keeps this part of [a backlog](crate::copier::Limits::backlog_bytes) of applied log for
+/// a follower that has long been silent. Beyond it that needs a copy.
+const KEPT_SHARE: usize = 8;
 
 /// The node's timers that are due in this flush.
 #[derive(Clone, Copy)]
@@ -36,14 +34,15 @@ pub struct Courier<'a> {
     pub ledger: &'a Ledger,
     pub now: Instant,
     floor: LogIndex,
+    needed: Option<LogIndex>,
     leased: bool,
 }
 
 impl Courier<'_> {
     pub fn send(&self, host: &mut Host, follower: &mut Progress, task: Task) {
-        let Self { ledger, floor, leased, .. } = *self;
+        let Self { ledger, floor, needed, leased, .. } = *self;
         follower.told = (ledger.commit(), self.now);
-        let body = Body::Lead(Lead { commit: ledger.commit(), floor, leased, task });
+        let body = Body::Lead(Lead { commit: ledger.commit(), floor, needed, leased, task });
         host.outbox.send(follower.node, Note { shard: ledger.shard, term: ledger.term(), body });
     }
 
@@ -55,6 +54,18 @@ impl Courier<'_> {
             let prev = log.position(follower.sent).expect("sending resumes within the log");
             follower.on_sent(self.now, LogIndex(prev.index.0 + entries.len() as u64));
             self.send(host, follower, Task::Append { prev, entries });
+        }
+    }
+
+    fn send_pieces(&self, cx: &mut Context, host: &mut Host, follower: &mut Progress) {
+        follower.transfer.take_if(|transfer| transfer.is_left_behind(self.ledger.log()));
+        if self.now - follower.heard >= REPAIR_GRACE {
+            follower.transfer.iter_mut().for_each(Transfer::rest);
+        }
+        while let Some(transfer) = &mut follower.transfer
+            && let Some((pass, piece)) = transfer.poll(cx, self.ledger, &host.storage)
+        {
+            self.send(host, follower, Task::Copy(pass, Box::new(piece)));
         }
     }
 
@@ -80,7 +91,12 @@ impl Replica {
         if leadership.open_bytes.take().is_some() {
             let writes = host.storage.seal(self.ledger.shard).unwrap_or_default();
             cx.counters.entries += 1;
-            self.append(cx, host, Payload::Writes(writes));
+            let payload = Payload::Writes(writes);
+            for follower in &mut leadership.followers {
+                let bytes = payload.bytes() as usize;
+                follower.on_written(cx.now.instant, cx.pacer.limits, self.ledger.log(), bytes);
+            }
+            self.append(cx, host, payload);
         }
         if needs_review {
             self.review_members(cx, host);
@@ -92,9 +108,20 @@ impl Replica {
         self.finish_handover(cx, host);
     }
 
+    /// Decides whether the batch's writers must wait for a follower.
+    pub fn review_backpressure(&mut self, cx: &mut Context) {
+        let Role::Leading(leadership) = &mut self.role else { return };
+        let (now, limits, log) = (cx.now.instant, cx.pacer.limits, self.ledger.log());
+        let followers = leadership.followers.iter();
+        let until = followers.filter_map(|it| it.holds_writers_until(now, limits, log)).max();
+        let was_free = std::mem::replace(&mut leadership.slowed_until, until).is_none();
+        cx.counters.writers_slowed += u64::from(was_free && until.is_some());
+    }
+
     pub fn on_gap(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
+        host: &Host,
         from: Sender,
         prev: LogIndex,
         hint: LogIndex,
@@ -108,7 +135,7 @@ impl Replica {
         }
         let base = self.ledger.log().base_index();
         if prev <= base {
-            follower.needs_copy(cx.now.instant);
+            follower.transfer = Some(Transfer::new(cx, &self.ledger, &host.storage, None));
         } else {
             follower.resume_after(cx.now.instant, hint.clamp(base, LogIndex(prev.0 - 1)));
         }
@@ -118,16 +145,17 @@ impl Replica {
 impl Leadership {
     fn replicate(&mut self, cx: &mut Context, host: &mut Host, ledger: &mut Ledger, due: Due) {
         let now = cx.now.instant;
-        let floor = self.trim(now, ledger);
+        let (floor, needed) = self.trim(cx, ledger);
         let eager = self.entry_audience(cx, &host.peers, ledger);
         let renewers = match due {
             Due { roll_call: true, .. } => Audience::Everyone,
             Due { beat: true, .. } => self.beat_audience(cx, &host.peers, ledger.log()),
             _ => Audience::Nobody,
         };
-        let courier = Courier { ledger, now, floor, leased: self.holds_lease(now) };
+        let courier = Courier { ledger, now, floor, needed, leased: self.holds_lease(now) };
         let log = ledger.log();
         for follower in &mut self.followers {
+            courier.send_pieces(cx, host, follower);
             if follower.sent < log.base_index() && follower.transfer.is_none() {
                 // It may have more than we know. If not, it reports a gap and gets a copy.
                 follower.resume_after(now, log.base_index());
@@ -138,7 +166,6 @@ impl Leadership {
                 courier.send_entries(host, follower);
             }
             courier.retry_if_due(host, follower);
-            courier.send_chunk(host, follower);
 
             let lacks_news = |follower: &Progress| follower.told.0 < ledger.commit();
             let is_listening = !follower.is_silent(now) && follower.transfer.is_none();
@@ -155,12 +182,14 @@ impl Leadership {
         }
     }
 
-    /// Frees the log that no follower needs, and returns how far all of them have it.
-    fn trim(&self, now: Instant, ledger: &mut Ledger) -> LogIndex {
-        let matched = self.followers.iter().map(|follower| follower.matched);
-        let floor = matched.fold(ledger.durable(), LogIndex::min);
-        let is_needed = self.followers.iter().any(|it| it.is_catching_up(now, ledger.log()));
-        ledger.trim(floor, if is_needed { KEPT_BYTES_TO_CATCH_UP } else { KEPT_BYTES });
-        floor
+    /// Frees the log that no follower needs. Returns how far all of them have it, and from where
+    /// those that are catching up need it.
+    fn trim(&self, cx: &Context, ledger: &mut Ledger) -> (LogIndex, Option<LogIndex>) {
+        let followers = self.followers.iter();
+        let floor = followers.clone().map(|it| it.matched).fold(ledger.durable(), LogIndex::min);
+        let needed =
+            followers.filter_map(|it| it.needs_log_after(cx.now.instant, ledger.log())).min();
+        ledger.trim(floor, needed, cx.pacer.limits.backlog_bytes, KEPT_SHARE);
+        (floor, needed)
     }
 }

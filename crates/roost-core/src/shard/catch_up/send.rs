@@ -1,0 +1,103 @@
+//! The leader's side of a copy.
+
+use std::time::Duration;
+
+use super::source::Source;
+use crate::context::Context;
+use crate::copier::{Copier, Pass};
+use crate::ids::LogIndex;
+use crate::shard::ledger::Ledger;
+use crate::shard::log::Log;
+use crate::shard::piece::{Cursor, Piece};
+use crate::storage::Storage;
+use crate::time::Instant;
+
+const ACK_WAIT: Duration = Duration::from_millis(500);
+
+/// A copy on its way to one follower.
+pub struct Transfer {
+    copier: Copier<Piece>,
+    /// `None` while it rests, so that a view of the rows is not held for a member that is gone.
+    source: Option<Source>,
+    /// The follower needs the log after this entry.
+    applied: LogIndex,
+}
+
+impl Transfer {
+    pub fn new(cx: &mut Context, ledger: &Ledger, storage: &Storage, has: Option<&Cursor>) -> Self {
+        let copier = Copier::new(cx.now.instant, ACK_WAIT);
+        let mut transfer = Self { copier, source: None, applied: LogIndex::default() };
+        transfer.begin(cx, ledger, storage, has);
+        transfer
+    }
+
+    /// Goes on from what the follower has, if the log reaches back to that.
+    fn begin(
+        &mut self,
+        cx: &mut Context,
+        ledger: &Ledger,
+        storage: &Storage,
+        has: Option<&Cursor>,
+    ) {
+        let has = has.filter(|it| ledger.log().position(it.applied.index) == Some(it.applied));
+        match has {
+            Some(_) => cx.counters.copies_resumed += 1,
+            None => cx.counters.copies_begun += 1,
+        }
+        let source = self.source.insert(Source::new(ledger, storage, has));
+        self.applied = source.read_through();
+        self.copier.clear();
+    }
+
+    /// Takes note of what the follower has, and returns how much of that is new.
+    pub fn on_ack(
+        &mut self,
+        cx: &mut Context,
+        ledger: &Ledger,
+        storage: &Storage,
+        has: Option<&Cursor>,
+        missed: Option<Pass>,
+    ) -> usize {
+        let now = cx.now.instant;
+        let taken = self.copier.acknowledge(now, |piece| has.is_some_and(|it| it.has(piece)));
+        self.applied = self.applied.max(has.map_or(self.applied, |it| it.applied.index));
+        let has_gone_back = missed.is_some_and(|pass| self.copier.go_back(pass));
+        let fits = has.zip(self.copier.oldest()).is_some_and(|(it, piece)| it.may_take(piece));
+        if self.source.is_none() || (has_gone_back && !fits) {
+            self.begin(cx, ledger, storage, has);
+        }
+        taken
+    }
+
+    /// Sends nothing until the next ack.
+    pub fn rest(&mut self) {
+        if self.source.take().is_some() {
+            self.copier.clear();
+        }
+    }
+
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        ledger: &Ledger,
+        storage: &Storage,
+    ) -> Option<(Pass, Piece)> {
+        let source = self.source.as_mut()?;
+        let read = source.has_more().then_some(|limits| source.read(ledger, storage, limits));
+        self.copier.poll(cx.now.instant, &mut cx.pacer, read)
+    }
+
+    pub fn applied(&self) -> LogIndex {
+        self.applied
+    }
+
+    /// Whether the log has been trimmed of entries that the follower needs.
+    pub fn is_left_behind(&self, log: &Log) -> bool {
+        let read = self.source.as_ref().map_or(self.applied, Source::read_through);
+        read < log.base_index()
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.copier.wake_at()
+    }
+}
