@@ -1,102 +1,50 @@
 """Checks Roost's promises from outside, against what clients saw while faults were inflicted.
 
 cargo build --release
-python3 scripts/audit --seed 7    # ROOST=... names another binary
+python3 scripts/audit --seed 7          # ROOST=... names another binary
+python3 scripts/audit restore deploys   # only these parts
 
 It exits 0 only if every promise held, and every check noticed its doctored records.
 """
 
-import argparse
-import random
-import shutil
+import os
+import subprocess
 import sys
-import tempfile
-from collections import Counter
-from dataclasses import replace
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from signal import SIGKILL
-from typing import NoReturn
 
-sys.path.append(str(Path(__file__).resolve().parents[1]))
+import options
 
-import faults
-import payments
-from checks import judge
-from checks.state import appends, is_denied
-from cluster import Cluster
-from local_cluster import ROOT, Stuck
-from record import Record
-from run import Run
+HERE = Path(__file__).resolve().parent
+WEBSOCKETS = "websockets==17.4"
+LIBRARIES = HERE.parents[1] / "target/audit-libraries" / WEBSOCKETS
 
 
-def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
-    parser.add_argument("--seed", type=int, default=random.randrange(10**6))
-    parser.add_argument(
-        "--seconds", type=float, default=0, help="after one of each fault, draw more for this long"
-    )
-    parser.add_argument("--nodes-per-site", type=int, default=1)
-    parser.add_argument("--sites", type=int, choices=[10, 30], default=10)
-    parser.add_argument(
-        "--only",
-        nargs="+",
-        default=[],
-        choices=faults.BY_NAME,
-        metavar="FAULT",
-        help="to narrow a failure down: %(choices)s",
-    )
-    return parser.parse_args()
+def install_libraries() -> None:
+    if not (LIBRARIES / "websockets").exists():
+        pip = [sys.executable, "-m", "pip", "install", "--quiet", "--target", str(LIBRARIES)]
+        subprocess.run([*pip, WEBSOCKETS], check=True)
 
 
-def fail(record: Record, folder: Path, why: object) -> NoReturn:
-    record.save(folder / "record.jsonl")
-    sys.exit(f"FAILED: {why}\nThe record, logs and disks are in {folder}")
-
-
-def record_run(options: argparse.Namespace, folder: Path) -> Record:
-    record = Record()
-    payment_url = payments.serve(record, options.seed)
-    topology = ROOT / f"topologies/world-{options.sites}.json"
-    cluster = Cluster(folder / "cluster", topology, record, payment_url)
-    try:
-        cluster.found("--topology", topology, "--nodes-per-site", options.nodes_per_site)
-        Run(cluster, options.seed).perform(options.seconds, options.only)
-        # The watchers still run, and will soon find their streams cut.
-        streams = [replace(stream) for stream in record.streams]
-        return replace(record, calls=list(record.calls), streams=streams)
-    except Stuck as stuck:
-        (folder / "status.txt").write_text(cluster.run("status"))
-        fail(record, folder, stuck)
-    finally:
-        cluster.stop(SIGKILL)
-
-
-def summarize(record: Record) -> None:
-    statuses = Counter(send.status for call in record.calls for send in call.sends)
-    longest = max((span.ended - span.began for span in record.outages), default=0)
-    print(f"calls: {dict(Counter(call.mode for call in record.calls))}")
-    print(f"statuses, with 0 for no answer: {dict(sorted(statuses.items()))}")
-    print(f"appends said to be not_applied: {sum(map(is_denied, appends(record)))}")
-    print(f"orders: {sum(call.method == 'start' for call in record.calls)}")
-    print(f"exports: {len(record.exports)}")
-    print(f"calls of removed nodes: {len(record.calls_of_the_removed)}")
-    for crowd in record.crowds:
-        errors = Counter(outcome for _, outcome, _ in crowd.posts if isinstance(outcome, str))
-        print(f"a crowd: {len(crowd.posts)} posts, {len(crowd.kept)} kept, errors {dict(errors)}")
-    print(f"longest wait for an object after a fault: {longest:.2f} s")
+def run_part(name: str, seed: int) -> bool:
+    """Each part has a process of its own, since one recorder's threads would slow another's."""
+    command = [sys.executable, "-u", str(HERE / "part.py"), *sys.argv[1:], "--seed", str(seed)]
+    env = os.environ | {"AUDIT_PART": name, "PYTHONPATH": f"{HERE.parent}:{LIBRARIES}"}
+    with subprocess.Popen(
+        command, env=env, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+    ) as part:
+        for line in part.stdout or []:
+            print(f"{name:8}| {line}", end="", flush=True)
+    return part.returncode == 0
 
 
 def main() -> None:
-    options = parse_options()
-    folder = Path(tempfile.mkdtemp(prefix="roost-audit-"))
-    print(f"seed {options.seed}, in {folder}", flush=True)
-    record = record_run(options, folder)
-    summarize(record)
-    if not judge(record):
-        fail(record, folder, "see the verdicts above")
-    shutil.rmtree(folder)
+    chosen = options.parse(__doc__)
+    install_libraries()
+    with ThreadPoolExecutor(chosen.jobs) as pool:
+        verdicts = list(pool.map(lambda name: run_part(name, chosen.seed), chosen.parts))
+    if failed := [name for name, held in zip(chosen.parts, verdicts) if not held]:
+        sys.exit(f"FAILED with seed {chosen.seed}: {', '.join(failed)}")
     print("Every promise held.")
 
 

@@ -11,7 +11,7 @@ from cluster import Cluster, sites_of
 from local_cluster import Node, until
 from placements import Placements
 from record import NO_ANSWER, Call, now
-from users import append, calls_of
+from users import User, append, calls_of, unique
 
 KEY_LIFETIME_S = 15 * 60
 KEYS_REUSED = 200
@@ -63,3 +63,13 @@ def reuse_keys(cluster: Cluster, dice: random.Random) -> None:
 
     with ThreadPoolExecutor(16) as pool:
         list(pool.map(reuse, dice.sample(firsts, min(len(firsts), KEYS_REUSED))))
+
+
+def reuse_a_key_for_a_long_number(cluster: Cluster) -> None:
+    """The two numbers are the same as floats."""
+    node, key = cluster.nodes[0], unique("key")
+    first, second = (
+        Call("register/long", "put", {"value": 10**20 + last}, "write", key) for last in (1, 2)
+    )
+    User(cluster, node, [], key).insist(first)
+    Client(cluster.record.reused_keys).send(node, second)

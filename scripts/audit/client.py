@@ -39,6 +39,7 @@ class Client:
             kind, retry_after = reply.getheader("Content-Type", ""), reply.getheader("Retry-After")
             send = Send(node.name, sent, now(), reply.status, body, kind, retry_after is not None)
             send.owner = reply.getheader("Roost-Owner", "")
+            send.cache_control = reply.getheader("Cache-Control", "")
         except (OSError, HTTPException) as error:
             connection.close()
             send = Send(node.name, sent, now(), NO_ANSWER, {"error": repr(error)})
@@ -67,8 +68,10 @@ def request(call: Call) -> tuple[str, str, str | None]:
 
 
 def headers(call: Call) -> dict[str, str]:
+    # Every other send spells its key as the IETF draft does.
+    is_quoted = call.key and len(call.sends) % 2
     chosen = {
-        "Idempotency-Key": call.key,
+        "Idempotency-Key": f'"{call.key}"' if is_quoted else call.key,
         "Roost-Read": call.mode == "snapshot" and "snapshot",
         "Roost-Min-Version": call.min_version,
         "Roost-Birth-Site": call.birth_site,

@@ -7,8 +7,8 @@ from math import inf
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP, Signals
 
-from local_cluster import PATIENCE_S, LocalCluster, Node, until
-from record import Record, Span, now
+from local_cluster import PATIENCE_S, LocalCluster, Node, Stuck, until
+from record import Command, Record, Span, now
 
 
 def sites_of(nodes: list[Node]) -> list[str]:
@@ -24,14 +24,27 @@ def in_region(nodes: list[Node], region: str) -> list[Node]:
 
 
 class Cluster(LocalCluster):
-    command_timeout_s = PATIENCE_S
+    command_timeout_s: float | None = PATIENCE_S
 
-    def __init__(self, folder: Path, topology: Path, record: Record, payment_url: str) -> None:
+    def __init__(self, folder: Path, topology: Path, record: Record, binary: str) -> None:
         super().__init__(folder)
-        self.env["LARKSPUR_PAYMENT_URL"] = payment_url
-        self.topology, self.record = topology, record
+        self.topology, self.record, self.binary = topology, record, binary
         self.downtimes: dict[str, Span] = {}
         self.removed: list[Node] = []
+
+    def command(self, verb: str, *args: object) -> list[str]:
+        return [self.binary, *super().command(verb, *args)[1:]]
+
+    def attempt(self, verb: str, *args: object) -> Command:
+        """Runs a command that may fail or hang, and records how it went."""
+        began = now()
+        try:
+            succeeded, output = True, self.run(verb, *args)
+        except Stuck as stuck:
+            succeeded, output = False, str(stuck)
+        command = Command(verb, list(map(str, args)), began, now(), succeeded, output)
+        self.record.commands.append(command)
+        return command
 
     def others(self, nodes: list[Node]) -> list[Node]:
         return [node for node in self.nodes if node not in nodes]
@@ -56,9 +69,12 @@ class Cluster(LocalCluster):
     def settle(self) -> None:
         """Waits until every node is confirmed, which is when the next may be restarted."""
         for node in self.nodes:
-            until(f"{node.name} is healthy", node.is_healthy)
-            if downtime := self.downtimes.pop(node.name, None):
-                downtime.ended = now()
+            self.await_health(node)
+
+    def await_health(self, node: Node) -> None:
+        until(f"{node.name} is healthy", node.is_healthy)
+        if downtime := self.downtimes.pop(node.name, None):
+            downtime.ended = now()
 
     def restart(self, nodes: list[Node]) -> None:
         self.kill(nodes)

@@ -4,6 +4,8 @@ Each connection has a process of its own, since the recorder could not reach the
 node sheds requests, uses funnels or moves its clients to a second thread.
 """
 
+import asyncio
+import json
 import time
 from collections.abc import Iterator
 from concurrent.futures import ProcessPoolExecutor
@@ -13,17 +15,17 @@ from multiprocessing import get_context
 
 from local_cluster import Node
 from record import Crowd, Post
-from web_socket import SILENCE_S, WebSocket
+from websockets import WebSocketException
+from websockets.asyncio.client import connect
 
 IN_FLIGHT = 4000
 REPEAT_EVERY = 8
-# With none, millions of refusals fill the recorder's memory.
-PAUSE_AFTER_ERRORS_S = 0.01
+SILENCE_S = 10
 
 
 def flood(node: Node, chat: str, name: int, ends: float) -> list[Post]:
     """Even sessions number their posts under one key, retry them, and repeat some that succeeded."""
-    connection, numbers = WebSocket(node), count(1)
+    numbers = count(1)
     waiting: dict[int, tuple[int, float]] = {}
     posts: list[Post] = []
 
@@ -35,21 +37,23 @@ def flood(node: Node, chat: str, name: int, ends: float) -> list[Post]:
             f'"args":{{"user":"","text":"{name}-{number}"}}{key}}}'
         )
 
-    with suppress(OSError):
-        connection.send([frame(session, next(numbers)) for session in range(IN_FLIGHT)])
-        while waiting:
-            answers, frames, time_now = connection.receive(), [], time.monotonic()
-            for answer in answers:
+    async def converse() -> None:
+        url = node.url.replace("http", "ws", 1) + "/v1/socket"
+        async with connect(url, proxy=None, ping_interval=None, max_queue=None) as socket:
+            for session in range(IN_FLIGHT):
+                await socket.send(frame(session, next(numbers)))
+            while waiting:
+                answer, time_now = json.loads(await socket.recv()), time.monotonic()
                 session, error = answer["id"], answer.get("error")
                 number, sent = waiting.pop(session)
                 outcome = f"{error['status']} {error['outcome']}" if error else answer["result"]
                 posts.append((f"{name}-{number}", outcome, time_now - sent))
                 if time_now < ends:
                     is_repeat = session % 2 == 0 and (error or len(posts) % REPEAT_EVERY == 0)
-                    frames.append(frame(session, number if is_repeat else next(numbers)))
-            connection.send(frames)
-            if any("error" in answer for answer in answers):
-                time.sleep(PAUSE_AFTER_ERRORS_S)
+                    await socket.send(frame(session, number if is_repeat else next(numbers)))
+
+    with suppress(OSError, WebSocketException):
+        asyncio.run(asyncio.wait_for(converse(), ends - time.monotonic() + SILENCE_S))
     return posts + [(f"{name}-{number}", "no answer", SILENCE_S) for number, _ in waiting.values()]
 
 

@@ -2,11 +2,11 @@
 
 import random
 import time
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Cluster, sites_of
-from local_cluster import until
-from record import Call, Json, Whereabouts
+from record import Call, Json, Whereabouts, is_open, now
 from targets import (
     CART_IDS,
     DOOR,
@@ -19,7 +19,7 @@ from targets import (
 )
 from users import User
 
-FINAL_STAGES = ("sold", "failed", "refunded")
+ORDERS_END_WITHIN_S = 60
 EVERYTHING = {"limit": 1_000_000}
 
 
@@ -36,13 +36,27 @@ class Ending:
             self.record.whereabouts.append(Whereabouts("pin", target, [site], [answer.owner]))
         return answer.outcome
 
-    def finish_order(self, order: str) -> None:
-        until(f"{order} ends", lambda: self.read(order, "status")["stage"] in FINAL_STAGES)
+    def finish_orders(self, orders: Iterable[str]) -> None:
+        """Reads each until it has ended. A check finds those that never do."""
+        deadline = now() + ORDERS_END_WITHIN_S
+
+        def finish(order: str) -> None:
+            while is_open(self.read(order, "status")) and now() < deadline:
+                time.sleep(0.2)
+
+        with ThreadPoolExecutor(32) as pool:
+            list(pool.map(finish, orders))
+
+    def read_the_shop(self) -> None:
+        self.read(SALE_HALL, "sold", EVERYTHING)
+        self.read(SALE_HALL, "counts")
+        for cart in CART_IDS:
+            self.read(f"cart/{cart}", "tickets")
 
     def read_everything(self) -> None:
         targets = {call.target for call in self.record.calls}
+        self.finish_orders(target for target in targets if target.startswith("checkout/"))
         with ThreadPoolExecutor(16) as pool:
-            list(pool.map(self.finish_order, (t for t in targets if t.startswith("checkout/"))))
             self.record.rings_before_the_lull = self.read(DOOR, "progress")["admitted"]
             # Nobody calls the hall now, so only its timer can tell the watchers of the last lapses.
             time.sleep(3)
@@ -57,8 +71,5 @@ class Ending:
             self.read(target, method)
         self.read(DOOR, "progress")
         self.read(PANTRY, "items")
-        for hall in HALL, SALE_HALL:
-            self.read(hall, "sold", EVERYTHING)
-        self.read(SALE_HALL, "counts")
-        for cart in CART_IDS:
-            self.read(f"cart/{cart}", "tickets")
+        self.read(HALL, "sold", EVERYTHING)
+        self.read_the_shop()

@@ -6,7 +6,7 @@ import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
-from record import Payment, Record
+from record import Json, Payment, Record
 
 LONGER_THAN_THE_SHOP_WAITS_S = 3.5
 
@@ -17,21 +17,22 @@ def serve(record: Record, seed: int) -> str:
     verdicts: dict[str, bool] = {}
     refunded: set[str] = set()
 
-    def apply(path: str, key: str, reference: str) -> bool:
+    def apply(path: str, key: str, body: Json) -> bool:
+        reference = body["reference"]
         with lock:
             if path == "/refunds":
                 refunded.add(reference)
                 approved = True
             else:
-                verdict = reference not in refunded and dice.random() < 0.85
-                approved = verdicts.setdefault(key, verdict)
-            record.payments.append(Payment(path, key, reference, approved))
+                approved = verdicts.setdefault(key, dice.random() < 0.85)
+                approved &= reference not in refunded
+            record.payments.append(Payment(path, key, reference, approved, body.get("card")))
             return approved
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self) -> None:
             body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-            approved = apply(self.path, self.headers["Idempotency-Key"], body["reference"])
+            approved = apply(self.path, self.headers["Idempotency-Key"], body)
             luck = dice.random()
             if luck < 0.05:
                 time.sleep(LONGER_THAN_THE_SHOP_WAITS_S)
@@ -44,6 +45,8 @@ def serve(record: Record, seed: int) -> str:
             pass
 
     class Server(ThreadingHTTPServer):
+        request_queue_size = 1024
+
         def handle_error(self, request: object, client_address: object) -> None:
             """A node that is killed leaves its request half sent."""
 

@@ -6,9 +6,9 @@ Times are seconds on the recorder's monotonic clock. The checks see nothing but 
 import json
 import time
 from collections import defaultdict
-from dataclasses import asdict, dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, Literal, Self
 
 Json = Any
 Mode = Literal["write", "read", "snapshot", "watch"]
@@ -35,6 +35,7 @@ class Send:
     content_type: str = "application/json"
     has_retry_after: bool = False
     owner: str = ""
+    cache_control: str = ""
 
     @property
     def is_definite(self) -> bool:
@@ -111,6 +112,7 @@ class Payment:
     key: str
     reference: str
     approved: bool
+    card: str | None = None
 
 
 @dataclass
@@ -126,6 +128,22 @@ class Crowd:
 class Export:
     began: float
     lines: list[str]
+
+
+@dataclass
+class Command:
+    """One run of `roost`."""
+
+    verb: str
+    args: list[str]
+    began: float
+    ended: float
+    succeeded: bool
+    output: str
+
+    def __str__(self) -> str:
+        verdict, words = "succeeded" if self.succeeded else "failed", [self.verb, *self.args]
+        return f"{words} {self.began:.3f}..{self.ended:.3f} {verdict}: {self.output[:400]!r}"
 
 
 @dataclass
@@ -145,6 +163,7 @@ class Record:
     payments: list[Payment] = field(default_factory=list)
     crowds: list[Crowd] = field(default_factory=list)
     exports: list[Export] = field(default_factory=list)
+    commands: list[Command] = field(default_factory=list)
     reused_keys: list[Call] = field(default_factory=list)
     """Writes under a key that another write had used."""
     calls_of_the_removed: list[Call] = field(default_factory=list)
@@ -169,6 +188,13 @@ class Record:
     """The node, object and last version of each open watch."""
     final: dict[str, Json] = field(default_factory=dict)
     """The body of a last read of each `CLASS/ID/METHOD`, after all else has ended."""
+    clock_error_s: float = 0.002
+    """How far an object's time may stray from the recorder's."""
+
+    def frozen(self) -> Self:
+        """A copy that the watchers, which run until the process ends, no longer add to."""
+        streams = [replace(stream) for stream in self.streams]
+        return replace(self, calls=list(self.calls), streams=streams)
 
     def answered(self, prefix: str = "") -> dict[str, list[tuple[Call, Send]]]:
         """Each object's definite answers by version, with a version's write before its reads."""
@@ -188,11 +214,16 @@ class Record:
 
     def save(self, path: Path) -> None:
         with path.open("w") as file:
-            for kind, value in asdict(self).items():
+            for kind, value in vars(self).items():
                 entries = list(value.items()) if isinstance(value, dict) else value
                 for entry in entries if isinstance(entries, list) else [entries]:
-                    print(json.dumps({kind: entry}), file=file)
+                    print(json.dumps({kind: entry}, default=vars), file=file)
 
 
 def is_change(call: Call, answer: Send) -> bool:
     return call.mode == "write" and answer.status == 200
+
+
+def is_open(status: Json) -> bool:
+    """Whether a checkout with this status exists and has yet to end."""
+    return status is not None and status["stage"] not in ("sold", "failed", "refunded")

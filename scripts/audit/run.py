@@ -16,7 +16,7 @@ from ending import Ending
 from faults.stage import Stage
 from local_cluster import Stuck
 from pantry import Pantry
-from record import Call, Export, Record, Span, now
+from record import Call, Export, now
 from repeating import Act, repeating
 from targets import (
     CART_IDS,
@@ -39,14 +39,6 @@ USERS = 50
 EXPORT_EVERY_S = 5
 
 
-def note_stalls(record: Record) -> None:
-    while True:
-        began = now()
-        time.sleep(0.02)
-        if now() - began > 0.1:
-            record.stalls.append(Span("recorder", began + 0.02, now()))
-
-
 class Run:
     def __init__(self, cluster: Cluster, seed: int) -> None:
         self.cluster, self.record, self.seed = cluster, cluster.record, seed
@@ -57,17 +49,18 @@ class Run:
     def user(self, site: str, name: object) -> User:
         return User(self.cluster, self.homes[site], self.logs, f"{self.seed} {site} {name}")
 
-    def perform(self, seconds: float, only: list[str]) -> None:
-        threading.Thread(target=note_stalls, args=[self.record], daemon=True).start()
+    def perform(self, menu: faults.Menu, seconds: float, only: list[str]) -> None:
         placements.try_from_every_node(self.cluster)
         self.set_up()
         with repeating([self.export_the_logs]):
             with repeating(self.load()):
-                faults.inflict_all(Stage(self.cluster, self.logs, self.seed), now() + seconds, only)
+                stage = Stage(self.cluster, self.logs, self.seed)
+                faults.inflict_all(stage, menu, now() + seconds, only)
             Ending(self.cluster, self.dice).read_everything()
         aftermath.try_the_sites(self.cluster, founders=list(self.homes))
         aftermath.call_the_removed(self.cluster, self.logs)
         aftermath.reuse_keys(self.cluster, self.dice)
+        aftermath.reuse_a_key_for_a_long_number(self.cluster)
 
     def set_up(self) -> None:
         office = self.user("nyc1", "office")

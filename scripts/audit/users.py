@@ -111,8 +111,8 @@ class User:
             time.sleep(luck)
             self.write(HALL, "buy" if luck < 0.3 else "release", buyer=buyer, seats=seats)
 
-    def check_out(self) -> None:
-        buyer = unique("")
+    def check_out(self, buyer: str = "", card: str = "card") -> None:
+        buyer = buyer or unique("")
         self.write(SALE_QUEUE, "join", buyer=buyer)
         self.write(SALE_QUEUE, "admit", count=100)
         seats = [int(buyer)]
@@ -122,7 +122,7 @@ class User:
             "start",
             sale=SALE,
             seats=seats,
-            card="card",
+            card=card,
             cart=self.dice.choice(CART_IDS),
             pay_within_ms=self.dice.choice([500, 60_000]),
         )

@@ -75,7 +75,7 @@ def sessions_never_go_back(record: Record) -> Iterator[str]:
 
 
 def keys_repeat_answers(record: Record) -> Iterator[str]:
-    """Once only: every repeat of a key gets the first answer, a refusal too, and no denial."""
+    """Once only: every repeat of a key, quoted or not, gets the first answer, a refusal too, and no denial."""
     for call in record.calls:
         answers = [(s.status, s.version, s.outcome) for s in call.sends if s.is_definite]
         if call.key and any(answer != answers[0] for answer in answers):
@@ -90,6 +90,14 @@ def keys_serve_one_write(record: Record) -> Iterator[str]:
     """Once only: after moves and failovers, another write under a used key is refused."""
     for call in record.reused_keys:
         if (call.sends[-1].status, call.sends[-1].body.get("code")) != (422, "key_reused"):
+            yield str(call)
+
+
+def caches_keep_no_owner_read(record: Record) -> Iterator[str]:
+    """Linearizable: an owner read forbids a proxy to answer the next one from its cache."""
+    for call in record.calls:
+        answer = call.answer if call.mode == "read" else None
+        if answer and not any(rule in answer.cache_control for rule in ("no-store", "no-cache")):
             yield str(call)
 
 

@@ -5,10 +5,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from math import inf
 
-from record import Call, Payment, Record, Send
+from record import Call, Payment, Record, Send, is_open
 from targets import HALL, HALL_SEATS, SALE_HALL
-
-from .timing import CLOCK_GRAIN_S
 
 LAPSES_WITHIN_S = 2
 
@@ -24,7 +22,8 @@ class Claim:
 class Hall:
     """A model of the seat map. A lapse has no caller, so it is inferred from the next answer."""
 
-    def __init__(self) -> None:
+    def __init__(self, clock_error_s: float) -> None:
+        self.clock_error_s = clock_error_s
         self.claims: dict[int, Claim] = {}
 
     def may_be_free(self, seat: int, answer: Send) -> bool:
@@ -48,7 +47,7 @@ class Hall:
         if answer.status != 200:
             return answer.outcome == "taken" and any(self.may_be_claimed(s, call) for s in seats)
         were_free = all(self.may_be_free(seat, answer) for seat in seats)
-        window = call.began + ttl - CLOCK_GRAIN_S, answer.answered + ttl + LAPSES_WITHIN_S
+        window = call.began + ttl - self.clock_error_s, answer.answered + ttl + LAPSES_WITHIN_S
         self.claims |= {seat: Claim("held", call.args["buyer"], *window) for seat in seats}
         return were_free
 
@@ -96,7 +95,7 @@ class Hall:
 
 def seats_replay(record: Record) -> Iterator[str]:
     """No seat is sold twice. Holds lapse neither early nor over 2 s late, and purchases never."""
-    hall = Hall()
+    hall = Hall(record.clock_error_s)
     for call, answer in record.answered(HALL)[HALL]:
         if not hall.accepts(call, answer):
             yield f"impossible: {call}"
@@ -110,6 +109,10 @@ def order_of(payment: Payment) -> str:
 
 def orders_add_up(record: Record) -> Iterator[str]:
     """Each charge ends in one sale or one refund, and the cart hears of each sale once."""
+    return unbalanced(record, [call for call in record.calls if call.method == "start"])
+
+
+def unbalanced(record: Record, starts: list[Call]) -> Iterator[str]:
     sold = {s["seat"]: s["buyer"] for s in record.final[f"{SALE_HALL}/sold"]["result"]}
     tickets = Counter(
         (path.split("/")[1], *ticket["seats"])
@@ -123,13 +126,22 @@ def orders_add_up(record: Record) -> Iterator[str]:
             refunded.add(order_of(payment))
         elif payment.approved:
             charges[order_of(payment)].add(payment.key)
-    for call in (call for call in record.calls if call.method == "start"):
+    for call in starts:
         order, [seat] = call.target, call.args["seats"]
         stage = record.final[f"{order}/status"]["result"]["stage"]
         kept = 0 if order in refunded else len(charges[order])
         facts = [int(sold.get(seat) == str(seat)), tickets[call.args["cart"], seat], kept]
-        if facts != [int(stage == "sold")] * 3 or len(charges[order]) > 1:
+        if len(charges[order]) > 1:
+            yield f"{order} was charged under each of {charges[order]}"
+        elif facts != [int(stage == "sold")] * 3:
             yield f"{order} is {stage}, with seats, tickets and charges kept {facts}"
+
+
+def orders_end(record: Record) -> Iterator[str]:
+    """No work is dropped: every order ends as sold, failed or refunded."""
+    for path, body in record.final.items():
+        if path.startswith("checkout/") and is_open(body["result"]):
+            yield f"{path} stayed {body['result']}"
 
 
 def effects_keep_their_keys(record: Record) -> Iterator[str]:

@@ -8,7 +8,6 @@ from targets import DOOR
 from .order import newest_before
 
 BOUND_S = 5
-CLOCK_GRAIN_S = 0.002
 
 
 def exchanges(record: Record) -> Iterator[tuple[str, Send]]:
@@ -72,7 +71,7 @@ def timers_ring_once(record: Record) -> Iterator[str]:
         if call.method == "progress" and answer.version >= paced.version:
             rings = answer.outcome["admitted"]
             if rings > rung:
-                last_ring = next_ring + (rings - rung - 1) - (rings - rung) * CLOCK_GRAIN_S
+                last_ring = next_ring + (rings - rung - 1) - (rings - rung) * record.clock_error_s
                 next_ring, rung = last_ring + 1, rings
             if rings != answer.version - paced.version or answer.answered < last_ring:
                 yield f"not before {last_ring:.3f}, with version {paced.version} at first: {call}"
@@ -89,7 +88,7 @@ def due_timers_ring_first(record: Record) -> Iterator[str]:
     newest = newest_before([pair for pair in pairs if pair[0].method != "join"])
     for call, answer in pairs:
         # Each version from `pace` on was made by a turn that set the timer for a second later.
-        if call.mode == "read" and answer.version <= newest(call.began - 1 - CLOCK_GRAIN_S):
+        if call.mode == "read" and answer.version <= newest(call.began - 1 - record.clock_error_s):
             yield f"a second after that version was shown: {call}"
 
 

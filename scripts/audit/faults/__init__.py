@@ -5,13 +5,35 @@ Each starts from a healthy cluster, and stays within what Roost says it survives
 
 import time
 from collections.abc import Callable
+from dataclasses import dataclass, field
 
 from record import Span, now
 
-from . import disks, membership, network, overload, processes
+from . import clocks, disks, membership, network, overload, processes
 from .stage import Stage
 
 Fault = Callable[[Stage], None]
+
+
+@dataclass
+class Menu:
+    repeatable: list[Fault]
+    first: list[Fault] = field(default_factory=list)
+    """These need the sites to be those of the topology."""
+    lasting: list[Fault] = field(default_factory=list)
+
+    def one_of_each(self, stage: Stage) -> list[Fault]:
+        plan = stage.dice.sample(self.repeatable, len(self.repeatable))
+        for fault in self.lasting:
+            plan.insert(stage.dice.randint(len(plan) // 2, len(plan)), fault)
+        return self.first + plan
+
+    def named(self, names: list[str]) -> list[Fault]:
+        faults = {fault.__name__: fault for fault in self.first + self.repeatable + self.lasting}
+        if set(names) - faults.keys():
+            raise SystemExit(f"this part's faults are {', '.join(faults)}")
+        return [faults[name] for name in names]
+
 
 REPEATABLE: list[Fault] = [
     processes.kill_two,
@@ -34,21 +56,21 @@ REPEATABLE: list[Fault] = [
     overload.kill_a_crowded_owner,
     overload.pause_a_crowded_owner,
 ]
-LASTING: list[Fault] = [membership.add_a_site, membership.remove_a_site, membership.declare_lost]
-FIRST: Fault = membership.lose_a_confined_copy
-"""It needs the sites to be those of the topology."""
-BY_NAME = {fault.__name__: fault for fault in [FIRST, *REPEATABLE, *LASTING]}
-
-
-def shuffled(stage: Stage) -> list[Fault]:
-    return stage.dice.sample(REPEATABLE, len(REPEATABLE))
-
-
-def one_of_each(stage: Stage) -> list[Fault]:
-    plan = shuffled(stage)
-    for fault in LASTING:
-        plan.insert(stage.dice.randint(len(plan) // 2, len(plan)), fault)
-    return [FIRST, *plan]
+FAILURES = Menu(
+    REPEATABLE,
+    first=[membership.lose_a_confined_copy],
+    lasting=[membership.add_a_site, membership.remove_a_site, membership.declare_lost],
+)
+WRONG_CLOCKS = Menu(
+    [
+        clocks.step_by_seconds,
+        clocks.step_by_hours,
+        clocks.step_by_a_month,
+        clocks.start_with_a_fast_clock,
+        clocks.fail_over_to_wrong_clocks,
+        clocks.cut_off_a_fast_clock,
+    ]
+)
 
 
 def inflict(stage: Stage, fault: Fault) -> None:
@@ -62,13 +84,11 @@ def inflict(stage: Stage, fault: Fault) -> None:
         print(f"{span.began:6.1f} to {span.ended:5.1f} s  {span.what}", flush=True)
 
 
-def inflict_all(stage: Stage, deadline: float, only: list[str]) -> None:
+def inflict_all(stage: Stage, menu: Menu, deadline: float, only: list[str]) -> None:
     """One of each fault, or only those named, and then more at random until the deadline."""
-    plan = one_of_each(stage)
-    if only:
-        plan = [BY_NAME[name] for name in only]
+    plan = menu.named(only) or menu.one_of_each(stage)
     while plan:
         inflict(stage, plan.pop(0))
         time.sleep(stage.dice.uniform(0, 1))
         if not plan and now() < deadline:
-            plan = shuffled(stage)[:1]
+            plan = [stage.dice.choice(menu.repeatable)]

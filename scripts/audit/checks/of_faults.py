@@ -1,15 +1,14 @@
-"""Every check, with ways to doctor a sound record that it must notice."""
+"""The checks of `faults` and `clocks`, each with ways to doctor a record that it must notice."""
 
 from collections.abc import Callable, Iterator
 from dataclasses import replace
+from typing import cast
 
 from record import (
     NO_ANSWER,
     Call,
-    Crowd,
     Json,
     Mode,
-    Post,
     Record,
     Rule,
     Send,
@@ -20,33 +19,23 @@ from record import (
 from targets import DOOR, HALL, PANTRY, REGISTERS, ROAMING_LOGS, SALE_HALL, pinned_log
 
 from . import crowd, exports, order, placement, sale, state, timing
+from .forging import (
+    LATER,
+    Checks,
+    Forgery,
+    R,
+    adding,
+    answering,
+    crowd_of,
+    ending_with,
+    first,
+)
 
-Check = Callable[[Record], Iterator[str]]
-Forgery = Callable[[Record], Record]
-LOG, LATER = ROAMING_LOGS[0], 1e6
+LOG = ROAMING_LOGS[0]
 DENIAL = {"code": "unavailable", "detail": "", "retryable": True, "outcome": "not_applied"}
 
 
-def first(record: Record, target: str, method: str) -> tuple[Call, Send]:
-    pairs = record.answered(target)[target]
-    return next((c, answer) for c, answer in pairs if c.method == method and answer.status == 200)
-
-
-def adding(record: Record, call: Call, *sends: Send) -> Record:
-    return replace(record, calls=[*record.calls, replace(call, sends=list(sends))])
-
-
-def answering(record: Record, call: Call, result: Json, version: int) -> Record:
-    body = {"result": result, "version": version}
-    return adding(record, call, Send("nyc1-0", LATER, LATER + 1, 200, body))
-
-
-def ending_with(record: Record, path: str, change: Callable[[Json], Json]) -> Record:
-    body = record.final[path] | {"result": change(record.final[path]["result"])}
-    return replace(record, final=record.final | {path: body})
-
-
-def old_read(mode: Mode, min_version: int = 0) -> Forgery:
+def old_read(mode: Mode, min_version: int = 0) -> Forgery[Record]:
     return lambda r: answering(r, Call(LOG, "length", {}, mode, None, min_version), 0, 0)
 
 
@@ -75,12 +64,12 @@ def answer_without_lease(record: Record) -> Record:
     return replace(old_read("read")(record), isolations=[Span("nyc1-0", LATER - 1, LATER + 2)])
 
 
-def failure_in_a_drain(status: int) -> Forgery:
+def failure_in_a_drain(status: int) -> Forgery[Record]:
     drains = [Span("nyc1-0", LATER - 1, LATER + 2)]
     return lambda record: replace(exchange(status, 1)(record), drains=drains)
 
 
-def door_shown(rings: int, versions: int) -> Forgery:
+def door_shown(rings: int, versions: int) -> Forgery[Record]:
     def forge(record: Record) -> Record:
         _, last = record.answered(DOOR)[DOOR][-1]
         result = {"admitted": last.outcome["admitted"] + rings}
@@ -88,10 +77,6 @@ def door_shown(rings: int, versions: int) -> Forgery:
         return adding(record, Call(DOOR, "progress", {}, "read"), replace(last, body=body))
 
     return forge
-
-
-def crowd_of(posts: list[Post], kept: list[str]) -> Forgery:
-    return lambda record: replace(record, crowds=[Crowd("chat/forged", posts, kept)])
 
 
 def dirty_read(record: Record) -> Record:
@@ -108,14 +93,14 @@ def hidden_row(record: Record) -> Record:
     return answering(record, Call(PANTRY, "items", {}, "read"), {}, added.version)
 
 
-def seat_shown(after: str, shown: str) -> Forgery:
+def seat_shown(after: str, shown: str) -> Forgery[Record]:
     def forge(record: Record) -> Record:
         call, answer = first(record, HALL, after)
         read = Call(HALL, "seat", {"seat": call.args["seats"][0]}, "read")
         seat = {"state": shown, "buyer": call.args["buyer"]}
         if (after, shown) == ("hold", "free"):
             body = {"result": seat, "version": answer.version}
-            return adding(record, read, replace(answer, answered=call.began, body=body))
+            return adding(record, read, replace(answer, answered=call.began - 1, body=body))
         return answering(record, read, seat, answer.version)
 
     return forge
@@ -126,7 +111,7 @@ def double_sale(record: Record) -> Record:
     return adding(record, replace(call, args=call.args | {"buyer": "rival"}), answer)
 
 
-def charged_again(**changes: Json) -> Forgery:
+def charged_again(**changes: Json) -> Forgery[Record]:
     def forge(record: Record) -> Record:
         paid = next(p for p in record.payments if p.path == "/charges" and p.approved)
         return replace(record, payments=[*record.payments, replace(paid, **changes)])
@@ -134,7 +119,7 @@ def charged_again(**changes: Json) -> Forgery:
     return forge
 
 
-def order_ended(stage: str, reason: str) -> Forgery:
+def order_ended(stage: str, reason: str) -> Forgery[Record]:
     def forge(record: Record) -> Record:
         order = next(call.target for call in record.calls if call.method == "start")
         status = {"stage": stage, "reason": reason}
@@ -158,7 +143,7 @@ def answer_of_the_removed(record: Record) -> Record:
     return replace(record, calls_of_the_removed=[first(record, LOG, "append")[0]])
 
 
-def exporting(change: Callable[[list[str]], list[str]]) -> Forgery:
+def exporting(change: Callable[[list[str]], list[str]]) -> Forgery[Record]:
     def forge(record: Record) -> Record:
         forged = [replace(export, lines=change(export.lines)) for export in record.exports[-1:]]
         return replace(record, exports=forged)
@@ -166,27 +151,28 @@ def exporting(change: Callable[[list[str]], list[str]]) -> Forgery:
     return forge
 
 
-def exchange(status: int, seconds: float) -> Forgery:
+def exchange(status: int, seconds: float) -> Forgery[Record]:
     send = Send("a running node", LATER, LATER + seconds, status, DENIAL)
     return lambda record: adding(record, Call(LOG, "length", {}, "read"), send)
 
 
-def stream(ids: list[int], cut: float | None) -> Forgery:
+def stream(ids: list[int], cut: float | None) -> Forgery[Record]:
     return lambda record: replace(record, streams=[Stream("a running node", LOG, 4, ids, cut)])
 
 
-def astray(rule: Rule) -> Forgery:
+def astray(rule: Rule) -> Forgery[Record]:
     whereabouts = [Whereabouts(rule, LOG, ["nyc1"], ["nyc1", "lon1"])]
     return lambda record: replace(record, whereabouts=whereabouts)
 
 
 TOO_LONG = [Span("forged", LATER, LATER + 5.1)]
-CHECKS: dict[Check, list[Forgery]] = {
+CHECKS: Checks[Record] = {
     state.writes_survive: [lambda r: ending_with(r, f"{LOG}/read", lambda log: log[1:])],
     state.registers_replay: [resurrection],
     state.removed_rows_hide_nothing: [hidden_row],
     order.real_time_order: [old_read("read")],
     order.leases_end: [answer_without_lease],
+    order.caches_keep_no_owner_read: [old_read("read")],
     order.one_history: [rival_write],
     state.reads_show_durable_state: [dirty_read],
     order.fresh_snapshots: [old_read("snapshot")],
@@ -242,6 +228,7 @@ CHECKS: dict[Check, list[Forgery]] = {
         lambda r: ending_with(r, "cart/cart0/tickets", lambda tickets: tickets[1:]),
         lambda r: ending_with(r, "cart/cart0/tickets", lambda tickets: tickets * 2),
     ],
+    sale.orders_end: [order_ended("paying", "")],
     sale.effects_keep_their_keys: [
         charged_again(key="another key", approved=False),
         charged_again(reference="another~order/0"),
@@ -253,3 +240,8 @@ CHECKS: dict[Check, list[Forgery]] = {
         lambda r: ending_with(r, f"{SALE_HALL}/counts", lambda counts: counts | {"held": 1}),
     ],
 }
+
+
+def borrowed(*checks: Callable[[Record], Iterator[str]]) -> Checks[R]:
+    """For another part. A forgery keeps the type of its record, as `replace` does."""
+    return cast(Checks[R], {check: CHECKS[check] for check in checks})
