@@ -126,7 +126,8 @@ impl Checkout {
         let reference = format!("{}/{}.{}", turn.id(), turn.now().0, turn.version());
         let pay_within = pay_within_ms.map_or(Duration::MAX, Duration::from_millis);
         let pay_within = pay_within.min(MAX_PAYMENT_TIME);
-        let order = Order { reference, buyer, sale, seats, cart, card, had_card: false, pay_within };
+        let order =
+            Order { reference, buyer, sale, seats, cart, card, had_card: false, pay_within };
         self.order.set(&order.clone().without_card());
         self.stage.set(&Some(Stage::Reserving));
         let position = Queue::CALL.position(&order.buyer);

@@ -33,6 +33,7 @@ pub struct Problem {
 impl Problem {
     const REFUSED: u16 = 409;
     pub(crate) const OVERLOADED: u16 = 429;
+    pub(crate) const UNAVAILABLE: u16 = 503;
 
     /// Reads an error response, which a proxy on the way may have written in its own format.
     pub(crate) fn from_response(status: http::StatusCode, body: &[u8]) -> Self {
@@ -124,6 +125,19 @@ impl Error {
     pub(crate) fn lost(gateway: &str, cause: &str) -> Self {
         let (gateway, cause) = (gateway.to_owned(), cause.to_owned());
         Self::Unreachable { gateway, cause, outcome: Outcome::Unknown }
+    }
+
+    /// What a gateway that cannot reach a watch's object would say to a call of it.
+    pub(crate) fn stalled() -> Self {
+        Self::from(Problem {
+            status: Problem::UNAVAILABLE,
+            code: "unavailable".to_owned(),
+            detail: "the gateway cannot reach the object".to_owned(),
+            retryable: true,
+            outcome: Outcome::NotApplied,
+            version: None,
+            retry_after: None,
+        })
     }
 
     pub(crate) fn bad_reply(error: serde_json::Error) -> Self {

@@ -22,6 +22,8 @@ impl Events {
     pub async fn of(mut response: Response, gateway: &str) -> Result<Self, Error> {
         if !response.status.is_success() {
             response.finish(gateway).await?;
+        } else if response.is_stalled {
+            return Err(Error::stalled());
         }
         Ok(Self { response, parser: Parser::default(), heard: Instant::now() })
     }
@@ -36,6 +38,7 @@ impl Events {
                     let problem = serde_json::from_slice::<Problem>(&data);
                     return Err(problem.map_or_else(Error::bad_reply, Error::from));
                 }
+                None if self.parser.is_stalled => return Err(Error::stalled()),
                 None => {}
             }
             let chunk = timeout_at(self.heard + MAX_SILENCE, self.response.chunk(gateway)).await;
@@ -60,6 +63,8 @@ struct Parser {
     /// This much of `unread` holds no line end, so a long line is searched only once.
     searched: usize,
     event: Event,
+    /// The gateway has said, since the last event, that it cannot reach the object.
+    is_stalled: bool,
 }
 
 impl Parser {
@@ -73,9 +78,11 @@ impl Parser {
             } else if let Some(name) = line.strip_prefix(b"event:") {
                 self.event.is_error = name.trim_ascii_start() != b"message";
             }
+            self.is_stalled |= line == b": stalled";
             let complete = line.is_empty() && !self.event.data.is_empty();
             self.unread.advance(end + 1);
             if complete {
+                self.is_stalled = false;
                 return Some(std::mem::take(&mut self.event));
             }
         }

@@ -12,10 +12,13 @@ use crate::call::RawReply;
 use crate::{Error, Outcome, Problem, http2};
 
 static OWNER: HeaderName = HeaderName::from_static("roost-owner");
+static WATCH: HeaderName = HeaderName::from_static("roost-watch");
 
 /// Keeps only the headers that a client acts on.
 pub(crate) struct Response {
     pub status: StatusCode,
+    /// It begins a watch whose object the gateway cannot reach.
+    pub is_stalled: bool,
     owner: Option<String>,
     retry_after_seconds: Option<u32>,
     body: Body,
@@ -30,6 +33,7 @@ impl From<http::Response<Body>> for Response {
     fn from(response: http::Response<Body>) -> Self {
         Self {
             status: response.status(),
+            is_stalled: response.headers().get(&WATCH).is_some_and(|state| state == "stalled"),
             owner: header(response.headers(), &OWNER),
             retry_after_seconds: header(response.headers(), &RETRY_AFTER),
             body: response.into_body(),

@@ -12,7 +12,8 @@ use serde_json::value::RawValue;
 use tokio::sync::{mpsc, watch};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
-use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
+use tokio_tungstenite::tungstenite::protocol::{CloseFrame, WebSocketConfig};
 use tokio_tungstenite::tungstenite::{self, Message};
 
 use crate::call::{Call, Mode, RawReply};
@@ -149,12 +150,13 @@ async fn serve(socket: Stream, mut commands: mpsc::UnboundedReceiver<Command>) -
     loop {
         tokio::select! {
             biased;
-            command = commands.recv() => match command? {
-                Command::Send { id, frame, waiter } => {
+            command = commands.recv() => match command {
+                None => break,
+                Some(Command::Send { id, frame, waiter }) => {
                     waiters.insert(id, waiter);
                     outbox.send(Message::text(frame)).ok()?;
                 }
-                Command::Forget { id } => {
+                Some(Command::Forget { id }) => {
                     if waiters.remove(&id).is_some_and(|waiter| waiter.is_watch) {
                         outbox.send(Message::text(format!(r#"{{"id":{id},"op":"cancel"}}"#))).ok()?;
                     }
@@ -173,6 +175,10 @@ async fn serve(socket: Stream, mut commands: mpsc::UnboundedReceiver<Command>) -
             }
         }
     }
+    let close = CloseFrame { code: CloseCode::Normal, reason: "".into() };
+    outbox.send(Message::Close(Some(close))).ok()?;
+    drop(outbox);
+    tokio::time::timeout(KEEP_ALIVE, writing).await.ok()?
 }
 
 fn deliver(waiters: &mut HashMap<u64, Waiter>, body: Bytes) -> Option<()> {

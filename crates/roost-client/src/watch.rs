@@ -2,6 +2,7 @@
 
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
@@ -14,7 +15,7 @@ use crate::events::Events;
 use crate::gateways::Gateway;
 use crate::retry::Repeat;
 use crate::socket::Answers;
-use crate::{Client, Error, Protocol, Reply};
+use crate::{Client, Error, Problem, Protocol, Reply};
 
 /// The least time between two connections of one watch, before jitter.
 const RECONNECT_GAP: Duration = Duration::from_millis(250);
@@ -28,6 +29,8 @@ pub struct Watch<R> {
     args: Option<Box<RawValue>>,
     version: Option<u64>,
     feed: Option<(Arc<Gateway>, Feed)>,
+    /// The index of the last feed's gateway, if that could not reach the object.
+    stalled_at: Option<usize>,
     reconnect_at: Option<Instant>,
     reconnects: u64,
     result: PhantomData<fn() -> R>,
@@ -55,13 +58,14 @@ impl<R: DeserializeOwned> Watch<R> {
             args,
             version: None,
             feed: None,
+            stalled_at: None,
             reconnect_at: None,
             reconnects: 0,
             result: PhantomData,
         }
     }
 
-    /// Waits for the next result. A broken connection is resumed, on another gateway if need be.
+    /// Waits for the next result. A broken or stalled watch is resumed, on another gateway if need be.
     /// After an error, calling this again goes on. A refusal is the result at its version.
     pub async fn next(&mut self) -> Result<Reply<R>, Error> {
         loop {
@@ -76,7 +80,9 @@ impl<R: DeserializeOwned> Watch<R> {
                 (Some(_), _) => {}
                 (None, answer @ (Ok(_) | Err(Error::BadReply(_)))) => return answer,
                 (None, Err(error)) => {
-                    self.feed = None;
+                    let status = error.problem().map(|problem| problem.status);
+                    let gateway = self.feed.take().map(|(gateway, _)| gateway.index);
+                    self.stalled_at = gateway.filter(|_| status == Some(Problem::UNAVAILABLE));
                     self.reconnects += 1;
                     if error.problem().is_some_and(|problem| !problem.retryable) {
                         return Err(error);
@@ -101,7 +107,8 @@ impl<R: DeserializeOwned> Watch<R> {
                 }
                 let gap = RECONNECT_GAP.mul_f64(1.0 + fastrand::f64());
                 self.reconnect_at = Some(Instant::now() + gap);
-                let open = Box::pin(self.connect()).await?;
+                let stalled_at = self.stalled_at.take();
+                let open = Box::pin(self.connect(stalled_at)).await?;
                 self.feed.insert(open)
             }
         };
@@ -114,12 +121,17 @@ impl<R: DeserializeOwned> Watch<R> {
         })
     }
 
-    async fn connect(&self) -> Result<(Arc<Gateway>, Feed), Error> {
+    /// Passes over the gateway `stalled_at` once, since it would take seconds to say so again.
+    async fn connect(&self, stalled_at: Option<usize>) -> Result<(Arc<Gateway>, Feed), Error> {
         let (shared, [class, id, method]) = (&*self.client.0, &self.names);
         let mode = Mode::Watch { after: self.version };
         let call = &Call { class, id, method, args: self.args.as_deref(), mode };
+        let is_passed_over = &AtomicBool::new(false);
         let attempt = |gateway| async move {
             let (Gateway { index, url, socket, .. }, http): (&Gateway, _) = (gateway, &shared.http);
+            if stalled_at == Some(*index) && !is_passed_over.swap(true, Relaxed) {
+                return Err(Error::stalled());
+            }
             let feed = if shared.protocol == Protocol::WebSocket {
                 Feed::Socket(socket.send(http, url, call).await?.begun(url).await?)
             } else {

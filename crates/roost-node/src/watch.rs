@@ -1,7 +1,8 @@
 //! One watch in the core, and one encoding of each update, for all who watch the same thing.
 //!
 //! A watcher is shown the latest update whenever it is ready for one. So a slow watcher gets
-//! merged updates, has no queue, and holds nobody up.
+//! merged updates, has no queue, and holds nobody up. While a watch is stalled its latest update
+//! may be old, and is shown to nobody.
 
 use std::sync::Arc;
 
@@ -18,7 +19,21 @@ use crate::http::Update;
 /// Keeps the ids of watches apart from those of requests.
 const WATCH_IDS: u64 = 1 << 63;
 
-type Feed = watch::Sender<Option<Arc<Update>>>;
+type Feed = watch::Sender<Status>;
+
+#[derive(Default)]
+struct Status {
+    latest: Option<Arc<Update>>,
+    is_stalled: bool,
+    /// How many stalls have begun.
+    stalls: u64,
+}
+
+pub enum News {
+    Update(Arc<Update>),
+    /// This node cannot reach the object, and goes on trying.
+    Stalled,
+}
 
 #[derive(Default)]
 pub struct Watches(Mutex<State>);
@@ -34,13 +49,24 @@ pub struct Watcher {
     node: Handle,
     id: ClientId,
     /// `None` only while it is dropped.
-    updates: Option<watch::Receiver<Option<Arc<Update>>>>,
+    updates: Option<watch::Receiver<Status>>,
+    stalls_told: u64,
 }
 
 impl Watches {
     pub fn publish(&self, id: ClientId, answer: Answer) {
         if let Some((_, feed)) = self.0.lock().feeds.get(&id) {
-            feed.send_replace(Some(Arc::new(Update::new(answer))));
+            let update = Arc::new(Update::new(answer));
+            feed.send_modify(|status| status.latest = Some(update));
+        }
+    }
+
+    pub fn set_stalled(&self, id: ClientId, is_stalled: bool) {
+        if let Some((_, feed)) = self.0.lock().feeds.get(&id) {
+            feed.send_modify(|status| {
+                status.is_stalled = is_stalled;
+                status.stalls += u64::from(is_stalled);
+            });
         }
     }
 
@@ -58,19 +84,31 @@ impl Watcher {
             state.started += 1;
             let (id, shared) = (ClientId(WATCH_IDS | state.started), Arc::new(watch.clone()));
             state.ids.insert(Arc::clone(&shared), id);
-            state.feeds.insert(id, (shared, Feed::new(None)));
+            state.feeds.insert(id, (shared, Feed::default()));
             node.input(Input::Watch(id, watch));
             id
         });
-        Self { node: node.clone(), id, updates: Some(state.feeds[&id].1.subscribe()) }
+        Self {
+            node: node.clone(),
+            id,
+            updates: Some(state.feeds[&id].1.subscribe()),
+            stalls_told: 0,
+        }
     }
 
-    /// The latest update, once there is one with a version above `after`.
-    pub async fn next(&mut self, after: Option<Version>) -> Arc<Update> {
+    /// The latest update, once there is one with a version above `after`, or word of a new stall.
+    pub async fn next(&mut self, after: Option<Version>) -> News {
         let updates = self.updates.as_mut().expect("not dropped");
-        let is_new = |update: &Option<Arc<Update>>| update.as_ref().map(|it| it.version) > after;
-        let latest = updates.wait_for(is_new).await.expect("a feed outlives its watchers");
-        latest.clone().expect("it is above something")
+        let is_news = |status: &Status| match status.is_stalled {
+            true => status.stalls > self.stalls_told,
+            false => status.latest.as_ref().map(|it| it.version) > after,
+        };
+        let status = updates.wait_for(is_news).await.expect("a feed outlives its watchers");
+        if status.is_stalled {
+            self.stalls_told = status.stalls;
+            return News::Stalled;
+        }
+        News::Update(status.latest.clone().expect("it is above something"))
     }
 }
 

@@ -270,6 +270,7 @@ impl Sim {
             match output {
                 Output::Respond(client, response) => self.on_response(client, response),
                 Output::Update(client, answer) => self.on_update(client, &answer),
+                Output::Stalled(..) => {}
                 Output::Send(to, message) => messages.push((to, message)),
                 Output::Disk(task) => self.start_writing(id, task),
                 Output::RunEffect(run) => self.run_effect(id, run),

@@ -1,7 +1,8 @@
 //! Watches. Each is answered anew from the node's copy whenever that reaches a new version.
 //!
 //! While there is no copy to use, as when the object has just moved, is confined to other sites or
-//! is too large, a watch polls the owner. So it goes on for as long as reads do.
+//! is too large, a watch polls the owner. So it goes on for as long as reads do. When they fail
+//! too it is *stalled*, which its clients are told, since silence would pass for no change.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::Version;
 use crate::io::{ClientId, Output, Watch};
-use crate::request::Answer;
+use crate::request::{Answer, Problem};
 use crate::route::Router;
 use crate::shard::Shards;
 use crate::time::Instant;
@@ -23,6 +24,9 @@ const MAX_POLLS: usize = 64;
 
 /// An object that awaits its birth is polled only in case word of that is lost.
 const POLL_UNBORN_EVERY: Duration = Duration::from_secs(5);
+
+/// While polls are failing, a watch that has waited this long for its own is stalled as well.
+const STALLED_AFTER: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Watches {
@@ -39,10 +43,19 @@ struct Watcher {
     sent: Option<Version>,
     /// In `to_check`. Changes that come meanwhile are merged.
     is_due: bool,
-    /// In `to_poll` or `polls`.
-    is_polling: bool,
+    /// Since when it has been in `to_poll` or `polls`.
+    polling_since: Option<Instant>,
+    is_stalled: bool,
     /// It was polled when the object was known to be unborn, so it has nothing to learn until then.
     quiet_until: Instant,
+}
+
+impl Watcher {
+    fn set_stalled(&mut self, cx: &mut Context, client: ClientId, is_stalled: bool) {
+        if std::mem::replace(&mut self.is_stalled, is_stalled) != is_stalled {
+            cx.outputs.push(Output::Stalled(client, is_stalled));
+        }
+    }
 }
 
 impl Watches {
@@ -50,7 +63,14 @@ impl Watches {
         let quiet_until = Instant::default();
         self.watchers.insert(
             client,
-            Watcher { watch, sent: None, is_due: true, is_polling: false, quiet_until },
+            Watcher {
+                watch,
+                sent: None,
+                is_due: true,
+                polling_since: None,
+                is_stalled: false,
+                quiet_until,
+            },
         );
         self.to_check.push_back(client);
     }
@@ -84,7 +104,9 @@ impl Watches {
             }
             let copy = subscription.live_copy(cx);
             if let Some(copy) = copy.filter(|copy| can_run(cx, &watcher.watch, copy.head.schema)) {
-                if watcher.sent < Some(copy.head.version) && !turns.is_running(object) {
+                if watcher.sent >= Some(copy.head.version) {
+                    watcher.set_stalled(cx, client, false);
+                } else if !turns.is_running(object) {
                     let question = watcher.watch.clone();
                     return Some(turns.start(
                         cx,
@@ -96,7 +118,8 @@ impl Watches {
                 continue;
             }
             let can_wait = watcher.sent.is_some() && cx.now.instant < watcher.quiet_until;
-            if !can_wait && !std::mem::replace(&mut watcher.is_polling, true) {
+            if !can_wait && watcher.polling_since.is_none() {
+                watcher.polling_since = Some(cx.now.instant);
                 if subscription.awaits_birth {
                     watcher.quiet_until = cx.now.instant + POLL_UNBORN_EVERY;
                 }
@@ -116,10 +139,12 @@ impl Watches {
     ) {
         if let Some(watcher) = self.watchers.get_mut(&client)
             && watcher.watch == *question
-            && watcher.sent < Some(answer.version)
         {
-            watcher.sent = Some(answer.version);
-            cx.outputs.push(Output::Update(client, answer));
+            if watcher.sent < Some(answer.version) {
+                watcher.sent = Some(answer.version);
+                cx.outputs.push(Output::Update(client, answer));
+            }
+            watcher.set_stalled(cx, client, false);
         }
     }
 
@@ -150,10 +175,25 @@ impl Watches {
             if let Output::Respond(poll, response) = output
                 && let Some((client, question)) = self.polls.remove(&poll)
             {
-                self.watchers.entry(client).and_modify(|watcher| watcher.is_polling = false);
-                if let Ok(answer) = response.answer {
-                    self.on_answer(cx, client, &question, answer);
+                self.watchers.entry(client).and_modify(|watcher| watcher.polling_since = None);
+                match response.answer {
+                    Ok(answer) => self.on_answer(cx, client, &question, answer),
+                    Err((Problem::Unavailable, _)) => self.on_failed_poll(cx, client),
+                    Err(_) => {}
                 }
+            }
+        }
+    }
+
+    /// Failing polls are slow and few run at once, so most watches would be long in finding out.
+    fn on_failed_poll(&mut self, cx: &mut Context, client: ClientId) {
+        if let Some(watcher) = self.watchers.get_mut(&client) {
+            watcher.set_stalled(cx, client, true);
+        }
+        for &client in &self.to_poll {
+            let Some(watcher) = self.watchers.get_mut(&client) else { continue };
+            if watcher.polling_since.is_some_and(|since| cx.now.instant - since >= STALLED_AFTER) {
+                watcher.set_stalled(cx, client, true);
             }
         }
     }

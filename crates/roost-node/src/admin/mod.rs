@@ -14,6 +14,7 @@ mod upkeep;
 use std::fmt::Display;
 
 use bytes::Bytes;
+use http::Method;
 use roost_core::cluster::NodeState;
 use roost_core::ids::ObjectKey;
 use roost_core::io::Input;
@@ -27,7 +28,7 @@ pub use self::ledger::INVITATION_LIFE;
 pub use self::report::NodeReport;
 use crate::Handle;
 use crate::config::{Amendment, Charter};
-use crate::http::{Problem, Response, json, parse, public_key};
+use crate::http::{Methods, Problem, Response, json, parse, public_key};
 
 /// An amendment to the charter that has `after` of them.
 #[derive(Serialize, Deserialize)]
@@ -69,34 +70,48 @@ pub(crate) async fn serve(
     request: http::Request<Bytes>,
 ) -> Result<Response, Problem> {
     let (node, folder, body) = (&node, node.folder(), request.body());
-    Ok(match (request.method().as_str(), request.uri().path()) {
-        ("GET", "/v1/cluster") => json(&report::describe(&folder.charter())),
-        ("GET", "/v1/admin/node") => json(&NodeReport::of(node)),
-        ("GET", "/v1/admin/activity") => json(&activity::Activity::sample(node).await),
-        ("POST", "/v1/admin/list") => json(&catalog::list(node, parse(body)?)?),
-        ("PUT", "/v1/admin/summaries") => json(&catalog::summarize(node, parse(body)?).await?),
-        ("PUT", "/v1/admin/export") => json(&backup::export(node, parse(body)?).await?),
-        ("PUT", "/v1/admin/import") => json(&backup::import(node, parse(body)?).await),
-        ("GET", "/v1/admin/charter") => json(&*folder.charter()),
-        ("GET", "/v1/admin/charter/agreed") => {
+    let mut methods = Methods::new(request.method());
+    Ok(match request.uri().path() {
+        "/v1/cluster" if methods.take(Method::GET) => json(&report::describe(&folder.charter())),
+        "/v1/admin/node" if methods.take(Method::GET) => json(&NodeReport::of(node)),
+        "/v1/admin/activity" if methods.take(Method::GET) => {
+            json(&activity::Activity::sample(node).await)
+        }
+        "/v1/admin/list" if methods.take(Method::POST) => json(&catalog::list(node, parse(body)?)?),
+        "/v1/admin/summaries" if methods.take(Method::PUT) => {
+            json(&catalog::summarize(node, parse(body)?).await?)
+        }
+        "/v1/admin/export" if methods.take(Method::PUT) => {
+            json(&backup::export(node, parse(body)?).await?)
+        }
+        "/v1/admin/import" if methods.take(Method::PUT) => {
+            json(&backup::import(node, parse(body)?).await)
+        }
+        "/v1/admin/charter" if methods.take(Method::GET) => json(&*folder.charter()),
+        "/v1/admin/charter/agreed" if methods.take(Method::GET) => {
             ledger::refresh(node).await?;
             json(&*folder.charter())
         }
-        ("PUT", "/v1/admin/amendments") => json(&propose(node, parse(body)?).await?),
-        ("PUT", "/v1/admin/news") => json(&folder.learn(body).map_err(unusable("bad_news"))?),
-        ("PUT", "/v1/admin/drain") => json(&drain(node)),
-        ("PUT", "/v1/admin/leave") => json(&leave(node)?),
-        ("GET", "/v1/admin/certificate") => json(&folder.certificate()),
-        ("PUT", "/v1/admin/certificate") => {
+        "/v1/admin/amendments" if methods.take(Method::PUT) => {
+            json(&propose(node, parse(body)?).await?)
+        }
+        "/v1/admin/news" if methods.take(Method::PUT) => {
+            json(&folder.learn(body).map_err(unusable("bad_news"))?)
+        }
+        "/v1/admin/drain" if methods.take(Method::PUT) => json(&drain(node)),
+        "/v1/admin/leave" if methods.take(Method::PUT) => json(&leave(node)?),
+        "/v1/admin/certificate" if methods.take(Method::GET) => json(&folder.certificate()),
+        "/v1/admin/certificate" if methods.take(Method::PUT) => {
             json(&folder.replace_certificate(parse(body)?).map_err(unusable("bad_certificate"))?)
         }
-        ("PUT", "/v1/admin/invitations") => {
+        "/v1/admin/invitations" if methods.take(Method::PUT) => {
             let Invitation { id, sealed } = parse(body)?;
             json(&ledger::invite(node, &id, &sealed).await?)
         }
-        ("POST", "/v1/admin/join") => json(&welcome(node, parse(body)?).await?),
-        ("GET", path) => console::file(path).ok_or_else(Problem::not_found)?,
-        _ => return Err(Problem::not_found()),
+        "/v1/admin/join" if methods.take(Method::POST) => json(&welcome(node, parse(body)?).await?),
+        path => console::file(path)
+            .filter(|_| methods.take(Method::GET))
+            .ok_or_else(|| methods.refusal())?,
     })
 }
 

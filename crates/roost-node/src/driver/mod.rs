@@ -165,6 +165,7 @@ impl Driver {
                     let _ = self.clients.remove(&client).map(|client| client.send(response));
                 }
                 Output::Update(watch, answer) => self.node.shared().watches.publish(watch, answer),
+                Output::Stalled(watch, is) => self.node.shared().watches.set_stalled(watch, is),
                 Output::RunEffect(effect) => tenant::run_effect(&self.node, effect),
             }
         }

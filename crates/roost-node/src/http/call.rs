@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use roost_core::ids::{ObjectKey, SiteId, Version};
 use roost_core::request::{IdempotencyKey, Operation, Outcome, Request, Timing};
+use roost_sdk::limits::IDEMPOTENCY_KEY_BYTES;
 use roost_sdk::runtime::{Access, Call, Caller, Classes};
 
 use super::budget::SMALL_BODY_BYTES;
@@ -13,8 +14,6 @@ use super::connections::Place;
 use super::{Clients, Problem};
 use crate::metrics::Kind;
 use crate::{Handle, clock};
-
-const MAX_KEY_BYTES: usize = 256;
 
 /// An object whose class exists.
 pub fn object_key(
@@ -38,10 +37,6 @@ pub fn is_read_only(node: &Handle, class: &str, method: &str) -> Result<bool, Pr
     Ok(found.ok_or_else(missing)?.read_only)
 }
 
-pub fn not_read_only() -> Problem {
-    Problem::new(405, "not_read_only", "this method writes, so it cannot be read or watched")
-}
-
 /// Refuses at the gateway what the owner would refuse. Copies and watches rely on it, since they
 /// give one answer to many callers.
 pub fn authorize(
@@ -60,12 +55,11 @@ pub fn idempotency_key(
     text: Option<String>,
     sequence: Option<u64>,
 ) -> Result<Option<IdempotencyKey>, Problem> {
-    match text {
-        Some(text) if (1..=MAX_KEY_BYTES).contains(&text.len()) => {
-            Ok(Some(IdempotencyKey { text, sequence: sequence.unwrap_or(0) }))
-        }
+    match text.map(|text| IdempotencyKey { text, sequence: sequence.unwrap_or(0) }) {
+        Some(key) if (1..=IDEMPOTENCY_KEY_BYTES).contains(&key.name().len()) => Ok(Some(key)),
         Some(_) => {
-            Err(Problem::new(400, "bad_key", format!("a key has 1 to {MAX_KEY_BYTES} bytes")))
+            let detail = format!("a key has 1 to {IDEMPOTENCY_KEY_BYTES} bytes");
+            Err(Problem::new(400, "bad_key", detail))
         }
         None if sequence.is_some() => Err(Problem::new(400, "bad_key", "a sequence needs a key")),
         None => Ok(None),

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use http::header::ACCEPT;
 use http::{HeaderMap, HeaderName, HeaderValue, Method};
 use percent_encoding::percent_decode_str;
 use roost_core::ids::{ObjectKey, SiteId, Version};
@@ -53,15 +52,16 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
             }
             None => NO_ARGUMENTS,
         },
-        Method::GET | Method::HEAD | Method::QUERY => return Err(call::not_read_only()),
-        _ => return Err(Problem::new(405, "wrong_method", "a method is called by POST or GET")),
+        Method::GET | Method::HEAD | Method::QUERY => return Err(Problem::not_read_only()),
+        _ if read_only => return Err(Problem::wrong_method("GET, HEAD, POST, QUERY")),
+        _ => return Err(Problem::wrong_method("POST")),
     };
     let call = Call { method, args };
     call::authorize(&exchange.node, &object, &call, &grant.identity.caller)?;
 
     let headers = &exchange.head.headers;
     let min_version = min_version(headers)?;
-    if matches!(exchange.head.method, Method::GET | Method::QUERY) && wants_events(headers) {
+    if matches!(exchange.head.method, Method::GET | Method::QUERY) && events::are_wanted(headers) {
         let after = number(headers, &LAST_EVENT_ID)?.max(min_version.0.checked_sub(1)).map(Version);
         return Box::pin(events::watch(exchange, grant, object, call, after)).await;
     }
@@ -140,12 +140,6 @@ pub fn parse<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Problem> {
         true => Problem::new(422, "bad_arguments", why),
         false => Problem::new(400, "bad_json", why),
     })
-}
-
-fn wants_events(headers: &HeaderMap) -> bool {
-    let accepts =
-        |value: &HeaderValue| value.to_str().is_ok_and(|it| it.contains("text/event-stream"));
-    headers.get_all(ACCEPT).iter().any(accepts)
 }
 
 fn text<'a>(headers: &'a HeaderMap, name: &HeaderName) -> Result<Option<&'a str>, Problem> {

@@ -5,7 +5,10 @@ use std::io;
 
 use bytes::Bytes;
 use futures_util::{Stream, TryStreamExt};
-use http::header::{CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use http::header::{
+    ACCEPT_ENCODING, ALLOW, CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE, EXPIRES, RETRY_AFTER,
+    WWW_AUTHENTICATE,
+};
 use http::{HeaderValue, StatusCode};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Either, Full, StreamBody};
@@ -49,6 +52,15 @@ pub(super) fn keep_until_sent(response: Response, guard: impl Send + 'static) ->
     })
 }
 
+/// A cache may keep a reply that says nothing, and would answer later reads with it. Only an edge
+/// handler can know that this is safe.
+pub(super) fn forbid_caching_by_default(response: &mut Response) {
+    let headers = response.headers_mut();
+    if !headers.contains_key(EXPIRES) {
+        headers.entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
+    }
+}
+
 /// The answer to a `HEAD`. Over HTTP/2 hyper would send the body, which clients take for an error.
 pub(super) fn without_body(mut response: Response) -> Response {
     if let Some(length) = response.body().size_hint().exact() {
@@ -75,6 +87,9 @@ pub struct Problem {
     pub outcome: &'static str,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version: Option<Version>,
+    /// A 405's `Allow`.
+    #[serde(skip)]
+    allowed: Option<Box<str>>,
 }
 
 impl Problem {
@@ -87,11 +102,22 @@ impl Problem {
             retryable: matches!(status, 429 | 503),
             outcome: "not_applied",
             version: None,
+            allowed: None,
         }
     }
 
     pub fn not_found() -> Self {
         Self::new(404, "not_found", "there is nothing at this path")
+    }
+
+    pub(super) fn wrong_method(allowed: &str) -> Self {
+        let detail = format!("this path takes {allowed}");
+        Self { allowed: Some(allowed.into()), ..Self::new(405, "wrong_method", detail) }
+    }
+
+    pub(super) fn not_read_only() -> Self {
+        let detail = "this method writes, so it cannot be read or watched";
+        Self { allowed: Some("POST".into()), ..Self::new(405, "not_read_only", detail) }
     }
 
     pub fn overloaded() -> Self {
@@ -144,7 +170,12 @@ impl From<Failure> for Problem {
             // It may quote the object's state.
             *message = "the handler failed; see the owner's log".into();
         }
-        let edge::Problem { status, code, detail, .. } = failure.into();
+        edge::Problem::from(failure).into()
+    }
+}
+
+impl From<edge::Problem> for Problem {
+    fn from(edge::Problem { status, code, detail, .. }: edge::Problem) -> Self {
         Self::new(status.as_u16(), code, detail)
     }
 }
@@ -169,8 +200,14 @@ impl From<Problem> for Response {
         if problem.retryable {
             response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
         }
-        if problem.status == 401 {
-            response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        let advice = match problem.status {
+            401 => Some((WWW_AUTHENTICATE, "Bearer")),
+            405 => problem.allowed.as_deref().map(|allowed| (ALLOW, allowed)),
+            415 => Some((ACCEPT_ENCODING, "identity")),
+            _ => None,
+        };
+        if let Some((name, value)) = advice {
+            response.headers_mut().insert(name, value.parse().expect("it is plain words"));
         }
         response
     }

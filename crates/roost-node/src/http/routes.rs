@@ -10,7 +10,10 @@ use super::connections::Place;
 use super::server::MAX_HEAD_BYTES;
 use super::token::Grant;
 use super::upload::{MAX_BODY_BYTES, Upload};
-use super::{Problem, Response, access, call, cors, edge, json, objects, reply, response, socket};
+use super::{
+    Methods, Problem, Response, access, call, cors, edge, events, json, objects, reply, response,
+    socket,
+};
 use crate::driver::Event;
 use crate::link::{self, Faults};
 use crate::{Handle, admin, metrics};
@@ -27,6 +30,14 @@ pub struct Exchange {
 
 impl Exchange {
     pub async fn body(&mut self, max_bytes: usize) -> Result<Bytes, Problem> {
+        if !self.upload.is_over() {
+            roost_sdk::edge::require_unencoded(&self.head.headers)?;
+        }
+        self.raw_body(max_bytes).await
+    }
+
+    /// As it was sent, even if that is compressed.
+    pub async fn raw_body(&mut self, max_bytes: usize) -> Result<Bytes, Problem> {
         self.place.renew();
         self.upload.read(max_bytes, &self.node.shared().clients.bytes).await
     }
@@ -45,13 +56,15 @@ impl Exchange {
     }
 
     pub fn require(&self, method: Method) -> Result<(), Problem> {
-        let wrong = || Problem::new(405, "wrong_method", format!("this path takes {method}"));
-        let is_head_of_get = self.head.method == Method::HEAD && method == Method::GET;
-        (self.head.method == method || is_head_of_get).then_some(()).ok_or_else(wrong)
+        let mut methods = Methods::new(&self.head.method);
+        if methods.take(method) { Ok(()) } else { Err(methods.refusal()) }
     }
 
     fn refuse(&self, problem: Problem) -> Response {
         let Parts { method, headers, .. } = &self.head;
+        if problem.retryable && events::are_wanted_by_a_browser(headers) {
+            return events::come_back_later(&problem);
+        }
         let is_keyed_write = !method.is_safe() && headers.contains_key(&objects::KEY);
         if is_keyed_write { problem.for_keyed_write() } else { problem }.into()
     }
@@ -67,7 +80,7 @@ pub fn respond(
     let is_head = head.method == Method::HEAD;
     let mut exchange = Exchange { node, place, head, upload: Upload::new(body) };
     async move {
-        let response = match cors::check(&exchange.node, &exchange.head) {
+        let mut response = match cors::check(&exchange.node, &exchange.head) {
             Ok(origin) => {
                 let routed = route(&mut exchange).await;
                 let mut response = routed.unwrap_or_else(|problem| exchange.refuse(problem));
@@ -79,6 +92,7 @@ pub fn respond(
             Err(refusal) => refusal.into(),
         };
         exchange.node.shared().metrics.count_response(response.status().as_u16());
+        reply::forbid_caching_by_default(&mut response);
         if is_head { reply::without_body(response) } else { response }
     }
 }

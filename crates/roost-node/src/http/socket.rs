@@ -10,8 +10,8 @@ use foldhash::HashMap;
 use futures_util::future::BoxFuture;
 use futures_util::stream::{self, AbortHandle, BoxStream, FuturesUnordered, SelectAll};
 use futures_util::{FutureExt, SinkExt, StreamExt};
-use http::Request;
-use hyper::upgrade::{OnUpgrade, Upgraded};
+use http::{Method, Request};
+use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::request;
@@ -19,17 +19,19 @@ use roost_sdk::runtime::Call;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
-use tokio_tungstenite::tungstenite::{self, Message};
 
 use super::call::{self, Ended};
+use super::closing::{self, Ending, Socket};
 use super::connections::Place;
 use super::routes::Exchange;
 use super::token::Grant;
 use super::upload::MAX_BODY_BYTES;
-use super::watching::{Update, Watching};
+use super::watching::Watching;
 use super::{Problem, Response, access, events, objects, response};
+use crate::watch::News;
 use crate::{Handle, clock};
 
 const CALLS_AT_ONCE: usize = 16_384;
@@ -38,6 +40,7 @@ const FRAMES_PER_WRITE: usize = 128;
 
 pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
     let grant = exchange.admit()?;
+    exchange.require(Method::GET)?;
     let request = Request::from_parts(exchange.head.clone(), ());
     let accepted = create_response_with_body(&request, || response("text/plain", "").into_body());
     let accepted = accepted.map_err(|why| Problem::new(400, "not_a_websocket", why))?;
@@ -52,7 +55,7 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
             .max_frame_size(Some(MAX_BODY_BYTES))
             .max_message_size(Some(MAX_BODY_BYTES));
         let io = TokioIo::new(upgrade.await.ok()?);
-        let socket = WebSocketStream::from_raw_socket(io, Role::Server, Some(config)).await;
+        let mut socket = WebSocketStream::from_raw_socket(io, Role::Server, Some(config)).await;
         let session = Session {
             node,
             grant,
@@ -63,9 +66,10 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
         };
         tokio::select! {
             biased;
-            ended = session.run(socket) => ended.ok(),
-            () = place.lost() => None,
+            () = session.run(&mut socket) => {}
+            () = place.lost() => closing::close_idle(&mut socket),
         }
+        Some(())
     };
     exchange.node.shared().clients.annex.spawn(conversation.map(drop).boxed());
     Ok(accepted)
@@ -116,71 +120,74 @@ enum WatchFrame {
     Failed(u64, Problem),
 }
 
-type Socket = WebSocketStream<TokioIo<Upgraded>>;
-
 impl Session {
-    async fn run(mut self, mut socket: Socket) -> tungstenite::Result<()> {
+    async fn run(mut self, socket: &mut Socket) {
         let mut stopping = self.node.shared().clients.stopping.subscribe();
         let mut keepalives = events::keepalives();
-        loop {
+        let ending = loop {
             let first = tokio::select! {
                 biased;
-                _ = stopping.wait_for(|&stopping| stopping) => None,
-                _ = keepalives.tick() => {
-                    self.check_token().ok().map(|()| Message::Ping(Bytes::new()))
-                }
-                next = self.next_to_send(&mut socket) => next,
+                _ = stopping.wait_for(|&stopping| stopping) => Err(Ending::stopping()),
+                _ = keepalives.tick() => self.while_authorized(Message::Ping(Bytes::new())),
+                next = self.next_to_send(socket) => next,
             };
-            if !self.send_batch(&mut socket, first).await? {
-                break;
+            if let Err(ending) = self.send_batch(socket, first).await {
+                break ending;
             }
-        }
-        while let Some(answer) = self.calls.next().await {
-            socket.send(text(answer)).await?;
-        }
-        socket.close(None).await
+        };
+        self.updates.clear();
+        // Nothing may follow a client's Close but its echo.
+        while matches!(ending, Ending::ByNode(..))
+            && let Some(answer) = self.calls.next().await
+            && socket.send(text(answer)).await.is_ok()
+        {}
+        Box::pin(closing::close(socket, ending)).await;
     }
 
-    /// Sends `next` and whatever else is ready in one write. Returns whether the session goes on.
+    /// Sends `next` and whatever else is ready in one write.
     async fn send_batch(
         &mut self,
         socket: &mut Socket,
-        mut next: Option<Message>,
-    ) -> tungstenite::Result<bool> {
+        mut next: Result<Message, Ending>,
+    ) -> Result<(), Ending> {
         for sent in 1.. {
-            let Some(message) = next else { return Ok(false) };
-            socket.feed(message).await?;
+            socket.feed(next?).await?;
             let more = (sent < FRAMES_PER_WRITE).then(|| self.next_to_send(socket).now_or_never());
             let Some(more) = more.flatten() else { break };
             next = more;
         }
-        socket.flush().await.map(|()| true)
+        Ok(socket.flush().await?)
     }
 
-    /// Takes the client's commands until there is something to send. `None` ends the session.
-    async fn next_to_send(&mut self, socket: &mut Socket) -> Option<Message> {
+    /// Takes the client's commands until there is something to send.
+    async fn next_to_send(&mut self, socket: &mut Socket) -> Result<Message, Ending> {
         loop {
             tokio::select! {
                 biased;
-                Some(answer) = self.calls.next() => return Some(text(answer)),
-                message = socket.next() => match message?.ok()? {
+                Some(answer) = self.calls.next() => return Ok(text(answer)),
+                message = socket.next() => match message.ok_or(Ending::ByClient)?? {
                     message @ (Message::Text(_) | Message::Binary(_)) => {
                         if let Err((id, problem)) = self.on_frame(&message.into_data()) {
-                            return Some(self.error(id, &problem));
+                            return Ok(self.error(id, &problem));
                         }
                     }
-                    Message::Close(_) => return None,
+                    Message::Close(_) => return Err(Ending::ByClient),
                     Message::Ping(_) | Message::Pong(_) | Message::Frame(_) => {}
                 },
                 Some(frame) = self.updates.next() => return match frame {
-                    WatchFrame::Update(update) => self.check_token().ok().map(|()| text(update)),
+                    WatchFrame::Update(update) => self.while_authorized(text(update)),
                     WatchFrame::Failed(id, problem) => {
                         self.watches.remove(&id);
-                        Some(self.error(Some(id), &problem))
+                        Ok(self.error(Some(id), &problem))
                     }
                 },
             }
         }
+    }
+
+    fn while_authorized(&self, message: Message) -> Result<Message, Ending> {
+        self.check_token()?;
+        Ok(message)
     }
 
     fn check_token(&self) -> Result<(), Problem> {
@@ -234,7 +241,7 @@ impl Session {
     fn call(&mut self, mut command: Command<'_>) -> Result<(), Problem> {
         let (object, call, read_only) = self.admit(&mut command)?;
         if command.read.is_some() && !read_only {
-            return Err(call::not_read_only());
+            return Err(Problem::not_read_only());
         }
         if self.calls.len() >= CALLS_AT_ONCE {
             return Err(Problem::overloaded());
@@ -263,16 +270,19 @@ impl Session {
     fn watch(&mut self, mut command: Command<'_>) -> Result<(), Problem> {
         let (object, call, read_only) = self.admit(&mut command)?;
         if !read_only {
-            return Err(call::not_read_only());
+            return Err(Problem::not_read_only());
         }
         let Command { id, after, .. } = command;
         let (node, grant, busy) = (self.node.clone(), self.grant.clone(), self.place.busy());
         let start = async move { Watching::start(&node, &grant, object, call, after).await };
         let frames = start.map(move |started| match started {
+            Ok(watching) if watching.began_stalled => {
+                stream::iter([WatchFrame::Failed(id, request::Problem::Unavailable.into())]).boxed()
+            }
             Ok(watching) => {
                 stream::unfold((watching, busy), move |(mut watching, busy)| async move {
-                    let update = watching.next().await;
-                    Some((WatchFrame::Update(update_frame(id, &update)), (watching, busy)))
+                    let news = watching.next().await;
+                    Some((WatchFrame::Update(news_frame(id, &news)), (watching, busy)))
                 })
                 .boxed()
             }
@@ -305,7 +315,10 @@ fn answer_frame(node: &Handle, id: u64, ended: Ended, wrote: bool) -> Result<Byt
     call::hold(node, frame, wrote)
 }
 
-fn update_frame(id: u64, update: &Update) -> Bytes {
+fn news_frame(id: u64, news: &News) -> Bytes {
+    let News::Update(update) = news else {
+        return error_frame(Some(id), &request::Problem::Unavailable.into());
+    };
     match &update.members {
         Ok(members) => [format!("{{\"id\":{id},").as_bytes(), members, b"}"].concat().into(),
         Err(problem) => error_frame(Some(id), problem),

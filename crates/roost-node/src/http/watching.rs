@@ -1,19 +1,19 @@
 //! One client's watch, whether it is sent as events or over a WebSocket.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use bytes::Bytes;
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::io::Watch;
-use roost_core::request::{self, Answer};
+use roost_core::request::Answer;
 use roost_sdk::runtime::{Call, Caller};
 
 use super::access::WatchPermit;
 use super::token::Grant;
 use super::{Problem, call};
 use crate::Handle;
-use crate::watch::Watcher;
+use crate::watch::{News, Watcher};
 
 const STARTS_WITHIN: Duration = Duration::from_millis(4500);
 
@@ -39,6 +39,8 @@ impl Update {
 }
 
 pub struct Watching {
+    /// The object gave no first answer in time. It may yet.
+    pub began_stalled: bool,
     watcher: Watcher,
     /// The highest version that the client has.
     seen: Option<Version>,
@@ -60,16 +62,22 @@ impl Watching {
         let caller = Caller::Server(String::new());
         let mut watcher = Watcher::new(node, Watch { object, call, caller });
         let first = tokio::time::timeout(STARTS_WITHIN, watcher.next(None)).await;
-        match &first.map_err(|_| request::Problem::Unavailable)?.members {
-            Err(problem) if problem.status != 409 => Err(problem.clone()),
-            _ => Ok(Self { watcher, seen, _permit: permit }),
-        }
+        let began_stalled = match first {
+            Ok(News::Update(update)) => match &update.members {
+                Err(problem) if problem.status != 409 => return Err(problem.clone()),
+                _ => false,
+            },
+            Ok(News::Stalled) | Err(_) => true,
+        };
+        Ok(Self { began_stalled, watcher, seen, _permit: permit })
     }
 
     /// Loses nothing if it is cancelled.
-    pub async fn next(&mut self) -> Arc<Update> {
-        let update = self.watcher.next(self.seen).await;
-        self.seen = Some(update.version);
-        update
+    pub async fn next(&mut self) -> News {
+        let news = self.watcher.next(self.seen).await;
+        if let News::Update(update) = &news {
+            self.seen = Some(update.version);
+        }
+        news
     }
 }

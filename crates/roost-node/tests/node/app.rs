@@ -15,6 +15,17 @@ pub fn app() -> App {
             let total = edge.call(edge.parameter("id"), Counter::CALL.add(1)).trusted().await?;
             Ok(edge::json(&total))
         })
+        .with_route(Route::get("/total/{id}"), |edge: Edge| async move {
+            Ok(edge::json(&edge.call(edge.parameter("id"), Counter::CALL.total()).await?))
+        })
+        .with_route(Route::post("/echo"), |edge: Edge| async move {
+            Ok(edge::json(&edge.body::<Value>()?))
+        })
+        .with_route(Route::get("/logo"), |_| async {
+            let mut logo = edge::respond("image/svg+xml", "<svg/>");
+            logo.headers_mut().insert("cache-control", "max-age=60".parse().unwrap());
+            Ok(logo)
+        })
         .with_route(Route::get("/block").public(), |_| async {
             sleep(Duration::from_secs(3600));
             Ok(edge::json(&()))

@@ -42,6 +42,11 @@ impl Reply {
         (self.status, self.json["code"].as_str().unwrap_or_default())
     }
 
+    /// Empty if there is none.
+    pub fn header(&self, name: &str) -> &str {
+        self.headers.get(name).map_or("", |value| value.to_str().unwrap())
+    }
+
     #[track_caller]
     pub fn result(&self) -> &Value {
         assert_eq!(self.status, 200, "{}", self.text);

@@ -162,3 +162,97 @@ async fn https_agrees_its_keys_by_x25519_in_one_round_trip() {
     let group = session.negotiated_key_exchange_group().unwrap().name();
     assert_eq!((group, session.handshake_kind()), (NamedGroup::X25519, Some(HandshakeKind::Full)));
 }
+
+#[tokio::test]
+async fn a_key_is_the_same_with_and_without_quotes() {
+    let cluster = Cluster::start().await;
+    let keyed = |key: &str| cluster.client(0).with("idempotency-key", key);
+    let long = "k".repeat(256);
+    let spellings = [["k1", r#""k1""#], [r#""a\\\"b""#, r#"a\"b"#], [&long, &format!("{long:?}")]];
+    for (total, spellings) in (1..).zip(spellings) {
+        for key in spellings {
+            assert_eq!(keyed(key).add("c@a", 1).await, total, "{key}");
+        }
+    }
+    assert_eq!(keyed(r#""""#).call("c@a/add", r#"{"amount":1}"#).await.refusal(), (400, "bad_key"));
+}
+
+#[tokio::test]
+async fn one_key_does_not_cover_two_numbers_that_round_alike() {
+    let cluster = Cluster::start().await;
+    let keyed = cluster.client(0).with("idempotency-key", "k");
+    let write = |number| keyed.call("c@a/write_note", format!(r#"{{"note":{number}}}"#));
+    write("100000000000000000001").await.result();
+    write("1.00000000000000000001e20").await.result();
+    assert_eq!(write("100000000000000000002").await.refusal(), (422, "key_reused"));
+}
+
+#[tokio::test]
+async fn no_cache_may_keep_a_reply_unless_its_handler_says_so() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    let paths = "/v1/objects/counter/c/total /v1/objects/abacus/c/total /v1/admin/objects/counter/c \
+        /v1/admin/node /v1/cluster /v1/openapi.json /healthz /metrics /console /nowhere /total/c";
+    for path in paths.split(' ') {
+        for method in ["GET", "HEAD"] {
+            let reply = client.send(method, path, "").await;
+            assert_eq!(reply.header("cache-control"), "no-store", "{method} {path}");
+        }
+    }
+    assert_eq!(client.get("/logo").await.header("cache-control"), "max-age=60");
+}
+
+#[tokio::test]
+async fn a_compressed_body_is_refused_as_such() {
+    /// `{}`
+    const GZIPPED: &[u8] = b"\x1f\x8b\x08\0\0\0\0\0\0\x03\xab\xae\x05\0\x43\xbf\xa6\xa3\x02\0\0\0";
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0).with("content-encoding", "gzip");
+    for (method, path) in [
+        ("POST", "/v1/objects/counter/c/add"),
+        ("QUERY", "/v1/objects/counter/c/total"),
+        ("PUT", "/v1/placement/counter/c"),
+        ("PUT", "/v1/admin/summaries"),
+        ("PUT", "/v1/admin/faults"),
+        ("POST", "/echo"),
+    ] {
+        let reply = client.send(method, path, GZIPPED).await;
+        assert_eq!(reply.refusal(), (415, "unsupported_encoding"), "{path}");
+        assert_eq!(reply.header("accept-encoding"), "identity");
+    }
+    assert_eq!(cluster.client(0).with("content-encoding", "Identity").add("c", 1).await, 1);
+}
+
+#[tokio::test]
+async fn a_wrong_method_is_told_which_are_allowed() {
+    let cluster = Cluster::start().await;
+    for (method, path, allowed) in [
+        ("GET", "/v1/objects/counter/c/add", "POST"),
+        ("PUT", "/v1/objects/counter/c/add", "POST"),
+        ("PUT", "/v1/objects/counter/c/total", "GET, HEAD, POST, QUERY"),
+        ("GET", "/v1/objects/counter/c", "DELETE"),
+        ("GET", "/v1/placement/counter/c", "PUT"),
+        ("GET", "/v1/ids", "POST"),
+        ("POST", "/v1/socket", "GET, HEAD"),
+        ("POST", "/v1/cluster", "GET, HEAD"),
+        ("GET", "/v1/admin/drain", "PUT"),
+        ("POST", "/v1/admin/certificate", "GET, HEAD, PUT"),
+        ("POST", "/console", "GET, HEAD"),
+        ("GET", "/bump/c", "POST"),
+        ("POST", "/total/c", "GET, HEAD"),
+    ] {
+        let reply = cluster.client(0).send(method, path, "").await;
+        assert_eq!((reply.status, reply.header("allow")), (405, allowed), "{method} {path}");
+    }
+}
+
+#[tokio::test]
+async fn the_schema_admits_no_empty_key_or_id() {
+    let cluster = Cluster::start().await;
+    let schema = cluster.client(0).get("/v1/openapi.json").await.json;
+    let add = &schema["paths"]["/v1/objects/counter/{id}/add"];
+    for parameter in [&add["post"]["parameters"][0], &add["parameters"][0]] {
+        let schema = &parameter["schema"];
+        assert_eq!(json!([schema["minLength"], schema["maxLength"]]), json!([1, 256]));
+    }
+}

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, SITES, eventually};
 
-async fn set_faults(cluster: &Cluster, nodes: impl IntoIterator<Item = usize>, faults: Value) {
+pub async fn set_faults(cluster: &Cluster, nodes: impl IntoIterator<Item = usize>, faults: Value) {
     for node in nodes {
         let reply = cluster.client(node).send("PUT", "/v1/admin/faults", faults.to_string()).await;
         assert_eq!(reply.status, 200, "{}", reply.text);

@@ -2,15 +2,19 @@
 
 use bytes::Bytes;
 use futures_util::{SinkExt, StreamExt};
+use http::HeaderMap;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
 use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::protocol::CloseFrame;
 use tokio_tungstenite::{WebSocketStream, client_async};
 
 use crate::client::{Client, Io};
 
 pub struct Events {
+    pub headers: HeaderMap,
     body: Incoming,
     unread: String,
 }
@@ -21,7 +25,8 @@ impl Events {
             (client.with("accept", "text/event-stream"), format!("/v1/objects/counter/{call}"));
         let response = client.open("GET", &path, Bytes::new()).await;
         assert_eq!(response.headers()["content-type"], "text/event-stream");
-        Self { body: response.into_body(), unread: String::new() }
+        let (head, body) = response.into_parts();
+        Self { headers: head.headers, body, unread: String::new() }
     }
 
     /// The next event's data, or `None` at the end of the stream.
@@ -57,6 +62,23 @@ impl Socket {
 
     pub async fn send_text(&mut self, text: &str) {
         self.0.send(Message::text(text)).await.unwrap();
+    }
+
+    pub async fn send_raw(&mut self, bytes: &[u8]) {
+        self.0.get_mut().write_all(bytes).await.unwrap();
+    }
+
+    pub async fn close(&mut self, code: u16) {
+        self.0.close(Some(CloseFrame { code: code.into(), reason: "".into() })).await.unwrap();
+    }
+
+    /// `None` if the connection ends with no Close, or that has no code.
+    pub async fn close_code(&mut self) -> Option<u16> {
+        loop {
+            if let Message::Close(frame) = self.0.next().await?.ok()? {
+                return Some(frame?.code.into());
+            }
+        }
     }
 
     pub async fn next(&mut self) -> Value {

@@ -1,9 +1,21 @@
 //! Watches as server-sent events, and everything over a WebSocket.
 
-use serde_json::{Value, json};
+use std::time::Duration;
 
-use crate::cluster::{Cluster, eventually};
+use roost_client::Protocol;
+use serde_json::{Value, json};
+use tokio::time::timeout;
+
+use crate::cluster::{Cluster, SITES, eventually};
+use crate::links::set_faults;
 use crate::streams::{Events, Socket};
+
+/// Only ends a test that would otherwise hang.
+const AT_LAST: Duration = Duration::from_secs(60);
+
+async fn cut_off_the_last_site(cluster: &Cluster) {
+    set_faults(cluster, 0..5, json!({ "partition": { "from": ["e"], "to": &SITES[..4] } })).await;
+}
 
 #[tokio::test]
 async fn watchers_share_one_watch_and_resume_on_another_node() {
@@ -97,4 +109,99 @@ async fn one_socket_carries_calls_watches_and_errors() {
     }
     socket.send_text("{").await;
     assert_eq!(socket.next().await["error"]["code"], "bad_json");
+}
+
+#[tokio::test]
+async fn a_stream_that_opens_at_a_cut_off_gateway_begins_once_that_is_back() {
+    let cluster = Cluster::start().await;
+    cluster.client(0).add("c@a", 7).await;
+    cut_off_the_last_site(&cluster).await;
+    let gateway = cluster.client(4);
+    let stale = gateway.with("roost-read", "snapshot");
+    eventually("its rows are stale", async || stale.read("c@a/total").await.status == 503).await;
+
+    let mut events = Events::open(&gateway, "c@a/total").await;
+    assert_eq!(events.headers["roost-watch"], "stalled");
+    set_faults(&cluster, 0..5, json!({ "partition": { "from": [], "to": [] } })).await;
+    assert_eq!(timeout(AT_LAST, events.next()).await.unwrap().unwrap()["result"], 7);
+}
+
+#[tokio::test]
+async fn a_stalled_watch_says_so_and_shows_a_newcomer_nothing_stale() {
+    let cluster = Cluster::start().await;
+    let (writer, gateway) = (cluster.client(0), cluster.client(4));
+    writer.add("c@a", 1).await;
+    let mut socket = Socket::open(&gateway, "").await;
+    socket.send(1, "watch", "total", Value::Null).await;
+    while socket.next().await["result"] != 1 {}
+    cut_off_the_last_site(&cluster).await;
+    writer.add("c@a", 1).await;
+    assert_eq!(timeout(AT_LAST, socket.next()).await.unwrap()["error"]["code"], "unavailable");
+
+    let mut newcomer = Events::open(&gateway, "c@a/total").await;
+    set_faults(&cluster, 0..5, json!({ "partition": { "from": [], "to": [] } })).await;
+    assert_eq!(newcomer.next().await.unwrap()["result"], 2);
+    assert_eq!(socket.next().await["result"], 2);
+}
+
+#[tokio::test]
+async fn a_rust_watch_leaves_a_gateway_that_answers_but_is_cut_off() {
+    let cluster = Cluster::start().await;
+    cluster.client(0).add("c@a", 1).await;
+    let watch_by = |protocol| {
+        let gateways = [4, 1].map(|node| cluster.charter.addresses[node].url.clone());
+        let client = roost_client::Client::builder(gateways).protocol(protocol).build().unwrap();
+        client.object("counter", "c@a").watch::<u64>("total", &()).unwrap()
+    };
+    let protocols = [Protocol::Http1, Protocol::Http2, Protocol::WebSocket];
+    let mut earlier = protocols.map(watch_by);
+    for watch in &mut earlier {
+        while watch.next().await.unwrap().result != 1 {}
+    }
+    cut_off_the_last_site(&cluster).await;
+    cluster.client(0).add("c@a", 1).await;
+    for mut watch in earlier.into_iter().chain(protocols.map(watch_by)) {
+        assert_eq!(timeout(AT_LAST, watch.next()).await.unwrap().unwrap().result, 2);
+    }
+}
+
+#[tokio::test]
+async fn a_stream_asks_proxies_not_to_buffer_it() {
+    let cluster = Cluster::start().await;
+    let events = Events::open(&cluster.client(0), "c@a/total").await;
+    assert_eq!(events.headers["x-accel-buffering"], "no");
+}
+
+#[tokio::test]
+async fn a_clients_close_is_echoed_even_with_a_call_in_flight() {
+    let cluster = Cluster::start().await;
+    for calls in 0..2 {
+        let mut socket = Socket::open(&cluster.client(0), "").await;
+        for id in 0..calls {
+            socket.send(id, "call", "add", json!({ "amount": 1 })).await;
+        }
+        socket.close(4321).await;
+        assert_eq!(socket.close_code().await, Some(4321));
+    }
+}
+
+#[tokio::test]
+async fn a_node_says_by_a_code_why_it_closes_a_socket() {
+    let mut cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    let mut too_large = Socket::open(&client, "").await;
+    too_large.send_text(&" ".repeat(3 << 20)).await;
+    assert_eq!(too_large.close_code().await, Some(1009));
+
+    let (unmasked, not_utf8) = (b"\x81\x01x".as_slice(), b"\x81\x81\0\0\0\0\xff".as_slice());
+    for (frame, code) in [(unmasked, 1002), (not_utf8, 1007)] {
+        let mut socket = Socket::open(&client, "").await;
+        socket.send_raw(frame).await;
+        assert_eq!(socket.close_code().await, Some(code));
+    }
+
+    let mut open = Socket::open(&client, "").await;
+    open.send(1, "call", "total", Value::Null).await;
+    open.next().await;
+    assert_eq!(tokio::join!(cluster.stop(0), open.close_code()), (true, Some(1001)));
 }

@@ -7,6 +7,7 @@ use serde_json::{Map, Value, json};
 use crate::App;
 use crate::class::{MethodDefinition, Parameter, Signature};
 use crate::edge::Problem;
+use crate::limits::{ID_BYTES, IDEMPOTENCY_KEY_BYTES};
 use crate::runtime::Access;
 
 impl App {
@@ -58,8 +59,10 @@ fn path_item(
             "x-roost-refusals": signature.refusals,
         })
     };
-    let id = json!({"name": "id", "in": "path", "required": true, "schema": {"type": "string"}});
-    let key = header("Idempotency-Key", json!({"type": "string"}));
+    let id = json!({"name": "id", "in": "path", "required": true, "schema": text(ID_BYTES)});
+    let mut key = header("Idempotency-Key", text(IDEMPOTENCY_KEY_BYTES));
+    // The empty key again, in quotes.
+    key["schema"]["not"] = json!({"const": r#""""#});
     let mut item = json!({"parameters": [id], "post": operation("call", vec![key])});
     let arguments = arguments(&signature.parameters, schemas);
     item["post"]["requestBody"] = json!({"content": {"application/json": {"schema": arguments}}});
@@ -96,6 +99,11 @@ fn in_query(parameter: &Parameter, schemas: &mut SchemaGenerator) -> Value {
         described["content"] = json!({"application/json": {"schema": schema}});
     }
     described
+}
+
+/// A schema counts characters, so text beyond ASCII meets the limit sooner than it says.
+fn text(max_bytes: usize) -> Value {
+    json!({"type": "string", "minLength": 1, "maxLength": max_bytes})
 }
 
 fn header(name: &str, schema: Value) -> Value {

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
-use http::header::CONTENT_TYPE;
-use http::{HeaderValue, StatusCode};
+use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
+use http::{HeaderMap, HeaderValue, StatusCode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -73,8 +73,9 @@ impl Edge {
         &found.unwrap_or_else(|| panic!("the route has no `{{{name}}}`")).1
     }
 
-    /// The request's body, read as JSON.
+    /// The request's body, read as JSON. A compressed one is refused.
     pub fn body<T: DeserializeOwned>(&self) -> Result<T, Problem> {
+        require_unencoded(self.request.headers())?;
         serde_json::from_slice(self.request.body()).map_err(|error| {
             if error.is_data() {
                 Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "bad_arguments", error)
@@ -144,7 +145,19 @@ impl<R: DeserializeOwned> IntoFuture for EdgeCall<R> {
     }
 }
 
-/// A 200 response.
+/// Refuses a request whose body has a `Content-Encoding`, such as gzip.
+pub fn require_unencoded(headers: &HeaderMap) -> Result<(), Problem> {
+    let is_plain = |coding: &HeaderValue| {
+        coding.is_empty() || coding.as_bytes().eq_ignore_ascii_case(b"identity")
+    };
+    if headers.get_all(CONTENT_ENCODING).iter().all(is_plain) {
+        return Ok(());
+    }
+    let detail = "send the body uncompressed, with no Content-Encoding";
+    Err(Problem::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, "unsupported_encoding", detail))
+}
+
+/// A 200 response. No cache keeps it, unless the handler adds a `Cache-Control` of its own.
 pub fn respond(content_type: &'static str, body: impl Into<Bytes>) -> Response {
     let mut response = Response::new(body.into());
     response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use http::header::RETRY_AFTER;
+use http::header::{ACCEPT_ENCODING, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, StatusCode};
 use schemars::JsonSchema;
 use serde::Serialize;
@@ -47,6 +47,12 @@ impl Problem {
         if self.retryable {
             response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
         }
+        let advice = match self.code.as_str() {
+            "unauthenticated" => Some((WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))),
+            "unsupported_encoding" => Some((ACCEPT_ENCODING, HeaderValue::from_static("identity"))),
+            _ => None,
+        };
+        response.headers_mut().extend(advice);
         response
     }
 }

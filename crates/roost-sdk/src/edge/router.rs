@@ -1,11 +1,14 @@
 //! Finds a request's edge handler, and checks its caller before the handler runs.
 
+use std::collections::BTreeSet;
+use std::future::ready;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use http::header::ALLOW;
 use http::{Method, StatusCode};
 use percent_encoding::percent_decode_str;
 
@@ -59,6 +62,7 @@ type Handler = dyn Fn(Edge) -> BoxFuture<'static, Result<Response, Problem>> + S
 pub(crate) struct Router(std::collections::HashMap<Method, Paths>);
 
 type Paths = matchit::Router<(Audience, Arc<Handler>)>;
+type Match<'router, 'path> = matchit::Match<'router, 'path, &'router (Audience, Arc<Handler>)>;
 
 impl Router {
     pub fn insert<F>(&mut self, route: Route, handler: impl Fn(Edge) -> F + Send + Sync + 'static)
@@ -82,6 +86,9 @@ impl Router {
         caller: Option<Caller>,
         objects: Arc<dyn Objects>,
     ) -> BoxFuture<'static, Response> {
+        if self.route(request.method(), request.uri().path()).is_none() {
+            return Box::pin(ready(self.no_route(request.uri().path())));
+        }
         let writes = Arc::new(CountedWrites::new(objects));
         let objects = writes.clone();
         let found = self.find(Edge { request, path_parameters: Vec::new(), caller, objects });
@@ -98,11 +105,30 @@ impl Router {
         }))
     }
 
+    /// `HEAD` goes to the `GET` route, unless it has its own.
+    fn route<'a>(&self, method: &Method, path: &'a str) -> Option<Match<'_, 'a>> {
+        let at = |method| self.0.get(method)?.at(path).ok();
+        at(method).or_else(|| at(&Method::GET).filter(|_| method == Method::HEAD))
+    }
+
+    fn no_route(&self, path: &str) -> Response {
+        let methods = self.0.keys().chain([&Method::HEAD]);
+        let allowed = methods.filter(|method| self.route(method, path).is_some());
+        let allowed = Vec::from_iter(BTreeSet::from_iter(allowed.map(Method::as_str))).join(", ");
+        if allowed.is_empty() {
+            return Problem::new(StatusCode::NOT_FOUND, "not_found", "no route matches")
+                .into_response();
+        }
+        let detail = format!("this path takes {allowed}");
+        let mut response =
+            Problem::new(StatusCode::METHOD_NOT_ALLOWED, "wrong_method", detail).into_response();
+        response.headers_mut().insert(ALLOW, allowed.parse().expect("methods are tokens"));
+        response
+    }
+
     fn find(&self, mut edge: Edge) -> Result<(Arc<Handler>, Edge), Problem> {
-        let paths = self.0.get(edge.request.method());
-        let Some(matched) = paths.and_then(|paths| paths.at(edge.request.uri().path()).ok()) else {
-            return Err(Problem::new(StatusCode::NOT_FOUND, "not_found", "no route matches"));
-        };
+        let matched = self.route(edge.request.method(), edge.request.uri().path());
+        let matched = matched.expect("a request with no route has been refused");
         let (audience, handler) = matched.value;
         match (audience, &edge.caller) {
             (Audience::Servers | Audience::Users, None) => return Err(Problem::no_token()),
