@@ -12,13 +12,25 @@ pub fn state(item: ItemStruct) -> Result<TokenStream> {
         let unnamed = || Error::new_spanned(field, "a field is stored under its name: give it one");
         let ident = field.ident.as_ref().ok_or_else(unnamed)?;
         let name = ident.unraw().to_string();
-        Ok(quote!(#ident: ::roost_sdk::glue::Field::new(draft, #name).into()))
+        let kind = &field.ty;
+        let opened = quote! {
+            #ident: ::roost_sdk::glue::Field::new(draft, #name, <Self as ::roost_sdk::State>::fields).into()
+        };
+        Ok((opened, quote!((#name.into(), (&&&::roost_sdk::glue::Describe::<#kind>::FIELD).shape()))))
     });
-    let fields = fields.collect::<Result<Vec<_>>>()?;
+    let (fields, shapes) = fields.collect::<Result<(Vec<_>, Vec<_>)>>()?;
     Ok(quote! {
         impl ::roost_sdk::State for #class {
             fn open(draft: &::std::rc::Rc<::roost_sdk::glue::Draft>) -> Self {
                 Self { #(#fields),* }
+            }
+
+            fn fields() -> &'static ::roost_sdk::shape::Fields {
+                #[allow(unused_imports)]
+                use ::roost_sdk::glue::{ByProbing as _, BySchema as _, Unusable as _};
+                static FIELDS: ::std::sync::OnceLock<::roost_sdk::shape::Fields> =
+                    ::std::sync::OnceLock::new();
+                FIELDS.get_or_init(|| [#(#shapes),*].into())
             }
         }
     })

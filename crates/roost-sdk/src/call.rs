@@ -5,8 +5,8 @@ use std::marker::PhantomData;
 use bytes::Bytes;
 use serde::Serialize;
 
-use crate::Failure;
 use crate::runtime::{self, Callback};
+use crate::{Failure, lossless};
 
 /// A call of a method of `C` that returns `R`. [`Class::CALL`](crate::Class::CALL) builds it.
 #[must_use = "a call does nothing until it is sent or scheduled"]
@@ -59,7 +59,7 @@ impl Members {
     }
 
     pub fn with(self, name: &str, value: &(impl Serialize + ?Sized)) -> Self {
-        self.with_json(name, &to_json(value))
+        self.with_json(name, &to_argument(name, value))
     }
 
     pub(crate) fn with_json(mut self, name: &str, json: &[u8]) -> Self {
@@ -75,6 +75,14 @@ impl Members {
     pub(crate) fn close(self) -> Bytes {
         [b"{", &self.0[..], b"}"].concat().into()
     }
+}
+
+/// An argument of a timer, a message or an effect is stored too, and must be read as it was meant.
+pub(crate) fn to_argument(name: &str, value: &(impl Serialize + ?Sized)) -> Bytes {
+    if let Err(loss) = lossless::check(value, 1) {
+        panic!("`{name}` was given a value that could not be read back: {loss}");
+    }
+    to_json(value)
 }
 
 /// Sized exactly, because the host may keep it for long.

@@ -11,6 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::runtime::{Access, Invocation};
+use crate::shape::Fields;
 use crate::state::Draft;
 use crate::{Caller, Failure, limits};
 
@@ -18,6 +19,9 @@ use crate::{Caller, Failure, limits};
 pub trait State: Sized {
     #[doc(hidden)]
     fn open(draft: &Rc<Draft>) -> Self;
+
+    #[doc(hidden)]
+    fn fields() -> &'static Fields;
 }
 
 /// State with methods. `#[class]` implements it.
@@ -42,7 +46,10 @@ pub const DEFAULT_KEY_LIFETIME: Duration = Duration::from_mins(15);
 
 pub struct ClassDefinition {
     pub doc: &'static str,
+    /// The name and version of the crate that defines it.
+    pub package: &'static str,
     pub schema: u32,
+    pub fields: &'static Fields,
     pub expire_after: Option<Duration>,
     pub migrate: fn(&Rc<Draft>, u32),
     pub methods: Vec<MethodDefinition>,

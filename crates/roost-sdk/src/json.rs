@@ -9,6 +9,8 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use crate::decimal::Decimal;
+
 /// A JSON value that a class stores without looking inside. Unlike a [`Value`] it keeps every
 /// digit of a long number, and the order of members. The default is null.
 ///
@@ -36,12 +38,7 @@ enum Meaning<'a> {
     Object(BTreeMap<String, Self>),
     Array(Vec<Self>),
     Text(String),
-    /// `digits` times ten to the `exponent`. The digits have no zero at either end.
-    Number {
-        negative: bool,
-        digits: String,
-        exponent: i64,
-    },
+    Number(Decimal),
     Word(&'a str),
 }
 
@@ -59,23 +56,9 @@ impl<'a> Meaning<'a> {
                 Self::Array(items.into_iter().map(Self::of).collect::<Option<_>>()?)
             }
             b'"' => Self::Text(serde_json::from_str(text).ok()?),
-            b'-' | b'0'..=b'9' => Self::of_number(text)?,
+            b'-' | b'0'..=b'9' => Self::Number(Decimal::of(text)?),
             _ => Self::Word(text),
         })
-    }
-
-    fn of_number(text: &str) -> Option<Self> {
-        let (decimal, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
-        let (whole, fraction) = decimal.split_once('.').unwrap_or((decimal, ""));
-        let padded = [whole, fraction].concat();
-        let padded = padded.trim_start_matches(['-', '0']);
-        let digits = padded.trim_end_matches('0');
-        if digits.is_empty() {
-            return Some(Self::Word("0"));
-        }
-        let shift = (padded.len() - digits.len()) as i64 - fraction.len() as i64;
-        let exponent = exponent.parse::<i64>().ok()?.checked_add(shift)?;
-        Some(Self::Number { negative: text.starts_with('-'), digits: digits.into(), exponent })
     }
 }
 

@@ -14,7 +14,9 @@ mod effect;
 pub mod failed;
 mod json;
 pub mod limits;
+mod lossless;
 pub mod runtime;
+pub mod shape;
 mod state;
 pub mod testing;
 mod turn;
@@ -38,6 +40,7 @@ pub mod glue {
         Audience, ClassDefinition, DEFAULT_KEY_LIFETIME, MethodDefinition, NoResult, Parameter,
         Returned, Signature, any, codes, encode_result, parse, refused,
     };
+    pub use crate::shape::describe::{ByProbing, BySchema, Describe, Unusable};
     pub use crate::state::{Draft, Field};
 }
 

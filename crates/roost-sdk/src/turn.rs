@@ -3,7 +3,7 @@
 
 use std::marker::PhantomData;
 
-use crate::call::to_json;
+use crate::call::to_argument;
 use crate::runtime::{self, Address, Callback, Invocation, Message, Timer};
 use crate::state::Draft;
 use crate::{Call, Caller, Class, Effect, Then, Timestamp};
@@ -80,7 +80,7 @@ impl<'a, C> Turn<'a, C> {
     }
 
     fn start<E: Effect>(&mut self, effect: E, then: Option<Callback>) {
-        let (name, args) = (E::NAME.into(), to_json(&effect));
+        let (name, args) = (E::NAME.into(), to_argument(E::NAME, &effect));
         self.draft.push_effect(runtime::Effect { name, args, max_attempts: E::MAX_ATTEMPTS, then });
     }
 }

@@ -5,6 +5,7 @@ mod openapi;
 mod query;
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -15,7 +16,8 @@ use futures_util::future::BoxFuture;
 use crate::class::{ClassDefinition, MethodDefinition};
 use crate::edge::{self, Edge, Objects, Route, Router};
 use crate::effect::EffectHandlers;
-use crate::runtime::{self, ClassInfo, Classes, Completion, Invocation, MethodInfo};
+use crate::runtime::{self, Access, ClassInfo, Classes, Completion, Invocation, MethodInfo};
+use crate::shape::{ClassShape, Manifest};
 use crate::state::Draft;
 use crate::{Caller, Class, Effect, EffectError, Failure};
 
@@ -89,6 +91,22 @@ impl App {
         self.classes.iter().map(|(info, _)| info)
     }
 
+    /// What this build stores, and what can be called.
+    pub fn manifest(&self) -> Manifest {
+        let classes = self.classes.iter().map(|(info, class)| {
+            let callable = info.methods.iter().filter(|method| method.access != Access::Internal);
+            let methods = callable.map(|method| method.name.into()).collect();
+            let (schema, fields) = (class.schema, class.fields.clone());
+            (info.name.into(), ClassShape { schema, fields, methods })
+        });
+        Manifest(classes.collect())
+    }
+
+    /// The crates that define the classes, each as its name and version.
+    pub fn packages(&self) -> BTreeSet<&'static str> {
+        self.classes.iter().map(|(_, class)| class.package).collect()
+    }
+
     /// The check that [`Classes::invoke`] starts with. A read-only method never sees its caller, so
     /// all who pass this may share one answer.
     pub fn authorize(
@@ -159,7 +177,7 @@ fn run_turn(
     method.audience.admit(invocation.caller, invocation.id, &invocation.call.args)?;
     let draft = Rc::new(Draft::new(Arc::clone(&invocation.rows)));
     match invocation.schema {
-        Some(stored) if stored < class.schema => (class.migrate)(&draft, stored),
+        Some(stored) if stored < class.schema => draft.migrate(|| (class.migrate)(&draft, stored)),
         Some(stored) if stored > class.schema => {
             let known = class.schema;
             let problem = format!("the object has schema {stored}, and this build knows {known}");

@@ -6,6 +6,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::Field;
+use crate::shape::describe::Stored;
 
 /// One value, which is its type's default until it is set. It is read and written whole, so
 /// whatever grows belongs in a [`Table`](super::Table) or a [`List`](super::List).
@@ -14,6 +15,14 @@ pub struct Cell<T>(Field, PhantomData<T>);
 impl<T> From<Field> for Cell<T> {
     fn from(field: Field) -> Self {
         Self(field, PhantomData)
+    }
+}
+
+impl<T> Stored for Cell<T> {
+    type Value = T;
+
+    fn layout() -> String {
+        "Cell".into()
     }
 }
 

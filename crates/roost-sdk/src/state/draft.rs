@@ -18,25 +18,41 @@ pub struct Draft {
     changes: RefCell<Changes>,
     read_bytes: Cell<usize>,
     written_bytes: Cell<usize>,
+    is_migrating: Cell<bool>,
+    /// Values are written here first, so that each row takes one allocation of its exact size.
+    pub(super) scratch: Cell<Vec<u8>>,
 }
 
 impl Draft {
     pub(crate) fn new(stored: Arc<dyn Rows>) -> Self {
-        let (read_bytes, written_bytes) = Default::default();
-        Self { stored, changes: RefCell::default(), read_bytes, written_bytes }
+        let (changes, read_bytes, written_bytes, is_migrating, scratch) = Default::default();
+        Self { stored, changes, read_bytes, written_bytes, is_migrating, scratch }
+    }
+
+    /// Runs a migration. Its writes replace their rows whole, since it says what the new schema has.
+    pub(crate) fn migrate(&self, migration: impl FnOnce()) {
+        self.is_migrating.set(true);
+        migration();
+        self.is_migrating.set(false);
+    }
+
+    pub(super) fn is_migrating(&self) -> bool {
+        self.is_migrating.get()
     }
 
     pub(crate) fn take_changes(&self) -> Changes {
         self.changes.take()
     }
 
-    pub(crate) fn get(&self, key: &[u8]) -> Option<Bytes> {
+    /// What this turn has made of the row, if it has written or removed it.
+    pub(super) fn written(&self, key: &[u8]) -> Option<Option<Bytes>> {
         let changes = self.changes.borrow();
-        match changes.rows.get(key) {
-            Some(written) => written.clone(),
-            None if changes.delete => None,
-            None => self.stored.get(key),
-        }
+        changes.rows.get(key).cloned().or(changes.delete.then_some(None))
+    }
+
+    /// The row as it was when the turn began.
+    pub(super) fn stored(&self, key: &[u8]) -> Option<Bytes> {
+        self.stored.get(key)
     }
 
     /// Stored rows, without this turn's writes.

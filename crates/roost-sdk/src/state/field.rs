@@ -1,5 +1,6 @@
 //! The rows of one field of a class, which no other field can reach.
 
+use std::cell::Cell;
 use std::ops::{Bound, RangeBounds};
 use std::rc::Rc;
 
@@ -8,31 +9,61 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::scan::Scan;
-use super::{Draft, Key, KeyRef};
-use crate::call::to_json;
+use super::{Draft, Key, KeyRef, value};
 use crate::limits;
+use crate::shape::{Fields, Shape};
+
+/// Enough for most values.
+const SCRATCH_BYTES: usize = 256;
 
 pub struct Field {
     draft: Rc<Draft>,
     name: &'static str,
+    /// Those of its class.
+    fields: fn() -> &'static Fields,
+    /// The stored row that was read last, with its key. A rewrite looks at it again.
+    last_read: Cell<Option<(Vec<u8>, Option<Bytes>)>>,
 }
 
 impl Field {
-    pub fn new(draft: &Rc<Draft>, name: &'static str) -> Self {
-        Self { draft: Rc::clone(draft), name }
+    pub fn new(draft: &Rc<Draft>, name: &'static str, fields: fn() -> &'static Fields) -> Self {
+        Self { draft: Rc::clone(draft), name, fields, last_read: Cell::new(None) }
     }
 
     pub(super) fn contains(&self, key: &(impl KeyRef + ?Sized)) -> bool {
-        self.draft.get(&self.row_key(key)).is_some()
+        self.row(self.row_key(key)).is_some()
     }
 
     pub(super) fn get<V: DeserializeOwned>(&self, key: &(impl KeyRef + ?Sized)) -> Option<V> {
         let row_key = self.row_key(key);
-        self.draft.get(&row_key).map(|json| self.decode(&row_key, &json))
+        let key_bytes = row_key.len();
+        self.row(row_key).map(|json| self.decode(key_bytes, &json))
     }
 
-    pub(super) fn set(&mut self, key: &(impl KeyRef + ?Sized), value: &impl Serialize) {
-        self.draft.set_row(self.lasting_key(key), Some(to_json(value)));
+    /// Keeps the members of the row that `V` does not know.
+    pub(super) fn set<V: Serialize + DeserializeOwned>(
+        &mut self,
+        key: &(impl KeyRef + ?Sized),
+        value: &V,
+    ) {
+        let (row_key, mut json) = (self.lasting_key(key), self.encode(value));
+        if json.contains(&b'{')
+            && !self.draft.is_migrating()
+            && let Some(old) = self.row_to_replace(&row_key)
+            && let Some(merged) = value::keep_unknown::<V>(&old, &json, &|| self.shape())
+        {
+            json = merged.into_bytes().into_boxed_slice().into();
+        }
+        self.draft.set_row(row_key, Some(json));
+    }
+
+    /// Spares the read of a row that has no members to keep.
+    pub(super) fn set_anew<V: Serialize + DeserializeOwned>(
+        &mut self,
+        key: &(impl KeyRef + ?Sized),
+        value: &V,
+    ) {
+        self.draft.set_row(self.lasting_key(key), Some(self.encode(value)));
     }
 
     pub(super) fn remove(&mut self, key: &(impl KeyRef + ?Sized)) {
@@ -55,27 +86,69 @@ impl Field {
             let mut rest = &row_key[self.name.len() + 1..];
             let key = K::decode(&mut rest).filter(|_| rest.is_empty());
             let key = key.unwrap_or_else(|| panic!("`{}` has a key of another type", self.name));
-            (key, self.decode(&row_key, &json))
+            (key, self.decode(row_key.len(), &json))
+        })
+    }
+
+    fn row(&self, row_key: Vec<u8>) -> Option<Bytes> {
+        self.draft.written(&row_key).unwrap_or_else(|| {
+            let stored = self.draft.stored(&row_key);
+            self.last_read.set(Some((row_key, stored.clone())));
+            stored
+        })
+    }
+
+    fn row_to_replace(&self, row_key: &[u8]) -> Option<Bytes> {
+        self.draft.written(row_key).unwrap_or_else(|| match self.last_read.take() {
+            Some((key, stored)) if key == row_key => stored,
+            _ => self.draft.stored(row_key),
         })
     }
 
     fn row_key(&self, key: &(impl KeyRef + ?Sized)) -> Vec<u8> {
         let mut row_key = Vec::with_capacity(48);
-        row_key.extend_from_slice(self.name.as_bytes());
-        row_key.push(0);
-        key.encode(&mut row_key);
-        limits::enforce(row_key.len(), limits::KEY_BYTES, "a key may take");
+        self.write_key(key, &mut row_key);
         row_key
     }
 
-    fn lasting_key(&self, key: &(impl KeyRef + ?Sized)) -> Bytes {
-        self.row_key(key).into_boxed_slice().into()
+    fn write_key(&self, key: &(impl KeyRef + ?Sized), row_key: &mut Vec<u8>) {
+        row_key.extend_from_slice(self.name.as_bytes());
+        row_key.push(0);
+        key.encode(row_key);
+        limits::enforce(row_key.len(), limits::KEY_BYTES, "a key may take");
     }
 
-    fn decode<V: DeserializeOwned>(&self, row_key: &[u8], json: &[u8]) -> V {
-        self.draft.count_read(row_key.len() + json.len());
-        serde_json::from_slice(json).unwrap_or_else(|error| {
+    fn lasting_key(&self, key: &(impl KeyRef + ?Sized)) -> Bytes {
+        self.lasting(|row_key| self.write_key(key, row_key))
+    }
+
+    fn encode<V: Serialize + DeserializeOwned>(&self, value: &V) -> Bytes {
+        self.lasting(|json| {
+            if let Err(why) = value::encode(value, json) {
+                panic!("`{}` was given a value that could not be read back: {why}", self.name);
+            }
+        })
+    }
+
+    /// Sized exactly, because the host may keep it for long.
+    fn lasting(&self, write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
+        let mut scratch = self.draft.scratch.take();
+        scratch.clear();
+        scratch.reserve(SCRATCH_BYTES);
+        write(&mut scratch);
+        let bytes = Bytes::copy_from_slice(&scratch);
+        self.draft.scratch.set(scratch);
+        bytes
+    }
+
+    fn decode<V: DeserializeOwned>(&self, key_bytes: usize, json: &[u8]) -> V {
+        self.draft.count_read(key_bytes + json.len());
+        value::decode(json, &|| self.shape()).unwrap_or_else(|error| {
             panic!("`{}` holds a value of another type, and needs a migration: {error}", self.name)
         })
+    }
+
+    fn shape(&self) -> &'static Shape {
+        &(self.fields)()[self.name].value
     }
 }

@@ -12,6 +12,11 @@ pub trait KeyRef {
 pub trait Key: KeyRef + Sized {
     /// Takes one key from the front of `bytes`.
     fn decode(bytes: &mut &[u8]) -> Option<Self>;
+
+    /// Names the encoding. A cluster refuses a build that has another for one of its tables.
+    fn layout() -> String {
+        "custom".into()
+    }
 }
 
 macro_rules! integer_keys {
@@ -29,6 +34,10 @@ macro_rules! integer_keys {
                 *bytes = rest;
                 Some(Self::from_be_bytes(*first) ^ Self::MIN)
             }
+
+            fn layout() -> String {
+                stringify!($integer).into()
+            }
         }
     )*};
 }
@@ -45,6 +54,10 @@ macro_rules! tuple_keys {
         impl<$($part: Key),*> Key for ($($part,)*) {
             fn decode(_bytes: &mut &[u8]) -> Option<Self> {
                 Some(($($part::decode(_bytes)?,)*))
+            }
+
+            fn layout() -> String {
+                format!("({})", <[String]>::join(&[$($part::layout()),*], ", "))
             }
         }
     )*};
@@ -71,6 +84,10 @@ impl Key for String {
         *bytes = &rest[1..];
         Self::from_utf8(text.iter().map(|byte| byte - 1).collect()).ok()
     }
+
+    fn layout() -> String {
+        "String".into()
+    }
 }
 
 impl KeyRef for Timestamp {
@@ -82,5 +99,9 @@ impl KeyRef for Timestamp {
 impl Key for Timestamp {
     fn decode(bytes: &mut &[u8]) -> Option<Self> {
         u64::decode(bytes).map(Self)
+    }
+
+    fn layout() -> String {
+        u64::layout()
     }
 }

@@ -6,6 +6,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::Field;
+use crate::shape::describe::Stored;
 
 /// An append-only sequence with one row for each item, and one for its length.
 pub struct List<T>(Field, PhantomData<T>);
@@ -13,6 +14,14 @@ pub struct List<T>(Field, PhantomData<T>);
 impl<T> From<Field> for List<T> {
     fn from(field: Field) -> Self {
         Self(field, PhantomData)
+    }
+}
+
+impl<T> Stored for List<T> {
+    type Value = T;
+
+    fn layout() -> String {
+        "List".into()
     }
 }
 
@@ -32,8 +41,8 @@ impl<T: Serialize + DeserializeOwned> List<T> {
     /// Appends `item` and returns its position, counting from 0.
     pub fn push(&mut self, item: &T) -> u64 {
         let position = self.len();
-        self.0.set(&position, item);
-        self.0.set(&(), &(position + 1));
+        self.0.set_anew(&position, item);
+        self.0.set_anew(&(), &(position + 1));
         position
     }
 

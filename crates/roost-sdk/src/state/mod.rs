@@ -10,6 +10,7 @@ mod key;
 mod list;
 mod scan;
 mod table;
+mod value;
 
 pub use cell::Cell;
 pub use draft::Draft;

@@ -8,6 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::{Field, Key, KeyRef};
+use crate::shape::describe::Stored;
 
 /// An ordered map with one row for each entry.
 pub struct Table<K, V>(Field, PhantomData<(K, V)>);
@@ -15,6 +16,14 @@ pub struct Table<K, V>(Field, PhantomData<(K, V)>);
 impl<K, V> From<Field> for Table<K, V> {
     fn from(field: Field) -> Self {
         Self(field, PhantomData)
+    }
+}
+
+impl<K: Key, V> Stored for Table<K, V> {
+    type Value = V;
+
+    fn layout() -> String {
+        format!("Table<{}, _>", K::layout())
     }
 }
 

@@ -8,6 +8,7 @@ use bytes::Bytes;
 
 use crate::limits::{InvalidId, is_valid_id};
 use crate::runtime::{Address, Call, Changes, Classes, Effect, Invocation, Message, Timer};
+use crate::shape::{Misfit, Record};
 use crate::{App, Caller, Failure, Outcome, Timestamp};
 
 /// 2027-01-01, so that dates in tests look like real ones.
@@ -15,6 +16,7 @@ const START: Timestamp = Timestamp(1_798_761_600_000);
 
 pub struct Host {
     app: Arc<App>,
+    pub shapes: Record,
     now: Timestamp,
     objects: BTreeMap<Address, Object>,
     /// They outlast their objects.
@@ -42,15 +44,20 @@ enum Alarm {
 impl Host {
     pub fn new(app: App) -> Self {
         let (objects, versions, messages, effects) = Default::default();
-        Self { app: Arc::new(app), now: START, objects, versions, messages, effects, minted_ids: 0 }
+        let mut shapes = Record::default();
+        shapes.admit(&app.manifest()).expect("any build may be the first");
+        let app = Arc::new(app);
+        Self { app, shapes, now: START, objects, versions, messages, effects, minted_ids: 0 }
     }
 
     pub fn app(&self) -> Arc<App> {
         Arc::clone(&self.app)
     }
 
-    pub fn deploy(&mut self, app: App) {
+    pub fn deploy(&mut self, app: App) -> Result<(), Misfit> {
+        self.shapes.admit(&app.manifest())?;
         self.app = Arc::new(app);
+        Ok(())
     }
 
     pub fn now(&self) -> Timestamp {

@@ -14,6 +14,7 @@ use self::host::Host;
 use crate::call::to_json;
 use crate::edge::{ObjectCall, Objects, Problem, Response};
 use crate::runtime::{self, Address};
+use crate::shape::Misfit;
 use crate::{App, Call, Caller, Class, Effect, Failure, Outcome, Timestamp};
 
 /// An app's objects in memory, called as a server unless [`World::user`] says otherwise.
@@ -81,8 +82,29 @@ impl World {
     }
 
     /// Replaces the code and keeps the objects, to test a migration.
+    ///
+    /// # Panics
+    /// If a cluster that had run the earlier builds would refuse this one.
+    #[track_caller]
     pub fn deploy(&self, app: App) {
-        self.host().deploy(app);
+        if let Err(misfit) = self.try_deploy(app) {
+            panic!("{misfit}");
+        }
+    }
+
+    /// Like [`deploy`](Self::deploy), but returns the refusal. The earlier build then stays.
+    pub fn try_deploy(&self, app: App) -> Result<(), Misfit> {
+        self.host().deploy(app)
+    }
+
+    /// Lets later builds leave out a class, a field or a member, as `roost retire` does.
+    ///
+    /// # Panics
+    /// If no build has had it.
+    #[track_caller]
+    pub fn retire(&self, path: &str) {
+        let exists = self.host().shapes.retire(path);
+        assert!(exists, "no build has had `{path}`");
     }
 
     fn host(&self) -> MutexGuard<'_, Host> {

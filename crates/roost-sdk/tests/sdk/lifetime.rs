@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use roost_sdk::testing::World;
-use roost_sdk::{App, Cell, Class, Failure, List, State, Timestamp, Turn, class};
+use roost_sdk::{App, Cell, Class, List, State, Timestamp, Turn, class};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -113,14 +113,14 @@ fn object_expires_after_its_last_write_however_often_it_is_read() {
 }
 
 #[test]
-fn old_state_is_migrated_once_and_old_code_refuses_it_afterwards() {
+fn old_state_is_migrated_once_and_old_code_is_refused_afterwards() {
     let world = world();
     world.call("a", Clock::CALL.warm(21)).unwrap();
     world.deploy(App::new().with_class::<FinerClock>());
     assert_eq!(world.call("a", FinerClock::CALL.warmth()), Ok(21_000));
     assert_eq!(world.call("a", FinerClock::CALL.warmth()), Ok(21_000));
 
-    world.deploy(App::new().with_class::<Clock>());
-    let refused = Failure::Panicked("the object has schema 2, and this build knows 1".into());
-    assert_eq!(world.call("a", Clock::CALL.warm(5)), Err(refused));
+    let refusal = world.try_deploy(App::new().with_class::<Clock>()).unwrap_err().to_string();
+    assert!(refusal.contains("`clock` has schema 1, and objects may have migrated to 2"));
+    assert_eq!(world.call("a", FinerClock::CALL.warmth()), Ok(21_000));
 }

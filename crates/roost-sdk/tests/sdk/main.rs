@@ -4,5 +4,7 @@ mod callers;
 mod describing;
 mod edge;
 mod lifetime;
+mod rewrites;
+mod shapes;
 mod tables;
 mod turns;

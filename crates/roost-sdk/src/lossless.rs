@@ -1,0 +1,158 @@
+//! Finds what JSON would lose of a value in silence: `serde_json` writes a NaN as null, writes
+//! `Some(None)` as it does `None`, and writes deeper than it reads.
+
+use std::fmt::Display;
+
+use serde::ser::{self, Serialize, Serializer};
+
+/// The most arrays and objects, one inside the other, that `serde_json` reads.
+const MAX_DEPTH: usize = 127;
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Loss(Box<str>);
+
+impl ser::Error for Loss {
+    fn custom<T: Display>(why: T) -> Self {
+        Self(why.to_string().into())
+    }
+}
+
+/// Checks a value that will lie `depth` levels down in its text. Returns how many of its options
+/// hold a null. Only a type that reads itself in some way of its own gets those back.
+pub fn check(value: &(impl Serialize + ?Sized), depth: usize) -> Result<usize, Loss> {
+    let mut options_of_null = 0;
+    value.serialize(Walk { depth, options_of_null: &mut options_of_null })?;
+    Ok(options_of_null)
+}
+
+/// Its result says whether the value is written as null.
+struct Walk<'a> {
+    depth: usize,
+    options_of_null: &'a mut usize,
+}
+
+impl Walk<'_> {
+    #[inline]
+    fn descend(self, levels: usize) -> Result<Self, Loss> {
+        match self.depth + levels {
+            depth @ ..=MAX_DEPTH => Ok(Self { depth, ..self }),
+            _ => Err(ser::Error::custom(format_args!("it nests over {MAX_DEPTH} levels deep"))),
+        }
+    }
+
+    fn visit(&mut self, part: &(impl Serialize + ?Sized)) -> Result<bool, Loss> {
+        part.serialize(Walk { depth: self.depth, options_of_null: self.options_of_null })
+    }
+}
+
+type Name = &'static str;
+
+macro_rules! leaves {
+    ($is_null:literal: $($method:ident($($kind:ty),*)),*) => {$(
+        #[inline]
+        fn $method(self $(, _: $kind)*) -> Result<bool, Loss> {
+            Ok($is_null)
+        }
+    )*};
+}
+
+macro_rules! containers {
+    ($($method:ident($($kind:ty),*) -> $state:ident, $levels:literal;)*) => {$(
+        type $state = Self;
+
+        #[inline]
+        fn $method(self $(, _: $kind)*) -> Result<Self, Loss> {
+            self.descend($levels)
+        }
+    )*};
+}
+
+impl Serializer for Walk<'_> {
+    type Ok = bool;
+    type Error = Loss;
+
+    leaves!(true: serialize_none(), serialize_unit(), serialize_unit_struct(Name));
+    leaves!(false: serialize_bool(bool), serialize_char(char), serialize_str(&str),
+        serialize_bytes(&[u8]), serialize_unit_variant(Name, u32, Name),
+        serialize_u8(u8), serialize_u16(u16), serialize_u32(u32), serialize_u64(u64),
+        serialize_i8(i8), serialize_i16(i16), serialize_i32(i32), serialize_i64(i64),
+        serialize_u128(u128), serialize_i128(i128));
+
+    containers! {
+        serialize_seq(Option<usize>) -> SerializeSeq, 1;
+        serialize_tuple(usize) -> SerializeTuple, 1;
+        serialize_tuple_struct(Name, usize) -> SerializeTupleStruct, 1;
+        serialize_tuple_variant(Name, u32, Name, usize) -> SerializeTupleVariant, 2;
+        serialize_map(Option<usize>) -> SerializeMap, 1;
+        serialize_struct(Name, usize) -> SerializeStruct, 1;
+        serialize_struct_variant(Name, u32, Name, usize) -> SerializeStructVariant, 2;
+    }
+
+    fn serialize_f32(self, number: f32) -> Result<bool, Loss> {
+        self.serialize_f64(number.into())
+    }
+
+    fn serialize_f64(self, number: f64) -> Result<bool, Loss> {
+        match number.is_finite() {
+            true => Ok(false),
+            false => Err(ser::Error::custom(format_args!("JSON has no {number}"))),
+        }
+    }
+
+    fn serialize_some<T: Serialize + ?Sized>(mut self, value: &T) -> Result<bool, Loss> {
+        let is_null = self.visit(value)?;
+        *self.options_of_null += usize::from(is_null);
+        Ok(is_null)
+    }
+
+    fn serialize_newtype_struct<T: Serialize + ?Sized>(
+        self,
+        _: Name,
+        it: &T,
+    ) -> Result<bool, Loss> {
+        it.serialize(self)
+    }
+
+    fn serialize_newtype_variant<T: Serialize + ?Sized>(
+        self,
+        _: Name,
+        _: u32,
+        _: Name,
+        data: &T,
+    ) -> Result<bool, Loss> {
+        data.serialize(self.descend(1)?).map(|_| false)
+    }
+
+    fn collect_str<T: Display + ?Sized>(self, _: &T) -> Result<bool, Loss> {
+        Ok(false)
+    }
+}
+
+macro_rules! parts {
+    ($($state:ident: $($method:ident($($kind:ty)?)),*;)*) => {$(
+        impl ser::$state for Walk<'_> {
+            type Ok = bool;
+            type Error = Loss;
+
+            $(fn $method<T: Serialize + ?Sized>(&mut self, $(_: $kind,)? part: &T) -> Result<(), Loss> {
+                self.visit(part).map(drop)
+            })*
+
+            #[inline]
+            fn end(self) -> Result<bool, Loss> {
+                Ok(false)
+            }
+        }
+    )*};
+}
+
+parts! {
+    SerializeSeq: serialize_element();
+    SerializeTuple: serialize_element();
+    SerializeTupleStruct: serialize_field();
+    SerializeTupleVariant: serialize_field();
+    SerializeMap: serialize_key(), serialize_value();
+    SerializeStruct: serialize_field(Name);
+    SerializeStructVariant: serialize_field(Name);
+}

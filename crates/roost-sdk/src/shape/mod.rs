@@ -1,0 +1,131 @@
+//! What a build stores, described so that two builds can be compared without running either.
+//!
+//! Each build has a [`Manifest`]. A cluster, like a test's `World`, folds the manifests of the
+//! builds that it has run into one [`Record`], and refuses a build that would misread what any of
+//! them wrote. These types are kept in charters and exports as JSON, so their encoding is fixed.
+
+mod compare;
+pub(crate) mod describe;
+mod probe;
+mod record;
+mod schema;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::record::{Misfit, Record};
+
+/// A build's classes, by name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest(pub BTreeMap<String, ClassShape>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClassShape {
+    pub schema: u32,
+    pub fields: Fields,
+    /// Those that a client can call.
+    pub methods: BTreeSet<String>,
+}
+
+pub type Fields = BTreeMap<String, FieldShape>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FieldShape {
+    /// Where its rows are: `Cell`, `List`, or a table with its key, such as `Table<u64, _>`.
+    pub layout: String,
+    pub value: Shape,
+}
+
+/// The JSON that a type reads and writes. The names of Rust types play no part.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Shape {
+    /// The type does not say, so it is taken to fit any other.
+    Unknown,
+    /// A type that contains this one, and is described there.
+    Recursive,
+    /// Any JSON value.
+    Any,
+    Null,
+    Bool,
+    /// By its format in JSON Schema, such as `uint32` or `double`.
+    Number(String),
+    Text,
+    /// This text and no other: a variant's name.
+    Word(String),
+    Option(Box<Self>),
+    List {
+        item: Box<Self>,
+        /// Whether it is a set, if the type says.
+        unique: Option<bool>,
+    },
+    Tuple(Vec<Self>),
+    Map {
+        integer_keys: bool,
+        value: Box<Self>,
+    },
+    Struct(BTreeMap<String, Member>),
+    Enum {
+        /// By name, or by position if they are untagged.
+        variants: BTreeMap<String, Self>,
+        /// It is part of a struct, whose members each variant includes.
+        flattened: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    /// A value without it cannot be read.
+    pub required: bool,
+    pub shape: Shape,
+}
+
+impl Manifest {
+    /// The same for builds that store the same and have the same methods.
+    pub fn digest(&self) -> String {
+        format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&crate::call::to_json(self)))
+    }
+}
+
+impl Shape {
+    /// The shapes directly inside this one.
+    pub(crate) fn parts(&self) -> Vec<&Self> {
+        match self {
+            Self::Option(it) | Self::List { item: it, .. } | Self::Map { value: it, .. } => {
+                vec![it]
+            }
+            Self::Tuple(items) => items.iter().collect(),
+            Self::Struct(members) => members.values().map(|member| &member.shape).collect(),
+            Self::Enum { variants, .. } => variants.values().collect(),
+            _ => Vec::new(),
+        }
+    }
+}
+
+/// Says enough to tell two shapes apart at their outermost level.
+impl fmt::Display for Shape {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Unknown | Self::Any => write!(f, "any JSON"),
+            Self::Recursive => write!(f, "a recursive type"),
+            Self::Null => write!(f, "null"),
+            Self::Bool => write!(f, "bool"),
+            Self::Number(format) => write!(f, "{format}"),
+            Self::Text => write!(f, "text"),
+            Self::Word(word) => write!(f, "the text {word:?}"),
+            Self::Option(inner) => write!(f, "an option of {inner}"),
+            Self::List { unique: Some(true), .. } => write!(f, "a set"),
+            Self::List { .. } => write!(f, "a list"),
+            Self::Tuple(items) => write!(f, "a tuple of {}", items.len()),
+            Self::Map { integer_keys: true, .. } => write!(f, "a map with integer keys"),
+            Self::Map { .. } => write!(f, "a map with text keys"),
+            Self::Struct(_) => write!(f, "a struct"),
+            Self::Enum { variants, .. } => {
+                let names: Vec<_> = variants.keys().map(String::as_str).collect();
+                write!(f, "an enum of {}", names.join(" | "))
+            }
+        }
+    }
+}

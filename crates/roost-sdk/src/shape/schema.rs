@@ -1,0 +1,168 @@
+//! The shape of a type that has a JSON schema, as every `#[data]` type does. Comments, titles and
+//! the names of types are left out, so changing them changes no shape.
+
+use std::collections::BTreeMap;
+
+use schemars::JsonSchema;
+use serde_json::{Map, Value};
+
+use super::{Member, Shape};
+
+/// The longest array that serde reads as a tuple.
+const MAX_ARRAY_ITEMS: u64 = 32;
+
+pub fn shape_of<T: JsonSchema>() -> Shape {
+    let mut generator = schemars::SchemaGenerator::default();
+    let schema = generator.subschema_for::<T>();
+    Reader { definitions: generator.definitions(), within: Vec::new() }.read(schema.as_value())
+}
+
+struct Reader<'a> {
+    definitions: &'a Map<String, Value>,
+    /// The definitions that are being read, outermost first.
+    within: Vec<String>,
+}
+
+impl Reader<'_> {
+    /// A schema is all of its keywords at once, which is how flattened members come to be in it.
+    fn read(&mut self, schema: &Value) -> Shape {
+        let mut parts = Vec::from_iter(self.read_type(schema));
+        parts.extend(schema["$ref"].as_str().map(|reference| self.follow(reference)));
+        parts.extend(schema["oneOf"].as_array().map(|variants| self.read_tagged(variants)));
+        parts.extend(schema["anyOf"].as_array().map(|choices| self.read_untagged(choices)));
+        parts.extend(items(&schema["allOf"]).iter().map(|part| self.read(part)));
+        parts.into_iter().reduce(join).unwrap_or(Shape::Any)
+    }
+
+    fn follow(&mut self, reference: &str) -> Shape {
+        let name = reference.rsplit('/').next().unwrap_or_default();
+        let name = percent_encoding::percent_decode_str(name).decode_utf8_lossy();
+        let name = name.replace("~1", "/").replace("~0", "~");
+        if self.within.contains(&name) {
+            return Shape::Recursive;
+        }
+        let Some(definition) = self.definitions.get(&name) else { return Shape::Unknown };
+        self.within.push(name);
+        let shape = self.read(definition);
+        self.within.pop();
+        shape
+    }
+
+    fn read_type(&mut self, schema: &Value) -> Option<Shape> {
+        let kinds: Vec<_> = match &schema["type"] {
+            Value::String(kind) => vec![kind.as_str()],
+            kinds => items(kinds).iter().filter_map(Value::as_str).collect(),
+        };
+        let shape = match kinds.iter().find(|&&kind| kind != "null") {
+            None => return (!kinds.is_empty()).then_some(Shape::Null),
+            Some(&"boolean") => Shape::Bool,
+            Some(&"string") => read_text(schema),
+            Some(&"array") => self.read_array(schema),
+            Some(&"object") => self.read_object(schema),
+            Some(number) => Shape::Number(match schema["format"].as_str().unwrap_or(number) {
+                machine_word @ ("int" | "uint") => format!("{machine_word}64"),
+                format => format.into(),
+            }),
+        };
+        Some(if kinds.contains(&"null") { Shape::Option(shape.into()) } else { shape })
+    }
+
+    fn read_array(&mut self, schema: &Value) -> Shape {
+        if let Some(items) = schema["prefixItems"].as_array() {
+            return Shape::Tuple(items.iter().map(|item| self.read(item)).collect());
+        }
+        let item = self.read(&schema["items"]);
+        match schema["maxItems"].as_u64() {
+            Some(length @ ..=MAX_ARRAY_ITEMS) if schema["minItems"] == length => {
+                Shape::Tuple(vec![item; length as usize])
+            }
+            _ => Shape::List { item: item.into(), unique: Some(schema["uniqueItems"] == true) },
+        }
+    }
+
+    fn read_object(&mut self, schema: &Value) -> Shape {
+        let by_pattern = schema["patternProperties"].as_object().and_then(|it| it.values().next());
+        let by_any_name = schema.get("additionalProperties").filter(|&it| it != false);
+        let properties = schema["properties"].as_object();
+        if let (None, Some(value)) = (properties, by_pattern.or(by_any_name)) {
+            return Shape::Map {
+                integer_keys: by_pattern.is_some(),
+                value: self.read(value).into(),
+            };
+        }
+        let members = properties.into_iter().flatten().map(|(name, member)| {
+            let required = items(&schema["required"]).iter().any(|it| it == name);
+            (name.clone(), Member { required, shape: self.read(member) })
+        });
+        Shape::Struct(members.collect())
+    }
+
+    fn read_tagged(&mut self, schemas: &[Value]) -> Shape {
+        let mut variants = BTreeMap::new();
+        for (position, schema) in schemas.iter().enumerate() {
+            match self.read(schema) {
+                // Variants with neither data nor a comment are listed together.
+                Shape::Enum { variants: words, .. } if schema["enum"].is_array() => {
+                    variants.extend(words);
+                }
+                variant => {
+                    let name = variant_name(&variant).unwrap_or_else(|| position.to_string());
+                    variants.insert(name, variant);
+                }
+            }
+        }
+        Shape::Enum { variants, flattened: false }
+    }
+
+    fn read_untagged(&mut self, schemas: &[Value]) -> Shape {
+        let mut choices: Vec<_> = schemas.iter().map(|choice| self.read(choice)).collect();
+        let is_optional = choices.pop_if(|last| *last == Shape::Null).is_some();
+        let shape = if choices.len() == 1 {
+            choices.remove(0)
+        } else {
+            let variants = (0..).map(|position: u32| position.to_string()).zip(choices).collect();
+            Shape::Enum { variants, flattened: false }
+        };
+        if is_optional { Shape::Option(shape.into()) } else { shape }
+    }
+}
+
+fn items(list: &Value) -> &[Value] {
+    list.as_array().map_or(&[], Vec::as_slice)
+}
+
+fn read_text(schema: &Value) -> Shape {
+    let word = |word: &str| Shape::Word(word.into());
+    let Some(words) = schema["enum"].as_array() else {
+        return schema["const"].as_str().map_or(Shape::Text, word);
+    };
+    let variants = words.iter().filter_map(Value::as_str).map(|it| (it.into(), word(it)));
+    Shape::Enum { variants: variants.collect(), flattened: false }
+}
+
+/// The variant itself if it is a word, the word in its tag, or the member that holds its data.
+fn variant_name(variant: &Shape) -> Option<String> {
+    let word =
+        |shape: &Shape| if let Shape::Word(word) = shape { Some(word.clone()) } else { None };
+    let Shape::Struct(members) = variant else { return word(variant) };
+    let tag = members.values().find_map(|member| word(&member.shape));
+    tag.or_else(|| members.keys().next().cloned())
+}
+
+/// The shape of one JSON object that holds both.
+fn join(one: Shape, other: Shape) -> Shape {
+    match (one, other) {
+        (Shape::Any, shape) | (shape, Shape::Any) => shape,
+        (Shape::Struct(mut members), Shape::Struct(more)) => {
+            members.extend(more);
+            Shape::Struct(members)
+        }
+        (Shape::Enum { variants, .. }, rest) | (rest, Shape::Enum { variants, .. }) => {
+            let variants = variants.into_iter().map(|(name, it)| (name, join(it, rest.clone())));
+            Shape::Enum { variants: variants.collect(), flattened: true }
+        }
+        (Shape::Struct(none), shape) | (shape, Shape::Struct(none)) if none.is_empty() => shape,
+        (members @ Shape::Struct(_), _) | (_, members @ Shape::Struct(_)) => members,
+        _ => Shape::Unknown,
+    }
+}
