@@ -93,6 +93,7 @@ impl TokenSigner {
             id: hex(&public[..6]),
             tenant: None,
             jwk: json!({"kty": "OKP", "crv": "Ed25519", "x": URL_SAFE_NO_PAD.encode(public)}),
+            ..TokenKey::default()
         }
     }
 

@@ -14,6 +14,7 @@ mod http;
 mod link;
 mod metrics;
 mod net;
+mod renewal;
 mod run;
 mod side_thread;
 mod tenant;

@@ -16,7 +16,7 @@ use tracing::field::display;
 use crate::config::NodeFolder;
 use crate::disk::{self, Disks};
 use crate::driver::{self, Driver, Event, Inbox};
-use crate::{Handle, admin, clock, http, link, net};
+use crate::{Handle, admin, clock, http, link, net, renewal};
 
 /// How many client tasks run between two polls of the driver, at most.
 const TASKS_PER_ROUND: u32 = 256;
@@ -44,6 +44,8 @@ fn log_panic(panic: &PanicHookInfo<'_>) {
 }
 
 fn start(folder: NodeFolder, app: Arc<App>) -> anyhow::Result<Driver> {
+    // First, since opening the disk takes time. From now on SIGHUP does not end the process.
+    let hangups = signal(SignalKind::hangup())?;
     let inbox = Arc::new(Inbox::default());
     let faults = link::FaultsInForce::resume(&folder)?;
     let (core, disks) = open_core(&folder, &app, &inbox)?;
@@ -54,6 +56,7 @@ fn start(folder: NodeFolder, app: Arc<App>) -> anyhow::Result<Driver> {
 
     let node = Handle::new(folder, app, core, inbox, faults);
     tokio::spawn(link::accept(node.clone(), peers));
+    tokio::spawn(renewal::follow_https_files(node.clone(), hangups));
     tokio::spawn(wake_on_new_charters(node.clone()));
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);

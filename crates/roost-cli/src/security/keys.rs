@@ -22,6 +22,12 @@ pub enum Action {
         tenant: String,
         /// A public key as a JWK, with a "kid"
         file: PathBuf,
+        /// Accept only tokens whose "aud" has this. By default one with an "aud" must have "roost"
+        #[arg(long)]
+        audience: Option<String>,
+        /// Accept only tokens with this "iss"
+        #[arg(long)]
+        issuer: Option<String>,
     },
     /// Refuse every token that the key has signed
     Remove { id: String },
@@ -36,9 +42,9 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
             remote.amend(Amendment::AddTokenKey(signer.public_key())).await?;
             operator.set_token_signer(&signer)?;
         }
-        Action::Add { tenant, file } => {
+        Action::Add { tenant, file, audience, issuer } => {
             let key = read_key(tenant, &file).with_context(|| format!("in {}", file.display()))?;
-            remote.amend(Amendment::AddTokenKey(key)).await?;
+            remote.amend(Amendment::AddTokenKey(TokenKey { audience, issuer, ..key })).await?;
         }
         Action::Remove { id } => {
             ensure!(
@@ -49,10 +55,12 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
         }
     }
     let own = own_key(&remote);
-    let mut table = Table::new(["KEY", "SIGNS FOR", ""]);
-    for TokenKey { id, tenant, .. } in &remote.charter.token_keys {
+    let mut table = Table::new(["KEY", "SIGNS FOR", "AUDIENCE", "ISSUER", ""]);
+    for TokenKey { id, tenant, audience, issuer, .. } in &remote.charter.token_keys {
         let note = if own.as_ref() == Some(id) { "in use" } else { "" };
-        table.row([id, &tenant.as_deref().unwrap_or("any tenant, and admins"), &note]);
+        let tenant = tenant.as_deref().unwrap_or("any tenant, and admins");
+        let [audience, issuer] = [audience, issuer].map(|it| it.as_deref().unwrap_or("-"));
+        table.row([id, &tenant, &audience, &issuer, &note]);
     }
     output::print(&table)
 }
@@ -66,5 +74,5 @@ fn read_key(tenant: String, file: &Path) -> Result<TokenKey> {
     let id = jwk["kid"].as_str().context("the key has no \"kid\"")?.to_owned();
     // Every node keeps the charter in the clear.
     ensure!(jwk["d"].is_null() && jwk["k"].is_null(), "the key is secret; give only a public key");
-    Ok(TokenKey { id, tenant: Some(tenant), jwk })
+    Ok(TokenKey { id, tenant: Some(tenant), jwk, ..TokenKey::default() })
 }

@@ -23,7 +23,7 @@ const AUTHORITY_DAYS: u32 = 3650;
 const NODE_DAYS: u32 = 730;
 
 /// A certificate and its private key, as PEM.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     pub certificate: String,
     pub key: String,

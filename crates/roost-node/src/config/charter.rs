@@ -70,13 +70,19 @@ impl Addresses {
 }
 
 /// A public key that tokens may be signed with.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TokenKey {
     /// A token's `kid`.
     pub id: String,
     /// The only tenant that it speaks for. `None` is any tenant, and admins too.
     pub tenant: Option<String>,
     pub jwk: serde_json::Value,
+    /// What its tokens must have in `aud`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub audience: Option<String>,
+    /// What its tokens must have as `iss`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub issuer: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -337,7 +343,7 @@ mod tests {
     #[test]
     fn admins_cannot_lock_themselves_out() {
         let mut charter = founding();
-        let key = TokenKey { id: "only".into(), tenant: None, jwk: serde_json::Value::Null };
+        let key = TokenKey { id: "only".into(), ..TokenKey::default() };
         charter.amend(Amendment::AddTokenKey(key)).unwrap();
         assert!(charter.amend(Amendment::RemoveTokenKey("only".into())).is_err());
         assert!(charter.amend(Amendment::SetAuthorities(Vec::new())).is_err());

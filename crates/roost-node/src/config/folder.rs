@@ -11,7 +11,7 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tokio::sync::watch;
 
-use super::{Charter, Identity, Settings, Tls, files, tls};
+use super::{Charter, Https, Identity, Settings, Tls, expiry_of, files, tls};
 
 pub const CHARTER_FILE: &str = "charter.json";
 pub const FAULTS_FILE: &str = "faults.json";
@@ -28,6 +28,8 @@ pub struct NodeFolder {
 
 struct Credentials {
     identity: Identity,
+    /// What clients are shown in place of `identity`, as it was last read whole.
+    public: Option<Identity>,
     tls: Arc<Tls>,
 }
 
@@ -45,8 +47,9 @@ impl NodeFolder {
         let me = charter.map.node_named(name);
         let me = me.with_context(|| format!("node.toml names {name:?}, a node that is unknown"))?;
         ensure!(charter.admits(me), "{name} was removed or declared lost; add a new node instead");
+        let public = settings.https.as_ref().map(read_public).transpose()?;
         let credentials =
-            Credentials::new(Identity::load(&path, Self::IDENTITY)?, &charter, me, &settings)?;
+            Credentials::new(Identity::load(&path, Self::IDENTITY)?, public, &charter, me)?;
         Ok(Self {
             settings,
             me,
@@ -75,6 +78,31 @@ impl NodeFolder {
         self.credentials.lock().identity.certificate.clone()
     }
 
+    /// When each kind of certificate ends, in seconds since the Unix epoch.
+    pub fn expiries(&self) -> Vec<(&'static str, i64)> {
+        let end_of = |pem: &String| expiry_of(pem).ok();
+        let Credentials { identity, public, .. } = &*self.credentials.lock();
+        let ends = [
+            ("node", end_of(&identity.certificate)),
+            ("https", public.as_ref().and_then(|public| end_of(&public.certificate))),
+            ("authority", self.charter().authorities.iter().filter_map(end_of).min()),
+        ];
+        ends.into_iter().filter_map(|(kind, end)| Some((kind, end?))).collect()
+    }
+
+    /// Takes up the files of `[https]` if they have changed. On any error the old ones stay in use.
+    pub fn reload_https(&self) -> Result<()> {
+        let public = self.settings.https.as_ref().map(read_public).transpose()?;
+        let mut credentials = self.credentials.lock();
+        if public != credentials.public {
+            let Credentials { identity, .. } = &*credentials;
+            credentials.tls = configure(identity, public.as_ref(), &self.charter(), self.me)?;
+            credentials.public = public;
+            tracing::info!("the HTTPS certificate has changed");
+        }
+        Ok(())
+    }
+
     pub fn faults_path(&self) -> PathBuf {
         self.path.join(FAULTS_FILE)
     }
@@ -95,7 +123,8 @@ impl NodeFolder {
         }
         new.save(&self.path.join(CHARTER_FILE))?;
         if new.authorities != old.authorities {
-            credentials.tls = configure(&credentials.identity, &new, self.me, &self.settings)?;
+            let Credentials { identity, public, .. } = &*credentials;
+            credentials.tls = configure(identity, public.as_ref(), &new, self.me)?;
         }
         tracing::info!(amendments = new.amendment_count(), "the charter has changed");
         self.charter.send_replace(new.into());
@@ -115,7 +144,8 @@ impl NodeFolder {
     pub fn replace_certificate(&self, certificate: String) -> Result<()> {
         let mut credentials = self.credentials.lock();
         let identity = Identity { certificate, key: credentials.identity.key.clone() };
-        let renewed = Credentials::new(identity, &self.charter(), self.me, &self.settings)?;
+        let renewed =
+            Credentials::new(identity, credentials.public.clone(), &self.charter(), self.me)?;
         renewed.identity.save(&self.path, Self::IDENTITY)?;
         *credentials = renewed;
         Ok(())
@@ -123,25 +153,28 @@ impl NodeFolder {
 }
 
 impl Credentials {
-    fn new(identity: Identity, charter: &Charter, me: NodeId, settings: &Settings) -> Result<Self> {
+    fn new(
+        identity: Identity,
+        public: Option<Identity>,
+        charter: &Charter,
+        me: NodeId,
+    ) -> Result<Self> {
         let der = CertificateDer::from_pem_slice(identity.certificate.as_bytes());
         tls::verify_node(charter, me, &der.context("the node's certificate is not PEM")?)?;
-        Ok(Self { tls: configure(&identity, charter, me, settings)?, identity })
+        Ok(Self { tls: configure(&identity, public.as_ref(), charter, me)?, identity, public })
     }
+}
+
+fn read_public(Https { certificate, key }: &Https) -> Result<Identity> {
+    Ok(Identity { certificate: files::read_text(certificate)?, key: files::read_secret(key)? })
 }
 
 fn configure(
     own: &Identity,
+    public: Option<&Identity>,
     charter: &Charter,
     me: NodeId,
-    settings: &Settings,
 ) -> Result<Arc<Tls>> {
-    let https = match &settings.https {
-        Some(https) => Some(Identity {
-            certificate: files::read_text(&https.certificate)?,
-            key: files::read_secret(&https.key)?,
-        }),
-        None => charter.addresses_of(me).url.starts_with("https:").then(|| own.clone()),
-    };
-    Tls::new(charter, own, https.as_ref()).map(Arc::new)
+    let is_https = charter.addresses_of(me).url.starts_with("https:");
+    Tls::new(charter, own, public.or(is_https.then_some(own))).map(Arc::new)
 }

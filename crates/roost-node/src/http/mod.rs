@@ -19,6 +19,7 @@ mod rate;
 mod reply;
 mod routes;
 mod server;
+mod signatures;
 mod socket;
 mod strain;
 mod token;

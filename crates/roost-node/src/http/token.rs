@@ -1,17 +1,23 @@
 //! Checks tokens: JWTs that name, by `kid`, one of the charter's public keys.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::HashMap;
+use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{AlgorithmParameters, EllipticCurve, Jwk};
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
 use roost_core::time::Timestamp;
 use roost_sdk::runtime::Caller;
 use serde::Deserialize;
 
-use super::Problem;
+use super::{Problem, signatures};
 use crate::config::{Charter, DEFAULT_TENANT, TokenKey};
 
+/// The name that Roost goes by in `aud`, unless the token's key gives it another.
+const DEFAULT_AUDIENCE: &str = "roost";
+/// A token is good this long before its `nbf`, since its issuer's clock may be ahead.
+const EARLY_BY: Duration = Duration::from_secs(60);
 const MAX_TOKEN_BYTES: usize = 8 << 10;
 const MAX_SUBJECT_BYTES: usize = 256;
 /// A signature costs more than the rest of a request, so this many bytes of tokens are remembered.
@@ -50,7 +56,9 @@ impl Voucher {
 #[derive(Deserialize)]
 struct Claims {
     sub: String,
-    exp: u64,
+    /// In seconds, which may have a fraction.
+    exp: f64,
+    nbf: Option<f64>,
     tenant: Option<String>,
     #[serde(default)]
     role: Role,
@@ -110,7 +118,7 @@ impl Tokens {
         let grant = match self.verified.get(token) {
             Some(grant) => grant.clone(),
             None => {
-                let grant = verify(charter, token)?;
+                let grant = verify(charter, token, now)?;
                 self.verified.insert(token.into(), grant.clone());
                 self.bytes += token.len();
                 grant
@@ -121,7 +129,7 @@ impl Tokens {
     }
 }
 
-fn verify(charter: &Charter, token: &str) -> Result<Grant, Problem> {
+fn verify(charter: &Charter, token: &str, now: Timestamp) -> Result<Grant, Problem> {
     if token.len() > MAX_TOKEN_BYTES {
         return Err(bad_token("it is too long"));
     }
@@ -129,12 +137,12 @@ fn verify(charter: &Charter, token: &str) -> Result<Grant, Problem> {
     let key = charter.token_keys.iter().find(|key| Some(&key.id) == header.kid.as_ref());
     let key = key.ok_or_else(|| bad_token("its `kid` names no key of this cluster"))?;
     let (public_key, algorithm) = public_key(key).map_err(bad_token)?;
-    let mut validation = Validation::new(algorithm);
-    // Expiry is checked on every use. A key is registered for Roost alone, so any audience will do.
-    (validation.validate_exp, validation.validate_aud, validation.validate_nbf) =
-        (false, false, true);
-    let claims = jsonwebtoken::decode::<Claims>(token, &public_key, &validation);
-    let Claims { sub, exp, tenant, role } = claims.map_err(bad_token)?.claims;
+    signatures::install_provider();
+    let claims = jsonwebtoken::decode::<Claims>(token, &public_key, &validation(key, algorithm));
+    let Claims { sub, exp, nbf, tenant, role } = claims.map_err(|why| explain(key, &why))?.claims;
+    if nbf.is_some_and(|nbf| timestamp(nbf) > now + EARLY_BY) {
+        return Err(bad_token("its `nbf` has not come"));
+    }
     if !(1..=MAX_SUBJECT_BYTES).contains(&sub.len()) {
         return Err(bad_token(format!("`sub` has 1 to {MAX_SUBJECT_BYTES} bytes")));
     }
@@ -149,9 +157,40 @@ fn verify(charter: &Charter, token: &str) -> Result<Grant, Problem> {
     let caller = if role == Role::User { Caller::User(sub) } else { Caller::Server(sub) };
     Ok(Grant {
         identity: Arc::new(Identity { tenant, caller, is_admin: role == Role::Admin }),
-        expires: Timestamp(exp.saturating_mul(1000)),
+        expires: timestamp(exp),
         voucher: Some(Voucher { key: key.clone(), amendments: charter.amendment_count() }.into()),
     })
+}
+
+/// One key often signs for several services, so a token that names an audience must name ours.
+fn validation(key: &TokenKey, algorithm: Algorithm) -> Validation {
+    let mut validation = Validation::new(algorithm);
+    // Times are judged by the node's own clock, and expiry on every use.
+    validation.validate_exp = false;
+    validation.set_audience(&[audience(key)]);
+    validation.iss = key.issuer.clone().map(|issuer| [issuer].into());
+    let pinned = [("aud", &key.audience), ("iss", &key.issuer)].into_iter();
+    validation.required_spec_claims =
+        pinned.filter(|(_, value)| value.is_some()).map(|(claim, _)| claim.into()).collect();
+    validation
+}
+
+fn audience(key: &TokenKey) -> &str {
+    key.audience.as_deref().unwrap_or(DEFAULT_AUDIENCE)
+}
+
+fn explain(key: &TokenKey, error: &jsonwebtoken::errors::Error) -> Problem {
+    match error.kind() {
+        ErrorKind::InvalidAudience => bad_token(format!("its `aud` lacks {:?}", audience(key))),
+        ErrorKind::InvalidIssuer => bad_token("its `iss` is not its key's issuer"),
+        ErrorKind::InvalidToken => bad_token("its header asks for an extension of JWS"),
+        _ => bad_token(error),
+    }
+}
+
+/// Saturates at both ends.
+fn timestamp(seconds: f64) -> Timestamp {
+    Timestamp((seconds * 1000.0) as u64)
 }
 
 /// The key decides the algorithm. A token's own header never does.

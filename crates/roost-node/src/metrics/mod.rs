@@ -117,10 +117,9 @@ fn core(page: &mut Page, node: &Handle) {
     let metrics = &node.shared().metrics;
     page.counter("roost_batches_total", "Batches ended.", metrics.batches.get());
     page.counter("roost_fsyncs_total", "Syncs of the log.", metrics.fsyncs.get());
-    if let Ok(expiry) = crate::config::expiry_of(&node.folder().certificate()) {
-        let help = "When the node's certificate ends.";
-        page.gauge("roost_certificate_expiry_timestamp_seconds", help, expiry);
-    }
+    let ends = node.folder().expiries().into_iter();
+    let ends = ends.map(|(kind, end)| ([("kind", kind)], ConstGauge::new(end)));
+    page.family("roost_certificate_expiry_timestamp_seconds", "When a certificate ends.", ends);
 }
 
 fn links(page: &mut Page, node: &Handle, open: usize) {

@@ -2,6 +2,7 @@
 
 mod app;
 mod arguments;
+mod certificates;
 mod client;
 mod cluster;
 mod http;

@@ -3,8 +3,8 @@
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use futures_util::future::join_all;
-use jsonwebtoken::{Algorithm, EncodingKey, Header, get_current_timestamp};
-use rcgen::{KeyPair, PKCS_ED25519};
+use jsonwebtoken::get_current_timestamp;
+use rcgen::{KeyPair, PKCS_ED25519, SigningKey};
 use roost_node::config::{Amendment, CHARTER_FILE, Mode, Quota, TokenKey};
 use serde_json::{Value, json};
 
@@ -22,15 +22,31 @@ impl Signer {
     fn public_key(&self, tenant: Option<&str>) -> TokenKey {
         let x = BASE64_URL_SAFE_NO_PAD.encode(self.1.public_key_raw());
         let jwk = json!({ "kty": "OKP", "crv": "Ed25519", "x": x });
-        TokenKey { id: self.0.into(), tenant: tenant.map(String::from), jwk }
+        TokenKey { id: self.0.into(), tenant: tenant.map(String::from), jwk, ..TokenKey::default() }
     }
 
     fn sign(&self, role: &str, name: &str, tenant: &str, lasts_seconds: i64) -> String {
-        let header = Header { kid: Some(self.0.into()), ..Header::new(Algorithm::EdDSA) };
         let exp = get_current_timestamp().saturating_add_signed(lasts_seconds);
         let claims = json!({ "sub": name, "role": role, "tenant": tenant, "exp": exp });
-        jsonwebtoken::encode(&header, &claims, &EncodingKey::from_ed_der(self.1.serialized_der()))
-            .unwrap()
+        self.sign_parts(json!({}), claims)
+    }
+
+    fn sign_parts(&self, mut header: Value, claims: Value) -> String {
+        (header["alg"], header["kid"]) = ("EdDSA".into(), self.0.into());
+        let signed = [header, claims].map(|it| BASE64_URL_SAFE_NO_PAD.encode(it.to_string()));
+        let signed = signed.join(".");
+        let signature = BASE64_URL_SAFE_NO_PAD.encode(self.1.sign(signed.as_bytes()).unwrap());
+        format!("{signed}.{signature}")
+    }
+
+    /// Whether a user's token with this header and these further claims may read.
+    async fn is_accepted(&self, client: &Client, header: Value, mut claims: Value) -> bool {
+        let members = claims.as_object_mut().unwrap();
+        members.entry("sub").or_insert("ann".into());
+        members.entry("exp").or_insert((get_current_timestamp() + 600).into());
+        let reply = bearing(client, &self.sign_parts(header, claims)).read("c@a/total").await;
+        assert!(matches!(reply.status, 200 | 401), "{}", reply.text);
+        reply.status == 200
     }
 }
 
@@ -223,4 +239,128 @@ async fn a_node_that_could_not_save_a_revocation_takes_it_up_once_it_can() {
     std::fs::remove_dir(&file).unwrap();
     let rival = bearing(&cluster.client(4), &rivals.sign("server", "shop", "rival", 600));
     eventually("the key is revoked", async || rival.read("c@a/total").await.status == 401).await;
+}
+
+#[tokio::test]
+async fn a_token_that_is_meant_for_another_service_is_refused() {
+    let (cluster, _, rivals) = production().await;
+    for (claims, is_for_us) in [
+        (json!({}), true),
+        (json!({ "iss": "https://login.example" }), true),
+        (json!({ "aud": "roost" }), true),
+        (json!({ "aud": ["billing", "roost"] }), true),
+        (json!({ "aud": "billing", "iss": "https://login.example" }), false),
+        (json!({ "aud": ["billing"] }), false),
+        (json!({ "aud": 7 }), false),
+    ] {
+        let is_accepted = rivals.is_accepted(&cluster.client(0), json!({}), claims.clone()).await;
+        assert_eq!(is_accepted, is_for_us, "{claims}");
+    }
+}
+
+#[tokio::test]
+async fn a_key_with_an_audience_and_an_issuer_vouches_only_for_tokens_that_name_both() {
+    let (cluster, ours, _) = production().await;
+    let (client, login) = (cluster.client(0), Signer::new("login"));
+    let mut key = json!(login.public_key(Some("rival")));
+    (key["audience"], key["issuer"]) = ("tickets".into(), "us".into());
+    let admin = bearing(&client, &ours.sign("admin", "ada", "default", 600));
+    amend(&admin, Amendment::AddTokenKey(serde_json::from_value(key).unwrap())).await;
+    for (claims, is_for_us) in [
+        (json!({ "aud": "tickets", "iss": "us" }), true),
+        (json!({ "aud": "tickets", "iss": "them" }), false),
+        (json!({ "aud": "roost", "iss": "us" }), false),
+        (json!({ "aud": "tickets" }), false),
+        (json!({ "iss": "us" }), false),
+    ] {
+        assert_eq!(
+            login.is_accepted(&client, json!({}), claims.clone()).await,
+            is_for_us,
+            "{claims}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_token_with_an_unknown_critical_header_is_refused() {
+    let (cluster, ours, _) = production().await;
+    let client = cluster.client(0);
+    assert!(ours.is_accepted(&client, json!({ "vip": "yes" }), json!({})).await);
+    assert!(!ours.is_accepted(&client, json!({ "vip": "yes", "crit": ["vip"] }), json!({})).await);
+}
+
+#[tokio::test]
+async fn a_token_is_refused_before_its_start_however_that_is_written() {
+    let (cluster, ours, _) = production().await;
+    let now = get_current_timestamp();
+    for (nbf, has_begun) in [
+        (json!(null), true),
+        (json!(now + 30), true),
+        (json!(now as f64 - 0.5), true),
+        (json!(now + 500), false),
+        (json!((now + 500).to_string()), false),
+        (json!(1e30), false),
+    ] {
+        let claims = json!({ "nbf": nbf });
+        assert_eq!(
+            ours.is_accepted(&cluster.client(0), json!({}), claims).await,
+            has_begun,
+            "{nbf}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_token_may_expire_at_a_fraction_of_a_second() {
+    let (cluster, ours, _) = production().await;
+    let (client, now) = (cluster.client(0), get_current_timestamp() as f64);
+    assert!(ours.is_accepted(&client, json!({}), json!({ "exp": now + 600.25 })).await);
+    assert!(!ours.is_accepted(&client, json!({}), json!({ "exp": now - 0.25 })).await);
+}
+
+#[tokio::test]
+async fn a_browsers_stream_that_is_over_a_limit_is_told_to_come_back() {
+    let (cluster, ours, _) = production().await;
+    let ann = bearing(&cluster.client(2), &ours.sign("user", "ann", "default", 600));
+    let _first = Events::open(&ann, "c@a/total").await;
+    let browser = ann.with("accept", "text/event-stream").with("sec-fetch-dest", "empty");
+    let second = browser.read("d@a/total").await;
+    assert_eq!((second.status, second.header("content-type")), (200, "text/event-stream"));
+    assert!(second.text.starts_with("retry: ") && second.text.contains("too_many_watches"));
+    assert_eq!(browser.read("d@a/note").await.refusal(), (403, "forbidden"));
+}
+
+#[tokio::test]
+async fn a_socket_whose_token_has_lapsed_is_closed_with_a_code() {
+    let (cluster, ours, rivals) = production().await;
+    let token = rivals.sign("server", "shop", "rival", 600);
+    let mut socket = Socket::open(&cluster.client(0), &format!("?access_token={token}")).await;
+    socket.send(1, "watch", "total", Value::Null).await;
+    assert_eq!(socket.next().await["result"], 0);
+    let admin = bearing(&cluster.client(0), &ours.sign("admin", "ada", "rival", 600));
+    amend(&admin, Amendment::RemoveTokenKey("rivals".into())).await;
+    admin.add("c@a", 1).await;
+    assert_eq!(socket.close_code().await, Some(1008));
+}
+
+/// The samples were signed by Node.js, with keys that were then thrown away.
+#[tokio::test]
+async fn es256_and_rs256_tokens_are_checked_against_their_keys() {
+    let (cluster, ours, _) = production().await;
+    let client = cluster.client(0);
+    let admin = bearing(&client, &ours.sign("admin", "ada", "default", 600));
+    let samples: [Value; 2] = serde_json::from_str(include_str!("signed_by_node_js.json")).unwrap();
+    for mut sample in samples {
+        let key = serde_json::from_value(sample["key"].take()).unwrap();
+        amend(&admin, Amendment::AddTokenKey(key)).await;
+        let token = sample["token"].as_str().unwrap();
+        assert_eq!(bearing(&client, token).read("c@a/total").await.result(), 0);
+
+        let bobs = BASE64_URL_SAFE_NO_PAD.encode(r#"{"sub":"bob","exp":4102444800}"#);
+        let altered = token.replace(token.split('.').nth(1).unwrap(), &bobs);
+        assert_eq!(
+            bearing(&client, &altered).read("c@a/total").await.refusal(),
+            (401, "bad_token")
+        );
+    }
 }
