@@ -2,6 +2,7 @@
 
 use super::leadership::Leadership;
 use super::ledger::Ledger;
+use super::log::Payload;
 use super::roster;
 use crate::context::Context;
 use crate::ids::{LogIndex, SiteId, Term};
@@ -58,6 +59,23 @@ impl Leader<'_> {
             && self.leadership.handover.is_none()
             && self.leadership.slowed_until.is_none()
             && !self.storage.is_behind()
+    }
+
+    /// Has all members keep the log after this entry, up to a backlog of it. Volatile.
+    pub fn keep_log_after(&mut self, index: Option<LogIndex>) {
+        self.leadership.kept_after = index;
+    }
+
+    /// What each sealed entry after `index` did to the space, if the log reaches back so far.
+    pub fn changes_after(&self, index: LogIndex, space: &Space) -> Option<Vec<Patch>> {
+        let log = self.ledger.log();
+        log.position(index)?;
+        let entries = log.entries_after(index, u64::MAX).into_iter();
+        let patches = entries.filter_map(|entry| match entry.payload {
+            Payload::Writes(writes) => writes.patch_of(space),
+            Payload::Members(_) => None,
+        });
+        Some(patches.collect())
     }
 
     /// The size of what has been written to the open entry.

@@ -41,6 +41,8 @@ pub struct Leadership {
     pub handover: Option<Handover>,
     /// Writers wait for a follower that is catching up, until this moment at the latest.
     pub slowed_until: Option<Instant>,
+    /// The owner needs the log after this entry, and so would the next leader's.
+    pub kept_after: Option<LogIndex>,
     /// The only sites in which members may be added.
     pub confined_to: Option<Vec<SiteId>>,
     /// Until this entry commits, a new member's copy would hold rows that `confined_to` ignores.

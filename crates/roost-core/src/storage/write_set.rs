@@ -41,6 +41,15 @@ impl WriteSet {
         self.0.is_empty()
     }
 
+    /// What it changes in one space.
+    pub fn patch_of(&self, space: &Space) -> Option<Patch> {
+        let (_, edits) = self.spaces().find(|(name, _)| **name == *space.0)?;
+        let rows =
+            edits.rows().map(|(key, value)| (self.share(key), value.map(|it| self.share(it))));
+        let cleared = edits.cleared().map(|prefix| self.share(prefix)).collect();
+        Some(Patch { cleared, rows: rows.collect() })
+    }
+
     /// The name and the edits of each space.
     pub(super) fn spaces(&self) -> impl Iterator<Item = (&[u8], Edits<'_>)> {
         let mut rest = &self.0[..];
