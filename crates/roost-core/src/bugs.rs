@@ -23,6 +23,12 @@ pub enum Bug {
     ForgottenKeys,
     /// A copy answers snapshot reads however old its proof is.
     UncheckedFreshness,
+    /// A shard acts on a letter from after a cut without making the cut.
+    UnheededEpoch,
+    /// An export leaves out the messages that are in a channel.
+    ForgottenMailInTransit,
+    /// An effect's key is made from its object's version, as if a request had recorded it.
+    ForgottenLineage,
 }
 
 #[cfg(debug_assertions)]

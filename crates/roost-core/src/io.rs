@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::ClusterMap;
 use crate::ids::{NodeId, ObjectKey, ShardId};
-use crate::owner::{EffectTicket, ShardLetter};
+use crate::owner::{EffectTicket, ShardLetter, backup};
 use crate::request::{Answer, Delivery, Location, Reply, Request, Response, Verdict};
 use crate::route::RouteMessage;
 use crate::shard::ShardMessage;
@@ -32,6 +32,8 @@ pub enum Input {
     Disk(DiskEvent),
     /// The JSON result of an [`Output::RunEffect`], or why it failed.
     EffectDone(EffectTicket, Result<Bytes, Failure>),
+    /// For the shard, if this node leads it.
+    Backup(ShardId, backup::Order),
     /// Takes effect if it is newer than the node's.
     Map(Arc<ClusterMap>),
     /// The node hands over all that it leads, and avoids leading until its next start.

@@ -85,6 +85,7 @@ impl Node {
             Input::LinkDown(peer) => router.on_link_down(cx, peer),
             Input::Disk(event) => shards.on_disk(cx, event),
             Input::EffectDone(ticket, result) => owners.on_effect_done(cx, shards, ticket, result),
+            Input::Backup(shard, order) => owners.on_backup_order(cx, shards, shard, order),
             Input::Map(map) if map.version > cx.map.version => {
                 cx.map = map;
                 shards.on_map(cx);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{ChannelSeq, MoveNumber, NodeId, ObjectKey, ShardId, SiteId, Version};
 use crate::owner::FailedOrder;
-use crate::owner::backup::{Cursor, Page, PageNumber};
+use crate::owner::backup::{FileId, Page, PageNumber};
 use crate::time::Timestamp;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,10 +37,7 @@ pub enum Operation {
     Place(Placement),
     /// Answered with the JSON of an [`Inspection`](crate::owner::Inspection).
     Inspect,
-    /// Answered with an [`Exported`](crate::owner::backup::Exported). `None` asks for the first
-    /// page.
-    Export(Option<Cursor>),
-    Import(Box<Page>, PageNumber),
+    Import(Box<Page>, PageNumber, FileId),
     Failed(FailedOrder),
 }
 
@@ -53,7 +50,7 @@ impl Operation {
 
     pub fn payload_bytes(&self) -> usize {
         match self {
-            Self::Import(page, _) => page.bytes(),
+            Self::Import(page, ..) => page.bytes(),
             _ => self.call().map_or(0, |call| call.args.len()),
         }
     }

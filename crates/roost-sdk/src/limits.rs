@@ -16,6 +16,9 @@ pub const KEY_BYTES: usize = 4 << 10;
 pub const ID_BYTES: usize = 256;
 pub const IDEMPOTENCY_KEY_BYTES: usize = 256;
 
+/// A restore from a backup raises an object's version by at least this much.
+pub const RESTORE_GAP: u64 = 1 << 20;
+
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("an id has 1 to {ID_BYTES} bytes of text and no control characters")]
 pub struct InvalidId;

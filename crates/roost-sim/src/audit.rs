@@ -79,15 +79,18 @@ impl Sim {
 
     /// Plays the outside world.
     pub(crate) fn run_effect(&mut self, id: NodeId, run: EffectRun) {
-        let Charge { token } = serde_json::from_slice(&run.args).expect("the only effect");
-        let first = *self.audit.effects.entry(run.key.clone()).or_insert(token);
-        assert_eq!(first, token, "two effects ran under the key {}", run.key);
+        let output = self.payments.serve(&run).unwrap_or_else(|| {
+            let Charge { token } = serde_json::from_slice(&run.args).expect("a diarist's effect");
+            let first = *self.audit.effects.entry(run.key.clone()).or_insert(token);
+            assert_eq!(first, token, "two effects ran under the key {}", run.key);
+            "null".into()
+        });
         self.tally.note("effect runs");
         let result = if self.dice.chance(self.hazards.failed_effect) {
             self.tally.note("fault: effect failed");
             Err(Failure::effect_failed("the payment server failed"))
         } else {
-            Ok("null".into())
+            Ok(output)
         };
         let delay = self.dice.span(ms(1)..secs(1));
         self.deliver_after(delay, id, Input::EffectDone(run.ticket, result).into());

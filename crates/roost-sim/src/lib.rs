@@ -19,6 +19,7 @@
 mod agenda;
 mod ask;
 mod audit;
+mod backups;
 mod calls;
 mod clients;
 mod clock;
@@ -35,6 +36,8 @@ mod machine;
 mod membership;
 mod nemesis;
 mod network;
+mod payments;
+mod restores;
 mod run;
 mod scenario;
 mod strangers;
@@ -50,12 +53,14 @@ use std::time::Duration;
 
 pub use ask::{Ask, Object, object_key, plain_request};
 pub use audit::{Errand, diarist_key};
+pub use backups::{Backup, Meanwhile};
 pub use cue::Cue;
 pub use dice::{Seed, ms, poisson_gap, secs, us};
 pub use faults::Hazards;
 pub use link::Packet;
 pub use nemesis::Nemesis;
 pub use network::Weather;
+pub use restores::run_restore;
 pub use roost_check::{Call, Class, Reply, Seat};
 use roost_core::cluster::{ClusterMap, Topology};
 use roost_core::ids::NodeId;
@@ -92,6 +97,7 @@ pub struct Sim {
     clients: clients::Clients,
     watches: BTreeMap<ClientId, watches::Watching>,
     audit: audit::Audit,
+    payments: payments::Payments,
     invariants: invariants::Invariants,
     tally: Tally,
     last_stepped: NodeId,
@@ -132,13 +138,25 @@ impl Sim {
 
     /// A cluster whose nodes have only just started, for the first time.
     pub fn cold(seed: Seed, topology: &Topology, nodes_per_site: u16) -> Self {
+        Self::founded_at(Duration::ZERO, seed, topology, nodes_per_site)
+    }
+
+    /// Ends this cluster. After `wait`, another is founded with the same payment server.
+    pub fn into_successor(mut self, topology: &Topology, wait: Duration) -> Self {
+        let mut next = Self::founded_at(self.now + wait, Seed(self.dice.u64(..)), topology, 1);
+        next.payments = std::mem::take(&mut self.payments);
+        next.wait_until_healthy();
+        next
+    }
+
+    fn founded_at(now: Duration, seed: Seed, topology: &Topology, nodes_per_site: u16) -> Self {
         trace::init();
         let map = Arc::new(ClusterMap::found(topology, nodes_per_site));
         let machine = |_| Machine::new(map.clone(), founding_disk());
         let mut sim = Self {
             seed,
             dice: dice::Dice::new(seed),
-            now: Duration::ZERO,
+            now,
             agenda: agenda::Agenda::new(),
             classes: Arc::new(larkspur::app().with_class::<diarist::Diarist>()),
             machines: map.nodes.iter().map(machine).collect(),
@@ -149,6 +167,7 @@ impl Sim {
             clients: Default::default(),
             watches: Default::default(),
             audit: Default::default(),
+            payments: Default::default(),
             invariants: Default::default(),
             tally: Default::default(),
             last_stepped: NodeId(0),
@@ -159,7 +178,7 @@ impl Sim {
             checkpoint_bytes: 1 << (11 + seed.0 % 8),
         };
         sim.nodes().for_each(|id| sim.start(id));
-        sim.agenda.plan(PATROL_PERIOD, Event::Patrol);
+        sim.agenda.plan(now + PATROL_PERIOD, Event::Patrol);
         sim
     }
 

@@ -161,8 +161,7 @@ impl Traffic {
             let (key, site) = (self.movable(&mut sim.dice), sim.site_of(anywhere));
             let gateway = sim.any_gateway();
             let order = match sim.dice.u32(..10) {
-                0 => Operation::Inspect,
-                1 => Operation::Export(None),
+                0 | 1 => Operation::Inspect,
                 _ => Operation::Place(placement(self.mix, site, sim)),
             };
             self.in_flight.push((sim.begin_request(gateway, plain_request(&key, order)), None));

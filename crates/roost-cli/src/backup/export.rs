@@ -1,24 +1,23 @@
-//! `roost export`: each object as it was at one moment, though not all at the same one.
+//! `roost export`: every object as it was at one cut through the cluster.
 
 use std::cell::RefCell;
+use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use roost_client::{Client, Error, Method, Target};
-use roost_core::owner::backup::Cursor;
-use roost_node::admin::backup::{Bookmark, Record};
-use roost_node::admin::catalog::Name;
+use roost_client::Target;
+use roost_core::ids::ShardId;
+use roost_core::owner::backup::{Export, Filter};
+use roost_node::admin::backup::Record;
 
-use super::format::Writer;
+use super::cut::Cut;
+use super::format::{Header, Writer};
 use super::progress::Progress;
-use crate::objects::{Batch, Catalog, Filter};
-use crate::remote::{Gateways, Remote};
+use crate::objects::check_filter;
+use crate::remote::Remote;
 use crate::signals::StopSignals;
-
-/// A large object's export starts again if it moves or fails over meanwhile.
-const ATTEMPTS: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,10 +34,10 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let remote = Remote::connect_agreed(args.target).await?;
     let filter = Filter { tenant: args.tenant, class: args.class };
+    check_filter(&Remote::connect_agreed(args.target.clone()).await?, &filter).await?;
     if super::is_pipe(&args.file) {
-        return export(&remote, &filter, std::io::stdout()).await;
+        return export(&args.target, filter, std::io::stdout()).await;
     }
     // Through any link, which would otherwise be replaced and leave its file as it was.
     let path = args.file.canonicalize().or_else(|_| std::path::absolute(&args.file))?;
@@ -46,98 +45,104 @@ pub async fn run(args: Args) -> Result<()> {
         (path.parent().unwrap_or(Path::new("/")), || format!("cannot write {}", path.display()));
     anyhow::ensure!(!path.exists() || path.is_file(), "{} is not a plain file", path.display());
     let draft = tempfile::NamedTempFile::new_in(folder).with_context(cannot_write)?;
-    let mut stop = StopSignals::listen()?;
-    tokio::select! {
-        exported = export(&remote, &filter, draft.as_file()) => exported?,
-        () = stop.arrive() => bail!("interrupted; nothing was written"),
-    }
+    export(&args.target, filter, draft.as_file()).await?;
     draft.as_file().sync_all().with_context(cannot_write)?;
     draft.persist(&path).with_context(cannot_write)?;
     Ok(std::fs::File::open(folder)?.sync_all()?)
 }
 
-async fn export(remote: &Remote, filter: &Filter, output: impl Write) -> Result<()> {
-    let catalog = Catalog::gather(remote, filter).await?;
-    let export = Export {
-        gateways: Gateways::new(remote),
-        writer: Writer::begin(BufWriter::new(output), &remote.charter.id)?.into(),
-        progress: Progress::new("Exported", Some(catalog.count)).into(),
+async fn export(target: &Target, filter: Filter, output: impl Write) -> Result<()> {
+    let (mut stop, progress) = (StopSignals::listen()?, Progress::new("Exported", None));
+    let cut = tokio::select! {
+        cut = Cut::take(target) => cut.context("cannot cut the cluster")?,
+        () = stop.arrive() => bail!(INTERRUPTED),
     };
-    let batches = stream::iter(catalog.batches()).map(async |batch| export.batch(batch?).await);
-    batches.buffer_unordered(super::BATCHES_AT_ONCE).try_collect::<()>().await?;
-    let objects = export.writer.into_inner().finish()?;
-    export.progress.into_inner().finish(&format!("Exported {objects} objects"));
+    let written = tokio::select! {
+        written = write(&cut, filter, progress, output) => written,
+        () = cut.keep() => unreachable!("it is kept until it has been read"),
+        () = stop.arrive() => Err(anyhow::anyhow!(INTERRUPTED)),
+    };
+    cut.release().await;
+    written
+}
+
+const INTERRUPTED: &str = "interrupted; there is no export";
+
+async fn write(cut: &Cut, filter: Filter, progress: Progress, output: impl Write) -> Result<()> {
+    let reading = Reading {
+        cut,
+        shards: cut.shards.ids(),
+        export: RefCell::new(Export::new(cut.shards.ids(), filter)),
+    };
+    reading.round(&|_| unreachable!("the first round reads no object")).await?;
+    let floor = reading.export.borrow().version_floor();
+    let header = Header::of_cut(&cut.shards.remote.charter, cut.epoch, cut.time, floor);
+    let file = RefCell::new((Writer::begin(BufWriter::new(output), &header)?, progress));
+    let append = |record: &Record| {
+        let (writer, progress) = &mut *file.borrow_mut();
+        if record.page.last {
+            progress.count_one();
+        }
+        writer.write(record)
+    };
+    while reading.export.borrow_mut().next_round() {
+        reading.round(&append).await?;
+    }
+    let (writer, progress) = file.into_inner();
+    progress.finish(&format!("Exported {} objects as of {}", writer.finish()?, header.began));
     Ok(())
 }
 
-struct Export<'a, W> {
-    gateways: Gateways<'a>,
-    writer: RefCell<Writer<W>>,
-    progress: RefCell<Progress>,
+type Append<'a> = &'a dyn Fn(&Record) -> Result<()>;
+
+struct Reading<'a> {
+    cut: &'a Cut,
+    shards: Vec<ShardId>,
+    export: RefCell<Export>,
 }
 
-impl<W: Write> Export<'_, W> {
-    async fn batch(&self, Batch { node, names }: Batch) -> Result<()> {
-        let client = self.gateways.near(node)?;
-        let bookmarks: Vec<_> =
-            names.into_iter().map(|name| Bookmark { name, cursor: None }).collect();
-        let mut rest = &bookmarks[..];
-        while let Some(Bookmark { name, .. }) = rest.first() {
+impl Reading<'_> {
+    async fn round(&self, append: Append<'_>) -> Result<()> {
+        let reads = stream::iter(&self.shards).map(|&shard| self.shard(shard, append));
+        reads.buffer_unordered(super::BATCHES_AT_ONCE).try_collect().await
+    }
+
+    async fn shard(&self, shard: ShardId, append: Append<'_>) -> Result<()> {
+        let Cut { shards, epoch, .. } = self.cut;
+        let (next_query, mut spool) = (|| self.export.borrow().query(shard), Spool::default());
+        while let Some(query) = next_query() {
+            let answer = shards.read(shard, *epoch, query).await;
+            let answer = answer.context("no member that keeps the cut is left; export again")?;
+            let pages = self.export.borrow_mut().on_answer(shard, answer)?;
             let records =
-                fetch(&client, rest).await.with_context(|| format!("cannot export {name}"))?;
-            rest = &rest[records.len()..];
-            for (record, next) in records {
-                match next {
-                    Some(_) => self.large(&client, &record.name).await?,
-                    None if record.is_void() => {}
-                    None => self.writer.borrow_mut().write(&record)?,
-                }
-                self.progress.borrow_mut().count_one();
+                pages.into_iter().filter_map(|it| Record::of(it, &shards.remote.charter.map));
+            for record in records {
+                spool.pass(&record, append)?;
             }
         }
         Ok(())
     }
-
-    /// Its records wait in a temporary file until all of one moment's are there.
-    async fn large(&self, client: &Client, name: &Name) -> Result<()> {
-        for _ in 0..ATTEMPTS {
-            let mut spool = tempfile::tempfile()?;
-            if spool_records(client, name, &mut spool)
-                .await
-                .with_context(|| format!("cannot export {name}"))?
-            {
-                spool.rewind()?;
-                let writer = &mut *self.writer.borrow_mut();
-                let mut lines = BufReader::new(spool).lines();
-                return lines.try_for_each(|line| writer.write(&serde_json::from_str(&line?)?));
-            }
-        }
-        bail!("{name} moved or failed over in each of {ATTEMPTS} attempts to export it")
-    }
 }
 
-/// Returns false if the export lapsed.
-async fn spool_records(client: &Client, name: &Name, spool: &mut impl Write) -> Result<bool> {
-    let mut cursor = None;
-    loop {
-        let (record, next) = match fetch(client, &[Bookmark { name: name.clone(), cursor }]).await {
-            Ok(mut records) => records.pop().context("the node sent no record")?,
-            Err(error) if error.refusal() == Some("export_lapsed") => return Ok(false),
-            Err(error) => return Err(error.into()),
-        };
-        if !record.is_void() {
-            spool.write_all((serde_json::to_string(&record)? + "\n").as_bytes())?;
-        }
-        cursor = next;
-        if cursor.is_none() {
-            return Ok(true);
-        }
-    }
-}
+/// Keeps a large object's records in a temporary file until its last, so that they follow each other.
+#[derive(Default)]
+struct Spool(Option<File>);
 
-async fn fetch(
-    client: &Client,
-    bookmarks: &[Bookmark],
-) -> Result<Vec<(Record, Option<Cursor>)>, Error> {
-    client.request(Method::PUT, "/v1/admin/export", &bookmarks).await
+impl Spool {
+    fn pass(&mut self, record: &Record, append: Append<'_>) -> Result<()> {
+        if !record.page.last {
+            let file = match &mut self.0 {
+                Some(file) => file,
+                None => self.0.insert(tempfile::tempfile()?),
+            };
+            return Ok(file.write_all((serde_json::to_string(record)? + "\n").as_bytes())?);
+        }
+        if let Some(mut file) = self.0.take() {
+            file.rewind()?;
+            BufReader::new(file)
+                .lines()
+                .try_for_each(|line| append(&serde_json::from_str(&line?)?))?;
+        }
+        append(record)
+    }
 }

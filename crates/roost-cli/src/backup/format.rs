@@ -2,31 +2,66 @@
 //! checksum. A file that was cut short or damaged is refused by its line.
 
 use std::io::{BufRead, Read, Write};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use ring::digest::{self, SHA256};
+use roost_core::ids::Version;
+use roost_core::owner::backup::{Epoch, FileId};
+use roost_core::time::Timestamp;
 use roost_node::admin::backup::Record;
 use roost_node::admin::catalog::Name;
+use roost_node::config::Charter;
 use serde::{Deserialize, Serialize};
 
 use crate::operator::hex;
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 /// A record is a page of 256 KiB and one more row, in base64.
 const MAX_LINE_BYTES: u64 = 12 << 20;
 
 #[derive(Serialize, Deserialize)]
-struct Header {
+pub struct Header {
     roost_export: u32,
     cluster: String,
-    began: String,
+    /// The time of the cut, in RFC 3339.
+    pub began: String,
+    /// With the cluster, it names a place in every shard's log. Format 1 has no cut.
+    pub cut: Option<Epoch>,
+    #[serde(default)]
+    pub version_floor: Version,
+}
+
+impl Header {
+    pub fn of_cut(charter: &Charter, cut: Epoch, time: Timestamp, version_floor: Version) -> Self {
+        let time = UNIX_EPOCH + Duration::from_millis(time.0);
+        Self {
+            roost_export: FORMAT,
+            cluster: charter.id.clone(),
+            began: humantime::format_rfc3339_millis(time).to_string(),
+            cut: Some(cut),
+            version_floor,
+        }
+    }
+
+    pub fn time(&self) -> Result<Timestamp> {
+        let time = humantime::parse_rfc3339(&self.began).context("its header has no time")?;
+        Ok(Timestamp(0) + time.duration_since(UNIX_EPOCH)?)
+    }
+
+    /// The same for every copy of the file, however its lines end.
+    pub fn file_id(&self) -> FileId {
+        let name = format!("{} {} {}", self.cluster, self.began, self.cut.unwrap_or_default().0);
+        let digest = digest::digest(&SHA256, name.as_bytes());
+        FileId(u64::from_be_bytes(*digest.as_ref().first_chunk().expect("it has 32 bytes")))
+    }
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Trailer {
     objects: u64,
-    /// Of the record lines, each ended by a line feed.
+    /// Of the lines before it, each ended by a line feed. In format 1, not of the header.
     sha256: String,
 }
 
@@ -43,6 +78,10 @@ impl Tally {
 
     fn add(&mut self, line: &str, record: &Record) {
         self.objects += u64::from(record.page.last);
+        self.add_line(line);
+    }
+
+    fn add_line(&mut self, line: &str) {
         self.digest.update(line.as_bytes());
         self.digest.update(b"\n");
     }
@@ -58,11 +97,11 @@ pub struct Writer<W> {
 }
 
 impl<W: Write> Writer<W> {
-    pub fn begin(mut output: W, cluster: &str) -> Result<Self> {
-        let began = humantime::format_rfc3339_seconds(std::time::SystemTime::now()).to_string();
-        let header = Header { roost_export: FORMAT, cluster: cluster.to_owned(), began };
-        writeln!(output, "{}", serde_json::to_string(&header)?)?;
-        Ok(Self { output, tally: Tally::new() })
+    pub fn begin(mut output: W, header: &Header) -> Result<Self> {
+        let (line, mut tally) = (serde_json::to_string(header)?, Tally::new());
+        tally.add_line(&line);
+        writeln!(output, "{line}")?;
+        Ok(Self { output, tally })
     }
 
     /// An object's records must follow each other.
@@ -89,13 +128,25 @@ pub struct Reader<R> {
 }
 
 impl<R: BufRead> Reader<R> {
-    pub fn begin(input: R) -> Result<Self> {
+    pub fn begin(input: R) -> Result<(Header, Self)> {
+        #[derive(Deserialize)]
+        struct Format {
+            roost_export: u32,
+        }
+
         let mut reader = Self { input, line: 0, tally: Tally::new(), open: None };
         let first = reader.next_line().ok().flatten().unwrap_or_default();
-        let header = serde_json::from_str(first.trim_start_matches('\u{feff}')).ok();
-        let Header { roost_export: format, .. } = header.context("it is not a Roost export")?;
-        ensure!(format == FORMAT, "it has export format {format}, and this release knows {FORMAT}");
-        Ok(reader)
+        let first = first.trim_start_matches('\u{feff}');
+        let Format { roost_export: format } =
+            serde_json::from_str(first).ok().context("it is not a Roost export")?;
+        ensure!(
+            (1..=FORMAT).contains(&format),
+            "it has export format {format}, and this release knows 1 to {FORMAT}"
+        );
+        if format > 1 {
+            reader.tally.add_line(first);
+        }
+        Ok((serde_json::from_str(first).context("its header is damaged")?, reader))
     }
 
     /// Reads to the end, and returns how many objects the file has.
@@ -153,7 +204,9 @@ mod tests {
 
     fn export() -> String {
         let mut file = Vec::new();
-        let mut writer = Writer::begin(&mut file, "c").unwrap();
+        let header = json!({"roost_export": 2, "cluster": "c", "began": "2027-01-05T09:30:00Z"});
+        let mut writer =
+            Writer::begin(&mut file, &serde_json::from_value(header).unwrap()).unwrap();
         for (id, first, last) in
             [("small", true, true), ("large", true, false), ("large", false, true)]
         {
@@ -170,7 +223,7 @@ mod tests {
 
     fn verify(file: &str) -> Result<u64, String> {
         Reader::begin(file.as_bytes())
-            .and_then(Reader::verify)
+            .and_then(|(_, reader)| reader.verify())
             .map_err(|error| format!("{error:#}"))
     }
 
@@ -190,6 +243,7 @@ mod tests {
         let refusal = |from, to| verify(&export().replacen(from, to, 1)).unwrap_err();
         assert_eq!(refusal("MQ==", "Mg=="), "line 5: the file is damaged: its checksum is wrong");
         assert_eq!(refusal("large", "other"), "line 4: default/log/other is unfinished");
-        assert!(refusal("\"roost_export\":1", "\"roost_export\":2").contains("format 2"));
+        assert!(refusal("2027", "2026").contains("checksum"));
+        assert!(refusal("\"roost_export\":2", "\"roost_export\":3").contains("format 3"));
     }
 }

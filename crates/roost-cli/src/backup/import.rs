@@ -1,4 +1,5 @@
-//! `roost import`: puts objects back. It overwrites none, so it can always be run again.
+//! `roost import`: puts objects back. It overwrites none, and gives each id one turn with a file,
+//! so it can always be run again.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -12,13 +13,14 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use roost_client::{Method, Target};
 use roost_core::cluster::Slot;
-use roost_core::ids::{NodeId, ObjectKey};
-use roost_core::owner::backup::PageNumber;
+use roost_core::ids::{NodeId, ObjectKey, Version};
+use roost_core::owner::backup::{FileId, Order, PageNumber, floor_for_restore};
 use roost_node::admin::backup::{Imported, Record};
 
 use super::endings::Endings;
-use super::format::Reader;
+use super::format::{Header, Reader};
 use super::progress::Progress;
+use super::shards::Shards;
 use crate::operator::random_bytes;
 use crate::remote::{Gateways, Remote};
 
@@ -26,6 +28,10 @@ const BATCH_BYTES: usize = 256 << 10;
 /// Bounds the batches that are still filling, however many nodes there are.
 const WAITING_BYTES: usize = 32 << 20;
 const PATIENCE: Duration = Duration::from_secs(60);
+
+const NOT_ONE_CUT: &str = "This file is from an earlier release and is not one cut: its objects \
+    are from different moments. A message between two of them may be lost or delivered twice, and \
+    an effect may run again under a new key. Check the work that was under way when it was taken.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -37,21 +43,41 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let remote = Remote::connect(args.target).await?;
+    let remote = Remote::connect_agreed(args.target).await?;
     if super::is_pipe(&args.file) {
-        return import(&remote, Reader::begin(std::io::stdin().lock())?, None).await;
+        return import(remote, Reader::begin(std::io::stdin().lock())?, None).await;
     }
     let cannot_import = || format!("cannot import {}", args.file.display());
     let open = || Reader::begin(BufReader::new(File::open(&args.file)?));
     // A pipe may have a path too, and can be read only once.
-    let total = args.file.is_file().then(|| open()?.verify());
+    let total = args.file.is_file().then(|| open()?.1.verify());
     let total = total.transpose().with_context(cannot_import)?;
-    import(&remote, open().with_context(cannot_import)?, total).await
+    import(remote, open().with_context(cannot_import)?, total).await
 }
 
-async fn import(remote: &Remote, reader: Reader<impl BufRead>, total: Option<u64>) -> Result<()> {
+async fn raise_version_floor(shards: &Shards, header: &Header) -> Result<()> {
+    let (statuses, now) = shards.report().await?;
+    let known = statuses.iter().map(|it| it.version_floor).fold(header.version_floor, Version::max);
+    let floor = floor_for_restore(known, header.time()?, now);
+    let floor =
+        floor.context("versions would pass 2^53; check the clocks and the file's header")?;
+    shards.order(Order::RaiseFloor(floor)).await.map(drop)
+}
+
+async fn import(
+    remote: Remote,
+    (header, reader): (Header, Reader<impl BufRead>),
+    total: Option<u64>,
+) -> Result<()> {
+    if header.cut.is_none() {
+        eprintln!("{NOT_ONE_CUT}");
+    }
+    let shards = Shards::find(remote).await?;
+    raise_version_floor(&shards, &header).await.context("nothing was imported")?;
+    let remote = &shards.remote;
     let import = Import {
         remote,
+        file: header.file_id(),
         gateways: Gateways::new(remote),
         endings: Endings::new()?.into(),
         progress: Progress::new("Imported", total).into(),
@@ -62,7 +88,9 @@ async fn import(remote: &Remote, reader: Reader<impl BufRead>, total: Option<u64
     let stopped = "the import stopped part of the way; run again, it skips what is there";
     import.file(reader).await.context(stopped)?;
     let (imported, existing) = (import.imported.get(), import.existing.get());
-    let summary = format!("Imported {imported} objects, and left alone {existing} that existed,");
+    let summary = format!(
+        "Imported {imported} objects, and left alone {existing} that existed or had been imported,"
+    );
     import.progress.into_inner().finish(&summary);
     let refused = import.refused.get();
     ensure!(refused == 0, "{refused} objects were refused; remove the causes above and run again");
@@ -71,6 +99,7 @@ async fn import(remote: &Remote, reader: Reader<impl BufRead>, total: Option<u64
 
 struct Import<'a> {
     remote: &'a Remote,
+    file: FileId,
     gateways: Gateways<'a>,
     endings: RefCell<Endings>,
     progress: RefCell<Progress>,
@@ -170,7 +199,7 @@ impl Import<'_> {
             let outcomes: Vec<Imported> = self
                 .gateways
                 .near(node)?
-                .request(Method::PUT, "/v1/admin/import", &records)
+                .request(Method::PUT, "/v1/admin/import", &(self.file, &records))
                 .await?;
             for (sent, outcome) in std::mem::take(&mut records).into_iter().zip(outcomes) {
                 match outcome {

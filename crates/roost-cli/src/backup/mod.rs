@@ -1,10 +1,12 @@
 //! Copying objects to a file and back, in bounded memory, while the cluster serves.
 
+mod cut;
 mod endings;
 pub mod export;
 mod format;
 pub mod import;
 mod progress;
+mod shards;
 
 use std::path::Path;
 

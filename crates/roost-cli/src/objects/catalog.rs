@@ -13,7 +13,7 @@ use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_client::{Client, Method};
 use roost_core::ids::{NodeId, ShardId};
-use roost_core::owner::backup::SlotTraffic;
+use roost_core::owner::backup::{Filter, SlotTraffic};
 use roost_node::admin::catalog::{ListQuery, Listing, MAX_LISTED, Name};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -25,15 +25,8 @@ const SHARDS_AT_ONCE: usize = 32;
 /// Longer than any failover.
 const PATIENCE: Duration = Duration::from_secs(20);
 
-#[derive(Default)]
-pub struct Filter {
-    pub tenant: Option<String>,
-    pub class: Option<String>,
-}
-
+/// Objects that were deleted lately are among them.
 pub struct Catalog {
-    /// Objects that were deleted lately are among them.
-    pub count: u64,
     spool: File,
 }
 
@@ -47,12 +40,12 @@ pub struct Batch {
 struct Gathering<'a> {
     filter: &'a Filter,
     leaders: BTreeMap<ShardId, (NodeId, Client)>,
-    spool: RefCell<(BufWriter<File>, u64)>,
+    spool: RefCell<BufWriter<File>>,
 }
 
 impl Catalog {
     pub async fn gather(remote: &Remote, filter: &Filter) -> Result<Self> {
-        filter.check(remote).await?;
+        check_filter(remote, filter).await?;
         let mut failing_since = None;
         loop {
             match Gathering::attempt(remote, filter).await {
@@ -74,7 +67,7 @@ impl Catalog {
 
 impl<'a> Gathering<'a> {
     async fn attempt(remote: &Remote, filter: &'a Filter) -> Result<Catalog> {
-        let spool = RefCell::new((BufWriter::new(tempfile::tempfile()?), 0));
+        let spool = RefCell::new(BufWriter::new(tempfile::tempfile()?));
         let gathering = Self { filter, leaders: leaders(remote).await?, spool };
         let this = &gathering;
 
@@ -87,10 +80,9 @@ impl<'a> Gathering<'a> {
         let reads =
             shards().zip(stream::iter(before)).map(|(shard, traffic)| this.read(shard, traffic));
         reads.buffer_unordered(SHARDS_AT_ONCE).try_collect::<()>().await?;
-        let (spool, count) = gathering.spool.into_inner();
-        let mut spool = spool.into_inner()?;
+        let mut spool = gathering.spool.into_inner().into_inner()?;
         spool.rewind()?;
-        Ok(Catalog { count, spool })
+        Ok(Catalog { spool })
     }
 
     async fn read(&self, shard: ShardId, traffic: SlotTraffic) -> Result<()> {
@@ -98,12 +90,10 @@ impl<'a> Gathering<'a> {
         loop {
             let mut page = self.page(shard, after, MAX_LISTED).await?;
             ensure!(page.traffic == traffic, MOVING);
-            page.objects.retain(|name| self.filter.admits(name));
+            page.objects.retain(|name| self.filter.admits(&name.tenant, &name.class));
             if !page.objects.is_empty() {
-                let (spool, count) = &mut *self.spool.borrow_mut();
-                *count += page.objects.len() as u64;
                 let batch = Batch { node: self.leaders[&shard].0, names: page.objects };
-                writeln!(spool, "{}", serde_json::to_string(&batch)?)?;
+                writeln!(self.spool.borrow_mut(), "{}", serde_json::to_string(&batch)?)?;
             }
             after = page.next;
             if after.is_none() {
@@ -134,17 +124,10 @@ async fn leaders(remote: &Remote) -> Result<BTreeMap<ShardId, (NodeId, Client)>>
     Ok(leaders)
 }
 
-impl Filter {
-    /// A misspelt name must not pass for an empty class, least of all in a backup.
-    async fn check(&self, remote: &Remote) -> Result<()> {
-        if let Some(class) = &self.class {
-            remote.client()?.object(class, "any").inspect::<IgnoredAny>().await?;
-        }
-        self.tenant.iter().try_for_each(|tenant| remote.charter.require_tenant(tenant))
+/// A misspelt name must not pass for an empty class, least of all in a backup.
+pub async fn check_filter(remote: &Remote, filter: &Filter) -> Result<()> {
+    if let Some(class) = &filter.class {
+        remote.client()?.object(class, "any").inspect::<IgnoredAny>().await?;
     }
-
-    fn admits(&self, name: &Name) -> bool {
-        self.tenant.as_ref().is_none_or(|tenant| *tenant == name.tenant)
-            && self.class.as_ref().is_none_or(|class| *class == name.class)
-    }
+    filter.tenant.iter().try_for_each(|tenant| remote.charter.require_tenant(tenant))
 }

@@ -6,4 +6,5 @@ pub mod list;
 mod named;
 pub mod placement;
 
-pub use catalog::{Batch, Catalog, Filter};
+pub use catalog::{Batch, Catalog, check_filter};
+use roost_core::owner::backup::Filter;

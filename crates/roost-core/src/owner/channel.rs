@@ -17,7 +17,7 @@ use crate::codec;
 use crate::ids::{ChannelSeq, LogIndex, ShardId};
 use crate::io::{Address, Letter};
 use crate::request::Via;
-use crate::storage::Patch;
+use crate::storage::{Patch, ShardView};
 use crate::time::Instant;
 
 /// Beyond this in a shard's outbox, nothing that can wait is added to it.
@@ -31,6 +31,8 @@ const LONGEST_RESEND: Duration = Duration::from_millis(500);
 
 /// Acknowledged records are removed this lazily, so that removal seldom costs an entry of its own.
 const TRIM_AFTER: Duration = Duration::from_secs(1);
+
+const RECEIVED: &[u8] = b"r";
 
 #[derive(Default)]
 pub(super) struct Channels {
@@ -110,18 +112,30 @@ fn outbox_row(peer: ShardId, seq: ChannelSeq) -> Bytes {
     row(&[&u64::from(peer.0).to_be_bytes(), &seq.0.to_be_bytes()])
 }
 
+/// The receiver and the number of the record in this row of the outbox.
+pub(super) fn outbox_position(row: &[u8]) -> (ShardId, ChannelSeq) {
+    (ShardId(number(row) as u32), ChannelSeq(number(&row[8..])))
+}
+
+/// The last record that the shard has acted on, from each that has sent it any.
+pub(super) fn last_received(shard: &ShardView) -> BTreeMap<ShardId, ChannelSeq> {
+    let peer = |row: &[u8]| u32::from_be_bytes(*row.last_chunk().expect("it ends with a shard"));
+    let rows = shard.space(&CHANNELS).under(RECEIVED, None, usize::MAX);
+    rows.iter().map(|(row, last)| (ShardId(peer(row)), decode(last))).collect()
+}
+
 fn sent_row(peer: ShardId) -> Bytes {
     row(&[b"s", &peer.0.to_be_bytes()])
 }
 
 fn received_row(peer: ShardId) -> Bytes {
-    row(&[b"r", &peer.0.to_be_bytes()])
+    row(&[RECEIVED, &peer.0.to_be_bytes()])
 }
 
 impl Owner<'_> {
     pub fn load_channels(&mut self) {
         for (row, record) in self.log.space(&OUTBOX).under(b"", None, usize::MAX) {
-            let (peer, seq) = (ShardId(number(&row) as u32), ChannelSeq(number(&row[8..])));
+            let (peer, seq) = outbox_position(&row);
             self.tenure.channels.enqueue(peer, Queued { seq, index: LogIndex(0), record });
         }
     }

@@ -9,9 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::backup::SlotTraffic;
+use super::backup::{FileId, SlotTraffic};
 use super::header::{Header, Presence};
-use super::layout::{Edit, HEADER_ROW, SLOT_TRAFFIC, Typed, slot_space};
+use super::layout::{Edit, HEADER_ROW, SLOT_TRAFFIC, Typed, VERSION_FLOOR, slot_space};
 use super::letters::Record;
 use super::object::{Life, Object};
 use super::tenure::Owner;
@@ -165,7 +165,7 @@ impl Owner<'_> {
         // An earlier life may have begun a move to this shard whose abort is still on its way.
         self.discard_staged_copy(key);
         let header = Header {
-            version: floor.version,
+            version: floor.version.max(self.tenure.version_floor),
             move_number: floor.move_number.next(),
             ..Header::default()
         };
@@ -182,8 +182,15 @@ impl Owner<'_> {
         }
     }
 
+    /// For a write. It also lifts an object that is older than the last restore above the floor.
+    pub fn raise_version(&self, object: &mut Object) {
+        object.header.version = object.header.version.max(self.tenure.version_floor).next();
+    }
+
     fn floor(&self, slot: Slot) -> Result<Floor, Location> {
-        floor_in(&self.log.space(&slot_space(slot)), slot, self.shard, &self.cx.map)
+        let floor = floor_in(&self.log.space(&slot_space(slot)), slot, self.shard, &self.cx.map)?;
+        // So the slot takes the floor of restores along, to a shard that has joined since.
+        Ok(Floor { version: floor.version.max(self.tenure.version_floor), ..floor })
     }
 
     fn notice_if_stray(&mut self, slot: Slot) {
@@ -196,13 +203,15 @@ impl Owner<'_> {
 
     /// Once this is committed, so is all that this shard knows of where the object is.
     pub fn last_write_about(&self, key: &ObjectKey) -> LogIndex {
-        self.log.last_write(&key.into()).max(self.log.last_write(&slot_space(Slot::of(key))))
+        let spaces = [&key.into(), &slot_space(Slot::of(key)), &VERSION_FLOOR];
+        spaces.into_iter().map(|space| self.log.last_write(space)).fold(LogIndex(0), LogIndex::max)
     }
 
     /// Bears the object.
     pub fn register(&mut self, object: &mut Object) {
         self.cx.counters.births += 1;
         self.rise_to_floor(object);
+        self.inherit_receipts(object);
         object.life = Life::Here;
         object.header.time = object.time(self.cx.now.wall);
         self.put(
@@ -235,11 +244,18 @@ impl Owner<'_> {
         }
     }
 
-    pub fn on_retire(&mut self, object: ObjectKey, last: Floor, horizon: Timestamp) {
+    pub fn on_retire(
+        &mut self,
+        object: ObjectKey,
+        last: Floor,
+        horizon: Timestamp,
+        receipts: Vec<FileId>,
+    ) {
         let slot = Slot::of(&object);
         match self.floor(slot) {
             Ok(floor) => {
                 self.tenure.attempts.raise_horizon(horizon);
+                self.bury_receipts(&object, &receipts);
                 let floor = Floor {
                     version: floor.version.max(last.version),
                     move_number: floor.move_number.max(last.move_number),
@@ -251,7 +267,10 @@ impl Owner<'_> {
                 );
             }
             Err(next) => {
-                self.send_record(next.shard, &Record::Retire { object, floor: last, horizon });
+                self.send_record(
+                    next.shard,
+                    &Record::Retire { object, floor: last, horizon, receipts },
+                );
             }
         }
     }
@@ -280,7 +299,7 @@ impl Owner<'_> {
 
     fn send_slot(&mut self, slot: Slot, space: &Space, target: ShardId) {
         let Ok(floor) = self.floor(slot) else { return };
-        let entries = self.log.space(space).under(&[ObjectKey::TAG], None, MAX_ENTRIES_MOVED + 1);
+        let entries = self.log.space(space).under(b"", Some(HEADER_ROW), MAX_ENTRIES_MOVED + 1);
         // An unborn instance rests on this shard's right to bear it.
         let is_unborn_here =
             |object: &Object| object.life == Life::Unborn && Slot::of(&object.key) == slot;

@@ -41,6 +41,9 @@ pub(super) const OWED: &[u8] = b"y";
 pub(super) const JOURNEY_ROW: &[u8] = b"j";
 /// The last page that an unfinished import has brought.
 pub(super) const IMPORT_ROW: &[u8] = b"i";
+/// The files that imports have given the object its turn with. In a slot's space, followed by an
+/// object's key: those of an object that has retired.
+pub(super) const RECEIPTS: &[u8] = b"r";
 /// The other rows are a copy that is still arriving.
 pub(super) const STAGING_ROW: &[u8] = b"s";
 
@@ -62,6 +65,10 @@ pub(super) static CONFINEMENTS: Space = space(b"F");
 pub(super) static SLOT_TRAFFIC: Space = space(b"G");
 /// Object key, a zero and a random name: mail that waits for its import to end.
 pub(super) static HELD_MAIL: Space = space(b"H");
+/// The empty key: the shard's epoch, and the cuts that are planned. Space `P` pins those it has made.
+pub(super) static CUTS: Space = space(b"K");
+/// The empty key: the least version that the shard gives, since the last restore.
+pub(super) static VERSION_FLOOR: Space = space(b"V");
 /// Object key: how much failed work it has. The empty key: the sum.
 pub(super) static FAILING_OBJECTS: Space = space(b"X");
 /// The first slot's space sorts after this, and nothing else does.

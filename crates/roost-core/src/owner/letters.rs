@@ -3,12 +3,14 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::backup::{Epoch, FileId};
 use super::cargo::Cargo;
 use super::directory::{Floor, SlotTransfer};
 use super::mail::Parcel;
 use super::moves::Arrival;
 use super::staging::{Invitation, Progress, TransferId};
 use super::tenure::Owner;
+use crate::bugs::Bug;
 use crate::ids::{ChannelSeq, ObjectKey, ShardId};
 use crate::io::Priority;
 use crate::request::{Location, Via};
@@ -18,6 +20,8 @@ use crate::time::Timestamp;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShardLetter {
     pub(super) from: ShardId,
+    /// At least that of every entry of the sender that the letter speaks of.
+    pub(super) epoch: Epoch,
     pub(super) body: Body,
 }
 
@@ -70,8 +74,8 @@ pub(super) enum Record {
         object: ObjectKey,
         location: Location,
     },
-    /// For the registrar: the object is no more.
-    Retire {
+    /// [`Self::Retire`] as disk format 1 has it.
+    PlainRetire {
         object: ObjectKey,
         floor: Floor,
         horizon: Timestamp,
@@ -80,14 +84,24 @@ pub(super) enum Record {
     Parcel(Parcel),
     /// Its acknowledgement shows that the shard can commit.
     Probe,
+    /// For the registrar: the object is no more.
+    Retire {
+        object: ObjectKey,
+        floor: Floor,
+        horizon: Timestamp,
+        receipts: Vec<FileId>,
+    },
 }
 
 impl Owner<'_> {
     pub fn letter(&self, body: Body) -> ShardLetter {
-        ShardLetter { from: self.shard, body }
+        ShardLetter { from: self.shard, epoch: self.tenure.cuts.epoch(), body }
     }
 
-    pub fn on_letter(&mut self, ShardLetter { from, body }: ShardLetter) {
+    pub fn on_letter(&mut self, ShardLetter { from, epoch, body }: ShardLetter) {
+        if epoch > self.tenure.cuts.epoch() && !Bug::UnheededEpoch.is_planted() {
+            self.enter_epoch(epoch);
+        }
         match body {
             Body::Records { first, records } => self.on_records(from, first, records),
             Body::Received(seq) => self.on_received(from, seq),
@@ -106,7 +120,12 @@ impl Owner<'_> {
             Record::Abort { object, transfer } => self.on_abort(&object, transfer),
             Record::Arrive(arrival) => self.on_arrival(via.from, *arrival),
             Record::Located { object, location } => self.on_located(object, location),
-            Record::Retire { object, floor, horizon } => self.on_retire(object, floor, horizon),
+            Record::PlainRetire { object, floor, horizon } => {
+                self.on_retire(object, floor, horizon, Vec::new())
+            }
+            Record::Retire { object, floor, horizon, receipts } => {
+                self.on_retire(object, floor, horizon, receipts)
+            }
             Record::Slot(slot) => self.on_slot(slot),
             Record::Parcel(parcel) => self.on_parcel(parcel),
             Record::Probe => {}

@@ -129,6 +129,18 @@ impl Owners {
         }
     }
 
+    pub fn on_backup_order(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        shard: ShardId,
+        order: backup::Order,
+    ) {
+        if let Some(mut owner) = self.owner(cx, shards, shard) {
+            owner.on_backup_order(order);
+        }
+    }
+
     pub fn next_turn(&mut self, cx: &mut Context, shards: &mut Shards) -> Option<Turn> {
         for _ in 0..self.tenures.len() {
             let after = self.tenures.range((Bound::Excluded(self.last_served), Bound::Unbounded));

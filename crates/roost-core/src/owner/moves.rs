@@ -57,11 +57,11 @@ impl Destination {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Arrival {
-    object: ObjectKey,
-    header: Header,
+    pub object: ObjectKey,
+    pub header: Header,
     /// The staged copy that `cargo` completes. Without one, `cargo` is the whole object.
-    transfer: Option<TransferId>,
-    cargo: Cargo,
+    pub transfer: Option<TransferId>,
+    pub cargo: Cargo,
     horizon: Timestamp,
     reason: Reason,
 }
@@ -117,8 +117,9 @@ impl Owner<'_> {
         let newest =
             self.tenure.attempts.of(&object.key, None).last().map(|attempt| attempt.id.stamp);
         let horizon = self.tenure.attempts.horizon().max(newest.unwrap_or_default());
-        let via = self
-            .send_record(registrar, &Record::Retire { object: object.key.clone(), floor, horizon });
+        let receipts = self.receipts(object);
+        let record = Record::Retire { object: object.key.clone(), floor, horizon, receipts };
+        let via = self.send_record(registrar, &record);
         self.vacate(object, Location { shard: registrar, move_number, via: Some(via) }, true);
     }
 

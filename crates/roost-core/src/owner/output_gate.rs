@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use super::backup::Epoch;
 use super::letters::ShardLetter;
 use crate::bugs::Bug;
 use crate::context::Context;
@@ -83,6 +84,14 @@ impl OutputGate {
         }
         let position = self.held.partition_point(|(index, _)| *index <= until);
         self.held.insert(position, (until, held));
+    }
+
+    pub fn raise_epoch(&mut self, epoch: Epoch) {
+        for (_, held) in &mut self.held {
+            if let Held::Letter(_, letter) = held {
+                letter.epoch = epoch;
+            }
+        }
     }
 
     pub fn release(&mut self, cx: &mut Context, committed: LogIndex, leased: bool) {

@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 
 use super::alarms::Alarms;
 use super::attempts::Attempts;
-use super::backup::Exports;
+use super::backup::Cuts;
 use super::capacity::Capacity;
 use super::channel::Channels;
 use super::directory::StraySlots;
@@ -21,7 +21,7 @@ use super::output_gate::{OutputGate, disown};
 use super::precopy::Transfer;
 use crate::codec::MAX_FRAME_BYTES;
 use crate::context::Context;
-use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId, Term};
+use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId, Term, Version};
 use crate::shard::{Leader, Shards};
 use crate::storage::{Patch, Space};
 use crate::time::{Instant, Now};
@@ -48,7 +48,8 @@ pub(super) struct Tenure {
     pub review_mail_at: Option<Instant>,
     pub failed: FailedIndex,
     pub stray_slots: StraySlots,
-    pub exports: Exports,
+    pub cuts: Cuts,
+    pub version_floor: Version,
     /// Since when the wall clock has kept pace with the monotonic one, as seen by this leader.
     pub clock_steady_since: Instant,
     /// When the wall clock was last seen to change.
@@ -74,7 +75,8 @@ impl Tenure {
             review_mail_at: Some(now.instant),
             failed: FailedIndex::default(),
             stray_slots: StraySlots::default(),
-            exports: Exports::default(),
+            cuts: Cuts::default(),
+            version_floor: Version::default(),
             clock_steady_since: now.instant,
             wall_changed: now,
             unflushed: true,
@@ -155,6 +157,7 @@ impl<'a> Owner<'a> {
 
     pub fn begin_tenure(&mut self) {
         self.tenure.attempts = Attempts::load(&self.log);
+        self.load_backup_state();
         self.load_channels();
         self.load_failed_index();
         self.abort_inherited_transfers();
@@ -162,6 +165,7 @@ impl<'a> Owner<'a> {
     }
 
     pub fn flush(&mut self) {
+        self.review_cuts();
         self.tenure.log_full = !self.log.has_room();
         if !self.tenure.log_full {
             self.ring_alarms();
@@ -173,7 +177,6 @@ impl<'a> Owner<'a> {
         self.expire_early_requests();
         self.flush_channels();
         self.evict_idle_objects();
-        self.tenure.exports.expire(self.cx.now.instant);
         let leased = self.log.holds_lease(self.cx.now.instant);
         self.tenure.output.release(self.cx, self.log.committed(), leased);
         self.tenure.unflushed = false;

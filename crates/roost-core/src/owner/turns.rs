@@ -109,10 +109,10 @@ impl Owner<'_> {
         }
         match &request.operation {
             Operation::Inspect => self.conclude(object, serving, Ok(self.inspect(object)), None),
-            Operation::Import(page, number) => match self.import(object, page, *number) {
-                Ok(applied) => self.conclude(object, serving, Ok(NULL), Some(applied)),
-                Err(failure) => self.conclude(object, serving, Err(failure), None),
-            },
+            Operation::Import(page, number, file) => {
+                let (result, applied) = self.import(object, page, *number, *file);
+                self.conclude(object, serving, result.map(|()| NULL), applied);
+            }
             &Operation::Failed(order) => match self.obey(object, order) {
                 Ok((json, applied)) => self.conclude(object, serving, Ok(json), applied),
                 Err(failure) => self.conclude(object, serving, Err(failure), None),
@@ -121,10 +121,6 @@ impl Owner<'_> {
                 let changes = Changes { delete: true, ..Changes::default() };
                 let completion = Completion { result: NULL, changes };
                 self.finish_request(object, serving, object.time(self.cx.now.wall), Ok(completion));
-            }
-            Operation::Export(cursor) if !object.header.importing => {
-                let exported = self.export(object, cursor.as_ref());
-                self.conclude(object, serving, exported, None);
             }
             Operation::Place(placement) => self.place(object, placement.clone(), serving),
             _ if !object.can_run() => {
@@ -334,7 +330,7 @@ impl Owner<'_> {
             return None;
         }
         self.cx.counters.writes += 1;
-        object.header.version = object.header.version.next();
+        self.raise_version(object);
         object.header.time = object.header.time.max(time);
         if delete {
             self.erase(object);
@@ -344,6 +340,7 @@ impl Owner<'_> {
         }
         if sends || !timers.is_empty() {
             let (node, version) = (self.cx.incarnation, object.header.version);
+            let cause = cause.filter(|_| !Bug::ForgottenLineage.is_planted());
             let cause = cause.unwrap_or_else(|| Lineage::of_request(node, &object.key, version));
             let mut descendants = Descendants::of(cause);
             for (name, timer) in timers {

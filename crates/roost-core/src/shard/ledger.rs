@@ -305,7 +305,7 @@ impl Ledger {
 
     fn install(&mut self, storage: &mut Storage, rows: &WriteSet, is_last: bool) {
         assert_eq!(self.holding, Holding::Partial);
-        storage.apply(self.shard, self.commit, rows);
+        storage.install(self.shard, self.commit, rows);
         if is_last {
             self.holding = Holding::Whole;
         }

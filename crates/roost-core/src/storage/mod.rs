@@ -20,6 +20,7 @@ mod memory;
 mod packed;
 mod pager;
 mod patch;
+mod pins;
 mod schedule;
 mod span;
 mod staging;
@@ -47,6 +48,8 @@ use self::layer::Layer;
 pub use self::memory::{MemoryDisk, MemoryStore};
 pub(crate) use self::pager::fill_page;
 pub use self::patch::{Patch, Space};
+pub use self::pins::PINS;
+use self::pins::Pins;
 use self::schedule::Schedule;
 pub(crate) use self::span::{end_of, join, successor};
 use self::staging::Staging;
@@ -89,11 +92,16 @@ pub struct Storage {
 struct ShardRows {
     staging: Staging,
     committed: ShardView,
+    pins: Pins,
 }
 
 impl ShardRows {
     fn new(shard: ShardId, store: &StoreView) -> Self {
-        Self { staging: Staging::default(), committed: ShardView::stored(shard, store) }
+        Self {
+            staging: Staging::default(),
+            committed: ShardView::stored(shard, store),
+            pins: Pins::default(),
+        }
     }
 }
 
@@ -228,8 +236,11 @@ impl Storage {
     /// Applies a committed entry, on a leader or a follower.
     pub fn apply(&mut self, shard: ShardId, index: LogIndex, writes: &WriteSet) {
         let rows = self.shards.entry(shard).or_insert_with(|| ShardRows::new(shard, &self.store));
-        let ShardRows { staging, committed } = rows;
+        let ShardRows { staging, committed, pins } = rows;
         for (space, edits) in writes.spaces() {
+            if space == PINS.0 {
+                pins.apply(edits, committed);
+            }
             staging.retire(index, space, edits);
             self.tracker.on_edits(shard, space, edits, writes);
             let generation = Arc::make_mut(&mut committed.current);
@@ -237,10 +248,17 @@ impl Storage {
         }
     }
 
+    /// Applies a chunk of a copy of the shard. The views that its rows pinned are not to be had.
+    pub fn install(&mut self, shard: ShardId, index: LogIndex, rows: &WriteSet) {
+        self.apply(shard, index, rows);
+        self.rows(shard).pins = Pins::default();
+    }
+
     /// Drops all rows of the shard, staged ones too.
     pub fn clear_shard(&mut self, shard: ShardId) {
         self.discard_staged(shard);
         self.tracker.on_shard_cleared(shard);
+        self.rows(shard).pins = Pins::default();
         self.rows(shard).committed.current = Arc::new(Generation::cleared());
         self.schedule.memory_bytes += size_of::<Generation>();
     }
@@ -266,6 +284,11 @@ impl Storage {
     pub fn shard_view(&self, shard: ShardId) -> ShardView {
         let known = self.shards.get(&shard).map(|rows| rows.committed.clone());
         known.unwrap_or_else(|| ShardView::stored(shard, &self.store))
+    }
+
+    /// The view that a row of [`PINS`] names, if this node keeps it.
+    pub fn pinned(&self, shard: ShardId, name: &[u8]) -> Option<ShardView> {
+        self.shards.get(&shard)?.pins.get(name).cloned()
     }
 
     pub fn tracker(&mut self) -> &mut Tracker {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::compact::Compact;
 use super::edit::Edits;
 use super::tree::Tree;
-use super::{Patch, Space, WriteSet};
+use super::{PINS, Patch, Space, WriteSet};
 use crate::collections::Map;
 use crate::ids::LogIndex;
 
@@ -34,7 +34,8 @@ impl Staging {
     pub fn stage(&mut self, index: LogIndex, space: &Space, patch: Patch) {
         let staged = self.spaces.entry(space.clone()).or_default();
         if std::mem::replace(&mut staged.last, index) != index {
-            self.open.push(space.clone());
+            let position = if *space == PINS { 0 } else { self.open.len() };
+            self.open.insert(position, space.clone());
         }
         let layer = Arc::make_mut(&mut staged.layer);
         patch.edits().for_each(|edit| layer.edit(edit.map(Compact::from), index));

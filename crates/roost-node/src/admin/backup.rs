@@ -1,4 +1,4 @@
-//! Reads objects out and puts them back, many to a call, as the records of an export file.
+//! The records of an export file, and putting them back, many to a call.
 
 use std::convert::Infallible;
 
@@ -7,13 +7,12 @@ use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use roost_core::cluster::ClusterMap;
-use roost_core::codec;
-use roost_core::ids::{ObjectKey, SiteId};
-use roost_core::owner::backup::{Cursor, Exported, Page, PageNumber, is_work};
+use roost_core::ids::SiteId;
+use roost_core::owner::backup::{Exported, FileId, Page, PageNumber, is_work};
 use roost_core::request::{Operation, Placement, Request};
 use serde::{Deserialize, Serialize};
 
-use super::catalog::{self, Name};
+use super::catalog::Name;
 use super::ledger::SYSTEM_TENANT;
 use super::own_request;
 use crate::Handle;
@@ -21,8 +20,6 @@ use crate::http::Problem;
 
 /// Enough to hide an ocean's round trip, and few enough to leave the node to its clients.
 const OBJECTS_AT_ONCE: usize = 128;
-/// A reply stops at the record that passes this.
-const REPLY_BYTES: usize = 2 << 20;
 
 /// One line of an export file: an object, or a page of a large one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,18 +34,11 @@ pub struct Record {
     pub page: Page<String>,
 }
 
-/// Asks for an object's first record, or with a cursor for a later one.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Bookmark {
-    pub name: Name,
-    pub cursor: Option<Cursor>,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Imported {
     Done,
-    /// The object was there already, and is untouched.
+    /// The object was there already, or has had its turn with this file. Its rows are untouched.
     Exists,
     Failed {
         detail: String,
@@ -57,6 +47,21 @@ pub enum Imported {
 }
 
 impl Record {
+    /// `None` if there is nothing to restore.
+    pub fn of(exported: Exported, map: &ClusterMap) -> Option<Self> {
+        let Exported { object, shard, pinned, confined_to, page } = exported;
+        let Ok(page) = page.recoded(|bytes| Ok::<_, Infallible>(STANDARD.encode(bytes)));
+        let site_name = |site| map.site(site).name.clone();
+        let record = Self {
+            name: Name::from(&object),
+            site: Some(site_name(map.shard_site(shard))),
+            pinned,
+            confined_to: confined_to.into_iter().map(site_name).collect(),
+            page,
+        };
+        Some(record).filter(|record| record.name.tenant != SYSTEM_TENANT && !record.is_void())
+    }
+
     pub fn bytes(&self) -> usize {
         self.page.rows.iter().map(|(key, value)| key.len() + value.len() + 8).sum::<usize>() + 512
     }
@@ -65,14 +70,11 @@ impl Record {
         self.page.rows.iter().any(|(row, _)| STANDARD.decode(row).is_ok_and(|row| is_work(&row)))
     }
 
-    /// A blank object is worth keeping only for where it must be once it is written.
-    pub fn is_void(&self) -> bool {
-        self.is_blank() && !self.is_constrained()
-    }
-
-    /// A deleted object may still have messages to send and effects to finish.
-    fn is_blank(&self) -> bool {
-        self.page.schema.is_none() && self.page.first && self.page.last && !self.has_work()
+    /// A deleted object may still have messages to send and effects to finish. One that has not is
+    /// worth keeping only for where it must be once it is written.
+    fn is_void(&self) -> bool {
+        let Page { schema, first, last, .. } = self.page;
+        schema.is_none() && first && last && !self.has_work() && !self.is_constrained()
     }
 
     fn is_constrained(&self) -> bool {
@@ -80,59 +82,14 @@ impl Record {
     }
 }
 
-/// Answers the first of `bookmarks`, and as many more as fit one reply, in their order.
-pub(super) async fn export(
-    node: &Handle,
-    bookmarks: Vec<Bookmark>,
-) -> Result<Vec<(Record, Option<Cursor>)>, Problem> {
-    let mut records =
-        stream::iter(bookmarks).map(|it| export_one(node, it)).buffered(OBJECTS_AT_ONCE);
-    let (mut reply, mut bytes) = (Vec::new(), 0);
-    while bytes < REPLY_BYTES {
-        match records.next().await {
-            Some(Ok((record, next))) => {
-                bytes += record.bytes();
-                reply.push((record, next));
-            }
-            Some(Err(problem)) if reply.is_empty() => return Err(problem),
-            Some(Err(_)) | None => break,
-        }
-    }
-    Ok(reply)
-}
-
-async fn export_one(
-    node: &Handle,
-    bookmark: Bookmark,
-) -> Result<(Record, Option<Cursor>), Problem> {
-    let Bookmark { name, cursor } = bookmark;
-    let object = name.key()?;
-    let response = node.request(own_request(object.clone(), Operation::Export(cursor))).await;
-    let (map, owner) = (node.map(), response.owner);
-    let exported = codec::decode(&Problem::check(response)?.0);
-    let Exported { page, next, pinned, confined_to } =
-        exported.map_err(|why| Problem::new(500, "bad_export", why))?;
-    let Ok(page) = page.recoded(|bytes| Ok::<_, Infallible>(STANDARD.encode(bytes)));
-    let site_name = |site| map.site(site).name.clone();
-    let mut record = Record {
-        name,
-        site: owner.map(site_name),
-        pinned,
-        confined_to: confined_to.into_iter().map(site_name).collect(),
-        page,
-    };
-    if record.is_constrained() {
-        // The site that answered may only be standing in for the object's own.
-        record.site = Some(catalog::inspect(node, object).await?.site);
-    }
-    Ok((record, next))
-}
-
 /// The records are of different objects, since they are put back all at once.
-pub(super) async fn import(node: &Handle, records: Vec<(Record, PageNumber)>) -> Vec<Imported> {
+pub(super) async fn import(
+    node: &Handle,
+    (file, records): (FileId, Vec<(Record, PageNumber)>),
+) -> Vec<Imported> {
     let outcomes = stream::iter(records).map(|(record, number)| async move {
-        match import_one(node, &record, number).await {
-            Ok(outcome) => outcome,
+        match import_one(node, file, &record, number).await {
+            Ok(()) => Imported::Done,
             Err(problem) if problem.code == "exists" => Imported::Exists,
             Err(problem) => {
                 Imported::Failed { detail: problem.to_string(), retryable: problem.retryable }
@@ -144,9 +101,10 @@ pub(super) async fn import(node: &Handle, records: Vec<(Record, PageNumber)>) ->
 
 async fn import_one(
     node: &Handle,
+    file: FileId,
     record: &Record,
     number: PageNumber,
-) -> Result<Imported, Problem> {
+) -> Result<(), Problem> {
     let (object, map) = (record.name.key()?, node.map());
     let page = record.page.recoded(|text| STANDARD.decode(text).map(Bytes::from));
     let page = page.map_err(|why| Problem::new(422, "bad_record", why))?;
@@ -155,28 +113,29 @@ async fn import_one(
     }
     let site = record.site.as_deref().and_then(|name| map.site_named(name));
     let site = site.map(|site| map.site_in_service(site));
-    // Placed while it is still empty, so that no row is ever stored outside its confinement.
-    if page.first && record.is_constrained() {
-        if catalog::inspect(node, object.clone()).await?.exists {
-            return Ok(Imported::Exists);
-        }
-        place(node, &map, object.clone(), record, site).await?;
+    let ask = async |operation| {
+        let request = Request { birth_site: site, ..own_request(object.clone(), operation) };
+        Problem::check(node.request(request).await).map(drop)
+    };
+    if !record.is_constrained() {
+        return ask(Operation::Import(page.into(), number, file)).await;
     }
-    if !record.is_blank() {
-        let operation = Operation::Import(page.into(), number);
-        let request = Request { birth_site: site, ..own_request(object, operation) };
-        Problem::check(node.request(request).await)?;
+    // An empty page goes ahead to claim the object, which is then placed. So no row is ever stored
+    // outside its confinement, and an object that is not imported is not placed either.
+    if page.first {
+        let placement = placement(&map, record, site)?;
+        let claim = Page { last: false, rows: Vec::new(), ..page };
+        ask(Operation::Import(claim.into(), number, file)).await?;
+        ask(Operation::Place(placement)).await?;
     }
-    Ok(Imported::Done)
+    ask(Operation::Import(Page { first: false, ..page }.into(), number.next(), file)).await
 }
 
-async fn place(
-    node: &Handle,
+fn placement(
     map: &ClusterMap,
-    object: ObjectKey,
     record: &Record,
     site: Option<SiteId>,
-) -> Result<(), Problem> {
+) -> Result<Placement, Problem> {
     let confine: Vec<_> =
         record.confined_to.iter().filter_map(|name| map.site_named(name)).collect();
     let lacks_confinement = confine.is_empty() && !record.confined_to.is_empty();
@@ -184,6 +143,5 @@ async fn place(
         let detail = "it is pinned or confined to sites that this cluster lacks";
         return Err(Problem::new(422, "no_such_site", detail));
     }
-    let placement = Placement { site, pin: Some(record.pinned), confine: Some(confine) };
-    Problem::check(node.request(own_request(object, Operation::Place(placement))).await).map(drop)
+    Ok(Placement { site, pin: Some(record.pinned), confine: Some(confine) })
 }

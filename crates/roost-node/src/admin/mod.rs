@@ -7,6 +7,7 @@ pub mod activity;
 pub mod backup;
 pub mod catalog;
 mod console;
+pub mod cuts;
 mod ledger;
 mod report;
 mod upkeep;
@@ -81,8 +82,11 @@ pub(crate) async fn serve(
         "/v1/admin/summaries" if methods.take(Method::PUT) => {
             json(&catalog::summarize(node, parse(body)?).await?)
         }
-        "/v1/admin/export" if methods.take(Method::PUT) => {
-            json(&backup::export(node, parse(body)?).await?)
+        "/v1/admin/backup/order" if methods.take(Method::POST) => {
+            json(&cuts::order(node, parse(body)?).await?)
+        }
+        "/v1/admin/backup/read" if methods.take(Method::POST) => {
+            cuts::read(node, parse(body)?).await?
         }
         "/v1/admin/import" if methods.take(Method::PUT) => {
             json(&backup::import(node, parse(body)?).await)

@@ -5,7 +5,6 @@ use roost_sdk::{App, Cell, Class, Effect, Outcome, State, Turn, class, data};
 use roost_sim::{Hazards, Seed, Sim, object_key, secs};
 use serde_json::json;
 
-use crate::backups::{export_all, import_all};
 use crate::raw::{inspect, read, write};
 use crate::restart_in_turn;
 
@@ -80,10 +79,10 @@ fn an_imported_object_sends_its_backlog_of_mail_a_part_at_a_time() {
             write(&mut sim, home, &printer, "pass_on", json!({"to": shop, "bytes": bytes}));
         }
     }
-    let pages = export_all(&mut sim, &printer);
+    let backup = sim.export();
 
     let mut sim = cluster_of_printers();
-    import_all(&mut sim, &printer, pages);
+    sim.import(&backup);
     sim.run_for(secs(5));
     for shop in &shops {
         let shop = object_key("printer", shop);
@@ -101,6 +100,7 @@ fn effects_that_failed_for_good_are_listed_but_leave_no_large_row() {
     }
     sim.run_for(secs(2));
     assert_eq!(inspect(&mut sim, &printer).effects.iter().filter(|it| it.failed).count(), 4);
-    let rows = export_all(&mut sim, &printer).into_iter().flat_map(|page| page.rows);
+    let rows =
+        sim.export().objects.remove(&printer).unwrap().into_iter().flat_map(|page| page.rows);
     assert!(rows.map(|(_, value)| value.len()).all(|bytes| bytes < POSTER_BYTES));
 }

@@ -2,10 +2,8 @@
 
 use std::ops::Bound;
 
-use roost_core::codec;
 use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::owner::Inspection;
-use roost_core::owner::backup::{Cursor, Exported};
 use roost_core::request::{Answer, IdempotencyKey, Operation, Placement, Request};
 use roost_sdk::runtime::{Call, Direction, Rows};
 use roost_sim::{Sim, plain_request};
@@ -77,17 +75,6 @@ pub fn confine_to_nyc(sim: &mut Sim, object: &ObjectKey) {
 pub fn inspect(sim: &mut Sim, object: &ObjectKey) -> Inspection {
     let answer = answer(sim, sim.node("nyc4"), plain_request(object, Operation::Inspect));
     serde_json::from_value(json(answer)).unwrap()
-}
-
-#[track_caller]
-pub fn export_page(
-    sim: &mut Sim,
-    gateway: NodeId,
-    object: &ObjectKey,
-    cursor: Option<Cursor>,
-) -> Exported {
-    let answer = answer(sim, gateway, plain_request(object, Operation::Export(cursor)));
-    codec::decode(&answer.result.expect("the export has not lapsed")).unwrap()
 }
 
 /// How many rows of the object's space there are on all running nodes together.

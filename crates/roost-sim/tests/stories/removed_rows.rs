@@ -1,10 +1,9 @@
 //! Whatever reads an object in pages goes on past those that end early among removed rows.
 
 use roost_core::owner::DATA_PREFIX;
-use roost_core::owner::backup::Exported;
 use roost_sim::{Ask, Call, Class, Object, Reply, Seed, Sim, secs};
 
-use crate::raw::{export_page, rows_anywhere};
+use crate::raw::rows_anywhere;
 
 const KEPT: usize = 3;
 
@@ -62,26 +61,8 @@ fn an_emptied_member_gets_every_row() {
 #[test]
 fn an_export_has_every_row() {
     let (mut sim, cart) = emptied_cart();
-    let (gateway, mut cursor, mut pages) = (sim.node("nyc1"), None, Vec::new());
-    while cursor.is_some() || pages.is_empty() {
-        let Exported { page, next, .. } = export_page(&mut sim, gateway, &cart.key, cursor);
-        pages.push(page.rows);
-        cursor = next;
-    }
+    let pages = &sim.export().objects[&cart.key];
+    let rows = pages.iter().flat_map(|page| &page.rows);
     assert!(pages.len() > 1);
-    assert_eq!(pages.concat().iter().filter(|(row, _)| row.starts_with(DATA_PREFIX)).count(), KEPT);
-}
-
-#[test]
-fn an_export_outlasts_those_that_were_left_unfinished_before_it() {
-    let (mut sim, cart) = emptied_cart();
-    let gateway = sim.node("nyc1");
-    let mut export = |cursor| export_page(&mut sim, gateway, &cart.key, cursor).next;
-    // Each begins before the last one's second page, as when `roost export` works in parallel.
-    let mut last = export(None);
-    for _ in 0..200 {
-        let next = export(None);
-        assert!(next.is_some());
-        export(std::mem::replace(&mut last, next));
-    }
+    assert_eq!(rows.filter(|(row, _)| row.starts_with(DATA_PREFIX)).count(), KEPT);
 }

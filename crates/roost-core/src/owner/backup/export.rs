@@ -1,102 +1,246 @@
-//! Reads an object out as it was at one moment, a page at a time.
+//! Puts the shards' parts of a cut together into whole objects. It does no I/O: it says what to ask.
+//!
+//! What was in a channel at the cut is folded into objects, so an import needs to know nothing of
+//! it. An object in transit is exported from its record and the rows that went ahead of it. A batch
+//! of messages goes back to the front of its sender's queue. Acknowledgements are left out, since an
+//! import acknowledges whatever is awaited, and so is an effect's result, since the effect runs again.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Failure, Stride};
-use serde::{Deserialize, Serialize};
 
-use super::{PORTABLE, Page};
+use super::reading::{Answer, Filter, Found, Part, Query};
+use super::{PAGE_BYTES, Page, is_portable};
+use crate::bugs::Bug;
 use crate::codec;
-use crate::ids::SiteId;
-use crate::owner::header::{Header, Presence};
-use crate::owner::layout::Typed;
-use crate::owner::object::Object;
-use crate::owner::tenure::Owner;
-use crate::storage::SpaceView;
-use crate::time::Instant;
+use crate::ids::{ChannelSeq, ObjectKey, ShardId, SiteId, Version};
+use crate::owner::header::Header;
+use crate::owner::layout::{row, row_bytes};
+use crate::owner::mail::{Contents, Item, Parcel, unsent_prefix};
+use crate::owner::moves::Arrival;
+use crate::storage::Space;
 
-const PAGE_BYTES: usize = 256 << 10;
-const EXPORT_IDLE: Duration = Duration::from_secs(30);
-const REVIEW_GAP: Duration = Duration::from_secs(1);
+type Rows = Vec<(Bytes, Bytes)>;
 
-/// Asks for the next page of an export. It lapses if the object moves or its owner changes, which
-/// is a refusal with the code `export_lapsed`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cursor {
-    export: u64,
-    after: Bytes,
-}
-
-/// The answer to an export, in the [`codec`]'s encoding.
-#[derive(Debug, Serialize, Deserialize)]
+/// One page of an object.
+#[derive(Debug)]
 pub struct Exported {
-    pub page: Page,
-    pub next: Option<Cursor>,
+    pub object: ObjectKey,
+    /// Where it was, or was going.
+    pub shard: ShardId,
     pub pinned: bool,
     pub confined_to: Vec<SiteId>,
+    pub page: Page,
 }
 
-/// The views behind exports that need more than one page.
-///
-/// Only time ends them. What a view keeps in memory depends on its age, and a limit on their number
-/// would let the exports that begin push out those that are under way.
+/// An object's rows were not whole at the cut.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:?} is partly imported; finish that import, or delete the object")]
+pub struct PartlyImported(ObjectKey);
+
+/// Goes in rounds. In each, put every shard's [`query`](Self::query) to it until it has no more, in
+/// any order or all at once. Then call [`next_round`](Self::next_round).
+pub struct Export {
+    filter: Filter,
+    round: Round,
+    shards: BTreeMap<ShardId, Progress>,
+    /// By sender, then by receiver.
+    received: BTreeMap<ShardId, BTreeMap<ShardId, ChannelSeq>>,
+    /// The batches in transit, by sender, each with its receiver. The outboxes bound them.
+    batches: BTreeMap<ObjectKey, Vec<(ObjectKey, Vec<Item>)>>,
+    version_floor: Version,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Round {
+    Numbers,
+    Channels,
+    Objects,
+}
+
 #[derive(Default)]
-pub(in crate::owner) struct Exports {
-    /// With when each was last read. A finished one stays, in case its last page is asked for again.
-    views: BTreeMap<u64, (SpaceView, Instant)>,
-    review_at: Instant,
+struct Progress {
+    unread: VecDeque<Part>,
+    /// The objects that were on their way here, in the order of their parts in `unread`.
+    arriving: VecDeque<Arrival>,
+    /// An object has had its first page and not its last.
+    is_in_object: bool,
 }
 
-impl Exports {
-    pub(in crate::owner) fn expire(&mut self, now: Instant) {
-        if self.review_at <= now {
-            self.review_at = now + REVIEW_GAP;
-            self.views.retain(|_, (_, used)| now - *used < EXPORT_IDLE);
+impl Export {
+    pub fn new(shards: impl IntoIterator<Item = ShardId>, filter: Filter) -> Self {
+        let begin =
+            |shard| (shard, Progress { unread: [Part::Numbers].into(), ..Progress::default() });
+        Self {
+            filter,
+            round: Round::Numbers,
+            shards: shards.into_iter().map(begin).collect(),
+            received: BTreeMap::new(),
+            batches: BTreeMap::new(),
+            version_floor: Version::default(),
         }
     }
-}
 
-fn is_portable(row: &[u8]) -> bool {
-    PORTABLE.iter().any(|prefix| row.starts_with(prefix))
-}
+    /// The same until it is answered.
+    pub fn query(&self, shard: ShardId) -> Option<Query> {
+        self.shards[&shard].unread.front().cloned().map(Query)
+    }
 
-impl Owner<'_> {
-    pub(in crate::owner) fn export(
-        &mut self,
-        object: &Object,
-        cursor: Option<&Cursor>,
-    ) -> Result<Bytes, Failure> {
-        let views = &mut self.tenure.exports.views;
-        let (export, view) = match cursor {
-            Some(cursor) => {
-                let lapsed = || Failure::refused("export_lapsed", "start this object again");
-                (cursor.export, views.get(&cursor.export).ok_or_else(lapsed)?.0.clone())
+    /// False if the export is whole.
+    pub fn next_round(&mut self) -> bool {
+        assert!(self.shards.values().all(|it| it.unread.is_empty()), "the round is not over");
+        self.round = match self.round {
+            Round::Numbers => Round::Channels,
+            Round::Channels => Round::Objects,
+            Round::Objects => {
+                let orphan = self.batches.keys().next();
+                assert!(orphan.is_none(), "{orphan:?} has mail in transit, and is not in the cut");
+                return false;
             }
-            None => (self.cx.random.u64(..), self.log.space(&object.space)),
         };
-        let header = match Presence::of(&view) {
-            Presence::Here(header) => header,
-            Presence::Left(_) | Presence::Unknown => object.header.clone(),
-        };
-        let Stride { mut rows, more_after: after } =
-            view.page(b"", cursor.map(|cursor| &cursor.after[..]), PAGE_BYTES);
-        if after.is_some() {
-            views.insert(export, (view, self.cx.now.instant));
+        for (shard, Progress { unread, arriving, .. }) in &mut self.shards {
+            if self.round == Round::Channels {
+                let received = self.received.remove(shard).unwrap_or_default();
+                unread.extend([
+                    Part::Outbox { received, after: None },
+                    Part::HeldMail { after: None },
+                ]);
+            } else {
+                let from = Bound::Included(Space(Bytes::from_static(&[ObjectKey::TAG])));
+                unread.push_back(Part::Objects { filter: self.filter.clone(), from, after: None });
+                let staged = |it: &Arrival| Part::Staged { object: it.object.clone(), after: None };
+                unread.extend(arriving.iter().map(staged));
+            }
         }
-        rows.retain(|(row, _)| is_portable(row));
-        let page = Page {
-            version: header.version,
-            schema: header.schema,
-            time: header.time,
-            serial: header.serial,
-            first: cursor.is_none(),
-            last: after.is_none(),
-            rows,
-        };
-        let next = after.map(|after| Cursor { export, after });
-        let Header { pinned, confined_to, .. } = header;
-        Ok(codec::encode(&Exported { page, next, pinned, confined_to }))
+        true
     }
+
+    /// The highest of any shard, once the first round is over.
+    pub fn version_floor(&self) -> Version {
+        self.version_floor
+    }
+
+    /// Among the pages from one shard, those of an object follow each other.
+    pub fn on_answer(
+        &mut self,
+        shard: ShardId,
+        Answer { found, rest }: Answer,
+    ) -> Result<Vec<Exported>, PartlyImported> {
+        let (unread, ends_part) = (&mut self.progress(shard).unread, rest.is_none());
+        unread.pop_front();
+        rest.into_iter().for_each(|rest| unread.push_front(rest));
+        let mut pages = Vec::new();
+        for found in found {
+            match found {
+                Found::Numbers { received, version_floor } => {
+                    self.version_floor = self.version_floor.max(version_floor);
+                    for (sender, last) in received {
+                        self.received.entry(sender).or_default().insert(shard, last);
+                    }
+                }
+                Found::Parcel(parcel) => self.keep_batch(parcel),
+                Found::Arrival(to, arrival) if self.filter.admits_key(&arrival.object) => {
+                    self.progress(to).arriving.push_back(*arrival);
+                }
+                Found::Arrival(..) => {}
+                Found::Rows { object, header, rows, are_last } => {
+                    pages.extend(self.pages(shard, &object, &header, rows, are_last)?);
+                }
+                Found::Staged(rows) => pages.extend(self.on_staged(shard, rows, ends_part)?),
+            }
+        }
+        Ok(pages)
+    }
+
+    fn progress(&mut self, shard: ShardId) -> &mut Progress {
+        self.shards.get_mut(&shard).expect("every shard that there was at the cut is read")
+    }
+
+    fn keep_batch(&mut self, Parcel { to, contents }: Parcel) {
+        if let Contents::Batch(sender, items) = contents
+            && self.filter.admits_key(&sender.object)
+            && !Bug::ForgottenMailInTransit.is_planted()
+        {
+            self.batches.entry(sender.object).or_default().push((to, items));
+        }
+    }
+
+    fn on_staged(
+        &mut self,
+        shard: ShardId,
+        mut rows: Rows,
+        are_last: bool,
+    ) -> Result<Vec<Exported>, PartlyImported> {
+        let arrival = self.progress(shard).arriving.pop_front().expect("its rows were asked for");
+        let changes = &arrival.cargo.patch;
+        // Without a transfer the record has the whole object, and the rows are an abandoned copy.
+        rows.retain(|(row, _)| {
+            arrival.transfer.is_some()
+                && !changes.rows.contains_key(row)
+                && !changes.cleared.iter().any(|prefix| row.starts_with(prefix))
+        });
+        if are_last {
+            let portable = changes.rows.iter().filter(|(row, _)| is_portable(row));
+            rows.extend(portable.filter_map(|(row, value)| Some((row.clone(), value.clone()?))));
+        }
+        let pages = self.pages(shard, &arrival.object, &arrival.header, rows, are_last);
+        if !are_last {
+            self.progress(shard).arriving.push_front(arrival);
+        }
+        pages
+    }
+
+    fn pages(
+        &mut self,
+        shard: ShardId,
+        object: &ObjectKey,
+        header: &Header,
+        mut rows: Rows,
+        are_last: bool,
+    ) -> Result<Vec<Exported>, PartlyImported> {
+        if header.importing {
+            return Err(PartlyImported(object.clone()));
+        }
+        if are_last {
+            let batches = self.batches.remove(object).into_iter().flatten();
+            rows.extend(batches.flat_map(|(to, items)| unsent_again(&to, items, header.version)));
+        }
+        let begins = !std::mem::replace(&mut self.progress(shard).is_in_object, !are_last);
+        let &Header { version, schema, time, serial, pinned, .. } = header;
+        let pages = paginate(rows);
+        let count = pages.len();
+        let export = |(position, rows)| {
+            let (first, last) = (begins && position == 0, are_last && position + 1 == count);
+            let page = Page { version, schema, time, serial, first, last, rows };
+            let (object, confined_to) = (object.clone(), header.confined_to.clone());
+            Exported { object, shard, pinned, confined_to, page }
+        };
+        Ok(pages.into_iter().enumerate().map(export).collect())
+    }
+}
+
+/// Rows that sort before those of all other messages to `to`: those that never left have numbers
+/// above zero, and those that an earlier export put back had a lower version.
+fn unsent_again(to: &ObjectKey, items: Vec<Item>, version: Version) -> Rows {
+    let unsent = |(position, item)| {
+        let number = [0, u64::MAX - version.0, position].map(u64::to_be_bytes);
+        (row(&[&unsent_prefix(to), number.as_flattened()]), codec::encode(&item))
+    };
+    (0..).zip(items).map(unsent).collect()
+}
+
+/// At least one page. Each stops with the row that fills it.
+fn paginate(rows: Rows) -> Vec<Rows> {
+    let (mut pages, mut page, mut bytes) = (Vec::new(), Vec::new(), 0);
+    for (row, value) in rows {
+        if bytes >= PAGE_BYTES {
+            pages.push(std::mem::take(&mut page));
+            bytes = 0;
+        }
+        bytes += row_bytes(&row, Some(&value));
+        page.push((row, value));
+    }
+    pages.push(page);
+    pages
 }

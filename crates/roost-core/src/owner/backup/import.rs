@@ -1,26 +1,29 @@
-//! Puts an exported object back, a page at a time, and never over one that exists.
+//! Puts an exported object back, a page at a time, and never over one that exists, nor over one
+//! that has been deleted since an earlier import of the same file.
 //!
 //! An object is made of all the pages of one run, each once, whatever else arrives between them.
 
 use bytes::Bytes;
-use roost_sdk::limits;
+use roost_sdk::limits::{self, RESTORE_GAP};
 use roost_sdk::runtime::Failure;
 use serde::{Deserialize, Serialize};
 
-use super::{PORTABLE, Page};
+use super::floor::MAX_RESTORED_VERSION;
+use super::{FileId, PORTABLE, Page};
 use crate::codec;
-use crate::ids::ObjectKey;
+use crate::ids::{ObjectKey, Version};
 use crate::owner::agenda::{Task, TaskId};
 use crate::owner::effects::EffectRecord;
 use crate::owner::failed;
 use crate::owner::header::Header;
 use crate::owner::keys::{KeyRecord, MIN_LIFETIME};
 use crate::owner::layout::{
-    AWAITED, DATA_PREFIX, EFFECT, Edit, FAILED, FAILED_EFFECTS_ROW, IMPORT_ROW, KEY, TASK, TIMER,
-    Typed, UNSENT,
+    AWAITED, DATA_PREFIX, EFFECT, Edit, FAILED, FAILED_EFFECTS_ROW, IMPORT_ROW, KEY, RECEIPTS,
+    TASK, TIMER, Typed, UNSENT, decode,
 };
+use crate::owner::lineage::Lineage;
 use crate::owner::mail::Item;
-use crate::owner::object::{Life, Object};
+use crate::owner::object::Object;
 use crate::owner::tenure::Owner;
 use crate::owner::turns::Applied;
 use crate::storage::Patch;
@@ -28,8 +31,8 @@ use crate::time::Timestamp;
 
 /// Above any that a turn can write, and far below what the store can hold.
 const MAX_ROW_KEY_BYTES: usize = 2 * limits::KEY_BYTES;
-/// Leaves an imported version or serial room to rise for ever.
-const MAX_COUNT: u64 = u64::MAX / 2;
+/// Leaves an imported serial room to rise for ever.
+const MAX_SERIAL: u64 = u64::MAX / 2;
 
 /// A page's place among those that one run of an import sends to its object.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,41 +50,72 @@ impl PageNumber {
 }
 
 impl Owner<'_> {
-    /// Calls get a retryable error from an import's first page until its last.
+    /// Calls get a retryable error from an import's first page until its last. Even a refusal may
+    /// leave something to save.
     pub(in crate::owner) fn import(
         &mut self,
         object: &mut Object,
         page: &Page,
         number: PageNumber,
-    ) -> Result<Applied, Failure> {
-        check_import(object, page)?;
+        file: FileId,
+    ) -> (Result<(), Failure>, Option<Applied>) {
+        if let Err(failure) = check_page(page) {
+            return (Err(failure), None);
+        }
+        self.rise_to_floor(object);
+        let mut receipts = self.receipts(object);
+        if object.header.importing {
+            receipts.pop(); // That file has not had its turn until its last page.
+        }
+        let exists =
+            Err(Failure::refused("exists", "an import never overwrites or revives an object"));
+        if receipts.contains(&file) {
+            return (exists, None);
+        }
+        receipts.push(file);
+        let mut patch = Patch::default().with(RECEIPTS.into(), &receipts);
+        if is_in_use(&object.header) {
+            // Clients of the old cluster may call it too, and it must stay deleted if it ever is.
+            self.raise_restored_version(object, page);
+            return (exists, Some(Applied { patch, filled: false }));
+        }
         let taken: Option<PageNumber> = self.read(&object.space, IMPORT_ROW);
         if taken.is_some_and(|taken| taken.run == number.run && taken.index >= number.index) {
-            return Ok(Applied::default());
+            return (Ok(()), Some(Applied::default()));
         }
         if page.first {
             self.discard_import(object);
+            self.raise_restored_version(object, page);
         } else if taken.map(PageNumber::next) != Some(number) {
-            let why = "another import of it began, or it was deleted";
-            return Err(Failure::refused("import_lapsed", why));
+            return (Err(Failure::refused("import_lapsed", "another import of it began")), None);
         }
-        object.header.importing = !page.last;
-        let mut patch = Patch::of_rows(page.rows.clone());
         if !page.last {
             patch = patch.with(IMPORT_ROW.into(), &number);
         } else if !page.first {
             patch = patch.remove(IMPORT_ROW);
         }
-        self.write(object, patch);
+        self.take_page(object, page, file);
+        (Ok(()), Some(Applied { patch, filled: page.last }))
+    }
+
+    fn raise_restored_version(&self, object: &mut Object, page: &Page) {
+        self.raise_version(object);
+        object.header.version = object.header.version.max(Version(page.version.0 + RESTORE_GAP));
+    }
+
+    fn take_page(&mut self, object: &mut Object, page: &Page, file: FileId) {
+        object.header.importing = !page.last;
+        let rows = page.rows.iter().filter_map(|(row, value)| {
+            let lineage = || Lineage::from_name(&(file, &object.key, row));
+            Some((row.clone(), restored(row, value, lineage)?))
+        });
+        self.write(object, Patch::of_rows(rows.collect()));
         count_imported_rows(&mut object.header, page, self.cx.now.wall);
         if page.last {
-            self.rise_to_floor(object);
-            object.header.version = object.header.version.next().max(page.version);
             object.header.schema = page.schema;
             self.resume_imported_work(object);
             self.adopt_failed_work(object);
         }
-        Ok(Applied { filled: page.last, ..Applied::default() })
     }
 
     fn resume_imported_work(&mut self, object: &mut Object) {
@@ -110,17 +144,31 @@ impl Owner<'_> {
     }
 }
 
-fn check_import(Object { header, life, .. }: &Object, page: &Page) -> Result<(), Failure> {
-    let is_in_use = header.schema.is_some() || header.next_task.is_some() || header.awaited > 0;
-    // A deleted object leaves nothing but its numbers. An earlier life may have raised the version.
-    let has_its_numbers = header.version >= page.version && header.serial >= page.serial;
-    let is_done = page.schema.is_none() && *life == Life::Here && has_its_numbers;
+fn is_in_use(header: &Header) -> bool {
+    let has_work = header.next_task.is_some() || header.awaited > 0;
+    (header.schema.is_some() || has_work) && !header.importing
+}
+
+/// The row's value in the new cluster, if it is to have one.
+fn restored(row: &[u8], value: &Bytes, lineage: impl FnOnce() -> Lineage) -> Option<Bytes> {
+    match &row[..1] {
+        // The sender's import acknowledges its batch. A second time would let two be under way.
+        TASK if matches!(decode(value), Task::Acknowledge { .. }) => None,
+        // Every restore of a file of format 1 must give the effects that follow the same keys.
+        UNSENT => Some(match decode(value) {
+            Item::PlainMessage(message) => codec::encode(&Item::Message(message, lineage())),
+            Item::PlainReply(call) => codec::encode(&Item::Reply(call, lineage())),
+            Item::Message(..) | Item::Reply(..) => value.clone(),
+        }),
+        _ => Some(value.clone()),
+    }
+}
+
+fn check_page(page: &Page) -> Result<(), Failure> {
     if !page.rows.iter().all(|(row, value)| is_well_formed(row, value)) {
         Err(Failure::BadArguments("the page has a row that no export would".to_owned()))
-    } else if page.version.0.max(page.serial) > MAX_COUNT {
+    } else if page.version > MAX_RESTORED_VERSION || page.serial > MAX_SERIAL {
         Err(Failure::BadArguments("the page's version or serial is too high".to_owned()))
-    } else if (is_in_use || is_done) && !header.importing {
-        Err(Failure::refused("exists", "an import never overwrites an object"))
     } else {
         Ok(())
     }

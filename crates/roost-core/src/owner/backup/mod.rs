@@ -1,16 +1,30 @@
-//! What a backup needs of a shard: its objects' names, and each object as pages of rows.
+//! Exports that are one state of the whole cluster, and imports that can be repeated.
+//!
+//! An export has every shard make a `cut`, which its members keep. It reads each shard's part
+//! (`reading`), and puts the parts together into pages of objects (`export`). A restore raises the
+//! version `floor`, and puts the pages back (`import`), leaving `receipts`.
 
+mod cut;
 mod export;
+mod floor;
 mod import;
 mod listing;
+mod orders;
+mod reading;
+mod receipts;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::export::Exports;
-pub use self::export::{Cursor, Exported};
+pub(super) use self::cut::Cuts;
+pub use self::cut::{CUT_LIFETIME, Epoch};
+pub use self::export::{Export, Exported, PartlyImported};
+pub use self::floor::floor_for_restore;
 pub use self::import::PageNumber;
 pub use self::listing::{SlotTraffic, registered};
+pub use self::orders::{Order, Status};
+pub use self::reading::{Answer, Filter, Query};
+pub use self::receipts::FileId;
 use super::layout::{
     AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, KEY, TASK, TIMER, UNSENT, row_bytes,
 };
@@ -20,6 +34,13 @@ use crate::time::Timestamp;
 /// The rows that mean the same in another cluster.
 const PORTABLE: [&[u8]; 9] =
     [DATA_PREFIX, TASK, TIMER, EFFECT, FAILED_EFFECTS_ROW, KEY, UNSENT, AWAITED, FAILED];
+
+/// A page stops with the row that reaches this.
+const PAGE_BYTES: usize = 256 << 10;
+
+fn is_portable(row: &[u8]) -> bool {
+    PORTABLE.iter().any(|prefix| row.starts_with(prefix))
+}
 
 /// Whether the row makes its object act without being called.
 pub fn is_work(row: &[u8]) -> bool {

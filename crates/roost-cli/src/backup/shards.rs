@@ -1,0 +1,125 @@
+//! Every shard of a cluster, reached through whichever node leads it or keeps its cut.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use roost_client::{Client, Method};
+use roost_core::ids::{NodeId, ShardId};
+use roost_core::owner::backup::{Answer, Epoch, Order, Query, Status};
+use roost_core::time::Timestamp;
+use roost_node::admin::cuts::{Obeyed, Packed, Reading};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::Mutex;
+
+use crate::remote::Remote;
+use crate::status::Survey;
+
+/// Longer than any failover.
+pub const PATIENCE: Duration = Duration::from_secs(20);
+const PAUSE: Duration = Duration::from_millis(250);
+const ORDER_PATH: &str = "/v1/admin/backup/order";
+const ORDERS_AT_ONCE: usize = 512;
+
+pub struct Shards {
+    pub remote: Remote,
+    clients: BTreeMap<NodeId, Client>,
+    /// The members of each shard, the likeliest to answer first. None is ever removed.
+    members: RefCell<BTreeMap<ShardId, Vec<NodeId>>>,
+    /// One survey serves all the calls that have failed.
+    surveying: Mutex<()>,
+    surveyed: Cell<Instant>,
+}
+
+impl Shards {
+    pub async fn find(remote: Remote) -> Result<Self> {
+        let client = |node| Ok((node, remote.client_of(node).without_retries().build()?));
+        let clients = remote.charter.nodes().map(client).collect::<Result<_>>()?;
+        let shards = Self {
+            remote,
+            clients,
+            members: RefCell::default(),
+            surveying: Mutex::default(),
+            surveyed: Instant::now().into(),
+        };
+        shards.survey().await;
+        Ok(shards)
+    }
+
+    /// All but those that wait for their node to join, and so have never held anything.
+    pub fn ids(&self) -> Vec<ShardId> {
+        self.members.borrow().keys().copied().collect()
+    }
+
+    /// Returns once every shard has obeyed.
+    pub async fn order(&self, order: Order) -> Result<Vec<Obeyed>> {
+        let give = async |shard| self.call(shard, ORDER_PATH, &(shard, order)).await;
+        stream::iter(self.ids()).map(give).buffer_unordered(ORDERS_AT_ONCE).try_collect().await
+    }
+
+    /// Each shard's status, and the time by the median of their leaders' clocks, which neither one
+    /// wrong clock nor this machine's can move.
+    pub async fn report(&self) -> Result<(Vec<Status>, Timestamp)> {
+        let ask = async |shard| {
+            let obeyed: Obeyed = self.call(shard, ORDER_PATH, &(shard, Order::Report)).await?;
+            anyhow::Ok((obeyed, Instant::now()))
+        };
+        let asked = stream::iter(self.ids()).map(ask).buffer_unordered(ORDERS_AT_ONCE);
+        let reports: Vec<_> = asked.try_collect().await?;
+        let mut times: Vec<_> =
+            reports.iter().map(|(it, heard)| it.time + heard.elapsed()).collect();
+        times.sort_unstable();
+        Ok((reports.into_iter().map(|(it, _)| it.status).collect(), times[times.len() / 2]))
+    }
+
+    pub async fn read(&self, shard: ShardId, epoch: Epoch, query: Query) -> Result<Answer> {
+        let reading = Reading { shard, epoch, query: Packed(query) };
+        self.call(shard, "/v1/admin/backup/read", &reading).await.map(|Packed(answer)| answer)
+    }
+
+    /// Asks each member in turn until one answers.
+    async fn call<R: DeserializeOwned>(
+        &self,
+        shard: ShardId,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<R> {
+        let (began, mut failure) = (Instant::now(), anyhow!("no member is known"));
+        while began.elapsed() < PATIENCE {
+            let members = self.members.borrow()[&shard].clone();
+            for (node, client) in members.iter().filter_map(|it| self.clients.get_key_value(it)) {
+                match client.request(Method::POST, path, body).await {
+                    Ok(answer) => {
+                        self.prefer(shard, *node);
+                        return Ok(answer);
+                    }
+                    Err(error) => failure = error.into(),
+                }
+            }
+            tokio::time::sleep(PAUSE).await;
+            let _turn = self.surveying.lock().await;
+            if self.surveyed.get().elapsed() >= PAUSE {
+                self.survey().await;
+            }
+        }
+        Err(failure.context(format!("shard {shard} does not answer; `roost status` may say why")))
+    }
+
+    async fn survey(&self) {
+        for (shard, view) in Survey::take(&self.remote).await.shards {
+            // A member that has been replaced may still keep a cut.
+            view.members.into_iter().chain(view.leader).for_each(|node| self.prefer(shard, node));
+        }
+        self.surveyed.set(Instant::now());
+    }
+
+    fn prefer(&self, shard: ShardId, node: NodeId) {
+        let mut members = self.members.borrow_mut();
+        let members = members.entry(shard).or_default();
+        members.retain(|&other| other != node);
+        members.insert(0, node);
+    }
+}

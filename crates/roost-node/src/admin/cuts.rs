@@ -1,0 +1,86 @@
+//! A node's part in exports and restores: it passes orders to the shards that it leads, and reads
+//! from the cuts that it keeps.
+
+use std::time::Duration;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use roost_core::codec;
+use roost_core::ids::ShardId;
+use roost_core::io::Input;
+use roost_core::owner::backup::{Epoch, Order, Query, Status};
+use roost_core::time::Timestamp;
+use serde::de::{DeserializeOwned, Error};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::Handle;
+use crate::http::Problem;
+
+/// Longer than a commit takes anywhere.
+const ORDER_TIMEOUT: Duration = Duration::from_secs(2);
+const ORDER_POLL: Duration = Duration::from_millis(5);
+
+#[derive(Serialize, Deserialize)]
+pub struct Obeyed {
+    pub status: Status,
+    /// The leader's wall clock.
+    pub time: Timestamp,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Reading {
+    pub shard: ShardId,
+    pub epoch: Epoch,
+    pub query: Packed<Query>,
+}
+
+/// In JSON, a string: the core's encoding in base64, since JSON would spell out each byte of a row.
+pub struct Packed<T>(pub T);
+
+impl<T: Serialize> Serialize for Packed<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&STANDARD.encode(codec::encode(&self.0)))
+    }
+}
+
+impl<'de, T: DeserializeOwned> Deserialize<'de> for Packed<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = STANDARD.decode(String::deserialize(deserializer)?).map_err(Error::custom)?;
+        codec::decode(&bytes).map(Self).map_err(Error::custom)
+    }
+}
+
+/// Answers once what the order asks is committed.
+pub(super) async fn order(
+    node: &Handle,
+    (shard, order): (ShardId, Order),
+) -> Result<Obeyed, Problem> {
+    node.input(Input::Backup(shard, order));
+    let obeyed = async {
+        loop {
+            let (status, time) = node.with_node(|core| {
+                let view =
+                    core.shards().leads(shard).then(|| core.shards().storage().shard_view(shard));
+                (view.as_ref().map(Status::of), core.context().now.wall)
+            });
+            match status? {
+                status if status.has_obeyed(order) => return Some(Obeyed { status, time }),
+                _ => tokio::time::sleep(ORDER_POLL).await,
+            }
+        }
+    };
+    let obeyed = tokio::time::timeout(ORDER_TIMEOUT, obeyed).await.ok().flatten();
+    obeyed.ok_or_else(|| Problem::new(503, "not_leader", "another node leads the shard, or none"))
+}
+
+pub(super) async fn read(
+    node: &Handle,
+    Reading { shard, epoch, query }: Reading,
+) -> Result<crate::http::Response, Problem> {
+    let cut = node.with_node(|core| core.shards().storage().pinned(shard, &epoch.pin()));
+    let cut = cut.ok_or_else(|| Problem::new(404, "no_cut", "this node does not keep that cut"))?;
+    // The rows may be on disk, and the node's own thread has requests to serve.
+    let answer =
+        tokio::task::spawn_blocking(move || crate::http::json(&Packed(query.0.answer(&cut))));
+    answer.await.map_err(|why| Problem::new(500, "bad_export", why))
+}

@@ -1,0 +1,183 @@
+//! Exports and imports, in the steps that the `roost` command takes.
+
+use std::collections::BTreeMap;
+
+use roost_core::codec;
+use roost_core::ids::{ObjectKey, ShardId, Version};
+use roost_core::io::Input;
+use roost_core::owner::backup::{
+    Answer, Epoch, Export, Exported, FileId, Filter, Order, Page, PageNumber, Query, Status,
+    floor_for_restore,
+};
+use roost_core::request::Operation;
+use roost_core::time::Timestamp;
+use roost_sdk::runtime::Failure;
+
+use crate::dice::{ms, secs};
+use crate::{Sim, plain_request};
+
+/// Lets some time pass, with whatever calls and faults the story has.
+pub type Meanwhile<'a> = &'a mut dyn FnMut(&mut Sim);
+
+pub struct Backup {
+    pub id: FileId,
+    pub time: Timestamp,
+    pub version_floor: Version,
+    pub objects: BTreeMap<ObjectKey, Vec<Page>>,
+}
+
+fn idle(sim: &mut Sim) {
+    sim.run_for(ms(10));
+}
+
+impl Sim {
+    pub fn export(&mut self) -> Backup {
+        self.export_while(&mut idle).expect("no member restarts")
+    }
+
+    /// `None` if all that kept some shard's part of the cut have restarted.
+    pub fn export_while(&mut self, meanwhile: Meanwhile<'_>) -> Option<Backup> {
+        let (epoch, time) = self.cut(meanwhile);
+        let backup = self.read_cut(epoch, time, meanwhile);
+        self.order(Order::ReleaseCut(epoch), meanwhile);
+        backup
+    }
+
+    /// Unlike the command, it goes on if some shards hear of the cut too late.
+    pub fn cut(&mut self, meanwhile: Meanwhile<'_>) -> (Epoch, Timestamp) {
+        let highest = self.order(Order::Report, meanwhile).iter().map(|it| it.epoch).max();
+        let epoch = Epoch(highest.unwrap_or_default().0 + self.dice.u64(1..1 << 32));
+        let notice = self.dice.span(ms(1)..ms(500));
+        let (due, time) = (self.now + notice, self.true_time() + notice);
+        self.order(Order::PlanCut(epoch, time), meanwhile);
+        while self.now < due {
+            meanwhile(self);
+        }
+        self.order(Order::KeepCut(epoch), meanwhile);
+        (epoch, time)
+    }
+
+    pub fn read_cut(
+        &mut self,
+        epoch: Epoch,
+        time: Timestamp,
+        meanwhile: Meanwhile<'_>,
+    ) -> Option<Backup> {
+        let mut export = Export::new(self.map.shard_ids(), Filter::default());
+        let mut objects = BTreeMap::<_, Vec<Page>>::new();
+        loop {
+            for shard in self.map.shard_ids() {
+                while let Some(query) = export.query(shard) {
+                    let answer = self.ask_any_member(shard, epoch, query, meanwhile)?;
+                    for Exported { object, page, .. } in
+                        export.on_answer(shard, answer).expect("no import")
+                    {
+                        let pages = objects.entry(object.clone()).or_default();
+                        assert_eq!(page.first, pages.is_empty(), "{object:?} is in the cut twice");
+                        pages.push(page);
+                    }
+                }
+            }
+            if !export.next_round() {
+                let version_floor = export.version_floor();
+                return Some(Backup { id: FileId(epoch.0), time, version_floor, objects });
+            }
+            meanwhile(self);
+        }
+    }
+
+    /// The running nodes that keep the shard's part of the cut.
+    pub fn keepers(&self, shard: ShardId, epoch: Epoch) -> usize {
+        let cores = self.nodes().filter_map(|id| self.core(id));
+        cores.filter_map(|it| it.shards().storage().pinned(shard, &epoch.pin())).count()
+    }
+
+    fn ask_any_member(
+        &mut self,
+        shard: ShardId,
+        epoch: Epoch,
+        query: Query,
+        meanwhile: Meanwhile<'_>,
+    ) -> Option<Answer> {
+        let give_up = self.now + secs(5);
+        while self.now < give_up {
+            let id = self.any_node();
+            match self.core(id).and_then(|it| it.shards().storage().pinned(shard, &epoch.pin())) {
+                Some(cut) => return codec::decode(&codec::encode(&query.answer(&cut))).ok(),
+                None if self.keepers(shard, epoch) == 0 => meanwhile(self),
+                None => {}
+            }
+        }
+        None
+    }
+
+    /// Gives the order to every shard, each at its own time, until all have obeyed.
+    fn order(&mut self, order: Order, meanwhile: Meanwhile<'_>) -> Vec<Status> {
+        let (began, mut obeyed) = (self.now, BTreeMap::new());
+        loop {
+            for (shard, id) in self.leases().collect::<Vec<_>>() {
+                let storage = self.core(id).expect("it holds a lease").shards().storage();
+                let status = Status::of(&storage.shard_view(shard));
+                if status.has_obeyed(order) {
+                    obeyed.insert(shard, status);
+                } else if self.dice.bool() {
+                    self.deliver(id, Input::Backup(shard, order).into());
+                }
+            }
+            if obeyed.len() == self.map.shards.len() {
+                return obeyed.into_values().collect();
+            }
+            assert!(self.now - began < secs(120), "{order:?} is never obeyed");
+            meanwhile(self);
+        }
+    }
+
+    /// Returns how many objects were imported.
+    pub fn import(&mut self, backup: &Backup) -> usize {
+        let floors = self.order(Order::Report, &mut idle).into_iter().map(|it| it.version_floor);
+        let known = floors.fold(backup.version_floor, Version::max);
+        let floor = floor_for_restore(known, backup.time, self.true_time()).expect("a floor");
+        self.order(Order::RaiseFloor(floor), &mut idle);
+
+        // No object starts its work until all have begun.
+        let (first, mut endings) = (PageNumber { run: self.dice.u64(..), index: 0 }, Vec::new());
+        for (object, pages) in &backup.objects {
+            let mut number = first;
+            let is_taken = pages.iter().all(|page| {
+                let (page, this) = (Page { last: false, ..page.clone() }, number);
+                number = number.next();
+                self.import_page(backup.id, object, page, this).is_ok()
+            });
+            let ending = Page { first: false, last: true, rows: Vec::new(), ..pages[0] };
+            endings.extend(is_taken.then_some((object, ending, number)));
+        }
+        self.dice.shuffle(&mut endings);
+        let imported = endings.len();
+        for (object, ending, number) in endings {
+            self.import_page(backup.id, object, ending, number).expect("its import has begun");
+        }
+        imported
+    }
+
+    pub fn import_page(
+        &mut self,
+        file: FileId,
+        object: &ObjectKey,
+        page: Page,
+        number: PageNumber,
+    ) -> Result<(), Failure> {
+        let request = plain_request(object, Operation::Import(page.into(), number, file));
+        let mut result = Ok(());
+        self.eventually(secs(30), |sim| {
+            let gateway = sim.any_gateway();
+            let answer = sim.request(gateway, request.clone()).and_then(|it| it.answer.ok());
+            result = answer.ok_or(format!("{object:?} does not answer"))?.result.map(drop);
+            Ok(())
+        });
+        result
+    }
+
+    fn true_time(&self) -> Timestamp {
+        crate::clock::Clock::default().read(self.now).wall
+    }
+}

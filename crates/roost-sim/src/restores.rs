@@ -1,0 +1,217 @@
+//! The story of a restore: an export is taken under checkouts, moves and failovers, the old cluster
+//! goes on selling, and others are restored from the file with the same payment server.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use larkspur::cart::Cart;
+use larkspur::checkout::{Checkout, Stage};
+use larkspur::queue::Queue;
+use larkspur::seatmap::SeatMap;
+use roost_core::ids::{NodeId, ObjectKey};
+use roost_core::io::ClientId;
+use roost_core::request::Operation;
+use roost_sdk::Class;
+use roost_sdk::runtime::Call;
+use serde_json::{Value, json};
+
+use crate::dice::{Dice, ms, secs, us};
+use crate::{Backup, Hazards, Seed, Sim, Tally, Weather, metros, object_key, plain_request};
+
+const SALE: &str = "gig";
+const BUYER: &str = "ada";
+const WORLDS: [&[usize]; 3] = [&[5], &[3, 2, 1], &[5, 5]];
+
+/// # Panics
+///
+/// Unless each order in the cut ends in one sale or one refund, and none is charged twice.
+pub fn run_restore(seed: Seed) -> Tally {
+    let mut dice = Dice::new(Seed(!seed.0));
+    let mut sim = Sim::in_world(seed, &metros(dice.pick(&WORLDS)), 1);
+    let (mut shop, mut tally) = (Shop::open(&mut sim), Tally::default());
+    shop.run_for(&mut sim, dice.span(ms(200)..secs(2)));
+    let backup = loop {
+        match sim.export_while(&mut |sim| shop.step(sim)) {
+            Some(backup) => break backup,
+            None => tally.note("exports that lost their cut"),
+        }
+    };
+    shop.run_for(&mut sim, dice.span(ms(1)..secs(2)));
+
+    let orders: Vec<_> = backup.objects.keys().filter(|it| it.class() == Checkout::NAME).collect();
+    let mut versions: BTreeMap<_, _> = shop.objects().map(|it| (it, 0)).collect();
+    for _ in 0..dice.u32(1..=2) {
+        note_versions(&sim, &mut versions);
+        // After the longer wait, every hold and lock in the file has lapsed.
+        let wait = dice.pick(&[secs(2), secs(600)]);
+        sim = sim.into_successor(&metros(dice.pick(&WORLDS)), wait);
+        restore(&mut sim, &backup, &versions);
+        for order in &orders {
+            tally.note(check_order(&mut sim, order));
+        }
+    }
+    tally
+}
+
+fn note_versions(sim: &Sim, versions: &mut BTreeMap<ObjectKey, u64>) {
+    for (object, seen) in versions {
+        let headers = sim.leases().filter_map(|(shard, id)| sim.header(id, shard, object));
+        *seen = headers.map(|header| header.version.0).fold(*seen, u64::max);
+    }
+}
+
+fn restore(sim: &mut Sim, backup: &Backup, seen: &BTreeMap<ObjectKey, u64>) {
+    assert_eq!(sim.import(backup), backup.objects.len());
+    for (object, &seen) in seen {
+        let gateway = sim.any_gateway();
+        let response = sim.request(gateway, plain_request(object, Operation::Inspect));
+        let version = response.and_then(|it| it.answer.ok()).expect("an answer").version.0;
+        assert!(seen < version && version < 1 << 53, "{object:?} went from {seen} to {version}");
+    }
+}
+
+/// Says how the order ended.
+fn check_order(sim: &mut Sim, order: &ObjectKey) -> &'static str {
+    let (id, mut stage) = (order.id(), None);
+    sim.eventually(secs(120), |sim| {
+        stage = serde_json::from_value(read(sim, order, "status", &json!({}))).expect("a stage");
+        match stage {
+            Some(Stage::Reserving | Stage::Paying | Stage::Refunding { .. }) => {
+                Err(format!("{id} is stuck at {stage:?}"))
+            }
+            _ => Ok(()),
+        }
+    });
+    let (is_sold, seat) = (stage == Some(Stage::Sold), seat_of(id));
+    let (charged, refunded) =
+        (sim.payments.charged.contains(id), sim.payments.refunded.contains(id));
+    assert_eq!(is_sold, charged && !refunded, "{id} is {stage:?}: {charged}, refunded: {refunded}");
+    let seat = read(sim, &object_key(SeatMap::NAME, SALE), "seat", &json!({"seat": seat}));
+    assert_eq!(is_sold, seat["state"] == "sold", "{id} is {stage:?}, and its seat {seat}");
+    sim.eventually(secs(10), |sim| {
+        let tickets = read(sim, &object_key(Cart::NAME, id), "tickets", &json!({}));
+        let agrees = tickets.as_array().expect("a list").len() == usize::from(is_sold);
+        agrees.then_some(()).ok_or(format!("{id} is {stage:?}, and its cart has {tickets}"))
+    });
+    match (is_sold, charged) {
+        (true, _) => "restored orders sold",
+        (false, true) => "restored orders refunded",
+        (false, false) => "restored orders never charged",
+    }
+}
+
+/// An order, its cart and its one seat share a number.
+fn order_id(seat: u64) -> String {
+    format!("{BUYER}~{seat}")
+}
+
+fn seat_of(order: &str) -> u64 {
+    order[BUYER.len() + 1..].parse().expect("an order's id ends in its seat")
+}
+
+fn call(method: &str, args: &Value) -> Call {
+    Call { method: method.to_owned(), args: args.to_string().into() }
+}
+
+fn read(sim: &mut Sim, object: &ObjectKey, method: &str, args: &Value) -> Value {
+    let (gateway, read) = (sim.any_gateway(), Operation::Read(call(method, args)));
+    let answer = sim.request(gateway, plain_request(object, read)).and_then(|it| it.answer.ok());
+    serde_json::from_slice(&answer.expect("an answer").result.expect("a result")).expect("JSON")
+}
+
+fn begin_write(sim: &mut Sim, class: &str, id: &str, method: &str, args: &Value) -> ClientId {
+    let (gateway, write) = (sim.any_gateway(), Operation::Write(call(method, args)));
+    sim.begin_request(gateway, plain_request(&object_key(class, id), write))
+}
+
+/// Buyers, and whoever moves their objects and crashes their nodes.
+struct Shop {
+    seats_tried: u64,
+    /// The seat of each hold that has yet to be answered.
+    holding: BTreeMap<ClientId, u64>,
+    /// With when each starts again.
+    crashed: Vec<(Duration, NodeId)>,
+    crash_chance: f64,
+}
+
+impl Shop {
+    /// Buyers stop here, so that a slow export does not make a slow story.
+    const SEATS: u64 = 400;
+
+    fn open(sim: &mut Sim) -> Self {
+        for (class, method, args) in [
+            (SeatMap::NAME, "create", json!({"seats": Self::SEATS})),
+            (Queue::NAME, "join", json!({"buyer": BUYER})),
+            (Queue::NAME, "admit", json!({"count": 1})),
+        ] {
+            let client = begin_write(sim, class, SALE, method, &args);
+            sim.wait_for(client)
+                .and_then(|it| it.answer.ok()?.result.ok())
+                .expect("the sale opens");
+        }
+        for id in sim.nodes() {
+            let offset_ms = sim.dice.pick(&[0, 0, 0, -300, -20, 20, 300]);
+            sim.step_clock(id, offset_ms);
+        }
+        let (loss, failed_effect) = (sim.dice.pick(&[0.0, 0.02]), sim.dice.pick(&[0.0, 0.6]));
+        sim.set_weather(Weather { loss, reordering: 0.05, ..Weather::default() });
+        sim.set_hazards(Hazards { failed_effect, held_batch: 0.2, ..Hazards::default() });
+        let crash_chance = sim.dice.pick(&[0.0, 0.005, 0.02]);
+        Self { seats_tried: 0, holding: BTreeMap::new(), crashed: Vec::new(), crash_chance }
+    }
+
+    /// With those that the file lacks.
+    fn objects(&self) -> impl Iterator<Item = ObjectKey> + use<> {
+        let latest = self.seats_tried.saturating_sub(20)..self.seats_tried;
+        let orders = latest.map(|seat| object_key(Checkout::NAME, &order_id(seat)));
+        orders.chain([SeatMap::NAME, Queue::NAME].map(|class| object_key(class, SALE)))
+    }
+
+    fn run_for(&mut self, sim: &mut Sim, span: Duration) {
+        let end = sim.now + span;
+        while sim.now < end {
+            self.step(sim);
+        }
+    }
+
+    fn step(&mut self, sim: &mut Sim) {
+        self.buy(sim);
+        if sim.dice.chance(0.2) {
+            let objects: Vec<_> = self.objects().collect();
+            let choices =
+                if sim.dice.chance(0.2) { &objects[objects.len() - 2..] } else { &objects };
+            let (object, gateway) = (sim.dice.pick(choices), sim.any_gateway());
+            if sim.owner(&object).is_some() {
+                sim.begin_move(gateway, &object, sim.site_of(gateway));
+            }
+        }
+        let (now, victim) = (sim.now, sim.any_node());
+        self.crashed.extract_if(.., |(at, _)| *at <= now).for_each(|(_, id)| sim.revive(id));
+        if sim.dice.chance(self.crash_chance) && self.crashed.len() < 2 && sim.health().is_ok() {
+            sim.crash(victim);
+            self.crashed.push((now + sim.dice.span(ms(100)..secs(3)), victim));
+        }
+        let gap = sim.dice.span(us(500)..ms(30));
+        sim.run_for(gap);
+    }
+
+    fn buy(&mut self, sim: &mut Sim) {
+        for (client, response) in sim.poll_all() {
+            let is_held = response.and_then(|it| it.answer.ok()?.result.ok()).is_some();
+            if let Some(seat) = self.holding.remove(&client).filter(|_| is_held) {
+                let (id, pay_within_ms) = (order_id(seat), sim.dice.pick(&[300, 60_000, 60_000]));
+                let start = json!({
+                    "sale": SALE, "seats": [seat], "card": "visa", "cart": id,
+                    "pay_within_ms": pay_within_ms,
+                });
+                begin_write(sim, Checkout::NAME, &id, "start", &start);
+            }
+        }
+        if self.seats_tried < Self::SEATS && sim.dice.chance(0.4) {
+            let hold = json!({"buyer": BUYER, "seats": [self.seats_tried], "ttl_ms": 120_000});
+            self.holding
+                .insert(begin_write(sim, SeatMap::NAME, SALE, "hold", &hold), self.seats_tried);
+            self.seats_tried += 1;
+        }
+    }
+}
