@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use roost_sdk::limits::is_valid_id;
+use roost_sdk::limits::{RESTORE_GAP, is_valid_id};
 use roost_sdk::{Caller, Cell, Class, Outcome, Refusal, State, Turn, class, data, owner_of};
 
 use crate::cart::{Cart, Tickets};
@@ -33,6 +33,9 @@ pub struct Checkout {
 struct Order {
     /// Names the order to the seat map and the payment server, even if its id is used again.
     reference: String,
+    /// Of the object, when the order started.
+    #[serde(default)]
+    version: u64,
     buyer: String,
     sale: String,
     seats: Seats,
@@ -123,11 +126,21 @@ impl Checkout {
         } else if cart.as_ref().is_some_and(|cart| !is_valid_id(cart)) {
             return Err(CheckoutRefusal::NoSuchCart);
         }
-        let reference = format!("{}/{}.{}", turn.id(), turn.now().0, turn.version());
+        let version = turn.version();
+        let reference = format!("{}/{}.{version}", turn.id(), turn.now().0);
         let pay_within = pay_within_ms.map_or(Duration::MAX, Duration::from_millis);
         let pay_within = pay_within.min(MAX_PAYMENT_TIME);
-        let order =
-            Order { reference, buyer, sale, seats, cart, card, had_card: false, pay_within };
+        let order = Order {
+            reference,
+            version,
+            buyer,
+            sale,
+            seats,
+            cart,
+            card,
+            had_card: false,
+            pay_within,
+        };
         self.order.set(&order.clone().without_card());
         self.stage.set(&Some(Stage::Reserving));
         let position = Queue::CALL.position(&order.buyer);
@@ -157,7 +170,7 @@ impl Checkout {
     fn on_place(&mut self, turn: &mut Turn<Self>, order: Handed, outcome: Outcome<Option<Place>>) {
         let order = self.receive(order);
         let Ok(Some(Place { admitted: true, .. })) = outcome else {
-            return self.enter(&order, Stage::Failed { reason: Reason::NotAdmitted });
+            return self.give_up(turn, order, Reason::NotAdmitted);
         };
         let Order { reference, buyer, sale, seats, pay_within, .. } = &order;
         let lock = SeatMap::CALL.lock(reference, buyer, seats.clone(), *pay_within);
@@ -168,7 +181,7 @@ impl Checkout {
     fn on_locked(&mut self, turn: &mut Turn<Self>, order: Handed, outcome: Outcome<()>) {
         let order = self.receive(order);
         if outcome.is_err() {
-            return self.enter(&order, Stage::Failed { reason: Reason::NotHeld });
+            return self.give_up(turn, order, Reason::NotHeld);
         }
         let Some(card) = order.card.clone() else { return order.sell(turn) };
         let order = order.without_card();
@@ -228,6 +241,17 @@ impl Checkout {
 
     fn receive(&self, order: Handed) -> Order {
         order.unwrap_or_else(|| self.order.get())
+    }
+
+    /// Ends an order that has charged nothing here. But if it comes from a backup, the old cluster
+    /// may have gone on to charge it. Only a restore raises an order's version so far.
+    fn give_up(&mut self, turn: &mut Turn<Self>, order: Order, reason: Reason) {
+        let order = order.without_card();
+        if order.had_card && turn.version() >= order.version + RESTORE_GAP {
+            self.refund(turn, &order, reason);
+        } else {
+            self.enter(&order, Stage::Failed { reason });
+        }
     }
 
     fn refund(&mut self, turn: &mut Turn<Self>, order: &Order, reason: Reason) {

@@ -121,8 +121,10 @@ fn a_cut_is_read_after_its_object_has_moved_and_its_owner_has_lost_its_disk() {
 fn a_large_object_that_is_in_no_shard_at_the_cut_is_exported_whole() {
     let (mut sim, log) = cluster_with_large_log();
     let (gateway, target) = (sim.node("nyc4"), sim.site("lon3"));
+    let home = Some(sim.site("nyc4"));
+    place(&mut sim, &log, Placement { site: home, ..Placement::default() }).result.unwrap();
     sim.begin_move(gateway, &log, target);
-    sim.run_for(ms(200));
+    sim.run_for(ms(120));
     append(&mut sim, &log, "while it is copied");
     let before = entries(&mut sim, &log);
     assert!(sim.run_until(secs(5), Cue::Move.comes(&sim)));
