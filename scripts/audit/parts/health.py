@@ -86,7 +86,7 @@ class Trial:
         print(f"{trouble.began:6.1f} to {trouble.ended:5.1f} s  {what}: {' '.join(trouble.out)}")
 
     def kill_two_and_then_three(self) -> None:
-        cluster, (*two, third, survivor, _) = self.cluster, self.shuffled()
+        cluster, (*two, third, _, _) = self.cluster, self.shuffled()
         cluster.kill(two)
         with self.trouble("two dead", two, []):
             cluster.attempt("drain", third.name)
@@ -94,8 +94,10 @@ class Trial:
         cluster.kill([third])
         with self.trouble("three dead", [*two, third], cluster.nodes):
             cluster.attempt("inspect", *self.logs[0].split("/"))
-            self.count_503s(survivor)
-        cluster.start([*two, third])
+        cluster.start([third])
+        with self.trouble("two dead and one unconfirmed", [*two, third], cluster.nodes):
+            self.count_503s(third)
+        cluster.start(two)
 
     def count_503s(self, node: Node) -> None:
         lines = (node.ask("/metrics") or "").splitlines()
