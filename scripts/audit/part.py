@@ -38,6 +38,7 @@ def summarize(record: Record) -> None:
     for crowd in record.crowds:
         errors = Counter(outcome for _, outcome, _ in crowd.posts if isinstance(outcome, str))
         print(f"a crowd: {len(crowd.posts)} posts, {len(crowd.kept)} kept, errors {dict(errors)}")
+        print(f"its slowest answer: {max((post[2] for post in crowd.posts), default=0):.2f} s")
     if record.outages:
         longest = max(span.ended - span.began for span in record.outages)
         print(f"longest wait for an object after a fault: {longest:.2f} s")
