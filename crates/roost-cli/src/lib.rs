@@ -20,6 +20,7 @@ mod objects;
 mod operator;
 mod output;
 mod remote;
+mod retire;
 mod security;
 mod signals;
 mod status;
@@ -71,6 +72,8 @@ enum Command {
     Remove(membership::remove::RemoveArgs),
     /// Fence nodes that will never return, so that their shards can recover without them
     DeclareLost(membership::remove::DeclareLostArgs),
+    /// Let builds of the app leave out a class, a field or a method
+    Retire(retire::Args),
     /// Copy objects to a file
     Export(backup::export::Args),
     /// Put the objects of an export back, without overwriting any
@@ -87,7 +90,15 @@ enum Command {
 
 /// Runs the command line of this process, with `app` as what its nodes serve.
 pub fn main(app: App) -> ExitCode {
-    run(Command::parse(), app).unwrap_or_else(|error| {
+    let ran = match Command::try_parse() {
+        Ok(command) => run(command, app),
+        Err(version) if version.kind() == clap::error::ErrorKind::DisplayVersion => {
+            let build = roost_node::describe_build(&app);
+            output::print(&format_args!("{version}app {build}\n")).map(|()| ExitCode::SUCCESS)
+        }
+        Err(usage) => usage.exit(),
+    };
+    ran.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })
@@ -114,6 +125,7 @@ fn run(command: Command, app: App) -> Result<ExitCode> {
         Command::Join(args) => block_on(membership::join::run(args)),
         Command::Remove(args) => block_on(membership::remove::remove(args)),
         Command::DeclareLost(args) => block_on(membership::remove::declare_lost(args)),
+        Command::Retire(args) => block_on(retire::run(args)),
         Command::Top(args) => block_on(top::run(args)),
         Command::Inspect(args) => block_on(objects::inspect::run(args)),
         Command::List(args) => block_on(objects::list::run(args)),

@@ -13,6 +13,7 @@ use roost_core::time::Timestamp;
 use roost_sdk::App;
 use tokio::sync::oneshot;
 
+use crate::build::Build;
 use crate::config::NodeFolder;
 use crate::driver::{Event, Inbox, Turns};
 use crate::http::Clients;
@@ -29,6 +30,7 @@ pub struct Handle(Arc<Shared>);
 pub(crate) struct Shared {
     folder: NodeFolder,
     app: Arc<App>,
+    pub build: Arc<Build>,
     is_open: bool,
     pub core: Mutex<Node>,
     pub inbox: Arc<Inbox>,
@@ -45,6 +47,7 @@ impl Handle {
     pub(crate) fn new(
         folder: NodeFolder,
         app: Arc<App>,
+        build: Arc<Build>,
         core: Node,
         inbox: Arc<Inbox>,
         faults: FaultsInForce,
@@ -54,6 +57,7 @@ impl Handle {
             clients: Clients::new(&folder),
             folder,
             app,
+            build,
             is_open,
             core: Mutex::new(core),
             inbox,

@@ -5,6 +5,7 @@
 //! clients of a hot object's owner.
 
 pub mod admin;
+mod build;
 mod clock;
 pub mod config;
 pub mod disk;
@@ -20,6 +21,7 @@ mod side_thread;
 mod tenant;
 mod watch;
 
+pub use build::describe_build;
 use handle::Handle;
 pub use link::{Faults, Partition, Slow};
 pub use run::run;

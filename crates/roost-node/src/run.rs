@@ -13,6 +13,7 @@ use rustix::rand::{GetRandomFlags, getrandom};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::field::display;
 
+use crate::build::Build;
 use crate::config::NodeFolder;
 use crate::disk::{self, Disks};
 use crate::driver::{self, Driver, Event, Inbox};
@@ -21,7 +22,8 @@ use crate::{Handle, admin, clock, http, link, net, renewal};
 /// How many client tasks run between two polls of the driver, at most.
 const TASKS_PER_ROUND: u32 = 256;
 
-/// Runs a node until SIGTERM or SIGINT. A panic in the core ends the process.
+/// Runs a node until SIGTERM or SIGINT, or until the cluster refuses its build. A panic in the core
+/// ends the process.
 pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
     std::panic::set_hook(Box::new(log_panic));
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -29,11 +31,13 @@ pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
         .event_interval(TASKS_PER_ROUND)
         .max_blocking_threads(2)
         .build()?;
+    let build = Arc::new(Build::open(&folder, &app)?);
     let driver = {
         let _inside = runtime.enter();
-        start(folder, Arc::new(admin::with_system_classes(app)))?
+        start(folder, Arc::new(admin::with_system_classes(app)), Arc::clone(&build))?
     };
-    Ok(driver::drive(runtime, driver)?)
+    driver::drive(runtime, driver)?;
+    build.refusal().map_or(Ok(()), |misfit| Err(misfit.into()))
 }
 
 fn log_panic(panic: &PanicHookInfo<'_>) {
@@ -43,7 +47,7 @@ fn log_panic(panic: &PanicHookInfo<'_>) {
     tracing::error!(at, why, backtrace, "a panic");
 }
 
-fn start(folder: NodeFolder, app: Arc<App>) -> anyhow::Result<Driver> {
+fn start(folder: NodeFolder, app: Arc<App>, build: Arc<Build>) -> anyhow::Result<Driver> {
     // First, since opening the disk takes time. From now on SIGHUP does not end the process.
     let hangups = signal(SignalKind::hangup())?;
     let inbox = Arc::new(Inbox::default());
@@ -54,7 +58,7 @@ fn start(folder: NodeFolder, app: Arc<App>) -> anyhow::Result<Driver> {
     let peers = net::listen(folder.settings.peer_listen)?;
     tracing::info!(node = folder.settings.name, listen = %folder.settings.listen, "started");
 
-    let node = Handle::new(folder, app, core, inbox, faults);
+    let node = Handle::new(folder, app, build, core, inbox, faults);
     tokio::spawn(link::accept(node.clone(), peers));
     tokio::spawn(renewal::follow_https_files(node.clone(), hangups));
     tokio::spawn(wake_on_new_charters(node.clone()));

@@ -113,6 +113,7 @@ fn general_advice(remote: &Remote, nodes: &[NodeLine]) -> Vec<String> {
             "{name} was added but is not running. Start it, or `roost remove {name}`."
         ));
     }
+    advice.extend(advice_on_builds(nodes));
     let least_days = nodes.iter().filter_map(|node| node.certificate_days_left).min();
     if let Some(days) = least_days.filter(|&days| days < RENEW_WITHIN_DAYS) {
         advice.push(format!("A certificate ends in {days} days. Run `roost certs renew`."));
@@ -123,10 +124,38 @@ fn general_advice(remote: &Remote, nodes: &[NodeLine]) -> Vec<String> {
     advice
 }
 
+/// Says which nodes run which build, unless all run one that lacks nothing.
+fn advice_on_builds(nodes: &[NodeLine]) -> Vec<String> {
+    let mut builds: BTreeMap<_, Vec<&str>> = BTreeMap::new();
+    for node in nodes {
+        if let Some(build) = &node.build {
+            builds.entry((build, node.build_lacks.join(", "))).or_default().push(&node.name);
+        }
+    }
+    let is_mixed = builds.len() > 1;
+    let line = |((build, lacks), names): ((_, String), Vec<_>)| {
+        let runs = match names.len() {
+            count @ MAX_NODES_LISTED.. => format!("Build {build} runs on {count} nodes."),
+            _ => format!("Build {build} runs on {}.", names.join(" ")),
+        };
+        match lacks.is_empty() {
+            true => is_mixed.then_some(runs),
+            false => Some(format!(
+                "{runs} It lacks {lacks}, so work for that waits there. Deploy a build that has \
+                 it, or `roost retire` a class or method that is gone for good."
+            )),
+        }
+    };
+    builds.into_iter().filter_map(line).collect()
+}
+
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { cluster, shards, shards_serving, nodes, .. } = self;
         let verdict = match self.healthy {
+            true if nodes.iter().any(|node| !node.build_lacks.is_empty()) => {
+                "serving, but NOT EVERY NODE CAN RUN EVERYTHING"
+            }
             true => "healthy",
             false if shards_serving == shards => "serving, but degraded",
             false => "NOT SERVING EVERYTHING",
@@ -139,16 +168,18 @@ impl fmt::Display for Status {
             nodes.len()
         )?;
 
-        let mut table = Table::new(["NODE", "STATE", "LEADS", "MEMBER OF", "RELEASE", "URL", ""]);
+        let mut table =
+            Table::new(["NODE", "STATE", "LEADS", "MEMBER OF", "RELEASE", "BUILD", "URL", ""]);
         for node in nodes.iter().filter(|node| nodes.len() <= MAX_NODES_LISTED || !node.is_up()) {
-            let [release, detail] =
-                [&node.release, &node.detail].map(|it| it.as_deref().unwrap_or(""));
+            let [release, build, detail] =
+                [&node.release, &node.build, &node.detail].map(|it| it.as_deref().unwrap_or(""));
             table.row([
                 &node.name,
                 &node.state,
                 &node.leads,
                 &node.member_of,
                 &release,
+                &build,
                 &node.url,
                 &detail,
             ]);

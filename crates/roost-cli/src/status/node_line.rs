@@ -21,6 +21,10 @@ pub struct NodeLine {
     pub leads: usize,
     pub member_of: usize,
     pub release: Option<String>,
+    /// Of the app.
+    pub build: Option<String>,
+    /// What other builds can run, and this one cannot.
+    pub build_lacks: Vec<String>,
     pub certificate_days_left: Option<i64>,
     pub detail: Option<String>,
 }
@@ -52,6 +56,8 @@ impl NodeLine {
             leads: shards.iter().filter(|shard| shard.role == ShardRole::Leader).count(),
             member_of: shards.len(),
             release: report.map(|report| report.release.clone()),
+            build: report.map(|report| report.build.clone()),
+            build_lacks: report.map(|report| report.build_lacks.clone()).unwrap_or_default(),
             certificate_days_left: expiry.map(|expiry| (expiry - now) / (24 * 60 * 60)),
             detail: match answer {
                 Ok(report) => report.status.fault.clone(),

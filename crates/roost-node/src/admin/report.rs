@@ -10,7 +10,13 @@ use crate::config::{Charter, Edition, expiry_of};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
     pub release: String,
-    /// It is confirmed in all its shards, as `/healthz` says.
+    /// Of the app, as `--version` gives it.
+    #[serde(default)]
+    pub build: String,
+    /// What other builds of the app can run, and this one cannot.
+    #[serde(default)]
+    pub build_lacks: Vec<String>,
+    /// It is confirmed in all its shards and its build is admitted, as `/healthz` says.
     pub healthy: bool,
     /// Every shard that is anchored on it answers requests.
     pub serving: bool,
@@ -27,13 +33,17 @@ pub struct NodeReport {
 impl NodeReport {
     pub(super) fn of(node: &Handle) -> Self {
         let certificate_expiry = expiry_of(&node.folder().certificate()).ok();
-        let edition = node.folder().charter().edition();
+        let (charter, build) = (node.folder().charter(), &node.shared().build);
+        let (edition, build_lacks) =
+            (charter.edition(), charter.shapes.missing_from(&build.manifest));
         node.with_node(|core| {
             let (shards, cx) = (core.shards(), core.context());
             let status = shards.status(cx);
             Self {
                 release: env!("CARGO_PKG_VERSION").to_owned(),
-                healthy: shards.healthy(cx),
+                build: build.name.clone(),
+                build_lacks,
+                healthy: shards.healthy(cx) && build.is_admitted(),
                 serving: shards.anchored_serve(cx),
                 drained: shards.leads_nothing() && core.router().may_stop(crate::clock::instant()),
                 certificate_expiry,

@@ -1,11 +1,13 @@
-//! The amendments that a node proposes by itself: that it is ready for service, and what round
-//! trips it has measured.
+//! The amendments that a node proposes by itself: what its build stores, that it is ready for
+//! service, and what round trips it has measured.
 
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
 use roost_core::cluster::MapChange;
 use roost_core::ids::SiteId;
+use roost_sdk::shape::Misfit;
+use rustix::process::{Signal, getpid, kill_process};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::{sleep, timeout};
 
@@ -20,14 +22,53 @@ const SAMPLE_GAP: Duration = Duration::from_secs(2);
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(2);
 const SAMPLES_AT_ONCE: usize = 8;
 
-/// Puts a node that has joined in service, once the shards that were made for it serve.
+/// Has the node's build admitted. Then puts a node that has joined in service, once the shards that
+/// were made for it serve.
 pub async fn enlist(node: Handle) {
+    if let Err(misfit) = submit_build(&node).await {
+        tracing::error!(build = node.shared().build.name, "{misfit}");
+        return kill_process(getpid(), Signal::TERM).expect("a process may signal itself");
+    }
+    tracing::info!(build = node.shared().build.name, "the build fits the stored data");
+    node.shared().turns.release(&node);
+    tokio::spawn(warn_when_behind(node.clone()));
+
     let me = node.folder().me;
     while node.map().is_joining(me) {
         if NodeReport::of(&node).is_ready() {
-            propose(&node, MapChange::Enlist(me)).await;
+            propose(&node, Amendment::Map(MapChange::Enlist(me))).await;
         }
         sleep(Duration::from_millis(250)).await;
+    }
+}
+
+async fn submit_build(node: &Handle) -> Result<(), Misfit> {
+    let (build, mut charters) = (&node.shared().build, node.folder().charters());
+    while !build.review(node.folder()) {
+        let attempt = async {
+            if !propose(node, Amendment::RecordBuild(build.manifest.clone())).await {
+                sleep(Duration::from_millis(fastrand::u64(50..500))).await;
+            }
+        };
+        // Most nodes of a new cluster hear from a peer that another has recorded the build.
+        tokio::select! { _ = charters.changed() => {}, () = attempt => {} }
+    }
+    build.refusal().map_or(Ok(()), Err)
+}
+
+async fn warn_when_behind(node: Handle) {
+    let (build, mut charters) = (&node.shared().build, node.folder().charters());
+    let mut reported = Vec::new();
+    loop {
+        let missing = charters.borrow_and_update().shapes.missing_from(&build.manifest);
+        if missing != reported && !missing.is_empty() {
+            let (build, lacks) = (&build.name, missing.join(", "));
+            tracing::warn!(build, lacks, "work for another build waits if it comes to this node");
+        }
+        reported = missing;
+        if charters.changed().await.is_err() {
+            return;
+        }
     }
 }
 
@@ -43,7 +84,7 @@ pub async fn measure_round_trips(node: Handle) {
         if charter.map.site(from).nodes.first() == Some(&me) {
             let rtt_micros = corrections(&charter, from).await;
             if !rtt_micros.is_empty()
-                && !propose(&node, MapChange::RoundTrips { from, rtt_micros }).await
+                && !propose(&node, Amendment::Map(MapChange::RoundTrips { from, rtt_micros })).await
             {
                 continue;
             }
@@ -85,8 +126,8 @@ fn differs_clearly(mapped: Duration, measured: Duration) -> bool {
     mapped.abs_diff(measured) > (mapped / 4).max(Duration::from_micros(500))
 }
 
-async fn propose(node: &Handle, change: MapChange) -> bool {
+async fn propose(node: &Handle, amendment: Amendment) -> bool {
     let after = node.folder().charter().amendment_count();
-    let result = ledger::amend(node, after, Amendment::Map(change)).await;
+    let result = ledger::amend(node, after, amendment).await;
     result.inspect_err(|problem| tracing::info!(%problem, "an amendment must wait")).is_ok()
 }

@@ -1,4 +1,5 @@
-//! What every node knows of its cluster: the map, the addresses, and whom to trust.
+//! What every node knows of its cluster: the map, the addresses, whom to trust, and the shapes of
+//! the stored data.
 //!
 //! A charter is its founding state, plus a list of amendments that the cluster agreed on in order,
 //! plus a set of nodes that are lost. Both only grow, so two charters merge without conflict, and
@@ -12,11 +13,13 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use roost_core::cluster::{ClusterMap, MapChange, NodeState};
 use roost_core::ids::{NodeId, SiteId};
+use roost_sdk::shape::{Manifest, Record};
 use serde::{Deserialize, Serialize};
 
 use super::files;
 
-const FORMAT: u16 = 1;
+/// Format 1 had no shapes.
+const FORMAT: u16 = 2;
 
 /// Always exists. It is the only tenant where tokens are off.
 pub const DEFAULT_TENANT: &str = "default";
@@ -34,6 +37,9 @@ pub struct Charter {
     pub authorities: Vec<String>,
     pub token_keys: Vec<TokenKey>,
     pub tenants: BTreeMap<String, Quota>,
+    /// What the builds of the app have stored.
+    #[serde(default)]
+    pub shapes: Record,
     amendments: Vec<Amendment>,
     lost: BTreeSet<NodeId>,
 }
@@ -95,12 +101,24 @@ pub struct Quota {
 #[serde(rename_all = "snake_case")]
 pub enum Amendment {
     Map(MapChange),
-    AddNode { site: SiteId, absent: Vec<NodeId>, addresses: Addresses },
+    AddNode {
+        site: SiteId,
+        absent: Vec<NodeId>,
+        addresses: Addresses,
+    },
     SetAuthorities(Vec<String>),
     AddTokenKey(TokenKey),
     RemoveTokenKey(String),
-    SetTenant { name: String, quota: Quota },
+    SetTenant {
+        name: String,
+        quota: Quota,
+    },
     RemoveTenant(String),
+    RecordBuild(Manifest),
+    /// The shapes of an export, before its objects come in.
+    RecordImport(Record),
+    /// A class, field, member or method that builds may leave out.
+    Retire(String),
 }
 
 /// Tells charters of one cluster apart.
@@ -138,6 +156,7 @@ impl Charter {
             authorities: Vec::new(),
             token_keys: Vec::new(),
             tenants: BTreeMap::from([(DEFAULT_TENANT.to_owned(), Quota::default())]),
+            shapes: Record::default(),
             amendments: Vec::new(),
             lost: BTreeSet::new(),
         }
@@ -153,8 +172,11 @@ impl Charter {
         let damaged = || format!("{} is damaged; copy another node's", path.display());
         let Header { format } = serde_json::from_str(&text).with_context(damaged)?;
         let path = path.display();
-        ensure!(format == FORMAT, "{path} has format {format}, and this release knows {FORMAT}");
-        serde_json::from_str(&text).with_context(damaged)
+        ensure!(
+            (1..=FORMAT).contains(&format),
+            "{path} has format {format}, and this release knows 1 to {FORMAT}"
+        );
+        Ok(Self { format: FORMAT, ..serde_json::from_str(&text).with_context(damaged)? })
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
@@ -245,6 +267,12 @@ impl Charter {
             Amendment::RemoveTokenKey(id) => self.remove_token_key(id)?,
             Amendment::SetTenant { name, quota } => self.set_tenant(name, quota)?,
             Amendment::RemoveTenant(name) => self.remove_tenant(name)?,
+            Amendment::RecordBuild(manifest) => self.shapes.admit(manifest)?,
+            Amendment::RecordImport(shapes) => self.shapes.import(shapes)?,
+            Amendment::Retire(name) => ensure!(
+                self.shapes.retire(name),
+                "no build has had a class, field, member or method named {name:?}"
+            ),
         }
         self.amendments.push(amendment);
         Ok(())

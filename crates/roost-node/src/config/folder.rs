@@ -103,6 +103,10 @@ impl NodeFolder {
         Ok(())
     }
 
+    pub fn path_of(&self, file: &str) -> PathBuf {
+        self.path.join(file)
+    }
+
     pub fn faults_path(&self) -> PathBuf {
         self.path.join(FAULTS_FILE)
     }

@@ -24,6 +24,7 @@ const SLOW: Duration = Duration::from_millis(10);
 const THREADS_PER_METHOD: usize = 4;
 /// How long every thread of a method may stay in one turn before its waiting turns are skipped.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
+const MAX_HELD: usize = 4096;
 const LOG_EVERY: Duration = Duration::from_secs(10);
 
 /// A class and one of its methods.
@@ -50,6 +51,8 @@ struct State {
     begun: u64,
     running: Option<(Method, ObjectKey)>,
     aside: HashMap<Method, Aside>,
+    /// The tenant's turns, until the node's build is admitted. One for each object at most.
+    held: Vec<(Method, Turn)>,
     slow: HashMap<Method, Slow>,
     /// The watchdog ticks only while turns run, so an idle node pays nothing for it.
     watchdog_asleep: bool,
@@ -76,6 +79,14 @@ impl Turns {
             return Ran::Here(turn.run(node.app()));
         };
         let mut state = self.state.lock();
+        let build = &node.shared().build;
+        if !build.is_admitted() && build.manifest.0.contains_key(method.0) {
+            if state.held.len() >= MAX_HELD && turn.may_be_skipped() {
+                return Ran::Here(turn.skip());
+            }
+            state.held.push((method, turn));
+            return Ran::Aside;
+        }
         if std::mem::take(&mut state.watchdog_asleep) {
             self.watchdog.notify_one();
         }
@@ -103,6 +114,15 @@ impl Turns {
         node.shared().inbox.push(Event::Turn(finished));
         self.work_aside(node, method);
         Ran::Replaced
+    }
+
+    /// Runs the turns that waited for the node's build to be admitted.
+    pub fn release(&self, node: &Handle) {
+        let mut state = self.state.lock();
+        for (method, turn) in std::mem::take(&mut state.held) {
+            let idle = Aside { threads: 0, waiting: VecDeque::new(), last_begun: clock::instant() };
+            state.aside.entry(method).or_insert(idle).push(node, method, turn);
+        }
     }
 
     /// Called by a thread that `method`'s [`Aside`] counts.

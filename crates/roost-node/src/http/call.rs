@@ -23,7 +23,8 @@ pub fn object_key(
     id: &str,
 ) -> Result<ObjectKey, Problem> {
     if node.app().class(class).is_none() {
-        return Err(Problem::new(404, "no_such_class", format!("there is no class {class:.64?}")));
+        let missing = Problem::new(404, "no_such_class", format!("there is no class {class:.64?}"));
+        return Err(unless_another_build_has(node, class, None, missing));
     }
     ObjectKey::new(tenant, class, id).map_err(|why| Problem::new(400, "bad_id", why))
 }
@@ -32,9 +33,34 @@ pub fn object_key(
 pub fn is_read_only(node: &Handle, class: &str, method: &str) -> Result<bool, Problem> {
     let found = node.app().class(class).and_then(|class| class.method(method));
     let found = found.filter(|method| method.access != Access::Internal);
-    let missing =
-        || Problem::new(404, "no_such_method", format!("{class} has no method {method:.64?}"));
-    Ok(found.ok_or_else(missing)?.read_only)
+    found.map(|method| method.read_only).ok_or_else(|| {
+        let detail = format!("{class} has no method {method:.64?}");
+        let missing = Problem::new(404, "no_such_method", detail);
+        unless_another_build_has(node, class, Some(method), missing)
+    })
+}
+
+/// A 404 is final, so it is not said of a class or a method that a deploy is bringing.
+fn unless_another_build_has(
+    node: &Handle,
+    class: &str,
+    method: Option<&str>,
+    missing: Problem,
+) -> Problem {
+    if !node.shared().build.is_admitted() {
+        return build_pending();
+    }
+    let charter = node.folder().charter();
+    let recorded = charter.shapes.class(class);
+    if !recorded.is_some_and(|it| method.is_none_or(|method| it.methods.contains(method))) {
+        return missing;
+    }
+    let detail = format!("in this node's build {}, but another build has it", missing.detail);
+    Problem::new(503, "old_build", detail)
+}
+
+pub fn build_pending() -> Problem {
+    Problem::new(503, "build_pending", "the cluster has not yet admitted this node's build")
 }
 
 /// Refuses at the gateway what the owner would refuse. Copies and watches rely on it, since they

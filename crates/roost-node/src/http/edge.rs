@@ -24,6 +24,9 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let node = exchange.node.clone();
     let identity = access::identify(&node, &exchange.head)?.map(|grant| grant.identity);
     identity.iter().try_for_each(|identity| access::charge(&node, identity))?;
+    if !node.shared().build.is_admitted() {
+        return Err(call::build_pending());
+    }
     let body = exchange.raw_body(MAX_BODY_BYTES).await?;
     let _busy = exchange.place.busy();
     let share = node.shared().clients.handlers.take(1).ok_or_else(Problem::overloaded)?;

@@ -119,6 +119,7 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
     let _busy = exchange.upload.is_over().then(|| exchange.place.busy());
     match uri.path() {
         "/healthz" if is_healthy(node) => Ok(response("text/plain", "ok\n")),
+        "/healthz" if !node.shared().build.is_admitted() => Err(call::build_pending()),
         "/healthz" => Err(Problem::new(503, "not_confirmed", "not yet confirmed in every shard")),
         "/metrics" => Ok(response("text/plain; version=0.0.4", metrics::render(node).await)),
         "/v1/socket" => socket::open(exchange),
@@ -158,7 +159,7 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
 
 pub fn is_healthy(node: &Handle) -> bool {
     let core = node.shared().core.lock();
-    core.shards().healthy(core.context())
+    core.shards().healthy(core.context()) && node.shared().build.is_admitted()
 }
 
 async fn administer(exchange: &mut Exchange, max_bytes: usize) -> Result<Response, Problem> {

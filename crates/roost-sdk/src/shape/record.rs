@@ -97,9 +97,12 @@ impl Record {
         Ok(())
     }
 
-    /// Lets builds leave out a class, a field or a member, named as in `hall.tickets.scanned`.
-    /// Returns whether the record has such a thing.
+    /// Lets builds leave out a class, a field or a member, named as in `hall.tickets.scanned`,
+    /// or forgets a method, named as in `hall.scan()`. Returns whether the record has such a thing.
     pub fn retire(&mut self, path: &str) -> bool {
+        if let Some((class, method)) = path.strip_suffix("()").and_then(|it| it.rsplit_once('.')) {
+            return self.classes.get_mut(class).is_some_and(|class| class.methods.remove(method));
+        }
         let has_it = |(name, class): (&String, &ClassShape)| {
             name == path || places(name, &class.fields).iter().any(|place| place == path)
         };
