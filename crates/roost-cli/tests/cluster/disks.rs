@@ -1,8 +1,10 @@
 //! A disk that cannot be trusted is never answered from.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+
+use rustix::io::Errno;
 
 use crate::harness::{Cluster, NYC, Writers, get, put, until};
 
@@ -66,24 +68,36 @@ async fn a_node_stops_rather_than_answer_from_a_corrupt_store() {
     assert!(reason_set_aside(&cluster).contains("the store is corrupt"));
 }
 
-/// Under load, makes one system call of the victim fail until the victim has stopped. Then starts
-/// it again and loses two other members, so that every write needs it.
-async fn survive_failure_of(system_call: &str) -> Cluster {
-    let mut cluster = Cluster::production().await;
+/// Restarts the victims so that a system call of theirs fails while the returned file exists.
+async fn rig_to_fail(
+    cluster: &mut Cluster,
+    victims: &[&str],
+    system_call: &str,
+    error: Errno,
+) -> PathBuf {
     let library = cluster.dir().join("failing_disk.so");
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/failing_disk.c");
     let compiled =
         Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
     assert!(compiled.unwrap().success());
     let switch = cluster.dir().join("switch");
-    cluster.kill(&[VICTIM]).await;
+    cluster.kill(victims).await;
     cluster.environment = vec![
         ("LD_PRELOAD", library.display().to_string()),
         ("FAILING_CALL", system_call.to_owned()),
+        ("FAILING_WITH", error.raw_os_error().to_string()),
         ("FAILING_WHILE", switch.display().to_string()),
     ];
-    cluster.start(&[VICTIM]);
+    cluster.start(victims);
     cluster.until_healthy(&NYC).await;
+    switch
+}
+
+/// Under load, makes one system call of the victim fail until the victim has stopped. Then starts
+/// it again and loses two other members, so that every write needs it.
+async fn survive_failure_of(system_call: &str, error: Errno) -> Cluster {
+    let mut cluster = Cluster::production().await;
+    let switch = rig_to_fail(&mut cluster, &[VICTIM], system_call, error).await;
     let writers = Writers::start(&cluster, &[VICTIM, "nyc5-0"]);
     writers.make_progress(4).await;
 
@@ -101,14 +115,39 @@ async fn survive_failure_of(system_call: &str) -> Cluster {
 
 #[tokio::test]
 async fn a_failed_sync_stops_the_node_and_its_data_is_never_trusted_again() {
-    let cluster = survive_failure_of("fdatasync").await;
+    let cluster = survive_failure_of("fdatasync", Errno::IO).await;
     assert!(reason_set_aside(&cluster).starts_with("cannot sync the log"));
 }
 
 #[tokio::test]
 async fn a_full_disk_stops_the_node_which_says_why_and_keeps_its_data() {
-    let cluster = survive_failure_of("pwrite64").await;
+    let cluster = survive_failure_of("pwrite64", Errno::NOSPC).await;
     let log = cluster.log(VICTIM);
     assert!(log.contains("No space left on device"), "{log}");
     assert!(!cluster.data_dir(VICTIM).join("set-aside").exists());
+}
+
+/// Under load, fails the syncs of three of the five members at once, and then starts them again.
+async fn fail_three_syncs_with(error: Errno) -> (Cluster, Writers) {
+    let mut cluster = Cluster::production().await;
+    let switch = rig_to_fail(&mut cluster, &NYC[..3], "fdatasync", error).await;
+    let writers = Writers::start(&cluster, &NYC[3..]);
+    writers.make_progress(4).await;
+    fs::write(&switch, "").unwrap();
+    for victim in &NYC[..3] {
+        assert_eq!(cluster.exit_code(victim).await, Some(74));
+    }
+    fs::remove_file(&switch).unwrap();
+    cluster.start(&NYC[..3]);
+    (cluster, writers)
+}
+
+#[tokio::test]
+async fn three_disks_whose_syncs_say_full_keep_all_that_they_had_synced() {
+    let (cluster, writers) = fail_three_syncs_with(Errno::NOSPC).await;
+    assert!(NYC.iter().all(|node| !cluster.data_dir(node).join("condemned").exists()));
+    cluster.until_healthy(&NYC).await;
+    assert!(NYC.iter().all(|node| !cluster.data_dir(node).join("set-aside").exists()));
+    writers.make_progress(4).await;
+    writers.verify(&cluster.client(VICTIM)).await;
 }

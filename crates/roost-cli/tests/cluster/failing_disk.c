@@ -1,4 +1,5 @@
-// Preloaded into a node, this fails the call FAILING_CALL while the file FAILING_WHILE exists.
+// Preloaded into a node, this fails the call FAILING_CALL with the error number FAILING_WITH,
+// while the file FAILING_WHILE exists.
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -8,18 +9,18 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-static bool fails(const char *call, int error) {
+static bool fails(const char *call) {
     if (strcmp(getenv("FAILING_CALL"), call) != 0 || access(getenv("FAILING_WHILE"), F_OK) != 0) {
         return false;
     }
-    errno = error;
+    errno = atoi(getenv("FAILING_WITH"));
     return true;
 }
 
 int fdatasync(int file) {
-    return fails("fdatasync", EIO) ? -1 : syscall(SYS_fdatasync, file);
+    return fails("fdatasync") ? -1 : syscall(SYS_fdatasync, file);
 }
 
 ssize_t pwrite64(int file, const void *bytes, size_t length, off64_t offset) {
-    return fails("pwrite64", ENOSPC) ? -1 : syscall(SYS_pwrite64, file, bytes, length, offset);
+    return fails("pwrite64") ? -1 : syscall(SYS_pwrite64, file, bytes, length, offset);
 }

@@ -11,8 +11,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::span::Span;
 use super::{Append, Change, Checkpoint, Disk, DiskEvent, DiskTask, StoreView};
 
-/// Far smaller than a real sector, so that even short frames tear.
-const SECTOR_BYTES: usize = 32;
+/// Far smaller than a sector, so that even short frames tear.
+const TEAR_BYTES: usize = 32;
+
+/// What a disk rewrites in order to change any byte of it.
+const SECTOR_BYTES: usize = 4096;
 
 /// Holds only what is durable, so a clone is a backup. The default is an empty disk.
 #[derive(Clone, Default)]
@@ -55,15 +58,25 @@ impl MemoryDisk {
         }
     }
 
-    /// Loses power during a task. Any of an append's sectors may have been written.
+    /// Loses power during a task. Any parts of an append may have been written, and any sector
+    /// that it touches may be left as noise, whatever else that held.
     pub fn tear(&mut self, task: DiskTask, random: &mut Rng) {
         match task {
             DiskTask::Append(append) => {
                 let written_share = random.f32();
-                let sectors = self.target(&append).chunks_mut(SECTOR_BYTES);
-                for (sector, bytes) in sectors.zip(append.bytes.chunks(SECTOR_BYTES)) {
+                let parts = self.target(&append).chunks_mut(TEAR_BYTES);
+                for (part, bytes) in parts.zip(append.bytes.chunks(TEAR_BYTES)) {
                     if random.f32() < written_share {
-                        sector.copy_from_slice(bytes);
+                        part.copy_from_slice(bytes);
+                    }
+                }
+                let (start, end) =
+                    (append.offset as usize, append.offset as usize + append.bytes.len());
+                let sectors = self.segments[append.segment].chunks_mut(SECTOR_BYTES);
+                let touched = sectors.take(end.div_ceil(SECTOR_BYTES)).skip(start / SECTOR_BYTES);
+                for sector in touched {
+                    if random.bool() {
+                        random.fill(sector);
                     }
                 }
             }
@@ -76,7 +89,9 @@ impl MemoryDisk {
     pub fn flip_bit(&mut self, random: &mut Rng) {
         let written: Vec<_> = self.segments.iter_mut().filter(|bytes| !bytes.is_empty()).collect();
         if let Some(segment) = random.choice(written) {
-            let position = random.usize(..segment.len());
+            // The zeros between frames are never read, so a flip there would test nothing.
+            let from = random.usize(..segment.len());
+            let position = from + segment[from..].iter().position(|&byte| byte != 0).unwrap_or(0);
             segment[position] ^= 1 << random.u8(..8);
         }
     }

@@ -7,7 +7,13 @@
 //! - Frames that the checkpoint covers are stale, so a segment is reused without being wiped.
 //! - A missing frame with none after it is a torn tail, and is forgotten.
 //! - A missing frame with one after it had been synced, so the disk is damaged.
+//!
+//! A torn write may ruin all of each sector that it touches, so no frame is written into a sector
+//! that has the only copy of a synced record. Frames begin at sectors. A short frame would then waste
+//! most of its sector, so the next one repeats its records, and the two take turns in two sectors
+//! until one is full.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
@@ -25,6 +31,10 @@ const CHECKSUMMED_FROM: usize = 16;
 /// Seeds the checksum. It does not follow the disk format: a log holds frames from before and after
 /// an upgrade, and an older frame that failed its checksum would pass for a torn tail.
 const FRAME_FORMAT: u64 = 1;
+
+/// The most that a torn write can damage beyond its own bytes: the kernel writes whole pages, and
+/// disks write whole physical sectors.
+const SECTOR_BYTES: usize = 4096;
 
 /// Where replay begins.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -51,8 +61,26 @@ pub(super) struct Wal {
     segment_ends: Vec<RecordSeq>,
     /// The last record that a durable checkpoint sums up.
     covered: RecordSeq,
-    /// The segment and offset of the next frame. `None` starts on a free segment.
-    tail: Option<(usize, u64)>,
+    /// `None` starts on a free segment.
+    tail: Option<Tail>,
+}
+
+/// The end of the log.
+struct Tail {
+    segment: usize,
+    /// Where the first sector begins that is past all live frames.
+    end: usize,
+    /// `None` after a start, and after the first frame of a segment. That one is never written over,
+    /// since a disk with no checkpoint takes the log's tag from it.
+    last: Option<LastFrame>,
+}
+
+struct LastFrame {
+    after: RecordSeq,
+    offset: usize,
+    bytes: Bytes,
+    /// A sector whose frame this one has repeated.
+    spare: Option<usize>,
 }
 
 impl Wal {
@@ -97,7 +125,8 @@ impl Wal {
             let found = format!("record {} follows record {}", after.0 + 1, self.logged.0);
             return Err(damage(format!("{found}, so a synced write is missing or corrupt")));
         }
-        self.tail = Some((segment, (offset + HEADER_BYTES + payload.len()) as u64));
+        let end = (offset + HEADER_BYTES + payload.len()).next_multiple_of(SECTOR_BYTES);
+        self.tail = Some(Tail { segment, end, last: None });
         for number in after.0 + 1..=last.0 {
             let length = payload.try_get_u32_le().ok().map(|length| length as usize);
             let length = length.filter(|&length| length <= payload.len());
@@ -136,22 +165,40 @@ impl Wal {
         let mut next = Vec::with_capacity(self.frame.len().min(1 << 16) * 2);
         next.resize(HEADER_BYTES, 0);
         let mut frame = std::mem::replace(&mut self.frame, next);
+        let Tail { segment, end, last } = match self.tail.take() {
+            Some(tail) => tail,
+            None => Tail { segment: self.free_segment(), end: 0, last: None },
+        };
+        let fits = |last: &LastFrame| last.bytes.len() + frame.len() - HEADER_BYTES <= SECTOR_BYTES;
+        let (after, offset, spare) = match last.filter(fits) {
+            Some(last) => {
+                frame = [&last.bytes[..], &frame[HEADER_BYTES..]].concat();
+                (last.after, last.spare.unwrap_or(end), Some(last.offset))
+            }
+            None => (self.submitted, end, None),
+        };
+        let bytes = self.seal(frame, after);
+        let end = end.max((offset + bytes.len()).next_multiple_of(SECTOR_BYTES));
+        let last = (offset > 0).then(|| LastFrame { after, offset, bytes: bytes.clone(), spare });
+        self.tail = Some(Tail { segment, end, last });
+        self.segment_ends[segment] = self.logged;
+        self.submitted = self.logged;
+        self.syncing_since = Some(now);
+        Some(Append { segment, offset: offset as u64, bytes })
+    }
+
+    /// Fills in the header of a frame that holds every record that follows `after`.
+    fn seal(&self, mut frame: Vec<u8>, after: RecordSeq) -> Bytes {
         let payload_bytes = narrow(frame.len() - HEADER_BYTES);
         let mut header = &mut frame[CHECKSUMMED_FROM..];
-        header.put_u64_le(self.submitted.0);
-        header.put_u32_le(narrow(self.logged.0 - self.submitted.0));
+        header.put_u64_le(after.0);
+        header.put_u32_le(narrow(self.logged.0 - after.0));
         header.put_u32_le(payload_bytes);
         let checksum = checksum(self.tag, &frame);
         let mut header = &mut frame[..];
         header.put_u64_le(self.tag);
         header.put_u64_le(checksum);
-
-        let (segment, offset) = self.tail.unwrap_or_else(|| (self.free_segment(), 0));
-        self.tail = Some((segment, offset + frame.len() as u64));
-        self.segment_ends[segment] = self.logged;
-        self.submitted = self.logged;
-        self.syncing_since = Some(now);
-        Some(Append { segment, offset, bytes: frame.into() })
+        frame.into()
     }
 
     fn free_segment(&mut self) -> usize {
@@ -194,7 +241,7 @@ struct Frame {
     payload: Bytes,
 }
 
-/// Every valid frame with a record after `covered`, in order.
+/// Every valid frame with a record after `covered`, in order, but for those that another repeats.
 fn live_frames(segments: &[Bytes], tag: u64, covered: RecordSeq) -> Vec<Frame> {
     let tag_bytes = tag.to_le_bytes();
     let finder = memchr::memmem::Finder::new(&tag_bytes);
@@ -218,7 +265,10 @@ fn live_frames(segments: &[Bytes], tag: u64, covered: RecordSeq) -> Vec<Frame> {
             frames.extend(frame);
         }
     }
-    frames.sort_by_key(|frame| frame.after);
+    frames.sort_by_key(|frame| (frame.after, Reverse(frame.last)));
+    frames.dedup_by(|shorter, kept| {
+        shorter.after == kept.after && kept.payload.starts_with(&shorter.payload)
+    });
     frames
 }
 

@@ -15,8 +15,9 @@ const LOG: &str = "log";
 const STORE: &str = "store";
 /// If this file exists, the data cannot be trusted, and the file says why.
 const CONDEMNED: &str = "condemned";
-/// Keeps the last data that was set aside, for whoever wants to know what happened.
-const SET_ASIDE: &str = "set-aside";
+/// Keeps the last data that was condemned. Earlier ones are `set-aside-1` and so on. Only an operator
+/// deletes any: if several disks fail together, it may hold the only copy of a write.
+pub(super) const SET_ASIDE: &str = "set-aside";
 
 /// `EX_IOERR` of sysexits.h.
 const FAILED_DISK_EXIT_CODE: i32 = 74;
@@ -79,18 +80,22 @@ impl Folder {
         self.handle.sync_all()
     }
 
-    /// Leaves the folder without data. If a crash interrupts this, the next start repeats it.
+    /// Leaves the folder without data. If a crash interrupts this, the next start ends it.
     pub fn set_aside(&self, reason: &str) -> io::Result<()> {
         let aside = self.path.join(SET_ASIDE);
         tracing::error!(reason, kept_in = %aside.display(), "the disk is lost: starting empty");
         self.mark_condemned(reason)?;
-        if aside.exists() {
-            fs::remove_dir_all(&aside)?;
+        let names = [LOG, STORE, CONDEMNED];
+        // The first part of an interrupted move clashes with nothing, and is joined by the rest.
+        if names.iter().any(|name| self.path.join(name).exists() && aside.join(name).exists()) {
+            let mut numbered = (1..u32::MAX).map(|n| self.path.join(format!("{SET_ASIDE}-{n}")));
+            fs::rename(&aside, numbered.find(|it| !it.exists()).expect("a number is free"))?;
         }
-        fs::create_dir(&aside)?;
-        for name in [LOG, STORE, CONDEMNED] {
+        fs::create_dir_all(&aside)?;
+        for name in names {
             if self.path.join(name).exists() {
                 fs::rename(self.path.join(name), aside.join(name))?;
+                sync_folder(&aside)?;
                 self.handle.sync_all()?;
             }
         }

@@ -3,7 +3,8 @@
 //! An event is reported only once its task is durable. A disk that fails while the node runs ends
 //! the process, with the reason in the log: no answer may rest on a read that failed its checksum,
 //! and a sync that failed once proves nothing by succeeding later. The next start sets such a disk
-//! aside, and the node catches up from the other members of its shards.
+//! aside, and the node catches up from the other members of its shards. A disk that was only full
+//! keeps all that it had synced.
 
 mod chores;
 mod folder;

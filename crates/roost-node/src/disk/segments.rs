@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use roost_core::storage::Append;
+use rustix::fs::{Advice, fadvise};
 
 use super::folder::sync_folder;
 
@@ -33,6 +34,9 @@ impl Segments {
             };
             // A killed process may have left writes that can be read but are not yet durable.
             file.sync_data()?;
+            // After a failed sync, the cache may hold a frame that it will never write. What the
+            // node builds on must come from the disk.
+            fadvise(&file, 0, None, Advice::DontNeed)?;
             let mut bytes = Vec::new();
             file.read_to_end(&mut bytes)?;
             segments.files.push((file, bytes.len() as u64));
@@ -67,8 +71,12 @@ impl Segments {
             *length = end.next_multiple_of(GROWTH_BYTES as u64);
             file.write_all_at(&ZEROS[..(*length - end) as usize], end)?;
         }
-        // A failed sync may have dropped the writes while reads still see them, whatever its cause.
-        file.sync_data().map_err(|error| io::Error::new(ErrorKind::InvalidData, error))
+        // A sync that finds no room loses only this frame, which is then a torn tail. Any other
+        // failure says that the disk cannot be trusted.
+        file.sync_data().map_err(|error| match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => error,
+            _ => io::Error::new(ErrorKind::InvalidData, error),
+        })
     }
 
     fn next_path(&self) -> PathBuf {

@@ -42,6 +42,27 @@ fn a_flipped_bit_in_a_candidates_log_loses_nothing() {
     }
 }
 
+/// A torn write may leave noise in the whole of each sector that it touched.
+#[test]
+fn a_power_cut_everywhere_in_the_middle_of_writes_loses_none_that_was_acknowledged() {
+    for seed in 0..12 {
+        let mut sim = Sim::new(Seed(seed));
+        let (register, owner) = (Object::new(Class::Register, "r@nyc1"), sim.node("nyc1"));
+        put(&mut sim, owner, &register, 1);
+        sim.run_for(secs(1));
+        put(&mut sim, owner, &register, 2);
+        // No sync ends from here on, so the power goes with a write in flight on every member.
+        sim.nodes().for_each(|id| sim.hang_disk(id));
+        assert_eq!(sim.call(owner, &register, Call::Put { value: 3 }), None);
+        sim.nodes().for_each(|id| sim.crash(id));
+        sim.heal();
+        sim.wait_until_healthy();
+        let found = get(&mut sim, owner, &register);
+        assert!(found == holds(2) || found == holds(3), "seed {seed}: {found:?}");
+        sim.finish();
+    }
+}
+
 #[test]
 fn a_replica_that_missed_a_delete_never_brings_the_old_data_back() {
     let mut sim = Sim::new(Seed(7));

@@ -6,7 +6,8 @@ use fastrand::Rng;
 
 use super::Rig;
 use crate::codec;
-use crate::storage::{Damage, Disk, MemoryDisk, MemoryStore, RecordSeq, Storage};
+use crate::io::Output;
+use crate::storage::{Damage, Disk, DiskTask, MemoryDisk, MemoryStore, RecordSeq, Storage};
 use crate::time::Instant;
 
 fn replayed(disk: Disk) -> Result<Vec<String>, Damage> {
@@ -48,22 +49,38 @@ fn a_record_that_can_wait_shares_the_next_sync_or_gets_its_own_in_time() {
 }
 
 #[test]
-fn a_flipped_bit_is_damage_unless_it_could_be_a_torn_tail() {
-    let mut rig = Rig::new();
-    rig.sync("first");
-    rig.sync("second");
-    let last_frame = rig.disk.open().segments[0].len();
-    rig.sync("third");
-    for bit in 0..8 * rig.disk.open().segments[0].len() {
-        let mut disk = rig.disk.open();
-        let mut segment = disk.segments[0].to_vec();
-        segment[bit / 8] ^= 1 << (bit % 8);
-        disk.segments[0] = segment.into();
-        match replayed(disk) {
-            Ok(records) => assert!(bit / 8 >= last_frame && records == ["first", "second"]),
-            Err(_) => assert!(bit / 8 < last_frame),
+fn a_flipped_bit_is_damage_unless_it_could_be_a_torn_tail_or_its_records_are_repeated() {
+    let (mut rig, long) = (Rig::new(), "x".repeat(4050));
+    let records = ["first", "second", "third", &long, "fifth", "sixth"];
+    // The third frame repeats the second, and the sixth the fifth.
+    let expected = [None, Some(6), None, None, Some(6), Some(5)];
+    let frames = records.map(|record| {
+        rig.storage.log(&record);
+        rig.storage.flush(&mut rig.cx);
+        let Output::Disk(DiskTask::Append(append)) = &rig.cx.outputs[0] else { panic!("no sync") };
+        let span = append.offset as usize..append.offset as usize + append.bytes.len();
+        rig.finish_task(0);
+        span
+    });
+    for (frame, expected) in frames.into_iter().zip(expected) {
+        for bit in 8 * frame.start..8 * frame.end {
+            let mut disk = rig.disk.open();
+            let mut segment = disk.segments[0].to_vec();
+            segment[bit / 8] ^= 1 << (bit % 8);
+            disk.segments[0] = segment.into();
+            let found = replayed(disk).ok();
+            assert_eq!(found.as_ref().map(Vec::len), expected, "bit {bit}");
+            assert!(found.iter().flatten().zip(records).all(|(found, logged)| found == logged));
         }
     }
+}
+
+#[test]
+fn short_frames_take_about_twice_their_records_and_not_a_sector_each() {
+    let (mut rig, record) = (Rig::new(), "x".repeat(195));
+    (0..200).for_each(|_| rig.sync(&record));
+    assert_eq!(replayed(rig.disk.open()).unwrap().len(), 200);
+    assert!(rig.disk.open().segments[0].len() <= 21 * 4096);
 }
 
 #[test]
@@ -97,7 +114,12 @@ fn no_crash_loses_a_synced_record_or_invents_one() {
         let mut logged = 0;
         for _ in 0..300 {
             match random.u8(..12) {
-                0..4 => logged = rig.storage.log(&(logged + 1, "x".repeat(random.usize(..90)))).0,
+                0..4 => {
+                    logged = rig
+                        .storage
+                        .log(&(logged + 1, "x".repeat(random.usize(..90) << (3 * random.u8(..3)))))
+                        .0
+                }
                 4..7 => rig.storage.flush(&mut rig.cx),
                 7..10 if !rig.cx.outputs.is_empty() => {
                     rig.finish_task(random.usize(..rig.cx.outputs.len()));

@@ -77,6 +77,33 @@ fn a_condemned_disk_is_set_aside_with_the_reason() {
 }
 
 #[test]
+fn data_that_was_set_aside_outlasts_a_second_failure() {
+    let folder = tempdir().unwrap();
+    found(folder.path(), Bytes::new()).unwrap();
+    open(folder.path(), drop).unwrap().0.condemn("first");
+    let (disks, _) = open(folder.path(), drop).unwrap();
+    let first = contents(&folder.path().join("set-aside"));
+    disks.condemn("second");
+    drop(open(folder.path(), drop).unwrap());
+    assert!(contents(&folder.path().join("set-aside-1")).values().eq(first.values()));
+}
+
+#[test]
+fn a_crash_while_data_is_set_aside_loses_none_of_it() {
+    let folder = tempdir().unwrap();
+    let path = |name| folder.path().join(name);
+    found(folder.path(), Bytes::new()).unwrap();
+    let (disks, _) = open(folder.path(), drop).unwrap();
+    disks.submit(DiskTask::Append(Append { segment: 0, offset: 0, bytes: "frame".into() }));
+    disks.condemn("a bit flipped");
+    fs::create_dir(path("set-aside")).unwrap();
+    fs::rename(path("log"), path("set-aside/log")).unwrap();
+
+    drop(open(folder.path(), drop).unwrap());
+    assert!(path("set-aside/log/0").exists() && path("set-aside/store/current").exists());
+}
+
+#[test]
 fn a_disk_that_lacks_a_file_is_set_aside() {
     for missing in ["format", "log/0", "store/current", "store/v1", "store/tables/0"] {
         let folder = tempdir().unwrap();
