@@ -78,7 +78,8 @@ impl Report {
         let demand: Vec<_> = demand.iter().map(|(site, count)| format!("{site} {count}")).collect();
         let facts = [
             ("Owner", format!("{}, in shard {} of {}{pin}", it.owner, it.shard, it.site)),
-            ("Moving to", or_blank(&it.moving_to).to_owned()),
+            ("Moving to", describe_move(it).unwrap_or_default()),
+            ("Last move", it.move_given_up.iter().map(|why| format!("given up: {why}")).collect()),
             ("Copies", it.copies.join(" ")),
             ("Confined to", it.confined_to.join(" ")),
             ("Version", format!("{}, of schema {}", it.version, it.schema.unwrap_or(0))),
@@ -95,6 +96,15 @@ impl Report {
         let mut known = facts.iter().filter(|(_, fact)| !fact.is_empty());
         known.try_for_each(|(label, fact)| writeln!(f, "{label:<12} {fact}"))
     }
+}
+
+/// Where the object is going and how far it has come, if it is moving.
+pub fn describe_move(it: &Inspection) -> Option<String> {
+    let (site, progress) = it.moving_to.as_ref().zip(it.move_progress.as_ref())?;
+    let copied = progress.copied_bytes as f64 / f64::from(1 << 20);
+    let slowed =
+        if progress.slows_writes { ", and its writes are slowed to let it catch up" } else { "" };
+    Some(format!("{site}: {copied:.1} MiB copied{slowed}"))
 }
 
 fn or_blank(text: &Option<String>) -> &str {

@@ -1,9 +1,15 @@
 //! `roost move`: says where an object should be, and returns once it is there.
 
-use anyhow::{Result, ensure};
-use roost_client::Placement;
+use std::time::Duration;
 
+use anyhow::{Result, ensure};
+use roost_client::{Object, Placement};
+use roost_core::owner::Inspection;
+
+use super::inspect::describe_move;
 use super::named::Named;
+
+const REPORT_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,9 +44,60 @@ pub async fn run(args: Args) -> Result<()> {
         "name a site, or one of --pin, --unpin, --confine and --unconfine"
     );
     let client = object.connect().await?;
-    object.on(&client).place(&placement).await?;
+    place(&object, object.on(&client), &placement).await?;
     println!("{object} is {}.", outcome.join(", "));
     Ok(())
+}
+
+/// Gives the order, and again for as long as its move gets further than it has ever been.
+async fn place(name: &Named, object: Object<'_>, placement: &Placement) -> Result<()> {
+    let mut seen = Seen::default();
+    loop {
+        let furthest = seen.furthest_bytes;
+        let error = tokio::select! {
+            placed = object.place(placement) => match placed {
+                Ok(()) => return Ok(()),
+                Err(error) => error,
+            },
+            never = seen.follow(name, &object) => match never {},
+        };
+        let is_final = error.problem().is_some_and(|problem| !problem.retryable);
+        if is_final || seen.furthest_bytes == furthest {
+            let why =
+                seen.given_up.map(|why| format!(": its last move was given up, because {why}"));
+            let context = format!("{name} is not in place{}", why.unwrap_or_default());
+            return Err(anyhow::Error::new(error).context(context));
+        }
+    }
+}
+
+/// What inspections have shown of a move.
+#[derive(Default)]
+struct Seen {
+    furthest_bytes: u64,
+    given_up: Option<String>,
+}
+
+impl Seen {
+    /// Reports on standard error, which leaves the output to the result.
+    async fn follow(&mut self, name: &Named, object: &Object<'_>) -> std::convert::Infallible {
+        loop {
+            tokio::time::sleep(REPORT_EVERY).await;
+            // The order fails by itself if the object cannot be reached.
+            let Ok(it) = object.inspect::<Inspection>().await else { continue };
+            if let Some(why) =
+                it.move_given_up.as_ref().filter(|_| it.move_given_up != self.given_up)
+            {
+                eprintln!("A move of {name} was given up, because {why}. Trying again.");
+            }
+            if let Some(progress) = describe_move(&it) {
+                eprintln!("Moving {name} to {progress}");
+            }
+            let copied_bytes = it.move_progress.map_or(0, |progress| progress.copied_bytes);
+            self.furthest_bytes = self.furthest_bytes.max(copied_bytes);
+            self.given_up = it.move_given_up;
+        }
+    }
 }
 
 fn describe(Placement { site, pin, confine }: &Placement) -> Vec<String> {

@@ -124,7 +124,7 @@ impl<P: Clone> Copier<P> {
     }
 
     /// Forgets the first pieces, as far as the receiver `has` them. Returns their weight.
-    pub fn acknowledge(&mut self, now: Instant, has: impl Fn(&P) -> bool) -> usize {
+    pub fn acknowledge(&mut self, now: Instant, mut has: impl FnMut(&P) -> bool) -> usize {
         let mut taken = 0;
         while let Some((_, weight)) = self.unacked.pop_front_if(|(piece, _)| has(piece)) {
             taken += weight.total();

@@ -1,20 +1,18 @@
 //! What the shards that one node leads have to share: time for turns, moves and introductions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::inspect::{HotObject, hottest};
+use super::precopy::Setback;
 use super::tenure::Tenure;
 use crate::context::Context;
-use crate::ids::ShardId;
+use crate::ids::{ObjectKey, ShardId};
 use crate::ration::Ration;
 use crate::time::Instant;
 
 /// Moves in flight from one node, not counting those that a person asked for.
 const MAX_TRANSFERS: usize = 32;
-
-/// The pace of all copies from one node together.
-const COPY_BYTES_PER_SECOND: u64 = 24 << 20;
 
 /// Turns a second from which a node sheds objects to its siblings. One that has less than half as
 /// many takes them.
@@ -32,8 +30,8 @@ const REVIEW_EVERY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Capacity {
     transfers: usize,
-    /// The pace allows nothing more to be copied until then.
-    copied_until: Instant,
+    /// The last few objects whose latest move was given up, oldest first.
+    setbacks: VecDeque<(ObjectKey, Setback)>,
     rebalance_at: Instant,
     introductions: Ration,
     turns: u32,
@@ -71,13 +69,15 @@ impl Capacity {
         self.load < BUSY / 2
     }
 
-    pub fn copying_resumes_at(&self, now: Instant) -> Option<Instant> {
-        Some(self.copied_until).filter(|&until| until > now)
+    /// Records how the object's move ended: with `None`, well.
+    pub fn note_setback(&mut self, key: &ObjectKey, setback: Option<Setback>) {
+        self.setbacks.retain(|(object, _)| object != key);
+        self.setbacks.extend(setback.map(|setback| (key.clone(), setback)));
+        self.setbacks.drain(..self.setbacks.len().saturating_sub(MAX_TRANSFERS));
     }
 
-    pub fn count_copied(&mut self, now: Instant, bytes: usize) {
-        let nanos = bytes as u64 * 1_000_000_000 / COPY_BYTES_PER_SECOND;
-        self.copied_until = now + Duration::from_nanos(nanos);
+    pub fn setback(&self, key: &ObjectKey) -> Option<Setback> {
+        self.setbacks.iter().find(|(object, _)| object == key).map(|&(_, setback)| setback)
     }
 
     /// Now and then, if the node is too busy, the objects that should leave it.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::attempts::Attempt;
-use super::layout::row_bytes;
+use crate::copier::row_cost;
 use crate::storage::Patch;
 
 /// It never leaves with the header, which would make the object live where it arrives.
@@ -15,7 +15,7 @@ pub(super) struct Cargo {
 
 impl Cargo {
     pub fn bytes(&self) -> usize {
-        let rows = self.patch.rows.iter().map(|(key, value)| row_bytes(key, value.as_ref()));
+        let rows = self.patch.rows.iter().map(|(key, value)| row_cost(key, value.as_ref()));
         rows.chain(self.attempts.iter().map(Attempt::bytes)).sum()
     }
 
@@ -30,7 +30,7 @@ impl Cargo {
         let mut bytes = 0;
         while bytes < budget {
             if let Some((key, value)) = self.patch.rows.pop_first() {
-                bytes += row_bytes(&key, value.as_ref());
+                bytes += row_cost(&key, value.as_ref());
                 part.patch.rows.insert(key, value);
             } else if let Some(attempt) = self.attempts.pop() {
                 bytes += attempt.bytes();

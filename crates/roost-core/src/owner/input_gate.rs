@@ -82,7 +82,9 @@ impl Owner<'_> {
             Found::Object(mut object) => {
                 // Behind a handler that hangs, nothing else would empty the queue.
                 self.shed_stale_requests(&mut object);
-                if self.tenure.input.has_room_behind(object.waiting.len()) {
+                if self.tenure.input.has_room_behind(object.waiting.len())
+                    && !self.is_slowed_by_move(&delivery.request)
+                {
                     object
                         .waiting
                         .push_back(self.tenure.input.enter(delivery, self.cx.now.instant));

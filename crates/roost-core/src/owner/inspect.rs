@@ -79,6 +79,9 @@ pub struct Inspection {
     pub effects: Vec<EffectReport>,
     pub unsent_messages: u32,
     pub moving_to: Option<String>,
+    pub move_progress: Option<MoveProgress>,
+    /// Why its latest move was given up, if it was.
+    pub move_given_up: Option<String>,
     /// The last few, oldest first.
     pub moves: Vec<MoveReport>,
 }
@@ -103,6 +106,14 @@ pub struct EffectReport {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+pub struct MoveProgress {
+    /// The rows and changes that the target has committed.
+    pub copied_bytes: u64,
+    /// Writes are being declined, so that the copy can catch up with them.
+    pub slows_writes: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
 pub struct MoveReport {
     pub at: Timestamp,
     pub from: String,
@@ -121,7 +132,7 @@ impl Owner<'_> {
         let data = space.page(DATA_PREFIX, None, MAX_BYTES_COUNTED);
         let names = |sites: &[SiteId]| sites.iter().map(|&site| self.site_name(site)).collect();
         let size = |(row, value): &(Bytes, Bytes)| row.len() - DATA_PREFIX.len() + value.len();
-        let target = self.tenure.transfers.get(&object.key).map(|it| it.destination.shard);
+        let transfer = self.tenure.transfers.get(&object.key);
         let journey: Vec<Leg> = space.read(JOURNEY_ROW).unwrap_or_default();
         let mut demand = BTreeMap::new();
         for (site, count) in object.demand.sources() {
@@ -145,7 +156,9 @@ impl Owner<'_> {
             timers: timer_reports(&space),
             effects: effect_reports(&space),
             unsent_messages: header.unsent,
-            moving_to: target.map(|shard| self.shard_site_name(shard)),
+            moving_to: transfer.map(|it| self.shard_site_name(it.destination.shard)),
+            move_progress: transfer.map(|it| it.progress()),
+            move_given_up: self.capacity.setback(&object.key).map(|why| why.to_string()),
             moves: journey.into_iter().map(|leg| self.move_report(leg)).collect(),
         }
     }

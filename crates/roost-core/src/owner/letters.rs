@@ -11,6 +11,7 @@ use super::moves::Arrival;
 use super::staging::{Invitation, Progress, TransferId};
 use super::tenure::Owner;
 use crate::bugs::Bug;
+use crate::copier::Pass;
 use crate::ids::{ChannelSeq, ObjectKey, ShardId};
 use crate::io::Priority;
 use crate::request::{Location, Via};
@@ -39,6 +40,7 @@ pub(super) enum Body {
         object: ObjectKey,
         transfer: TransferId,
         number: u32,
+        pass: Pass,
         cargo: Cargo,
     },
     Progress {
@@ -84,6 +86,11 @@ pub(super) enum Record {
     Parcel(Parcel),
     /// Its acknowledgement shows that the shard can commit.
     Probe,
+    /// The chunks of this transfer stay, and more follow under the id of this record.
+    Resume {
+        object: ObjectKey,
+        transfer: TransferId,
+    },
     /// For the registrar: the object is no more.
     Retire {
         object: ObjectKey,
@@ -105,8 +112,8 @@ impl Owner<'_> {
         match body {
             Body::Records { first, records } => self.on_records(from, first, records),
             Body::Received(seq) => self.on_received(from, seq),
-            Body::Chunk { object, transfer, number, cargo } => {
-                self.on_chunk(from, object, transfer, number, cargo)
+            Body::Chunk { object, transfer, number, pass, cargo } => {
+                self.on_chunk(from, object, transfer, (number, pass), cargo)
             }
             Body::Progress { object, transfer, progress } => {
                 self.on_progress(from, &object, transfer, progress)
@@ -118,6 +125,7 @@ impl Owner<'_> {
         match record {
             Record::Invite(invitation) => self.on_invitation(via, invitation),
             Record::Abort { object, transfer } => self.on_abort(&object, transfer),
+            Record::Resume { object, transfer } => self.on_resume(via, &object, transfer),
             Record::Arrive(arrival) => self.on_arrival(via.from, *arrival),
             Record::Located { object, location } => self.on_located(object, location),
             Record::PlainRetire { object, floor, horizon } => {

@@ -12,6 +12,7 @@ use super::letters::Body;
 use super::moves::Reason;
 use super::output_gate::Held;
 use super::tenure::Owner;
+use crate::copier::Pass;
 use crate::ids::{ChannelSeq, MoveNumber, ObjectKey, ShardId, SiteId};
 use crate::request::Via;
 use crate::storage::{Patch, Space};
@@ -34,7 +35,11 @@ pub(super) struct Invitation {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) enum Progress {
     /// This many chunks are committed.
-    Stored(u32),
+    Stored {
+        count: u32,
+        /// A chunk of this pass came out of turn, and was dropped.
+        missed: Option<Pass>,
+    },
     Refused,
 }
 
@@ -71,12 +76,12 @@ impl Owner<'_> {
         from: ShardId,
         key: ObjectKey,
         transfer: TransferId,
-        number: u32,
+        (number, pass): (u32, Pass),
         cargo: Cargo,
     ) {
         let space = Space::from(&key);
         let progress = match self.staging(&key).filter(|staging| staging.transfer == transfer) {
-            // The source sends it again, and the log is spared.
+            // The log is spared. A later chunk will show the gap.
             Some(_) if !self.log.has_room() => return,
             Some(mut staging) => {
                 if number == staging.stored {
@@ -84,12 +89,21 @@ impl Owner<'_> {
                     self.unload(&key, cargo);
                     self.put(&space, STAGING_ROW.into(), &staging);
                 }
-                Progress::Stored(staging.stored)
+                let missed = (number > staging.stored).then_some(pass);
+                Progress::Stored { count: staging.stored, missed }
             }
             None => Progress::Refused,
         };
         let letter = self.letter(Body::Progress { object: key, transfer, progress });
         self.tenure.output.hold(self.log.last_write(&space), Held::Letter(from, letter));
+    }
+
+    /// A new leader of the source goes on from the rows that are here, under the id of this record.
+    pub fn on_resume(&mut self, via: Via, key: &ObjectKey, old: TransferId) {
+        if let Some(staging) = self.staging(key).filter(|staging| staging.transfer == old) {
+            let transfer = TransferId { invitation: via.seq, ..old };
+            self.put(&key.into(), STAGING_ROW.into(), &Staging { transfer, stored: 0, ..staging });
+        }
     }
 
     pub fn on_abort(&mut self, key: &ObjectKey, transfer: TransferId) {
