@@ -11,12 +11,14 @@ use crate::counters::Counters;
 use crate::ids::{Incarnation, NodeId, SiteId};
 use crate::io::{Address, Letter, Output, PeerMessage};
 use crate::request::{ReplyTo, Verdict};
-use crate::time::Now;
+use crate::time::{ClusterClock, Now};
 
 pub struct Context {
     pub me: NodeId,
     pub incarnation: Incarnation,
+    /// As [`clock`](Self::clock) last gave it.
     pub now: Now,
+    pub clock: ClusterClock,
     pub map: Arc<ClusterMap>,
     pub classes: Arc<dyn Classes>,
     pub random: fastrand::Rng,
@@ -40,6 +42,7 @@ impl Context {
             me,
             incarnation,
             now,
+            clock: ClusterClock::new(now),
             map,
             classes,
             random: fastrand::Rng::with_seed(incarnation.0 as u64),
@@ -48,6 +51,12 @@ impl Context {
             outputs: Vec::new(),
             letters: VecDeque::new(),
         }
+    }
+
+    /// Takes a new reading of the machine's clocks.
+    pub fn advance(&mut self, machine: Now) {
+        self.clock.advance(machine);
+        self.now = self.clock.now();
     }
 
     pub fn site(&self) -> SiteId {

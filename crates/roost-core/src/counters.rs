@@ -35,6 +35,8 @@ counters! {
     pub moves: u64,
     /// Moves given up.
     pub moves_aborted: u64,
+    /// Objects whose time was found ahead of the cluster's, and now runs slow until it is true.
+    pub objects_ahead: u64,
     /// Directory slots sent or received.
     pub slot_moves: u64,
     /// Requests declined for overload.

@@ -62,7 +62,7 @@ impl Node {
 
     pub fn handle(&mut self, now: Now, input: Input) {
         let Self { cx, shards, owners, snapshots, router, .. } = self;
-        cx.now = now;
+        cx.advance(now);
         match input {
             Input::Request(client, request) => {
                 if let Some(request) = snapshots.on_request(cx, client, request) {
@@ -101,7 +101,7 @@ impl Node {
 
     pub fn next_turn(&mut self, now: Now) -> Option<Turn> {
         let Self { cx, shards, owners, snapshots, router, copies_go_first } = self;
-        cx.now = now;
+        cx.advance(now);
         *copies_go_first = !*copies_go_first;
         if *copies_go_first {
             snapshots.next_turn(cx, shards, router).or_else(|| owners.next_turn(cx, shards))
@@ -112,7 +112,7 @@ impl Node {
 
     pub fn finish_turn(&mut self, now: Now, turn: FinishedTurn) {
         let Self { cx, shards, owners, snapshots, .. } = self;
-        cx.now = now;
+        cx.advance(now);
         cx.counters.turns += 1;
         match turn.ticket {
             Ticket::Owner(ticket) => owners.finish_turn(cx, shards, ticket, turn.result),
@@ -140,7 +140,7 @@ impl Node {
     }
 
     fn catch_up(&mut self, now: Now) {
-        self.cx.now = now;
+        self.cx.advance(now);
         self.shards.tick(&mut self.cx);
         self.router.tick(&mut self.cx, &self.shards);
         self.settle();

@@ -180,7 +180,7 @@ pub struct ReplyTo {
 /// Lets an owner apply a write once, however many copies arrive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttemptId {
-    /// The gateway's wall clock. It decides only when the id may be forgotten.
+    /// The gateway's time, in its [`Era`](crate::time::Era). It decides only when the id may be forgotten.
     pub stamp: Timestamp,
     /// Counts up from a random start in each incarnation of a gateway.
     pub nonce: u64,

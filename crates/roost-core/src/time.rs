@@ -1,9 +1,14 @@
-//! Time as the driver reports it, and deadlines in it.
+//! Time as the driver reports it, the time of day that nodes agree on, and deadlines.
+
+mod cluster_clock;
+mod era;
 
 use std::collections::BTreeSet;
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
+pub use cluster_clock::{ClockReport, ClusterClock};
+pub use era::Era;
 pub use roost_sdk::runtime::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -43,8 +48,16 @@ impl Sub for Instant {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
     pub instant: Instant,
-    /// May step either way. Nothing's safety rests on it.
+    /// From a driver, the machine's wall clock, which may say anything. Inside the core, the time
+    /// of the [`ClusterClock`], which may still step either way.
     pub wall: Timestamp,
+}
+
+/// How long ago a stored moment was. One that is well in the future was stored by a wrong clock,
+/// and counts as long ago, so that nothing waits for it.
+pub(crate) fn age(stored: Timestamp, now: Timestamp) -> Duration {
+    const HONEST_ERROR: Duration = Duration::from_secs(2);
+    if stored > now + HONEST_ERROR { Duration::MAX } else { now.since(stored) }
 }
 
 /// Brings a deadline forward to `other`, or sets it if there is none.

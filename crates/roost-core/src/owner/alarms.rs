@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 
+use super::convergence::Convergence;
 use super::layout::{ALARMS, Typed, number, row};
 use super::object::Object;
 use super::tenure::Owner;
@@ -32,7 +33,7 @@ impl Alarms {
         self.next
     }
 
-    /// After the wall clock went back, what has rung may be in the future again.
+    /// After the time of day went back, what has rung may be in the future again.
     pub fn rewind(&mut self) {
         *self = Self::default();
     }
@@ -42,20 +43,38 @@ fn alarm_row(at: Timestamp, object: &ObjectKey) -> Bytes {
     row(&[&at.0.to_be_bytes(), object.as_bytes()])
 }
 
+pub(super) fn object_of_alarm(row: &Bytes) -> ObjectKey {
+    ObjectKey::try_from(row.slice(8..)).expect("an alarm's row ends with a key")
+}
+
 impl Owner<'_> {
     /// Keeps the object's alarm no later than its next work. One that is too early is left alone,
     /// so that pushing an expiry back on every write costs nothing.
     pub fn arm(&mut self, object: &mut Object) {
-        let task = object.header.next_task.map(|task| task.due);
+        let wall = self.cx.now.wall;
+        self.keep_time_running(object);
+        let convergence = object.header.convergence;
+        let task = object.header.next_task.map(|task| convergence.cluster_time(task.due));
         let wanted = task.into_iter().chain(object.next_chore()).min();
         let armed = object.header.alarm;
         let too_late = wanted.is_some_and(|wanted| armed.is_none_or(|armed| wanted < armed));
-        let wall = self.cx.now.wall;
         let spent = object.alarm_has_rung(wall) && wanted.is_none_or(|wanted| wanted > wall);
         if too_late || spent {
             self.disarm(object);
             object.header.alarm = wanted;
             wanted.into_iter().for_each(|at| self.set_alarm(at, &object.key));
+        }
+    }
+
+    fn keep_time_running(&mut self, Object { key, header, .. }: &mut Object) {
+        let now = self.cx.now.wall;
+        if let Some(convergence) = header.restarted_time(now) {
+            let ahead = header.time.since(now);
+            tracing::debug!(object = ?key, ?ahead, "its time runs slow until it is true again");
+            self.cx.counters.objects_ahead += 1;
+            header.convergence = convergence;
+        } else if header.convergence.is_over(now) {
+            header.convergence = Convergence::default();
         }
     }
 
@@ -74,6 +93,7 @@ impl Owner<'_> {
             alarms.next = earliest(alarms.next, at);
         }
         self.put(&ALARMS, row, &());
+        self.note_alarm_set();
     }
 
     pub fn ring_alarms(&mut self) {
@@ -97,7 +117,7 @@ impl Owner<'_> {
     }
 
     fn ring(&mut self, at: Timestamp, row: Bytes) {
-        let key = ObjectKey::try_from(row.slice(8..)).expect("an alarm's row ends with a key");
+        let key = object_of_alarm(&row);
         let Some(object) = self.wake(&key) else {
             self.remove(&ALARMS, row);
             return self.drop_pointer(&key);

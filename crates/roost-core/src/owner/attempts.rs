@@ -2,6 +2,7 @@
 //!
 //! The shard keeps each answer under its attempt id for a few seconds. What it forgets raises its
 //! horizon, and a stamp at or below the horizon is never run. So no clock can cause a second run.
+//! A horizon that wrong clocks have put in the future gives way to a new [`Era`].
 //! A whole entry's attempts share one row, which keeps the cost of a hot object's writes down.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -18,13 +19,16 @@ use crate::ids::ObjectKey;
 use crate::request::{Answer, AttemptId, Verdict};
 use crate::shard::Leader;
 use crate::storage::Patch;
-use crate::time::Timestamp;
+use crate::time::{Era, Timestamp};
 
 /// A gateway's five seconds, and some for its clock to be behind.
 const RETENTION: Duration = Duration::from_secs(7);
 
 /// A stamp further ahead would, once forgotten, put the horizon ahead of honest gateways.
 const MAX_AHEAD: Duration = Duration::from_secs(5);
+
+/// A stamp further ahead than any that is accepted came in while the cluster's time was wrong.
+const NEVER_AHEAD: Duration = Duration::from_secs(15);
 
 /// Beyond this many encoded bytes in a shard, the oldest attempts are forgotten early.
 const MAX_BYTES: usize = 32 << 20;
@@ -49,6 +53,12 @@ struct Batch {
     number: u64,
     newest: Timestamp,
     encoded: Bytes,
+}
+
+impl Batch {
+    fn is_ahead(&self, wall: Timestamp) -> bool {
+        Era::split(self.newest).1 > wall + NEVER_AHEAD
+    }
 }
 
 #[derive(Default)]
@@ -91,9 +101,11 @@ impl Attempts {
         if let Some(answer) = self.answers.get(&(object.stable_hash(), id)) {
             return Ok(Some(answer.clone()));
         }
-        let shard_time = wall.max(self.horizon + Duration::from_secs(1));
-        if id.stamp <= self.horizon || id.stamp > shard_time + MAX_AHEAD {
-            return Err(Verdict::BadStamp { shard_time });
+        let ((era, horizon), (_, stamped)) = (Era::split(self.horizon), Era::split(id.stamp));
+        let time = wall.max(horizon + Duration::from_secs(1));
+        // One that is too old would be forgotten at once, and a second copy could not be answered.
+        if id.stamp <= self.horizon || stamped > time + MAX_AHEAD || stamped + RETENTION < wall {
+            return Err(Verdict::BadStamp { shard_time: era.stamp(time) });
         }
         Ok(None)
     }
@@ -119,6 +131,14 @@ impl Attempts {
         self.horizon = self.horizon.max(horizon);
     }
 
+    /// Begins a new era if the horizon is in the future, where it would refuse every true stamp.
+    fn leave_the_future(&mut self, wall: Timestamp) {
+        let (era, horizon) = Era::split(self.horizon);
+        if let Some(next) = era.next().filter(|_| horizon > wall + MAX_AHEAD) {
+            self.raise_horizon(next.stamp(Timestamp(0)));
+        }
+    }
+
     /// The object's attempts, oldest first, from after `after`.
     pub fn of(
         &self,
@@ -136,7 +156,9 @@ impl Attempts {
 
     /// Adds what has changed to the open entry, which holds the writes that it vouches for.
     pub fn seal(&mut self, log: &mut Leader<'_>, wall: Timestamp) {
-        if self.open.is_empty() && !self.horizon_unsaved {
+        self.leave_the_future(wall);
+        let ends_ahead = self.sealed.back().is_some_and(|batch| batch.is_ahead(wall));
+        if self.open.is_empty() && !self.horizon_unsaved && !ends_ahead {
             return;
         }
         let mut patch = Patch::default();
@@ -151,6 +173,7 @@ impl Attempts {
         while let Some(number) = self.forget_oldest(wall) {
             patch = patch.remove(row(&[&number.to_be_bytes()]));
         }
+        self.leave_the_future(wall);
         if std::mem::take(&mut self.horizon_unsaved) {
             patch = patch.with(HORIZON_ROW, &self.horizon);
         }
@@ -165,7 +188,11 @@ impl Attempts {
 
     fn forget_oldest(&mut self, wall: Timestamp) -> Option<u64> {
         let crowded = self.sealed_bytes > MAX_BYTES;
-        let batch = self.sealed.pop_front_if(|batch| crowded || batch.newest + RETENTION < wall)?;
+        let ends_ahead = self.sealed.back()?.is_ahead(wall);
+        let is_spent = |batch: &mut Batch| {
+            Era::split(batch.newest).1 + RETENTION < wall || batch.is_ahead(wall)
+        };
+        let batch = self.sealed.pop_front_if(|batch| crowded || ends_ahead || is_spent(batch))?;
         self.sealed_bytes -= batch.encoded.len();
         self.raise_horizon(batch.newest);
         for attempt in decode::<Vec<Attempt>>(&batch.encoded) {
@@ -176,6 +203,11 @@ impl Attempts {
 }
 
 impl Owner<'_> {
+    /// Peers pass the era on, so most gateways stamp with it before any shard has to refuse them.
+    pub fn announce_era(&mut self) {
+        self.cx.clock.learn_era(Era::split(self.tenure.attempts.horizon).0);
+    }
+
     pub fn record_attempt(&mut self, object: &Object, id: AttemptId, answer: &Answer) {
         let attempt = Attempt { object: object.key.stable_hash(), id, answer: answer.clone() };
         if let Some(transfer) = self.tenure.transfers.get_mut(&object.key) {

@@ -7,6 +7,7 @@ use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
 use serde::{Deserialize, Serialize};
 
 use super::agenda::TaskId;
+use super::convergence::Convergence;
 use super::layout::{DATA_PREFIX, HEADER_ROW, Typed};
 use crate::ids::{MoveNumber, SiteId, Version};
 use crate::placement::Patience;
@@ -15,16 +16,31 @@ use crate::storage::{SpaceView, end_of, join};
 use crate::time::Timestamp;
 
 /// What an object's space in one shard says of the object. At most one shard says `Here`.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize)]
 pub enum Presence<H = Header> {
     Here(H),
     Left(Location),
     Unknown,
 }
 
+/// The header's row, as it is stored.
+#[derive(Serialize, Deserialize)]
+pub(super) enum HeaderRow<H = Header> {
+    Here(H),
+    Left(Location),
+    Unknown,
+    /// Here, with a time that is ahead of the cluster's.
+    Ahead(H, Convergence),
+}
+
 impl Presence {
     pub fn of(space: &impl Rows) -> Self {
-        space.read(HEADER_ROW).unwrap_or(Self::Unknown)
+        match space.read(HEADER_ROW).unwrap_or(HeaderRow::Unknown) {
+            HeaderRow::Here(header) => Self::Here(header),
+            HeaderRow::Ahead(header, convergence) => Self::Here(Header { convergence, ..header }),
+            HeaderRow::Left(location) => Self::Left(location),
+            HeaderRow::Unknown => Self::Unknown,
+        }
     }
 }
 
@@ -44,6 +60,9 @@ pub struct Header {
     pub(super) patience: Patience,
     /// The time of the last write. No turn sees an earlier one.
     pub(super) time: Timestamp,
+    /// How `time` runs on. It is stored beside the header, and begins anew after a move.
+    #[serde(skip)]
+    pub(super) convergence: Convergence,
     /// The first task of the agenda.
     pub(super) next_task: Option<TaskId>,
     /// The last number given to a task, an effect or a message.
@@ -53,13 +72,27 @@ pub struct Header {
     pub(super) awaited: u32,
     /// When to look for expired idempotency keys. `None` if there are no keys.
     pub(super) sweep_at: Option<Timestamp>,
-    /// The object's row among the shard's alarms. Never later than its next work.
+    /// The object's row among the shard's alarms. Never later than its next work. Unlike the
+    /// times of tasks, it is in the cluster's time.
     pub(super) alarm: Option<Timestamp>,
     /// An import has begun and not ended, so the rows are not whole.
     pub importing: bool,
 }
 
 impl Header {
+    pub(super) fn row(&self) -> HeaderRow<&Self> {
+        if self.convergence == Convergence::default() {
+            HeaderRow::Here(self)
+        } else {
+            HeaderRow::Ahead(self, self.convergence)
+        }
+    }
+
+    /// What would set the object's time going again, if it stands still in the future.
+    pub(super) fn restarted_time(&self, now: Timestamp) -> Option<Convergence> {
+        self.convergence.restarted(self.time, now)
+    }
+
     pub(super) fn next_serial(&mut self) -> u64 {
         self.serial += 1;
         self.serial

@@ -71,6 +71,8 @@ pub(super) static CUTS: Space = space(b"K");
 pub(super) static VERSION_FLOOR: Space = space(b"V");
 /// Object key: how much failed work it has. The empty key: the sum.
 pub(super) static FAILING_OBJECTS: Space = space(b"X");
+/// The empty key: about when an alarm was last set.
+pub(super) static LAST_ALARM_SET: Space = space(b"T");
 /// The first slot's space sorts after this, and nothing else does.
 pub(super) static BEFORE_SLOTS: Space = space(b"s");
 

@@ -25,16 +25,18 @@ impl Object {
 
     fn expires_at(&self) -> Option<Timestamp> {
         let idle = self.expire_after.filter(|_| self.header.schema.is_some())?;
-        Some(self.header.time + idle)
+        Some(self.header.convergence.cluster_time(self.header.time + idle))
     }
 
     fn retires_at(&self) -> Option<Timestamp> {
         let Header { schema, next_task, awaited, sweep_at, time, .. } = self.header;
         let is_spent =
             schema.is_none() && next_task.is_none() && awaited == 0 && sweep_at.is_none();
-        (is_spent && !self.is_reserved()).then(|| time + RETIRE_AFTER)
+        (is_spent && !self.is_reserved())
+            .then(|| self.header.convergence.cluster_time(time + RETIRE_AFTER))
     }
 
+    /// In the cluster's time.
     pub fn next_chore(&self) -> Option<Timestamp> {
         [self.header.sweep_at, self.expires_at(), self.retires_at()].into_iter().flatten().min()
     }
@@ -48,7 +50,12 @@ impl Owner<'_> {
             return self.retire(object);
         }
         if is_due(object.expires_at()) {
-            self.apply(object, Changes { delete: true, ..Changes::default() }, wall, None);
+            self.apply(
+                object,
+                Changes { delete: true, ..Changes::default() },
+                object.time(wall),
+                None,
+            );
         } else if is_due(object.header.sweep_at) {
             self.sweep_keys(object);
         }

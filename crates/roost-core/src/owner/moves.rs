@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::cargo::Cargo;
 use super::directory::Floor;
 use super::failed::FailedCounts;
-use super::header::{Header, Presence};
+use super::header::{Header, HeaderRow};
 use super::keys::MIN_LIFETIME;
 use super::layout::{Edit, HEADER_ROW, JOURNEY_ROW, Typed};
 use super::letters::Record;
@@ -94,6 +94,10 @@ impl Owner<'_> {
         let Destination { shard, reason, pinned, confined_to } = destination;
         self.cx.counters.moves += u64::from(reason != Reason::Birth);
         self.disarm(object);
+        if !object.header.convergence.is_over(self.cx.now.wall) {
+            // The next owner runs it on from here.
+            object.header.time = object.time(self.cx.now.wall);
+        }
         let move_number = object.header.move_number.next();
         let header = Header { move_number, pinned, confined_to, ..object.header.clone() };
         let horizon = self.tenure.attempts.horizon();
@@ -129,7 +133,7 @@ impl Owner<'_> {
         object.life = Life::Left(location);
         let mut patch = Patch::clearing(b"");
         if leaves_pointer {
-            patch = patch.with(HEADER_ROW.into(), &Presence::<Header>::Left(location));
+            patch = patch.with(HEADER_ROW.into(), &HeaderRow::<Header>::Left(location));
             self.set_alarm(self.cx.now.wall + POINTER_LIFETIME, &object.key);
         }
         self.log.write(&object.space, patch);

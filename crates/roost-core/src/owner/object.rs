@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::header::{Header, Presence};
+use super::header::Header;
 use super::input_gate::Waiting;
 use super::layout::{Edit, HEADER_ROW};
 use super::rate::Rate;
@@ -65,7 +65,7 @@ pub(super) enum Life {
 impl Object {
     /// The time that a turn would see.
     pub fn time(&self, wall: Timestamp) -> Timestamp {
-        self.header.time.max(wall)
+        self.header.time.max(self.header.convergence.object_time(wall))
     }
 
     pub fn location(&self, shard: ShardId) -> Option<Location> {
@@ -90,8 +90,12 @@ impl Object {
         self.can_run() && self.header.alarm.is_some_and(|alarm| alarm <= wall)
     }
 
+    pub fn has_chores(&self, wall: Timestamp) -> bool {
+        self.alarm_has_rung(wall) || (self.can_run() && self.header.restarted_time(wall).is_some())
+    }
+
     fn has_work(&self, wall: Timestamp) -> bool {
-        !self.waiting.is_empty() || self.has_due_task(wall) || self.alarm_has_rung(wall)
+        !self.waiting.is_empty() || self.has_due_task(wall) || self.has_chores(wall)
     }
 }
 
@@ -200,7 +204,7 @@ impl Owner<'_> {
         }
         assert!(object.life == Life::Here, "{:?} was written after it left", object.key);
         self.arm(object);
-        self.write(object, patch.with(HEADER_ROW.into(), &Presence::Here(&object.header)))
+        self.write(object, patch.with(HEADER_ROW.into(), &object.header.row()))
     }
 
     pub fn evict_idle_objects(&mut self) {

@@ -14,6 +14,7 @@ use crate::ids::{ObjectKey, ShardId, SiteId};
 use crate::placement::{Advice, Grounds, Situation};
 use crate::request::{Delivery, Placement, Problem, Verdict};
 use crate::storage::Patch;
+use crate::time::age;
 
 /// How long the site that created an object elsewhere may work on it without drawing it back.
 const SET_UP_TIME: Duration = Duration::from_secs(3600);
@@ -79,8 +80,9 @@ impl Owner<'_> {
 
     pub fn follow_demand(&mut self, object: &mut Object, origin: SiteId, writes: bool) {
         let (now, header) = (self.cx.now.wall, &object.header);
-        let is_set_up =
-            header.set_up_from.is_some_and(|(office, until)| office == origin && now < until);
+        let is_set_up = header.set_up_from.is_some_and(|(office, until)| {
+            office == origin && age(until, now + SET_UP_TIME) < SET_UP_TIME
+        });
         if object.life != Life::Here || header.pinned || is_set_up {
             return;
         }

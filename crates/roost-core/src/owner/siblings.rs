@@ -8,6 +8,7 @@ use super::moves::{Destination, Leg, Reason};
 use super::object::{Life, Object};
 use super::place::shard_in;
 use super::tenure::Owner;
+use crate::time::age;
 
 /// How long an object that was shed stays away before it tries its lane again.
 const EXILE: Duration = Duration::from_secs(600);
@@ -46,7 +47,7 @@ impl Owner<'_> {
         let anchor = map.shard(self.shard).anchor;
         let Some(home) = home.filter(|&home| map.shard(home).anchor != anchor) else { return };
         let journey: Vec<Leg> = self.read(&object.space, JOURNEY_ROW).unwrap_or_default();
-        let is_exiled = |leg: &Leg| leg.reason == Reason::Overload && now.wall < leg.at + EXILE;
+        let is_exiled = |leg: &Leg| leg.reason == Reason::Overload && age(leg.at, now.wall) < EXILE;
         self.capacity.count_rebalance(now.instant);
         let is_free = !journey.last().is_some_and(is_exiled) && self.may_move(object);
         if is_free && !self.tenure.channels.is_stalled(home) {

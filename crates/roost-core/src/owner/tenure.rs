@@ -11,6 +11,7 @@ use super::attempts::Attempts;
 use super::backup::Cuts;
 use super::capacity::Capacity;
 use super::channel::Channels;
+use super::clock_survey::ClockSurvey;
 use super::directory::StraySlots;
 use super::failed::FailedIndex;
 use super::input_gate::InputGate;
@@ -26,7 +27,7 @@ use crate::shard::{Leader, Shards};
 use crate::storage::{Patch, Space};
 use crate::time::{Instant, Now};
 
-/// A wall clock that parts from the monotonic one by this much has been set.
+/// A time of day that parts from the monotonic clock by this much has been set, by most members.
 const CLOCK_STEP: Duration = Duration::from_secs(5);
 
 /// An entry travels whole, so one that outgrew a frame would stop its shard for good. The rest of
@@ -41,6 +42,7 @@ pub(super) struct Tenure {
     pub output: OutputGate,
     pub attempts: Attempts,
     pub alarms: Alarms,
+    pub survey: ClockSurvey,
     pub channels: Channels,
     pub transfers: BTreeMap<ObjectKey, Transfer>,
     pub whereabouts: Whereabouts,
@@ -69,6 +71,7 @@ impl Tenure {
             output: OutputGate::default(),
             attempts: Attempts::default(),
             alarms: Alarms::default(),
+            survey: ClockSurvey::default(),
             channels: Channels::default(),
             transfers: BTreeMap::new(),
             whereabouts: Whereabouts::default(),
@@ -97,6 +100,7 @@ impl Tenure {
         // While the log is full, the commit that makes room is itself an input.
         let writes = transfers
             .chain(alarm)
+            .chain(self.survey.wake_at())
             .chain(self.review_mail_at)
             .chain(self.failed.wake_at())
             .filter(|_| !self.log_full);
@@ -158,6 +162,7 @@ impl<'a> Owner<'a> {
     pub fn begin_tenure(&mut self) {
         self.tenure.attempts = Attempts::load(&self.log);
         self.load_backup_state();
+        self.tenure.survey = ClockSurvey::load(&self.log);
         self.load_channels();
         self.load_failed_index();
         self.abort_inherited_transfers();
@@ -169,11 +174,13 @@ impl<'a> Owner<'a> {
         self.tenure.log_full = !self.log.has_room();
         if !self.tenure.log_full {
             self.ring_alarms();
+            self.survey_clocks();
             self.advance_transfers();
             self.send_stray_slot();
             self.review_held_mail();
             self.wake_failing_objects();
         }
+        self.announce_era();
         self.expire_early_requests();
         self.flush_channels();
         self.evict_idle_objects();

@@ -89,7 +89,7 @@ impl Owner<'_> {
         if !is_order && object.has_due_task(wall) {
             return self.start_task(object);
         }
-        if !is_order && object.alarm_has_rung(wall) {
+        if !is_order && object.has_chores(wall) {
             self.do_chores(object);
             // A sweep of many keys takes many steps, and requests pass between them.
             if object.life != Life::Here || object.sweep.is_none() {

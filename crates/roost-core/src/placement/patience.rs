@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Grounds;
 use super::tally::FAR;
-use crate::time::Timestamp;
+use crate::time::{Timestamp, age};
 
 const MIN_WAIT: Duration = Duration::from_millis(500);
 const MAX_WAIT: Duration = Duration::from_secs(60);
@@ -77,11 +77,11 @@ impl Patience {
     }
 
     pub(super) fn may_move(self, now: Timestamp) -> bool {
-        self.last_move != LastMove::Ordered || now.since(self.arrived) >= AFTER_ORDER
+        self.last_move != LastMove::Ordered || age(self.arrived, now) >= AFTER_ORDER
     }
 
     pub(super) fn may_settle(self, now: Timestamp) -> bool {
-        self.last_move != LastMove::Settled || now.since(self.arrived) >= SETTLED
+        self.last_move != LastMove::Settled || age(self.arrived, now) >= SETTLED
     }
 
     /// Whether a challenge from this far away ends the good of the last move.
@@ -115,7 +115,7 @@ impl Patience {
     }
 
     fn fade(self, wait: Duration, now: Timestamp) -> Duration {
-        let half_lives = (now.since(self.arrived).as_secs() / HALF_LIFE.as_secs()).min(16);
+        let half_lives = (age(self.arrived, now).as_secs() / HALF_LIFE.as_secs()).min(16);
         (wait / (1 << half_lives)).clamp(MIN_WAIT, MAX_WAIT)
     }
 }

@@ -19,7 +19,7 @@ use crate::ids::{NodeId, ObjectKey, ShardId};
 use crate::io::{Address, ClientId, Letter, Output};
 use crate::request::{AttemptId, Location, Problem, Reply, ReplyTo, Request, Response, Verdict};
 use crate::shard::Shards;
-use crate::time::{Instant, Timestamp};
+use crate::time::{Era, Instant, Timestamp};
 
 /// Leaves room within the promised 5 s for a slow clock and a busy node.
 const DEADLINE: Duration = Duration::from_millis(4400);
@@ -185,7 +185,7 @@ impl Gateway {
     }
 
     /// Takes whatever hints a verdict holds.
-    fn learn(&mut self, cx: &Context, post: &mut Post, errand: &mut Errand, verdict: &Verdict) {
+    fn learn(&mut self, cx: &mut Context, post: &mut Post, errand: &mut Errand, verdict: &Verdict) {
         let (now, object) = (cx.now.instant, &errand.request.object);
         match *verdict {
             Verdict::Answered { location, .. } => {
@@ -203,7 +203,9 @@ impl Gateway {
             }
             Verdict::NotLeader { shard, leader: None } => post.search(cx, shard),
             Verdict::BadStamp { shard_time } => {
-                self.skews.insert(errand.shard, shard_time.0.wrapping_sub(cx.now.wall.0) as i64);
+                let (era, time) = Era::split(shard_time);
+                cx.clock.learn_era(era);
+                self.skews.insert(errand.shard, time.0.wrapping_sub(cx.now.wall.0) as i64);
             }
             Verdict::Declined(Problem::Overloaded) => self.throttles.on_declined(now, object),
             Verdict::Declined(_) | Verdict::Unknown { .. } => {}
@@ -286,7 +288,7 @@ impl Gateway {
         let skew = self.skews.get(&shard).copied().unwrap_or(0);
         self.last_nonce = self.last_nonce.wrapping_add(1);
         AttemptId {
-            stamp: Timestamp(cx.now.wall.0.saturating_add_signed(skew)),
+            stamp: cx.clock.era().stamp(Timestamp(cx.now.wall.0.saturating_add_signed(skew))),
             nonce: self.last_nonce,
         }
     }

@@ -208,7 +208,8 @@ impl Replica {
             None => (node == cx.me && self.confirmed).then_some(now),
         };
         let granted = self.ledger.log().membership().reached_by(QUORUM, promised);
-        leadership.lease_until = granted.map_or(Instant::default(), |at| at + LEASE);
+        let timed = granted.filter(|&at| Some(at) > cx.clock.paused_at());
+        leadership.lease_until = timed.map_or(Instant::default(), |at| at + LEASE);
 
         // A recovery has no lease, and may have to wait for a copy. It lasts while all answer.
         let supported = match &leadership.pledges {
@@ -229,6 +230,13 @@ impl Replica {
             let (shard, term) = (self.ledger.shard, self.ledger.term());
             tracing::debug!(%shard, %term, "serving");
             host.events.push_back(ShardEvent::Leading { shard, term });
+        }
+    }
+
+    /// Until a quorum answers a new heartbeat.
+    pub fn forfeit_lease(&mut self) {
+        if let Role::Leading(leadership) = &mut self.role {
+            leadership.lease_until = Instant::default();
         }
     }
 

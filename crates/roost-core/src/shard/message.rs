@@ -7,7 +7,7 @@ use super::piece::{Cursor, Piece};
 use crate::copier::Pass;
 use crate::ids::{Incarnation, LogIndex, NodeId, ShardId, Term};
 use crate::io::Priority;
-use crate::time::Instant;
+use crate::time::{ClockReport, Instant};
 
 /// All that one node has to tell another at one priority, about every shard that they share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -15,6 +15,7 @@ pub struct ShardMessage {
     pub(super) from: Stamp,
     /// The `from` of the last message that the sender got from the receiver.
     pub(super) echo: Option<Stamp>,
+    pub(super) clock: ClockReport,
     /// Asks for a message in return, to learn whether the receiver could be a member.
     pub(super) ping: bool,
     pub(super) notes: Vec<Note>,

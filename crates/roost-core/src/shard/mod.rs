@@ -44,6 +44,7 @@ mod timing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use self::health::Health;
 use self::host::Host;
@@ -82,6 +83,8 @@ pub struct Shards {
     beat_at: Instant,
     /// Heartbeats since the last roll call.
     beats: u32,
+    /// The last pause of the monotonic clock that has been acted on.
+    paused_at: Option<Instant>,
     health: Health,
 }
 
@@ -97,6 +100,7 @@ impl Shards {
             knows_shards_at: if restored.known_shards.is_some() { now } else { now + SILENCE },
             beat_at: now,
             beats: 0,
+            paused_at: None,
             health: Health::default(),
         };
         for (shard, ledger) in restored.ledgers {
@@ -119,6 +123,11 @@ impl Shards {
             sent: message.from.at,
             sent_after: message.echo.filter(|it| it.incarnation == cx.incarnation).map(|it| it.at),
         };
+        if let Some(echoed) = sender.sent_after {
+            cx.clock.hear(from, message.clock, echoed);
+            cx.now = cx.clock.now();
+        }
+        self.heed_pause(cx);
         let host = &mut self.host;
         host.peers.on_message(cx.now.instant, sender);
         if message.ping {
@@ -156,6 +165,7 @@ impl Shards {
 
     /// Acts on timeouts. Called on every flush, so it is cheap when none is due.
     pub fn tick(&mut self, cx: &mut Context) {
+        self.heed_pause(cx);
         if self.health.has_just_failed(cx, &self.host.storage) {
             for replica in self.replicas.values_mut() {
                 replica.step_down(cx, &mut self.host, None, "the node has failed");
@@ -164,6 +174,15 @@ impl Shards {
         }
         if self.health.fault.is_none() {
             self.replicas.values_mut().for_each(|replica| replica.tick(cx, &mut self.host));
+        }
+    }
+
+    /// Leases may have run out while the monotonic clock stood still, so new ones are asked for.
+    fn heed_pause(&mut self, cx: &Context) {
+        if self.paused_at != cx.clock.paused_at() {
+            self.paused_at = cx.clock.paused_at();
+            self.beat_at = cx.now.instant + Duration::from_micros(1);
+            self.replicas.values_mut().for_each(Replica::forfeit_lease);
         }
     }
 

@@ -59,7 +59,10 @@ impl Outbox {
         let from = Stamp { incarnation: cx.incarnation, at: cx.now.instant };
         for Draft { to, ping, notes, .. } in self.drafts.drain(..) {
             if super::roster::is_present(&cx.map, to) {
-                let message = ShardMessage { from, echo: peers.last_stamp(to), ping, notes };
+                let held = peers.last_heard(to).map(|heard| cx.now.instant - heard);
+                let (echo, clock) =
+                    (peers.last_stamp(to), cx.clock.report(held.unwrap_or_default()));
+                let message = ShardMessage { from, echo, clock, ping, notes };
                 cx.counters.shard_messages += 1;
                 cx.send(to, PeerMessage::Shard(message));
             }

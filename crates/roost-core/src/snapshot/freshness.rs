@@ -33,7 +33,9 @@ impl Stamp {
 }
 
 pub fn is_fresh(cx: &Context, until: Instant) -> bool {
-    cx.now.instant < until || Bug::UncheckedFreshness.is_planted()
+    // A proof that may be from before the clock stood still has lasted for an unknown time.
+    let is_timed = cx.clock.paused_at().is_none_or(|paused| until > paused + FRESH_FOR);
+    (cx.now.instant < until && is_timed) || Bug::UncheckedFreshness.is_planted()
 }
 
 /// All that a node renews with one owner falls on one beat, and shares packets.

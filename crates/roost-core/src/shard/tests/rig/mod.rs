@@ -19,7 +19,7 @@ use crate::ids::{Incarnation, LogIndex, NodeId, ShardId};
 use crate::io::{Output, PeerMessage};
 use crate::shard::{ShardMessage, Shards, founding_preamble};
 use crate::storage::{DiskTask, MemoryDisk};
-use crate::time::Instant;
+use crate::time::{Instant, Now, Timestamp};
 
 /// Anchored at node 0, and founded by the first node of each of the first five sites.
 pub const SHARD: ShardId = ShardId(0);
@@ -241,7 +241,7 @@ impl Rig {
     pub fn drive(&mut self, node: u32, input: impl FnOnce(&mut Process)) {
         let clock = self.clock(node);
         let Some(mut process) = self.machine(node).process.take() else { return };
-        process.cx.now.instant = clock;
+        process.cx.advance(Now { instant: clock, wall: Timestamp(clock.0 / 1_000_000) });
         input(&mut process);
         process.shards.tick(&mut process.cx);
         process.shards.flush(&mut process.cx);

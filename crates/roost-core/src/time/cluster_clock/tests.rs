@@ -1,0 +1,142 @@
+use super::*;
+
+const HOUR: i64 = 3_600_000;
+const TRUE_START: i64 = 1_800_000_000_000;
+
+/// Five nodes, of which the first `running` hear each other ten times a second.
+struct Members {
+    elapsed_ms: i64,
+    errors_ms: [i64; 5],
+    running: usize,
+    clocks: Vec<ClusterClock>,
+}
+
+impl Members {
+    fn start(errors_ms: [i64; 5]) -> Self {
+        let mut members = Self { elapsed_ms: 0, errors_ms, running: 5, clocks: Vec::new() };
+        members.clocks = (0..5).map(|node| ClusterClock::new(members.machine(node))).collect();
+        members.run_for(300);
+        members
+    }
+
+    fn machine(&self, node: usize) -> Now {
+        let wall = Timestamp((TRUE_START + self.elapsed_ms + self.errors_ms[node]) as u64);
+        Now { instant: Instant(self.elapsed_ms as u64 * 1_000_000), wall }
+    }
+
+    fn restart(&mut self, node: usize) {
+        self.clocks[node] = ClusterClock::new(self.machine(node));
+    }
+
+    fn run_for(&mut self, span_ms: i64) {
+        for _ in 0..span_ms / 100 {
+            self.elapsed_ms += 100;
+            for node in 0..5 {
+                let machine = self.machine(node);
+                self.clocks[node].advance(machine);
+            }
+            for (from, to) in (0..self.running).flat_map(|a| (0..5).map(move |b| (a, b))) {
+                if from != to && to < self.running {
+                    let (report, now) =
+                        (self.clocks[from].report(Duration::ZERO), self.machine(to));
+                    self.clocks[to].hear(NodeId(from as u32), report, now.instant);
+                }
+            }
+        }
+    }
+
+    /// The furthest that any running node's time is from the truth.
+    fn worst_error_ms(&self) -> i64 {
+        let error = |clock: &ClusterClock| clock.time_ms() - TRUE_START - self.elapsed_ms;
+        self.clocks[..self.running].iter().map(|clock| error(clock).abs()).max().unwrap()
+    }
+}
+
+/// Every way for two of the five clocks to be an hour out, or right.
+fn two_wrong_clocks() -> impl Iterator<Item = [i64; 5]> {
+    let wrong = || (0..5).flat_map(|node| [-HOUR, 0, HOUR].map(|error| (node, error)));
+    wrong().flat_map(move |first| wrong().map(move |second| [first, second])).map(|pair| {
+        let mut errors = [0; 5];
+        pair.into_iter().for_each(|(node, error)| errors[node] = error);
+        errors
+    })
+}
+
+#[test]
+fn two_clocks_that_jump_move_nobodys_time_however_few_members_are_left() {
+    for (errors, running) in two_wrong_clocks().flat_map(|it| (1..=5).map(move |n| (it, n))) {
+        let mut members = Members::start([0; 5]);
+        members.running = running;
+        members.run_for(3000);
+        for errors in [errors, [0; 5]] {
+            members.errors_ms = errors;
+            for _ in 0..30 {
+                members.run_for(100);
+                assert_eq!(members.worst_error_ms(), 0, "{errors:?} with {running} running");
+            }
+        }
+    }
+}
+
+#[test]
+fn members_that_start_together_outvote_two_wrong_clocks() {
+    for errors in two_wrong_clocks() {
+        assert_eq!(Members::start(errors).worst_error_ms(), 0, "{errors:?}");
+    }
+}
+
+#[test]
+fn a_member_that_restarts_with_a_wrong_clock_takes_the_time_that_others_have_kept() {
+    for errors in two_wrong_clocks() {
+        let mut members = Members::start([0; 5]);
+        (members.running, members.errors_ms) = (3, errors);
+        members.run_for(3000);
+        members.restart(0);
+        members.run_for(100);
+        assert_eq!(members.worst_error_ms(), 0, "{errors:?}");
+    }
+}
+
+#[test]
+fn a_clock_that_creeps_away_is_left_behind() {
+    let mut members = Members::start([0; 5]);
+    members.running = 3;
+    for _ in 0..600 {
+        members.errors_ms[0] += 8;
+        members.run_for(100);
+        assert!(members.worst_error_ms() <= TOLERANCE_MS + 30);
+    }
+    assert!(members.clocks[0].skew_ms() > 4000);
+}
+
+#[test]
+fn all_follow_when_most_clocks_are_set() {
+    let mut members = Members::start([-HOUR; 5]);
+    members.errors_ms = [0, 0, 0, -HOUR, -HOUR];
+    members.run_for(200);
+    assert_eq!(members.worst_error_ms(), 0);
+    assert_eq!(members.clocks[4].skew_ms(), -HOUR);
+}
+
+#[test]
+fn reports_that_waited_while_the_process_was_frozen_do_not_set_the_time_back() {
+    let mut members = Members::start([HOUR, 0, 0, 0, 0]);
+    let echoed = members.machine(0).instant;
+    let reports: Vec<_> = members.clocks.iter().map(|it| it.report(Duration::ZERO)).collect();
+    members.running = 1;
+    members.run_for(30_000);
+    (1..5).for_each(|peer| members.clocks[0].hear(NodeId(peer as u32), reports[peer], echoed));
+    assert_eq!(members.worst_error_ms(), 0);
+}
+
+#[test]
+fn a_peer_that_has_waited_longer_than_this_clock_has_run_shows_a_pause() {
+    let mut members = Members::start([0; 5]);
+    let echoed = members.machine(0).instant;
+    members.run_for(900);
+    for (held_ms, is_pause) in [(1000, false), (1100, true)] {
+        let report = members.clocks[1].report(Duration::from_millis(held_ms));
+        members.clocks[0].hear(NodeId(1), report, echoed);
+        assert_eq!(members.clocks[0].paused_at().is_some(), is_pause);
+    }
+}
