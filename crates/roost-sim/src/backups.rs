@@ -176,8 +176,4 @@ impl Sim {
         });
         result
     }
-
-    fn true_time(&self) -> Timestamp {
-        crate::clock::Clock::default().read(self.now).wall
-    }
 }

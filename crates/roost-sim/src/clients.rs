@@ -214,7 +214,7 @@ impl Sim {
             // owner to tell a second copy from a repeat, the gateway can do no more.
             Problem::Unavailable | Problem::Overloaded => {
                 let is_in_doubt = outcome == request::Outcome::Unknown && ask.key.is_none();
-                waiting.may_fail || (is_in_doubt && self.clock_error() > secs(2))
+                waiting.may_fail || (is_in_doubt && self.has_lost_the_time())
             }
         };
         let Waiting { gateway, sent, .. } = waiting;

@@ -111,14 +111,6 @@ impl Sim {
         &mut self.machines[id.0 as usize].disk
     }
 
-    /// Sets the wall clock this far from true time.
-    pub fn step_clock(&mut self, id: NodeId, offset_ms: i64) {
-        self.machines[id.0 as usize].clock.wall_offset_ms = offset_ms;
-        self.wall_offsets_ms =
-            (self.wall_offsets_ms.0.min(offset_ms), self.wall_offsets_ms.1.max(offset_ms));
-        self.fault(id, "fault: clock stepped");
-    }
-
     /// Makes the monotonic clock run fast or slow.
     pub fn drift_clock(&mut self, id: NodeId, ppm: i32) {
         self.machines[id.0 as usize].clock.set_drift(self.now, ppm);

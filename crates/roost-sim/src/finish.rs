@@ -25,6 +25,7 @@ impl Sim {
         self.wait_until_healthy();
         self.run_until(secs(6), |sim| sim.requests_in_flight() == 0);
         self.read_every_object();
+        self.assert_holds_lapse();
         self.eventually(ERRAND_LIMIT, Self::audit_diaries);
         self.eventually(WATCH_LIMIT, Self::watches_are_current);
         self.eventually(RECOVERY_LIMIT, self.members_catch_up());
@@ -60,12 +61,6 @@ impl Sim {
     fn check_history(&self) -> Report {
         let limits = Limits { clock_error: self.clock_error(), ..Limits::default() };
         roost_check::check(&self.clients.history_at(self.now), limits)
-    }
-
-    /// The most by which two wall clocks have differed. They tick in whole milliseconds.
-    pub(crate) fn clock_error(&self) -> Duration {
-        let (behind, ahead) = self.wall_offsets_ms;
-        ms(ahead.abs_diff(behind) + 1)
     }
 
     pub(crate) fn assert_history(&self) {

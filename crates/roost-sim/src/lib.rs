@@ -44,6 +44,7 @@ mod strangers;
 mod tally;
 mod trace;
 mod traffic;
+mod wall_clocks;
 mod watches;
 mod world;
 
@@ -92,8 +93,7 @@ pub struct Sim {
     machines: Vec<Machine>,
     network: network::Network,
     hazards: Hazards,
-    /// The furthest behind and ahead that any wall clock has been.
-    wall_offsets_ms: (i64, i64),
+    wall_clocks: wall_clocks::WallClocks,
     clients: clients::Clients,
     watches: BTreeMap<ClientId, watches::Watching>,
     audit: audit::Audit,
@@ -163,7 +163,7 @@ impl Sim {
             map,
             network: Default::default(),
             hazards: Default::default(),
-            wall_offsets_ms: (0, 0),
+            wall_clocks: Default::default(),
             clients: Default::default(),
             watches: Default::default(),
             audit: Default::default(),

@@ -9,6 +9,7 @@ use crate::clock::MAX_DRIFT_PPM;
 use crate::dice::{ms, secs, us};
 use crate::faults::Hazards;
 use crate::network::Weather;
+use crate::wall_clocks::Jumps;
 use crate::{Cue, Sim, Traffic};
 
 /// Well inside the 15 minutes for which a key is remembered.
@@ -96,6 +97,7 @@ pub struct Nemesis {
     pub max_outage: Duration,
     repairs: Vec<(Duration, Repair)>,
     old_disks: Vec<(NodeId, MemoryDisk)>,
+    jumps: Jumps,
 }
 
 impl Nemesis {
@@ -122,6 +124,7 @@ impl Nemesis {
             max_outage: dice.pick(&[ms(500), secs(3), secs(8)]),
             next_cue: None,
             repairs: Vec::new(),
+            jumps: Jumps::new(sim.seed),
             old_disks: sim.nodes().map(|id| (id, sim.copy_disk(id))).collect(),
         };
         tracing::debug!("{weather:?} {hazards:?} {:?} {:?}", nemesis.faults, nemesis.cues);
@@ -177,6 +180,7 @@ impl Nemesis {
         let victim = target.filter(|_| sim.dice.chance(0.7)).unwrap_or(anyone);
         let copied = sim.any_node();
         self.old_disks.push((copied, sim.copy_disk(copied)));
+        self.jumps.strike(sim, victim);
         match sim.dice.pick(&self.faults) {
             Fault::Crash if sim.dice.bool() => self.stop(sim, victim, Sim::kill),
             Fault::Crash => self.stop(sim, victim, Sim::crash),

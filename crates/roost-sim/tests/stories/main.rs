@@ -24,8 +24,10 @@ mod removed_rows;
 mod routing;
 mod seeds;
 mod snapshots;
+mod stopped_clocks;
 mod upgrades;
 mod watches;
+mod wrong_clocks;
 
 use std::time::Duration;
 

@@ -1,0 +1,36 @@
+//! A machine whose clocks stood still while its hypervisor paused it gives no old value, if
+//! anything at all shows that time has passed.
+
+use roost_sim::{Ask, Call, secs};
+
+use crate::snapshots::{read, warm};
+use crate::{cluster_with_register, holds, put};
+
+#[test]
+fn an_owner_whose_wall_clock_alone_shows_the_pause_gives_up_its_lease() {
+    let (mut sim, register, owner) = cluster_with_register();
+    sim.isolate(&[owner]);
+    sim.pause_machine(owner, |sim| put(sim, sim.node("nyc2"), &register, 2));
+    let read = sim.begin(owner, Ask::new(&register, Call::Get));
+    sim.resume(owner);
+    assert!(sim.wait_for(read).unwrap().answer.is_err());
+    sim.finish();
+}
+
+#[test]
+fn a_reader_whose_clocks_all_stood_still_learns_of_it_from_any_peer() {
+    let (mut sim, register, owner) = cluster_with_register();
+    let reader = sim.node("lon3");
+    warm(&mut sim, &[reader], &register);
+    assert_eq!(read(&mut sim, reader, &register, Call::Get), (holds(1), true));
+    let nodes: Vec<_> = sim.nodes().collect();
+    sim.partition(&nodes[..5], &nodes[5..]);
+    let paused_for = sim.pause_machine(reader, |sim| {
+        put(sim, owner, &register, 2);
+        sim.run_for(secs(5));
+    });
+    sim.step_clock(reader, -(paused_for.as_millis() as i64));
+    sim.resume(reader);
+    assert_eq!(read(&mut sim, reader, &register, Call::Get).0, None);
+    sim.finish();
+}
