@@ -4,8 +4,10 @@
 
 mod buyers;
 mod payment_server;
+mod wrong_clocks;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use larkspur::checkout::{Reason, SEAT_PRICE_CENTS, Stage};
@@ -24,10 +26,7 @@ const SALE: &str = "gig@nyc1";
 #[tokio::test]
 async fn each_charge_ends_in_one_sale_or_one_refund() {
     let seed = std::env::var("ROOST_SEED").map_or(1, |seed| seed.parse().unwrap());
-    let payments = PaymentServer::start(seed).await;
-    let mut cluster = Cluster::empty();
-    cluster.environment.push((larkspur::payments::URL_SETTING, payments.url.clone()));
-    cluster.run_dev().await;
+    let (mut cluster, payments) = cluster_with_payments(seed).await;
     let client = cluster.roaming_client("nyc4-0");
     call(&cluster.client("nyc1-0"), "seatmap", SALE, "create", json!({"seats": 1_000_000})).await;
 
@@ -46,6 +45,14 @@ async fn each_charge_ends_in_one_sale_or_one_refund() {
     let books = payments.books.lock().unwrap();
     assert_books_match(&books, &ended);
     assert_everything_was_tried(&books, &ended);
+}
+
+async fn cluster_with_payments(seed: u64) -> (Cluster, Arc<PaymentServer>) {
+    let payments = PaymentServer::start(seed).await;
+    let mut cluster = Cluster::empty();
+    cluster.environment.push((larkspur::payments::URL_SETTING, payments.url.clone()));
+    cluster.run_dev().await;
+    (cluster, payments)
 }
 
 async fn trouble(cluster: &mut Cluster, buyers: &Buyers) {
