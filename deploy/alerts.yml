@@ -44,6 +44,13 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.class }}.{{ $labels.method }} is stuck on {{ $labels.instance }}" }
 
+      # Errors that a handler returns are often passing, and RoostTenantCodeFails covers them.
+      - alert: RoostWorkIsStuck
+        expr: sum by (cause) (roost_failed_work{cause!="errored"}) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "Work waits for a fix ({{ $labels.cause }}); run `roost failed list`" }
+
       - alert: RoostTenantCodeFails
         expr: rate(roost_handler_panics_total[5m]) + rate(roost_timer_failures_total[5m]) + rate(roost_effect_failures_total[5m]) > 0
         for: 15m

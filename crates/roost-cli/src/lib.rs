@@ -56,6 +56,8 @@ enum Command {
     Inspect(objects::inspect::Args),
     /// List objects, by class
     List(objects::list::Args),
+    /// List, retry or discard the messages, timers, callbacks and effects that have failed
+    Failed(Targeted<objects::failed::Action>),
     /// Put load on a cluster, check every answer, and report the latencies
     Bench(roost_bench::BenchArgs),
     /// Cut or slow the links of a dev cluster or a test bed
@@ -129,6 +131,7 @@ fn run(command: Command, app: App) -> Result<ExitCode> {
         Command::Top(args) => block_on(top::run(args)),
         Command::Inspect(args) => block_on(objects::inspect::run(args)),
         Command::List(args) => block_on(objects::list::run(args)),
+        Command::Failed(args) => block_on(objects::failed::run(args)),
         Command::Export(args) => block_on(backup::export::run(args)),
         Command::Import(args) => block_on(backup::import::run(args)),
         Command::Token(args) => security::token::run(args),

@@ -2,8 +2,10 @@
 
 use std::fmt::{self, Display};
 use std::io::{self, ErrorKind, Write};
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
+use roost_core::time::Timestamp;
 use serde::Serialize;
 
 /// Columns as wide as their widest cell.
@@ -33,6 +35,24 @@ impl<const COLUMNS: usize> Display for Table<COLUMNS> {
             writeln!(f, "{}", cells.collect::<String>().trim_end())
         })
     }
+}
+
+/// One to a line, after its label. Empty ones are left out.
+pub fn write_facts<'a>(
+    f: &mut fmt::Formatter<'_>,
+    facts: impl IntoIterator<Item = (&'a str, String)>,
+) -> fmt::Result {
+    let mut known = facts.into_iter().filter(|(_, fact)| !fact.is_empty());
+    known.try_for_each(|(label, fact)| writeln!(f, "{label:<12} {}", printable(&fact)))
+}
+
+pub fn date(time: Timestamp) -> impl Display {
+    /// The last time that RFC 3339 can write. A timer may be set for later.
+    const LAST: u64 = 253_402_300_799_000;
+
+    humantime::format_rfc3339_seconds(
+        SystemTime::UNIX_EPOCH + Duration::from_millis(time.0.min(LAST)),
+    )
 }
 
 /// Users choose ids and timer names, which must not get to steer an operator's terminal.

@@ -13,6 +13,7 @@ use crate::{Failure, Timestamp};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const MAX_BACKOFF: Duration = Duration::from_secs(600);
+const MAX_ERROR_BYTES: usize = 1024;
 
 /// When work is due that only a new owner or an operator starts again.
 pub const NEVER: Timestamp = Timestamp(u64::MAX);
@@ -59,20 +60,40 @@ impl Cause {
     }
 }
 
-/// When to try a call again that has failed `tries` times in a row, or `None` if the failure ends
-/// it. `exists` says whether its object has any state.
-pub fn next_try(
-    kind: Kind,
-    cause: Cause,
-    tries: u32,
-    exists: bool,
-    now: Timestamp,
-) -> Option<Timestamp> {
-    match (kind, cause) {
-        (Kind::Message, Cause::Errored) => None,
-        // An empty object has no state for time to change, so the same build would fail again.
-        (Kind::Callback, _) if !exists => cause.blames_the_build().then_some(NEVER),
-        _ => Some(now + backoff(tries)),
+/// The failed tries of one piece of work. A cluster stores it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct History {
+    /// The first failure.
+    pub since: Timestamp,
+    pub tries: u32,
+    /// The tries whose handler returned an error. Only they use up an effect's attempts.
+    pub errors: u32,
+    /// Of the last try.
+    pub cause: Cause,
+    pub error: String,
+}
+
+impl History {
+    pub fn after(earlier: Option<Self>, failure: &Failure, now: Timestamp) -> Self {
+        let (since, tries, errors) =
+            earlier.map_or((now, 0, 0), |it| (it.since, it.tries, it.errors));
+        let (cause, mut error) = (Cause::of(failure), failure.to_string());
+        error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
+        let errors = errors.saturating_add(u32::from(cause == Cause::Errored));
+        Self { since, tries: tries.saturating_add(1), errors, cause, error }
+    }
+
+    /// When to try again, or `None` if the last failure was the last try. `exists` says whether its
+    /// object has any state.
+    pub fn next_try(&self, kind: Kind, exists: bool, now: Timestamp) -> Option<Timestamp> {
+        match (kind, self.cause) {
+            (Kind::Message, Cause::Errored) | (_, Cause::Exhausted) => None,
+            // An empty object has no state for time to change, so the same build would fail again.
+            (Kind::Callback, cause) if !exists => cause.blames_the_build().then_some(NEVER),
+            // The tries under a bad build must not slow the work down once that is fixed.
+            (_, Cause::Errored) => Some(now + backoff(self.errors)),
+            _ => Some(now + backoff(self.tries)),
+        }
     }
 }
 

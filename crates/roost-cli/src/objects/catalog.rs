@@ -39,6 +39,7 @@ pub struct Batch {
 
 struct Gathering<'a> {
     filter: &'a Filter,
+    failing: bool,
     leaders: BTreeMap<ShardId, (NodeId, Client)>,
     spool: RefCell<BufWriter<File>>,
 }
@@ -46,9 +47,19 @@ struct Gathering<'a> {
 impl Catalog {
     pub async fn gather(remote: &Remote, filter: &Filter) -> Result<Self> {
         check_filter(remote, filter).await?;
+        Self::gather_patiently(remote, filter, false).await
+    }
+
+    /// Only the objects that have failed work, whose class may be one that no node knows. One that
+    /// moves meanwhile may be missed, or named twice.
+    pub async fn gather_failing(remote: &Remote, filter: &Filter) -> Result<Self> {
+        Self::gather_patiently(remote, filter, true).await
+    }
+
+    async fn gather_patiently(remote: &Remote, filter: &Filter, failing: bool) -> Result<Self> {
         let mut failing_since = None;
         loop {
-            match Gathering::attempt(remote, filter).await {
+            match Gathering::attempt(remote, filter, failing).await {
                 Ok(catalog) => return Ok(catalog),
                 Err(error)
                     if failing_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE =>
@@ -66,9 +77,9 @@ impl Catalog {
 }
 
 impl<'a> Gathering<'a> {
-    async fn attempt(remote: &Remote, filter: &'a Filter) -> Result<Catalog> {
+    async fn attempt(remote: &Remote, filter: &'a Filter, failing: bool) -> Result<Catalog> {
         let spool = RefCell::new(BufWriter::new(tempfile::tempfile()?));
-        let gathering = Self { filter, leaders: leaders(remote).await?, spool };
+        let gathering = Self { filter, failing, leaders: leaders(remote).await?, spool };
         let this = &gathering;
 
         let shards = || stream::iter(this.leaders.keys().copied());
@@ -103,7 +114,8 @@ impl<'a> Gathering<'a> {
     }
 
     async fn page(&self, shard: ShardId, after: Option<Name>, limit: usize) -> Result<Listing> {
-        let (query, (_, client)) = (ListQuery { shard, after, limit }, &self.leaders[&shard]);
+        let query = ListQuery { shard, after, limit, failing: self.failing };
+        let (_, client) = &self.leaders[&shard];
         Ok(client.request(Method::POST, "/v1/admin/list", &query).await?)
     }
 }

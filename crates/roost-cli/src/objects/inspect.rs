@@ -1,15 +1,13 @@
 //! `roost inspect`: one object's owner, copies, size, timers, demand and moves.
 
 use std::fmt::{self, Display};
-use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use roost_core::owner::Inspection;
-use roost_core::time::Timestamp;
 use serde::Deserialize;
 
 use super::named::Named;
-use crate::output::{self, Table};
+use crate::output::{self, Table, date};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -93,8 +91,7 @@ impl Report {
             ),
             ("Demand", demand.join(", ")),
         ];
-        let mut known = facts.iter().filter(|(_, fact)| !fact.is_empty());
-        known.try_for_each(|(label, fact)| writeln!(f, "{label:<12} {fact}"))
+        output::write_facts(f, facts)
     }
 }
 
@@ -109,13 +106,4 @@ pub fn describe_move(it: &Inspection) -> Option<String> {
 
 fn or_blank(text: &Option<String>) -> &str {
     text.as_deref().unwrap_or("")
-}
-
-fn date(time: Timestamp) -> impl Display {
-    /// The last time that RFC 3339 can write. A timer may be set for later.
-    const LAST: u64 = 253_402_300_799_000;
-
-    humantime::format_rfc3339_seconds(
-        SystemTime::UNIX_EPOCH + Duration::from_millis(time.0.min(LAST)),
-    )
 }

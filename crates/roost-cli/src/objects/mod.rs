@@ -1,6 +1,7 @@
 //! Finding objects, looking into them, and saying where they should be.
 
 mod catalog;
+pub mod failed;
 pub mod inspect;
 pub mod list;
 mod named;

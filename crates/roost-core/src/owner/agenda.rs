@@ -3,7 +3,7 @@
 //! A task leaves the agenda in the same log entry as its turn's changes, so it takes effect once.
 
 use bytes::Bytes;
-use roost_sdk::failed::{Kind, next_try};
+use roost_sdk::failed::Kind;
 use roost_sdk::runtime::{Call, Caller, Completion, Failure, Message, Rows, Timer};
 use serde::{Deserialize, Serialize};
 
@@ -282,7 +282,7 @@ impl Owner<'_> {
             _ => unreachable!("no other task runs a handler"),
         };
         let (exists, now) = (object.header.schema.is_some(), object.time(self.cx.now.wall));
-        let next = TaskId { due: next_try(kind, history.cause, history.tries, exists, now)?, ..id };
+        let next = TaskId { due: history.next_try(kind, exists, now)?, ..id };
         let (name, from) = (call.method.clone(), from.cloned());
         self.keep_failed(object, id.serial, &FailedWork { kind, name, from, task: next, history });
         Some(next)

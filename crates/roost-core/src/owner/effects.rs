@@ -86,9 +86,13 @@ impl Owner<'_> {
             return;
         };
         record.runs = record.runs.saturating_add(1);
-        let retry_at = object.time(self.cx.now.wall) + EFFECT_TIMEOUT + backoff(record.runs);
+        let failed = self.failed_work(object, id);
+        // Runs that go unanswered back off too, since they may be queueing on a busy node.
+        let answered = failed.as_ref().map_or(0, |work| work.history.tries);
+        let wait = EFFECT_TIMEOUT + backoff(record.runs.saturating_sub(answered));
+        let retry_at = object.time(self.cx.now.wall) + wait;
         record.task = self.schedule(object, retry_at, &Task::Effect { id }, None);
-        if let Some(work) = self.failed_work(object, id) {
+        if let Some(work) = failed {
             self.keep_failed(object, id, &FailedWork { task: record.task, ..work });
         }
         let index = self.save(object, Patch::default().with(effect_row(id), &record));
@@ -135,14 +139,15 @@ impl Owner<'_> {
     ) {
         self.cx.counters.effect_failures += 1;
         let mut history = self.history_after(object, id, &failure);
-        let mut due = object.time(self.cx.now.wall) + backoff(history.tries);
         if history.cause == Cause::Errored && history.errors >= record.effect.max_attempts {
             if record.effect.then.is_some() {
                 // The callback will act on the failure, so the effect must never run again.
                 return self.end_effect(object, id, record, Err(failure));
             }
-            (history.cause, due) = (Cause::Exhausted, NEVER);
+            history.cause = Cause::Exhausted;
         }
+        let due =
+            history.next_try(Kind::Effect, true, object.time(self.cx.now.wall)).unwrap_or(NEVER);
         self.unschedule(object, record.task);
         record.task = self.schedule(object, due, &Task::Effect { id }, None);
         record.last_error = Some(history.error.clone());

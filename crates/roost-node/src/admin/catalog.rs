@@ -2,8 +2,8 @@
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_core::ids::{ObjectKey, ShardId, Version};
-use roost_core::owner::Inspection;
 use roost_core::owner::backup::{SlotTraffic, registered};
+use roost_core::owner::{Inspection, objects_with_failed_work};
 use roost_core::request::Operation;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ use crate::{Handle, clock};
 pub const MAX_LISTED: usize = 500;
 const INSPECTIONS_AT_ONCE: usize = 32;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Name {
     pub tenant: String,
     pub class: String,
@@ -46,6 +46,9 @@ pub struct ListQuery {
     pub shard: ShardId,
     pub after: Option<Name>,
     pub limit: usize,
+    /// Asks for the objects in the shard that have failed work, and not for its directory.
+    #[serde(default)]
+    pub failing: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,7 +73,7 @@ pub struct Summary {
 
 /// Only the leaseholder answers, so no object whose birth was acknowledged is missing.
 pub(super) fn list(node: &Handle, query: ListQuery) -> Result<Listing, Problem> {
-    let ListQuery { shard, after, limit } = query;
+    let ListQuery { shard, after, limit, failing } = query;
     let view = node.with_node(|core| {
         let shards = core.shards();
         let leads = shards.leads(shard) && shards.holds_lease(shard, clock::now().instant);
@@ -79,7 +82,8 @@ pub(super) fn list(node: &Handle, query: ListQuery) -> Result<Listing, Problem> 
     let view =
         view.ok_or_else(|| Problem::new(503, "not_leader", "another node leads the shard"))?;
     let (after, limit) = (after.as_ref().map(Name::key).transpose()?, limit.min(MAX_LISTED));
-    let keys = registered(&view, after.as_ref(), limit);
+    let names = if failing { objects_with_failed_work } else { registered };
+    let keys = names(&view, after.as_ref(), limit);
     Ok(Listing {
         objects: keys.iter().filter(|key| key.tenant() != SYSTEM_TENANT).map(Name::from).collect(),
         next: keys.last().filter(|_| keys.len() == limit).map(Name::from),

@@ -8,6 +8,7 @@ pub mod backup;
 pub mod catalog;
 mod console;
 pub mod cuts;
+pub mod failed;
 mod ledger;
 mod report;
 mod upkeep;
@@ -81,6 +82,9 @@ pub(crate) async fn serve(
         "/v1/admin/list" if methods.take(Method::POST) => json(&catalog::list(node, parse(body)?)?),
         "/v1/admin/summaries" if methods.take(Method::PUT) => {
             json(&catalog::summarize(node, parse(body)?).await?)
+        }
+        "/v1/admin/failed" if methods.take(Method::PUT) => {
+            json(&failed::pass_on(node, parse(body)?).await?)
         }
         "/v1/admin/backup/order" if methods.take(Method::POST) => {
             json(&cuts::order(node, parse(body)?).await?)

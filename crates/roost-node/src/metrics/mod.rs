@@ -9,6 +9,7 @@ use std::time::Duration;
 use prometheus_client::metrics::counter::{self, ConstCounter};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
+use roost_sdk::failed::Cause;
 
 use self::page::Page;
 use crate::Handle;
@@ -112,6 +113,11 @@ fn core(page: &mut Page, node: &Handle) {
     page.gauge("roost_snapshot_copies", "Snapshot copies.", copies.whole_copies);
     page.gauge("roost_snapshot_bytes", "Memory that snapshot copies take.", copies.bytes);
     page.gauge("roost_snapshot_subscribers", "Copies that this node feeds.", copies.subscribers);
+    let failed = node.with_node(|core| core.owners().failed_work());
+    let gauge = |cause| ConstGauge::new(failed.of(cause));
+    let series = Cause::ALL.map(|cause| ([("cause", cause.to_string())], gauge(cause)));
+    let help = "Messages, timers, callbacks and effects whose last try failed, in the shards led.";
+    page.family("roost_failed_work", help, series);
     let is_healthy = crate::http::is_healthy(node);
     page.gauge("roost_healthy", "1 while /healthz is 200.", u32::from(is_healthy));
     let metrics = &node.shared().metrics;

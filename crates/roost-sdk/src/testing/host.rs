@@ -1,4 +1,5 @@
-//! The smallest host that keeps a cluster's rules for turns, timers, messages and expiry.
+//! The smallest host that keeps a cluster's rules for turns, timers, messages, failed work and
+//! expiry.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -6,6 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::kept::{Kept, KeptWork, Work};
+use crate::failed::{History, NEVER, discarded};
 use crate::limits::{InvalidId, is_valid_id};
 use crate::runtime::{Address, Call, Changes, Classes, Effect, Invocation, Message, Timer};
 use crate::shape::{Misfit, Record};
@@ -13,6 +16,8 @@ use crate::{App, Caller, Failure, Outcome, Timestamp};
 
 /// 2027-01-01, so that dates in tests look like real ones.
 const START: Timestamp = Timestamp(1_798_761_600_000);
+
+const HAS_ENDED: &str = "the failed work has ended since it was listed";
 
 pub struct Host {
     app: Arc<App>,
@@ -24,6 +29,7 @@ pub struct Host {
     /// Each with its sender.
     messages: VecDeque<(Address, Message)>,
     effects: Vec<(Address, Effect)>,
+    pub kept: KeptWork,
     minted_ids: u64,
 }
 
@@ -37,17 +43,18 @@ struct Object {
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Alarm {
+    Retry(u64),
     Timer(String),
     Expiry,
 }
 
 impl Host {
     pub fn new(app: App) -> Self {
-        let (objects, versions, messages, effects) = Default::default();
+        let (objects, versions, messages, effects, kept) = Default::default();
         let mut shapes = Record::default();
         shapes.admit(&app.manifest()).expect("any build may be the first");
         let app = Arc::new(app);
-        Self { app, shapes, now: START, objects, versions, messages, effects, minted_ids: 0 }
+        Self { app, shapes, now: START, objects, versions, messages, effects, kept, minted_ids: 0 }
     }
 
     pub fn app(&self) -> Arc<App> {
@@ -57,6 +64,8 @@ impl Host {
     pub fn deploy(&mut self, app: App) -> Result<(), Misfit> {
         self.shapes.admit(&app.manifest())?;
         self.app = Arc::new(app);
+        self.kept.review(self.now);
+        self.advance(Duration::ZERO);
         Ok(())
     }
 
@@ -70,6 +79,7 @@ impl Host {
 
     pub fn delete(&mut self, object: &Address) {
         self.objects.remove(object);
+        self.kept.cancel_timers(object, |_| true);
     }
 
     pub fn writes(&self, class: &str, method: &str) -> bool {
@@ -92,8 +102,23 @@ impl Host {
         Some(self.effects.remove(oldest))
     }
 
-    pub fn finish_effect(&mut self, origin: &Address, callback: &Call) {
-        self.own_turn(origin, callback);
+    pub fn finish_effect(&mut self, origin: Address, effect: Effect, outcome: Outcome<Bytes>) {
+        match (&effect.then, outcome) {
+            (None, Err(failure)) => self.kept.keep_exhausted(origin, effect, &failure, self.now),
+            (_, outcome) => self.answer(origin, Work::Effect(effect), &outcome),
+        }
+        self.advance(Duration::ZERO);
+    }
+
+    pub fn retry(&mut self, number: u64) {
+        self.try_again(number);
+        self.advance(Duration::ZERO);
+    }
+
+    pub fn discard(&mut self, number: u64) {
+        let Kept { object, work, .. } = self.kept.all.remove(&number).expect(HAS_ENDED);
+        let outcome = Err(discarded(work.kind()));
+        self.answer(object, work, &outcome);
         self.advance(Duration::ZERO);
     }
 
@@ -102,8 +127,8 @@ impl Host {
         loop {
             if let Some(due) = self.next_alarm().filter(|(at, ..)| *at <= self.now) {
                 self.ring(&due.1, due.2);
-            } else if let Some((sender, message)) = self.messages.pop_front() {
-                self.deliver(&sender, &message);
+            } else if let Some((sender, message)) = self.next_message() {
+                self.deliver(sender, message);
             } else if self.now < end {
                 self.now = self.next_alarm().map_or(end, |(at, ..)| at.min(end));
             } else {
@@ -119,28 +144,76 @@ impl Host {
             let expiry = object.expires.map(|at| (at, Alarm::Expiry));
             timers.chain(expiry).map(move |(at, alarm)| (at, address, alarm))
         });
-        alarms.min().map(|(at, address, alarm)| (at, address.clone(), alarm))
+        let retries = self.kept.all.iter().filter(|(_, kept)| kept.due != NEVER);
+        let retries = retries.map(|(&number, kept)| (kept.due, &kept.object, Alarm::Retry(number)));
+        alarms.chain(retries).min().map(|(at, address, alarm)| (at, address.clone(), alarm))
     }
 
     fn ring(&mut self, address: &Address, alarm: Alarm) {
-        let Alarm::Timer(name) = alarm else { return self.delete(address) };
-        let timer = self.objects.get_mut(address).and_then(|object| object.timers.remove(&name));
-        self.own_turn(address, &timer.expect("the alarm came from this timer").call);
-    }
-
-    fn deliver(&mut self, sender: &Address, message: &Message) {
-        let outcome = match is_valid_id(&message.to.id) {
-            true => self.turn(&message.to, &message.call, &Caller::Object(sender.clone())),
-            false => Err(Failure::BadArguments(InvalidId.to_string())),
-        };
-        if let Some(reply) = &message.reply {
-            self.own_turn(sender, &reply.call(outcome.as_deref()));
+        match alarm {
+            Alarm::Retry(number) => self.try_again(number),
+            Alarm::Timer(name) => {
+                let timer = self.objects.get_mut(address).and_then(|it| it.timers.remove(&name));
+                let call = timer.expect("the alarm came from this timer").call;
+                self.run(address.clone(), Work::Timer { name, call }, None);
+            }
+            Alarm::Expiry => self.delete(address),
         }
     }
 
-    fn own_turn(&mut self, object: &Address, call: &Call) {
-        if let Err(failure) = self.turn(object, call, &Caller::Itself) {
-            panic!("{}/{}/{} failed: {failure:?}", object.class, object.id, call.method);
+    fn next_message(&mut self) -> Option<(Address, Message)> {
+        let may_pass = |(from, message): &(_, Message)| !self.kept.blocks(from, &message.to);
+        self.messages.remove(self.messages.iter().position(may_pass)?)
+    }
+
+    fn deliver(&mut self, from: Address, message: Message) {
+        let (to, work) = (message.to.clone(), Work::Message { from, message });
+        match is_valid_id(&to.id) {
+            true => self.run(to, work, None),
+            false => self.answer(to, work, &Err(Failure::BadArguments(InvalidId.to_string()))),
+        }
+    }
+
+    fn try_again(&mut self, number: u64) {
+        let Kept { object, work, history, is_seen, .. } =
+            self.kept.all.remove(&number).expect(HAS_ENDED);
+        self.run(object, work, Some((number, history, is_seen)));
+    }
+
+    /// Keeps the work if it fails, under the number that it had if this is not its first try.
+    fn run(&mut self, object: Address, work: Work, earlier: Option<(u64, History, bool)>) {
+        let outcome = match &work {
+            Work::Message { from, message } => {
+                self.turn(&object, &message.call, &Caller::Object(from.clone()))
+            }
+            Work::Timer { call, .. } | Work::Callback(call) => {
+                self.turn(&object, call, &Caller::Itself)
+            }
+            Work::Effect(effect) => return self.effects.push((object, effect.clone())),
+        };
+        if let Err(failure) = &outcome {
+            let (number, history, is_seen) = match earlier {
+                Some((number, history, is_seen)) => (number, Some(history), is_seen),
+                None => (self.kept.next_number(), None, false),
+            };
+            let history = History::after(history, failure, self.now);
+            if let Some(due) = history.next_try(work.kind(), self.exists(&object), self.now) {
+                self.kept.all.insert(number, Kept { object, work, history, due, is_seen });
+                return;
+            }
+        }
+        self.answer(object, work, &outcome);
+    }
+
+    /// Tells whoever waits for the work how it ended.
+    fn answer(&mut self, object: Address, work: Work, outcome: &Outcome<Bytes>) {
+        let (waiter, callback) = match work {
+            Work::Message { from, message } => (from, message.reply),
+            Work::Effect(effect) => (object, effect.then),
+            Work::Timer { .. } | Work::Callback(_) => return,
+        };
+        if let Some(callback) = callback {
+            self.run(waiter, Work::Callback(callback.call(outcome.as_deref())), None);
         }
     }
 
@@ -167,6 +240,7 @@ impl Host {
         let fills = changes.fills();
         self.messages.extend(changes.messages.into_iter().map(|sent| (address.clone(), sent)));
         self.effects.extend(changes.effects.into_iter().map(|started| (address.clone(), started)));
+        self.kept.cancel_timers(address, |name| changes.timers.contains_key(name));
         if changes.delete {
             self.delete(address);
         }

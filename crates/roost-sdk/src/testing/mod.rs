@@ -2,6 +2,7 @@
 //! the call that sent them returns, and effects wait for the test to answer them.
 
 mod host;
+mod kept;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -13,13 +14,15 @@ use serde::de::DeserializeOwned;
 use self::host::Host;
 use crate::call::to_json;
 use crate::edge::{ObjectCall, Objects, Problem, Response};
+use crate::failed::{Cause, Kind};
 use crate::runtime::{self, Address};
 use crate::shape::Misfit;
 use crate::{App, Call, Caller, Class, Effect, Failure, Outcome, Timestamp};
 
 /// An app's objects in memory, called as a server unless [`World::user`] says otherwise.
 ///
-/// A timer or a callback that fails would be retried for ever by a cluster, so here it panics.
+/// Work that fails is kept and tried again, as in a cluster. If a timer or a callback is still
+/// failing at the end, and [`World::failed`] never showed it, dropping the world panics.
 pub struct World {
     host: Arc<Mutex<Host>>,
     caller: Caller,
@@ -68,7 +71,42 @@ impl World {
     pub fn take_effect<E: Effect>(&self) -> Option<StartedEffect<E>> {
         let (origin, effect) = self.host().take_effect(E::NAME)?;
         let args = serde_json::from_slice(&effect.args).expect("the effect reads back");
-        Some(StartedEffect { args, origin, then: effect.then, host: Arc::clone(&self.host) })
+        Some(StartedEffect { args, origin, effect, host: Arc::clone(&self.host) })
+    }
+
+    /// The work whose last try failed, oldest first, as `roost failed list` shows it.
+    pub fn failed(&self) -> Vec<FailedWork> {
+        let mut host = self.host();
+        let reports = host.kept.all.iter_mut().map(|(&number, kept)| {
+            kept.is_seen = true;
+            FailedWork {
+                class: kept.object.class.clone(),
+                id: kept.object.id.clone(),
+                kind: kept.work.kind(),
+                name: kept.work.name().to_owned(),
+                cause: kept.history.cause,
+                error: kept.history.error.clone(),
+                tries: kept.history.tries,
+                number,
+            }
+        });
+        reports.collect()
+    }
+
+    /// Tries it now. An effect waits to be taken again.
+    ///
+    /// # Panics
+    /// If it has ended since it was listed.
+    pub fn retry(&self, work: &FailedWork) {
+        self.host().retry(work.number);
+    }
+
+    /// Drops it for good. The callback of a message hears the refusal `discarded`.
+    ///
+    /// # Panics
+    /// If it has ended since it was listed.
+    pub fn discard(&self, work: &FailedWork) {
+        self.host().discard(work.number);
     }
 
     /// Whether the object has been written, and not deleted since.
@@ -112,28 +150,41 @@ impl World {
     }
 }
 
+/// A message, a timer, a callback or an effect whose last try failed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FailedWork {
+    /// Of the object that has the work. For a message, that is its receiver.
+    pub class: String,
+    pub id: String,
+    pub kind: Kind,
+    /// Of the method or the effect.
+    pub name: String,
+    pub cause: Cause,
+    pub error: String,
+    pub tries: u32,
+    number: u64,
+}
+
 /// An effect whose result the test decides.
 pub struct StartedEffect<E> {
     pub args: E,
     origin: Address,
-    then: Option<runtime::Callback>,
+    effect: runtime::Effect,
     host: Arc<Mutex<Host>>,
 }
 
 impl<E: Effect> StartedEffect<E> {
     pub fn succeed(self, output: E::Output) {
-        self.finish(Ok(&to_json(&output)));
+        self.finish(Ok(to_json(&output)));
     }
 
-    /// Ends the effect as if all of its attempts had failed.
+    /// Ends the effect as if all of its attempts had failed. With no callback to tell, it is kept.
     pub fn give_up(self) {
-        self.finish(Err(&Failure::effect_failed("the test gave up on it")));
+        self.finish(Err(Failure::effect_failed("the test gave up on it")));
     }
 
-    fn finish(self, outcome: Result<&[u8], &Failure>) {
-        if let Some(then) = self.then {
-            lock(&self.host).finish_effect(&self.origin, &then.call(outcome));
-        }
+    fn finish(self, outcome: Outcome<Bytes>) {
+        lock(&self.host).finish_effect(self.origin, self.effect, outcome);
     }
 }
 

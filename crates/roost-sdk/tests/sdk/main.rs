@@ -3,6 +3,7 @@
 mod callers;
 mod describing;
 mod edge;
+mod failed_work;
 mod lifetime;
 mod rewrites;
 mod shapes;

@@ -13,7 +13,7 @@ mod queue;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::failed::{Cause, Kind};
+use roost_sdk::failed::{History, Kind};
 use roost_sdk::runtime::Failure;
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +27,6 @@ use super::tenure::Owner;
 use crate::codec;
 use crate::ids::ObjectKey;
 use crate::storage::Patch;
-use crate::time::Timestamp;
 
 // An object's rows under `layout::FAILED`, by prefix. This is part of the disk format.
 
@@ -39,8 +38,6 @@ const COUNTS_ROW: &[u8] = b"xc";
 const BLOCKER: &[u8] = b"xb";
 /// Sender, a zero and a task's row: a message that waits behind that one.
 const BEHIND: &[u8] = b"xq";
-
-const MAX_ERROR_BYTES: usize = 1024;
 
 /// A new owner tries this much of an object's work at once, so that its requests pass between.
 const REVIEWED_AT_ONCE: usize = 256;
@@ -57,29 +54,6 @@ pub(super) struct FailedWork {
     /// Its next try.
     pub task: TaskId,
     pub history: History,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct History {
-    /// The first failure.
-    pub since: Timestamp,
-    pub tries: u32,
-    /// The tries whose handler returned an error. Only they use up an effect's attempts.
-    pub errors: u32,
-    /// Of the last try.
-    pub cause: Cause,
-    pub error: String,
-}
-
-impl History {
-    fn after(earlier: Option<Self>, failure: &Failure, now: Timestamp) -> Self {
-        let (since, tries, errors) =
-            earlier.map_or((now, 0, 0), |it| (it.since, it.tries, it.errors));
-        let (cause, mut error) = (Cause::of(failure), failure.to_string());
-        error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
-        let errors = errors.saturating_add(u32::from(cause == Cause::Errored));
-        Self { since, tries: tries.saturating_add(1), errors, cause, error }
-    }
 }
 
 fn record_row(id: u64) -> Bytes {

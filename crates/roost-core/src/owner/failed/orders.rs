@@ -4,11 +4,11 @@
 //! applied or discarded, and its sender hears which.
 
 use bytes::Bytes;
-use roost_sdk::failed::{Cause, Kind, NEVER, discarded};
+use roost_sdk::failed::{Cause, History, Kind, NEVER, discarded};
 use roost_sdk::runtime::Failure;
 use serde::{Deserialize, Serialize};
 
-use super::{FailedWork, History};
+use super::FailedWork;
 use crate::owner::agenda::Task;
 use crate::owner::object::Object;
 use crate::owner::tenure::Owner;
@@ -132,7 +132,7 @@ impl Owner<'_> {
     }
 
     fn require_failed(&self, object: &Object, id: u64) -> Result<FailedWork, Failure> {
-        let detail = "the object has no failed work of that number; it may have run since";
+        let detail = "the object has no failed work of that number; it may have ended since";
         let work = self.failed_work(object, id).filter(|_| !object.header.importing);
         work.ok_or_else(|| Failure::refused("no_such_work", detail))
     }

@@ -1,0 +1,210 @@
+//! `roost failed`: the messages, timers, callbacks and effects whose last try failed, in the whole
+//! cluster.
+
+use std::fmt::{self, Display};
+
+use anyhow::{Context, Result, bail};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use roost_client::{Client, Error, Method};
+use roost_core::owner::backup::Filter;
+use roost_core::owner::{FailedOrder, FailedPage, FailedReport};
+use roost_node::admin::catalog::Name;
+use roost_node::admin::failed::Query;
+use roost_node::config::DEFAULT_TENANT;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::Catalog;
+use crate::output::{self, Table, date, printable};
+use crate::remote::{Remote, Targeted};
+
+const CALLS_AT_ONCE: usize = 32;
+/// `show` has the rest.
+const LISTED_ERROR_CHARS: usize = 80;
+
+#[derive(clap::Subcommand)]
+pub enum Action {
+    /// List failed work, oldest first
+    List {
+        #[command(flatten)]
+        scope: Scope,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Show one piece of failed work, with its arguments and its whole error
+    #[command(mut_arg("class", |it| it.required(true)), mut_arg("id", |it| it.required(true)))]
+    Show {
+        #[command(flatten)]
+        scope: Scope,
+        /// As `list` shows it
+        number: u64,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Try failed work now. An effect that has used up its attempts gets them all again
+    Retry(Choice),
+    /// Drop failed work for good. The callback of a message or an effect hears that it failed
+    Discard(Choice),
+}
+
+#[derive(clap::Args)]
+pub struct Scope {
+    /// The class of the object that has the work. For a message, that is its receiver
+    class: Option<String>,
+    /// The object's id
+    id: Option<String>,
+    /// Whose objects [default: every tenant's, or with an id `default`]
+    #[arg(long)]
+    tenant: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct Choice {
+    #[command(flatten)]
+    scope: Scope,
+    /// As `list` shows it
+    #[arg(required_unless_present = "all")]
+    number: Option<u64>,
+    /// All that `list` shows for the same class, id and tenant
+    #[arg(long, conflicts_with = "number")]
+    all: bool,
+}
+
+#[derive(Serialize)]
+struct Entry {
+    #[serde(flatten)]
+    object: Name,
+    #[serde(flatten)]
+    work: FailedReport,
+}
+
+pub async fn run(args: Targeted<Action>) -> Result<()> {
+    let remote = Remote::connect_agreed(args.target).await?;
+    match args.action {
+        Action::List { scope, json: true } => output::print_json(&scope.list(&remote).await?),
+        Action::List { scope, json: false } => output::print(&List(scope.list(&remote).await?)),
+        Action::Show { scope, number, json } => {
+            let object = scope.object().context("name a class and an id")?;
+            let work = order(&remote.client()?, &object, FailedOrder::Show(number)).await?;
+            let entry = Entry { object, work };
+            if json { output::print_json(&entry) } else { output::print(&entry) }
+        }
+        Action::Retry(choice) => {
+            let count = choice.order_each(&remote, FailedOrder::Retry).await?;
+            output::print(&format_args!("Retrying {count}. What fails again stays listed.\n"))
+        }
+        Action::Discard(choice) => {
+            let count = choice.order_each(&remote, FailedOrder::Discard).await?;
+            output::print(&format_args!("Discarded {count}.\n"))
+        }
+    }
+}
+
+async fn order<R: DeserializeOwned>(
+    client: &Client,
+    object: &Name,
+    order: FailedOrder,
+) -> Result<R, Error> {
+    client.request(Method::PUT, "/v1/admin/failed", &Query { object: object.clone(), order }).await
+}
+
+impl Scope {
+    fn object(&self) -> Option<Name> {
+        let tenant = self.tenant.as_deref().unwrap_or(DEFAULT_TENANT).to_owned();
+        Some(Name { tenant, class: self.class.clone()?, id: self.id.clone()? })
+    }
+
+    async fn objects(&self, remote: &Remote) -> Result<Vec<Name>> {
+        self.tenant.iter().try_for_each(|tenant| remote.charter.require_tenant(tenant))?;
+        if let Some(object) = self.object() {
+            return Ok(vec![object]);
+        }
+        let filter = Filter { tenant: self.tenant.clone(), class: self.class.clone() };
+        let mut names = Vec::new();
+        for batch in Catalog::gather_failing(remote, &filter).await?.batches() {
+            names.extend(batch?.names);
+        }
+        // Two shards may each name an object that moves meanwhile.
+        names.sort();
+        names.dedup();
+        Ok(names)
+    }
+
+    async fn list(&self, remote: &Remote) -> Result<Vec<Entry>> {
+        let (client, objects) = (remote.client()?, self.objects(remote).await?);
+        let lists = stream::iter(objects).map(|object| list_object(&client, object));
+        let mut entries: Vec<_> = lists.buffered(CALLS_AT_ONCE).try_concat().await?;
+        entries.sort_by_key(|entry| entry.work.since);
+        Ok(entries)
+    }
+}
+
+async fn list_object(client: &Client, object: Name) -> Result<Vec<Entry>> {
+    let (mut entries, mut next) = (Vec::new(), Some(0));
+    while let Some(after) = next {
+        let page = order(client, &object, FailedOrder::List { after }).await;
+        let page: FailedPage = page.with_context(|| printable(&format!("cannot ask {object}")))?;
+        entries.extend(page.work.into_iter().map(|work| Entry { object: object.clone(), work }));
+        next = page.more_after;
+    }
+    Ok(entries)
+}
+
+impl Choice {
+    /// Returns how many pieces of work got the order.
+    async fn order_each(&self, remote: &Remote, of: fn(u64) -> FailedOrder) -> Result<usize> {
+        let client = &remote.client()?;
+        if let (Some(object), Some(number)) = (self.scope.object(), self.number) {
+            order::<()>(client, &object, of(number)).await?;
+            return Ok(1);
+        }
+        let give = |Entry { object, work }| async move {
+            match order::<()>(client, &object, of(work.number)).await {
+                Ok(()) => Ok(1),
+                Err(error) if error.refusal() == Some("no_such_work") => Ok(0),
+                Err(error) => bail!("stopped at {}: {error}", printable(&object.to_string())),
+            }
+        };
+        let counts = stream::iter(self.scope.list(remote).await?).map(give).buffered(CALLS_AT_ONCE);
+        counts.try_fold(0, async |sum, count| Ok(sum + count)).await
+    }
+}
+
+struct List(Vec<Entry>);
+
+impl Display for List {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if self.0.is_empty() {
+            return writeln!(f, "There is no failed work.");
+        }
+        let mut table =
+            Table::new(["TENANT", "CLASS", "ID", "NUMBER", "WORK", "CAUSE", "TRIES", "SINCE", ""]);
+        for Entry { object: Name { tenant, class, id }, work } in &self.0 {
+            let FailedReport { number, kind, name, cause, tries, since, error, .. } = work;
+            let (work, error) = (format!("{kind} {name}"), format!("{error:.LISTED_ERROR_CHARS$}"));
+            table.row([tenant, class, id, number, &work, cause, tries, &date(*since), &error]);
+        }
+        table.fmt(f)
+    }
+}
+
+impl Display for Entry {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { object, work } = self;
+        let next_try = work.next_try.map(|at| date(at).to_string());
+        output::write_facts(
+            f,
+            [
+                ("Object", object.to_string()),
+                ("Work", format!("{} {}", work.kind, work.name)),
+                ("From", work.from.clone().unwrap_or_default()),
+                ("Arguments", work.arguments.clone().unwrap_or_default()),
+                ("Cause", format!("{}: {}", work.cause, work.error)),
+                ("Tries", format!("{}, since {}", work.tries, date(work.since))),
+                ("Next try", next_try.unwrap_or_else(|| "none is planned".to_owned())),
+            ],
+        )
+    }
+}

@@ -1,0 +1,24 @@
+//! Lists, retries and discards one object's failed work.
+
+use roost_core::owner::FailedOrder;
+use roost_core::request::Operation;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::catalog::Name;
+use super::own_request;
+use crate::Handle;
+use crate::http::Problem;
+
+#[derive(Serialize, Deserialize)]
+pub struct Query {
+    pub object: Name,
+    pub order: FailedOrder,
+}
+
+/// This node's build need not have the object's class: that may be why its work failed.
+pub(super) async fn pass_on(node: &Handle, query: Query) -> Result<Value, Problem> {
+    let request = own_request(query.object.key()?, Operation::Failed(query.order));
+    let (json, _) = Problem::check(node.request(request).await)?;
+    serde_json::from_slice(&json).map_err(|why| Problem::new(500, "bad_report", why))
+}

@@ -1,0 +1,103 @@
+//! The work of a test's world that has failed, kept by a cluster's rules.
+
+use std::collections::BTreeMap;
+
+use crate::failed::{Cause, History, Kind, NEVER};
+use crate::runtime::{Address, Call, Effect, Message};
+use crate::{Failure, Timestamp};
+
+pub enum Work {
+    Message { from: Address, message: Message },
+    Timer { name: String, call: Call },
+    Callback(Call),
+    Effect(Effect),
+}
+
+impl Work {
+    pub fn kind(&self) -> Kind {
+        match self {
+            Self::Message { .. } => Kind::Message,
+            Self::Timer { .. } => Kind::Timer,
+            Self::Callback(_) => Kind::Callback,
+            Self::Effect(_) => Kind::Effect,
+        }
+    }
+
+    /// Of the method or the effect.
+    pub fn name(&self) -> &str {
+        match self {
+            Self::Message { message: Message { call, .. }, .. }
+            | Self::Timer { call, .. }
+            | Self::Callback(call) => &call.method,
+            Self::Effect(effect) => &effect.name,
+        }
+    }
+}
+
+pub struct Kept {
+    pub object: Address,
+    pub work: Work,
+    pub history: History,
+    pub due: Timestamp,
+    /// The test has looked at it, so it is no surprise.
+    pub is_seen: bool,
+}
+
+/// By number, which is the order of their first failures.
+#[derive(Default)]
+pub struct KeptWork {
+    pub all: BTreeMap<u64, Kept>,
+    last_number: u64,
+}
+
+impl KeptWork {
+    pub fn next_number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    pub fn keep_exhausted(
+        &mut self,
+        object: Address,
+        effect: Effect,
+        why: &Failure,
+        now: Timestamp,
+    ) {
+        let history = History { cause: Cause::Exhausted, ..History::after(None, why, now) };
+        let kept = Kept { object, work: Work::Effect(effect), history, due: NEVER, is_seen: false };
+        let number = self.next_number();
+        self.all.insert(number, kept);
+    }
+
+    /// Whether a failed message holds up the rest from `sender` to `receiver`.
+    pub fn blocks(&self, sender: &Address, receiver: &Address) -> bool {
+        self.all.values().any(|Kept { object, work, .. }| {
+            object == receiver && matches!(work, Work::Message { from, .. } if from == sender)
+        })
+    }
+
+    pub fn cancel_timers(&mut self, of: &Address, is_cancelled: impl Fn(&String) -> bool) {
+        self.all.retain(|_, Kept { object, work, .. }| {
+            !(object == of && matches!(work, Work::Timer { name, .. } if is_cancelled(name)))
+        });
+    }
+
+    /// Makes due what a new build may be able to run.
+    pub fn review(&mut self, now: Timestamp) {
+        let curable = self.all.values_mut().filter(|kept| kept.history.cause.blames_the_build());
+        curable.for_each(|kept| kept.due = now);
+    }
+}
+
+/// Nobody waits for a timer or a callback, so a test would not otherwise notice that one failed.
+impl Drop for KeptWork {
+    fn drop(&mut self) {
+        let is_own = |kept: &&Kept| matches!(kept.work.kind(), Kind::Timer | Kind::Callback);
+        if let Some(kept) = self.all.values().filter(is_own).find(|kept| !kept.is_seen)
+            && !std::thread::panicking()
+        {
+            let Address { class, id } = &kept.object;
+            panic!("{class}/{id}/{} failed: {}", kept.work.name(), kept.history.error);
+        }
+    }
+}
