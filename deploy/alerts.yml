@@ -32,6 +32,17 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} is near one core; add a node to its site" }
 
+      - alert: RoostClockIsWrong
+        expr: abs(roost_clock_skew_seconds) > 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "The wall clock of {{ $labels.instance }} is {{ $value }} s out; check its NTP" }
+
+      - alert: RoostObjectsAreAhead
+        expr: increase(roost_objects_ahead_total[10m]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} owns objects whose time is in the future" }
+
       - alert: RoostElectionsRepeat
         expr: increase(roost_elections_total[5m]) > 10
         for: 10m

@@ -120,6 +120,9 @@ fn core(page: &mut Page, node: &Handle) {
     page.family("roost_failed_work", help, series);
     let is_healthy = crate::http::is_healthy(node);
     page.gauge("roost_healthy", "1 while /healthz is 200.", u32::from(is_healthy));
+    let skew_ms = node.with_node(|core| core.context().clock.skew_ms());
+    let help = "How far this machine's wall clock is ahead of the cluster's time.";
+    page.gauge("roost_clock_skew_seconds", help, skew_ms as f64 / 1e3);
     let metrics = &node.shared().metrics;
     page.counter("roost_batches_total", "Batches ended.", metrics.batches.get());
     page.counter("roost_fsyncs_total", "Syncs of the log.", metrics.fsyncs.get());
