@@ -18,6 +18,7 @@ use tokio::io::unix::AsyncFd;
 
 use self::monotonic::Monotonic;
 
+const NANOS_PER_MILLI: u64 = 1_000_000;
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 /// An alarm that is set this much too early takes about as long to wake its task.
 const CLOSE_ENOUGH: Duration = Duration::from_micros(50);
@@ -27,21 +28,35 @@ static MONOTONIC: Monotonic = Monotonic::new();
 /// Zero, unless `roost fault clock` has shifted this node's wall clock.
 static WALL_OFFSET_MS: AtomicI64 = AtomicI64::new(0);
 
+/// The cluster's time less the monotonic clock, as the core last had them.
+static CLUSTER_OFFSET_MS: AtomicI64 = AtomicI64::new(0);
+
+/// The machine's clocks, for the core to judge.
 pub fn now() -> Now {
-    Now { instant: instant(), wall: wall() }
+    let wall = unshifted_wall().0.saturating_add_signed(WALL_OFFSET_MS.load(Relaxed));
+    Now { instant: instant(), wall: Timestamp(wall) }
 }
 
 pub fn instant() -> Instant {
     Instant(MONOTONIC.read(nanos))
 }
 
+/// The cluster's time, which this machine's wall clock cannot move alone.
 pub fn wall() -> Timestamp {
-    Timestamp(unshifted_wall().0.saturating_add_signed(WALL_OFFSET_MS.load(Relaxed)))
+    Timestamp(
+        (instant().0 / NANOS_PER_MILLI).saturating_add_signed(CLUSTER_OFFSET_MS.load(Relaxed)),
+    )
+}
+
+/// Makes [`wall`] run on from the time that the core has settled on.
+pub fn follow(core: Now) {
+    let offset_ms = core.wall.0.wrapping_sub(core.instant.0 / NANOS_PER_MILLI);
+    CLUSTER_OFFSET_MS.store(offset_ms.cast_signed(), Relaxed);
 }
 
 /// The machine's own wall clock, whatever fault is in force.
 pub fn unshifted_wall() -> Timestamp {
-    Timestamp(nanos(ClockId::Realtime) / 1_000_000)
+    Timestamp(nanos(ClockId::Realtime) / NANOS_PER_MILLI)
 }
 
 /// Makes this process see a wall clock that is `offset_ms` ahead of the machine's.
@@ -91,5 +106,22 @@ impl Alarm {
                 .expect("the timer and the time are valid");
             self.set_for = deadline;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_time_that_tokens_expire_by_stays_when_the_machines_clock_jumps() {
+        const DAY: Duration = Duration::from_hours(24);
+        let before = now();
+        follow(before);
+        shift_wall(2 * DAY.as_millis() as i64);
+        let (machine, cluster) = (now().wall, wall());
+        shift_wall(0);
+        assert!(machine > before.wall + DAY);
+        assert!((before.wall..before.wall + DAY).contains(&cluster));
     }
 }

@@ -53,6 +53,7 @@ fn start(folder: NodeFolder, app: Arc<App>, build: Arc<Build>) -> anyhow::Result
     let inbox = Arc::new(Inbox::default());
     let faults = link::FaultsInForce::resume(&folder)?;
     let (core, disks) = open_core(&folder, &app, &inbox)?;
+    clock::follow(core.context().now);
     // Until now peers and clients are refused, which sends them elsewhere faster than silence.
     let clients = net::listen(folder.settings.listen)?;
     let peers = net::listen(folder.settings.peer_listen)?;

@@ -16,9 +16,8 @@ use crate::storage::{SpaceView, end_of, join};
 use crate::time::Timestamp;
 
 /// What an object's space in one shard says of the object. At most one shard says `Here`.
-#[derive(Serialize)]
-pub enum Presence<H = Header> {
-    Here(H),
+pub enum Presence {
+    Here(Header),
     Left(Location),
     Unknown,
 }

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::cargo::Cargo;
-use super::header::{Header, Presence};
+use super::header::{Header, HeaderRow, Presence};
 use super::layout::{Edit, HEADER_ROW, STAGING_ROW};
 use super::letters::Body;
 use super::moves::Reason;
@@ -125,7 +125,7 @@ impl Owner<'_> {
         let space = Space::from(key);
         let mut patch = Patch::clearing(b"");
         if let Presence::Left(pointer) = Presence::of(&self.log.space(&space)) {
-            patch = patch.with(HEADER_ROW.into(), &Presence::<Header>::Left(pointer));
+            patch = patch.with(HEADER_ROW.into(), &HeaderRow::<Header>::Left(pointer));
         }
         self.log.write(&space, patch);
     }

@@ -156,6 +156,7 @@ impl Driver {
             core.flush(now, &mut self.outputs);
             core.wake_at()
         };
+        clock::follow(core.context().now);
         for output in self.outputs.drain(..) {
             match output {
                 Output::Send(peer, message) => self.links.send(now.instant, peer, &message),
