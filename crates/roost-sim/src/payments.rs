@@ -23,7 +23,10 @@ fn order_of(reference: &str) -> String {
 impl Payments {
     /// `None` if the effect is not one of Larkspur's.
     pub(crate) fn serve(&mut self, EffectRun { name, key, args, .. }: &EffectRun) -> Option<Bytes> {
-        if ![Charge::NAME, Refund::NAME].contains(&name.as_str()) {
+        // A diarist's effect may have the same name, but it is for no order.
+        let is_for_an_order = serde_json::from_slice::<serde_json::Value>(args)
+            .is_ok_and(|args| args.get("reference").is_some());
+        if !(is_for_an_order && [Charge::NAME, Refund::NAME].contains(&name.as_str())) {
             return None;
         }
         let effect = (name.clone(), args.clone());
