@@ -19,6 +19,8 @@ type Frame = { id: number } & (Answer | { error: Problem });
 
 /** Watches are numbered from 1. */
 const PROBE_ID = 0;
+const UNAVAILABLE = 503;
+const NORMAL_CLOSURE = 1000;
 
 export class Socket {
   readonly #socket: InstanceType<typeof WebSocket>;
@@ -75,9 +77,12 @@ export class Socket {
   }
 
   #receive(frame: Frame): void {
+    // The gateway cannot reach some object, which another gateway may.
+    if ("error" in frame && frame.error.status === UNAVAILABLE) {
+      this.#break();
+      return;
+    }
     if (frame.id === PROBE_ID) {
-      const cutOff = "error" in frame && frame.error.status === 503;
-      if (cutOff) this.#break();
       this.#awaitingGateway = false;
       return;
     }
@@ -108,6 +113,6 @@ export class Socket {
   #close(): void {
     this.#closed = true;
     clearInterval(this.#probeTimer);
-    this.#socket.close();
+    this.#socket.close(NORMAL_CLOSURE);
   }
 }

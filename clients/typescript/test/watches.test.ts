@@ -119,3 +119,23 @@ test("a watch that is not allowed fails at once", async (t) => {
   const gateway = await fakeGateway(t, problem(403, "not_applied"));
   await assert.rejects(watchAt([gateway])(), { status: 403 });
 });
+
+test("a watch leaves a gateway that says it is stalled", async (t) => {
+  const cutOff = await fakeGateway(t, answer(null, 1));
+  const healthy = await fakeGateway(t, answer(null, 2));
+  const nextVersion = watchAt([cutOff, healthy], t.signal);
+  await nextVersion();
+  const [resumed, { socket, id }] = [nextVersion(), await nextWatch(cutOff.sockets)];
+  socket.send(JSON.stringify({ id, error: { status: 503, retryable: true } }));
+  assert.equal(await Promise.race([resumed, once(cutOff.sockets, "connection")]), 2);
+});
+
+test("the last watch closes its socket with a code", async (t) => {
+  const gateway = await fakeGateway(t, answer(null, 1));
+  const stop = new AbortController();
+  const nextVersion = watchAt([gateway], stop.signal);
+  await nextVersion();
+  const [, { socket }] = [nextVersion(), await nextWatch(gateway.sockets)];
+  stop.abort();
+  assert.equal((await once(socket, "close"))[0], 1000);
+});

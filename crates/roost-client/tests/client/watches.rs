@@ -8,6 +8,7 @@ use roost_client::{Client, Protocol, Watch};
 use serde_json::{Value, json};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
+use tokio_tungstenite::tungstenite::Message;
 
 use crate::scripted::{ENDLESS, Gateway, drive_the_clock, listen, success, write};
 
@@ -40,6 +41,9 @@ async fn socket_gateway(mut answer: Value) -> (String, mpsc::UnboundedReceiver<V
         let stream = listener.accept().await.unwrap().0;
         let mut socket = tokio_tungstenite::accept_async(stream).await.unwrap();
         while let Some(Ok(message)) = socket.next().await {
+            if let Message::Close(Some(close)) = &message {
+                let _ = heard.send(json!({"op": "close", "code": u16::from(close.code)}));
+            }
             let Ok(frame) = serde_json::from_slice::<Value>(&message.into_data()) else { continue };
             if frame["op"] == "watch" {
                 answer["id"] = frame["id"].clone();
@@ -184,4 +188,17 @@ async fn watches_that_nobody_reads_do_not_hold_up_calls() {
     }
     assert_eq!(write(&client).await, 2);
     assert_eq!(gateway.requests.lock().unwrap().len(), UNREAD + 1);
+}
+
+#[tokio::test]
+async fn a_client_that_is_dropped_closes_its_socket_with_a_code() {
+    let (url, mut frames) = socket_gateway(json!({"result": null, "version": 3})).await;
+    let client = Client::builder([url]).protocol(Protocol::WebSocket).build().unwrap();
+    assert_eq!(next_version(&mut watch_of(&client)).await, 3);
+    drop(client);
+    let mut last = Value::Null;
+    while let Some(frame) = frames.recv().await {
+        last = frame;
+    }
+    assert_eq!(last, json!({"op": "close", "code": 1000}));
 }
