@@ -69,6 +69,9 @@ groups:
         annotations: { summary: "Handlers, timers or effects keep failing on {{ $labels.instance }}" }
 
       - alert: RoostCertificateEndsSoon
-        expr: roost_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        # A public certificate is often renewed only in its last 30 days.
+        expr: >-
+          roost_certificate_expiry_timestamp_seconds{kind!="https"} - time() < 30 * 86400
+          or roost_certificate_expiry_timestamp_seconds{kind="https"} - time() < 10 * 86400
         labels: { severity: ticket }
-        annotations: { summary: "The certificate of {{ $labels.instance }} ends within 30 days" }
+        annotations: { summary: "The {{ $labels.kind }} certificate of {{ $labels.instance }} ends soon" }

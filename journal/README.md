@@ -31,6 +31,8 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [hung-handlers](hung-handlers.md) | A handler that hangs loses its thread, and costs no lease |
 | [membership](membership.md) | Changes to the cluster are a log of amendments, carried by the links |
 | [backup](backup.md) | An export lists objects by their registrars, so that moves hide none |
+| [stalled-watches](stalled-watches.md) | The gateway says when a watch cannot reach its object |
+| [keys-and-tokens](keys-and-tokens.md) | Stricter idempotency keys and tokens that leave the old ones working |
 | **For tenants** | |
 | [sdk](sdk.md) | The shape of a class |
 | [checkout](checkout.md) | Each charge ends in one sale or one refund, with no transaction |

@@ -75,6 +75,13 @@ export interface Api {
       refusal: never;
       readOnly: true;
     };
+    /** Like `pace`, unless the pace has been set before, even to zero. */
+    first_pace: {
+      args: { per_second: number };
+      result: null;
+      refusal: never;
+      readOnly: false;
+    };
     /** Returns the buyer's position, the same one if they have joined before. */
     join: {
       args: { buyer: string };
@@ -166,6 +173,13 @@ export interface Api {
   };
   /** One purchase. Its id is the buyer's name, `~` and any suffix. */
   checkout: {
+    /** Removes the card that release 0.1.0 kept with an order that has ended. */
+    forget_card: {
+      args: { [key: string]: never };
+      result: null;
+      refusal: never;
+      readOnly: false;
+    };
     /** Buys seats that the buyer holds, once the sale's queue has admitted them. `card` is a token from the payment server; a server may leave it out to give the seats away. A payment that takes over `pay_within_ms`, two minutes at most, is refunded. */
     start: {
       args: { card?: string | null; cart?: string | null; pay_within_ms?: number | null; sale: string; seats: Array<number> };

@@ -13,4 +13,5 @@ mod on_sale;
 mod recovery;
 mod security;
 mod seeing_in;
+mod stored_keys;
 mod upgrade;
