@@ -12,6 +12,7 @@ use roost_core::time::Timestamp;
 use roost_node::admin::backup::Record;
 use roost_node::admin::catalog::Name;
 use roost_node::config::Charter;
+use roost_sdk::shape::Record;
 use serde::{Deserialize, Serialize};
 
 use crate::operator::hex;
@@ -30,6 +31,8 @@ pub struct Header {
     pub cut: Option<Epoch>,
     #[serde(default)]
     pub version_floor: Version,
+    /// What the cluster's builds had stored. Format 1 does not say.
+    pub shapes: Option<Record>,
 }
 
 impl Header {
@@ -41,6 +44,7 @@ impl Header {
             began: humantime::format_rfc3339_millis(time).to_string(),
             cut: Some(cut),
             version_floor,
+            shapes: Some(charter.shapes.clone()),
         }
     }
 

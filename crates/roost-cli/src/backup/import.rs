@@ -16,6 +16,8 @@ use roost_core::cluster::Slot;
 use roost_core::ids::{NodeId, ObjectKey, Version};
 use roost_core::owner::backup::{FileId, Order, PageNumber, floor_for_restore};
 use roost_node::admin::backup::{Imported, Record};
+use roost_node::config::Amendment;
+use roost_sdk::shape::Record;
 
 use super::endings::Endings;
 use super::format::{Header, Reader};
@@ -64,13 +66,26 @@ async fn raise_version_floor(shards: &Shards, header: &Header) -> Result<()> {
     shards.order(Order::RaiseFloor(floor)).await.map(drop)
 }
 
+/// Fails if the cluster's build would misread the file. Later builds are then held to it too.
+async fn record_shapes(remote: &mut Remote, shapes: &Record) -> Result<()> {
+    let mut with_the_file = remote.charter.shapes.clone();
+    with_the_file.import(shapes)?;
+    if with_the_file == remote.charter.shapes {
+        return Ok(());
+    }
+    remote.amend(Amendment::RecordImport(shapes.clone())).await
+}
+
 async fn import(
-    remote: Remote,
+    mut remote: Remote,
     (header, reader): (Header, Reader<impl BufRead>),
     total: Option<u64>,
 ) -> Result<()> {
     if header.cut.is_none() {
         eprintln!("{NOT_ONE_CUT}");
+    }
+    if let Some(shapes) = &header.shapes {
+        record_shapes(&mut remote, shapes).await.context("nothing was imported")?;
     }
     let shards = Shards::find(remote).await?;
     raise_version_floor(&shards, &header).await.context("nothing was imported")?;
