@@ -120,6 +120,8 @@ pub enum Problem {
     KeyReused,
     /// The key has moved on to a higher sequence number, and this write's answer is forgotten.
     KeySuperseded,
+    /// The owner's build of the app lacks the class or the method, or the object's schema.
+    OldBuild,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

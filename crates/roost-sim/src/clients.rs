@@ -212,7 +212,7 @@ impl Sim {
             }
             // If a copy of a write without a key is lost, and its stamp is too far off for the
             // owner to tell a second copy from a repeat, the gateway can do no more.
-            Problem::Unavailable | Problem::Overloaded => {
+            Problem::Unavailable | Problem::Overloaded | Problem::OldBuild => {
                 let is_in_doubt = outcome == request::Outcome::Unknown && ask.key.is_none();
                 waiting.may_fail || (is_in_doubt && self.has_lost_the_time())
             }

@@ -124,7 +124,9 @@ impl Owner<'_> {
             }
             Operation::Place(placement) => self.place(object, placement.clone(), serving),
             _ if !object.can_run() => {
-                self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable));
+                let problem =
+                    if object.header.importing { Problem::Unavailable } else { Problem::OldBuild };
+                self.decline(serving.delivery.reply_to, Verdict::Declined(problem));
             }
             operation => {
                 let (call, caller) = (operation.call()?.clone(), request.caller.clone());
@@ -212,6 +214,10 @@ impl Owner<'_> {
             self.cx.counters.handler_panics += 1;
         }
         match (ticket.cause, result) {
+            // The gateway's build has the method, so this is no final answer to keep under a key.
+            (Cause::Request(serving), Some(Err(Failure::NoSuchMethod))) => {
+                self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild))
+            }
             (Cause::Request(serving), Some(result)) => {
                 self.finish_request(&mut object, *serving, ticket.time, result)
             }

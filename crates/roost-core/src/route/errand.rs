@@ -27,6 +27,8 @@ pub(super) struct Errand {
     /// Copies in a row that got no verdict in time.
     pub timeouts: u32,
     pub lead: Lead,
+    /// The last verdict was that the owner's build cannot run it.
+    met_old_build: bool,
     attempt: Option<AttemptId>,
     copies: u32,
     /// A bit for each open copy.
@@ -76,6 +78,7 @@ impl Errand {
             setbacks: 0,
             timeouts: 0,
             lead: Lead::Hints,
+            met_old_build: false,
             attempt: None,
             copies: 0,
             open: 0,
@@ -110,6 +113,7 @@ impl Errand {
             return Next::Wait;
         }
         self.timeouts = 0;
+        self.met_old_build = matches!(verdict, Verdict::Declined(Problem::OldBuild));
         if !matches!(verdict, Verdict::Unknown { .. }) {
             self.open &= !(1 << copy);
         }
@@ -130,6 +134,15 @@ impl Errand {
             Verdict::BadStamp { .. } if !is_settled => Next::Wait,
             _ if is_last => Next::Resend,
             _ => Next::Wait,
+        }
+    }
+
+    /// What to tell the client if the request ends now in `problem`.
+    pub fn cause_of(&self, problem: Problem) -> Problem {
+        if problem == Problem::Unavailable && self.met_old_build {
+            Problem::OldBuild
+        } else {
+            problem
         }
     }
 

@@ -302,7 +302,7 @@ impl Gateway {
     }
 
     fn fail(&mut self, cx: &mut Context, errand: Errand, problem: Problem) {
-        let response = Response::failed(problem, errand.outcome(problem));
+        let response = Response::failed(errand.cause_of(problem), errand.outcome(problem));
         self.respond(cx, errand, response);
     }
 

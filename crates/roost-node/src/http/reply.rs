@@ -182,10 +182,14 @@ impl From<edge::Problem> for Problem {
 
 impl From<request::Problem> for Problem {
     fn from(problem: request::Problem) -> Self {
-        use request::Problem::{KeyReused, KeySuperseded, Overloaded, Unavailable};
+        use request::Problem::{KeyReused, KeySuperseded, OldBuild, Overloaded, Unavailable};
         match problem {
             Overloaded => Self::new(429, "overloaded", "too much is waiting; try again shortly"),
             Unavailable => Self::new(503, "unavailable", "the owner did not answer in time"),
+            OldBuild => {
+                let detail = "the owner's build lacks this class or method, or the object's schema";
+                Self::new(503, "old_build", detail)
+            }
             KeyReused => Self::new(422, "key_reused", "the key was first used for another call"),
             KeySuperseded => Self::new(422, "key_superseded", "the key has a higher sequence now"),
         }

@@ -1,7 +1,7 @@
 //! A class changes its schema while the cluster serves, one node at a time.
 
 use roost_core::ids::ObjectKey;
-use roost_core::request::{Operation, Placement};
+use roost_core::request::{Operation, Placement, Problem};
 use roost_sdk::{App, Cell, Class, List, State, Turn, class};
 use roost_sim::{Seed, Sim, object_key, plain_request, secs};
 use serde_json::json;
@@ -91,7 +91,8 @@ fn a_migrated_object_that_falls_to_an_old_build_waits_and_loses_no_message() {
     }
     sim.run_for(secs(5));
     let deposit = write_request(&ann, "deposit", json!({"dollars": 9}));
-    assert!(sim.request(gateway, deposit).unwrap().answer.is_err(), "it is to be tried again");
+    let (problem, _) = sim.request(gateway, deposit).unwrap().answer.unwrap_err();
+    assert_eq!(problem, Problem::OldBuild, "it is to be tried again");
 
     sim.heal();
     sim.wait_until_healthy();

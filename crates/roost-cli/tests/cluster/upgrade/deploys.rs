@@ -161,7 +161,8 @@ async fn a_cluster_of_the_first_release_opens_whole_and_takes_the_shapes_of_its_
         serde_json::from_slice(&fs::read(folder.join(CHARTER_FILE)).unwrap()).unwrap()
     };
     // Ports and certificates do not keep, so those are today's.
-    let (mut charter, today) = (charter_in(RELEASED.as_ref()), charter_in(&cluster.dir().join(NYC[0])));
+    let (mut charter, today) =
+        (charter_in(RELEASED.as_ref()), charter_in(&cluster.dir().join(NYC[0])));
     assert_eq!(charter["format"], 1);
     for part in ["id", "addresses", "authorities", "token_keys"] {
         charter[part] = today[part].clone();
@@ -188,5 +189,7 @@ async fn a_cluster_of_the_first_release_opens_whole_and_takes_the_shapes_of_its_
     assert!(build.starts_with("larkspur "));
     assert_eq!(cluster.status().await["nodes"][0]["build"], build);
     cluster.end(&["nyc1-0"], Signal::TERM).await;
-    assert!(refusal_of(&mut cluster, "nyc1-0", "first").await.contains("lacks the class `seatmap`"));
+    assert!(
+        refusal_of(&mut cluster, "nyc1-0", "first").await.contains("lacks the class `seatmap`")
+    );
 }

@@ -42,7 +42,12 @@ pub mod first {
     #[class]
     impl Hall {
         /// Returns whether the door was told.
-        pub fn buy(&mut self, turn: &mut Turn<Self>, seat: u32, buyer: String) -> Result<bool, HallRefusal> {
+        pub fn buy(
+            &mut self,
+            turn: &mut Turn<Self>,
+            seat: u32,
+            buyer: String,
+        ) -> Result<bool, HallRefusal> {
             if self.tickets.contains(&seat) {
                 return Err(HallRefusal::Taken);
             }
@@ -54,7 +59,8 @@ pub mod first {
         pub fn reprint_all(&mut self) -> usize {
             let tickets: Vec<_> = self.tickets.iter().collect();
             for (seat, ticket) in &tickets {
-                self.tickets.insert(seat, &Ticket { reprints: ticket.reprints + 1, ..ticket.clone() });
+                self.tickets
+                    .insert(seat, &Ticket { reprints: ticket.reprints + 1, ..ticket.clone() });
             }
             tickets.len()
         }
@@ -83,7 +89,12 @@ pub mod second {
 
     #[class]
     impl Hall {
-        pub fn buy(&mut self, turn: &mut Turn<Self>, seat: u32, buyer: String) -> Result<bool, HallRefusal> {
+        pub fn buy(
+            &mut self,
+            turn: &mut Turn<Self>,
+            seat: u32,
+            buyer: String,
+        ) -> Result<bool, HallRefusal> {
             if self.tickets.contains(&seat) {
                 return Err(HallRefusal::Taken);
             }
