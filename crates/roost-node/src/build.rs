@@ -13,7 +13,7 @@ use std::sync::OnceLock;
 
 use anyhow::Result;
 use roost_sdk::App;
-use roost_sdk::shape::{Manifest, Misfit, Record};
+use roost_sdk::shape::{Manifest, Misfit, ShapeRecord};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::config::{NodeFolder, files};
@@ -79,7 +79,7 @@ impl Build {
         self.verdict.get().is_some()
     }
 
-    fn verdict_of(&self, record: &Record) -> Option<Result<(), Misfit>> {
+    fn verdict_of(&self, record: &ShapeRecord) -> Option<Result<(), Misfit>> {
         let is_recorded = record.has(&self.manifest);
         // A node that a rolling deploy has not reached must be able to restart. It is behind, as it
         // was before, but it has not gone back.

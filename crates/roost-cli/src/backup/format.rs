@@ -12,7 +12,7 @@ use roost_core::time::Timestamp;
 use roost_node::admin::backup::Record;
 use roost_node::admin::catalog::Name;
 use roost_node::config::Charter;
-use roost_sdk::shape::Record;
+use roost_sdk::shape::ShapeRecord;
 use serde::{Deserialize, Serialize};
 
 use crate::operator::hex;
@@ -32,7 +32,7 @@ pub struct Header {
     #[serde(default)]
     pub version_floor: Version,
     /// What the cluster's builds had stored. Format 1 does not say.
-    pub shapes: Option<Record>,
+    pub shapes: Option<ShapeRecord>,
 }
 
 impl Header {

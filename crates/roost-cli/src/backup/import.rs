@@ -17,7 +17,7 @@ use roost_core::ids::{NodeId, ObjectKey, Version};
 use roost_core::owner::backup::{FileId, Order, PageNumber, floor_for_restore};
 use roost_node::admin::backup::{Imported, Record};
 use roost_node::config::Amendment;
-use roost_sdk::shape::Record;
+use roost_sdk::shape::ShapeRecord;
 
 use super::endings::Endings;
 use super::format::{Header, Reader};
@@ -67,7 +67,7 @@ async fn raise_version_floor(shards: &Shards, header: &Header) -> Result<()> {
 }
 
 /// Fails if the cluster's build would misread the file. Later builds are then held to it too.
-async fn record_shapes(remote: &mut Remote, shapes: &Record) -> Result<()> {
+async fn record_shapes(remote: &mut Remote, shapes: &ShapeRecord) -> Result<()> {
     let mut with_the_file = remote.charter.shapes.clone();
     with_the_file.import(shapes)?;
     if with_the_file == remote.charter.shapes {

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use roost_core::cluster::{ClusterMap, MapChange, NodeState};
 use roost_core::ids::{NodeId, SiteId};
-use roost_sdk::shape::{Manifest, Record};
+use roost_sdk::shape::{Manifest, ShapeRecord};
 use serde::{Deserialize, Serialize};
 
 use super::files;
@@ -39,7 +39,7 @@ pub struct Charter {
     pub tenants: BTreeMap<String, Quota>,
     /// What the builds of the app have stored.
     #[serde(default)]
-    pub shapes: Record,
+    pub shapes: ShapeRecord,
     amendments: Vec<Amendment>,
     lost: BTreeSet<NodeId>,
 }
@@ -116,7 +116,7 @@ pub enum Amendment {
     RemoveTenant(String),
     RecordBuild(Manifest),
     /// The shapes of an export, before its objects come in.
-    RecordImport(Record),
+    RecordImport(ShapeRecord),
     /// A class, field, member or method that builds may leave out.
     Retire(String),
 }
@@ -156,7 +156,7 @@ impl Charter {
             authorities: Vec::new(),
             token_keys: Vec::new(),
             tenants: BTreeMap::from([(DEFAULT_TENANT.to_owned(), Quota::default())]),
-            shapes: Record::default(),
+            shapes: ShapeRecord::default(),
             amendments: Vec::new(),
             lost: BTreeSet::new(),
         }

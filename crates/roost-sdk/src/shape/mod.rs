@@ -1,7 +1,7 @@
 //! What a build stores, described so that two builds can be compared without running either.
 //!
 //! Each build has a [`Manifest`]. A cluster, like a test's `World`, folds the manifests of the
-//! builds that it has run into one [`Record`], and refuses a build that would misread what any of
+//! builds that it has run into one [`ShapeRecord`], and refuses a build that would misread what any of
 //! them wrote. These types are kept in charters and exports as JSON, so their encoding is fixed.
 
 mod compare;
@@ -15,7 +15,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::record::{Misfit, Record};
+pub use self::record::{Misfit, ShapeRecord};
 
 /// A build's classes, by name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use super::compare::Differences;
 use super::{ClassShape, Fields, Manifest, Shape};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record {
+pub struct ShapeRecord {
     /// Each at its highest schema, with the fields and members of every build of that schema and
     /// the methods of the newest.
     classes: BTreeMap<String, ClassShape>,
@@ -33,7 +33,7 @@ impl fmt::Display for Misfit {
     }
 }
 
-impl Record {
+impl ShapeRecord {
     /// Whether the build has been taken in.
     pub fn has(&self, build: &Manifest) -> bool {
         self.builds.contains_key(&build.digest())

@@ -11,7 +11,7 @@ use super::kept::{Kept, KeptWork, Work};
 use crate::failed::{History, NEVER, discarded};
 use crate::limits::{InvalidId, is_valid_id};
 use crate::runtime::{Address, Call, Changes, Classes, Effect, Invocation, Message, Timer};
-use crate::shape::{Misfit, Record};
+use crate::shape::{Misfit, ShapeRecord};
 use crate::{App, Caller, Failure, Outcome, Timestamp};
 
 /// 2027-01-01, so that dates in tests look like real ones.
@@ -21,7 +21,7 @@ const HAS_ENDED: &str = "the failed work has ended since it was listed";
 
 pub struct Host {
     app: Arc<App>,
-    pub shapes: Record,
+    pub shapes: ShapeRecord,
     now: Timestamp,
     objects: BTreeMap<Address, Object>,
     /// They outlast their objects.
@@ -51,7 +51,7 @@ enum Alarm {
 impl Host {
     pub fn new(app: App) -> Self {
         let (objects, versions, messages, effects, kept) = Default::default();
-        let mut shapes = Record::default();
+        let mut shapes = ShapeRecord::default();
         shapes.admit(&app.manifest()).expect("any build may be the first");
         let app = Arc::new(app);
         Self { app, shapes, now: START, objects, versions, messages, effects, kept, minted_ids: 0 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use roost_sdk::shape::Record;
+use roost_sdk::shape::ShapeRecord;
 use roost_sdk::testing::World;
 use roost_sdk::{App, Cell, Json, List, State, Table, Timestamp, class, data};
 use serde::{Deserialize, Serialize};
@@ -294,7 +294,7 @@ fn deploying_a_build_that_would_misread_fails_the_test() {
 #[test]
 fn an_export_is_held_to_the_rules_of_a_deploy_and_leaves_its_shapes_behind() {
     let record = |app: App| {
-        let mut record = Record::default();
+        let mut record = ShapeRecord::default();
         record.admit(&app.manifest()).unwrap();
         record
     };
