@@ -1,11 +1,18 @@
 //! Builds of a tenant's shop. The second differs from the first only as the manual allows.
 
+use std::fmt;
+
 use roost_sdk::{App, Cell, Class, List, Refusal, State, Table, Turn, class, data};
 
-#[derive(Debug, thiserror::Error, Refusal)]
+#[derive(Refusal)]
 pub enum HallRefusal {
-    #[error("the seat is sold")]
     Taken,
+}
+
+impl fmt::Display for HallRefusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the seat is sold")
+    }
 }
 
 #[derive(State)]
