@@ -1,7 +1,8 @@
 //! The effects that move money, and the client of the payment server that performs them.
 //!
-//! The server must give every repeat of an `Idempotency-Key` the first answer, and must decline a
-//! charge whose reference has been refunded, since a slow charge can arrive after its refund.
+//! The server must give every repeat of an `Idempotency-Key` the first answer, with one exception:
+//! it must decline any charge whose reference has been refunded. A slow charge can arrive after its
+//! refund, and so can the repeat of one by a cluster that was restored from a backup.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;

@@ -124,14 +124,14 @@ fn begin_write(sim: &mut Sim, class: &str, id: &str, method: &str, args: &Value)
     sim.begin_request(gateway, plain_request(&object_key(class, id), write))
 }
 
-/// Buyers, and whoever moves their objects and crashes their nodes.
+/// Buyers, and whoever moves their objects and fails their nodes.
 struct Shop {
     seats_tried: u64,
     /// The seat of each hold that has yet to be answered.
     holding: BTreeMap<ClientId, u64>,
-    /// With when each starts again.
-    crashed: Vec<(Duration, NodeId)>,
-    crash_chance: f64,
+    /// With when each comes back.
+    failed: Vec<(Duration, NodeId)>,
+    fault_chance: f64,
 }
 
 impl Shop {
@@ -156,8 +156,8 @@ impl Shop {
         let (loss, failed_effect) = (sim.dice.pick(&[0.0, 0.02]), sim.dice.pick(&[0.0, 0.6]));
         sim.set_weather(Weather { loss, reordering: 0.05, ..Weather::default() });
         sim.set_hazards(Hazards { failed_effect, held_batch: 0.2, ..Hazards::default() });
-        let crash_chance = sim.dice.pick(&[0.0, 0.005, 0.02]);
-        Self { seats_tried: 0, holding: BTreeMap::new(), crashed: Vec::new(), crash_chance }
+        let fault_chance = sim.dice.pick(&[0.0, 0.005, 0.02]);
+        Self { seats_tried: 0, holding: BTreeMap::new(), failed: Vec::new(), fault_chance }
     }
 
     /// With those that the file lacks.
@@ -185,14 +185,27 @@ impl Shop {
                 sim.begin_move(gateway, &object, sim.site_of(gateway));
             }
         }
-        let (now, victim) = (sim.now, sim.any_node());
-        self.crashed.extract_if(.., |(at, _)| *at <= now).for_each(|(_, id)| sim.revive(id));
-        if sim.dice.chance(self.crash_chance) && self.crashed.len() < 2 && sim.health().is_ok() {
-            sim.crash(victim);
-            self.crashed.push((now + sim.dice.span(ms(100)..secs(3)), victim));
-        }
+        self.trouble(sim);
         let gap = sim.dice.span(us(500)..ms(30));
         sim.run_for(gap);
+    }
+
+    fn trouble(&mut self, sim: &mut Sim) {
+        const FAULTS: [fn(&mut Sim, NodeId); 5] =
+            [Sim::crash, Sim::kill, Sim::pause, Sim::destroy, |sim, id| sim.isolate(&[id])];
+        let (now, victim) = (sim.now, sim.any_node());
+        for (_, id) in self.failed.extract_if(.., |(at, _)| *at <= now) {
+            sim.mend_links();
+            sim.revive(id);
+        }
+        if sim.dice.chance(self.fault_chance)
+            && self.failed.len() < 2
+            && sim.health().is_ok()
+            && sim.may_spoil_disk(victim)
+        {
+            sim.dice.pick(&FAULTS)(sim, victim);
+            self.failed.push((now + sim.dice.span(ms(100)..secs(3)), victim));
+        }
     }
 
     fn buy(&mut self, sim: &mut Sim) {

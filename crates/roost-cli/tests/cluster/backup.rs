@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures_util::future::join_all;
-use roost_client::Client;
+use roost_client::{Client, Method};
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, ROOST, Writers, call, get, put, read, roost, until};
@@ -75,6 +75,41 @@ async fn a_fresh_cluster_gets_equal_objects_with_their_timers_keys_and_places() 
     put(&client, "r/9 é", "newer").await;
     new.roost(&["import", file.to_str().unwrap()]).await.ok();
     assert_eq!(get(&client, "r/9 é").await, "newer");
+}
+
+#[tokio::test]
+async fn a_client_of_the_old_cluster_is_served_by_the_restored_one() {
+    let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
+    let (before, ids) = (old.client("nyc1-0"), ["in the file", "born later"]);
+    put(&before, ids[0], "exported").await;
+    let export = old.roost(&["export", "-"]).await.ok();
+    let mut seen = 0;
+    for id in ids.repeat(5) {
+        let put = before.object("register", id).call::<()>("put", &json!({"value": "lost"})).await;
+        seen = seen.max(put.unwrap().version);
+    }
+
+    assert!(import_from_pipe(&new, "-", &export));
+    for (id, value) in ids.into_iter().zip([json!("exported"), json!(null)]) {
+        let path = format!("/v1/objects/register/{}/get", id.replace(' ', "%20"));
+        let read: Value = new.client("lon1-0").request(Method::GET, &path, &()).await.unwrap();
+        assert_eq!(read["result"], value);
+        assert!((seen + 1..1 << 53).contains(&read["version"].as_u64().unwrap()), "{read}");
+    }
+}
+
+#[tokio::test]
+async fn an_import_that_is_run_again_brings_back_neither_a_deleted_object_nor_its_pin() {
+    let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
+    create_hall_with_hold(&old.client("nyc1-0"), "hall").await;
+    old.roost(&["move", "seatmap", "hall", "lon4", "--pin"]).await.ok();
+    let export = old.roost(&["export", "-"]).await.ok();
+
+    assert!(import_from_pipe(&new, "-", &export));
+    new.client("nyc1-0").object("seatmap", "hall").delete().await.unwrap();
+    assert!(import_from_pipe(&new, "-", &export));
+    let hall = new.roost(&["inspect", "seatmap", "hall", "--json"]).await.json();
+    assert_eq!(json!([hall["exists"], hall["pinned"], hall["timers"]]), json!([false, false, []]));
 }
 
 #[tokio::test]
@@ -217,11 +252,11 @@ async fn an_object_that_is_refused_strands_no_other() {
 
     let export = old.roost(&["export", "-"]).await.ok().replace("lon4", "mars");
     let [header, first, second, _] = export.lines().collect::<Vec<_>>()[..] else { panic!() };
-    let records = format!("{first}\n{second}\n");
+    let records = format!("{header}\n{first}\n{second}\n");
     let digest = ring::digest::digest(&ring::digest::SHA256, records.as_bytes());
     let sha256: String = digest.as_ref().iter().map(|byte| format!("{byte:02x}")).collect();
     let (file, trailer) = (new.dir().join("export.jsonl"), json!({"objects": 2, "sha256": sha256}));
-    std::fs::write(&file, format!("{header}\n{records}{trailer}\n")).unwrap();
+    std::fs::write(&file, format!("{records}{trailer}\n")).unwrap();
 
     let error = new.roost(&["import", file.to_str().unwrap()]).await.error();
     assert!(error.contains("register/pinned") && error.contains("lacks"), "{error}");

@@ -4,7 +4,7 @@
 
 use roost_core::bugs::Bug;
 use roost_core::ids::NodeId;
-use roost_sim::{Ask, Call, Class, Cue, Object, Sim, ms, run_seed, run_seeds, secs};
+use roost_sim::{Ask, Call, Class, Cue, Object, Sim, ms, run_restore, run_seed, run_seeds, secs};
 
 use crate::{cluster_with_register, get, put};
 
@@ -166,5 +166,22 @@ fn random_stories_find_bugs_unaided() {
         };
         let found = run_seeds(0..300, 1, 1, story).failures;
         assert!(!found.is_empty(), "{bug:?} was missed");
+    }
+}
+
+#[test]
+fn restores_find_bugs_unaided() {
+    for (bug, complaints) in [
+        (Bug::UnheededEpoch, &["in the cut", "stuck", "its seat", "its cart", "refunded"][..]),
+        (Bug::ForgottenMailInTransit, &["stuck", "its cart"]),
+        (Bug::ForgottenLineage, &["charged twice"]),
+    ] {
+        let story = |seed| {
+            bug.plant();
+            run_restore(seed)
+        };
+        let found = run_seeds(0..30, 1, 1, story).failures;
+        let is_its = |why: &String| complaints.iter().any(|complaint| why.contains(complaint));
+        assert!(found.iter().any(|(_, why)| is_its(why)), "{bug:?} was missed: {found:?}");
     }
 }

@@ -35,11 +35,18 @@ struct Crowd {
 
 impl Buyers {
     pub fn start(cluster: &Cluster, seed: u64) -> Self {
+        Self::crowd(cluster, seed, 1)
+    }
+
+    pub fn crowd(cluster: &Cluster, seed: u64, at_each_node: u64) -> Self {
         let (mut tasks, crowd) = (JoinSet::new(), Arc::<Crowd>::default());
         let mut dice = fastrand::Rng::with_seed(seed);
         for node in &cluster.nodes {
             let client = cluster.roaming_client(&node.name);
-            tasks.spawn(shop(client, node.site.clone(), dice.fork(), Arc::clone(&crowd)));
+            for number in 0..at_each_node {
+                let name = (node.site.clone(), number);
+                tasks.spawn(shop(client.clone(), name, dice.fork(), Arc::clone(&crowd)));
+            }
         }
         Self { tasks, crowd }
     }
@@ -58,14 +65,14 @@ impl Buyers {
 
 async fn shop(
     client: Client,
-    site: String,
+    (site, number): (String, u64),
     mut dice: fastrand::Rng,
     crowd: Arc<Crowd>,
 ) -> Vec<Order> {
     let mut orders = Vec::new();
     while !crowd.stop.load(Ordering::Relaxed) {
         tokio::time::sleep(PAUSE).await;
-        let buyer = format!("{site}-{}", orders.len());
+        let buyer = format!("{site}-{number}-{}", orders.len());
         call(&client, "queue", SALE, "join", json!({"buyer": buyer})).await;
         call(&client, "queue", SALE, "admit", json!({"count": 1})).await;
 

@@ -4,6 +4,7 @@
 
 mod buyers;
 mod payment_server;
+mod restore;
 mod wrong_clocks;
 
 use std::collections::BTreeMap;
@@ -36,10 +37,7 @@ async fn each_charge_ends_in_one_sale_or_one_refund() {
     for order in buyers.stop().await {
         ended.push((final_stage(&client, &order).await, order));
     }
-    until("no request is stalled", async || {
-        (payments.books.lock().unwrap().stalled == 0).then_some(())
-    })
-    .await;
+    payments.until_none_is_stalled().await;
 
     assert_seats_match(&client, &ended).await;
     let books = payments.books.lock().unwrap();
@@ -109,10 +107,7 @@ async fn assert_seats_match(client: &Client, ended: &[(Stage, Order)]) {
 fn assert_books_match(books: &Books, ended: &[(Stage, Order)]) {
     let mut matched = 0;
     for (stage, order) in ended {
-        let is_its = |reference: &String| reference.starts_with(&format!("{}/", order.id));
-        let charges = books.charges.iter().filter(|(reference, _)| is_its(reference));
-        let charges: Vec<u64> = charges.flat_map(|(_, amounts)| amounts.clone()).collect();
-        let refunded = books.refunds.iter().any(is_its);
+        let (charges, refunded) = books.of(&order.id);
         let paid_once = charges == [2 * SEAT_PRICE_CENTS];
         let agrees = match stage {
             Stage::Sold => paid_once && !refunded,

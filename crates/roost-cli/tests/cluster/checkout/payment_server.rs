@@ -10,6 +10,8 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
+use crate::harness::until;
+
 pub const DECLINED_CARD: &str = "declined";
 /// Is charged, but every answer about it is an error.
 pub const JINXED_CARD: &str = "jinxed";
@@ -22,9 +24,19 @@ pub struct Books {
     pub charges: BTreeMap<String, Vec<u64>>,
     pub refunds: BTreeSet<String>,
     pub faults: BTreeMap<Fault, usize>,
-    answers_by_key: BTreeMap<String, u16>,
+    pub answers_by_key: BTreeMap<String, u16>,
     /// Stalled requests that will still be acted on.
     pub stalled: usize,
+}
+
+impl Books {
+    /// What the order was charged, and whether it was refunded.
+    pub fn of(&self, order: &str) -> (Vec<u64>, bool) {
+        let prefix = format!("{order}/");
+        let charges = self.charges.iter().filter(|(reference, _)| reference.starts_with(&prefix));
+        let refunded = self.refunds.iter().any(|reference| reference.starts_with(&prefix));
+        (charges.flat_map(|(_, amounts)| amounts.clone()).collect(), refunded)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,6 +87,11 @@ impl PaymentServer {
         server
     }
 
+    pub async fn until_none_is_stalled(&self) {
+        let is_calm = async || (self.books.lock().unwrap().stalled == 0).then_some(());
+        until("no request is stalled", is_calm).await;
+    }
+
     async fn serve(self: Arc<Self>, mut stream: BufReader<TcpStream>) -> io::Result<()> {
         let mut repeat = None;
         loop {
@@ -118,12 +135,14 @@ impl PaymentServer {
     fn act(&self, Request { is_refund, key, body }: &Request) -> u16 {
         let mut books = self.books.lock().unwrap();
         let reference = body["reference"].as_str().unwrap().to_owned();
-        let status = if let Some(&first) = books.answers_by_key.get(key) {
+        let status = if !is_refund && books.refunds.contains(&reference) {
+            402
+        } else if let Some(&first) = books.answers_by_key.get(key) {
             first
         } else if *is_refund {
             books.refunds.insert(reference);
             200
-        } else if body["card"] == DECLINED_CARD || books.refunds.contains(&reference) {
+        } else if body["card"] == DECLINED_CARD {
             402
         } else {
             books

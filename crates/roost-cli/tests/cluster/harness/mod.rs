@@ -44,6 +44,14 @@ impl Ran {
         serde_json::from_str(&self.ok()).expect("the output is JSON")
     }
 
+    /// The standard error of a command that must have succeeded.
+    #[track_caller]
+    pub fn remarks(self) -> String {
+        let stderr = String::from_utf8_lossy(&self.0.stderr).into_owned();
+        self.ok();
+        stderr
+    }
+
     /// The message of a command that must have failed.
     #[track_caller]
     pub fn error(self) -> String {

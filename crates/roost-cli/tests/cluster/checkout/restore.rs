@@ -1,0 +1,125 @@
+//! Orders that were under way at an export end well in a restored cluster, though the old one went
+//! on with them at the same payment server.
+//!
+//! Set `ROOST_BUYERS` for more than one buyer at each node.
+
+use std::path::Path;
+use std::time::Instant;
+
+use futures_util::{StreamExt, stream};
+use larkspur::checkout::Stage;
+use roost_client::Client;
+use serde_json::{Value, json};
+
+use super::buyers::{Buyers, Order};
+use super::payment_server::PaymentServer;
+use super::{SALE, assert_seats_match, final_stage};
+use crate::harness::{Cluster, call, get, read, roost, until};
+
+async fn cluster_that_pays_at(payments: &PaymentServer) -> Cluster {
+    let mut cluster = Cluster::empty();
+    cluster.environment.push((larkspur::payments::URL_SETTING, payments.url.clone()));
+    cluster.run_dev().await;
+    cluster
+}
+
+#[tokio::test]
+async fn each_order_in_an_export_ends_in_one_sale_or_one_refund() {
+    let setting = |name| std::env::var(name).map_or(1, |number| number.parse().unwrap());
+    let payments = PaymentServer::start(setting("ROOST_SEED")).await;
+    let mut old = cluster_that_pays_at(&payments).await;
+    call(&old.client("nyc1-0"), "seatmap", SALE, "create", json!({"seats": 1_000_000})).await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+
+    let crowd = setting("ROOST_BUYERS");
+    let (buyers, began) = (Buyers::crowd(&old, setting("ROOST_SEED"), crowd), Instant::now());
+    buyers.place_orders(100 * crowd).await;
+    println!("{:.0} orders a second", (100 * crowd) as f64 / began.elapsed().as_secs_f64());
+    export_in_trouble(&mut old, file.path()).await;
+    buyers.place_orders(30 * crowd).await;
+    let orders = buyers.stop().await;
+    drop(old);
+    payments.until_none_is_stalled().await;
+
+    let new = cluster_that_pays_at(&payments).await;
+    new.roost(&["import", file.path().to_str().unwrap()]).await.ok();
+    let client = new.client("nyc4-0");
+    let (ended, under_way) = end_restored_orders(&client, orders).await;
+    payments.until_none_is_stalled().await;
+    assert_seats_match(&client, &ended).await;
+    let books = payments.books.lock().unwrap();
+    for (stage, order) in &ended {
+        let (charges, refunded) = books.of(&order.id);
+        let is_paid = charges.len() == 1 && !refunded;
+        assert!(
+            charges.len() <= 1 && is_paid == (*stage == Stage::Sold),
+            "{order:?} is {stage:?}, with charges {charges:?} and refunded: {refunded}"
+        );
+    }
+    let sold = ended.iter().filter(|(stage, _)| *stage == Stage::Sold).count();
+    println!(
+        "{} orders in the cut; {under_way} under way after the import; {sold} sold",
+        ended.len()
+    );
+    assert!(under_way > 0 && sold > 0);
+}
+
+/// The hall moves meanwhile, and the node that it leaves is killed.
+async fn export_in_trouble(cluster: &mut Cluster, file: &Path) {
+    let dir = cluster.dir().to_str().unwrap().to_owned();
+    let export = async {
+        let began = Instant::now();
+        roost(&["export", "--dir", &dir, file.to_str().unwrap()]).await.ok();
+        println!("the export took {:.1?}", began.elapsed());
+    };
+    let trouble = async {
+        cluster.roost(&["move", "seatmap", SALE, "nyc3", "--pin"]).await.ok();
+        cluster.kill(&["nyc1-0"]).await;
+    };
+    tokio::join!(export, trouble);
+}
+
+/// Those that the cluster has, and how many of them had yet to end.
+async fn end_restored_orders(client: &Client, orders: Vec<Order>) -> (Vec<(Stage, Order)>, usize) {
+    let status = async |order: Order| {
+        let stage: Option<Stage> = read(client, "checkout", &order.id, "status").await;
+        let under_way =
+            matches!(stage?, Stage::Reserving | Stage::Paying | Stage::Refunding { .. });
+        Some((under_way, final_stage(client, &order).await, order))
+    };
+    let (mut ended, mut orders, mut under_way) = (Vec::new(), orders, 0);
+    // The latest first, before they end.
+    orders.sort_by_key(|order| std::cmp::Reverse(order.seats));
+    let mut statuses = stream::iter(orders).map(status).buffer_unordered(256);
+    while let Some(status) = statuses.next().await {
+        let Some((was_under_way, stage, order)) = status else { continue };
+        under_way += usize::from(was_under_way);
+        ended.push((stage, order));
+    }
+    (ended, under_way)
+}
+
+/// Release 0.1.0 wrote the file while an order waited for the answer to its charge.
+#[tokio::test]
+async fn an_export_of_format_1_is_restored_with_a_notice_and_its_effect_keeps_its_key() {
+    const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/export-1.jsonl");
+    const KEY: &str = "8bf9b68bd60d30ddc006b08d2497f908";
+    let payments = PaymentServer::start(1).await;
+    let cluster = cluster_that_pays_at(&payments).await;
+    let notice = cluster.roost(&["import", FILE]).await.remarks();
+    assert!(notice.contains("is not one cut") && notice.contains("Imported 5 "), "{notice}");
+
+    let client = cluster.client("lon1-0");
+    assert_eq!(get(&client, "price").await, 40);
+    assert_eq!(read::<Value>(&client, "log", "sales", "read").await, json!(["first"]));
+    until("the charge is made again", async || {
+        payments.books.lock().unwrap().answers_by_key.contains_key(KEY).then_some(())
+    })
+    .await;
+    until("the order, whose lock has lapsed, is refunded", async || {
+        let stage = read(&client, "checkout", "ada~1", "status").await;
+        matches!(stage, Stage::Refunded { .. }).then_some(())
+    })
+    .await;
+    assert_eq!(payments.books.lock().unwrap().of("ada~1"), (vec![4_500], true));
+}
