@@ -79,6 +79,14 @@ impl Sim {
 
     /// Plays the outside world.
     pub(crate) fn run_effect(&mut self, id: NodeId, run: EffectRun) {
+        let flaw = self.process(id).and_then(|process| process.flaw);
+        if let Some(failure) = flaw.and_then(|flaw| flaw.failure(None, &run.name)) {
+            return self.deliver_after(
+                ms(1),
+                id,
+                Input::EffectDone(run.ticket, Err(failure)).into(),
+            );
+        }
         let output = self.payments.serve(&run).unwrap_or_else(|| {
             let Charge { token } = serde_json::from_slice(&run.args).expect("a diarist's effect");
             let first = *self.audit.effects.entry(run.key.clone()).or_insert(token);
@@ -106,8 +114,14 @@ impl Sim {
             diary.into_iter().for_each(|note| ledger.enter(&diarist, note));
         }
         ledger.balance(&self.audit)?;
+        let cores = self.nodes().filter_map(|id| self.core(id));
+        let failed: u64 = cores.map(|core| core.owners().failed_work().total()).sum();
+        if failed > 0 {
+            return Err(format!("{failed} pieces of work are still counted as failed"));
+        }
+        self.tally.add("messages discarded", ledger.discarded.len() as u64);
         self.tally.add("timers rung", ledger.rang.len() as u64);
-        self.tally.add("messages delivered", ledger.sent.len() as u64);
+        self.tally.add("messages delivered", ledger.received.len() as u64);
         Ok(())
     }
 }
@@ -120,6 +134,7 @@ struct Ledger {
     sent: BTreeSet<u64>,
     received: BTreeSet<u64>,
     replied: BTreeSet<u64>,
+    discarded: BTreeSet<u64>,
     charged: BTreeSet<u64>,
     settled: BTreeSet<u64>,
     stuffed: BTreeSet<u64>,
@@ -144,6 +159,7 @@ impl Ledger {
                 self.received.insert(token)
             }
             Note::Replied { token } => self.replied.insert(token),
+            Note::Discarded { token } => self.discarded.insert(token),
             Note::Charged { token } => self.charged.insert(token),
             Note::Stuffed { token } => self.stuffed.insert(token),
             Note::Settled { token, .. } => self.settled.insert(token),
@@ -163,12 +179,15 @@ impl Ledger {
             None,
             "`not_applied` was false"
         );
+        let both = self.discarded.intersection(&self.received).next();
+        assert_eq!(both, None, "a message was applied, and its sender heard that it was discarded");
+        let kept = &self.sent - &self.discarded;
         let effects: BTreeSet<_> = audit.effects.values().copied().collect();
         assert_eq!(effects.len(), audit.effects.len(), "an effect ran under two keys");
         for (what, begun, ended) in [
             ("alarms set and rung", &self.set, &self.rang),
-            ("messages sent and received", &self.sent, &self.received),
-            ("messages sent and answered", &self.sent, &self.replied),
+            ("messages sent and received", &kept, &self.received),
+            ("messages sent and answered", &kept, &self.replied),
             ("effects recorded and run", &self.charged, &effects),
             ("effects recorded and settled", &self.charged, &self.settled),
         ] {
@@ -178,7 +197,8 @@ impl Ledger {
             }
         }
         for (pair, (sent, received)) in &self.pairs {
-            assert_eq!(sent, received, "messages of {pair:?} came out of order");
+            let sent: Vec<_> = sent.iter().copied().filter(|it| kept.contains(it)).collect();
+            assert_eq!(&sent, received, "messages of {pair:?} came out of order");
         }
         Ok(())
     }

@@ -24,6 +24,7 @@ pub enum Note {
     Sent { token: u64, to: String },
     Received { token: u64, from: String },
     Replied { token: u64 },
+    Discarded { token: u64 },
     Charged { token: u64 },
     Settled { token: u64, paid: bool },
     Stuffed { token: u64 },
@@ -134,9 +135,13 @@ impl Diarist {
 
     #[roost(internal)]
     fn replied(&mut self, token: u64, outcome: Outcome<u64>) {
-        if outcome == Ok(token) {
-            self.diary.push(&Note::Replied { token });
-        }
+        match outcome {
+            Ok(echo) if echo == token => self.diary.push(&Note::Replied { token }),
+            Err(why) if why.refusal() == Some("discarded") => {
+                self.diary.push(&Note::Discarded { token })
+            }
+            _ => return,
+        };
     }
 
     #[roost(internal)]

@@ -29,6 +29,7 @@ pub mod diarist;
 mod dice;
 mod faults;
 mod finish;
+mod flaws;
 mod inspect;
 mod invariants;
 mod link;
@@ -36,6 +37,7 @@ mod machine;
 mod membership;
 mod nemesis;
 mod network;
+mod on_call;
 mod payments;
 mod restores;
 mod run;
@@ -58,6 +60,7 @@ pub use backups::{Backup, Meanwhile};
 pub use cue::Cue;
 pub use dice::{Seed, ms, poisson_gap, secs, us};
 pub use faults::Hazards;
+pub use flaws::Flaw;
 pub use link::Packet;
 pub use nemesis::Nemesis;
 pub use network::Weather;
@@ -184,6 +187,10 @@ impl Sim {
 
     pub fn now(&self) -> Duration {
         self.now
+    }
+
+    pub fn payments(&self) -> &payments::Payments {
+        &self.payments
     }
 
     pub fn run_for(&mut self, span: Duration) {

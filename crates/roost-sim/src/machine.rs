@@ -17,6 +17,7 @@ use roost_sdk::runtime::Classes;
 
 use crate::clock::Clock;
 use crate::dice::{ms, us};
+use crate::flaws::{Build, Flaw};
 use crate::{Event, Sim, trace};
 
 /// A real driver flushes after a bounded number of turns too.
@@ -49,6 +50,7 @@ pub struct Process {
     pub node: Node,
     /// The build that it started with.
     classes: Arc<dyn Classes>,
+    pub flaw: Option<Flaw>,
     pub paused: bool,
     /// Steps left until it dies in the middle of one.
     pub doomed_in: Option<u32>,
@@ -152,6 +154,7 @@ impl Sim {
         machine.process = Some(Process {
             node,
             classes: self.classes.clone(),
+            flaw: None,
             paused: false,
             doomed_in: None,
             writing: Vec::new(),
@@ -252,7 +255,7 @@ impl Sim {
         while turns < limit
             && let Some(turn) = process.node.next_turn(now)
         {
-            let turn = turn.run(&*process.classes);
+            let turn = turn.run(&Build { classes: &*process.classes, flaw: process.flaw });
             turns += 1;
             if self.dice.chance(self.hazards.slow_turn) {
                 self.tally.note("fault: slow turn");

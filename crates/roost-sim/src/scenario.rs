@@ -55,6 +55,10 @@ fn storm(sim: &mut Sim, traffic: &mut Traffic) {
         // Long enough for absent members to be replaced, and deleted objects to retire.
         (span, nemesis.max_outage, traffic.max_gap) = (secs(50), secs(32), secs(2));
     }
+    if traffic.mix.errands > 0.0 && sim.dice.bool() {
+        sim.flaw_builds_at_random();
+        traffic.mix.reviews = sim.dice.pick(&[0.0, 0.6]);
+    }
     nemesis.run_for(sim, traffic, span);
     if sim.dice.chance(0.004) {
         traffic.stop_retrying();

@@ -12,6 +12,7 @@ use crate::ask::{Ask, Object, plain_request};
 use crate::audit::{Errand, diarist_key};
 use crate::calls::{read, read_all, write};
 use crate::dice::{Dice, ms, us};
+use crate::on_call::OnCall;
 
 const DIARISTS: [&str; 3] = ["ann", "bob@nyc2", "cy"];
 const SESSIONS: u32 = 3;
@@ -24,6 +25,8 @@ pub struct Mix {
     pub deletes: f64,
     pub errands: f64,
     pub watches: f64,
+    /// The chance that an operator also looks at failed work, or acts on it.
+    pub reviews: f64,
     /// Of the moves, those that pin, confine or free the object. Of the calls, those with a hint.
     pub wishes: f64,
     /// The chance that an act is followed at once by another.
@@ -54,6 +57,7 @@ pub struct Traffic {
     free_keys: Vec<(u32, u32)>,
     last_key: u32,
     watches: Vec<ClientId>,
+    on_call: OnCall,
 }
 
 impl Traffic {
@@ -68,6 +72,7 @@ impl Traffic {
             free_keys: Vec::new(),
             last_key: 1 << 20,
             watches: Vec::new(),
+            on_call: OnCall::default(),
         }
     }
 
@@ -91,6 +96,7 @@ impl Traffic {
             deletes: dice.pick(&[0.0, 0.0, 0.01, 0.1]),
             errands: dice.pick(&[0.0, 0.0, 0.2]),
             watches: dice.pick(&[0.0, 0.0, 0.1]),
+            reviews: 0.0,
             wishes: dice.pick(&[0.0, 0.5]),
             bursts: dice.pick(&[0.0, 0.0, 0.0, 0.6]),
             chases: dice.pick(&[0.0, 0.3, 0.6]),
@@ -154,6 +160,10 @@ impl Traffic {
     }
 
     fn act(&mut self, sim: &mut Sim) {
+        if self.mix.reviews > 0.0 && sim.dice.chance(self.mix.reviews) {
+            let diarist = diarist_key(sim.dice.pick(&DIARISTS));
+            self.on_call.act(sim, diarist);
+        }
         let anywhere = sim.any_gateway();
         let gateway = self.crowd.filter(|_| sim.dice.chance(0.9)).unwrap_or(anywhere);
         let object = sim.dice.pick(&self.objects);

@@ -1,8 +1,7 @@
 //! One small app in several builds: a good one, and others that lack or botch part of it.
 
-use roost_sdk::{
-    App, Cell, Class, Effect, EffectError, List, Outcome, Refusal, State, Turn, class, data,
-};
+use roost_sdk::{App, Cell, Class, Effect, List, Outcome, Refusal, State, Turn, class, data};
+use roost_sim::ms;
 
 #[derive(State)]
 pub struct Clerk {
@@ -37,6 +36,12 @@ impl Clerk {
     /// With no callback.
     pub fn mail_all(&mut self, turn: &mut Turn<Self>, from: u64, count: u64) {
         (from..from + count).for_each(|token| turn.run(Mail { token }));
+    }
+
+    /// Sends `count` messages now, and again every 100 ms.
+    pub fn flood(&mut self, turn: &mut Turn<Self>, book: String, count: u64) {
+        (0..count).for_each(|_| turn.send(&book, Book::CALL.enter(1, None)));
+        turn.set_timer("flood", turn.now() + ms(100), Self::CALL.flood(&book, count));
     }
 
     pub fn mail_and_quit(&mut self, turn: &mut Turn<Self>, panics: bool) {
@@ -83,7 +88,7 @@ macro_rules! book {
 
             pub fn enter_later(&mut self, turn: &mut Turn<Self>, number: u64) {
                 let call = Self::CALL.$enter(number, $(<$kind>::default())?);
-                turn.set_timer("enter", turn.now() + std::time::Duration::from_secs(1), call);
+                turn.set_timer("enter", turn.now() + ms(1000), call);
             }
 
             pub fn numbers(&self) -> Vec<u64> {
@@ -117,10 +122,7 @@ pub fn with_book<B: Class>() -> App {
     without_book().with_class::<B>()
 }
 
-pub fn with_mail(handler: fn() -> Result<(), EffectError>) -> App {
-    with_book::<Book>().with_effect(move |_key, _: Mail| async move { handler() })
-}
-
+/// The simulator plays the handler of [`Mail`].
 pub fn good() -> App {
-    with_mail(|| Ok(()))
+    with_book::<Book>()
 }

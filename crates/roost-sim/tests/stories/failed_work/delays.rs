@@ -1,14 +1,14 @@
 //! What happens to work that fails, with no operator.
 
 use roost_sdk::App;
-use roost_sim::{object_key, secs, us};
+use roost_sim::{Flaw, object_key, secs, us};
 use serde_json::json;
 
 use super::builds::{
     BookThatPanicsAtTwo, BookWithoutArgument, BookWithoutMethod, UNLUCKY, good, with_book,
     without_book,
 };
-use super::{ann, book, cluster_of, deploy, heard, numbers, post, tell};
+use super::{ann, book, cluster_of, deploy, flaw_every_build, heard, numbers, post, tell};
 use crate::raw::write_request;
 
 fn messages_wait_in_order_under(build: App) {
@@ -85,6 +85,18 @@ fn an_effect_with_one_attempt_runs_though_its_owner_crashes_as_it_begins() {
         recorded += usize::from(heard != json!([]));
     }
     assert!(recorded > 0, "no crash came late enough");
+}
+
+#[test]
+fn an_effect_that_the_build_lacks_or_panics_in_uses_up_no_attempt() {
+    for panics in [false, true] {
+        let mut sim = cluster_of(good());
+        flaw_every_build(&mut sim, Flaw { class: None, name: "mail", panics });
+        tell(&mut sim, &ann(), "mail", json!({"token": 1}));
+        assert_eq!(heard(&mut sim), json!([]));
+        deploy(&mut sim, good());
+        assert_eq!(heard(&mut sim), json!(["ok"]));
+    }
 }
 
 #[test]

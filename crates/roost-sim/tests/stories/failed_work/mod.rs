@@ -1,14 +1,18 @@
 //! A deploy may delay messages, timers, callbacks and effects. It never drops them.
 
 mod builds;
+mod checkouts;
 mod delays;
+mod keeping;
 
 use roost_core::ids::ObjectKey;
-use roost_sdk::App;
-use roost_sim::{Seed, Sim, object_key, secs};
+use roost_core::owner::{FailedOrder, FailedPage, FailedReport};
+use roost_core::request::Operation;
+use roost_sdk::{App, Outcome};
+use roost_sim::{Flaw, Seed, Sim, object_key, plain_request, secs};
 use serde_json::{Value, json};
 
-use crate::raw::{read, write};
+use crate::raw::{answer, read, write};
 use crate::restart_in_turn;
 
 fn ann() -> ObjectKey {
@@ -50,4 +54,27 @@ fn numbers(sim: &mut Sim) -> Value {
 
 fn heard(sim: &mut Sim) -> Value {
     read(sim, sim.node("nyc4"), &ann(), "heard", json!({}))
+}
+
+fn flaw_every_build(sim: &mut Sim, flaw: Flaw) {
+    sim.nodes().for_each(|id| sim.flaw_build(id, flaw));
+}
+
+fn order(sim: &mut Sim, object: &ObjectKey, order: FailedOrder) -> Outcome<Value> {
+    let answer = answer(sim, sim.node("nyc4"), plain_request(object, Operation::Failed(order)));
+    answer.result.map(|json| serde_json::from_slice(&json).unwrap())
+}
+
+#[track_caller]
+fn only_failed(sim: &mut Sim, object: &ObjectKey) -> FailedReport {
+    let page = order(sim, object, FailedOrder::List { after: 0 }).unwrap();
+    let FailedPage { work, .. } = serde_json::from_value(page).unwrap();
+    let [work] = work.try_into().unwrap();
+    work
+}
+
+/// The sum of the nodes' gauges.
+fn count_failed(sim: &Sim) -> u64 {
+    let cores = sim.nodes().filter_map(|id| sim.core(id));
+    cores.map(|core| core.owners().failed_work().total()).sum()
 }

@@ -1,0 +1,150 @@
+//! Failed work is bounded, goes wherever its object does, and obeys an operator.
+
+use roost_core::owner::FailedOrder::{Discard, Retry, Show};
+use roost_core::request::{Placement, Problem};
+use roost_sdk::failed::{Cause, Kind};
+use roost_sim::{Hazards, Sim, metros, object_key, secs};
+use serde_json::json;
+
+use super::builds::{BookThatPanicsAtTwo, good, with_book, without_book};
+use super::{
+    ann, book, cluster_of, count_failed, deploy, heard, numbers, only_failed, order, post, tell,
+};
+use crate::raw::{inspect, place, write, write_request};
+
+/// The book has entered 1 and fails at 2. Behind that, 3 waits in the book and 4 at its sender.
+fn cluster_stuck_at_two() -> Sim {
+    let mut sim = cluster_of(with_book::<BookThatPanicsAtTwo>());
+    post(&mut sim, &ann(), &[1, 2, 3]);
+    post(&mut sim, &ann(), &[4]);
+    sim
+}
+
+fn fail_effects(sim: &mut Sim, chance: f64) {
+    sim.set_hazards(Hazards { failed_effect: chance, ..Hazards::default() });
+}
+
+#[test]
+fn a_failed_message_is_shown_with_its_sender_arguments_and_error() {
+    let mut sim = cluster_stuck_at_two();
+    let number = only_failed(&mut sim, &book()).number;
+    let shown = order(&mut sim, &book(), Show(number)).unwrap();
+    let facts = ["kind", "name", "from", "cause", "error", "arguments"].map(|it| &shown[it]);
+    let arguments = r#"{"number":2,"note":null}"#;
+    assert_eq!(facts, ["message", "enter", "clerk/ann@nyc1", "crashed", "a bug", arguments]);
+}
+
+#[test]
+fn a_failed_message_outlasts_a_move_a_failover_and_an_export() {
+    let mut sim = cluster_stuck_at_two();
+    let number = only_failed(&mut sim, &book()).number;
+    let assert_kept = |sim: &mut Sim| {
+        sim.run_for(secs(5));
+        assert_eq!((only_failed(sim, &book()).number, count_failed(sim)), (number, 1));
+        assert_eq!((numbers(sim), heard(sim)), (json!([1]), json!(["ok"])));
+    };
+    let to_new_york = Placement { site: Some(sim.site("nyc2")), ..Placement::default() };
+    place(&mut sim, &book(), to_new_york).result.unwrap();
+    assert_kept(&mut sim);
+    sim.destroy(sim.owner(&book()).unwrap());
+    assert_kept(&mut sim);
+
+    let backup = sim.export();
+    let mut sim = sim.into_successor(&metros(&[5, 5]), secs(1));
+    deploy(&mut sim, with_book::<BookThatPanicsAtTwo>());
+    sim.import(&backup);
+    assert_kept(&mut sim);
+
+    post(&mut sim, &ann(), &[5]);
+    deploy(&mut sim, good());
+    assert_eq!(numbers(&mut sim), json!([1, 2, 3, 4, 5]));
+    assert_eq!((heard(&mut sim), count_failed(&sim)), (json!(vec!["ok"; 5]), 0));
+}
+
+#[test]
+fn a_discarded_message_is_never_applied_and_its_sender_hears_so() {
+    let mut sim = cluster_stuck_at_two();
+    let number = only_failed(&mut sim, &book()).number;
+    order(&mut sim, &book(), Discard(number)).unwrap();
+    deploy(&mut sim, good());
+    assert_eq!(numbers(&mut sim), json!([1, 3, 4]));
+    assert_eq!(heard(&mut sim), json!(["ok", "discarded", "ok", "ok"]));
+    let too_late = order(&mut sim, &book(), Retry(number)).unwrap_err();
+    assert_eq!((too_late.refusal(), count_failed(&sim)), (Some("no_such_work"), 0));
+}
+
+#[test]
+fn a_failing_timer_is_listed_until_it_is_replaced_or_discarded() {
+    let mut sim = cluster_of(with_book::<BookThatPanicsAtTwo>());
+    tell(&mut sim, &book(), "enter_later", json!({"number": 2}));
+    assert_eq!(only_failed(&mut sim, &book()).kind, Kind::Timer);
+    tell(&mut sim, &book(), "enter_later", json!({"number": 1}));
+    assert_eq!(count_failed(&sim), 0);
+
+    tell(&mut sim, &book(), "enter_later", json!({"number": 2}));
+    let number = only_failed(&mut sim, &book()).number;
+    order(&mut sim, &book(), Discard(number)).unwrap();
+    deploy(&mut sim, good());
+    assert_eq!((numbers(&mut sim), count_failed(&sim)), (json!([1]), 0));
+}
+
+#[test]
+fn a_deleted_object_retires_once_its_failed_callback_is_discarded() {
+    let mut sim = cluster_of(good());
+    tell(&mut sim, &ann(), "mail_and_quit", json!({"panics": true}));
+    let callback = only_failed(&mut sim, &ann());
+    assert_eq!((callback.kind, callback.next_try), (Kind::Callback, None));
+    order(&mut sim, &ann(), Discard(callback.number)).unwrap();
+    sim.run_for(secs(30));
+    assert_eq!(sim.owner(&ann()), None);
+}
+
+#[test]
+fn an_exhausted_effect_runs_again_only_when_told_and_only_if_no_callback_has_heard() {
+    let mut sim = cluster_of(good());
+    fail_effects(&mut sim, 1.0);
+    tell(&mut sim, &ann(), "mail", json!({"token": 0}));
+    tell(&mut sim, &ann(), "mail_all", json!({"from": 1, "count": 1}));
+    fail_effects(&mut sim, 0.0);
+    deploy(&mut sim, good());
+    let effect = only_failed(&mut sim, &ann());
+    assert_eq!((effect.cause, effect.tries, effect.next_try), (Cause::Exhausted, 1, None));
+
+    order(&mut sim, &ann(), Retry(effect.number)).unwrap();
+    sim.run_for(secs(3));
+    assert_eq!((heard(&mut sim), count_failed(&sim)), (json!(["effect_failed"]), 0));
+}
+
+#[test]
+fn a_new_owner_tries_the_failed_work_of_many_objects_and_many_senders() {
+    let mut sim = cluster_of(without_book());
+    let gateway = sim.node("nyc4");
+    for number in 0..300 {
+        let clerk = object_key("clerk", &format!("c{number}@nyc1"));
+        for book in [book().id(), &format!("b{number}@lon1")] {
+            write(&mut sim, gateway, &clerk, "post", json!({"book": book, "numbers": [1]}));
+        }
+    }
+    sim.run_for(secs(135));
+    assert_eq!(count_failed(&sim), 600);
+    deploy(&mut sim, good());
+    assert_eq!((numbers(&mut sim), count_failed(&sim)), (json!(vec![1; 300]), 0));
+}
+
+#[test]
+fn a_backlog_sheds_requests_and_then_puts_off_timers() {
+    const AT_ONCE: u32 = 15_000;
+    let mut sim = cluster_of(without_book());
+    sim.set_checkpoint_bytes(1 << 30);
+    deploy(&mut sim, without_book());
+    tell(&mut sim, &ann(), "flood", json!({"book": book().id(), "count": AT_ONCE}));
+    sim.run_for(secs(2));
+    let unsent = inspect(&mut sim, &ann()).unsent_messages;
+    assert!((200_000..200_000 + AT_ONCE).contains(&unsent), "{unsent}");
+    assert!(only_failed(&mut sim, &ann()).error.contains("200000 messages and effects"));
+
+    tell(&mut sim, &ann(), "hire", json!({}));
+    let mail = write_request(&ann(), "mail", json!({"token": 1}));
+    let shed = sim.request(sim.node("nyc4"), mail).unwrap().answer.unwrap_err();
+    assert_eq!(shed.0, Problem::Overloaded);
+}
