@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 
 use crate::cluster::Slot;
 use crate::codec;
+use crate::copier::row_cost;
 use crate::storage::{Patch, Space, end_of, fill_page};
 
 // An object's space is named by its key. These are its rows, by prefix.
@@ -65,6 +66,8 @@ pub(super) static CONFINEMENTS: Space = space(b"F");
 pub(super) static SLOT_TRAFFIC: Space = space(b"G");
 /// Object key, a zero and a random name: mail that waits for its import to end.
 pub(super) static HELD_MAIL: Space = space(b"H");
+/// Object key: how far its move has come.
+pub(super) static BOOKMARKS: Space = space(b"R");
 /// The empty key: the shard's epoch, and the cuts that are planned. Space `P` pins those it has made.
 pub(super) static CUTS: Space = space(b"K");
 /// The empty key: the least version that the shard gives, since the last restore.
@@ -117,7 +120,7 @@ pub(super) trait Typed: Rows {
     fn page(&self, prefix: &[u8], after: Option<&[u8]>, budget: usize) -> Stride {
         let (mut bytes, end) = (0, end_of(prefix));
         fill_page(self, rest_of(prefix, after, end.as_deref()), MAX_ROWS_PER_SCAN, |key, value| {
-            bytes += row_bytes(key, Some(value));
+            bytes += row_cost(key, Some(value));
             bytes >= budget
         })
     }
@@ -129,11 +132,6 @@ fn rest_of<'a>(prefix: &'a [u8], after: Option<&'a [u8]>, end: Option<&'a [u8]>)
 }
 
 impl<R: Rows + ?Sized> Typed for R {}
-
-/// A row's weight in a budget. Tiny rows cost more to handle than their bytes suggest.
-pub(super) fn row_bytes(key: &[u8], value: Option<&Bytes>) -> usize {
-    key.len() + value.map_or(0, Bytes::len) + 32
-}
 
 pub(super) trait Edit {
     #[must_use]

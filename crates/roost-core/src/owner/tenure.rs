@@ -165,7 +165,7 @@ impl<'a> Owner<'a> {
         self.tenure.survey = ClockSurvey::load(&self.log);
         self.load_channels();
         self.load_failed_index();
-        self.abort_inherited_transfers();
+        self.inherit_transfers();
         self.publish_confinement();
     }
 

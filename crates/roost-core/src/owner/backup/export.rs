@@ -14,9 +14,10 @@ use super::reading::{Answer, Filter, Found, Part, Query};
 use super::{PAGE_BYTES, Page, is_portable};
 use crate::bugs::Bug;
 use crate::codec;
+use crate::copier::row_cost;
 use crate::ids::{ChannelSeq, ObjectKey, ShardId, SiteId, Version};
 use crate::owner::header::Header;
-use crate::owner::layout::{row, row_bytes};
+use crate::owner::layout::row;
 use crate::owner::mail::{Contents, Item, Parcel, unsent_prefix};
 use crate::owner::moves::Arrival;
 use crate::storage::Space;
@@ -238,7 +239,7 @@ fn paginate(rows: Rows) -> Vec<Rows> {
             pages.push(std::mem::take(&mut page));
             bytes = 0;
         }
-        bytes += row_bytes(&row, Some(&value));
+        bytes += row_cost(&row, Some(&value));
         page.push((row, value));
     }
     pages.push(page);

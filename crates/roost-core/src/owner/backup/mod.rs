@@ -26,8 +26,9 @@ pub use self::orders::{Order, Status};
 pub use self::reading::{Answer, Filter, Query};
 pub use self::receipts::FileId;
 use super::layout::{
-    AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, KEY, TASK, TIMER, UNSENT, row_bytes,
+    AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, KEY, TASK, TIMER, UNSENT,
 };
+use crate::copier::row_cost;
 use crate::ids::Version;
 use crate::time::Timestamp;
 
@@ -74,6 +75,6 @@ impl<T> Page<T> {
 
 impl Page {
     pub(crate) fn bytes(&self) -> usize {
-        self.rows.iter().map(|(row, value)| row_bytes(row, Some(value))).sum()
+        self.rows.iter().map(|(row, value)| row_cost(row, Some(value))).sum()
     }
 }

@@ -11,10 +11,11 @@ use serde::{Deserialize, Serialize};
 
 use super::floor::version_floor;
 use super::{PAGE_BYTES, is_portable};
+use crate::copier::row_cost;
 use crate::ids::{ChannelSeq, ObjectKey, ShardId, Version};
 use crate::owner::channel::{last_received, outbox_position};
 use crate::owner::header::{Header, Presence};
-use crate::owner::layout::{HELD_MAIL, OUTBOX, Typed, VERSION_FLOOR, decode, row_bytes};
+use crate::owner::layout::{HELD_MAIL, OUTBOX, Typed, VERSION_FLOOR, decode};
 use crate::owner::letters::Record;
 use crate::owner::mail::Parcel;
 use crate::owner::moves::Arrival;
@@ -151,7 +152,7 @@ fn read_objects(
             // A page that ended early among removed rows was as much work as a full one.
             bytes += match more_after {
                 Some(_) => PAGE_BYTES,
-                None => rows.iter().map(|(row, value)| row_bytes(row, Some(value))).sum(),
+                None => rows.iter().map(|(row, value)| row_cost(row, Some(value))).sum(),
             };
             after = more_after;
             found.push(Found::Rows {

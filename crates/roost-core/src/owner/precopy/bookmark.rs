@@ -12,14 +12,11 @@ use serde::{Deserialize, Serialize};
 use super::source::{Phase, Source};
 use super::{Setback, Transfer};
 use crate::ids::{LogIndex, ObjectKey, ShardId, SiteId};
-use crate::owner::layout::{TRANSFERS, Typed, decode};
+use crate::owner::layout::{BOOKMARKS, TRANSFERS, Typed, decode};
 use crate::owner::letters::Record;
 use crate::owner::moves::{Destination, Reason};
 use crate::owner::staging::TransferId;
 use crate::owner::tenure::Owner;
-
-/// Object key: how far its move has come.
-pub static BOOKMARKS: crate::storage::Space = crate::storage::Space(Bytes::from_static(b"R"));
 
 /// A move that is over sooner than this writes none.
 pub const BOOKMARK_EVERY: Duration = Duration::from_millis(250);
@@ -58,7 +55,7 @@ impl Owner<'_> {
     }
 
     /// Goes on with the moves that an earlier leader left, or else aborts them.
-    pub fn abort_inherited_transfers(&mut self) {
+    pub fn inherit_transfers(&mut self) {
         for (row, value) in self.log.space(&TRANSFERS).under(b"", None, usize::MAX) {
             let key = row.try_into().expect("a transfer's row is its object's key");
             let (target, id) = decode(&value);

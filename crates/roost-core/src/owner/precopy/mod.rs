@@ -11,12 +11,12 @@ mod source;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use self::bookmark::{BOOKMARK_EVERY, BOOKMARKS, Mark};
+use self::bookmark::{BOOKMARK_EVERY, Mark};
 use self::source::{Phase, Source};
 use super::attempts::Attempt;
 use super::cargo::Cargo;
 use super::inspect::MoveProgress;
-use super::layout::TRANSFERS;
+use super::layout::{BOOKMARKS, TRANSFERS};
 use super::letters::{Body, Record};
 use super::moves::{Destination, Reason};
 use super::object::Object;

@@ -1,3 +1,4 @@
+mod catch_up;
 mod chaos;
 mod failover;
 mod membership;

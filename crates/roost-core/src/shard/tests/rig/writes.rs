@@ -7,6 +7,7 @@ use bytes::Bytes;
 use roost_sdk::runtime::Rows;
 
 use super::{Process, Rig, SHARD, ms};
+use crate::copier::Limits;
 use crate::ids::LogIndex;
 use crate::shard::ShardEvent;
 use crate::storage::{Patch, Space};
@@ -29,6 +30,12 @@ impl Rig {
                 });
             }
         }
+    }
+
+    /// Until each node's next start.
+    pub fn set_copy_limits(&mut self, limits: Limits) {
+        let processes = self.machines.iter_mut().filter_map(|machine| machine.process.as_mut());
+        processes.for_each(|process| process.cx.pacer.limits = limits);
     }
 
     /// Makes a write every 2 ms.
