@@ -3,6 +3,7 @@
 //! Set `ROOST_SEED` to draw other orders and payment faults.
 
 mod buyers;
+mod cards;
 mod payment_server;
 mod restore;
 mod wrong_clocks;
