@@ -23,6 +23,11 @@ def in_region(nodes: list[Node], region: str) -> list[Node]:
     return [node for node in nodes if region_of(node.site) == region]
 
 
+def metric(node: Node, series: str) -> float | None:
+    samples = (line.rpartition(" ") for line in (node.ask("/metrics") or "").splitlines())
+    return next((float(value) for name, _, value in samples if name == series), None)
+
+
 class Cluster(LocalCluster):
     command_timeout_s: float | None = PATIENCE_S
 
@@ -92,6 +97,10 @@ class Cluster(LocalCluster):
 
     def cut_off(self, nodes: list[Node]) -> None:
         self.cut(nodes, self.others(nodes))
+
+    def shift_clocks(self, nodes: list[Node], offset_s: float) -> None:
+        for node in nodes:
+            self.run("fault", "clock", node.name, f"--offset-ms={round(offset_s * 1000)}")
 
     def heal(self) -> None:
         self.run("fault", "heal")

@@ -13,7 +13,15 @@ from pathlib import Path
 from typing import TypeVar
 
 import options
-from checks import judge, of_deploys, of_faults, of_health, of_repair, of_restore
+from checks import (
+    judge,
+    of_clocks,
+    of_deploys,
+    of_faults,
+    of_health,
+    of_repair,
+    of_restore,
+)
 from checks.forging import Checks
 from lab import Lab
 from local_cluster import Stuck
@@ -72,7 +80,7 @@ def main() -> None:
         case "faults":
             audit(Record(), on_sale.under_faults, of_faults.CHECKS)
         case "clocks":
-            audit(Record(), on_sale.under_wrong_clocks, of_faults.CHECKS)
+            audit(Record(), on_sale.under_wrong_clocks, of_clocks.CHECKS)
         case "repair":
             audit(repair.RepairRecord(), repair.perform, of_repair.CHECKS)
         case "health":

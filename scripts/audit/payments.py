@@ -1,10 +1,17 @@
-"""A payment server that declines, fails, answers late and drops answers."""
+"""A payment server that declines, fails, answers late and drops answers.
+
+It has a process of its own. Among the recorder's threads it fell behind, and then every retry timed
+out in its queue.
+"""
 
 import json
 import random
 import threading
 import time
+from contextlib import suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from multiprocessing import get_context
+from multiprocessing.connection import Connection
 
 from record import Json, Payment, Record
 
@@ -12,10 +19,26 @@ LONGER_THAN_THE_SHOP_WAITS_S = 3.5
 
 
 def serve(record: Record, seed: int) -> str:
-    """Runs until the process ends, and returns its URL."""
+    """Runs until the recorder ends, and returns its URL."""
+    context = get_context("spawn")
+    reports, reporter = context.Pipe(duplex=False)
+    context.Process(target=run_server, args=[reporter, seed], daemon=True).start()
+    port = reports.recv()
+
+    def keep_reports() -> None:
+        with suppress(EOFError):
+            while True:
+                record.payments += reports.recv()
+
+    threading.Thread(target=keep_reports, daemon=True).start()
+    return f"http://127.0.0.1:{port}"
+
+
+def run_server(reporter: Connection, seed: int) -> None:
     dice, lock = random.Random(seed), threading.Lock()
     verdicts: dict[str, bool] = {}
     refunded: set[str] = set()
+    unreported: list[Payment] = []
 
     def apply(path: str, key: str, body: Json) -> bool:
         reference = body["reference"]
@@ -26,7 +49,7 @@ def serve(record: Record, seed: int) -> str:
             else:
                 approved = verdicts.setdefault(key, dice.random() < 0.85)
                 approved &= reference not in refunded
-            record.payments.append(Payment(path, key, reference, approved, body.get("card")))
+            unreported.append(Payment(path, key, reference, approved, body.get("card")))
             return approved
 
     class Handler(BaseHTTPRequestHandler):
@@ -52,4 +75,10 @@ def serve(record: Record, seed: int) -> str:
 
     server = Server(("127.0.0.1", 0), Handler)
     threading.Thread(target=server.serve_forever, daemon=True).start()
-    return f"http://127.0.0.1:{server.server_port}"
+    reporter.send(server.server_port)
+    while True:
+        time.sleep(0.05)
+        with lock:
+            batch, unreported[:] = list(unreported), []
+        # This fails, and ends the process, once the recorder has gone.
+        reporter.send(batch)

@@ -188,6 +188,10 @@ class Record:
     """The node, object and last version of each open watch."""
     final: dict[str, Json] = field(default_factory=dict)
     """The body of a last read of each `CLASS/ID/METHOD`, after all else has ended."""
+    skews: list[tuple[str, float, float | None]] = field(default_factory=list)
+    """A node, how far its wall clock had been shifted, and what its metrics made of that."""
+    holds_ahead: list[Span] = field(default_factory=list)
+    """From a hold in the named hall, whose time was an hour ahead, until it was seen to lapse."""
     clock_error_s: float = 0.002
     """How far an object's time may stray from the recorder's."""
 

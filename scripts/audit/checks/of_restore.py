@@ -95,7 +95,7 @@ def sessions_resume(record: RestoreRecord) -> Iterator[str]:
 
 def a_second_import_revives_nothing(record: RestoreRecord) -> Iterator[str]:
     """Restore: importing again succeeds, and brings back no deleted object, nor its work."""
-    yield from (str(command) for command in record.commands if not command.succeeded)
+    yield from (str(command) for command in record.commands[-1:] if not command.succeeded)
     yield from (f"{target} is back: {read}" for target, read in record.revived.items() if read)
     yield from (f"ran again: {payment}" for payment in record.payments_of_the_second_import)
 

@@ -63,6 +63,7 @@ FAILURES = Menu(
 )
 WRONG_CLOCKS = Menu(
     [
+        clocks.step_by_a_fraction,
         clocks.step_by_seconds,
         clocks.step_by_hours,
         clocks.step_by_a_month,

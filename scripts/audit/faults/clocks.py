@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from itertools import count
 
+from cluster import metric
 from local_cluster import Node
 from record import Call
 from targets import CART_IDS, DOOR, HALL, HALL_SEATS, PANTRY, SALE_HALL, SALE_QUEUE
@@ -12,7 +13,7 @@ from users import User, unique
 
 from .stage import Stage
 
-SECONDS, HOURS, MONTH = 8, 3 * 3600, 31 * 86_400
+FRACTION, SECONDS, HOURS, MONTH = 0.24, 8, 3 * 3600, 31 * 86_400
 TIMEKEEPERS = [HALL, DOOR, PANTRY, SALE_HALL, SALE_QUEUE, *(f"cart/{id}" for id in CART_IDS)]
 HOLD_MS = 2000
 _seats = count(HALL_SEATS - 1, -1)
@@ -48,22 +49,27 @@ def keeping_time(stage: Stage, site: list[Node]) -> Iterator[None]:
 
 
 @contextmanager
-def wrong(stage: Stage, nodes: list[Node], offset_s: int) -> Iterator[None]:
+def wrong(stage: Stage, nodes: list[Node], offset_s: float) -> Iterator[None]:
     stage.hit.append(f"{offset_s:+} s")
-    for node in nodes:
-        stage.cluster.run("fault", "clock", node.name, f"--offset-ms={offset_s * 1000}")
+    stage.cluster.shift_clocks(nodes, offset_s)
     yield
     for node in nodes:
-        stage.cluster.run("fault", "clock", node.name, "--offset-ms=0")
+        stage.record.skews.append((node.name, offset_s, metric(node, "roost_clock_skew_seconds")))
+    stage.cluster.shift_clocks(nodes, 0)
 
 
-def step_both_ways(stage: Stage, offset_s: int) -> None:
+def step_both_ways(stage: Stage, offset_s: float) -> None:
     site = stage.one_site()
     with keeping_time(stage, site):
         for sign in stage.dice.sample([1, -1], 2):
             with wrong(stage, site[:1], sign * offset_s):
                 time.sleep(3)
             time.sleep(0.5)
+
+
+def step_by_a_fraction(stage: Stage) -> None:
+    """So little that the clock is still believed."""
+    step_both_ways(stage, FRACTION)
 
 
 def step_by_seconds(stage: Stage) -> None:

@@ -8,7 +8,7 @@ from functools import partial
 from http.client import HTTPException
 
 from client import connect
-from cluster import Cluster
+from cluster import Cluster, metric
 from ending import EVERYTHING, Ending
 from faults import data_folders
 from faults.stage import Stage
@@ -42,7 +42,7 @@ class HealthRecord(Record):
     """Of `/healthz`."""
     openings: list[Send] = field(default_factory=list)
     """Of watches on stranded nodes."""
-    counted_503s: dict[str, tuple[float, int]] = field(default_factory=dict)
+    counted_503s: dict[str, tuple[float, float]] = field(default_factory=dict)
     """When a node's metrics were read, and how many 503s they had counted."""
 
 
@@ -100,9 +100,8 @@ class Trial:
         cluster.start(two)
 
     def count_503s(self, node: Node) -> None:
-        lines = (node.ask("/metrics") or "").splitlines()
-        counts = (line for line in lines if line.startswith('roost_responses_total{status="503"}'))
-        self.record.counted_503s[node.name] = now(), sum(int(line.split()[1]) for line in counts)
+        counted = metric(node, 'roost_responses_total{status="503"}')
+        self.record.counted_503s[node.name] = now(), counted or 0
 
     def cut_off_two(self) -> None:
         *two, third, _, _ = self.shuffled()

@@ -57,14 +57,34 @@ def user_of(cluster: Cluster, dice: random.Random) -> User:
     return User(cluster, dice.choice(cluster.nodes), ROAMING_LOGS, str(dice.random()))
 
 
+def despite_a_failover(
+    cluster: Cluster, dice: random.Random, site: str, verb: str, file: Path
+) -> None:
+    """The command may give up during the fault, and is then run again, as the manual says."""
+    victims = [node for node in cluster.nodes if node.site == site]
+    delay_s, length_s, luck = dice.uniform(0, 0.5), dice.uniform(0.5, 2), dice.random()
+    with ThreadPoolExecutor(1) as pool:
+        running = pool.submit(until, f"{verb} ends", lambda: cluster.attempt(verb, file).succeeded)
+        time.sleep(delay_s)
+        if luck < 0.5:
+            cluster.kill(victims)
+            time.sleep(length_s)
+            cluster.start(victims)
+        elif luck < 0.75:
+            with cluster.pausing(victims):
+                time.sleep(length_s)
+        else:
+            cluster.cut_off(victims)
+            time.sleep(length_s)
+            cluster.heal()
+        running.result()
+    cluster.settle()
+
+
 def export_under_load(cluster: Cluster, dice: random.Random, file: Path) -> None:
     def move_something() -> None:
         with suppress(Stuck):
             cluster.move(dice.choice(SHOP + ROAMING_LOGS), dice.choice(cluster.nodes).site)
-
-    def export() -> None:
-        # An export may give up during a fault. One that succeeds must be a cut.
-        until("an export succeeds", lambda: cluster.attempt("export", file).succeeded)
 
     office = user_of(cluster, dice)
     office.write(SALE_HALL, "create", seats=10**9)
@@ -73,14 +93,7 @@ def export_under_load(cluster: Cluster, dice: random.Random, file: Path) -> None
     with repeating([*buyers, *scribes, move_something, move_something], pause_s=0.01):
         time.sleep(4)
         owner = cluster.ask("inspect", *dice.choice(SHOP).split("/"))["site"]
-        victims = [node for node in cluster.nodes if node.site == owner]
-        with ThreadPoolExecutor(1) as pool:
-            exporting = pool.submit(export)
-            time.sleep(dice.uniform(0, 0.3))
-            cluster.kill(victims)
-            time.sleep(dice.uniform(0, 1.5))
-            cluster.start(victims)
-            exporting.result()
+        despite_a_failover(cluster, dice, owner, "export", file)
         time.sleep(1.5)
         office.append(BORN_TOO_LATE)
 
@@ -130,6 +143,10 @@ class Restored:
         lost = self.sample(lost)
         buyers = [str(start.args["seats"][0]) for start in lost]
         list(self.pool.map(lambda buyer: self.user().check_out(buyer, SECOND_CARD), buyers))
+        until(
+            "a new order is charged",
+            lambda: any(payment.card == SECOND_CARD for payment in self.record.payments),
+        )
         time.sleep(1)
 
     def import_again(self, file: Path) -> None:
@@ -167,12 +184,13 @@ def perform(lab: Lab, record: RestoreRecord) -> None:
     export_under_load(old, lab.dice, file)
     old.stop(SIGKILL)
     new = lab.found(record, lab.world(), payment_url)
-    if not (imported := new.attempt("import", file)).succeeded:
-        raise Stuck(str(imported))
+    despite_a_failover(new, lab.dice, lab.dice.choice(new.nodes).site, "import", file)
     restored = Restored(new, record, lab.dice)
     restored.read_everything()
     stages = [record.final[f"{start.target}/status"]["result"] for start in restored.starts]
-    print(f"export from {record.export.began:.1f} to {record.export.ended:.1f} s")
+    for command in record.old.commands + record.commands:
+        verdict = "succeeded" if command.succeeded else command.output[-200:]
+        print(f"{command.began:6.1f} to {command.ended:5.1f} s  {command.verb}: {verdict}")
     print(f"{len(stages)} orders, of which {sum(map(bool, stages))} were in the file")
     restored.resume_sessions()
     restored.import_again(file)
