@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Args;
 use super::ports::Ports;
+use crate::operator::Operator;
 use crate::{founding, listing};
 
 /// Written last, so a folder that has it was founded whole.
@@ -74,6 +75,7 @@ fn require_same_shape(dir: &Path, args: &Args, topology: Option<Topology>) -> Re
 fn resume(dir: &Path, first_port: Option<u16>, ports: &mut Ports) -> Result<Charter> {
     let mut charter = merged_charter(dir)?;
     charter.addresses = ports.again(first_port, &charter.addresses)?;
+    finish_adding(dir, &charter)?;
     founding::in_parallel(&charter, |node| {
         let folder = dir.join(&charter.map.node(node).name);
         let _no_node_runs = files::lock_folder(&folder)?;
@@ -85,6 +87,24 @@ fn resume(dir: &Path, first_port: Option<u16>, ports: &mut Ports) -> Result<Char
     })?;
     founding::share_charter(dir, &charter)?;
     Ok(charter)
+}
+
+/// Writes the folders that an interrupted `roost add` did not. A folder gets its charter last, and
+/// no node can have run without one.
+fn finish_adding(dir: &Path, charter: &Charter) -> Result<()> {
+    for node in charter.nodes().filter(|&node| charter.map.is_joining(node)) {
+        let folder = dir.join(&charter.map.node(node).name);
+        if folder.join(CHARTER_FILE).exists() {
+            continue;
+        }
+        if folder.exists() {
+            fs::remove_dir_all(&folder)
+                .with_context(|| format!("cannot remove {}", folder.display()))?;
+        }
+        let identity = Operator::of(dir).authority()?.issue(charter, node)?;
+        founding::write_node(&folder, charter, node, &identity)?;
+    }
+    Ok(())
 }
 
 /// All that any node in `dir` had heard when it stopped.

@@ -37,7 +37,7 @@ impl Processes {
             .with_context(|| format!("cannot start the node in {}", folder.display()))?;
         let pid = child.id();
         self.0.push((log, child));
-        let data_dir = Settings::load(folder)?.resolve(folder).data_dir;
+        let data_dir = Settings::load(folder)?.resolve(folder)?.data_dir;
         Ok(roost_client::Process { pid, data_dir, command })
     }
 

@@ -63,7 +63,7 @@ pub fn write_node(
     let settings = Settings::new(&charter.map.node(node).name, listen, peer_listen);
     settings.save(folder)?;
     identity.save(folder, NodeFolder::IDENTITY)?;
-    let data_dir = settings.resolve(folder).data_dir;
+    let data_dir = settings.resolve(folder)?.data_dir;
     roost_node::disk::found(&data_dir, roost_core::shard::founding_preamble())
         .with_context(|| format!("cannot write {}", data_dir.display()))
 }

@@ -10,6 +10,7 @@ use roost_node::config::Amendment;
 
 use super::join::{self, JoinToken};
 use crate::founding::{Host, assign_ports};
+use crate::operator::random_bytes;
 use crate::remote::Remote;
 
 #[derive(clap::Args)]
@@ -44,7 +45,8 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let node = NodeId(remote.charter.map.nodes.len() as u32);
     let absent = absent_nodes(&remote).await;
-    remote.amend(Amendment::AddNode { site, absent, addresses }).await?;
+    let nonce = u32::from_le_bytes(random_bytes()?);
+    remote.amend(Amendment::AddNode { site, absent, addresses, nonce }).await?;
     super::update_listing(&remote).await?;
 
     let (name, identity) = (remote.name(node), authority.issue(&remote.charter, node)?);

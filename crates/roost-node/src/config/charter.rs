@@ -105,6 +105,10 @@ pub enum Amendment {
         site: SiteId,
         absent: Vec<NodeId>,
         addresses: Addresses,
+        /// Drawn by each run of `roost add`. The ledger takes an equal amendment for a repeat, and
+        /// two runs would then both hand out the one node's identity.
+        #[serde(default)]
+        nonce: u32,
     },
     SetAuthorities(Vec<String>),
     AddTokenKey(TokenKey),
@@ -254,7 +258,7 @@ impl Charter {
                 ensure!(!matches!(change, MapChange::AddNode { .. }), "a node needs addresses");
                 Arc::make_mut(&mut self.map).apply(change)?;
             }
-            Amendment::AddNode { site, absent, addresses } => {
+            Amendment::AddNode { site, absent, addresses, .. } => {
                 Arc::make_mut(&mut self.map)
                     .apply(&MapChange::AddNode { site: *site, absent: absent.clone() })?;
                 self.addresses.push(addresses.clone());
@@ -344,7 +348,8 @@ mod tests {
     fn charters_that_heard_different_news_merge_into_one() {
         let (mut east, mut west) = (founding(), founding());
         let addresses = east.addresses[0].clone();
-        east.amend(Amendment::AddNode { site: SiteId(0), absent: Vec::new(), addresses }).unwrap();
+        east.amend(Amendment::AddNode { site: SiteId(0), absent: Vec::new(), addresses, nonce: 0 })
+            .unwrap();
         east.declare_lost(NodeId(10)).unwrap();
         west.declare_lost(NodeId(3)).unwrap();
 
@@ -360,7 +365,7 @@ mod tests {
         let (mut sender, mut receiver) = (founding(), founding());
         let addresses = sender.addresses[0].clone();
         sender
-            .amend(Amendment::AddNode { site: SiteId(0), absent: Vec::new(), addresses })
+            .amend(Amendment::AddNode { site: SiteId(0), absent: Vec::new(), addresses, nonce: 0 })
             .unwrap();
         let news = sender.news_since(receiver.edition()).unwrap();
         receiver.learn(&news).unwrap();

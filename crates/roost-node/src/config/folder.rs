@@ -40,7 +40,7 @@ impl NodeFolder {
     /// Checks all that the folder holds, and keeps a second node from opening it.
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         let path = std::path::absolute(path)?;
-        let settings = Settings::load(&path)?.resolve(&path);
+        let settings = Settings::load(&path)?.resolve(&path)?;
         let lock = files::lock_folder(&path)?;
         let charter = Charter::load(&path.join(CHARTER_FILE))?;
         let name = &settings.name;

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::files;
@@ -11,7 +11,8 @@ use crate::http::Limits;
 
 const FILE: &str = "node.toml";
 
-/// Paths are relative to the node's folder in the file, and resolved by [`Settings::resolve`].
+/// In the file, paths may be relative to the node's folder or begin with `~/`. They are resolved by
+/// [`Settings::resolve`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
@@ -65,20 +66,21 @@ impl Settings {
         files::write(&folder.join(FILE), toml::to_string(self)?)
     }
 
-    #[must_use]
-    pub fn resolve(mut self, folder: &Path) -> Self {
-        self.data_dir = folder.join(&self.data_dir);
-        if let Some(Https { certificate, key }) = &mut self.https {
-            (*certificate, *key) = (folder.join(&certificate), folder.join(&key));
+    pub fn resolve(mut self, folder: &Path) -> Result<Self> {
+        let home = std::env::home_dir();
+        let https =
+            self.https.iter_mut().flat_map(|https| [&mut https.certificate, &mut https.key]);
+        for path in https.chain([&mut self.data_dir]) {
+            *path = resolve_path(path, folder, home.as_deref())?;
         }
-        self
+        Ok(self)
     }
 
     fn parse(text: &str) -> Result<Self> {
         let settings: Self = toml::from_str(text)?;
         let Self { listen, peer_listen, .. } = settings;
         ensure!(listen != peer_listen, "listen and peer_listen are both {listen}");
-        let names_a_folder = settings.data_dir.file_name().is_some();
+        let names_a_folder = settings.data_dir.file_name().is_some_and(|name| name != "~");
         ensure!(
             names_a_folder,
             "data_dir is {:?}, but needs a folder of its own",
@@ -93,6 +95,20 @@ impl Settings {
         }
         Ok(settings)
     }
+}
+
+/// No shell reads the file, so `~` and `$HOME` would otherwise become the names of folders.
+fn resolve_path(path: &Path, folder: &Path, home: Option<&Path>) -> Result<PathBuf> {
+    let literal = folder.join(path);
+    // Roost 0.1.0 did make such folders, and a node must not lose the data that it keeps in one.
+    if !path.to_string_lossy().starts_with(['~', '$']) || literal.exists() {
+        return Ok(literal);
+    }
+    let Ok(in_home) = path.strip_prefix("~") else {
+        bail!("{path:?} in {FILE} is not expanded: only a leading ~/ is. Write the path in full")
+    };
+    let home = home.filter(|home| home.is_absolute());
+    Ok(home.with_context(|| format!("{path:?} in {FILE} needs HOME to be set"))?.join(in_home))
 }
 
 /// An origin in any other form would silently never match.
@@ -126,6 +142,26 @@ mod tests {
         let utf16: Vec<u8> = windows.encode_utf16().flat_map(u16::to_le_bytes).collect();
         assert_eq!(load(windows).unwrap(), clean);
         assert_eq!(load(utf16).unwrap(), clean);
+    }
+
+    #[test]
+    fn a_tilde_in_any_path_is_the_home_folder() {
+        let paths = "data_dir = '~/roost'\nhttps = { certificate = '~/a.crt', key = '~/a.key' }";
+        let settings = load(format!("{CLEAN}{paths}")).unwrap().resolve("/node".as_ref()).unwrap();
+        let (home, https) = (std::env::home_dir().unwrap(), settings.https.unwrap());
+        let expected = ["roost", "a.crt", "a.key"].map(|name| home.join(name));
+        assert_eq!([settings.data_dir, https.certificate, https.key], expected);
+    }
+
+    #[test]
+    fn a_path_that_only_a_shell_could_expand_is_refused_unless_data_is_already_there() {
+        let folder = tempfile::tempdir().unwrap();
+        for path in ["~ann/roost", "$HOME/roost", "~/roost"].map(Path::new) {
+            let refusal = resolve_path(path, folder.path(), None).unwrap_err().to_string();
+            assert!(refusal.contains(path.to_str().unwrap()), "{refusal}");
+            std::fs::create_dir_all(folder.path().join(path)).unwrap();
+            assert_eq!(resolve_path(path, folder.path(), None).unwrap(), folder.path().join(path));
+        }
     }
 
     #[test]
