@@ -12,7 +12,42 @@ groups:
         expr: roost_healthy == 0
         for: 5m
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} has not caught up; run `roost status`" }
+        annotations: { summary: "{{ $labels.instance }} has not caught up, or its shards cannot commit; run `roost status`" }
+
+      - alert: RoostShardsStopped
+        expr: roost_shards_stopped > 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "Shards of {{ $labels.instance }} cannot commit; run `roost status`" }
+
+      - alert: RoostShardsHaveNoSpareCopy
+        expr: roost_shard_copies_min <= 3
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "One more failure stops a shard of {{ $labels.instance }}; run `roost status`" }
+
+      - alert: RoostShardsShort
+        expr: roost_shards_short > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "Shards of {{ $labels.instance }} have fewer than five current copies" }
+
+      - alert: RoostDiskFilling
+        expr: roost_disk_free_bytes / roost_disk_size_bytes < 0.2
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "Less than a fifth of the disk of {{ $labels.instance }} is free" }
+
+      - alert: RoostDiskNearlyFull
+        expr: roost_disk_free_bytes / roost_disk_size_bytes < 0.05 or predict_linear(roost_disk_free_bytes[30m], 2 * 3600) < 0
+        for: 5m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} will soon stop for lack of disk space" }
+
+      - alert: RoostDataSetAside
+        expr: roost_set_aside_bytes > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} set data aside; keep it until `roost status` says that it is not needed" }
 
       - alert: RoostObjectsUnavailable
         expr: sum(rate(roost_responses_total{status="503"}[1m])) / sum(rate(roost_responses_total[1m])) > 0.001

@@ -153,7 +153,7 @@ impl Sim {
         }
         let is_sick = |id: &NodeId| {
             self.map.node(*id).state != NodeState::Gone
-                && self.core(*id).is_some_and(|node| !node.shards().healthy(node.context()))
+                && self.core(*id).is_some_and(|node| !node.shards().is_confirmed(node.context()))
         };
         self.nodes().find(is_sick).map_or(Ok(()), |id| Err(format!("node {id} is not confirmed")))
     }

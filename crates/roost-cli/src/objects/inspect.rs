@@ -1,13 +1,17 @@
 //! `roost inspect`: one object's owner, copies, size, timers, demand and moves.
 
 use std::fmt::{self, Display};
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use roost_core::owner::Inspection;
 use serde::Deserialize;
 
 use super::named::Named;
 use crate::output::{self, Table, date};
+
+/// Outlasts a failover, and the time that a gateway takes to say that it finds no owner.
+const PATIENCE: Duration = Duration::from_secs(6);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -22,8 +26,14 @@ pub struct Args {
 struct Report(Inspection);
 
 pub async fn run(args: Args) -> Result<()> {
-    let client = args.object.connect().await?;
-    let report: Report = args.object.on(&client).inspect().await?;
+    let client = args.object.connect_with_patience(PATIENCE).await?;
+    let report: Report = match args.object.on(&client).inspect().await {
+        Err(error) if error.problem().is_none_or(|problem| problem.status == 503) => {
+            let why = "its shard may be waiting, and `roost status` says for what";
+            return Err(error).context(format!("no owner of {} answers: {why}", args.object));
+        }
+        answer => answer?,
+    };
     if args.json {
         output::print_json(&report.0)
     } else if report.0.exists {
@@ -79,6 +89,7 @@ impl Report {
             ("Moving to", describe_move(it).unwrap_or_default()),
             ("Last move", it.move_given_up.iter().map(|why| format!("given up: {why}")).collect()),
             ("Copies", it.copies.join(" ")),
+            ("Lagging", it.lagging.join(" ")),
             ("Confined to", it.confined_to.join(" ")),
             ("Version", format!("{}, of schema {}", it.version, it.schema.unwrap_or(0))),
             ("Size", format!("{at_least}{} bytes in {} rows", it.bytes, it.rows)),

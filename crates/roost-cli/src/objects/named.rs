@@ -1,6 +1,7 @@
 //! How a command names one object.
 
 use std::fmt;
+use std::time::Duration;
 
 use anyhow::Result;
 use roost_client::{Client, Object, Target};
@@ -20,7 +21,14 @@ pub struct Named {
 
 impl Named {
     pub async fn connect(&self) -> Result<Client> {
-        crate::remote::any_gateway(self.target.clone(), self.tenant.as_deref()).await
+        /// Enough for a large object to cross an ocean.
+        const PATIENCE: Duration = Duration::from_mins(2);
+
+        self.connect_with_patience(PATIENCE).await
+    }
+
+    pub async fn connect_with_patience(&self, patience: Duration) -> Result<Client> {
+        crate::remote::any_gateway(self.target.clone(), self.tenant.as_deref(), patience).await
     }
 
     pub fn on<'a>(&'a self, client: &'a Client) -> Object<'a> {

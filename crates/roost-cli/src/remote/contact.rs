@@ -28,10 +28,11 @@ struct Description {
 
 /// A client for calls that need no more than a tenant's token. `tenant` is for the operator, whose
 /// keys can act for any.
-pub async fn any_gateway(mut target: Target, tenant: Option<&str>) -> Result<Client> {
-    /// Enough for a large object to cross an ocean.
-    const PATIENCE: Duration = Duration::from_mins(2);
-
+pub async fn any_gateway(
+    mut target: Target,
+    tenant: Option<&str>,
+    patience: Duration,
+) -> Result<Client> {
     if let Some(tenant) = tenant {
         let had_token = target.token.is_some();
         complete_for(&mut target, tenant)?;
@@ -46,7 +47,7 @@ pub async fn any_gateway(mut target: Target, tenant: Option<&str>) -> Result<Cli
         "this cluster reads no tokens, so its calls reach only the tenant `{DEFAULT_TENANT}`"
     );
     let urls = target.url.iter().chain(cluster.nodes.iter().map(|node| &node.url));
-    Ok(target.client(urls).patience(PATIENCE).build()?)
+    Ok(target.client(urls).patience(patience).build()?)
 }
 
 /// Returns the answer to a `GET`, and the target with its credentials and the answering node's URL.

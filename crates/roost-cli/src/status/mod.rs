@@ -10,6 +10,7 @@ use anyhow::Result;
 use roost_client::Target;
 use roost_core::ids::{NodeId, ShardId};
 use roost_node::config::Mode;
+use roost_node::disk::Usage;
 use serde::Serialize;
 
 use self::node_line::{NodeLine, State};
@@ -35,10 +36,12 @@ pub struct Args {
 struct Status {
     cluster: String,
     mode: Mode,
-    /// Every node is up and confirmed, and every shard serves.
+    /// Every node is up and confirmed, and every shard serves with five current copies.
     healthy: bool,
     shards: usize,
     shards_serving: usize,
+    /// Those that serve with fewer than five current copies.
+    shards_short: usize,
     nodes: Vec<NodeLine>,
     /// The worst first.
     findings: Vec<Finding>,
@@ -67,14 +70,17 @@ impl Status {
         let lines = survey.reports.iter().map(|(node, report)| NodeLine::of(remote, *node, report));
         let nodes: Vec<_> = lines.collect();
         let shards_serving = survey.shards.values().filter(|shard| shard.serving).count();
+        let shards_short = survey.shards.values().filter(|it| it.serving && it.is_short()).count();
+        let is_whole = shards_serving == survey.shards.len() && shards_short == 0;
         Self {
             cluster: remote.charter.id.clone(),
             mode: remote.charter.mode,
-            healthy: shards_serving == survey.shards.len() && nodes.iter().all(NodeLine::is_up),
+            healthy: is_whole && nodes.iter().all(NodeLine::is_up),
             shards: survey.shards.len(),
             shards_serving,
+            shards_short,
             findings: findings(remote, survey),
-            advice: general_advice(remote, &nodes),
+            advice: [advice_on_disks(&nodes, is_whole), general_advice(remote, &nodes)].concat(),
             nodes,
         }
     }
@@ -95,6 +101,27 @@ fn findings(remote: &Remote, survey: &Survey) -> Vec<Finding> {
         advice: advice.to_owned(),
     };
     alike.into_iter().map(finding).collect()
+}
+
+/// `is_whole` says that every shard serves with five current copies.
+fn advice_on_disks(nodes: &[NodeLine], is_whole: bool) -> Vec<String> {
+    let names_where = |test: fn(&Usage) -> bool| {
+        let nodes = nodes.iter().filter(|node| node.disk.as_ref().is_some_and(test));
+        let names: Vec<_> = nodes.map(|node| node.name.as_str()).collect();
+        (!names.is_empty()).then(|| names.join(" "))
+    };
+    let verdict = match is_whole {
+        true => "Every shard has five current copies, so it is no longer needed.",
+        false => "Keep it: it may hold the only copy of an acknowledged write.",
+    };
+    let aside = names_where(|disk| disk.set_aside_bytes > 0);
+    let aside = aside.map(|names| format!("Data was set aside on {names}. {verdict}"));
+    let full = names_where(|disk| disk.free_bytes < disk.size_bytes / 10).map(|names| {
+        format!(
+            "Less than a tenth of the disk is free on {names}. A node stops when its disk is full."
+        )
+    });
+    aside.into_iter().chain(full).collect()
 }
 
 fn general_advice(remote: &Remote, nodes: &[NodeLine]) -> Vec<String> {
@@ -167,6 +194,9 @@ impl fmt::Display for Status {
             "{running} of {} nodes are running, and {shards_serving} of {shards} shards serve.",
             nodes.len()
         )?;
+        if self.shards_short > 0 {
+            writeln!(f, "{} of those have fewer than five current copies.", self.shards_short)?;
+        }
 
         let mut table =
             Table::new(["NODE", "STATE", "LEADS", "MEMBER OF", "RELEASE", "BUILD", "URL", ""]);

@@ -8,6 +8,7 @@ use roost_core::cluster::{ClusterMap, NodeState};
 use roost_core::ids::NodeId;
 use roost_core::shard::ShardRole;
 use roost_node::admin::NodeReport;
+use roost_node::disk::Usage;
 use serde::Serialize;
 
 use crate::remote::Remote;
@@ -26,6 +27,7 @@ pub struct NodeLine {
     /// What other builds can run, and this one cannot.
     pub build_lacks: Vec<String>,
     pub certificate_days_left: Option<i64>,
+    pub disk: Option<Usage>,
     pub detail: Option<String>,
 }
 
@@ -39,6 +41,8 @@ pub enum State {
     Draining,
     #[serde(rename = "catching up")]
     CatchingUp,
+    /// It is caught up, but a shard of its cannot commit.
+    Waiting,
     Up,
 }
 
@@ -59,6 +63,7 @@ impl NodeLine {
             build: report.map(|report| report.build.clone()),
             build_lacks: report.map(|report| report.build_lacks.clone()).unwrap_or_default(),
             certificate_days_left: expiry.map(|expiry| (expiry - now) / (24 * 60 * 60)),
+            disk: report.and_then(|report| report.disk),
             detail: match answer {
                 Ok(report) => report.status.fault.clone(),
                 Err(Error::Unreachable { cause, .. }) => Some(cause.clone()),
@@ -84,10 +89,16 @@ impl State {
             Some(report) if report.status.fault.is_some() => Self::Failed,
             _ if map.node(node).state == NodeState::Leaving => Self::Leaving,
             Some(report) if report.status.draining => Self::Draining,
+            Some(report) if !report.healthy && waits_for_others(report) => Self::Waiting,
             Some(report) if !report.healthy => Self::CatchingUp,
             Some(_) => Self::Up,
         }
     }
+}
+
+fn waits_for_others(report: &NodeReport) -> bool {
+    let mut shards = report.status.shards.iter().filter(|shard| !shard.awaits_anchor);
+    shards.clone().all(|shard| !shard.catching_up) && shards.any(|shard| !shard.serving)
 }
 
 /// The same word as in the JSON.

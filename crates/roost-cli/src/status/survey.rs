@@ -1,10 +1,11 @@
 //! Every node's report at one moment, and what follows from them for each shard.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use roost_client::Error;
+use roost_core::cluster::MEMBERS;
 use roost_core::ids::{NodeId, ShardId};
-use roost_core::shard::{ShardRole, ShardStatus};
+use roost_core::shard::{ShardRole, ShardStatus, Status};
 use roost_node::admin::NodeReport;
 
 use crate::remote::Remote;
@@ -18,11 +19,17 @@ pub struct Survey {
 
 /// A shard as its best-informed member sees it.
 pub struct ShardView {
+    /// It can commit.
     pub serving: bool,
     pub leader: Option<NodeId>,
     pub members: Vec<NodeId>,
+    /// The members that are caught up, by their own word as well. A leader takes a second to notice
+    /// that one has died or restarted.
+    pub copies: Vec<NodeId>,
     pub waits_for: Vec<NodeId>,
     pub advice: Option<String>,
+    /// `None` if no member answers.
+    status: Option<ShardStatus>,
 }
 
 impl Survey {
@@ -39,19 +46,25 @@ impl Survey {
 
     pub async fn take(remote: &Remote) -> Self {
         let reports = remote.reports_of(remote.charter.nodes()).await;
-        let rank =
-            |it: &ShardStatus| (it.serving, it.role == ShardRole::Leader, it.commit, it.last);
         let mut best: BTreeMap<ShardId, &ShardStatus> = BTreeMap::new();
-        for status in reports.iter().flat_map(|(_, report)| report).flat_map(|it| &it.status.shards)
-        {
-            let so_far = best.entry(status.shard).or_insert(status);
-            if rank(status) > rank(so_far) {
-                *so_far = status;
+        let mut caught_up = BTreeSet::new();
+        for (node, report) in &reports {
+            let Ok(NodeReport { status: Status { shards, fault, .. }, .. }) = report else {
+                continue;
+            };
+            for status in shards {
+                let so_far = best.entry(status.shard).or_insert(status);
+                if knowledge(status) > knowledge(so_far) {
+                    *so_far = status;
+                }
+                if fault.is_none() && !status.catching_up {
+                    caught_up.insert((status.shard, *node));
+                }
             }
         }
         let map = &remote.charter.map;
         let view = |shard| match best.get(&shard) {
-            Some(&status) => ShardView::from(status.clone()),
+            Some(status) => ShardView::of(status, |node| caught_up.contains(&(shard, node))),
             None => ShardView::unheard(remote, &map.shard(shard).founders),
         };
         let mut shards: BTreeMap<_, _> =
@@ -61,13 +74,30 @@ impl Survey {
     }
 }
 
-impl From<ShardStatus> for ShardView {
-    fn from(ShardStatus { serving, leader, members, waits_for, advice, .. }: ShardStatus) -> Self {
-        Self { serving, leader, members, waits_for, advice }
-    }
+/// The latest leader knows best. Its followers only repeat what it last told them.
+fn knowledge(status: &ShardStatus) -> impl Ord {
+    let led_term = (status.role != ShardRole::Waiting).then_some(status.term);
+    let leads = matches!(status.role, ShardRole::Leader | ShardRole::Recovering);
+    (led_term, leads, status.serving, status.commit, status.last)
 }
 
 impl ShardView {
+    pub fn is_short(&self) -> bool {
+        self.copies.len() < MEMBERS
+    }
+
+    /// Whether it would go on serving if these nodes stopped.
+    pub fn serves_without(&self, nodes: &[NodeId]) -> bool {
+        let rest: Vec<_> = self.copies.iter().copied().filter(|it| !nodes.contains(it)).collect();
+        self.serving && self.status.as_ref().is_some_and(|status| status.is_quorum(&rest))
+    }
+
+    fn of(status: &ShardStatus, is_caught_up: impl Fn(NodeId) -> bool) -> Self {
+        let ShardStatus { serving, leader, members, waits_for, advice, .. } = status.clone();
+        let copies = status.copies().into_iter().filter(|&node| is_caught_up(node)).collect();
+        Self { serving, leader, members, copies, waits_for, advice, status: Some(status.clone()) }
+    }
+
     fn unheard(remote: &Remote, founders: &[NodeId]) -> Self {
         let mut members = founders.to_vec();
         members.sort();
@@ -75,6 +105,8 @@ impl ShardView {
         Self {
             serving: false,
             leader: None,
+            copies: Vec::new(),
+            status: None,
             waits_for: members.clone(),
             members,
             advice: Some(advice),

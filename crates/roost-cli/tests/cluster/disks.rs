@@ -6,7 +6,7 @@ use std::process::Command;
 
 use rustix::io::Errno;
 
-use crate::harness::{Cluster, NYC, Writers, get, put, until};
+use crate::harness::{Cluster, NYC, Writers, copy_folder, get, put, until};
 
 const VICTIM: &str = "nyc3-0";
 
@@ -148,6 +148,32 @@ async fn three_disks_whose_syncs_say_full_keep_all_that_they_had_synced() {
     assert!(NYC.iter().all(|node| !cluster.data_dir(node).join("condemned").exists()));
     cluster.until_healthy(&NYC).await;
     assert!(NYC.iter().all(|node| !cluster.data_dir(node).join("set-aside").exists()));
+    writers.make_progress(4).await;
+    writers.verify(&cluster.client(VICTIM)).await;
+}
+
+#[tokio::test]
+async fn data_that_was_set_aside_is_said_to_be_needed_until_every_shard_is_whole() {
+    let (mut cluster, writers) = fail_three_syncs_with(Errno::IO).await;
+    let advice = async |cluster: &Cluster, words: &str| {
+        let is_given =
+            async || cluster.status().await["advice"].to_string().contains(words).then_some(());
+        until(&format!("status says {words:?}"), is_given).await;
+    };
+    advice(&cluster, "nyc1-0 nyc2-0 nyc3-0. Keep it").await;
+    assert!(cluster.metric(VICTIM, "roost_set_aside_bytes").await > 0.0);
+    let free = cluster.metric(VICTIM, "roost_disk_free_bytes").await;
+    assert!(0.0 < free && free <= cluster.metric(VICTIM, "roost_disk_size_bytes").await);
+
+    // As the runbook says.
+    cluster.kill(&[VICTIM]).await;
+    let data = cluster.data_dir(VICTIM);
+    for part in ["log", "store"] {
+        fs::remove_dir_all(data.join(part)).unwrap();
+        copy_folder(&data.join("set-aside").join(part), &data.join(part));
+    }
+    cluster.start(&[VICTIM]);
+    advice(&cluster, "no longer needed").await;
     writers.make_progress(4).await;
     writers.verify(&cluster.client(VICTIM)).await;
 }

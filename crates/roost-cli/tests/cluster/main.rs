@@ -10,6 +10,7 @@ mod disks;
 mod format_1;
 mod membership;
 mod on_sale;
+mod operating;
 mod recovery;
 mod security;
 mod seeing_in;

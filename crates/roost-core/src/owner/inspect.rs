@@ -12,7 +12,7 @@ use super::layout::{DATA_PREFIX, EFFECT, FAILED_EFFECTS_ROW, JOURNEY_ROW, TASK, 
 use super::moves::{Leg, Reason};
 use super::object::Object;
 use super::tenure::{Owner, Tenure};
-use crate::ids::{ObjectKey, ShardId, SiteId, Version};
+use crate::ids::{NodeId, ObjectKey, ShardId, SiteId, Version};
 use crate::placement::Grounds;
 use crate::storage::SpaceView;
 use crate::time::{Instant, Timestamp};
@@ -64,7 +64,11 @@ pub struct Inspection {
     pub owner: String,
     /// The site of its shard's anchor, which serves it when it can.
     pub site: String,
+    /// The sites whose copies are whole and current.
     pub copies: Vec<String>,
+    /// The sites of the other members, which are silent, behind or still being filled.
+    #[serde(default)]
+    pub lagging: Vec<String>,
     pub pinned: bool,
     pub confined_to: Vec<String>,
     pub rows: usize,
@@ -138,6 +142,9 @@ impl Owner<'_> {
         for (site, count) in object.demand.sources() {
             *demand.entry(self.site_name(site)).or_default() += count;
         }
+        let (current, lagging) = self.log.current_and_lagging(self.cx.now.instant);
+        let sites_of =
+            |nodes: Vec<_>| nodes.into_iter().map(|it| self.node_site_name(it)).collect();
         Inspection {
             exists: header.schema.is_some(),
             version: header.version,
@@ -145,7 +152,8 @@ impl Owner<'_> {
             shard: self.shard,
             owner: self.cx.map.node(self.cx.me).name.clone(),
             site: self.site_name(self.site()),
-            copies: names(&self.log.member_sites(self.cx)),
+            copies: sites_of(current),
+            lagging: sites_of(lagging),
             pinned: header.pinned,
             confined_to: names(&header.confined_to),
             rows: data.rows.len(),
@@ -180,6 +188,11 @@ impl Owner<'_> {
     fn site_name(&self, site: SiteId) -> String {
         let known = self.cx.map.sites.get(usize::from(site.0));
         known.map_or_else(|| format!("site {site}"), |site| site.name.clone())
+    }
+
+    fn node_site_name(&self, node: NodeId) -> String {
+        let known = self.cx.map.find_node(node);
+        known.map_or_else(|| format!("node {node}"), |node| self.site_name(node.site))
     }
 
     fn shard_site_name(&self, shard: ShardId) -> String {

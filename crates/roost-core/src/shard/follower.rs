@@ -23,8 +23,10 @@ pub struct Following {
     pub verified: LogIndex,
     /// The highest that the leader has announced, which may be beyond `verified`.
     commit: LogIndex,
-    /// Whether the leader held its lease when it last spoke.
-    pub is_leased: bool,
+    /// Whether the leader could commit when it last spoke.
+    pub is_served: bool,
+    /// When it last had all that the leader had announced as committed.
+    pub caught_up_at: Option<Instant>,
     /// The pass of the last piece of a copy, if that had to be dropped.
     pub missed: Option<Pass>,
     /// `None` if an ack is due even with nothing new to report.
@@ -39,7 +41,8 @@ impl Following {
             promised: Instant::default(),
             verified: if last.term == ledger.term() { last.index } else { ledger.commit() },
             commit: LogIndex::default(),
-            is_leased: false,
+            is_served: false,
+            caught_up_at: None,
             missed: None,
             reported: None,
         }
@@ -70,10 +73,13 @@ impl Replica {
 
         let Role::Following(following) = &mut self.role else { return };
         if from.sent >= following.promised {
-            (following.promised, following.is_leased) = (from.sent, lead.leased);
+            (following.promised, following.is_served) = (from.sent, lead.serves);
         }
         following.commit = following.commit.max(lead.commit);
         if self.ledger.is_whole() {
+            if following.verified >= following.commit {
+                following.caught_up_at = Some(cx.now.instant);
+            }
             let commit = following.commit.min(following.verified);
             self.commit_through(cx, host, commit);
         }

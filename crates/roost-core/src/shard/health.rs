@@ -1,11 +1,28 @@
 //! Whether a node is fit to take part in its shards. One that is not falls silent, and they treat
-//! it as dead.
+//! it as dead. A fit node is also healthy while it keeps up with its shards and they can commit.
 
-use super::roster;
-use super::timing::{CHECKPOINT_TIMEOUT, DISK_TIMEOUT, LONGEST_CHECKPOINT};
+use std::time::Duration;
+
+use super::replica::Replica;
+use super::timing::{BEAT, CHECKPOINT_TIMEOUT, DISK_TIMEOUT, LONGEST_CHECKPOINT};
+use super::{Shards, roster};
 use crate::context::Context;
 use crate::storage::Storage;
 use crate::time::Instant;
+
+/// A handover leaves a shard without a leader for a few round trips, and fails no request. It must
+/// not make a load balancer drop all five members at once.
+const HANDOVER_GRACE: Duration = BEAT.saturating_mul(3);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unhealthy {
+    #[error("this node takes no part in its shards, because {0}")]
+    Failed(Fault),
+    #[error("this node is not yet confirmed and caught up in all its shards")]
+    CatchingUp,
+    #[error("a shard of this node cannot commit; `roost status` says why")]
+    ShardStopped,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
@@ -24,6 +41,8 @@ pub struct Health {
     pub fault: Option<Fault>,
     /// Since when checkpoints have been behind.
     behind_since: Option<Instant>,
+    /// The last heartbeat at which the node was caught up in all its shards, and they served.
+    shards_well_at: Option<Instant>,
 }
 
 impl Health {
@@ -48,5 +67,55 @@ impl Health {
             _ => {}
         }
         was_well && fault.is_some()
+    }
+}
+
+impl Shards {
+    /// Whether the node's votes and acks count in all its shards. Its disk is then known to be good.
+    pub fn is_confirmed(&self, cx: &Context) -> bool {
+        self.health.fault.is_none()
+            && cx.now.instant >= self.knows_shards_at
+            && self.begun(cx).all(Replica::is_readable)
+    }
+
+    /// `Ok` while the node is confirmed and caught up in all its shards, and they can commit.
+    pub fn check_health(&self, cx: &Context) -> Result<(), Unhealthy> {
+        if let Some(fault) = self.health.fault {
+            Err(Unhealthy::Failed(fault))
+        } else if !self.is_confirmed(cx) {
+            Err(Unhealthy::CatchingUp)
+        } else if self.health.shards_well_at.is_some_and(|at| cx.now.instant - at < HANDOVER_GRACE)
+        {
+            Ok(())
+        } else {
+            self.check_shards(cx)
+        }
+    }
+
+    pub fn healthy(&self, cx: &Context) -> bool {
+        self.check_health(cx).is_ok()
+    }
+
+    /// Called at each heartbeat.
+    pub(super) fn sample_health(&mut self, cx: &Context) {
+        if self.check_shards(cx).is_ok() {
+            self.health.shards_well_at = Some(cx.now.instant);
+        }
+    }
+
+    fn check_shards(&self, cx: &Context) -> Result<(), Unhealthy> {
+        if !self.begun(cx).all(|replica| replica.is_caught_up(cx.now.instant)) {
+            Err(Unhealthy::CatchingUp)
+        } else if !self.begun(cx).all(|replica| replica.is_served(cx.now.instant)) {
+            Err(Unhealthy::ShardStopped)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The node's shards, but for those that wait for another node to join: one that is added and
+    /// never started must not make its neighbours look ill.
+    fn begun(&self, cx: &Context) -> impl Iterator<Item = &Replica> {
+        self.members().filter(|replica| !replica.awaits_its_anchor(cx))
     }
 }

@@ -125,8 +125,8 @@ pub struct Lead {
     pub floor: LogIndex,
     /// A member that is catching up needs the log after here, from whoever leads next too.
     pub needed: Option<LogIndex>,
-    /// Whether the leader holds its lease, and so serves.
-    pub leased: bool,
+    /// Whether the leader holds its lease, and can commit.
+    pub serves: bool,
     pub task: Task,
 }
 

@@ -32,6 +32,7 @@ mod persist;
 mod piece;
 mod polls;
 mod progress;
+mod redundancy;
 mod removal;
 mod repair;
 mod replica;
@@ -47,6 +48,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use self::health::Health;
+pub use self::health::Unhealthy;
 use self::host::Host;
 pub use self::leader::Leader;
 pub use self::ledger::Holding;
@@ -206,6 +208,9 @@ impl Shards {
             host.storage.checkpoint(cx, persist::preamble(self.known_shards, ledgers));
         }
         host.storage.flush(cx);
+        if beat {
+            self.sample_health(cx);
+        }
     }
 
     pub fn wake_at(&self) -> Instant {
@@ -277,22 +282,11 @@ impl Shards {
         &mut self.host.storage
     }
 
-    /// Whether the node counts in all its shards, so that another may be restarted.
-    pub fn healthy(&self, cx: &Context) -> bool {
-        // A node that is added and never started must not keep its neighbours from being restarted.
-        let awaits_its_node = |replica: &Replica| {
-            let shard = cx.map.shards.get(replica.ledger.shard.0 as usize);
-            shard.is_some_and(|shard| shard.anchor != cx.me && cx.map.is_joining(shard.anchor))
-        };
-        self.health.fault.is_none()
-            && cx.now.instant >= self.knows_shards_at
-            && self.members().all(|replica| replica.is_readable() || awaits_its_node(replica))
-    }
-
-    /// Whether every shard that is anchored here has a leader with a lease.
+    /// Whether every shard that is anchored here can commit.
     pub fn anchored_serve(&self, cx: &Context) -> bool {
         let mut anchored = cx.map.shard_ids().filter(|&shard| cx.map.shard(shard).anchor == cx.me);
-        anchored.all(|shard| self.replicas.get(&shard).is_some_and(|it| it.is_served(cx)))
+        anchored
+            .all(|shard| self.replicas.get(&shard).is_some_and(|it| it.is_served(cx.now.instant)))
     }
 
     /// Whether the node leads no shard, and is not about to.

@@ -35,14 +35,14 @@ pub struct Courier<'a> {
     pub now: Instant,
     floor: LogIndex,
     needed: Option<LogIndex>,
-    leased: bool,
+    serves: bool,
 }
 
 impl Courier<'_> {
     pub fn send(&self, host: &mut Host, follower: &mut Progress, task: Task) {
-        let Self { ledger, floor, needed, leased, .. } = *self;
+        let Self { ledger, floor, needed, serves, .. } = *self;
         follower.told = (ledger.commit(), self.now);
-        let body = Body::Lead(Lead { commit: ledger.commit(), floor, needed, leased, task });
+        let body = Body::Lead(Lead { commit: ledger.commit(), floor, needed, serves, task });
         host.outbox.send(follower.node, Note { shard: ledger.shard, term: ledger.term(), body });
     }
 
@@ -152,7 +152,7 @@ impl Leadership {
             Due { beat: true, .. } => self.beat_audience(cx, &host.peers, ledger.log()),
             _ => Audience::Nobody,
         };
-        let courier = Courier { ledger, now, floor, needed, leased: self.holds_lease(now) };
+        let courier = Courier { ledger, now, floor, needed, serves: self.can_commit(now, ledger) };
         let log = ledger.log();
         for follower in &mut self.followers {
             courier.send_pieces(cx, host, follower);

@@ -75,7 +75,7 @@ pub(crate) async fn serve(
     let mut methods = Methods::new(request.method());
     Ok(match request.uri().path() {
         "/v1/cluster" if methods.take(Method::GET) => json(&report::describe(&folder.charter())),
-        "/v1/admin/node" if methods.take(Method::GET) => json(&NodeReport::of(node)),
+        "/v1/admin/node" if methods.take(Method::GET) => json(&NodeReport::with_disk(node).await),
         "/v1/admin/activity" if methods.take(Method::GET) => {
             json(&activity::Activity::sample(node).await)
         }

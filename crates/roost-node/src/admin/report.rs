@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 
 use crate::Handle;
 use crate::config::{Charter, Edition, expiry_of};
+use crate::disk::Usage;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
@@ -16,9 +17,9 @@ pub struct NodeReport {
     /// What other builds of the app can run, and this one cannot.
     #[serde(default)]
     pub build_lacks: Vec<String>,
-    /// It is confirmed in all its shards and its build is admitted, as `/healthz` says.
+    /// What `/healthz` says.
     pub healthy: bool,
-    /// Every shard that is anchored on it answers requests.
+    /// Every shard that is anchored on it can commit.
     pub serving: bool,
     /// It can stop without delaying a request.
     pub drained: bool,
@@ -28,6 +29,8 @@ pub struct NodeReport {
     #[serde(default)]
     pub edition: Edition,
     pub status: Status,
+    /// `None` if the disk does not answer.
+    pub disk: Option<Usage>,
 }
 
 impl NodeReport {
@@ -49,8 +52,15 @@ impl NodeReport {
                 certificate_expiry,
                 edition,
                 status,
+                disk: None,
             }
         })
+    }
+
+    /// Also asks the disk, which may take a moment.
+    pub(super) async fn with_disk(node: &Handle) -> Self {
+        let disk = crate::metrics::disk_usage(node).await;
+        Self { disk, ..Self::of(node) }
     }
 
     pub fn is_ready(&self) -> bool {

@@ -12,6 +12,7 @@ mod segments;
 mod store;
 #[cfg(test)]
 mod tests;
+mod usage;
 
 use std::io;
 use std::iter::{from_fn, once};
@@ -30,6 +31,8 @@ use self::chores::{Chore, Chores};
 use self::folder::Folder;
 use self::segments::Segments;
 pub use self::store::Store;
+pub use self::usage::Usage;
+pub(crate) use self::usage::UsageMeter;
 
 pub(crate) const LOG_THREAD: &str = "roost-log";
 

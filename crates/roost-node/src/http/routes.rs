@@ -11,8 +11,8 @@ use super::server::MAX_HEAD_BYTES;
 use super::token::Grant;
 use super::upload::{MAX_BODY_BYTES, Upload};
 use super::{
-    Methods, Problem, Response, access, call, cors, edge, events, json, objects, reply, response,
-    socket,
+    Methods, Problem, Response, access, call, cors, edge, events, health, json, objects, reply,
+    response, socket,
 };
 use crate::driver::Event;
 use crate::link::{self, Faults};
@@ -77,6 +77,7 @@ pub fn respond(
     request: Request<Incoming>,
 ) -> impl Future<Output = Response> {
     let (head, body) = request.into_parts();
+    let is_probe = health::is_probe(head.uri.path());
     let is_head = head.method == Method::HEAD;
     let mut exchange = Exchange { node, place, head, upload: Upload::new(body) };
     async move {
@@ -91,7 +92,9 @@ pub fn respond(
             }
             Err(refusal) => refusal.into(),
         };
-        exchange.node.shared().metrics.count_response(response.status().as_u16());
+        if !is_probe {
+            exchange.node.shared().metrics.count_response(response.status().as_u16());
+        }
         reply::forbid_caching_by_default(&mut response);
         if is_head { reply::without_body(response) } else { response }
     }
@@ -118,9 +121,7 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
     // A request without a body is whole, so the node owes it an answer.
     let _busy = exchange.upload.is_over().then(|| exchange.place.busy());
     match uri.path() {
-        "/healthz" if is_healthy(node) => Ok(response("text/plain", "ok\n")),
-        "/healthz" if !node.shared().build.is_admitted() => Err(call::build_pending()),
-        "/healthz" => Err(Problem::new(503, "not_confirmed", "not yet confirmed in every shard")),
+        "/healthz" => health::check(node).map(|()| response("text/plain", "ok\n")),
         "/metrics" => Ok(response("text/plain; version=0.0.4", metrics::render(node).await)),
         "/v1/socket" => socket::open(exchange),
         "/v1/ids" => {
@@ -155,11 +156,6 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
         path if path.starts_with("/v1/") => Err(Problem::not_found()),
         _ => edge::serve(exchange).await,
     }
-}
-
-pub fn is_healthy(node: &Handle) -> bool {
-    let core = node.shared().core.lock();
-    core.shards().healthy(core.context()) && node.shared().build.is_admitted()
 }
 
 async fn administer(exchange: &mut Exchange, max_bytes: usize) -> Result<Response, Problem> {

@@ -9,10 +9,13 @@ use std::time::Duration;
 use prometheus_client::metrics::counter::{self, ConstCounter};
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
+use roost_core::cluster::MEMBERS;
+use roost_core::shard::ShardRole;
 use roost_sdk::failed::Cause;
 
 use self::page::Page;
 use crate::Handle;
+use crate::disk::{Usage, UsageMeter};
 
 const LATENCY_BUCKETS_SECONDS: [f64; 13] =
     [0.000_25, 0.000_5, 0.001, 0.002_5, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 5.0];
@@ -53,6 +56,7 @@ pub struct Metrics {
     pub peers_refused: Counter,
     pub calls_refused: Counter,
     pub fsyncs: Counter,
+    disk: UsageMeter,
     /// The last is any other status.
     responses: [Counter; STATUSES.len() + 1],
     latencies: [Latencies; KINDS.len()],
@@ -81,6 +85,8 @@ pub async fn render(node: &Handle) -> String {
     let mut page = Page::default();
     process(&mut page, node);
     core(&mut page, node);
+    shards(&mut page, node);
+    disk(&mut page, disk_usage(node).await);
     links(&mut page, node, node.open_links().await);
     clients(&mut page, node);
     handlers(&mut page, node);
@@ -118,8 +124,6 @@ fn core(page: &mut Page, node: &Handle) {
     let series = Cause::ALL.map(|cause| ([("cause", cause.to_string())], gauge(cause)));
     let help = "Messages, timers, callbacks and effects whose last try failed, in the shards led.";
     page.family("roost_failed_work", help, series);
-    let is_healthy = crate::http::is_healthy(node);
-    page.gauge("roost_healthy", "1 while /healthz is 200.", u32::from(is_healthy));
     let skew_ms = node.with_node(|core| core.context().clock.skew_ms());
     let help = "How far this machine's wall clock is ahead of the cluster's time.";
     page.gauge("roost_clock_skew_seconds", help, skew_ms as f64 / 1e3);
@@ -129,6 +133,33 @@ fn core(page: &mut Page, node: &Handle) {
     let ends = node.folder().expiries().into_iter();
     let ends = ends.map(|(kind, end)| ([("kind", kind)], ConstGauge::new(end)));
     page.family("roost_certificate_expiry_timestamp_seconds", "When a certificate ends.", ends);
+}
+
+fn shards(page: &mut Page, node: &Handle) {
+    let is_healthy = crate::http::health::check(node).is_ok();
+    page.gauge("roost_healthy", "1 while /healthz is 200.", u32::from(is_healthy));
+    let mut shards = node.with_node(|core| core.shards().status(core.context()).shards);
+    shards.retain(|shard| !shard.awaits_anchor);
+    let stopped = shards.iter().filter(|shard| !shard.serving).count();
+    page.gauge("roost_shards_stopped", "Shards of this member that cannot commit.", stopped);
+    let led = shards.iter().filter(|shard| shard.role == ShardRole::Leader);
+    let short: Vec<_> = led.map(|shard| shard.copies().len()).filter(|&it| it < MEMBERS).collect();
+    let help = "Shards led here that have fewer than five current copies.";
+    page.gauge("roost_shards_short", help, short.len());
+    let help = "The fewest current copies of any shard led here.";
+    page.gauge("roost_shard_copies_min", help, short.into_iter().min().unwrap_or(MEMBERS));
+}
+
+/// `None` if the disk does not answer.
+pub async fn disk_usage(node: &Handle) -> Option<Usage> {
+    node.shared().metrics.disk.read(&node.folder().settings.data_dir).await
+}
+
+fn disk(page: &mut Page, usage: Option<Usage>) {
+    let Some(Usage { free_bytes, size_bytes, set_aside_bytes }) = usage else { return };
+    page.gauge("roost_disk_free_bytes", "Room left on the data folder's file system.", free_bytes);
+    page.gauge("roost_disk_size_bytes", "The size of that file system.", size_bytes);
+    page.gauge("roost_set_aside_bytes", "Condemned data that is kept.", set_aside_bytes);
 }
 
 fn links(page: &mut Page, node: &Handle, open: usize) {

@@ -185,6 +185,18 @@ impl Cluster {
         self.roost(&["status", "--json"]).await.json()
     }
 
+    /// The value of one series, which the node must serve.
+    pub async fn metric(&self, name: &str, series: &str) -> f64 {
+        let page = self
+            .client(name)
+            .request_bytes(roost_client::Method::GET, "/metrics", &())
+            .await
+            .unwrap();
+        let mut lines = str::from_utf8(&page).unwrap().lines();
+        let value = lines.find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
+        value.unwrap_or_else(|| panic!("{name} serves no {series}")).parse().unwrap()
+    }
+
     /// Runs a command, such as `["drain", "nyc1-0"]`, against this cluster.
     pub async fn roost(&self, args: &[&str]) -> Ran {
         roost(&[&[args[0], "--dir", self.dir().to_str().unwrap()], &args[1..]].concat()).await

@@ -20,7 +20,7 @@ struct Chaos {
 impl Chaos {
     fn strike(&mut self) {
         let rig = &mut self.rig;
-        self.forgetful.retain(|&node| !rig.is_healthy(node));
+        self.forgetful.retain(|&node| !rig.is_confirmed(node));
         let any = rig.random.u32(..NODES);
         let node = rig.leader().filter(|_| rig.random.u8(..3) == 0).unwrap_or(any);
         match rig.random.u8(..18) {

@@ -44,6 +44,10 @@ impl Rig {
         status.iter().flat_map(|status| &status.members).map(|node| node.0).collect()
     }
 
+    pub fn is_confirmed(&self, node: u32) -> bool {
+        self.process(node).is_some_and(|it| it.shards.is_confirmed(&it.cx))
+    }
+
     pub fn is_healthy(&self, node: u32) -> bool {
         self.process(node).is_some_and(|it| it.shards.healthy(&it.cx))
     }

@@ -1,0 +1,104 @@
+//! What an operator is told is true, and commands that are interrupted or repeated do no harm.
+
+use std::fs;
+
+use futures_util::future::join_all;
+use roost_client::Method;
+use rustix::process::Signal;
+
+use crate::harness::{Cluster, NYC, ROOST, put, until};
+
+async fn healthz_code(cluster: &Cluster, node: &str) -> Option<String> {
+    let answer = cluster.strict_client(node).request_bytes(Method::GET, "/healthz", &()).await;
+    Some(answer.err()?.problem()?.code.to_string())
+}
+
+#[tokio::test]
+async fn a_node_whose_stop_would_stop_a_shard_is_not_drained() {
+    let mut cluster = Cluster::production().await;
+    cluster.kill(&NYC[..2]).await;
+    let refusal = cluster.roost(&["drain", "nyc3-0"]).await.error();
+    assert!(refusal.contains("nyc1-0 nyc2-0"), "{refusal}");
+    assert_eq!(cluster.status().await["nodes"][2]["state"], "up");
+
+    cluster.start(&NYC[..1]);
+    cluster.until_healthy(&NYC[..1]).await;
+    cluster.roost(&["drain", "nyc3-0"]).await.ok();
+    // That one may now be stopped at any moment.
+    let refusal = cluster.roost(&["drain", "nyc4-0"]).await.error();
+    assert!(refusal.contains("nyc2-0 nyc3-0"), "{refusal}");
+}
+
+#[tokio::test]
+async fn short_and_stopped_shards_show_in_status_inspect_healthz_and_the_metrics() {
+    const WITNESS: &str = "nyc1-0";
+    let mut cluster = Cluster::production().await;
+    put(&cluster.client(WITNESS), "r@nyc1", 1).await;
+    let inspect = ["inspect", "register", "r@nyc1", "--json"];
+
+    cluster.kill(&NYC[3..]).await;
+    until("the shards are short", async || {
+        let status = cluster.status().await;
+        let is_short = status["shards_short"] == 20 && status["shards_serving"] == 20;
+        (is_short && cluster.metric(WITNESS, "roost_shard_copies_min").await == 3.0).then_some(())
+    })
+    .await;
+    assert!(cluster.metric(WITNESS, "roost_shards_short").await >= 4.0);
+    until("inspect lists the current copies", async || {
+        let seen = cluster.roost(&inspect).await.json();
+        let count = |field: &str| seen[field].as_array().map(Vec::len);
+        (count("copies") == Some(3) && count("lagging") == Some(2)).then_some(())
+    })
+    .await;
+    cluster.until_healthy(&NYC[..3]).await;
+
+    cluster.kill(&NYC[2..3]).await;
+    until("a survivor says that its shards have stopped", async || {
+        healthz_code(&cluster, WITNESS).await.filter(|code| code == "shard_stopped")
+    })
+    .await;
+    until("every shard counts as stopped", async || {
+        let stopped = cluster.metric(WITNESS, "roost_shards_stopped").await;
+        (stopped == 20.0 && cluster.status().await["shards_serving"] == 0).then_some(())
+    })
+    .await;
+    let refusal = cluster.roost(&inspect).await.error();
+    assert!(refusal.contains("`roost status`"), "{refusal}");
+}
+
+#[tokio::test]
+async fn health_probes_do_not_count_as_failed_calls() {
+    let mut cluster = Cluster::empty();
+    cluster.init().await;
+    cluster.start(&NYC[..1]);
+    until("the lone node is unhealthy", async || healthz_code(&cluster, NYC[0]).await).await;
+    assert_eq!(cluster.metric(NYC[0], r#"roost_responses_total{status="503"}"#).await, 0.0);
+}
+
+#[tokio::test]
+async fn dev_resumes_after_an_interrupted_add() {
+    let mut cluster = Cluster::dev().await;
+    for site in ["nyc1", "lon1"] {
+        let address = cluster.free_address();
+        cluster.roost(&["add", site, &address]).await.ok();
+    }
+    cluster.stop_dev(Signal::TERM);
+    fs::remove_dir_all(cluster.dir().join("nyc1-1")).unwrap();
+    for unwritten in ["charter.json", "node.key"] {
+        fs::remove_file(cluster.dir().join("lon1-1").join(unwritten)).unwrap();
+    }
+    cluster.run_dev().await;
+    cluster.until_healthy(&["nyc1-1", "lon1-1"]).await;
+}
+
+#[tokio::test]
+async fn of_equal_adds_at_once_only_one_gets_a_token() {
+    let mut cluster = Cluster::production().await;
+    let address = cluster.free_address();
+    let add = async |_| {
+        let mut command = tokio::process::Command::new(ROOST);
+        command.args(["add", "nyc1", &address, "--dir"]).arg(cluster.dir()).output().await.unwrap()
+    };
+    let runs = join_all((0..6).map(&add)).await;
+    assert_eq!(runs.iter().filter(|run| run.status.success()).count(), 1);
+}
