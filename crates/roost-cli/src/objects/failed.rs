@@ -33,12 +33,16 @@ pub enum Action {
         json: bool,
     },
     /// Show one piece of failed work, with its arguments and its whole error
-    #[command(mut_arg("class", |it| it.required(true)), mut_arg("id", |it| it.required(true)))]
     Show {
-        #[command(flatten)]
-        scope: Scope,
+        /// The class of the object that has the work
+        class: String,
+        /// The object's id
+        id: String,
         /// As `list` shows it
         number: u64,
+        /// The object's tenant
+        #[arg(long, default_value = DEFAULT_TENANT)]
+        tenant: String,
         /// Print JSON
         #[arg(long)]
         json: bool,
@@ -85,8 +89,8 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
     match args.action {
         Action::List { scope, json: true } => output::print_json(&scope.list(&remote).await?),
         Action::List { scope, json: false } => output::print(&List(scope.list(&remote).await?)),
-        Action::Show { scope, number, json } => {
-            let object = scope.object().context("name a class and an id")?;
+        Action::Show { class, id, number, tenant, json } => {
+            let object = Name { tenant, class, id };
             let work = order(&remote.client()?, &object, FailedOrder::Show(number)).await?;
             let entry = Entry { object, work };
             if json { output::print_json(&entry) } else { output::print(&entry) }

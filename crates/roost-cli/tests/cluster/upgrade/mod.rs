@@ -1,6 +1,7 @@
 //! A tenant replaces its build, one node at a time, while its objects are written.
 
 mod deploys;
+mod failed_work;
 mod shop;
 
 use std::path::Path;
@@ -69,6 +70,8 @@ fn tenant_node() {
         "first" => shop::first::app(),
         "second" => shop::second::app(),
         "wider keys" => shop::wider_keys::app(),
+        "faulty" => failed_work::faulty(),
+        "mended" => failed_work::mended(),
         "stock" => larkspur::app(),
         other => panic!("there is no build {other:?}"),
     };
