@@ -48,7 +48,8 @@ ordinary error from the payment server would have cost ten minutes. Errors now h
 
 In half the simulator's storms that have diarists, most nodes lack or panic in one kind of their work until they restart, and in half
 of those an operator retries and discards meanwhile. The first 600 seeds had 500 such nodes, 297 retries by hand and 111 discards. A
-Larkspur order is stopped at each of its nine steps in turn. It is sold if the fix comes in time, and otherwise sold or refunded, once.
+Larkspur order is stopped at each of its nine steps in turn. It is sold if the fix comes in time. If a lock lapses first, it is sold or
+refunded, once.
 
 ## Left
 

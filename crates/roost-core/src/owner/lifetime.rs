@@ -49,7 +49,10 @@ impl Owner<'_> {
         if is_due(object.retires_at()) {
             return self.retire(object);
         }
-        if is_due(object.expires_at()) {
+        if is_due(object.expires_at()) && self.has_failed_message(object) {
+            // The message might have put the expiry off, had it run in time.
+            object.header.time = object.time(wall);
+        } else if is_due(object.expires_at()) {
             self.apply(
                 object,
                 Changes { delete: true, ..Changes::default() },

@@ -157,12 +157,20 @@ impl Host {
                 let call = timer.expect("the alarm came from this timer").call;
                 self.run(address.clone(), Work::Timer { name, call }, None);
             }
+            Alarm::Expiry if self.kept.senders_to(address).next().is_some() => self.renew(address),
             Alarm::Expiry => self.delete(address),
         }
     }
 
+    fn renew(&mut self, address: &Address) {
+        let span = self.app.class(&address.class).and_then(|class| class.expire_after);
+        let object = self.objects.get_mut(address).expect("only an object that exists is renewed");
+        object.expires = span.map(|span| self.now + span);
+    }
+
     fn next_message(&mut self) -> Option<(Address, Message)> {
-        let may_pass = |(from, message): &(_, Message)| !self.kept.blocks(from, &message.to);
+        let may_pass =
+            |(from, message): &(_, Message)| self.kept.senders_to(&message.to).all(|it| it != from);
         self.messages.remove(self.messages.iter().position(may_pass)?)
     }
 
@@ -250,9 +258,9 @@ impl Host {
         let class = self.app.class(&address.class).expect("a turn of this class has just run");
         let object = self.objects.entry(address.clone()).or_default();
         object.schema = class.schema;
-        object.expires = class.expire_after.map(|span| self.now + span);
         overwrite(Arc::make_mut(&mut object.rows), changes.rows);
         overwrite(&mut object.timers, changes.timers);
+        self.renew(address);
     }
 }
 

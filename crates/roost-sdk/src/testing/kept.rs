@@ -69,10 +69,11 @@ impl KeptWork {
         self.all.insert(number, kept);
     }
 
-    /// Whether a failed message holds up the rest from `sender` to `receiver`.
-    pub fn blocks(&self, sender: &Address, receiver: &Address) -> bool {
-        self.all.values().any(|Kept { object, work, .. }| {
-            object == receiver && matches!(work, Work::Message { from, .. } if from == sender)
+    /// Those whose message to `receiver` has failed, and holds up their later ones.
+    pub fn senders_to(&self, receiver: &Address) -> impl Iterator<Item = &Address> {
+        self.all.values().filter_map(move |kept| match &kept.work {
+            Work::Message { from, .. } if kept.object == *receiver => Some(from),
+            _ => None,
         })
     }
 

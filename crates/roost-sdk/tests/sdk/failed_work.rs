@@ -65,7 +65,7 @@ struct Book {
     cursed: Cell<Option<u64>>,
 }
 
-#[class]
+#[class(expire_after = Duration::from_hours(1))]
 impl Book {
     /// From now on, entering that number panics.
     pub fn curse(&mut self, number: Option<u64>) {
@@ -144,6 +144,17 @@ fn the_sender_of_a_discarded_message_hears_so_and_its_next_goes_on() {
     world.call("ann", Clerk::CALL.post(vec![2, 3])).unwrap();
     world.discard(&only_failed(&world, Kind::Message, Cause::Crashed));
     assert_eq!((numbers(&world), heard(&world)), (vec![3], vec![Some("discarded".into()), None]));
+}
+
+#[test]
+fn an_object_does_not_expire_while_a_message_to_it_is_kept() {
+    let world = world_that_panics_at_two();
+    world.call("ann", Clerk::CALL.post(vec![1, 2])).unwrap();
+    world.advance(Duration::from_hours(3));
+    assert_eq!(numbers(&world), [1]);
+    world.discard(&only_failed(&world, Kind::Message, Cause::Crashed));
+    world.advance(Duration::from_hours(1));
+    assert!(!world.exists::<Book>("b"));
 }
 
 #[test]

@@ -33,6 +33,11 @@ impl Owner<'_> {
         self.write(object, Patch::default().with(blocker_row(sender), &message));
     }
 
+    pub fn has_failed_message(&self, object: &Object) -> bool {
+        self.failed_counts(&object.key).total() > 0
+            && !self.log.space(&object.space).under(BLOCKER, None, 1).is_empty()
+    }
+
     /// Takes the task out of the agenda if it may not pass a failed message. Says whether it did.
     pub fn queue_if_blocked(
         &mut self,

@@ -77,7 +77,7 @@ macro_rules! book {
             numbers: List<u64>,
         }
 
-        #[class(name = "book")]
+        #[class(name = "book", expire_after = ms(200_000))]
         impl $build {
             pub fn $enter(&mut self, number: u64, $($argument: $kind)?) -> Result<(), No> {
                 $(drop($argument);)?

@@ -52,6 +52,15 @@ fn a_failed_message_holds_up_only_its_own_sender() {
 }
 
 #[test]
+fn an_object_does_not_expire_while_a_message_to_it_is_kept() {
+    let mut sim = cluster_of(with_book::<BookThatPanicsAtTwo>());
+    post(&mut sim, &ann(), &[1, 2]);
+    sim.run_for(secs(210));
+    deploy(&mut sim, good());
+    assert_eq!(numbers(&mut sim), json!([1, 2]));
+}
+
+#[test]
 fn a_refusal_is_final_and_holds_nothing_up() {
     let mut sim = cluster_of(with_book::<BookThatPanicsAtTwo>());
     post(&mut sim, &ann(), &[UNLUCKY, 1]);
