@@ -9,6 +9,8 @@ from local_cluster import Node
 from record import NO_ANSWER, Call, Json, Send, now
 
 TIMEOUT_S = 20
+quotes_keys = True
+"""Whether every other send spells its key as the IETF draft does, which 0.1.0 took for another."""
 
 
 def connect(node: Node) -> HTTPConnection:
@@ -68,8 +70,7 @@ def request(call: Call) -> tuple[str, str, str | None]:
 
 
 def headers(call: Call) -> dict[str, str]:
-    # Every other send spells its key as the IETF draft does.
-    is_quoted = call.key and len(call.sends) % 2
+    is_quoted = quotes_keys and call.key and len(call.sends) % 2
     chosen = {
         "Idempotency-Key": f'"{call.key}"' if is_quoted else call.key,
         "Roost-Read": call.mode == "snapshot" and "snapshot",

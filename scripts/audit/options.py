@@ -6,7 +6,7 @@ import random
 from dataclasses import dataclass
 from pathlib import Path
 
-PARTS = ["faults", "clocks", "repair", "health", "restore", "deploys"]
+PARTS = ["faults", "clocks", "repair", "health", "restore", "deploys", "upgrade"]
 CORES_FOR_TWO_PARTS = 12
 
 
@@ -16,6 +16,7 @@ class Options:
     seed: int
     jobs: int
     checkout: Path
+    released: str | None
     seconds: float
     sites: int
     nodes_per_site: int
@@ -33,7 +34,10 @@ def parse(description: str | None = None) -> Options:
     add("--jobs", type=int, default=2 if has_room else 1, help="parts that run at once")
     here = Path(__file__).resolve().parents[2]
     add("--checkout", type=Path, default=here, help="the source that `deploys` builds against")
-    add = parser.add_argument_group("for the parts `faults` and `clocks`").add_argument
+    add(
+        "--released", metavar="BINARY", help="the last release, without which there is no `upgrade`"
+    )
+    add = parser.add_argument_group("for the parts `faults`, `clocks` and `upgrade`").add_argument
     add("--seconds", type=float, default=0, help="after one of each fault, draw more for this long")
     add("--sites", type=int, choices=[10, 30], default=10)
     add("--nodes-per-site", type=int, default=1)
@@ -41,5 +45,8 @@ def parse(description: str | None = None) -> Options:
     options = Options(**vars(parser.parse_args()))
     if unknown := set(options.parts) - set(PARTS):
         parser.error(f"no such part: {', '.join(unknown)}")
-    options.parts, options.checkout = options.parts or PARTS, options.checkout.resolve()
+    if "upgrade" in options.parts and not options.released:
+        parser.error("`upgrade` needs --released")
+    options.parts = options.parts or [p for p in PARTS if p != "upgrade" or options.released]
+    options.checkout = options.checkout.resolve()
     return options

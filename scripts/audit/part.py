@@ -81,6 +81,8 @@ def main() -> None:
             audit(Record(), on_sale.under_faults, of_faults.CHECKS)
         case "clocks":
             audit(Record(), on_sale.under_wrong_clocks, of_clocks.CHECKS)
+        case "upgrade":
+            audit(Record(), on_sale.across_an_upgrade, of_faults.CHECKS_ACROSS_AN_UPGRADE)
         case "repair":
             audit(repair.RepairRecord(), repair.perform, of_repair.CHECKS)
         case "health":

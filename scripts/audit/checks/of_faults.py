@@ -1,4 +1,4 @@
-"""The checks of `faults` and `clocks`, each with ways to doctor a record that it must notice."""
+"""The checks of the shop under faults, each with ways to doctor a record that it must notice."""
 
 from collections.abc import Callable, Iterator
 from dataclasses import replace
@@ -240,6 +240,9 @@ CHECKS: Checks[Record] = {
         lambda r: ending_with(r, f"{SALE_HALL}/counts", lambda counts: counts | {"held": 1}),
     ],
 }
+CHECKS_ACROSS_AN_UPGRADE = CHECKS.copy()
+# The last release did not promise this.
+del CHECKS_ACROSS_AN_UPGRADE[order.caches_keep_no_owner_read]
 
 
 def borrowed(*checks: Callable[[Record], Iterator[str]]) -> Checks[R]:

@@ -61,6 +61,7 @@ FAILURES = Menu(
     first=[membership.lose_a_confined_copy],
     lasting=[membership.add_a_site, membership.remove_a_site, membership.declare_lost],
 )
+UPGRADE = Menu([processes.kill_two, disks.empty_disks, processes.drain], first=[processes.upgrade])
 WRONG_CLOCKS = Menu(
     [
         clocks.step_by_a_fraction,

@@ -4,6 +4,7 @@ import time
 from signal import SIGTERM
 
 from cluster import sites_of
+from local_cluster import ROOST
 from record import Span, now
 
 from .stage import OUTLASTS_SNAPSHOTS_S, Stage
@@ -40,6 +41,18 @@ def kill_all(stage: Stage) -> None:
     stage.cluster.restart(stage.cluster.nodes)
     stage.cluster.settle()
     stage.ride_out([])
+
+
+def upgrade(stage: Stage) -> None:
+    """All nodes stop amid checkouts, and start with the build under audit."""
+    cluster = stage.cluster
+    with stage.repeating(lambda user: user.check_out(), cluster.nodes * 3):
+        time.sleep(5)
+        cluster.kill(cluster.nodes, SIGTERM)
+        cluster.binary = ROOST
+        for node in cluster.nodes:
+            node.command[0] = ROOST
+        cluster.start(cluster.nodes)
 
 
 def storm(stage: Stage) -> None:

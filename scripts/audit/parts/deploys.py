@@ -48,7 +48,10 @@ class DeployRecord(Record):
 
 
 class Trial:
-    def __init__(self, cluster: Cluster, record: DeployRecord, binaries: dict[str, str]) -> None:
+    def __init__(
+        self, cluster: Cluster, record: DeployRecord, binaries: dict[str, str], dice: random.Random
+    ) -> None:
+        self.dice = dice
         self.cluster, self.record, self.binaries = cluster, record, binaries
         self.sites = sites_of(cluster.nodes)
         self.running = {node.name: "first" for node in cluster.nodes}
@@ -67,10 +70,10 @@ class Trial:
             case method:
                 user.write(hall, method, seat=seat, holder=unique("holder"))
 
-    def move_something(self, dice: random.Random) -> None:
+    def move_something(self) -> None:
         with suppress(Stuck):
-            target = dice.choice(self.objects("hall", "till", "ledger"))
-            self.cluster.move(target, dice.choice(self.sites))
+            target = self.dice.choice(self.objects("hall", "till", "ledger"))
+            self.cluster.move(target, self.dice.choice(self.sites))
         time.sleep(0.3)
 
     def start(self, node: Node, build: str, is_fit: bool) -> bool:
@@ -94,12 +97,16 @@ class Trial:
         return deployment.became_healthy
 
     def roll_out(self, build: str) -> None:
-        began = now()
+        """Midway, some node also crashes."""
+        began, (crashes, crash_after) = now(), self.dice.choices(self.cluster.nodes[:-1], k=2)
         for node in self.cluster.nodes:
             earlier = self.running[node.name]
             if not self.start(node, build, is_fit=True):
                 self.start(node, earlier, is_fit=True)
                 break
+            if node is crash_after:
+                self.cluster.restart([crashes])
+                self.cluster.await_health(crashes)
         print(f"{began:6.1f} to {now():5.1f} s  {build} on every node")
 
     def blunder(self, node: Node, build: str) -> None:
@@ -161,15 +168,17 @@ def restore(cluster: Cluster, record: DeployRecord, file: Path, dice: random.Ran
 def perform(lab: Lab, record: DeployRecord) -> None:
     binaries = builds.build_all(lab.options.checkout) | {"stock": ROOST}
     cluster = lab.found(record, lab.metro(5), binary=binaries["first"])
-    trial, dice, file = Trial(cluster, record, binaries), lab.dice, lab.folder / "export.jsonl"
+    trial, dice, file = (
+        Trial(cluster, record, binaries, lab.dice),
+        lab.dice,
+        lab.folder / "export.jsonl",
+    )
     users = [User(cluster, node, [], str(dice.random())) for node in cluster.nodes * USERS_PER_NODE]
     load = [lambda user=user: trial.act(user) for user in users]
-    with repeating([*load, lambda: trial.move_something(dice)], pause_s=0.02):
+    with repeating([*load, trial.move_something], pause_s=0.02):
         time.sleep(1)
         for build in ["second", "first", "second", "bad"]:
             trial.roll_out(build)
-        cluster.restart(dice.sample(cluster.nodes, 2))
-        cluster.settle()
         trial.list_failures()
         cluster.run("export", file)
         trial.roll_out("second")

@@ -1,15 +1,16 @@
-"""The whole shop under load from every site, while nodes, disks, links or clocks fail."""
+"""The whole shop under load, while nodes, disks, links or clocks fail or Roost is upgraded."""
 
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import aftermath
+import client
 import faults
 import payments
 from cluster import Cluster
 from lab import Lab
-from local_cluster import Node, Stuck, until
+from local_cluster import ROOST, Node, Stuck, until
 from record import Call, Record, Span, now
 from run import Run
 from users import User
@@ -18,15 +19,22 @@ WRONG_CLOCKS_SHIFT_S = 0.25
 HOUR_S, LATE_HOLD_S, CLOCKS_AGREE_WITHIN_S = 3600, 2, 2
 
 
-def perform(lab: Lab, record: Record, menu: faults.Menu) -> Cluster:
+def perform(lab: Lab, record: Record, menu: faults.Menu, binary: str = ROOST) -> Cluster:
     options = lab.options
-    cluster = lab.found(record, lab.world(options.sites), payments.serve(record, options.seed))
+    payment_url = payments.serve(record, options.seed)
+    cluster = lab.found(record, lab.world(options.sites), payment_url, binary)
     Run(cluster, options.seed).perform(menu, options.seconds, options.only)
     return cluster
 
 
 def under_faults(lab: Lab, record: Record) -> None:
     perform(lab, record, faults.FAILURES)
+
+
+def across_an_upgrade(lab: Lab, record: Record) -> None:
+    assert lab.options.released
+    client.quotes_keys = False
+    perform(lab, record, faults.UPGRADE, lab.options.released)
 
 
 def under_wrong_clocks(lab: Lab, record: Record) -> None:
