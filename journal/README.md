@@ -9,6 +9,7 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [rows-not-objects](rows-not-objects.md) | A shard replicates rows, and an object is never loaded |
 | [birth](birth.md) | The registrar runs an object's first write |
 | [once-only](once-only.md) | Stamps and one horizon make a write apply once; messages go a batch at a time |
+| [clocks](clocks.md) | Only a quorum of clocks sets the time; objects that are ahead run slow; leases on an unslewed clock |
 | [placement](placement.md) | Follow gathered demand, settle amid scattered demand: four policies against hindsight |
 | [snapshot-feed](snapshot-feed.md) | Snapshot copies are pushed to, and a version is their only position |
 | **Replication and storage** | |
