@@ -1,5 +1,6 @@
 //! Calls as values, checked by the compiler against the method that they name.
 
+use std::cell::Cell;
 use std::marker::PhantomData;
 
 use bytes::Bytes;
@@ -85,8 +86,23 @@ pub(crate) fn to_argument(name: &str, value: &(impl Serialize + ?Sized)) -> Byte
     to_json(value)
 }
 
-/// Sized exactly, because the host may keep it for long.
 pub(crate) fn to_json(value: &(impl Serialize + ?Sized)) -> Bytes {
-    let json = serde_json::to_vec(value).expect("the value has no JSON form");
-    json.into_boxed_slice().into()
+    lasting(|json| serde_json::to_writer(json, value).expect("the value has no JSON form"))
+}
+
+/// What `write` appends, sized exactly because the host may keep it for long. Small texts are
+/// written in a buffer that is used again, so that each takes one allocation.
+pub(crate) fn lasting(write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
+    const MAX_SCRATCH_BYTES: usize = 16 << 10;
+    thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+
+    let mut scratch = SCRATCH.take();
+    scratch.clear();
+    write(&mut scratch);
+    if scratch.capacity() > MAX_SCRATCH_BYTES {
+        return scratch.into_boxed_slice().into();
+    }
+    let bytes = Bytes::copy_from_slice(&scratch);
+    SCRATCH.set(scratch);
+    bytes
 }

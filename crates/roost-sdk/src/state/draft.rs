@@ -19,14 +19,12 @@ pub struct Draft {
     read_bytes: Cell<usize>,
     written_bytes: Cell<usize>,
     is_migrating: Cell<bool>,
-    /// Values are written here first, so that each row takes one allocation of its exact size.
-    pub(super) scratch: Cell<Vec<u8>>,
 }
 
 impl Draft {
     pub(crate) fn new(stored: Arc<dyn Rows>) -> Self {
-        let (changes, read_bytes, written_bytes, is_migrating, scratch) = Default::default();
-        Self { stored, changes, read_bytes, written_bytes, is_migrating, scratch }
+        let (changes, read_bytes, written_bytes, is_migrating) = Default::default();
+        Self { stored, changes, read_bytes, written_bytes, is_migrating }
     }
 
     /// Runs a migration. Its writes replace their rows whole, since it says what the new schema has.

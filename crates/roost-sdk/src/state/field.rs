@@ -10,11 +10,9 @@ use serde::de::DeserializeOwned;
 
 use super::scan::Scan;
 use super::{Draft, Key, KeyRef, value};
+use crate::call::lasting;
 use crate::limits;
 use crate::shape::{Fields, Shape};
-
-/// Enough for most values.
-const SCRATCH_BYTES: usize = 256;
 
 pub struct Field {
     draft: Rc<Draft>,
@@ -119,26 +117,15 @@ impl Field {
     }
 
     fn lasting_key(&self, key: &(impl KeyRef + ?Sized)) -> Bytes {
-        self.lasting(|row_key| self.write_key(key, row_key))
+        lasting(|row_key| self.write_key(key, row_key))
     }
 
     fn encode<V: Serialize + DeserializeOwned>(&self, value: &V) -> Bytes {
-        self.lasting(|json| {
+        lasting(|json| {
             if let Err(why) = value::encode(value, json) {
                 panic!("`{}` was given a value that could not be read back: {why}", self.name);
             }
         })
-    }
-
-    /// Sized exactly, because the host may keep it for long.
-    fn lasting(&self, write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
-        let mut scratch = self.draft.scratch.take();
-        scratch.clear();
-        scratch.reserve(SCRATCH_BYTES);
-        write(&mut scratch);
-        let bytes = Bytes::copy_from_slice(&scratch);
-        self.draft.scratch.set(scratch);
-        bytes
     }
 
     fn decode<V: DeserializeOwned>(&self, key_bytes: usize, json: &[u8]) -> V {

@@ -49,8 +49,34 @@ pub fn array(items: impl IntoIterator<Item = String>) -> String {
     format!("[{}]", Vec::from_iter(items).join(","))
 }
 
-/// The names of all members in compact JSON, in order, each with how many objects it is in.
-pub fn names(json: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
+/// Whether two compact texts have the same members in the same places, whatever their values.
+pub fn have_same_names(one: &[u8], other: &[u8]) -> bool {
+    differ_only_in_numbers(one, other) || names(one).eq(names(other))
+}
+
+/// Most rewrites only count something, and this is far quicker than finding the names.
+fn differ_only_in_numbers(mut one: &[u8], mut other: &[u8]) -> bool {
+    let digits = |text: &[u8]| text.iter().take_while(|byte| byte.is_ascii_digit()).count();
+    loop {
+        let words = one.as_chunks::<8>().0.iter().zip(other.as_chunks::<8>().0);
+        let mut same = 8 * words.take_while(|(one, other)| one == other).count();
+        same += one[same..].iter().zip(&other[same..]).take_while(|(a, b)| a == b).count();
+        if same == one.len() && same == other.len() {
+            return true;
+        }
+        // The number must be a whole member's value, since a name may have digits too.
+        let start = one[..same].iter().rposition(|byte| !byte.is_ascii_digit());
+        let is_value = matches!(one[..start.map_or(0, |at| at + 1)], [.., before, b'"', b':'] if before != b'\\');
+        let (ours, theirs) = (digits(&one[same..]), digits(&other[same..]));
+        (one, other) = (&one[same + ours..], &other[same + theirs..]);
+        if !is_value || ours + theirs == 0 || one.first() != other.first() {
+            return false;
+        }
+    }
+}
+
+/// The names of all members, in order, each with how many objects it is in.
+fn names(json: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
     let (mut at, mut depth) = (0, 0);
     std::iter::from_fn(move || {
         loop {
@@ -72,4 +98,19 @@ pub fn names(json: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
             }
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_are_told_from_values() {
+        let same = |one: &str, other: &str| have_same_names(one.as_bytes(), other.as_bytes());
+        assert!(same(r#"{"held":9,"sold":100,"at":null}"#, r#"{"held":10,"sold":10,"at":7}"#));
+        assert!(same(r#"{"a":"x\":{"}"#, r#"{"a":"y"}"#));
+        assert!(!same(r#"{"line1":1}"#, r#"{"line2":1}"#));
+        assert!(!same(r#"{"a":1,"b":2}"#, r#"{"a":1}"#));
+        assert!(!same(r#"{"a":{"b":1}}"#, r#"{"a":{},"b":1}"#));
+    }
 }

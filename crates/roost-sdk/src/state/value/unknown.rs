@@ -20,7 +20,7 @@ pub fn keep_unknown<V: Serialize + DeserializeOwned>(
     new: &[u8],
     shape: ShapeOf,
 ) -> Option<String> {
-    if text::names(stored).eq(text::names(new)) {
+    if text::have_same_names(stored, new) {
         return None;
     }
     let known = serde_json::to_string(&decode::<V>(stored, shape).ok()?).ok()?;
