@@ -207,7 +207,7 @@ async fn an_object_with_work_does_not_start_while_the_file_may_hold_one_that_it_
     }
     let export = old.roost(&["export", "-"]).await.ok();
     let lines_with = |text| export.split_inclusive('\n').filter(move |line| line.contains(text));
-    let parts = ["roost_export", "\"seatmap\"", "\"register\"", "\"log\""];
+    let parts = ["roost_export", r#"class":"seatmap""#, r#"class":"register""#, r#"class":"log""#];
     let without_its_end: String = parts.into_iter().flat_map(lines_with).collect();
 
     let exists = async |class, id| {

@@ -110,7 +110,7 @@ async fn bad_input_gets_its_own_error_and_changes_nothing() {
     }
     let padded = cluster.client(0).with("padding", "x".repeat(66_000));
     assert_eq!(padded.read("c/total").await.status, 431);
-    assert_eq!(cluster.metric("roost_births_total").await, 0.0);
+    assert_eq!(cluster.metric("roost_births_total").await, 1.0, "only the ledger, for the build");
 
     let as_an_editor_saves_it = "\u{feff}{\r\n  \"amount\": 2\r\n}\r\n";
     assert_eq!(cluster.client(0).call("c/add", as_an_editor_saves_it).await.result(), 2);

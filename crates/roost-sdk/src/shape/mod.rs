@@ -17,6 +17,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::record::{Misfit, ShapeRecord};
 
+/// How far into a type its shape goes. Any deeper, and a charter that held it could not be read.
+const MAX_NESTING: usize = 16;
+
 /// A build's classes, by name.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest(pub BTreeMap<String, ClassShape>);

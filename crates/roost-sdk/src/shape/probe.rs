@@ -6,19 +6,21 @@
 
 use std::any::type_name;
 use std::fmt::Display;
+use std::panic::catch_unwind;
 
 use serde::de::value::{MapDeserializer, SeqDeserializer};
 use serde::de::{DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Error};
 use serde::de::{IntoDeserializer, VariantAccess, Visitor};
 use serde_json::{Value, json};
 
-use super::{Member, Shape};
-
-/// Ends the search in a type that contains itself with no struct or enum in between.
-const MAX_STEPS: usize = 64;
+use super::{MAX_NESTING, Member, Shape};
 
 pub fn shape_of<T: DeserializeOwned>() -> Shape {
-    let ask = |path: &[Step]| T::deserialize(Probe::Along(path)).err().unwrap_or(Found::Nothing);
+    // A conversion of the type's own may panic at a value that the probe has made up.
+    let ask = |path: &[Step]| {
+        let asked = catch_unwind(|| T::deserialize(Probe::Along(path)).err());
+        asked.ok().flatten().unwrap_or(Found::Nothing)
+    };
     Search { ask: &ask, path: Vec::new(), within: Vec::new() }.shape()
 }
 
@@ -35,7 +37,7 @@ enum Step {
     Offer(Value),
 }
 
-/// What a type asked for. Structs and enums come with the type that asked, to spot recursion.
+/// What a type asked for. What has several parts names the asker, to spot recursion.
 #[derive(Debug, thiserror::Error)]
 #[error("a probe has ended")]
 enum Found {
@@ -43,7 +45,7 @@ enum Found {
     Plain(Shape),
     Option,
     List,
-    Tuple(usize),
+    Tuple(&'static str, usize),
     Map,
     Struct(&'static str, &'static [&'static str]),
     Enum(&'static str, &'static [&'static str]),
@@ -66,15 +68,11 @@ struct Search<'a> {
 impl Search<'_> {
     fn shape(&mut self) -> Shape {
         match (self.ask)(&self.path) {
-            _ if self.path.len() > MAX_STEPS => Shape::Unknown,
+            _ if self.path.len() >= MAX_NESTING => Shape::Unknown,
             Found::Nothing | Found::Objection(_) => Shape::Unknown,
             Found::Plain(shape) => shape,
             Found::Option => Shape::Option(self.shape_at(Step::Inside).into()),
             Found::List => Shape::List { item: self.shape_at(Step::Inside).into(), unique: None },
-            Found::Tuple(length) => Shape::Tuple((0..length).fold(Vec::new(), |mut items, _| {
-                items.push(self.shape_at(Step::After(items.iter().map(sample).collect())));
-                items
-            })),
             Found::Map => match self.shape_at(Step::Key) {
                 key @ (Shape::Text | Shape::Number(_)) => {
                     let value = self.shape_at(Step::After(vec![sample(&key)])).into();
@@ -82,9 +80,12 @@ impl Search<'_> {
                 }
                 _ => Shape::Unknown,
             },
-            Found::Struct(asker, _) | Found::Enum(asker, _) if self.within.contains(&asker) => {
+            Found::Tuple(asker, _) | Found::Struct(asker, _) | Found::Enum(asker, _)
+                if self.within.contains(&asker) =>
+            {
                 Shape::Recursive
             }
+            Found::Tuple(asker, length) => self.tuple(asker, length),
             Found::Struct(asker, names) => {
                 let members = self.parts(asker, names);
                 self.struct_of(members)
@@ -108,6 +109,16 @@ impl Search<'_> {
         let shape = self.shape();
         self.path.pop();
         shape
+    }
+
+    fn tuple(&mut self, asker: &'static str, length: usize) -> Shape {
+        self.within.push(asker);
+        let mut items = Vec::new();
+        while items.len() < length {
+            items.push(self.shape_at(Step::After(items.iter().map(sample).collect())));
+        }
+        self.within.pop();
+        Shape::Tuple(items)
     }
 
     fn parts(&mut self, asker: &'static str, names: &[&'static str]) -> Vec<(String, Shape)> {
@@ -238,8 +249,8 @@ impl<'de> Deserializer<'de> for Probe<'_> {
         deserialize_option() => Found::Option,
         deserialize_seq() => Found::List,
         deserialize_map() => Found::Map,
-        deserialize_tuple(length: usize) => Found::Tuple(length),
-        deserialize_tuple_struct(_: &'static str, length: usize) => Found::Tuple(length),
+        deserialize_tuple(length: usize) => Found::Tuple(type_name::<V>(), length),
+        deserialize_tuple_struct(_: &'static str, length: usize) => Found::Tuple(type_name::<V>(), length),
         deserialize_struct(_: &'static str, names: Names) => Found::Struct(type_name::<V>(), names),
         deserialize_enum(_: &'static str, names: Names) => Found::Enum(type_name::<V>(), names),
     }
@@ -287,7 +298,7 @@ impl<'de> VariantAccess<'de> for Probe<'_> {
     }
 
     answers! {
-        tuple_variant(length: usize) => Found::Tuple(length),
+        tuple_variant(length: usize) => Found::Tuple(type_name::<V>(), length),
         struct_variant(names: Names) => Found::Struct(type_name::<V>(), names),
     }
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use schemars::JsonSchema;
 use serde_json::{Map, Value};
 
-use super::{Member, Shape};
+use super::{MAX_NESTING, Member, Shape};
 
 /// The longest array that serde reads as a tuple.
 const MAX_ARRAY_ITEMS: u64 = 32;
@@ -14,23 +14,31 @@ const MAX_ARRAY_ITEMS: u64 = 32;
 pub fn shape_of<T: JsonSchema>() -> Shape {
     let mut generator = schemars::SchemaGenerator::default();
     let schema = generator.subschema_for::<T>();
-    Reader { definitions: generator.definitions(), within: Vec::new() }.read(schema.as_value())
+    Reader { definitions: generator.definitions(), within: Vec::new(), depth: 0 }
+        .read(schema.as_value())
 }
 
 struct Reader<'a> {
     definitions: &'a Map<String, Value>,
     /// The definitions that are being read, outermost first.
     within: Vec<String>,
+    /// Counts references too, so it runs about twice as fast as the nesting of types.
+    depth: usize,
 }
 
 impl Reader<'_> {
     /// A schema is all of its keywords at once, which is how flattened members come to be in it.
     fn read(&mut self, schema: &Value) -> Shape {
+        if self.depth == 2 * MAX_NESTING {
+            return Shape::Unknown;
+        }
+        self.depth += 1;
         let mut parts = Vec::from_iter(self.read_type(schema));
         parts.extend(schema["$ref"].as_str().map(|reference| self.follow(reference)));
         parts.extend(schema["oneOf"].as_array().map(|variants| self.read_tagged(variants)));
         parts.extend(schema["anyOf"].as_array().map(|choices| self.read_untagged(choices)));
         parts.extend(items(&schema["allOf"]).iter().map(|part| self.read(part)));
+        self.depth -= 1;
         parts.into_iter().reduce(join).unwrap_or(Shape::Any)
     }
 

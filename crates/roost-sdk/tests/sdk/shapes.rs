@@ -248,6 +248,20 @@ fn members_of_tagged_and_flattened_types_are_compared_too() {
 }
 
 #[test]
+fn the_shape_of_a_recursive_or_very_deep_type_ends_and_can_be_stored() {
+    type Four<T> = ((((T,),),),);
+    type Sixteen<T> = Four<Four<Four<Four<T>>>>;
+    let tree = plain_seats! {
+        struct Seat(Option<Box<Seat>>, Vec<Seat>, Vec<Seat>, Vec<Seat>, Vec<Seat>, Chain);
+        struct Chain(Vec<Chain>);
+    };
+    for app in [tree, hall!({ deep: Cell<Sixteen<Sixteen<Sixteen<Sixteen<u8>>>>> })] {
+        let stored = serde_json::to_string(&app.manifest()).unwrap();
+        assert_eq!(serde_json::from_str(&stored).ok(), Some(app.manifest()));
+    }
+}
+
+#[test]
 fn a_class_may_be_rolled_back_but_is_dropped_only_on_purpose() {
     let (hall, bar) = (|| hall!({}), || App::new().with_class::<Bar>());
     let both = || hall().with_class::<Bar>();

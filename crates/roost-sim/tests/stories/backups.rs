@@ -300,7 +300,7 @@ fn an_object_of_a_newer_schema_is_left_untouched_and_its_calls_may_be_retried() 
     let imported = inspect(&mut sim, &newer).version;
 
     let response = sim.request(sim.node("nyc1"), keyed_append(&newer)).unwrap();
-    assert!(matches!(response.answer, Err((Problem::Unavailable, _))));
+    assert!(matches!(response.answer, Err((Problem::OldBuild, _))));
     assert_eq!(inspect(&mut sim, &newer).version, imported);
 }
 
