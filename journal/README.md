@@ -37,6 +37,7 @@ Entries describe their own day. The present is in [docs/](../docs).
 | **For tenants** | |
 | [sdk](sdk.md) | The shape of a class |
 | [failed-work](failed-work.md) | Work that a build lacks or fails is kept in order, and its sender hears nothing until it ends |
+| [stored-shapes](stored-shapes.md) | The charter records what builds store, and a rewrite keeps what its build does not know |
 | [checkout](checkout.md) | Each charge ends in one sale or one refund, with no transaction |
 | [client-sessions](client-sessions.md) | The Rust client's keys and versions, in bounded memory |
 | [typescript-client](typescript-client.md) | Watches share one WebSocket, and calls stay on HTTP |
