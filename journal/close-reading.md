@@ -54,4 +54,3 @@ These are from reading, but for the packet.
 
 - A restore may deliver `sell` again, which refunds an order whose seats stay sold. Objects are exported at different moments.
 - A move sends its chunks again while they still wait for a commit, so one packet of 19 MB was mostly repeats. Its 4 s limit bounds that.
-- `roost dev` cannot resume after an interrupted `roost add`, and two equal `roost add` runs at once both get a token for one node.
