@@ -5,7 +5,7 @@ use std::time::Duration;
 use roost_core::ids::NodeId;
 
 use crate::dice::{Dice, ms, secs, us};
-use crate::{Cue, Nemesis, Seed, Sim, Tally, Traffic, metros};
+use crate::{Cue, Flood, Nemesis, Seed, Sim, Tally, Traffic, metros};
 
 /// The sites in each metro, and the nodes in each site. Small worlds meet the most faults for the
 /// time that they take.
@@ -39,6 +39,8 @@ pub fn run_seed(seed: Seed) -> Tally {
     let mut traffic = Traffic::random(&mut sim);
     if dice.chance(0.15) {
         outage(&mut sim, &mut traffic);
+    } else if dice.chance(0.04) {
+        flood(&mut sim, traffic);
     } else {
         storm(&mut sim, &mut traffic);
     }
@@ -72,6 +74,59 @@ fn storm(sim: &mut Sim, traffic: &mut Traffic) {
     sim.run_for(secs(3)); // For slow turns to end.
     sim.demand_answers_but_from(&[]);
     traffic.run_for(sim, ms(500));
+}
+
+/// Members fail and a log moves, while it is written faster than it can be copied or nearly so.
+/// Every copy and a last move must end while the writes go on.
+fn flood(sim: &mut Sim, mut traffic: Traffic) {
+    /// The log may have grown to 4 GiB at full scale, and three copies may share the pace.
+    const LIMIT: Duration = secs(600);
+    sim.wait_until_healthy();
+    let (gateway, values) = (sim.any_node(), sim.dice.usize(50..300));
+    let mut flood = Flood::begin(sim, gateway, values);
+    // One such message would be many times the whole backlog.
+    traffic.mix.bulky = 0.0;
+    (flood.values_per_second, flood.traffic) = (sim.dice.pick(&[8, 30, 60]), Some(traffic));
+    Nemesis::random(sim); // For its weather.
+    let any_site = |sim: &mut Sim| {
+        let node = sim.any_node();
+        sim.site_of(node)
+    };
+    let old_disks: Vec<_> = sim.nodes().map(|id| sim.copy_disk(id)).collect();
+    for _ in 0..sim.dice.usize(2..6) {
+        let (members, anyone) = (sim.members(&flood.log), sim.any_node());
+        let member = sim.dice.choice(members).unwrap_or(anyone);
+        let victim = sim.owner(&flood.log).filter(|_| sim.dice.chance(0.3)).unwrap_or(member);
+        match sim.dice.u8(..8) {
+            0 | 1 if sim.may_spoil_disk(victim) => sim.destroy(victim),
+            2 if sim.may_spoil_disk(victim) => {
+                sim.roll_back_disk(victim, old_disks[victim.0 as usize].clone());
+            }
+            3 => sim.pause(victim),
+            4 => sim.isolate(&[victim]),
+            5 | 6 => {
+                let site = any_site(sim);
+                flood.order(sim, site);
+            }
+            _ => sim.crash(victim),
+        }
+        let absence = sim.dice.pick(&[ms(20), ms(20), ms(1500), secs(3), secs(12)]);
+        flood.run_for(sim, absence);
+        sim.mend_links();
+        sim.revive(victim);
+        let calm = sim.dice.span(ms(100)..secs(3));
+        flood.run_for(sim, calm);
+    }
+    sim.heal();
+    let has_caught_up = sim.members_catch_up();
+    let is_whole = |sim: &mut Sim| sim.health().is_ok() && has_caught_up(sim).is_ok();
+    assert!(flood.run_until(sim, LIMIT, is_whole), "a busy shard stays short of a member");
+    if sim.dice.bool() {
+        let site = any_site(sim);
+        assert!(flood.move_to(sim, site, LIMIT), "a busy log does not move");
+    }
+    sim.tally.note("floods");
+    flood.end(sim);
 }
 
 /// A site and one more machine fail, and later return. No request that enters elsewhere may fail.

@@ -194,11 +194,11 @@ impl Progress {
         self.transfer.is_none() && !self.is_silent(now) && in_flight < WINDOW_BYTES
     }
 
-    /// The entry after which it needs the log, if it is catching up. A copy is dear, so the log is
-    /// kept for one through any silence.
-    pub fn needs_log_after(&self, now: Instant, log: &Log) -> Option<LogIndex> {
-        let is_catching_up = now - self.heard < REPAIR_GRACE && !self.is_fit(now, log);
-        self.transfer.as_ref().map(Transfer::applied).or(is_catching_up.then_some(self.matched))
+    /// The entry after which the log should be kept for it. A copy is dear, so the log is kept for
+    /// one through any silence.
+    pub fn needs_log_after(&self, now: Instant) -> Option<LogIndex> {
+        let may_return = now - self.heard < REPAIR_GRACE;
+        self.transfer.as_ref().map(Transfer::applied).or(may_return.then_some(self.matched))
     }
 
     /// Whether its ack of a new entry would count, and come soon.

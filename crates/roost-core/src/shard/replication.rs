@@ -183,13 +183,13 @@ impl Leadership {
     }
 
     /// Frees the log that no follower needs. Returns how far all of them have it, and from where
-    /// copies and those that are catching up need it.
+    /// it is kept, also by them.
     fn trim(&self, cx: &Context, ledger: &mut Ledger) -> (LogIndex, Option<LogIndex>) {
         let followers = self.followers.iter();
         let floor = followers.clone().map(|it| it.matched).fold(ledger.durable(), LogIndex::min);
         // Until it serves, the owner has had no chance to say what it needs.
         let kept = if self.is_serving { self.kept_after } else { Some(ledger.log().base_index()) };
-        let needs = followers.filter_map(|it| it.needs_log_after(cx.now.instant, ledger.log()));
+        let needs = followers.filter_map(|it| it.needs_log_after(cx.now.instant));
         let needed = needs.chain(kept).min();
         ledger.trim(floor, needed, cx.pacer.limits.backlog_bytes, KEPT_SHARE);
         (floor, needed)

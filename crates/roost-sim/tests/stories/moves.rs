@@ -1,7 +1,7 @@
 //! An object arrives whole and has exactly one holder, wherever its move is interrupted.
 
 use roost_core::request::{Outcome, Problem, Request};
-use roost_sim::{Call, Class, Object, Seed, Sim, Traffic, metros, ms, object_key, secs};
+use roost_sim::{Call, Class, Flood, Object, Seed, Sim, Traffic, metros, ms, object_key, secs};
 use serde_json::json;
 
 use crate::cluster_with_register;
@@ -122,4 +122,89 @@ fn large_objects_that_reach_a_shard_together_make_no_entry_too_large_to_send() {
 
     let all_arrived = |sim: &Sim| registers.iter().all(|key| sim.owner(key) == Some(target));
     assert!(sim.run_until(ms(10_000), all_arrived));
+}
+
+/// A log of 400 MiB in `nyc1` that takes so many MiB a second, at full scale.
+fn large_busy_log(rate: u32) -> (Sim, Flood) {
+    let mut sim = Sim::new(Seed(7));
+    let home = sim.node("nyc1");
+    let mut flood = Flood::begin(&mut sim, home, 400);
+    flood.values_per_second = rate;
+    (sim, flood)
+}
+
+fn copied_bytes(sim: &mut Sim, flood: &Flood) -> u64 {
+    inspect(sim, &flood.log).move_progress.expect("it is moving").copied_bytes
+}
+
+#[test]
+fn a_large_busy_log_moves_at_its_first_try_and_slows_no_writer() {
+    let (mut sim, mut flood) = large_busy_log(8);
+    let site = sim.site("lon1");
+    assert!(flood.move_to(&mut sim, site, secs(20)));
+    assert_eq!(sim.total(|it| it.moves_aborted + it.writers_slowed), 0);
+    flood.end(&mut sim);
+    sim.finish();
+}
+
+#[test]
+fn an_ordered_move_slows_writers_that_would_outrun_it() {
+    let (mut sim, mut flood) = large_busy_log(80);
+    let site = sim.site("lon1");
+    assert!(flood.move_to(&mut sim, site, secs(40)));
+    assert_eq!(sim.total(|it| it.moves_aborted), 0);
+    assert!(sim.total(|it| it.writers_slowed) > 0);
+    flood.end(&mut sim);
+    sim.finish();
+}
+
+#[test]
+fn a_long_move_goes_on_under_a_new_leader_at_either_end() {
+    for victim in ["nyc1", "lon1"] {
+        let (mut sim, mut flood) = large_busy_log(8);
+        let (site, victim) = (sim.site("lon1"), sim.node(victim));
+        flood.order(&mut sim, site);
+        flood.run_for(&mut sim, secs(6));
+        let before = copied_bytes(&mut sim, &flood);
+        sim.restart(victim);
+        flood.run_for(&mut sim, secs(4));
+        assert!(copied_bytes(&mut sim, &flood) > before);
+
+        assert!(flood.move_to(&mut sim, site, secs(15)));
+        assert_eq!(sim.total(|it| it.moves_aborted), 0);
+        flood.end(&mut sim);
+        sim.finish();
+    }
+}
+
+#[test]
+fn a_move_that_is_given_up_says_why() {
+    let (mut sim, register, _) = cluster_with_register();
+    sim.isolate(&sim.nodes().skip(5).collect::<Vec<_>>());
+    sim.begin_move(sim.node("nyc1"), &register.key, sim.site("lon1"));
+    sim.run_for(ms(4500));
+    let why = inspect(&mut sim, &register.key).move_given_up;
+    assert_eq!(why.as_deref(), Some("the shard that was to take it stopped answering"));
+}
+
+#[test]
+fn chunks_that_only_wait_for_a_commit_are_not_sent_again() {
+    let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "film@nyc1"));
+    let (home, target) = (sim.node("nyc1"), sim.node("lon1"));
+    for _ in 0..20 {
+        write(&mut sim, home, &log, "append", json!({"value": "x".repeat(50_000)}));
+    }
+    let packets = sim.tap(|sim| {
+        let order = sim.begin_move(home, &log, sim.site("lon1"));
+        // The invitation is answered by now, and the first chunk is on its way.
+        sim.run_for(ms(100));
+        let followers: Vec<_> = sim.nodes().skip(6).collect();
+        followers.iter().for_each(|&id| sim.hang_disk(id));
+        sim.run_for(ms(1500));
+        sim.heal();
+        assert!(sim.wait_for(order).unwrap().answer.is_ok());
+    });
+    let crossing = packets.iter().filter(|it| it.from == home && it.to == target);
+    let bytes: usize = crossing.map(|packet| packet.bytes.len()).sum();
+    assert!((1_000_000..1_300_000).contains(&bytes), "{bytes} bytes were sent for a million");
 }
