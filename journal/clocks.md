@@ -52,10 +52,11 @@ chrony may slew by a twelfth. With the leader slow and its followers fast, a lea
 
 A hypervisor's pause stops all three. Adding the lost time to the monotonic clock would end leases, but after a false
 alarm it would also cut promises short. So a sign of a pause only forfeits leases and proofs, which costs a round trip.
+The first version forgot that a relay passes its proof on: it refused reads itself, and its subscribers served stale ones.
 
 ## What was checked
 
-Twelve of the thirteen stories in `wrong_clocks.rs` and `stopped_clocks.rs` fail without these changes. The other guards
+Thirteen of the fourteen stories in `wrong_clocks.rs` and `stopped_clocks.rs` fail without these changes. The other guards
 the horizon against being lowered. 2,000 seeds passed, with 16,537 jumps of hours or days.
 
 Three wrong clocks that agree still ring timers and expire objects early. Nothing inside the cluster can tell them from the truth.

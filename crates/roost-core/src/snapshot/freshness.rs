@@ -33,9 +33,13 @@ impl Stamp {
 }
 
 pub fn is_fresh(cx: &Context, until: Instant) -> bool {
-    // A proof that may be from before the clock stood still has lasted for an unknown time.
+    cx.now.instant < unless_paused(cx, until) || Bug::UncheckedFreshness.is_planted()
+}
+
+/// When a proof ends. One that may be from before the clock stood still has ended already.
+pub fn unless_paused(cx: &Context, until: Instant) -> Instant {
     let is_timed = cx.clock.paused_at().is_none_or(|paused| until > paused + FRESH_FOR);
-    (cx.now.instant < until && is_timed) || Bug::UncheckedFreshness.is_planted()
+    if is_timed { until } else { Instant::default() }
 }
 
 /// All that a node renews with one owner falls on one beat, and shares packets.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::copy::LocalCopy;
 use super::demand::Demand;
 use super::feed::{Feed, Offer};
+use super::freshness::unless_paused;
 use super::letter::{News, Rank, SnapshotLetter, Stamp, Subscribe, Update, may_hold};
 use super::relays::{Need, Relays};
 use crate::cluster::Slot;
@@ -106,7 +107,8 @@ impl Subscription {
                 Offer::Only(News::Confined(self.confined_to.clone()))
             }
             Some(LocalCopy { head, rows, fresh_until, .. }) => {
-                Offer::Rows { head: head.clone(), rows: rows.clone(), fresh_until: *fresh_until }
+                let fresh_until = unless_paused(cx, *fresh_until);
+                Offer::Rows { head: head.clone(), rows: rows.clone(), fresh_until }
             }
             None => Offer::Only(News::Waiting),
         }

@@ -1,9 +1,9 @@
 //! A machine whose clocks stood still while its hypervisor paused it gives no old value, if
 //! anything at all shows that time has passed.
 
-use roost_sim::{Ask, Call, secs};
+use roost_sim::{Ask, Call, ms, secs};
 
-use crate::snapshots::{read, warm};
+use crate::snapshots::{keep_reading, read, warm};
 use crate::{cluster_with_register, holds, put};
 
 #[test]
@@ -33,4 +33,25 @@ fn a_reader_whose_clocks_all_stood_still_learns_of_it_from_any_peer() {
     sim.resume(reader);
     assert_eq!(read(&mut sim, reader, &register, Call::Get).0, None);
     sim.finish();
+}
+
+#[test]
+fn a_relay_whose_clock_stood_still_passes_on_no_old_proof() {
+    for relay in ["lon1", "lon2", "lon3", "lon4", "lon5"] {
+        let (mut sim, register, owner) = cluster_with_register();
+        let (nodes, relay): (Vec<_>, _) = (sim.nodes().collect(), sim.node(relay));
+        let (nyc, london) = nodes.split_at(5);
+        let (readers, get) =
+            (sim.others(&[nyc, &[relay]].concat()), Ask::new(&register, Call::Get));
+        warm(&mut sim, london, &register);
+        warm(&mut sim, london, &register);
+        sim.partition(nyc, london);
+        sim.pause_machine(relay, |sim| {
+            put(sim, owner, &register, 2);
+            keep_reading(sim, &readers, &get, ms(100), ms(2100));
+        });
+        sim.resume(relay);
+        keep_reading(&mut sim, &readers, &get, ms(100), secs(2));
+        sim.finish();
+    }
 }
