@@ -20,6 +20,7 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [torn-sectors](torn-sectors.md) | No write touches the only copy of a synced record, and a full disk keeps its data |
 | [layered-rows](layered-rows.md) | Only changes live in memory |
 | [store](store.md) | A merge tree, measured against a B-tree |
+| [copier](copier.md) | A copy streams the log beside its rows, resumes under any leader, and slows writers before it gives up |
 | **Routing** | |
 | [finding-leaders](finding-leaders.md) | Objects and leaders are found without a flood |
 | [slow-links](slow-links.md) | A hedge first, then a detour, round a slow link, and what the slowest requests wait for |

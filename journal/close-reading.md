@@ -50,7 +50,6 @@ about, from a trace of the syncs.
 
 ## Seen and left
 
-These are from reading, but for the packet.
+These are from reading.
 
 - A restore may deliver `sell` again, which refunds an order whose seats stay sold. Objects are exported at different moments.
-- A move sends its chunks again while they still wait for a commit, so one packet of 19 MB was mostly repeats. Its 4 s limit bounds that.
