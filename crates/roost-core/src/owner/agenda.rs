@@ -281,10 +281,12 @@ impl Owner<'_> {
             Task::Message { from, message } => (Kind::Message, &message.call, Some(&*from)),
             _ => unreachable!("no other task runs a handler"),
         };
-        let (exists, now) = (object.header.schema.is_some(), object.time(self.cx.now.wall));
-        let next = TaskId { due: history.next_try(kind, exists, now)?, ..id };
-        let (name, from) = (call.method.clone(), from.cloned());
-        self.keep_failed(object, id.serial, &FailedWork { kind, name, from, task: next, history });
+        let not_before = self.failed_work(object, id.serial).map_or(id.due, |it| it.not_before);
+        let now = object.time(self.cx.now.wall).max(not_before);
+        let due = history.next_try(kind, object.header.schema.is_some(), now)?;
+        let (name, from, next) = (call.method.clone(), from.cloned(), TaskId { due, ..id });
+        let work = FailedWork { kind, name, from, not_before, task: next, history };
+        self.keep_failed(object, id.serial, &work);
         Some(next)
     }
 

@@ -22,6 +22,7 @@ use super::tenure::Owner;
 use crate::ids::{ObjectKey, ShardId};
 use crate::io::EffectRun;
 use crate::storage::Patch;
+use crate::time::Timestamp;
 
 /// A run with no result after this long has failed. The driver should give up on it by then.
 pub const EFFECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -151,8 +152,8 @@ impl Owner<'_> {
         self.unschedule(object, record.task);
         record.task = self.schedule(object, due, &Task::Effect { id }, None);
         record.last_error = Some(history.error.clone());
-        let (name, task) = (record.effect.name.clone(), record.task);
-        let work = FailedWork { kind: Kind::Effect, name, from: None, task, history };
+        let (name, not_before, task) = (record.effect.name.clone(), Timestamp(0), record.task);
+        let work = FailedWork { kind: Kind::Effect, name, from: None, not_before, task, history };
         self.keep_failed(object, id, &work);
         self.save(object, Patch::default().with(effect_row(id), &record));
     }

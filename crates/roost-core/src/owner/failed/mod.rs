@@ -27,6 +27,7 @@ use super::tenure::Owner;
 use crate::codec;
 use crate::ids::ObjectKey;
 use crate::storage::Patch;
+use crate::time::Timestamp;
 
 // An object's rows under `layout::FAILED`, by prefix. This is part of the disk format.
 
@@ -51,6 +52,8 @@ pub(super) struct FailedWork {
     pub name: String,
     /// The sender of a message.
     pub from: Option<ObjectKey>,
+    /// When it was first due. A later owner's time may be earlier, and a timer must not ring then.
+    pub not_before: Timestamp,
     /// Its next try.
     pub task: TaskId,
     pub history: History,
@@ -111,9 +114,9 @@ impl Owner<'_> {
 
     /// Makes the work due now.
     fn hasten(&mut self, object: &mut Object, id: u64, mut work: FailedWork) {
-        let now = object.time(self.cx.now.wall);
-        if work.task.due > now {
-            work.task = self.reschedule(object, work.task, now);
+        let due = object.time(self.cx.now.wall).max(work.not_before);
+        if work.task.due > due {
+            work.task = self.reschedule(object, work.task, due);
         }
         self.keep_failed(object, id, &work);
     }

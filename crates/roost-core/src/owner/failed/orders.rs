@@ -65,7 +65,7 @@ pub struct FailedReport {
 }
 
 impl FailedReport {
-    fn new(number: u64, FailedWork { kind, name, from, task, history }: FailedWork) -> Self {
+    fn new(number: u64, FailedWork { kind, name, from, task, history, .. }: FailedWork) -> Self {
         let History { since, tries, cause, error, .. } = history;
         let from = from.map(|sender| format!("{}/{}", sender.class(), sender.id()));
         let next_try = Some(task.due).filter(|&due| due != NEVER);

@@ -86,9 +86,9 @@ macro_rules! book {
                 if number == UNLUCKY { Err(No::No) } else { Ok(()) }
             }
 
-            pub fn enter_later(&mut self, turn: &mut Turn<Self>, number: u64) {
+            pub fn enter_after(&mut self, turn: &mut Turn<Self>, number: u64, after_ms: u64) {
                 let call = Self::CALL.$enter(number, $(<$kind>::default())?);
-                turn.set_timer("enter", turn.now() + ms(1000), call);
+                turn.set_timer("enter", turn.now() + ms(after_ms), call);
             }
 
             pub fn numbers(&self) -> Vec<u64> {

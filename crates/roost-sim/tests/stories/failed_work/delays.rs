@@ -8,7 +8,9 @@ use super::builds::{
     BookThatPanicsAtTwo, BookWithoutArgument, BookWithoutMethod, UNLUCKY, good, with_book,
     without_book,
 };
-use super::{ann, book, cluster_of, deploy, flaw_every_build, heard, numbers, post, tell};
+use super::{
+    ann, book, cluster_of, count_failed, deploy, flaw_every_build, heard, numbers, post, tell,
+};
 use crate::raw::write_request;
 
 fn messages_wait_in_order_under(build: App) {
@@ -72,9 +74,24 @@ fn a_refusal_is_final_and_holds_nothing_up() {
 #[test]
 fn a_timer_that_has_backed_off_for_minutes_runs_as_soon_as_the_fix_is_deployed() {
     let mut sim = cluster_of(with_book::<BookThatPanicsAtTwo>());
-    tell(&mut sim, &book(), "enter_later", json!({"number": 2}));
+    tell(&mut sim, &book(), "enter_after", json!({"number": 2, "after_ms": 1000}));
     sim.run_for(secs(135));
     deploy(&mut sim, good());
+    assert_eq!(numbers(&mut sim), json!([2]));
+}
+
+#[test]
+fn a_new_owner_whose_time_is_behind_does_not_ring_a_failed_timer_early() {
+    let mut sim = cluster_of(with_book::<BookThatPanicsAtTwo>());
+    tell(&mut sim, &book(), "enter_after", json!({"number": 2, "after_ms": 60_000}));
+    for offset_ms in [70_000, 0] {
+        sim.nodes().for_each(|id| sim.step_clock(id, offset_ms));
+        sim.run_for(secs(5));
+    }
+    assert_eq!(count_failed(&sim), 1);
+    deploy(&mut sim, good());
+    assert_eq!(numbers(&mut sim), json!([]));
+    sim.run_for(secs(60));
     assert_eq!(numbers(&mut sim), json!([2]));
 }
 

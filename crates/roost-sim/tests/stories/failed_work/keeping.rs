@@ -76,12 +76,12 @@ fn a_discarded_message_is_never_applied_and_its_sender_hears_so() {
 #[test]
 fn a_failing_timer_is_listed_until_it_is_replaced_or_discarded() {
     let mut sim = cluster_of(with_book::<BookThatPanicsAtTwo>());
-    tell(&mut sim, &book(), "enter_later", json!({"number": 2}));
+    tell(&mut sim, &book(), "enter_after", json!({"number": 2, "after_ms": 1000}));
     assert_eq!(only_failed(&mut sim, &book()).kind, Kind::Timer);
-    tell(&mut sim, &book(), "enter_later", json!({"number": 1}));
+    tell(&mut sim, &book(), "enter_after", json!({"number": 1, "after_ms": 1000}));
     assert_eq!(count_failed(&sim), 0);
 
-    tell(&mut sim, &book(), "enter_later", json!({"number": 2}));
+    tell(&mut sim, &book(), "enter_after", json!({"number": 2, "after_ms": 1000}));
     let number = only_failed(&mut sim, &book()).number;
     order(&mut sim, &book(), Discard(number)).unwrap();
     deploy(&mut sim, good());
