@@ -29,6 +29,8 @@ pub struct Buyers {
 
 #[derive(Default)]
 struct Crowd {
+    /// How many seats the buyers choose among at any time.
+    window: u64,
     orders: AtomicU64,
     stop: AtomicBool,
 }
@@ -39,7 +41,8 @@ impl Buyers {
     }
 
     pub fn crowd(cluster: &Cluster, seed: u64, at_each_node: u64) -> Self {
-        let (mut tasks, crowd) = (JoinSet::new(), Arc::<Crowd>::default());
+        let (mut tasks, crowd) =
+            (JoinSet::new(), Arc::new(Crowd { window: 60 * at_each_node, ..Crowd::default() }));
         let mut dice = fastrand::Rng::with_seed(seed);
         for node in &cluster.nodes {
             let client = cluster.roaming_client(&node.name);
@@ -77,7 +80,7 @@ async fn shop(
         call(&client, "queue", SALE, "admit", json!({"count": 1})).await;
 
         // The window slides slowly, so seats that an order loses are soon wanted again.
-        let first = 2 * crowd.orders.load(Ordering::Relaxed) + dice.u64(..60);
+        let first = 2 * crowd.orders.load(Ordering::Relaxed) + dice.u64(..crowd.window);
         let seats = [first, first + 1];
         let hold = json!({"buyer": buyer, "seats": seats, "ttl_ms": 2_000});
         if let Err(error) = client.object("seatmap", SALE).call::<()>("hold", &hold).await {
