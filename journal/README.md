@@ -33,7 +33,8 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [hung-handlers](hung-handlers.md) | A handler that hangs loses its thread, and costs no lease |
 | [membership](membership.md) | Changes to the cluster are a log of amendments, carried by the links |
 | [health](health.md) | A shard serves only if it can commit, and `drain` asks every member before it lets one go |
-| [backup](backup.md) | An export lists objects by their registrars, so that moves hide none |
+| [backup](backup.md) | Objects are listed by their registrars, so that moves hide none, and imported a page at a time |
+| [restores](restores.md) | An export is one cut, and a restore keeps effects' keys and raises every version |
 | [stalled-watches](stalled-watches.md) | The gateway says when a watch cannot reach its object |
 | [keys-and-tokens](keys-and-tokens.md) | Stricter idempotency keys and tokens that leave the old ones working |
 | **For tenants** | |

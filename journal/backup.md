@@ -1,5 +1,7 @@
 # Listing and copying objects that keep moving
 
+An export has since become [one cut](restores.md), which reads the shards themselves. `roost list` still lists as told here.
+
 ## The problem
 
 An export that silently misses an object is worse than none. Walking each shard's objects misses any that moves
@@ -56,8 +58,7 @@ random test sends imports.
 
 An idempotency key would have numbered the pages with no new code, but would leave a row and an alarm in each of a million objects.
 Instead a page carries its run and its index, and one row remembers the last until the import ends. A repeat is then harmless, so the
-command also retries a large object's pages, where a failover used to stop it. A late copy of a whole one-page object can still restore
-it after a delete, if that delete falls between the import's answer and the thaw.
+command also retries a large object's pages, where a failover used to stop it.
 
 ## Work starts last
 

@@ -52,4 +52,3 @@ about, from a trace of the syncs.
 
 These are from reading.
 
-- A restore may deliver `sell` again, which refunds an order whose seats stay sold. Objects are exported at different moments.
