@@ -69,3 +69,6 @@ No write to a log failed, and no writer was slowed. The queue's run is the weake
 
 The log was at first kept only for followers that were 4 MiB behind, and otherwise for an eighth of the backlog. That held only while the eighth was the
 larger. With the limits scaled down in the simulator, followers that were a few writes behind needed copies. Now the log is kept for every follower that may return.
+
+Writers were also either stopped or free. Those who had waited then all joined one entry, which at the simulator's scale was larger than the
+backlog, and the copy began again for ever (seed 425). Now an entry takes only what the debt leaves room for.

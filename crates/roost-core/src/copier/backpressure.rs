@@ -45,6 +45,12 @@ impl Backpressure {
         self.debt_bytes = self.debt_bytes.min(limits.debt_bytes());
     }
 
+    /// How much more may be written before writers must wait. `None` if nothing holds them.
+    pub fn headroom_bytes(&self, now: Instant, limits: Limits) -> Option<usize> {
+        let holds = self.debt_bytes > 0 && now - self.taken_at < GIVE_UP_AFTER;
+        holds.then(|| limits.debt_bytes().saturating_sub(self.debt_bytes))
+    }
+
     /// If writers must wait: until when, should the receiver take nothing.
     pub fn closed_until(&self, now: Instant, limits: Limits) -> Option<Instant> {
         let excess = self.debt_bytes.checked_sub(limits.debt_bytes())?;

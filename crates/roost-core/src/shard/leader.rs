@@ -58,6 +58,7 @@ impl Leader<'_> {
         sealed + self.leadership.open_bytes.unwrap_or(0) < UNCOMMITTED_BYTES
             && self.leadership.handover.is_none()
             && self.leadership.slowed_until.is_none()
+            && self.leadership.open_bytes.unwrap_or(0) <= self.leadership.headroom_bytes
             && !self.storage.is_behind()
     }
 

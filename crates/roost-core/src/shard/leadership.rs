@@ -41,6 +41,9 @@ pub struct Leadership {
     pub handover: Option<Handover>,
     /// Writers wait for a follower that is catching up, until this moment at the latest.
     pub slowed_until: Option<Instant>,
+    /// They wait once the open entry is larger than this, so that those who have waited do not
+    /// all rush into one entry.
+    pub headroom_bytes: u64,
     /// The owner needs the log after this entry, and so would the next leader's.
     pub kept_after: Option<LogIndex>,
     /// The only sites in which members may be added.

@@ -146,10 +146,18 @@ impl Progress {
         }
     }
 
-    /// Until when the shard's writers must wait for it, if they must.
-    pub fn holds_writers_until(&self, now: Instant, limits: Limits, log: &Log) -> Option<Instant> {
-        let until = self.backpressure.closed_until(now, limits)?.min(self.heard + SILENCE);
-        (now < until && !self.is_fit(now, log)).then_some(until)
+    /// If it holds the shard's writers back: how much they may still write, and until when they
+    /// must wait if they must.
+    pub fn hold(
+        &self,
+        now: Instant,
+        limits: Limits,
+        log: &Log,
+    ) -> Option<(usize, Option<Instant>)> {
+        let headroom = self.backpressure.headroom_bytes(now, limits)?;
+        let until =
+            self.backpressure.closed_until(now, limits).map(|at| at.min(self.heard + SILENCE));
+        (!self.is_silent(now) && !self.is_fit(now, log)).then_some((headroom, until))
     }
 
     pub fn on_sent(&mut self, now: Instant, through: LogIndex) {

@@ -112,8 +112,11 @@ impl Replica {
     pub fn review_backpressure(&mut self, cx: &mut Context) {
         let Role::Leading(leadership) = &mut self.role else { return };
         let (now, limits, log) = (cx.now.instant, cx.pacer.limits, self.ledger.log());
-        let followers = leadership.followers.iter();
-        let until = followers.filter_map(|it| it.holds_writers_until(now, limits, log)).max();
+        let holds = leadership.followers.iter().filter_map(|it| it.hold(now, limits, log));
+        let (headroom, until) = holds.fold((limits.debt_bytes(), None), |least, hold| {
+            (least.0.min(hold.0), least.1.max(hold.1))
+        });
+        leadership.headroom_bytes = headroom as u64;
         let was_free = std::mem::replace(&mut leadership.slowed_until, until).is_none();
         cx.counters.writers_slowed += u64::from(was_free && until.is_some());
     }
