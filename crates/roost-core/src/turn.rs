@@ -47,7 +47,10 @@ impl Turn {
             schema: self.schema,
             rows: self.rows,
         });
-        FinishedTurn { ticket: self.ticket, result: Some(result) }
+        // A copy's reader may try again, since another build has what this one lacks.
+        let is_for_another_build =
+            matches!((&self.ticket, &result), (Ticket::Snapshot(_), Err(Failure::NoSuchMethod)));
+        FinishedTurn { ticket: self.ticket, result: (!is_for_another_build).then_some(result) }
     }
 
     /// A message has one try, and later ones may not pass it, so its turn must wait until it can

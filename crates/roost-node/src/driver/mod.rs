@@ -6,6 +6,7 @@
 
 mod affinity;
 mod batch;
+mod in_cluster;
 mod inbox;
 mod threads;
 mod turns;

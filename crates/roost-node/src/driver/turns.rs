@@ -16,6 +16,7 @@ use roost_core::turn::{FinishedTurn, Turn};
 use roost_sdk::runtime::Classes;
 
 use super::Event;
+use super::in_cluster::InCluster;
 use crate::{Handle, clock};
 
 const WATCHDOG_TICK: Duration = Duration::from_millis(20);
@@ -76,7 +77,7 @@ impl Turns {
     /// Called by the driver.
     pub fn run(&self, node: &Handle, turn: Turn, now: Instant) -> Ran {
         let Some(method) = method_of(node, &turn) else {
-            return Ran::Here(turn.run(node.app()));
+            return Ran::Here(turn.run(&InCluster(node)));
         };
         let mut state = self.state.lock();
         let build = &node.shared().build;
@@ -99,7 +100,7 @@ impl Turns {
         let mine = state.begun;
         drop(state);
 
-        let finished = turn.run(node.app());
+        let finished = turn.run(&InCluster(node));
 
         let took = clock::instant() - now;
         let mut state = self.state.lock();
@@ -130,7 +131,7 @@ impl Turns {
         let mut was_quick = false;
         while let Some(turn) = self.next_aside(method, was_quick) {
             let (object, started) = (turn.object.clone(), clock::instant());
-            let finished = turn.run(node.app());
+            let finished = turn.run(&InCluster(node));
             let took = clock::instant() - started;
             node.shared().inbox.push(Event::Turn(finished));
             was_quick = took < SLOW;

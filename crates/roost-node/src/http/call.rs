@@ -52,7 +52,7 @@ fn unless_another_build_has(
     }
     let charter = node.folder().charter();
     let recorded = charter.shapes.class(class);
-    if !recorded.is_some_and(|it| method.is_none_or(|method| it.methods.contains(method))) {
+    if !recorded.is_some_and(|it| method.is_none_or(|method| it.methods.contains_key(method))) {
         return missing;
     }
     let detail = format!("in this node's build {}, but another build has it", missing.detail);

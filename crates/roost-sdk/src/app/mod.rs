@@ -16,7 +16,7 @@ use futures_util::future::BoxFuture;
 use crate::class::{ClassDefinition, MethodDefinition};
 use crate::edge::{self, Edge, Objects, Route, Router};
 use crate::effect::EffectHandlers;
-use crate::runtime::{self, Access, ClassInfo, Classes, Completion, Invocation, MethodInfo};
+use crate::runtime::{self, ClassInfo, Classes, Completion, Invocation, MethodInfo};
 use crate::shape::{ClassShape, Manifest};
 use crate::state::Draft;
 use crate::{Caller, Class, Effect, EffectError, Failure};
@@ -94,8 +94,11 @@ impl App {
     /// What this build stores, and what can be called.
     pub fn manifest(&self) -> Manifest {
         let classes = self.classes.iter().map(|(info, class)| {
-            let callable = info.methods.iter().filter(|method| method.access != Access::Internal);
-            let methods = callable.map(|method| method.name.into()).collect();
+            let callable = class.methods.iter().filter_map(|method| {
+                let arguments = method.signature.as_ref()?.parameters.iter();
+                Some((method.name.into(), arguments.map(|it| it.name.into()).collect()))
+            });
+            let methods = callable.collect();
             let (schema, fields) = (class.schema, class.fields.clone());
             (info.name.into(), ClassShape { schema, fields, methods })
         });

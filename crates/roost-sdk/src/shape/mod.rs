@@ -28,8 +28,8 @@ pub struct Manifest(pub BTreeMap<String, ClassShape>);
 pub struct ClassShape {
     pub schema: u32,
     pub fields: Fields,
-    /// Those that a client can call.
-    pub methods: BTreeSet<String>,
+    /// Those that a client can call, each with the names of its arguments.
+    pub methods: BTreeMap<String, BTreeSet<String>>,
 }
 
 pub type Fields = BTreeMap<String, FieldShape>;

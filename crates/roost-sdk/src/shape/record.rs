@@ -101,7 +101,10 @@ impl ShapeRecord {
     /// or forgets a method, named as in `hall.scan()`. Returns whether the record has such a thing.
     pub fn retire(&mut self, path: &str) -> bool {
         if let Some((class, method)) = path.strip_suffix("()").and_then(|it| it.rsplit_once('.')) {
-            return self.classes.get_mut(class).is_some_and(|class| class.methods.remove(method));
+            return self
+                .classes
+                .get_mut(class)
+                .is_some_and(|class| class.methods.remove(method).is_some());
         }
         let has_it = |(name, class): (&String, &ClassShape)| {
             name == path || places(name, &class.fields).iter().any(|place| place == path)
@@ -118,7 +121,7 @@ impl ShapeRecord {
         for (name, ours) in &build.0 {
             let Some(ClassShape { schema, methods, .. }) = self.class(name) else { continue };
             missing.extend((ours.schema < *schema).then(|| format!("schema {schema} of {name}")));
-            let methods = methods.difference(&ours.methods);
+            let methods = methods.keys().filter(|&method| !ours.methods.contains_key(method));
             missing.extend(methods.map(|method| format!("method {method} of {name}")));
         }
         missing

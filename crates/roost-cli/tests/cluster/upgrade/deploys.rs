@@ -125,6 +125,12 @@ async fn what_only_another_build_has_is_retryable_until_it_is_retired() {
         let waits = |call| fails_with(gateway, call, (503, "old_build"));
         tokio::join!(waits(class), waits(method));
     }
+    let client = cluster.strict_client("nyc5-0");
+    for (argument, status) in [("scanned", 503), ("scaned", 422)] {
+        let args = json!({"seat": 1, "buyer": "ann", argument: true});
+        let error = client.object("hall", HALL).call::<bool>("buy", &args).await.unwrap_err();
+        assert_eq!(error.problem().map(|problem| problem.status), Some(status), "{error}");
+    }
     fails_with("nyc1-0", ["hall", HALL, "tikets"], (404, "no_such_method")).await;
 
     let nodes = cluster.status().await["nodes"].take();

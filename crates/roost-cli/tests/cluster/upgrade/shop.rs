@@ -101,13 +101,14 @@ pub mod second {
             turn: &mut Turn<Self>,
             seat: u32,
             buyer: String,
+            scanned: Option<bool>,
         ) -> Result<bool, HallRefusal> {
             if self.tickets.contains(&seat) {
                 return Err(HallRefusal::Taken);
             }
             turn.send(&buyer, Account::CALL.bought(seat));
             turn.send("main", Door::CALL.expect_guest());
-            self.tickets.insert(&seat, &Ticket { buyer, reprints: 0, scanned: None });
+            self.tickets.insert(&seat, &Ticket { buyer, reprints: 0, scanned });
             Ok(true)
         }
 
