@@ -22,6 +22,9 @@ A reading is a range, as in NTP: the message echoes one of ours and says how lon
 that was frozen for 30 s would find four old readings in its sockets and go back 30 s. Nodes also report the time that
 they go by, so that one which restarts beside a second wrong clock has something better than a vote of two to one.
 
+At first a time that was set back went to the earliest end of a range, as the better guess. A seed found a slow reading that
+took a node 1.1 s back when 1 ms was proved. It now goes only as far as the quorum is sure of.
+
 ## Objects that are already ahead
 
 Time may not go back, so it must run slow. At half speed a hold would last twice as long. At a tenth slow it is 11% late,

@@ -217,18 +217,17 @@ impl Range {
 }
 
 /// Leaves `time` as it is, unless most of the clocks, and `at_least` so many, are surely all ahead
-/// of it or all behind it. Then it goes as far as all of those would have it go.
+/// of it or all behind it. Then it goes only as far as all of those are sure of.
 fn overrule(time: i64, clocks: &[Range], at_least: usize) -> i64 {
     let needed = majority(clocks.len()).max(at_least);
-    let mut guesses: Vec<_> = clocks.iter().map(|clock| clock.earliest).collect();
-    guesses.sort_unstable();
-    if clocks.iter().filter(|clock| clock.earliest > time).count() >= needed {
-        guesses[guesses.len() - needed]
-    } else if clocks.iter().filter(|clock| clock.latest < time).count() >= needed {
-        guesses[needed - 1]
-    } else {
-        time
-    }
+    let sorted = |bound: fn(&Range) -> i64| {
+        let mut bounds: Vec<_> = clocks.iter().map(bound).collect();
+        bounds.sort_unstable();
+        bounds
+    };
+    let floor = sorted(|clock| clock.earliest).into_iter().nth_back(needed - 1);
+    let ceiling = sorted(|clock| clock.latest).into_iter().nth(needed - 1);
+    time.max(floor.unwrap_or(time)).min(ceiling.unwrap_or(i64::MAX))
 }
 
 fn majority(count: usize) -> usize {

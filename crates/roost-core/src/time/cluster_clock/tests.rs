@@ -140,3 +140,10 @@ fn a_peer_that_has_waited_longer_than_this_clock_has_run_shows_a_pause() {
         assert_eq!(members.clocks[0].paused_at().is_some(), is_pause);
     }
 }
+
+#[test]
+fn a_slow_reading_does_not_take_the_time_further_back_than_it_proves() {
+    let readings = [(-HOUR, -HOUR), (-HOUR, -HOUR), (-1, -1), (-56, 58), (-1142, 56)];
+    let clocks = readings.map(|(earliest, latest)| Range { earliest, latest });
+    assert_eq!(overrule(0, &clocks, QUORUM), -1);
+}
