@@ -39,13 +39,16 @@ reads one.
 - A timer that had backed off could wait ten minutes after the fix.
 - An object could expire while the message that would have renewed it waited. A failing timer still does not keep its object.
 
-## Two wrong guesses
+## Wrong guesses
 
 The first version backed off by all tries. But a new owner adds a try without waiting, so after a bad build and a few failovers one
 ordinary error from the payment server would have cost ten minutes. Errors now have their own count.
 
 It also took "at once" to be safe for a timer that had already been due. But a failure does not advance an object's time, so a new
 owner's may be earlier, and one random run in 1,500 rang a timer early. The record now holds when the work was first due.
+
+For the same reason a retry that was planned while most clocks were days ahead stayed days away once they were put right: two runs in
+2,000. An effect's wait now stores the time that it counts from, and so does that of a task which ran over a minute late.
 
 ## Checking
 

@@ -2,6 +2,8 @@
 //!
 //! A task leaves the agenda in the same log entry as its turn's changes, so it takes effect once.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use roost_sdk::failed::Kind;
 use roost_sdk::runtime::{Call, Caller, Completion, Failure, Message, Rows, Timer};
@@ -20,6 +22,9 @@ use crate::time::{Timestamp, earliest};
 use crate::turn::Turn;
 
 const TIMERS_REMOVED_AT_ONCE: usize = 1024;
+
+/// A task that runs this late may have been brought on by clocks that jumped.
+const SUSPICIOUSLY_LATE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct TaskId {
@@ -118,8 +123,19 @@ impl Owner<'_> {
         task: &Task,
         lineage: Option<Lineage>,
     ) -> TaskId {
+        self.schedule_after(object, Duration::ZERO, task, lineage)
+    }
+
+    /// Stores the object's time, so that the wait runs on even if the clocks are then put back.
+    pub fn schedule_after(
+        &mut self,
+        object: &mut Object,
+        wait: Duration,
+        task: &Task,
+        lineage: Option<Lineage>,
+    ) -> TaskId {
         object.header.time = object.time(self.cx.now.wall);
-        self.schedule(object, object.header.time, task, lineage)
+        self.schedule(object, object.header.time + wait, task, lineage)
     }
 
     /// Gives the task another time, and returns its new id.
@@ -266,7 +282,7 @@ impl Owner<'_> {
     /// Records the failure and says when to try again, unless the failure ends the task.
     fn plan_next_try(
         &mut self,
-        object: &Object,
+        object: &mut Object,
         id: TaskId,
         task: &mut Task,
         failure: &Failure,
@@ -283,6 +299,10 @@ impl Owner<'_> {
         };
         let not_before = self.failed_work(object, id.serial).map_or(id.due, |it| it.not_before);
         let now = object.time(self.cx.now.wall).max(not_before);
+        if now.since(id.due) > SUSPICIOUSLY_LATE {
+            // As `schedule_after` does. Doing so at every failure would keep the object from expiring.
+            object.header.time = now;
+        }
         let due = history.next_try(kind, object.header.schema.is_some(), now)?;
         let (name, from, next) = (call.method.clone(), from.cloned(), TaskId { due, ..id });
         let work = FailedWork { kind, name, from, not_before, task: next, history };

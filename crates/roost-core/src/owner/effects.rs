@@ -91,8 +91,7 @@ impl Owner<'_> {
         // Runs that go unanswered back off too, since they may be queueing on a busy node.
         let answered = failed.as_ref().map_or(0, |work| work.history.tries);
         let wait = EFFECT_TIMEOUT + backoff(record.runs.saturating_sub(answered));
-        let retry_at = object.time(self.cx.now.wall) + wait;
-        record.task = self.schedule(object, retry_at, &Task::Effect { id }, None);
+        record.task = self.schedule_after(object, wait, &Task::Effect { id }, None);
         if let Some(work) = failed {
             self.keep_failed(object, id, &FailedWork { task: record.task, ..work });
         }
@@ -147,10 +146,10 @@ impl Owner<'_> {
             }
             history.cause = Cause::Exhausted;
         }
-        let due =
-            history.next_try(Kind::Effect, true, object.time(self.cx.now.wall)).unwrap_or(NEVER);
+        let now = object.time(self.cx.now.wall);
+        let wait = history.next_try(Kind::Effect, true, now).unwrap_or(NEVER).since(now);
         self.unschedule(object, record.task);
-        record.task = self.schedule(object, due, &Task::Effect { id }, None);
+        record.task = self.schedule_after(object, wait, &Task::Effect { id }, None);
         record.last_error = Some(history.error.clone());
         let (name, not_before, task) = (record.effect.name.clone(), Timestamp(0), record.task);
         let work = FailedWork { kind: Kind::Effect, name, from: None, not_before, task, history };

@@ -1,7 +1,7 @@
 //! What happens to work that fails, with no operator.
 
 use roost_sdk::App;
-use roost_sim::{Flaw, object_key, secs, us};
+use roost_sim::{Flaw, Sim, object_key, secs, us};
 use serde_json::json;
 
 use super::builds::{
@@ -9,7 +9,8 @@ use super::builds::{
     without_book,
 };
 use super::{
-    ann, book, cluster_of, count_failed, deploy, flaw_every_build, heard, numbers, post, tell,
+    ann, book, cluster_of, count_failed, deploy, flaw_every_build, heard, numbers, only_failed,
+    post, tell,
 };
 use crate::raw::write_request;
 
@@ -93,6 +94,23 @@ fn a_new_owner_whose_time_is_behind_does_not_ring_a_failed_timer_early() {
     assert_eq!(numbers(&mut sim), json!([]));
     sim.run_for(secs(60));
     assert_eq!(numbers(&mut sim), json!([2]));
+}
+
+#[test]
+fn work_that_fails_while_all_clocks_are_a_day_ahead_is_tried_again_once_they_are_right() {
+    let mut sim = cluster_of(with_book::<BookThatPanicsAtTwo>());
+    flaw_every_build(&mut sim, Flaw { class: None, name: "mail", panics: true });
+    tell(&mut sim, &book(), "enter_after", json!({"number": 2, "after_ms": 0}));
+    tell(&mut sim, &ann(), "mail", json!({"token": 1}));
+    let tries = |sim: &mut Sim| [book(), ann()].map(|it| only_failed(sim, &it).tries);
+    sim.nodes().for_each(|id| sim.step_clock(id, 86_400_000));
+    sim.run_for(secs(5));
+    sim.nodes().for_each(|id| sim.step_clock(id, 0));
+    sim.run_for(secs(5));
+    let before = tries(&mut sim);
+    sim.run_for(secs(60));
+    let after = tries(&mut sim);
+    assert!(after[0] > before[0] && after[1] > before[1], "{before:?}, then {after:?}");
 }
 
 #[test]
