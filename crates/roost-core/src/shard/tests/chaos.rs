@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::rig::{Rig, SHARD, ms};
 use crate::cluster::MapChange;
+use crate::copier::Limits;
 use crate::ids::NodeId;
 use crate::storage::MemoryDisk;
 
@@ -15,6 +16,7 @@ struct Chaos {
     /// Nodes that got an old or empty disk or were declared lost, and have not been healthy since.
     forgetful: BTreeSet<u32>,
     retired: BTreeSet<u32>,
+    limits: Limits,
 }
 
 impl Chaos {
@@ -71,6 +73,7 @@ impl Chaos {
 
     fn pass_time(&mut self) {
         let rig = &mut self.rig;
+        rig.set_copy_limits(self.limits);
         let longest = rig.random.choice([10, 300, 1500, 1500, 3000, 20_000]).unwrap();
         for _ in 0..10 {
             rig.write();
@@ -81,10 +84,11 @@ impl Chaos {
     }
 }
 
-fn run(seed: u64) {
+fn run(seed: u64, limits: Limits) {
     let rig = Rig::serving(NODES as usize, 1, seed);
     let backups = rig.machines.iter().map(|machine| machine.disk.clone()).collect();
-    let mut chaos = Chaos { rig, backups, forgetful: BTreeSet::new(), retired: BTreeSet::new() };
+    let mut chaos =
+        Chaos { rig, backups, forgetful: BTreeSet::new(), retired: BTreeSet::new(), limits };
     chaos.rig.row_bytes = chaos.rig.random.choice([8, 8, 2000, 40_000]).unwrap();
     for _ in 0..40 {
         chaos.strike();
@@ -94,6 +98,7 @@ fn run(seed: u64) {
 
     let rig = &mut chaos.rig;
     rig.mishaps = 0.0;
+    rig.set_copy_limits(Limits::default());
     rig.run_until(ms(10_000), Rig::all_shards_serve);
     let active: Vec<_> = rig.nodes().filter(|node| !chaos.retired.contains(node)).collect();
     let all_are_healthy = |rig: &Rig| active.iter().all(|&node| rig.is_healthy(node));
@@ -114,11 +119,20 @@ fn run(seed: u64) {
 }
 
 #[test]
-#[expect(clippy::disallowed_methods, reason = "a longer run is asked for by `SEEDS=first..end`")]
 fn every_acknowledged_write_survives_random_faults() {
+    run_seeds(Limits::default());
+}
+
+#[test]
+fn every_acknowledged_write_survives_random_faults_that_strike_in_mid_copy() {
+    run_seeds(Limits::default().scaled_down(256));
+}
+
+#[expect(clippy::disallowed_methods, reason = "a longer run is asked for by `SEEDS=first..end`")]
+fn run_seeds(limits: Limits) {
     let seeds = std::env::var("SEEDS").unwrap_or("0..12".into());
     let (first, end) = seeds.split_once("..").expect("SEEDS is first..end");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
-        assert!(std::panic::catch_unwind(|| run(seed)).is_ok(), "seed {seed} failed");
+        assert!(std::panic::catch_unwind(|| run(seed, limits)).is_ok(), "seed {seed} failed");
     }
 }
