@@ -57,7 +57,7 @@ which goes to its registrar when it retires. That is one small row for each impo
 ## Figures
 
 In the simulator, 1,000 seeds of checkouts under moves, crashes, pauses, lost disks, lost packets and clocks up to 300 ms off restored 86,553 orders, and none went wrong: 47,327 were sold, 32,703 refunded,
-and 6,523 never charged. Half of the restores come ten minutes late, when every hold has lapsed. Each part is needed:
+and 6,523 never charged. About half of the restores come ten minutes late, when every hold has lapsed. Each part is needed:
 
 | Planted bug | Seeds of 100 that fail |
 |---|---|

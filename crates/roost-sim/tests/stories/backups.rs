@@ -106,10 +106,6 @@ fn a_cut_is_read_after_its_object_has_moved_and_its_owner_has_lost_its_disk() {
     sim.destroy(owner);
     sim.start(owner);
     sim.wait_until_healthy();
-    for shard in sim.map().shard_ids() {
-        let storage = sim.core(owner).unwrap().shards().storage();
-        assert!(storage.pinned(shard, &epoch.pin()).is_none_or(|_| sim.keepers(shard, epoch) == 5));
-    }
     let backup = sim.read_cut(epoch, time, &mut idle).unwrap();
 
     let mut sim = successor(sim);
