@@ -54,16 +54,17 @@ The object still changes hands in one log entry.
 
 ## Measured
 
-Real processes on one 32-core machine, one run each, with values of 64 KiB. Other work kept its load average between 40 and 95, so the times are rough.
+Real processes on one 32-core machine, one run each unless stated, with values of 64 KiB. Other work kept its load average between 40 and 95, so the times are rough.
 
 | Case | Before | After |
 |---|---|---|
 | A log of 400 MiB takes 8 MiB/s in eight sites, and members are killed in turn | The first is not replaced in 60 s | Five copies again after 34, 47 and 55 s, of which 10 are the wait for the dead member. The log keeps growing. |
 | A log of 1 GiB takes 4 MiB/s, and a node is emptied | Not back in 80 s, with 10.0 GB written | Back in 39 s, with 6.1 GB written |
-| A queue is offered 50,000 joins/s for a minute, and a follower stops for 12 s | Still out 27 s later | Back in 8 s |
+| A queue is offered 50,000 joins/s for a minute, and a follower stops for 12 s | Still out 27 s later | Back in 8 s, and in a second run in 24 s |
 | `roost move` of the 400 MiB log at 8 MiB/s | Three aborts in 60 s, and no output | 18 s, at the first try |
 
-No write to a log failed, and no writer was slowed. The queue's run is the weakest: the load generator fell behind, and 10,700 joins a second were answered.
+No write to a log failed, and no writer was slowed. The queue's figures are the weakest. The load generator fell behind, so that the
+two runs averaged 10,700 and 29,800 answers a second, and the rate of the run before was not recorded.
 
 ## What went wrong
 
