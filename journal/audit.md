@@ -83,15 +83,56 @@ follows demand, that an export under faults is whole, that a removed node serves
 first, an effect's one key, and that an order fails only if its card was declined. Each fails on a doctored record. None was tried
 against a planted bug, and none found a real one.
 
+## Clocks, repair, health, restores and deploys
+
+Release 0.1.0 held all 34 checks and still lost money in a restore, erased fields in a deploy and stopped its timers after
+one wrong clock. The audit had one cluster, one binary and true clocks, so it could see none of that. It is now seven
+parts, each with its own process, clusters and checks. The first five new ones were written from the promises before their
+fixes existed, and run against 0.1.0 as a control.
+
+| Part | On 0.1.0, in one run |
+|---|---|
+| `clocks` (at `fc6931e`, which only adds the fault) | The queue's timer stopped after 12 rings, a cart lost its items, 181 orders did not add up and 6 stayed `paying` |
+| `repair` | The move had not ended after 60 s, nor the repair after 90 s |
+| `health` | All six checks of its own failed, with 2,306 probes of 200 on nodes that could commit nothing |
+| `restore` | Of 1,852 orders in the file, 20 did not add up and 23 never ended. Versions went back, and a second import revived orders |
+| `deploys` | 996 answers about tickets were wrong, 698 messages did not run once, and 62 calls got a 404 or a 500 |
+
+Quoted keys and long numbers failed there too. These held on 0.1.0, so only doctored records show that they can fail:
+the order of messages, what a sender hears, that allowed changes deploy, that writers go on during a repair, and four checks of a
+restore (confirmed writes, idempotency keys, effects' keys, and sales without an order). `upgrade` and the last two checks of `clocks` have had no control.
+
+- **Wrong clocks reuse the shop's load and checks.** Each fault first pins everything that keeps time to the node whose clock it
+  shifts. Only the leeway for a hold differs, at the manual's 250 ms.
+- **The old cluster sells on after the export.** Otherwise the payment server would know nothing that the file does not, and no
+  card could be charged twice.
+- **Repair is proved by destroying the rest.** After `inspect` reports five copies, the owner and one more of the old members are
+  destroyed, and all of the log is read back.
+- **The tenant's app is one crate from `roost new`, with five builds by features.** Its second build calls a new class at once,
+  as the manual of 0.1.0 said not to, since messages must then wait instead of failing.
+
+**A mute node said that it was healthy.** A node that hears its peers but cannot reach them kept `/healthz` at 200 for 3.2 s,
+where one that is cut off both ways turned in 0.7 s. The check allows 3 s.
+
+Two failures were the audit's own:
+
+- With the asyncio client of `websockets`, 492 of a crowd's answers took over 5 s, 5.2 s in those that were shown. That client takes one message
+  at a time, so its own queue was timed too. The crowd now uses the library's protocol without I/O, in batches, and stamps
+  each as it arrives. The slowest answer of the next whole run took 4.68 s. The first record could not tell the two waits apart, so that cause is inferred.
+- In one restore 1,554 orders stayed `refunding`. The payment server shared an interpreter with 150 buyers, and had taken 15,215
+  requests for refunds while the nodes logged timeouts. In a process of its own it keeps up.
+
+The payment server now declines a refunded reference even under a key that it once approved, as Larkspur's manual says. A restore
+needs that: the old cluster may have refunded an order that the restored one is still charging.
+
 ## What it cannot see
 
-- Unsynced writes that a power cut would drop, hung disks, and clocks that step or drift.
-- The order of messages between two objects, since no built-in class shows it. That each arrives once is
-  checked through the checkout.
-- A key at the end of its 15 minutes, imports, tokens, `QUERY` and HTTP/2.
+- Unsynced writes that a power cut would drop, hung or full disks, and monotonic clocks that drift or stop.
+- A leader that changes in the middle of a long copy, except by chance.
+- A key at the end of its 15 minutes, exports of format 1, discarded work, tokens, `QUERY` and HTTP/2.
 - The Rust and TypeScript clients, since it has its own.
 
-## What it found
+## What it found at first
 
 **A circle in the directory.** In one run 13 orders were sold but their cart had not heard, 15 s after
 the last fault. Everything arrived after a restart, so the first guess was a channel that had lost

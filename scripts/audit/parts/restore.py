@@ -29,6 +29,8 @@ from watcher import follow
 BUYERS, SAMPLE = 150, 40
 SHOP = [SALE_HALL, SALE_QUEUE, *(f"cart/{cart}" for cart in CART_IDS)]
 BORN_TOO_LATE = "log/born-after-the-export"
+CLOCK_OFFSETS_S = [-12 * 3600, -3600, -8, 8, 3600, 31 * 86_400]
+"""A clock that is over a day slow rejects new certificates, so its node would count as down."""
 SECOND_CARD = "another card"
 
 
@@ -60,9 +62,12 @@ def user_of(cluster: Cluster, dice: random.Random) -> User:
 def despite_a_failover(
     cluster: Cluster, dice: random.Random, site: str, verb: str, file: Path
 ) -> None:
-    """The command may give up during the fault, and is then run again, as the manual says."""
+    """One clock is wrong too. The command may give up, and is then run again, as the manual says."""
+    # The last release cannot shift a clock, and must still be usable as a control.
+    with suppress(Stuck):
+        cluster.shift_clocks([dice.choice(cluster.nodes)], dice.choice(CLOCK_OFFSETS_S))
     victims = [node for node in cluster.nodes if node.site == site]
-    delay_s, length_s, luck = dice.uniform(0, 0.5), dice.uniform(0.5, 2), dice.random()
+    delay_s, length_s, luck = dice.uniform(0, 0.25), dice.uniform(0.5, 2), dice.random()
     with ThreadPoolExecutor(1) as pool:
         running = pool.submit(until, f"{verb} ends", lambda: cluster.attempt(verb, file).succeeded)
         time.sleep(delay_s)
