@@ -71,6 +71,10 @@ pub(super) enum Task {
     ReviewFailed {
         after: u64,
     },
+    /// Stands in for the receiver's acknowledgement, which went to the cluster that was exported.
+    ResumeMail {
+        to: ObjectKey,
+    },
 }
 
 impl Task {
@@ -138,17 +142,24 @@ impl Owner<'_> {
         self.schedule(object, object.header.time + wait, task, lineage)
     }
 
-    /// Gives the task another time, and returns its new id.
-    pub fn reschedule(&mut self, object: &mut Object, id: TaskId, due: Timestamp) -> TaskId {
-        let moved = TaskId { due, ..id };
-        if let Some((task, lineage)) = self.task(object, id) {
-            self.remove_task(object, id);
-            self.insert_task(object, moved, &task, Some(lineage));
-            if let Task::Effect { id: effect } = task {
-                self.set_next_run(object, effect, moved);
-            }
+    /// Gives the task another time, and returns its new id, unless it had been cancelled.
+    pub fn reschedule(
+        &mut self,
+        object: &mut Object,
+        id: TaskId,
+        due: Timestamp,
+    ) -> Option<TaskId> {
+        let (task, lineage) = self.task(object, id)?;
+        if self.drop_if_cancelled(object, id, &task) {
+            return None;
         }
-        moved
+        let moved = TaskId { due, ..id };
+        self.remove_task(object, id);
+        self.insert_task(object, moved, &task, Some(lineage));
+        if let Task::Effect { id: effect } = task {
+            self.set_next_run(object, effect, moved);
+        }
+        Some(moved)
     }
 
     /// Drops the task for good.
@@ -200,20 +211,27 @@ impl Owner<'_> {
         timers.iter().for_each(|(_, id)| self.unschedule(object, decode(id)));
     }
 
+    /// Drops the task if it is a timer that has lost its name, which another may have by now. Says
+    /// whether it did.
+    pub fn drop_if_cancelled(&mut self, object: &mut Object, id: TaskId, task: &Task) -> bool {
+        let is_cancelled = matches!(task, Task::Own { timer: Some(name), .. }
+            if self.read(&object.space, &timer_row(name)) != Some(id));
+        if is_cancelled {
+            self.unschedule(object, id);
+        }
+        is_cancelled
+    }
+
     pub fn start_task(&mut self, object: &mut Object) -> Option<Turn> {
         let id = object.header.next_task?;
         let (task, lineage) = self.task(object, id).expect("the header names a task that exists");
-        if self.queue_if_blocked(object, id, &task, lineage) {
+        if self.drop_if_cancelled(object, id, &task)
+            || self.queue_if_blocked(object, id, &task, lineage)
+        {
             self.save(object, Patch::default());
             return None;
         }
-        let is_cancelled = |name| self.read(&object.space, &timer_row(name)) != Some(id);
         let (call, caller) = match &task {
-            Task::Own { timer: Some(name), .. } if is_cancelled(name) => {
-                self.unschedule(object, id);
-                self.save(object, Patch::default());
-                return None;
-            }
             Task::Own { call, .. } => (call.clone(), Caller::Itself),
             Task::Message { from, message } => {
                 (message.call.clone(), Caller::Object(from.address()))
@@ -232,6 +250,12 @@ impl Owner<'_> {
             Task::ReviewFailed { after } => {
                 self.unschedule(object, id);
                 self.review_failed(object, *after);
+                self.save(object, Patch::default());
+                return None;
+            }
+            Task::ResumeMail { to } => {
+                self.unschedule(object, id);
+                self.send_next_batch(object, to);
                 self.save(object, Patch::default());
                 return None;
             }

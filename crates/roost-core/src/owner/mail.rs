@@ -125,16 +125,8 @@ impl Owner<'_> {
         self.dispatch(to, Contents::Acknowledgement(self.sender(object)));
     }
 
-    /// Stands in for `receiver`, whose acknowledgement went to another cluster. It goes by the
-    /// channel, which spreads the batches that follow over as many entries as they need.
-    pub fn acknowledge_for(&mut self, receiver: ObjectKey, to: &ObjectKey) {
-        let shard = self.cx.map.registrar(Slot::of(&receiver));
-        let contents = Contents::Acknowledgement(Sender { object: receiver, shard });
-        self.send_record(self.shard, &Record::Parcel(Parcel { to: to.clone(), contents }));
-    }
-
     /// Nothing is under way to `to` any more.
-    fn send_next_batch(&mut self, object: &mut Object, to: &ObjectKey) {
+    pub fn send_next_batch(&mut self, object: &mut Object, to: &ObjectKey) {
         if !self.awaits(object, to) {
             return; // Only an imported object can be acknowledged for what it never sent.
         }

@@ -159,6 +159,42 @@ fn messages_in_transit_arrive_once_and_in_order_after_two_restores_in_a_row() {
 }
 
 #[test]
+fn mail_is_resumed_once_after_an_import_that_stopped_and_began_again() {
+    let mut sim = Sim::new(Seed(7));
+    let (gateway, ann) = (sim.node("nyc1"), diarist_key("ann@nyc1"));
+    sim.isolate(&sim.nodes().skip(5).collect::<Vec<_>>());
+    let errand = sim.begin_errand(gateway, ann.id(), Errand::Send { to: "bob@lon1".into() });
+    sim.wait_for(errand).unwrap().answer.unwrap();
+    let backup = Backup { id: FileId(1), ..sim.export() };
+
+    let mut sim = successor(sim);
+    import(&mut sim, &ann, Page { last: false, ..backup.objects[&ann][0].clone() }, 1, 0).unwrap();
+    sim.run_for(secs(3));
+    assert_eq!(sim.diary(gateway, "bob@lon1").unwrap().len(), 0);
+    sim.import(&backup);
+    sim.run_for(secs(3));
+    assert_eq!(sim.diary(gateway, "bob@lon1").unwrap().len(), 1);
+}
+
+#[test]
+fn a_cut_outlasts_all_that_were_abandoned_before_it_and_seven_later_ones() {
+    let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "sales"));
+    let cut_after = |value| {
+        append(&mut sim, &log, value);
+        sim.cut(&mut idle)
+    };
+    let cuts: Vec<_> = (0..20).map(cut_after).collect();
+    sim.run_for(secs(1));
+    let [(gone, _), (epoch, time)] = [cuts[11], cuts[12]];
+    assert!(sim.map().shard_ids().all(|shard| sim.keepers(shard, gone) == 0));
+    let backup = sim.read_cut(epoch, time, &mut idle).unwrap();
+
+    let mut sim = successor(sim);
+    sim.import(&backup);
+    assert_eq!(entries(&mut sim, &log), json!(Vec::from_iter(0..=12)));
+}
+
+#[test]
 fn a_cut_that_nobody_asks_for_is_let_go() {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
     let ((epoch, _), shards) = (sim.cut(&mut idle), sim.map().shard_ids().collect::<Vec<_>>());

@@ -1,8 +1,10 @@
 //! Values that each keep within a turn's limits add up to nothing too large to send or restore.
 
-use roost_core::ids::ObjectKey;
-use roost_sdk::{App, Cell, Class, Effect, Outcome, State, Turn, class, data};
-use roost_sim::{Hazards, Seed, Sim, object_key, secs};
+use roost_core::ids::{ObjectKey, Version};
+use roost_core::owner::backup::{FileId, Page, PageNumber};
+use roost_sdk::limits::ID_BYTES;
+use roost_sdk::{App, Cell, Class, Effect, Outcome, State, Timestamp, Turn, class, data};
+use roost_sim::{Flaw, Hazards, Seed, Sim, object_key, secs};
 use serde_json::json;
 
 use crate::raw::{inspect, read, write};
@@ -45,6 +47,17 @@ impl Printer {
     #[roost(internal)]
     fn uploaded(&mut self, outcome: Outcome<()>) {
         assert!(outcome.is_err());
+    }
+
+    pub fn order_paper(&mut self, turn: &mut Turn<Self>, token: u64) {
+        let then = Self::CALL.on_paper(&"x".repeat(POSTER_BYTES));
+        turn.run_then(Upload { token, poster: String::new() }, then);
+    }
+
+    #[roost(internal)]
+    fn on_paper(&mut self, poster: String, outcome: Outcome<()>) {
+        outcome.unwrap();
+        self.print(poster);
     }
 
     pub fn printed_bytes(&self) -> usize {
@@ -103,4 +116,43 @@ fn effects_that_failed_for_good_are_listed_but_leave_no_large_row() {
     let rows =
         sim.export().objects.remove(&printer).unwrap().into_iter().flat_map(|page| page.rows);
     assert!(rows.map(|(_, value)| value.len()).all(|bytes| bytes < POSTER_BYTES));
+}
+
+#[test]
+fn a_new_owner_tries_failed_work_again_a_part_at_a_time() {
+    let mut sim = cluster_of_printers();
+    let (printer, home) = (object_key("printer", "office@nyc1"), sim.node("nyc1"));
+    sim.flaw_build(home, Flaw { class: Some(Printer::NAME), name: "on_paper", panics: true });
+    for token in 0..20 {
+        write(&mut sim, home, &printer, "order_paper", json!({"token": token}));
+    }
+    sim.run_for(secs(3));
+    assert_eq!(sim.core(home).unwrap().owners().failed_work().total(), 20);
+
+    sim.restart(home);
+    sim.run_for(secs(10));
+    assert_eq!(read(&mut sim, home, &printer, "printed_bytes", json!({})), 20 * POSTER_BYTES);
+}
+
+/// As after a mailing under a bad build. A line for each is more than a link carries at once.
+#[test]
+fn an_imported_object_may_await_any_number_of_receivers() {
+    let mut sim = cluster_of_printers();
+    let (printer, home) = (object_key("printer", &format!("{:251}@nyc1", 0)), sim.node("nyc1"));
+    let awaited = |number: u64| {
+        let receiver = object_key("printer", &format!("{number:ID_BYTES$}"));
+        ([b"w", &receiver.as_bytes()[..]].concat().into(), "".into())
+    };
+    for index in 0..120 {
+        let rows = (1000 * index..1000 * (index + 1)).map(awaited).collect();
+        let (version, time, first, last) = (Version(1), Timestamp(0), index == 0, index == 119);
+        let page = Page { version, schema: Some(1), time, serial: 0, first, last, rows };
+        sim.import_page(FileId(1), &printer, page, PageNumber { run: 1, index }).unwrap();
+    }
+    sim.run_for(secs(10));
+
+    let last = object_key("printer", &format!("{:ID_BYTES$}", 119_999));
+    write(&mut sim, home, &printer, "pass_on", json!({"to": last.id(), "bytes": 7}));
+    sim.run_for(secs(1));
+    assert_eq!(read(&mut sim, home, &last, "printed_bytes", json!({})), 7);
 }

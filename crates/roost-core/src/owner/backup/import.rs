@@ -111,22 +111,17 @@ impl Owner<'_> {
         });
         self.write(object, Patch::of_rows(rows.collect()));
         count_imported_rows(&mut object.header, page, self.cx.now.wall);
+        // A page at a time, since an object may await any number. None runs before the last page.
+        for (row, _) in page.rows.iter().filter(|(row, _)| row.starts_with(AWAITED)) {
+            if let Ok(to) = ObjectKey::try_from(row.slice(AWAITED.len()..)) {
+                self.schedule_now(object, &Task::ResumeMail { to }, None);
+            }
+        }
+        let first_task = self.log.space(&object.space).under(TASK, None, 1).pop();
+        object.header.next_task = first_task.map(|(row, _)| TaskId::of_row(&row));
         if page.last {
             object.header.schema = page.schema;
-            self.resume_imported_work(object);
             self.adopt_failed_work(object);
-        }
-    }
-
-    fn resume_imported_work(&mut self, object: &mut Object) {
-        let space = self.log.space(&object.space);
-        object.header.next_task =
-            space.under(TASK, None, 1).first().map(|(row, _)| TaskId::of_row(row));
-        let awaited = space.under(AWAITED, None, usize::MAX);
-        for (row, _) in awaited {
-            if let Ok(receiver) = ObjectKey::try_from(row.slice(AWAITED.len()..)) {
-                self.acknowledge_for(receiver, &object.key);
-            }
         }
     }
 
@@ -139,7 +134,7 @@ impl Owner<'_> {
                 .map(Bytes::from_static)
                 .collect();
             self.write(object, Patch { cleared, ..Patch::default() }.remove(IMPORT_ROW));
-            (object.header.unsent, object.header.awaited) = (0, 0);
+            (object.header.unsent, object.header.awaited, object.header.next_task) = (0, 0, None);
         }
     }
 }
@@ -153,7 +148,7 @@ fn is_in_use(header: &Header) -> bool {
 fn restored(row: &[u8], value: &Bytes, lineage: impl FnOnce() -> Lineage) -> Option<Bytes> {
     match &row[..1] {
         // The sender's import acknowledges its batch. A second time would let two be under way.
-        TASK if matches!(decode(value), Task::Acknowledge { .. }) => None,
+        TASK if matches!(decode(value), Task::Acknowledge { .. } | Task::ResumeMail { .. }) => None,
         // Every restore of a file of format 1 must give the effects that follow the same keys.
         UNSENT => Some(match decode(value) {
             Item::PlainMessage(message) => codec::encode(&Item::Message(message, lineage())),

@@ -113,23 +113,34 @@ impl Owner<'_> {
     }
 
     /// Makes the work due now.
-    fn hasten(&mut self, object: &mut Object, id: u64, mut work: FailedWork) {
+    fn hasten(&mut self, object: &mut Object, id: u64, work: FailedWork) {
         let due = object.time(self.cx.now.wall).max(work.not_before);
-        if work.task.due > due {
-            work.task = self.reschedule(object, work.task, due);
+        if work.task.due > due
+            && let Some(task) = self.reschedule(object, work.task, due)
+        {
+            self.keep_failed(object, id, &FailedWork { task, ..work });
         }
-        self.keep_failed(object, id, &work);
     }
 
     /// Hastens what another build may be able to run, from the id after `after` on.
     pub fn review_failed(&mut self, object: &mut Object, after: u64) {
-        let mut records = self.failed_after(object, after, REVIEWED_AT_ONCE);
-        if let Some(&(after, _)) = records.get(REVIEWED_AT_ONCE - 1) {
-            let due = object.time(self.cx.now.wall) + REVIEW_GAP;
-            self.schedule(object, due, &Task::ReviewFailed { after }, None);
+        let (records, mut last) = (self.failed_after(object, after, REVIEWED_AT_ONCE), after);
+        let mut has_more = records.len() == REVIEWED_AT_ONCE;
+        for (id, work) in records {
+            // To hasten work is to write it again, with its arguments.
+            if self.is_entry_full() {
+                has_more = true;
+                break;
+            }
+            if work.history.cause.blames_the_build() {
+                self.hasten(object, id, work);
+            }
+            last = id;
         }
-        records.retain(|(_, work)| work.history.cause.blames_the_build());
-        records.into_iter().for_each(|(id, work)| self.hasten(object, id, work));
+        if has_more {
+            let due = object.time(self.cx.now.wall) + REVIEW_GAP;
+            self.schedule(object, due, &Task::ReviewFailed { after: last }, None);
+        }
     }
 
     fn failed_after(&self, object: &Object, after: u64, limit: usize) -> Vec<(u64, FailedWork)> {

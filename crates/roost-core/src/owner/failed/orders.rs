@@ -112,6 +112,7 @@ impl Owner<'_> {
         let mut work = self.require_failed(object, id)?;
         if work.history.cause == Cause::Exhausted {
             work.history.errors = 0;
+            self.keep_failed(object, id, &work);
         }
         self.hasten(object, id, work);
         Ok(())
@@ -123,7 +124,9 @@ impl Owner<'_> {
         let outcome = Err(discarded(kind));
         if let Some(record) = self.effect(object, id) {
             self.end_effect(object, id, record, outcome);
-        } else if let Some((work, lineage)) = self.task(object, task) {
+        } else if let Some((work, lineage)) = self.task(object, task)
+            && !self.drop_if_cancelled(object, task, &work)
+        {
             self.end_task(object, task, &work);
             self.answer_task(object, work, lineage, &outcome);
         }

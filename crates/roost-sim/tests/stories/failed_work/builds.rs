@@ -91,6 +91,14 @@ macro_rules! book {
                 turn.set_timer("enter", turn.now() + ms(after_ms), call);
             }
 
+            /// Sets so many timers that a delete takes only the name of `enter`, which sorts last.
+            pub fn fill_agenda(&mut self, turn: &mut Turn<Self>) {
+                for name in 0..2000 {
+                    let call = Self::CALL.$enter(0, $(<$kind>::default())?);
+                    turn.set_timer(&name.to_string(), turn.now() + ms(1_000_000), call);
+                }
+            }
+
             pub fn numbers(&self) -> Vec<u64> {
                 self.numbers.iter_from(0).collect()
             }

@@ -1,16 +1,16 @@
 //! Failed work is bounded, goes wherever its object does, and obeys an operator.
 
 use roost_core::owner::FailedOrder::{Discard, Retry, Show};
-use roost_core::request::{Placement, Problem};
+use roost_core::request::{Operation, Placement, Problem};
 use roost_sdk::failed::{Cause, Kind};
-use roost_sim::{Hazards, Sim, metros, object_key, secs};
+use roost_sim::{Hazards, Sim, metros, object_key, plain_request, secs};
 use serde_json::json;
 
 use super::builds::{BookThatPanicsAtTwo, good, with_book, without_book};
 use super::{
     ann, book, cluster_of, count_failed, deploy, heard, numbers, only_failed, order, post, tell,
 };
-use crate::raw::{inspect, place, write, write_request};
+use crate::raw::{answer, inspect, place, write, write_request};
 
 /// The book has entered 1 and fails at 2. Behind that, 3 waits in the book and 4 at its sender.
 fn cluster_stuck_at_two() -> Sim {
@@ -86,6 +86,36 @@ fn a_failing_timer_is_listed_until_it_is_replaced_or_discarded() {
     order(&mut sim, &book(), Discard(number)).unwrap();
     deploy(&mut sim, good());
     assert_eq!((numbers(&mut sim), count_failed(&sim)), (json!([1]), 0));
+}
+
+/// Returns the number of the book's timer too, which has backed off for minutes.
+fn cluster_with_failed_timer_of_deleted_book() -> (Sim, u64) {
+    let mut sim = cluster_of(with_book::<BookThatPanicsAtTwo>());
+    tell(&mut sim, &book(), "fill_agenda", json!({}));
+    tell(&mut sim, &book(), "enter_after", json!({"number": 2, "after_ms": 1000}));
+    sim.run_for(secs(135));
+    let (number, gateway) = (only_failed(&mut sim, &book()).number, sim.node("nyc4"));
+    answer(&mut sim, gateway, plain_request(&book(), Operation::Delete)).result.unwrap();
+    (sim, number)
+}
+
+#[test]
+fn a_deploy_revives_no_failed_timer_of_a_deleted_object() {
+    let (mut sim, _) = cluster_with_failed_timer_of_deleted_book();
+    deploy(&mut sim, good());
+    assert_eq!((numbers(&mut sim), count_failed(&sim)), (json!([]), 0));
+}
+
+#[test]
+fn an_order_for_a_deleted_timer_spares_the_next_of_its_name() {
+    for what in [Retry, Discard] {
+        let (mut sim, number) = cluster_with_failed_timer_of_deleted_book();
+        let gateway = sim.node("nyc4");
+        write(&mut sim, gateway, &book(), "enter_after", json!({"number": 1, "after_ms": 1000}));
+        order(&mut sim, &book(), what(number)).unwrap();
+        sim.run_for(secs(3));
+        assert_eq!((numbers(&mut sim), count_failed(&sim)), (json!([1]), 0));
+    }
 }
 
 #[test]
