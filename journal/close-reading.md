@@ -48,7 +48,26 @@ The rule for whether a deleted object has been imported took three tries.
 A kill, and then a full disk, at each of the store's 964 file operations left the right rows every time. Power cuts were only reasoned
 about, from a trace of the syncs.
 
+## A second reading: restores and failed work
+
+The cut, kept work and stored shapes were built side by side, and then read in the same way. We found nothing wrong with the cut. Each bug
+lay where kept work met something older, which had assumed that work is gone within moments.
+
+| Bug | Cause |
+|---|---|
+| Deploying the fix stopped a shard for good | A new owner rewrote 256 pieces of failed work in one entry, arguments and all. Twenty of 3.5 MiB outgrew a frame |
+| An import stopped its shard, again | The last page wrote a record for each receiver that the object awaited, and a bad build lets those pile up. Each page now leaves a task for each |
+| A backup could not be restored, again | A kept callback holds one turn's arguments and another's result. That is 16 MiB in base64, and a line could have 12 |
+| A deleted object came back at a deploy; an order for its timer cancelled a newer one | Past 1,024 timers a delete takes only their names. Hastening a failed one wrote its name again, and discarding it removed the name |
+| A rollback lost a timer | The object expired while the build lacked the timer's method |
+
+We first let a timer that panics put the expiry off too. An older test forbids that, since a bug could then keep data for good.
+
 ## Seen and left
 
 These are from reading.
 
+- Work on an object whose schema is newer than its owner's build is not tried, so `roost failed` does not list it. To fail it instead
+  would let calls overtake its timers after the fix.
+- A higher schema forgets the fields that it drops. If their rows were never removed, a later field of that name can have another key type.
+- The number of a piece of failed work can be given again once its object has retired and been born anew.

@@ -37,7 +37,8 @@ reads one.
 - A node's 1,024 places for effects: the wait for one counted towards the timeout, so an attempt could end before its handler began.
 - An effect with no handler, unreadable arguments or a panic used up attempts as if the outside service had failed.
 - A timer that had backed off could wait ten minutes after the fix.
-- An object could expire while the message that would have renewed it waited. A failing timer still does not keep its object.
+- An object could expire while the message that would have renewed it waited, or with a timer that a rollback could not run.
+  A timer whose handler fails still does not keep its object, or a bug could keep data beyond its time for good.
 
 ## Wrong guesses
 

@@ -9,7 +9,7 @@ use ring::digest::{self, SHA256};
 use roost_core::ids::Version;
 use roost_core::owner::backup::{Epoch, FileId};
 use roost_core::time::Timestamp;
-use roost_node::admin::backup::Record;
+use roost_node::admin::backup::{MAX_RECORD_BYTES, Record};
 use roost_node::admin::catalog::Name;
 use roost_node::config::Charter;
 use roost_sdk::shape::ShapeRecord;
@@ -18,8 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::operator::hex;
 
 const FORMAT: u32 = 2;
-/// A record is a page of 256 KiB and one more row, in base64.
-const MAX_LINE_BYTES: u64 = 12 << 20;
+const MAX_LINE_BYTES: u64 = MAX_RECORD_BYTES as u64;
 
 #[derive(Serialize, Deserialize)]
 pub struct Header {

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures_util::future::join_all;
 use roost_client::{Client, Method};
+use roost_sdk::limits::{RESULT_BYTES, WRITE_BYTES};
 use serde_json::{Value, json};
 
 use crate::harness::{Cluster, ROOST, Writers, call, get, put, read, roost, until};
@@ -28,6 +29,14 @@ fn import_from_pipe(cluster: &Cluster, path: &str, export: &str) -> bool {
     let mut import = command.spawn().unwrap();
     import.stdin.take().unwrap().write_all(export.as_bytes()).unwrap();
     import.wait().unwrap().success()
+}
+
+/// An export of objects that have one record each.
+fn sealed(header: &str, records: &[&str]) -> String {
+    let lines = format!("{header}\n{}\n", records.join("\n"));
+    let digest = ring::digest::digest(&ring::digest::SHA256, lines.as_bytes());
+    let sha256: String = digest.as_ref().iter().map(|byte| format!("{byte:02x}")).collect();
+    format!("{lines}{}\n", json!({"objects": records.len(), "sha256": sha256}))
 }
 
 /// The hold outlasts any test, so the hall has a timer.
@@ -252,15 +261,27 @@ async fn an_object_that_is_refused_strands_no_other() {
 
     let export = old.roost(&["export", "-"]).await.ok().replace("lon4", "mars");
     let [header, first, second, _] = export.lines().collect::<Vec<_>>()[..] else { panic!() };
-    let records = format!("{header}\n{first}\n{second}\n");
-    let digest = ring::digest::digest(&ring::digest::SHA256, records.as_bytes());
-    let sha256: String = digest.as_ref().iter().map(|byte| format!("{byte:02x}")).collect();
-    let (file, trailer) = (new.dir().join("export.jsonl"), json!({"objects": 2, "sha256": sha256}));
-    std::fs::write(&file, format!("{records}{trailer}\n")).unwrap();
+    let file = new.dir().join("export.jsonl");
+    std::fs::write(&file, sealed(header, &[first, second])).unwrap();
 
     let error = new.roost(&["import", file.to_str().unwrap()]).await.error();
     assert!(error.contains("register/pinned") && error.contains("lacks"), "{error}");
     assert_eq!(read::<Value>(&new.client("nyc1-0"), "seatmap", "hall", "counts").await["held"], 1);
+}
+
+/// That is a callback with the largest arguments and the largest result. A bad build keeps it.
+#[tokio::test]
+async fn the_largest_row_that_an_object_can_hold_is_imported() {
+    let cluster = Cluster::dev().await;
+    put(&cluster.client("nyc1-0"), "r", 1).await;
+    let export = cluster.roost(&["export", "-"]).await.ok();
+    let [header, record, _] = export.lines().collect::<Vec<_>>()[..] else { panic!() };
+    let mut record: Value = serde_json::from_str(record).unwrap();
+    let value = "eHh4".repeat((WRITE_BYTES + RESULT_BYTES) / 3);
+    (record["id"], record["rows"]) = (json!("large"), json!([["ZA==", value]]));
+
+    assert!(import_from_pipe(&cluster, "-", &sealed(header, &[&record.to_string()])));
+    assert!(cluster.roost(&["export", "-"]).await.ok().contains(&value));
 }
 
 #[tokio::test]

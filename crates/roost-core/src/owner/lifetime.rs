@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use roost_sdk::failed::Cause;
 use roost_sdk::runtime::Changes;
 
 use super::header::Header;
@@ -49,8 +50,8 @@ impl Owner<'_> {
         if is_due(object.retires_at()) {
             return self.retire(object);
         }
-        if is_due(object.expires_at()) && self.has_failed_message(object) {
-            // The message might have put the expiry off, had it run in time.
+        if is_due(object.expires_at()) && self.has_work_that_defers_expiry(object) {
+            // The work might have put the expiry off, had it run in time.
             object.header.time = object.time(wall);
         } else if is_due(object.expires_at()) {
             self.apply(
@@ -63,6 +64,12 @@ impl Owner<'_> {
             self.sweep_keys(object);
         }
         self.save(object, Patch::default());
+    }
+
+    /// A timer that crashes does not, or a bug could keep data beyond its time for good.
+    fn has_work_that_defers_expiry(&self, object: &Object) -> bool {
+        self.failed_counts(&object.key).of(Cause::Unsupported) > 0
+            || self.has_failed_message(object)
     }
 
     /// Removes the tenant's rows, the timers and the wishes about placement.

@@ -10,6 +10,7 @@ use roost_core::cluster::ClusterMap;
 use roost_core::ids::SiteId;
 use roost_core::owner::backup::{Exported, FileId, Page, PageNumber, is_work};
 use roost_core::request::{Operation, Placement, Request};
+use roost_sdk::limits::{RESULT_BYTES, WRITE_BYTES};
 use serde::{Deserialize, Serialize};
 
 use super::catalog::Name;
@@ -20,6 +21,10 @@ use crate::http::Problem;
 
 /// Enough to hide an ocean's round trip, and few enough to leave the node to its clients.
 const OBJECTS_AT_ONCE: usize = 128;
+
+/// A record is a page and one more row, in base64. The largest row is a callback, which holds what
+/// one turn wrote and what another returned.
+pub const MAX_RECORD_BYTES: usize = (WRITE_BYTES + RESULT_BYTES + (1 << 20)) / 3 * 4;
 
 /// One line of an export file: an object, or a page of a large one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -18,7 +18,8 @@ use crate::driver::Event;
 use crate::link::{self, Faults};
 use crate::{Handle, admin, metrics};
 
-const MAX_ADMIN_BODY_BYTES: usize = 16 << 20;
+/// The largest is a batch of an import, which ends with the record that fills it.
+const MAX_ADMIN_BODY_BYTES: usize = admin::backup::MAX_RECORD_BYTES + (1 << 20);
 
 /// One request, and what is needed to answer it.
 pub struct Exchange {

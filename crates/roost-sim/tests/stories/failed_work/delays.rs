@@ -64,6 +64,16 @@ fn an_object_does_not_expire_while_a_message_to_it_is_kept() {
 }
 
 #[test]
+fn an_object_does_not_expire_with_a_timer_that_a_rollback_cannot_run() {
+    let mut sim = cluster_of(good());
+    tell(&mut sim, &book(), "enter_after", json!({"number": 2, "after_ms": 100_000}));
+    deploy(&mut sim, with_book::<BookWithoutMethod>());
+    sim.run_for(secs(210));
+    deploy(&mut sim, good());
+    assert_eq!(numbers(&mut sim), json!([2]));
+}
+
+#[test]
 fn a_refusal_is_final_and_holds_nothing_up() {
     let mut sim = cluster_of(with_book::<BookThatPanicsAtTwo>());
     post(&mut sim, &ann(), &[UNLUCKY, 1]);
