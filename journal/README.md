@@ -51,6 +51,7 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [close-reading](close-reading.md) | What reading every line found after both checkers had passed, and why they had missed it |
 | **Speed** | |
 | [load-generator](load-generator.md) | A load generator whose figures can be trusted |
+| [rough-benchmark](rough-benchmark.md) | A benchmark as rough as a customer, and what it found in the first release |
 | [baseline](baseline.md) | The first commit that did the whole job, and its figures |
 | [per-core-cost](per-core-cost.md) | What a request costs, and each attempt to lower it |
 | [one-core-each](one-core-each.md) | A busy node claims a core; the allocator; and the seven wrong guesses before that |
