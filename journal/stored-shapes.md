@@ -41,6 +41,18 @@ first tried with each kept member doubled.
 We first looked for an enum's tag anywhere in a field's shape. A test with the same tag in a flattened enum lost a member of the
 struct around it, so the merge now follows the shape down.
 
+## When the old build cannot tell
+
+Items of a `Vec` were matched by value alone, and a value that moved to another row lost its unknown members. No matching can be
+right: `{1, ann}` becoming `{9, ann}` is an edit in one program, and a removal and an addition in another. So such a turn waits.
+
+The record says which members a build lacks. Only for a class that lacks some are the rows that a turn reads noted and compared with
+what it stores and sends, so nothing is parsed twice outside a deploy. Finding unknown members in the rows themselves would cost every
+turn, and would leave no way to say that one is gone for good. Matching by value remains for retired members.
+
+Two things are still taken on trust: a changed value that is written over another is an edit of that other, and a null is the same
+as a missing member.
+
 ## What it costs
 
 Every write is read back, since a walk over the value finds a NaN but not a member that is skipped when written and required when

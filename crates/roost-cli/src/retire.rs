@@ -11,7 +11,7 @@ use crate::remote::Remote;
 pub struct Args {
     #[command(flatten)]
     target: Target,
-    /// CLASS, CLASS.FIELD, CLASS.FIELD.MEMBER or 'CLASS.METHOD()'
+    /// CLASS, CLASS.FIELD, CLASS.FIELD.MEMBER, 'CLASS.METHOD()' or a route, such as 'GET /sales/{sale}'
     name: String,
 }
 

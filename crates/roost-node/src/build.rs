@@ -1,7 +1,7 @@
 //! Which build of the app this node runs, and whether it may.
 //!
-//! A node runs no turn or edge handler of the tenant's until the charter's record of shapes has its
-//! build. A build that is there already needs nobody's leave, so restarts and rollbacks wait for
+//! A node runs no turn, effect or edge handler of the tenant's until the charter's record of shapes
+//! has its build. A build that is there needs nobody's leave, so restarts and rollbacks wait for
 //! nothing. A new one is proposed through the ledger, which lets only one of two that clash get in.
 //! A build that does not fit ends the process: before it opens its disk, unless the node's charter
 //! was out of date.
@@ -9,14 +9,15 @@
 use std::fs::File;
 use std::hash::Hasher;
 use std::io::{BufRead, BufReader};
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use roost_sdk::App;
-use roost_sdk::shape::{Manifest, Misfit, ShapeRecord};
+use roost_sdk::shape::{Manifest, Misfit, ShapeRecord, UnknownMembers};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::config::{NodeFolder, files};
+use crate::config::{Charter, NodeFolder, files};
 
 /// In a node's folder: the digest of the manifest that it last served with.
 const LAST_MANIFEST_FILE: &str = "last-build";
@@ -49,6 +50,8 @@ pub struct Build {
     is_resuming: bool,
     /// Unset until the cluster has decided.
     verdict: OnceLock<Result<(), Misfit>>,
+    /// As of a charter with that many amendments.
+    unknown: Mutex<Option<(usize, Arc<UnknownMembers>)>>,
 }
 
 impl Build {
@@ -58,7 +61,13 @@ impl Build {
         let last = files::read_text(&folder.path_of(LAST_MANIFEST_FILE));
         let is_resuming = last.is_ok_and(|digest| digest == manifest.digest());
         let name = describe_build(app);
-        let build = Self { name, manifest, is_resuming, verdict: OnceLock::new() };
+        let build = Self {
+            name,
+            manifest,
+            is_resuming,
+            verdict: OnceLock::new(),
+            unknown: Mutex::new(None),
+        };
         build.review(folder);
         build.refusal().map_or(Ok(build), |misfit| Err(misfit.into()))
     }
@@ -87,6 +96,14 @@ impl Build {
             return Some(Ok(()));
         }
         Some(record.clone().admit(&self.manifest)).filter(|fits| is_recorded || fits.is_err())
+    }
+
+    /// The stored members that only other builds know.
+    pub fn unknown_members(&self, charter: &Charter) -> Arc<UnknownMembers> {
+        let (mut cached, amendments) = (self.unknown.lock(), charter.amendment_count());
+        cached.take_if(|(as_of, _)| *as_of != amendments);
+        let find = || (amendments, Arc::new(charter.shapes.unknown_to(&self.manifest)));
+        Arc::clone(&cached.get_or_insert_with(find).1)
     }
 
     pub fn is_admitted(&self) -> bool {

@@ -37,6 +37,9 @@ impl Tenant {
 
 /// Makes one attempt, and tells the core how it ended.
 pub fn run_effect(node: &Handle, effect: EffectRun) {
+    if !node.shared().build.is_admitted() {
+        return; // The core hears nothing, so it counts no attempt and starts the effect again.
+    }
     let EffectRun { ticket, name, key, args } = effect;
     let runtime = node.shared().tenant.runtime().clone();
     let node = node.clone();

@@ -36,7 +36,8 @@ pub struct Args {
 struct Status {
     cluster: String,
     mode: Mode,
-    /// Every node is up and confirmed, and every shard serves with five current copies.
+    /// Every node is up, is confirmed and can run all that the others can, and every shard serves
+    /// with five current copies.
     healthy: bool,
     shards: usize,
     shards_serving: usize,
@@ -75,7 +76,8 @@ impl Status {
         Self {
             cluster: remote.charter.id.clone(),
             mode: remote.charter.mode,
-            healthy: is_whole && nodes.iter().all(NodeLine::is_up),
+            healthy: is_whole
+                && nodes.iter().all(|node| node.is_up() && node.build_lacks.is_empty()),
             shards: survey.shards.len(),
             shards_serving,
             shards_short,
@@ -169,7 +171,7 @@ fn advice_on_builds(nodes: &[NodeLine]) -> Vec<String> {
             true => is_mixed.then_some(runs),
             false => Some(format!(
                 "{runs} It lacks {lacks}, so work for that waits there. Deploy a build that has \
-                 it, or `roost retire` a class or method that is gone for good."
+                 it, or `roost retire` what is gone for good."
             )),
         }
     };
@@ -180,10 +182,13 @@ impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { cluster, shards, shards_serving, nodes, .. } = self;
         let verdict = match self.healthy {
-            true if nodes.iter().any(|node| !node.build_lacks.is_empty()) => {
+            true => "healthy",
+            false
+                if shards_serving == shards
+                    && nodes.iter().any(|it| !it.build_lacks.is_empty()) =>
+            {
                 "serving, but NOT EVERY NODE CAN RUN EVERYTHING"
             }
-            true => "healthy",
             false if shards_serving == shards => "serving, but degraded",
             false => "NOT SERVING EVERYTHING",
         };

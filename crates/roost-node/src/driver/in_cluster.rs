@@ -2,13 +2,10 @@
 //!
 //! A newer build's edge handler, or its client, may pass an argument that this build lacks. That is
 //! no fault of the caller's, so it is reported as a method that is missing here, which is retried,
-//! and not as bad arguments, which would be final and kept under the call's key.
+//! and not as bad arguments, which would be final and kept under the call's key. So is a turn that
+//! might lose stored members that only another build knows.
 
-use std::collections::BTreeMap;
-
-use roost_sdk::runtime::{Call, ClassInfo, Classes, Completion, Failure, Invocation};
-use roost_sdk::shape::ClassShape;
-use serde::de::IgnoredAny;
+use roost_sdk::runtime::{ClassInfo, Classes, Completion, Failure, Invocation};
 
 use crate::Handle;
 
@@ -21,25 +18,13 @@ impl Classes for InCluster<'_> {
 
     fn invoke(&self, invocation: Invocation<'_>) -> Result<Completion, Failure> {
         let (class, call) = (invocation.class, invocation.call);
-        self.0.app().invoke(invocation).map_err(|failure| match failure {
-            Failure::BadArguments(_) if self.is_for_another_build(class, call) => {
-                Failure::NoSuchMethod
-            }
+        let (build, charter) = (&self.0.shared().build, self.0.folder().charter());
+        let is_for_another_build =
+            || charter.shapes.has_arguments_beyond(&build.manifest, class, call);
+        let unknown = build.unknown_members(&charter);
+        self.0.app().invoke_lacking(&unknown, invocation).map_err(|failure| match failure {
+            Failure::BadArguments(_) if is_for_another_build() => Failure::NoSuchMethod,
             failure => failure,
         })
-    }
-}
-
-impl InCluster<'_> {
-    /// Whether the newest build has every argument of the call, and this one does not.
-    fn is_for_another_build(&self, class: &str, call: &Call) -> bool {
-        let given: BTreeMap<String, IgnoredAny> =
-            serde_json::from_slice(&call.args).unwrap_or_default();
-        let has_all = |class: Option<&ClassShape>| {
-            let arguments = class.and_then(|class| class.methods.get(&call.method));
-            arguments.is_some_and(|known| given.keys().all(|name| known.contains(name)))
-        };
-        !has_all(self.0.shared().build.manifest.0.get(class))
-            && has_all(self.0.folder().charter().shapes.class(class))
     }
 }

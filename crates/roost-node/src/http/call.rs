@@ -7,7 +7,7 @@ use futures_util::FutureExt;
 use roost_core::ids::{ObjectKey, SiteId, Version};
 use roost_core::request::{IdempotencyKey, Operation, Outcome, Request, Timing};
 use roost_sdk::limits::IDEMPOTENCY_KEY_BYTES;
-use roost_sdk::runtime::{Access, Call, Caller, Classes};
+use roost_sdk::runtime::{Access, Call, Caller, Classes, Failure};
 
 use super::budget::SMALL_BODY_BYTES;
 use super::connections::Place;
@@ -55,7 +55,12 @@ fn unless_another_build_has(
     if !recorded.is_some_and(|it| method.is_none_or(|method| it.methods.contains_key(method))) {
         return missing;
     }
-    let detail = format!("in this node's build {}, but another build has it", missing.detail);
+    old_build(&missing.detail)
+}
+
+/// `lack` says what is wrong with the request, as far as this node's build knows.
+pub fn old_build(lack: &str) -> Problem {
+    let detail = format!("in this node's build {lack}, but another build has it");
     Problem::new(503, "old_build", detail)
 }
 
@@ -71,10 +76,15 @@ pub fn authorize(
     call: &Call,
     caller: &Caller,
 ) -> Result<(), Problem> {
-    if matches!(caller, Caller::User(_)) {
-        node.app().authorize(object.class(), object.id(), call, caller)?;
+    if !matches!(caller, Caller::User(_)) {
+        return Ok(());
     }
-    Ok(())
+    let (class, build) = (object.class(), &node.shared().build.manifest);
+    let is_newer = || node.folder().charter().shapes.has_arguments_beyond(build, class, call);
+    node.app().authorize(class, object.id(), call, caller).map_err(|failure| match failure {
+        Failure::BadArguments(_) if is_newer() => old_build("the method lacks an argument"),
+        failure => failure.into(),
+    })
 }
 
 pub fn idempotency_key(

@@ -27,6 +27,11 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     if !node.shared().build.is_admitted() {
         return Err(call::build_pending());
     }
+    let (method, path) = (&exchange.head.method, exchange.head.uri.path());
+    if !node.app().has_route(method, path) && node.folder().charter().shapes.has_route(method, path)
+    {
+        return Err(call::old_build("no route matches"));
+    }
     let body = exchange.raw_body(MAX_BODY_BYTES).await?;
     let _busy = exchange.place.busy();
     let share = node.shared().clients.handlers.take(1).ok_or_else(Problem::overloaded)?;

@@ -17,8 +17,8 @@ use crate::class::{ClassDefinition, MethodDefinition};
 use crate::edge::{self, Edge, Objects, Route, Router};
 use crate::effect::EffectHandlers;
 use crate::runtime::{self, ClassInfo, Classes, Completion, Invocation, MethodInfo};
-use crate::shape::{ClassShape, Manifest};
-use crate::state::Draft;
+use crate::shape::{ClassShape, Manifest, UnknownMembers};
+use crate::state::{Draft, WatchedRows};
 use crate::{Caller, Class, Effect, EffectError, Failure};
 
 /// A tenant's classes, effect handlers and edge handlers.
@@ -102,7 +102,7 @@ impl App {
             let (schema, fields) = (class.schema, class.fields.clone());
             (info.name.into(), ClassShape { schema, fields, methods })
         });
-        Manifest(classes.collect())
+        Manifest { classes: classes.collect(), routes: self.router.names.clone() }
     }
 
     /// The crates that define the classes, each as its name and version.
@@ -132,6 +132,26 @@ impl App {
         args: Bytes,
     ) -> BoxFuture<'static, Result<Bytes, Failure>> {
         self.effects.attempt(name, key, args)
+    }
+
+    /// As [`Classes::invoke`], in a cluster whose other builds store `unknown`. A turn that might
+    /// drop or misplace such a member fails as a missing method does, and so waits for another build.
+    #[inline]
+    pub fn invoke_lacking(
+        &self,
+        unknown: &UnknownMembers,
+        invocation: Invocation<'_>,
+    ) -> Result<Completion, Failure> {
+        let Some(unknown) = unknown.0.get(invocation.class) else { return self.invoke(invocation) };
+        let (class, _) = self.find(invocation.class, &invocation.call.method)?;
+        let rows = Arc::new(WatchedRows::new(invocation.rows));
+        let completion = self.invoke(Invocation { rows: rows.clone(), ..invocation })?;
+        let is_safe = rows.are_safe_from(&completion.changes, &class.fields, unknown);
+        is_safe.then_some(completion).ok_or(Failure::NoSuchMethod)
+    }
+
+    pub fn has_route(&self, method: &http::Method, path: &str) -> bool {
+        self.router.has(method, path)
     }
 
     /// Answers a request for a path outside Roost's own, with a 404 if no route matches.

@@ -59,7 +59,11 @@ impl Route {
 type Handler = dyn Fn(Edge) -> BoxFuture<'static, Result<Response, Problem>> + Send + Sync;
 
 #[derive(Default)]
-pub(crate) struct Router(std::collections::HashMap<Method, Paths>);
+pub(crate) struct Router {
+    paths: std::collections::HashMap<Method, Paths>,
+    /// Each route's method and path.
+    pub names: BTreeSet<String>,
+}
 
 type Paths = matchit::Router<(Audience, Arc<Handler>)>;
 type Match<'router, 'path> = matchit::Match<'router, 'path, &'router (Audience, Arc<Handler>)>;
@@ -76,7 +80,8 @@ impl Router {
             "the route `{path}` must start with `/` and lie outside Roost's own paths"
         );
         let handler: Arc<Handler> = Arc::new(move |edge| handler(edge).boxed());
-        let inserted = self.0.entry(method).or_default().insert(path, (audience, handler));
+        self.names.insert(format!("{method} {path}"));
+        let inserted = self.paths.entry(method).or_default().insert(path, (audience, handler));
         inserted.unwrap_or_else(|error| panic!("the route `{path}` cannot be added: {error}"));
     }
 
@@ -86,7 +91,7 @@ impl Router {
         caller: Option<Caller>,
         objects: Arc<dyn Objects>,
     ) -> BoxFuture<'static, Response> {
-        if self.route(request.method(), request.uri().path()).is_none() {
+        if !self.has(request.method(), request.uri().path()) {
             return Box::pin(ready(self.no_route(request.uri().path())));
         }
         let writes = Arc::new(CountedWrites::new(objects));
@@ -105,14 +110,18 @@ impl Router {
         }))
     }
 
+    pub fn has(&self, method: &Method, path: &str) -> bool {
+        self.route(method, path).is_some()
+    }
+
     /// `HEAD` goes to the `GET` route, unless it has its own.
     fn route<'a>(&self, method: &Method, path: &'a str) -> Option<Match<'_, 'a>> {
-        let at = |method| self.0.get(method)?.at(path).ok();
+        let at = |method| self.paths.get(method)?.at(path).ok();
         at(method).or_else(|| at(&Method::GET).filter(|_| method == Method::HEAD))
     }
 
     fn no_route(&self, path: &str) -> Response {
-        let methods = self.0.keys().chain([&Method::HEAD]);
+        let methods = self.paths.keys().chain([&Method::HEAD]);
         let allowed = methods.filter(|method| self.route(method, path).is_some());
         let allowed = Vec::from_iter(BTreeSet::from_iter(allowed.map(Method::as_str))).join(", ");
         if allowed.is_empty() {

@@ -15,14 +15,19 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::record::{Misfit, ShapeRecord};
+pub use self::record::{Misfit, ShapeRecord, UnknownMembers};
 
 /// How far into a type its shape goes. Any deeper, and a charter that held it could not be read.
 const MAX_NESTING: usize = 16;
 
-/// A build's classes, by name.
+/// What a build stores, and what can be asked of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Manifest(pub BTreeMap<String, ClassShape>);
+pub struct Manifest {
+    /// By name.
+    pub classes: BTreeMap<String, ClassShape>,
+    /// Those of its edge handlers, such as `GET /sales/{sale}`.
+    pub routes: BTreeSet<String>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClassShape {
@@ -86,7 +91,7 @@ pub struct Member {
 }
 
 impl Manifest {
-    /// The same for builds that store the same and have the same methods.
+    /// The same for builds that store the same and have the same methods and routes.
     pub fn digest(&self) -> String {
         format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&crate::call::to_json(self)))
     }

@@ -6,10 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use super::compare::Differences;
 use super::{ClassShape, Fields, Manifest, Shape};
+use crate::runtime::Call;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShapeRecord {
@@ -21,7 +23,14 @@ pub struct ShapeRecord {
     /// The classes, fields and members that builds may leave out. Their shapes stay, since their
     /// data does.
     retired: BTreeSet<String>,
+    /// Those of the newest build.
+    #[serde(default)]
+    routes: BTreeSet<String>,
 }
+
+/// For each class, the names of the members that other builds store in it and one build lacks.
+#[derive(Debug, Default)]
+pub struct UnknownMembers(pub(crate) BTreeMap<String, BTreeSet<String>>);
 
 /// Why a build must not serve: a sentence for each place, which names it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -44,10 +53,32 @@ impl ShapeRecord {
         self.classes.get(name).filter(|_| !self.retired.contains(name))
     }
 
+    /// Whether the newest build has an edge handler for such a request.
+    pub fn has_route(&self, method: &http::Method, path: &str) -> bool {
+        let matches = |pattern| {
+            let mut router = matchit::Router::new();
+            router.insert(pattern, ()).is_ok() && router.at(path).is_ok()
+        };
+        let serves = |ours| method == ours || (method == http::Method::HEAD && ours == "GET");
+        let mut routes = self.routes.iter().filter_map(|route| route.split_once(' '));
+        routes.any(|(ours, pattern)| serves(ours) && matches(pattern))
+    }
+
+    /// Whether the newest build has every argument of the call, and `build` does not.
+    pub fn has_arguments_beyond(&self, build: &Manifest, class: &str, call: &Call) -> bool {
+        let given: BTreeMap<String, IgnoredAny> =
+            serde_json::from_slice(&call.args).unwrap_or_default();
+        let has_all = |class: Option<&ClassShape>| {
+            let arguments = class.and_then(|class| class.methods.get(&call.method));
+            arguments.is_some_and(|known| given.keys().all(|name| known.contains(name)))
+        };
+        !has_all(build.classes.get(class)) && has_all(self.class(class))
+    }
+
     /// Takes a build in, or says why not and stays as it was.
     pub fn admit(&mut self, build: &Manifest) -> Result<(), Misfit> {
         let (mut next, is_new) = (self.clone(), !self.has(build));
-        let names: BTreeSet<_> = build.0.keys().cloned().collect();
+        let names: BTreeSet<_> = build.classes.keys().cloned().collect();
         let mut problems = Vec::new();
         // To lack only what came after an earlier build is to roll back to it.
         if !self.builds.values().any(|earlier| *earlier == names) {
@@ -58,7 +89,7 @@ impl ShapeRecord {
                 )
             }));
         }
-        for (name, class) in &build.0 {
+        for (name, class) in &build.classes {
             let recorded = next.classes.entry(name.clone()).or_insert_with(|| class.clone());
             problems.extend(fold(name, recorded, class, &self.retired));
             recorded.methods.clone_from(&class.methods);
@@ -69,6 +100,7 @@ impl ShapeRecord {
         }
         if is_new {
             next.builds.insert(build.digest(), names);
+            next.routes.clone_from(&build.routes);
             *self = next;
         }
         Ok(())
@@ -98,8 +130,12 @@ impl ShapeRecord {
     }
 
     /// Lets builds leave out a class, a field or a member, named as in `hall.tickets.scanned`,
-    /// or forgets a method, named as in `hall.scan()`. Returns whether the record has such a thing.
+    /// or forgets a method or a route, named as in `hall.scan()` and `GET /sales/{sale}`. Returns
+    /// whether the record has such a thing.
     pub fn retire(&mut self, path: &str) -> bool {
+        if self.routes.remove(path) {
+            return true;
+        }
         if let Some((class, method)) = path.strip_suffix("()").and_then(|it| it.rsplit_once('.')) {
             return self
                 .classes
@@ -118,17 +154,38 @@ impl ShapeRecord {
     pub fn missing_from(&self, build: &Manifest) -> Vec<String> {
         let classes = self.classes_lacking_from(build).map(|name| format!("class {name}"));
         let mut missing: Vec<_> = classes.collect();
-        for (name, ours) in &build.0 {
+        for (name, ours) in &build.classes {
             let Some(ClassShape { schema, methods, .. }) = self.class(name) else { continue };
             missing.extend((ours.schema < *schema).then(|| format!("schema {schema} of {name}")));
             let methods = methods.keys().filter(|&method| !ours.methods.contains_key(method));
             missing.extend(methods.map(|method| format!("method {method} of {name}")));
+            missing.extend(self.members_lacking_from(name, ours).map(|it| format!("member {it}")));
         }
+        missing.extend(self.routes.difference(&build.routes).map(|it| format!("route {it}")));
         missing
     }
 
+    /// Retired members are not among them, since no build need keep those.
+    pub fn unknown_to(&self, build: &Manifest) -> UnknownMembers {
+        let last_name = |path: String| path.rsplit('.').next().map(String::from);
+        let classes = build.classes.iter().filter_map(|(name, ours)| {
+            let names = self.members_lacking_from(name, ours).filter_map(last_name);
+            Some((name.clone(), BTreeSet::from_iter(names))).filter(|(_, it)| !it.is_empty())
+        });
+        UnknownMembers(classes.collect())
+    }
+
+    /// Their paths. A field that a build lacks does not count, since it cannot reach its rows.
+    fn members_lacking_from(&self, name: &str, ours: &ClassShape) -> impl Iterator<Item = String> {
+        let recorded = self.class(name).filter(|it| it.schema == ours.schema);
+        let mut shared = recorded.map(|it| it.fields.clone()).unwrap_or_default();
+        shared.retain(|field, _| ours.fields.contains_key(field));
+        let lacking = Differences::of(name, &mut shared, &ours.fields).lacking;
+        lacking.into_iter().filter(|path| !self.retired.contains(path))
+    }
+
     fn classes_lacking_from(&self, build: &Manifest) -> impl Iterator<Item = &String> {
-        let is_lacking = |&name: &&String| !build.0.contains_key(name);
+        let is_lacking = |&name: &&String| !build.classes.contains_key(name);
         self.classes.keys().filter(is_lacking).filter(|&name| !self.retired.contains(name))
     }
 }

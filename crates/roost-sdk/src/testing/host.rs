@@ -11,7 +11,7 @@ use super::kept::{Kept, KeptWork, Work};
 use crate::failed::{History, NEVER, discarded};
 use crate::limits::{InvalidId, is_valid_id};
 use crate::runtime::{Address, Call, Changes, Classes, Effect, Invocation, Message, Timer};
-use crate::shape::{Misfit, ShapeRecord};
+use crate::shape::{Misfit, ShapeRecord, UnknownMembers};
 use crate::{App, Caller, Failure, Outcome, Timestamp};
 
 /// 2027-01-01, so that dates in tests look like real ones.
@@ -21,7 +21,9 @@ const HAS_ENDED: &str = "the failed work has ended since it was listed";
 
 pub struct Host {
     app: Arc<App>,
-    pub shapes: ShapeRecord,
+    shapes: ShapeRecord,
+    /// What the deployed build lacks of `shapes`.
+    unknown: UnknownMembers,
     now: Timestamp,
     objects: BTreeMap<Address, Object>,
     /// They outlast their objects.
@@ -50,11 +52,22 @@ enum Alarm {
 
 impl Host {
     pub fn new(app: App) -> Self {
-        let (objects, versions, messages, effects, kept) = Default::default();
+        let (unknown, objects, versions, messages, effects, kept) = Default::default();
         let mut shapes = ShapeRecord::default();
         shapes.admit(&app.manifest()).expect("any build may be the first");
         let app = Arc::new(app);
-        Self { app, shapes, now: START, objects, versions, messages, effects, kept, minted_ids: 0 }
+        Self {
+            app,
+            shapes,
+            unknown,
+            now: START,
+            objects,
+            versions,
+            messages,
+            effects,
+            kept,
+            minted_ids: 0,
+        }
     }
 
     pub fn app(&self) -> Arc<App> {
@@ -64,9 +77,21 @@ impl Host {
     pub fn deploy(&mut self, app: App) -> Result<(), Misfit> {
         self.shapes.admit(&app.manifest())?;
         self.app = Arc::new(app);
+        self.resume_waiting_work();
+        Ok(())
+    }
+
+    /// Returns whether any build has had such a thing.
+    pub fn retire(&mut self, path: &str) -> bool {
+        let exists = self.shapes.retire(path);
+        self.resume_waiting_work();
+        exists
+    }
+
+    fn resume_waiting_work(&mut self) {
+        self.unknown = self.shapes.unknown_to(&self.app.manifest());
         self.kept.review(self.now);
         self.advance(Duration::ZERO);
-        Ok(())
     }
 
     pub fn now(&self) -> Timestamp {
@@ -227,16 +252,19 @@ impl Host {
 
     fn turn(&mut self, address: &Address, call: &Call, caller: &Caller) -> Outcome<Bytes> {
         let object = self.objects.get(address);
-        let completion = self.app.invoke(Invocation {
-            class: &address.class,
-            id: &address.id,
-            call,
-            caller,
-            time: self.now,
-            version: self.versions.get(address).copied().unwrap_or_default(),
-            schema: object.map(|object| object.schema),
-            rows: object.map(|object| Arc::clone(&object.rows)).unwrap_or_default(),
-        })?;
+        let completion = self.app.invoke_lacking(
+            &self.unknown,
+            Invocation {
+                class: &address.class,
+                id: &address.id,
+                call,
+                caller,
+                time: self.now,
+                version: self.versions.get(address).copied().unwrap_or_default(),
+                schema: object.map(|object| object.schema),
+                rows: object.map(|object| Arc::clone(&object.rows)).unwrap_or_default(),
+            },
+        )?;
         if completion.changes != Changes::default() {
             self.commit(address, completion.changes);
         }

@@ -141,7 +141,7 @@ impl World {
     /// If no build has had it.
     #[track_caller]
     pub fn retire(&self, path: &str) {
-        let exists = self.host().shapes.retire(path);
+        let exists = self.host().retire(path);
         assert!(exists, "no build has had `{path}`");
     }
 

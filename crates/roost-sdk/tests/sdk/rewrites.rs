@@ -99,12 +99,21 @@ fn read(world: &World) -> Value {
     serde_json::from_str(&text).unwrap()
 }
 
-/// What the new build finds, once the old one has written over what it stored.
-fn after(method: &str, stored: Value, rewritten: Value) -> Value {
+fn rolled_back_from(stored: &Value) -> World {
     let world = World::new(old::app());
     world.deploy(new::app());
-    call(&world, "put", &stored);
+    call(&world, "put", stored);
     world.deploy(old::app());
+    world
+}
+
+/// What the new build finds, once the old one has written over what it stored. The member is
+/// retired, so no turn waits, and it is kept as well as the values allow.
+fn after(method: &str, stored: Value, rewritten: Value) -> Value {
+    let world = rolled_back_from(&stored);
+    for holder in ["one", "maybe", "list", "set", "map", "pair.0", "strict", "stage", "staged"] {
+        world.retire(&format!("shelf.things.{holder}.scanned"));
+    }
     read(&world);
     call(&world, method, &rewritten);
     world.deploy(new::app());
@@ -195,6 +204,113 @@ fn tagged_flattened_and_strict_types_keep_new_members_too() {
     let strict = |it| json!({"strict": [it]});
     let found = after("put", strict(scanned(json!({"seat": 1}))), strict(json!({"seat": 2})));
     assert_eq!(found, strict(scanned(json!({"seat": 2}))));
+}
+
+#[test]
+fn a_rewrite_waits_for_the_new_build_unless_it_is_plain_whose_the_new_members_are() {
+    let [one, list, map] = ["one", "list", "map"].map(|kind| move |it: Value| json!({kind: it}));
+    let (ann, bob, cy) = (used(1, "ann"), fresh(2, "bob"), fresh(3, "cy"));
+    let (both, plain) = (list(json!([ann, bob])), fresh(1, "ann"));
+    let held = json!({"stage": {"stage": "Held", "seat": 1, "scanned": true}});
+    let pair = |it| json!({"pair": [it, 0]});
+    let cases = [
+        (one(ann.clone()), one(fresh(1, "dee")), Some(one(used(1, "dee")))),
+        (pair(ann.clone()), pair(fresh(1, "dee")), Some(pair(used(1, "dee")))),
+        (both.clone(), list(json!([bob, plain, cy])), Some(list(json!([bob, ann, cy])))),
+        (both.clone(), list(json!([plain, cy])), Some(list(json!([ann, cy])))),
+        (both.clone(), list(json!([bob])), Some(list(json!([bob])))),
+        (list(json!([bob])), list(json!([cy])), Some(list(json!([cy])))),
+        // Ann's ticket has changed, or another has taken its place.
+        (both.clone(), list(json!([fresh(9, "dee"), bob])), None),
+        (both.clone(), list(json!([fresh(9, "ann"), bob])), None),
+        (list(json!([ann, plain])), list(json!([plain])), None),
+        (one(ann.clone()), json!({"maybe": plain}), None),
+        (map(json!({"a": ann})), map(json!({"b": plain})), None),
+        (map(json!({"a": ann, "b": bob})), map(json!({"a": bob, "b": plain})), None),
+        (held, json!({"stage": {"stage": "Sold", "seat": 1}}), None),
+    ];
+    for (stored, rewritten, expected) in cases {
+        let world = rolled_back_from(&stored);
+        let args = json!({"json": rewritten.to_string()}).to_string();
+        let failure = world.call_json("shelf", "a", "put", &args).err();
+        let waits = expected.is_none().then_some(Failure::NoSuchMethod);
+        assert_eq!(failure, waits, "{stored} to {rewritten}");
+        world.deploy(new::app());
+        assert_eq!(read(&world), expected.unwrap_or(stored));
+    }
+}
+
+/// A hall whose tickets go from row to row and from hall to hall.
+macro_rules! halls {
+    ($($module:ident { $($extra:tt)* })*) => {$(
+        mod $module {
+            use super::*;
+
+            #[data]
+            pub struct Ticket { holder: String, $($extra)* }
+
+            #[derive(State)]
+            pub struct Hall { tickets: Table<u8, Ticket>, archive: roost_sdk::List<Ticket> }
+
+            #[class]
+            impl Hall {
+                pub fn issue(&mut self, seat: u8, ticket: Ticket) {
+                    self.tickets.insert(&seat, &ticket);
+                }
+
+                pub fn shift(&mut self, turn: &mut Turn<Self>, how: String) {
+                    let ticket = self.tickets.get(&1).unwrap();
+                    match how.as_str() {
+                        "copy" => return self.tickets.insert(&2, &ticket),
+                        "move" => self.tickets.insert(&2, &ticket),
+                        "archive" => _ = self.archive.push(&ticket),
+                        "send" => turn.send("b", Self::CALL.issue(1, ticket)),
+                        _ => {
+                            self.tickets.remove(&1);
+                            return self.tickets.insert(&1, &ticket);
+                        }
+                    }
+                    self.tickets.remove(&1);
+                }
+
+                pub fn shift_by_message(&mut self, turn: &mut Turn<Self>) {
+                    turn.send("a", Self::CALL.shift("move"));
+                }
+
+                pub fn tickets(&self) -> Vec<(u8, Ticket)> {
+                    self.tickets.iter().collect()
+                }
+            }
+
+            pub fn app() -> App {
+                App::new().with_class::<Hall>()
+            }
+        }
+    )*};
+}
+
+halls! { old_hall {} new_hall { scanned: Option<bool> } }
+
+#[test]
+fn a_value_with_new_members_is_moved_only_by_a_build_that_knows_them() {
+    let rolled_back = |scanned: Option<bool>| {
+        let world = World::new(new_hall::app());
+        let args = json!({"seat": 1, "ticket": {"holder": "ann", "scanned": scanned}});
+        world.call_json("hall", "a", "issue", &args.to_string()).unwrap();
+        world.deploy(old_hall::app());
+        world
+    };
+    for how in ["copy", "move", "archive", "send", "put back"] {
+        let shift = |scanned| rolled_back(scanned).call("a", old_hall::Hall::CALL.shift(how));
+        assert_eq!(shift(Some(true)), Err(Failure::NoSuchMethod), "{how}");
+        assert_eq!(shift(None), Ok(()), "{how}");
+    }
+
+    let world = rolled_back(Some(true));
+    world.call("b", old_hall::Hall::CALL.shift_by_message()).unwrap();
+    world.deploy(new_hall::app());
+    let tickets = world.call_json("hall", "a", "tickets", "").unwrap();
+    assert_eq!(tickets, r#"[[2,{"holder":"ann","scanned":true}]]"#);
 }
 
 shelf! { in_dollars, Price,

@@ -134,7 +134,14 @@ async fn what_only_another_build_has_is_retryable_until_it_is_retired() {
     fails_with("nyc1-0", ["hall", HALL, "tikets"], (404, "no_such_method")).await;
 
     let nodes = cluster.status().await["nodes"].take();
-    let lacks = json!(["class door", "method scan_all of hall", "method tickets of hall"]);
+    let lacks = json!([
+        "class door",
+        "method scan_all of hall",
+        "method tickets of hall",
+        "member hall.tickets.scanned",
+        "route GET /doors/{door}"
+    ]);
+    assert_eq!(cluster.status().await["healthy"], false);
     assert_eq!(nodes[0]["build_lacks"], lacks);
     assert!(nodes[0]["build"].as_str().unwrap().starts_with("roost-cli "));
     assert!(cluster.roost(&["status"]).await.ok().contains("It lacks class door"));
@@ -144,6 +151,42 @@ async fn what_only_another_build_has_is_retryable_until_it_is_retired() {
     cluster.roost(&["retire", "hall.tickets()"]).await.ok();
     fails_with("nyc1-0", class, (404, "no_such_class")).await;
     fails_with("nyc1-0", method, (404, "no_such_method")).await;
+}
+
+#[tokio::test]
+async fn after_a_rollback_nothing_of_the_newer_build_is_refused_for_good_or_erased() {
+    let mut cluster = founded_with("first").await;
+    let restart_with = async |cluster: &mut Cluster, build| {
+        cluster.end(&NYC, Signal::TERM).await;
+        NYC.iter().for_each(|name| start(cluster, name, build));
+        cluster.until_healthy(&NYC).await;
+    };
+    restart_with(&mut cluster, "second").await;
+    let ticket = json!({"seat": 1, "buyer": "ann", "scanned": true});
+    call(&cluster.roaming_client("nyc1-0"), "hall", HALL, "buy", ticket).await;
+    restart_with(&mut cluster, "first").await;
+
+    let client = cluster.strict_client("nyc1-0");
+    let status_of = |error: roost_client::Error| error.problem().map(|problem| problem.status);
+    for (path, status) in [("/doors/north", 503), ("/dors/north", 404)] {
+        let reply = client.request_bytes(roost_client::Method::GET, path, &()).await;
+        assert_eq!(reply.err().and_then(status_of), Some(status), "{path}");
+    }
+    let token = cluster.token(&["user", "ann"]).await;
+    let ann = cluster.builder("nyc1-0").token(&token).without_retries().build().unwrap();
+    for (argument, status) in [("scanned", 503), ("scaned", 422)] {
+        let args = json!({"buyer": "ann", argument: true});
+        let reply = ann.object("hall", HALL).read::<usize>("count", &args).await;
+        assert_eq!(reply.err().and_then(status_of), Some(status), "{argument}");
+    }
+    let (hall, seats) = (client.object("hall", HALL), json!({"from": 1, "to": 2}));
+    until("the scanned ticket waits to be moved", async || {
+        let error = hall.call::<()>("reseat", &seats).await.unwrap_err();
+        error.problem().filter(|problem| problem.code == "old_build").map(drop)
+    })
+    .await;
+    cluster.roost(&["retire", "hall.tickets.scanned"]).await.ok();
+    until("it is moved", async || hall.call::<()>("reseat", &seats).await.ok()).await;
 }
 
 #[tokio::test]

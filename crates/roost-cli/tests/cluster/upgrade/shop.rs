@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use roost_sdk::edge::{Response, Route};
 use roost_sdk::{App, Cell, Class, List, Refusal, State, Table, Turn, class, data};
 
 #[derive(Refusal)]
@@ -71,6 +72,16 @@ pub mod first {
             }
             tickets.len()
         }
+
+        pub fn reseat(&mut self, from: u32, to: u32) {
+            self.tickets.get(&from).inspect(|ticket| self.tickets.insert(&to, ticket));
+            self.tickets.remove(&from);
+        }
+
+        #[roost(user = buyer)]
+        pub fn count(&self, buyer: String) -> usize {
+            self.tickets.iter().filter(|(_, ticket)| ticket.buyer == buyer).count()
+        }
     }
 
     pub fn app() -> App {
@@ -121,6 +132,11 @@ pub mod second {
             self.scans.get()
         }
 
+        #[roost(user = buyer)]
+        pub fn count(&self, buyer: String, scanned: Option<bool>) -> usize {
+            self.tickets.iter().filter(|(_, it)| it.buyer == buyer && it.scanned == scanned).count()
+        }
+
         pub fn tickets(&self) -> Vec<(u32, Ticket)> {
             self.tickets.iter().collect()
         }
@@ -144,7 +160,11 @@ pub mod second {
     }
 
     pub fn app() -> App {
-        App::new().with_class::<Hall>().with_class::<Account>().with_class::<Door>()
+        App::new()
+            .with_class::<Hall>()
+            .with_class::<Account>()
+            .with_class::<Door>()
+            .with_route(Route::get("/doors/{door}"), async |_| Ok(Response::default()))
     }
 }
 

@@ -1,6 +1,7 @@
 //! A row's value as JSON. What is written can be read back, and a rewrite keeps the members that
 //! another build stored and this one does not know.
 
+mod custody;
 mod pairing;
 mod place;
 mod text;
@@ -9,6 +10,7 @@ mod unknown;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use self::custody::WatchedRows;
 pub use self::unknown::keep_unknown;
 use crate::lossless;
 use crate::shape::Shape;

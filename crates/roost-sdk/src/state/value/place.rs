@@ -23,6 +23,11 @@ impl<'a> Place<'a> {
         Self::of(self.0.iter().filter(is_array).flat_map(|array| array.parts()))
     }
 
+    pub fn is_tuple(&self) -> bool {
+        let is_list = |shape: &&Shape| matches!(shape, Shape::List { .. });
+        self.0.iter().any(|it| matches!(it, Shape::Tuple(_))) && !self.0.iter().any(is_list)
+    }
+
     pub fn member(&self, name: &str) -> Self {
         Self::of(self.0.iter().filter_map(|shape| match shape {
             Shape::Struct(members) => Some(&members.get(name)?.shape),
