@@ -87,7 +87,7 @@ against a planted bug, and none found a real one.
 
 Release 0.1.0 held all 34 checks and still lost money in a restore, erased fields in a deploy and stopped its timers after
 one wrong clock. The audit had one cluster, one binary and true clocks, so it could see none of that. It is now seven
-parts, each with its own process, clusters and checks. The first five new ones were written from the promises before their
+parts, each with its own process, clusters and checks. Five of them were written from the promises before their
 fixes existed, and run against 0.1.0 as a control.
 
 | Part | On 0.1.0, in one run |
@@ -99,8 +99,8 @@ fixes existed, and run against 0.1.0 as a control.
 | `deploys` | 996 answers about tickets were wrong, 698 messages did not run once, and 62 calls got a 404 or a 500 |
 
 Quoted keys and long numbers failed there too. These held on 0.1.0, so only doctored records show that they can fail:
-the order of messages, what a sender hears, that allowed changes deploy, that writers go on during a repair, and four checks of a
-restore (confirmed writes, idempotency keys, effects' keys, and sales without an order). `upgrade` and the last two checks of `clocks` have had no control.
+the order of messages, what a sender hears, that allowed changes deploy, that writers go on during a repair, and three checks of a
+restore (confirmed writes, idempotency keys and effects' keys). Sales without an order showed only in a second run, 11 times. `upgrade` and the last two checks of `clocks` have had no control.
 
 - **Wrong clocks reuse the shop's load and checks.** Each fault first pins everything that keeps time to the node whose clock it
   shifts. Only the leeway for a hold differs, at the manual's 250 ms.
@@ -111,8 +111,9 @@ restore (confirmed writes, idempotency keys, effects' keys, and sales without an
 - **The tenant's app is one crate from `roost new`, with five builds by features.** Its second build calls a new class at once,
   as the manual of 0.1.0 said not to, since messages must then wait instead of failing.
 
-**A mute node said that it was healthy.** A node that hears its peers but cannot reach them kept `/healthz` at 200 for 3.2 s,
-where one that is cut off both ways turned in 0.7 s. The check allows 3 s.
+**A mute node said that it was healthy.** A node that hears its peers but cannot reach them kept `/healthz` at 200 for 3.2 to 3.4 s,
+where one that is cut off both ways turned in 0.7 s. The check allows 3 s. At `925c5ab` it was the one check that failed, in a whole
+run of 6 minutes 18 seconds with seed 8.
 
 Two failures were the audit's own:
 
