@@ -182,7 +182,7 @@ impl Host {
                 let call = timer.expect("the alarm came from this timer").call;
                 self.run(address.clone(), Work::Timer { name, call }, None);
             }
-            Alarm::Expiry if self.kept.senders_to(address).next().is_some() => self.renew(address),
+            Alarm::Expiry if self.kept.defers_expiry(address) => self.renew(address),
             Alarm::Expiry => self.delete(address),
         }
     }

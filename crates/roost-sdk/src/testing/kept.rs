@@ -77,6 +77,11 @@ impl KeptWork {
         })
     }
 
+    pub fn defers_expiry(&self, object: &Address) -> bool {
+        let mut kept = self.all.values().filter(|kept| kept.object == *object);
+        kept.any(|it| it.work.kind() == Kind::Message || it.history.cause == Cause::Unsupported)
+    }
+
     pub fn cancel_timers(&mut self, of: &Address, is_cancelled: impl Fn(&String) -> bool) {
         self.all.retain(|_, Kept { object, work, .. }| {
             !(object == of && matches!(work, Work::Timer { name, .. } if is_cancelled(name)))

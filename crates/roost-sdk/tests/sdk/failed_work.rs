@@ -157,6 +157,30 @@ fn an_object_does_not_expire_while_a_message_to_it_is_kept() {
     assert!(!world.exists::<Book>("b"));
 }
 
+#[derive(State)]
+struct OldBook {
+    numbers: List<u64>,
+    cursed: Cell<Option<u64>>,
+}
+
+/// It lacks `enter`.
+#[class(name = "book", expire_after = Duration::from_hours(1))]
+impl OldBook {
+    pub fn is_blank(&self) -> bool {
+        self.numbers.is_empty() && self.cursed.get().is_none()
+    }
+}
+
+#[test]
+fn an_object_does_not_expire_with_a_timer_that_a_rollback_cannot_run() {
+    let world = world_that_panics_at_two();
+    world.call("b", Book::CALL.enter_by_timer(2)).unwrap();
+    world.deploy(App::new().with_class::<Clerk>().with_class::<OldBook>());
+    world.advance(Duration::from_hours(3));
+    only_failed(&world, Kind::Timer, Cause::Unsupported);
+    assert_eq!(world.call("b", OldBook::CALL.is_blank()), Ok(false));
+}
+
 #[test]
 fn a_failing_timer_is_kept_until_it_is_replaced() {
     let world = world_that_panics_at_two();
