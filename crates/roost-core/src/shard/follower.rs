@@ -25,6 +25,8 @@ pub struct Following {
     commit: LogIndex,
     /// Whether the leader could commit when it last spoke.
     pub is_served: bool,
+    /// Whether the leader heard this member when it last spoke.
+    pub is_heard: bool,
     /// When it last had all that the leader had announced as committed.
     pub caught_up_at: Option<Instant>,
     /// The pass of the last piece of a copy, if that had to be dropped.
@@ -42,6 +44,7 @@ impl Following {
             verified: if last.term == ledger.term() { last.index } else { ledger.commit() },
             commit: LogIndex::default(),
             is_served: false,
+            is_heard: true,
             caught_up_at: None,
             missed: None,
             reported: None,
@@ -73,7 +76,8 @@ impl Replica {
 
         let Role::Following(following) = &mut self.role else { return };
         if from.sent >= following.promised {
-            (following.promised, following.is_served) = (from.sent, lead.serves);
+            following.promised = from.sent;
+            (following.is_served, following.is_heard) = (lead.serves, lead.hears);
         }
         following.commit = following.commit.max(lead.commit);
         if self.ledger.is_whole() {

@@ -20,6 +20,8 @@ pub enum Unhealthy {
     Failed(Fault),
     #[error("this node is not yet confirmed and caught up in all its shards")]
     CatchingUp,
+    #[error("this node hears the leader of one of its shards, but is not heard")]
+    Mute,
     #[error("a shard of this node cannot commit; `roost status` says why")]
     ShardStopped,
 }
@@ -104,7 +106,9 @@ impl Shards {
     }
 
     fn check_shards(&self, cx: &Context) -> Result<(), Unhealthy> {
-        if !self.begun(cx).all(|replica| replica.is_caught_up(cx.now.instant)) {
+        if self.begun(cx).any(Replica::is_mute) {
+            Err(Unhealthy::Mute)
+        } else if !self.begun(cx).all(|replica| replica.is_caught_up(cx.now.instant)) {
             Err(Unhealthy::CatchingUp)
         } else if !self.begun(cx).all(|replica| replica.is_served(cx.now.instant)) {
             Err(Unhealthy::ShardStopped)

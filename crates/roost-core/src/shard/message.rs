@@ -127,6 +127,8 @@ pub struct Lead {
     pub needed: Option<LogIndex>,
     /// Whether the leader holds its lease, and can commit.
     pub serves: bool,
+    /// Whether the leader has lately heard this follower, which cannot tell by itself.
+    pub hears: bool,
     pub task: Task,
 }
 

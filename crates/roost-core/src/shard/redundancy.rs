@@ -41,6 +41,11 @@ impl Replica {
         }
     }
 
+    /// Whether it follows a leader that does not hear it. It can then pass on no call.
+    pub fn is_mute(&self) -> bool {
+        matches!(&self.role, Role::Following(following) if !following.is_heard)
+    }
+
     /// Whether it is confirmed, and has lately had all that it knew to be committed.
     pub fn is_caught_up(&self, now: Instant) -> bool {
         let keeps_up = match &self.role {

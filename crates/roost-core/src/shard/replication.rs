@@ -42,7 +42,8 @@ impl Courier<'_> {
     pub fn send(&self, host: &mut Host, follower: &mut Progress, task: Task) {
         let Self { ledger, floor, needed, serves, .. } = *self;
         follower.told = (ledger.commit(), self.now);
-        let body = Body::Lead(Lead { commit: ledger.commit(), floor, needed, serves, task });
+        let (commit, hears) = (ledger.commit(), !follower.is_silent(self.now));
+        let body = Body::Lead(Lead { commit, floor, needed, serves, hears, task });
         host.outbox.send(follower.node, Note { shard: ledger.shard, term: ledger.term(), body });
     }
 

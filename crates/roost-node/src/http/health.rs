@@ -14,7 +14,9 @@ pub fn check(node: &Handle) -> Result<(), Problem> {
     let core = node.shared().core.lock();
     core.shards().check_health(core.context()).map_err(|why| match why {
         Unhealthy::ShardStopped => Problem::new(503, "shard_stopped", why),
-        Unhealthy::Failed(_) | Unhealthy::CatchingUp => Problem::new(503, "not_confirmed", why),
+        Unhealthy::Failed(_) | Unhealthy::CatchingUp | Unhealthy::Mute => {
+            Problem::new(503, "not_confirmed", why)
+        }
     })
 }
 

@@ -60,3 +60,21 @@ fn a_handover_makes_no_member_unhealthy() {
     }
     assert_ne!(rig.leader(), Some(0));
 }
+
+#[test]
+fn a_member_that_hears_but_is_not_heard_is_unhealthy_within_two_seconds() {
+    // With eight sites, it is replaced in its shards meanwhile.
+    for (sites, mute, is_busy) in [(5, 0, false), (5, 4, true), (8, 0, true), (8, 4, false)] {
+        let mut rig = Rig::serving(sites, 1, 1);
+        rig.run_for(ms(1000));
+        rig.cuts.extend(rig.nodes().map(|other| (mute, other)));
+        let pass = if is_busy { Rig::write_for } else { Rig::run_for };
+        pass(&mut rig, ms(2000));
+        for _ in 0..200 {
+            assert!(!rig.is_healthy(mute), "node {mute}, busy: {is_busy}");
+            pass(&mut rig, ms(100));
+        }
+        rig.cuts.clear();
+        rig.run_until(ms(10_000), |rig| rig.is_healthy(mute));
+    }
+}
