@@ -25,6 +25,10 @@ they go by, so that one which restarts beside a second wrong clock has something
 At first a time that was set back went to the earliest end of a range, as the better guess. A seed found a slow reading that
 took a node 1.1 s back when 1 ms was proved. It now goes only as far as the quorum is sure of.
 
+Seed 3396 lost a member for good and then cut the power, with two of the other four clocks wrong and in agreement. Each pair kept its
+own time. Nothing can say which is right, and refusing to serve would let two clocks stop a shard. So all four take the earlier time: timers
+that are late still ring, but what expired early is gone. The simulator excuses such a leader for being behind, and not for being ahead.
+
 ## Objects that are already ahead
 
 Time may not go back, so it must run slow. At half speed a hold would last twice as long. At a tenth slow it is 11% late,

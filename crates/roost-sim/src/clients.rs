@@ -214,7 +214,7 @@ impl Sim {
             // owner to tell a second copy from a repeat, the gateway can do no more.
             Problem::Unavailable | Problem::Overloaded | Problem::OldBuild => {
                 let is_in_doubt = outcome == request::Outcome::Unknown && ask.key.is_none();
-                waiting.may_fail || (is_in_doubt && self.has_lost_the_time())
+                waiting.may_fail || (is_in_doubt && self.may_stamp_far_off())
             }
         };
         let Waiting { gateway, sent, .. } = waiting;

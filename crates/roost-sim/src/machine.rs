@@ -236,7 +236,6 @@ impl Sim {
         (self.steps, self.last_stepped) = (self.steps + 1, id);
         self.assert_leases_of(id);
         self.assert_time_of(id);
-        self.assert_time_of(id);
 
         outputs.retain(|_| !is_doomed || self.dice.bool());
         self.act_on(id, outputs);

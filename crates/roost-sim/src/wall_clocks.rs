@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use roost_core::cluster::{MEMBERS, NodeState};
 use roost_core::ids::NodeId;
 use roost_core::time::Timestamp;
 
@@ -30,6 +31,8 @@ pub struct WallClocks {
     ever_wrong: BTreeSet<NodeId>,
     /// When the first went wrong.
     wrong_since: Option<Duration>,
+    /// The furthest behind and ahead of the truth that any wall clock has been.
+    offsets_ms: (i64, i64),
     /// The furthest behind and ahead of the truth that any leader's time has been.
     leaders_errors_ms: (i64, i64),
 }
@@ -87,6 +90,8 @@ impl Sim {
     /// Sets the wall clock this far from true time.
     pub fn step_clock(&mut self, id: NodeId, offset_ms: i64) {
         self.machines[id.0 as usize].clock.wall_offset_ms = offset_ms;
+        let (behind, ahead) = self.wall_clocks.offsets_ms;
+        self.wall_clocks.offsets_ms = (behind.min(offset_ms), ahead.max(offset_ms));
         if offset_ms != 0 {
             self.wall_clocks.ever_wrong.insert(id);
             self.wall_clocks.wrong_since.get_or_insert(self.now);
@@ -106,8 +111,20 @@ impl Sim {
     }
 
     /// Whether so many clocks have been wrong that nodes may have disagreed on the time.
-    pub(crate) fn has_lost_the_time(&self) -> bool {
+    fn has_lost_the_time(&self) -> bool {
         self.wall_clocks.ever_wrong.len() > HARMLESS
+    }
+
+    /// Whether a gateway's stamp may have been too far from its shard's time to be recalled.
+    pub(crate) fn may_stamp_far_off(&self) -> bool {
+        let (behind, ahead) = self.wall_clocks.offsets_ms;
+        self.has_lost_the_time() && ms(ahead.abs_diff(behind)) >= secs(2)
+    }
+
+    /// How many more of a shard's members have right clocks than wrong ones, at worst.
+    fn lead_of_right_clocks(&self) -> isize {
+        let gone = self.nodes().filter(|&id| self.map.node(id).state == NodeState::Gone).count();
+        MEMBERS.cast_signed() - (gone + 2 * self.wall_clocks.ever_wrong.len()).cast_signed()
     }
 
     /// Checks the time that the node has just gone by, if that may have been an object's.
@@ -120,8 +137,12 @@ impl Sim {
         }
         let error_ms = node.context().now.wall.0.wrapping_sub(self.true_time().0).cast_signed();
         let drift = (self.now - since).mul_f64(f64::from(MAX_DRIFT_PPM) / 1e6);
+        // Members that all start afresh have only their wall clocks. In a tie, none goes ahead.
+        let cannot_know = !node.context().clock.is_sure()
+            && self.lead_of_right_clocks() < isize::from(error_ms < 0);
         assert!(
             self.has_lost_the_time()
+                || cannot_know
                 || ms(error_ms.unsigned_abs()) < MAX_ERROR + drift.min(MAX_ERROR),
             "node {id} leads with a time that is {error_ms} ms out"
         );

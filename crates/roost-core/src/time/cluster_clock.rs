@@ -6,7 +6,8 @@
 //! late. A quorum is at least three clocks, so one of them is right.
 //!
 //! A node that has just started has no time to advance from. It takes that of peers which have one,
-//! or, when all have started together, what most of their wall clocks say.
+//! or, when all have started together, what most of their wall clocks say. If those are evenly
+//! split it takes the earlier time, since what a later one expires cannot be brought back.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -118,6 +119,11 @@ impl ClusterClock {
         self.paused_at
     }
 
+    /// Whether the time has been judged against enough clocks to outvote two wrong ones.
+    pub fn is_sure(&self) -> bool {
+        self.is_sure
+    }
+
     /// The latest that this node has heard of.
     pub fn era(&self) -> Era {
         self.era
@@ -202,6 +208,7 @@ impl ClusterClock {
         self.is_sure |= !times.is_empty();
         let time = overrule(time, &walls, if self.is_sure { QUORUM } else { 1 });
         self.is_sure |= walls.len() >= 2 * QUORUM - 1;
+        let time = if self.is_sure { time } else { time.min(ceiling_of_half(&walls)) };
         self.offset_ms += time - self.time_ms();
     }
 
@@ -228,6 +235,13 @@ fn overrule(time: i64, clocks: &[Range], at_least: usize) -> i64 {
     let floor = sorted(|clock| clock.earliest).into_iter().nth_back(needed - 1);
     let ceiling = sorted(|clock| clock.latest).into_iter().nth(needed - 1);
     time.max(floor.unwrap_or(time)).min(ceiling.unwrap_or(i64::MAX))
+}
+
+/// The time that half of the clocks, and two at least, are surely not past.
+fn ceiling_of_half(clocks: &[Range]) -> i64 {
+    let mut bounds: Vec<_> = clocks.iter().map(|clock| clock.latest).collect();
+    bounds.sort_unstable();
+    bounds.get(clocks.len().div_ceil(2).max(2) - 1).copied().unwrap_or(i64::MAX)
 }
 
 fn majority(count: usize) -> usize {

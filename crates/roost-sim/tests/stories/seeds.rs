@@ -26,3 +26,8 @@ fn a_copy_goes_on_as_soon_as_its_receiver_has_room_again() {
 fn slowed_writers_do_not_rush_into_one_entry_that_outgrows_the_backlog() {
     assert_eq!(run_seed(Seed(425)).get("floods"), 1);
 }
+
+#[test]
+fn four_members_whose_clocks_are_evenly_split_after_a_power_cut_serve() {
+    run_seed(Seed(3396));
+}

@@ -86,6 +86,23 @@ fn members_that_start_together_outvote_two_wrong_clocks() {
 }
 
 #[test]
+fn four_members_that_start_together_and_are_evenly_split_all_take_the_earlier_time() {
+    for error_ms in [HOUR, -HOUR] {
+        let mut members = Members::start([error_ms, 0, error_ms, 0, 0]);
+        members.running = 4;
+        (0..4).for_each(|node| members.restart(node));
+        members.run_for(300);
+        let earlier = TRUE_START + members.elapsed_ms + error_ms.min(0);
+        assert!(members.clocks[..4].iter().all(|clock| clock.time_ms() == earlier), "{error_ms}");
+
+        members.restart(4);
+        members.running = 5;
+        members.run_for(300);
+        assert_eq!(members.worst_error_ms(), 0, "a fifth clock decides");
+    }
+}
+
+#[test]
 fn a_member_that_restarts_with_a_wrong_clock_takes_the_time_that_others_have_kept() {
     for errors in two_wrong_clocks() {
         let mut members = Members::start([0; 5]);
