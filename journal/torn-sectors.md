@@ -16,6 +16,17 @@ seed 0. With a power cut on all five members, a node came to lead without its co
 into the other sector of a pair. A tear ruins one of the two, and the other has all that was synced. A sync still writes one page.
 Replay needed one rule more: drop a frame whose records begin another's. Logs of format 1 replay unchanged.
 
+**Cost.** A script made the writes and syncs of both layouts in turn, 2,500 of each, on ext4 on a shared machine. Times are in µs, before and after.
+
+| Bytes a sync | A new segment grows, times | Median | Mean | Mean in a reused segment |
+|---|---|---|---|---|
+| 200 | 3, 4 | 133, 136 | 150, 152 | 231, 229 |
+| 2,100 | 21, 40 | 222, 221 | 569, 585 | 607, 603 |
+| 4,200 | 41, 79 | 234, 234 | 340, 342 | 217, 216 |
+| 20,000 | 192, 196 | 230, 229 | 290, 290 | 245, 254 |
+
+So a segment grew twice as often at worst, and no difference was above 4%. Other work made the rows differ, so compare only within a cell.
+
 ## A full disk
 
 `fdatasync` can report a full disk or quota, as on NFS or a thin volume. Every failed sync condemned the data, so three disks that filled together
