@@ -38,6 +38,8 @@ pub enum Input {
     Map(Arc<ClusterMap>),
     /// The node hands over all that it leads, and avoids leading until its next start.
     Drain,
+    /// The node is not going to stop after all.
+    Undrain,
 }
 
 pub enum Output {

@@ -95,6 +95,10 @@ impl Node {
                 shards.drain(cx);
                 router.drain();
             }
+            Input::Undrain => {
+                shards.undrain();
+                router.undrain();
+            }
         }
         self.settle();
     }

@@ -57,6 +57,10 @@ impl Sim {
         self.fault(id, "drains");
     }
 
+    pub fn undrain(&mut self, id: NodeId) {
+        self.deliver(id, Input::Undrain.into());
+    }
+
     /// Fences a node for good, though it may only be paused or cut off.
     pub fn declare_lost(&mut self, id: NodeId) {
         self.invariants.doubt(id);

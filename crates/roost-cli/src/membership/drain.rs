@@ -1,5 +1,5 @@
 //! `roost drain`: has a node hand over all that it leads, so that stopping it delays no request.
-//! It fails if stopping the node would stop a shard.
+//! It fails if stopping the node would stop a shard, and then leaves the node as it found it.
 
 use std::time::{Duration, Instant};
 
@@ -12,6 +12,7 @@ use crate::remote::Remote;
 use crate::status::Survey;
 
 const PATIENCE: Duration = Duration::from_secs(60);
+const REQUEST_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Long enough for an election or a handover to end, and for a node that just started to count.
 const SETTLING: Duration = Duration::from_secs(3);
@@ -27,33 +28,47 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let mut remote = Remote::connect(args.target).await?;
     let node = remote.node_named(&args.node)?;
-    require_dispensable(&mut remote, node).await?;
-    hand_over(&remote, node).await?;
-    // Another node may have failed meanwhile. And of two drains at once, one now sees the other.
-    let still_so = require_dispensable(&mut remote, node).await;
-    still_so.with_context(|| format!("{} is drained, but do not stop it yet", args.node))?;
+    let before = require_dispensable(&mut remote, node).await?;
+    let outcome = async {
+        hand_over(&remote, node).await?;
+        // Another node may have failed meanwhile. And of two drains at once, one now sees the other.
+        require_dispensable(&mut remote, node).await
+    };
+    if let Err(why) = outcome.await {
+        // An earlier drain's operator was told that it may be stopped, so it must go on counting so.
+        if drained(&before).any(|it| it == node) || undrain(&remote, node).await.is_err() {
+            return Err(why.context(format!("{} may be drained, but do not stop it", args.node)));
+        }
+        return Err(why);
+    }
     println!("{} leads nothing, and may be stopped.", args.node);
     Ok(())
 }
 
-async fn require_dispensable(remote: &mut Remote, node: NodeId) -> Result<()> {
+async fn require_dispensable(remote: &mut Remote, node: NodeId) -> Result<Survey> {
     let began = Instant::now();
     loop {
         let survey = Survey::take_afresh(remote).await;
+        // Of drains that are in each other's way, that of the highest node gives up first.
+        let is_under_way = drained(&survey).any(|it| it == node);
+        let rivals = drained(&survey).filter(|&it| is_under_way && it > node).count() as u32;
         match objection(remote, &survey, node) {
-            None => return Ok(()),
-            Some(why) if began.elapsed() >= SETTLING => bail!(why),
+            None => return Ok(survey),
+            Some(why) if began.elapsed() >= SETTLING * (1 + 2 * rivals) => bail!(why),
             Some(_) => tokio::time::sleep(SETTLING / 20).await,
         }
     }
 }
 
+fn drained(survey: &Survey) -> impl Iterator<Item = NodeId> {
+    let reports = survey.reports.iter();
+    reports.filter(|(_, it)| it.as_ref().is_ok_and(|it| it.status.draining)).map(|&(node, _)| node)
+}
+
 /// Why the node must not stop. Nodes that are already drained count as stopped, since their
 /// operator was told that they may be.
 fn objection(remote: &Remote, survey: &Survey, node: NodeId) -> Option<String> {
-    let drained =
-        survey.reports.iter().filter(|(_, it)| it.as_ref().is_ok_and(|it| it.status.draining));
-    let stopped: Vec<_> = drained.map(|&(drained, _)| drained).chain([node]).collect();
+    let stopped: Vec<_> = drained(survey).chain([node]).collect();
     let mut shards = survey.shards.iter().filter(|(_, view)| view.members.contains(&node));
     let (shard, view) = shards.find(|(_, view)| !view.serves_without(&stopped))?;
     let name = remote.name(node);
@@ -72,10 +87,15 @@ fn objection(remote: &Remote, survey: &Survey, node: NodeId) -> Option<String> {
     ))
 }
 
+async fn undrain(remote: &Remote, node: NodeId) -> Result<NodeReport> {
+    let client = remote.client_of(node).patience(REQUEST_PATIENCE).build()?;
+    Ok(client.request(Method::DELETE, "/v1/admin/drain", &()).await?)
+}
+
 /// Returns once the node leads nothing, and no request passes through it.
 pub async fn hand_over(remote: &Remote, node: NodeId) -> Result<()> {
     let name = remote.name(node);
-    let client = remote.client_of(node).patience(Duration::from_secs(5)).build()?;
+    let client = remote.client_of(node).patience(REQUEST_PATIENCE).build()?;
     let began = Instant::now();
     loop {
         let report = client.request::<NodeReport>(Method::PUT, "/v1/admin/drain", &()).await;

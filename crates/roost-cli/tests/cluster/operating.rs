@@ -30,6 +30,24 @@ async fn a_node_whose_stop_would_stop_a_shard_is_not_drained() {
 }
 
 #[tokio::test]
+async fn of_two_drains_at_once_that_would_stop_a_shard_one_succeeds_and_one_leaves_no_trace() {
+    let mut cluster = Cluster::production().await;
+    cluster.kill(&NYC[..1]).await;
+    cluster.until_healthy(&NYC[1..]).await;
+    let drain = async |name| cluster.roost(&["drain", name]).await;
+    let mut runs = join_all(NYC[1..3].iter().copied().map(&drain)).await;
+
+    let status = cluster.status().await;
+    let states = [1, 2].map(|node| status["nodes"][node]["state"].as_str().unwrap());
+    if states[0] == "draining" {
+        runs.reverse();
+    }
+    assert!(states.contains(&"draining") && states.contains(&"up"), "{states:?}");
+    runs.pop().unwrap().ok();
+    assert!(runs.pop().unwrap().error().contains("would stop shard"));
+}
+
+#[tokio::test]
 async fn short_and_stopped_shards_show_in_status_inspect_healthz_and_the_metrics() {
     const WITNESS: &str = "nyc1-0";
     let mut cluster = Cluster::production().await;
@@ -43,7 +61,12 @@ async fn short_and_stopped_shards_show_in_status_inspect_healthz_and_the_metrics
         (is_short && cluster.metric(WITNESS, "roost_shard_copies_min").await == 3.0).then_some(())
     })
     .await;
-    assert!(cluster.metric(WITNESS, "roost_shards_short").await >= 4.0);
+    // `status` misses the dead at once. Each leader does so a second after it last heard them.
+    until("the leaders count every shard as short", async || {
+        let counts = NYC[..3].iter().map(|node| cluster.metric(node, "roost_shards_short"));
+        (join_all(counts).await.iter().sum::<f64>() == 20.0).then_some(())
+    })
+    .await;
     until("inspect lists the current copies", async || {
         let seen = cluster.roost(&inspect).await.json();
         let count = |field: &str| seen[field].as_array().map(Vec::len);

@@ -79,11 +79,16 @@ impl Router {
         self.post.on_link_down(cx, peer);
     }
 
-    /// Once this node leads nothing, steers the cluster's letters away from it until its next start.
+    /// Once this node leads nothing, steers the cluster's letters away from it.
     pub fn drain(&mut self) {
         if self.post.farewell == Farewell::Staying {
             self.post.farewell = Farewell::Draining;
         }
+    }
+
+    /// Peers learn of it from this node's next packet, which their probes draw.
+    pub fn undrain(&mut self) {
+        self.post.take_back_farewell();
     }
 
     /// Whether, after a drain, no other node still sends by way of this one.

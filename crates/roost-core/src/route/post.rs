@@ -206,6 +206,11 @@ impl Post {
         }
     }
 
+    pub fn take_back_farewell(&mut self) {
+        self.farewell = Farewell::Staying;
+        self.links.set_leaving(false);
+    }
+
     fn say_farewell(&mut self, cx: &Context, shards: &Shards) {
         self.farewell = Farewell::Said { at: cx.now.instant, last_needed: cx.now.instant };
         let heir = |shard| Some(Note::Leads { shard, leader: shards.leader_hint(shard)? });

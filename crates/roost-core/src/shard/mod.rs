@@ -165,6 +165,12 @@ impl Shards {
         self.replicas.values_mut().for_each(Replica::owe_ack);
     }
 
+    /// Lets the node lead again.
+    pub fn undrain(&mut self) {
+        self.host.draining = false;
+        self.replicas.values_mut().for_each(Replica::owe_ack);
+    }
+
     /// Acts on timeouts. Called on every flush, so it is cheap when none is due.
     pub fn tick(&mut self, cx: &mut Context) {
         self.heed_pause(cx);

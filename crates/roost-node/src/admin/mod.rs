@@ -106,7 +106,8 @@ pub(crate) async fn serve(
         "/v1/admin/news" if methods.take(Method::PUT) => {
             json(&folder.learn(body).map_err(unusable("bad_news"))?)
         }
-        "/v1/admin/drain" if methods.take(Method::PUT) => json(&drain(node)),
+        "/v1/admin/drain" if methods.take(Method::PUT) => json(&tell(node, Input::Drain)),
+        "/v1/admin/drain" if methods.take(Method::DELETE) => json(&tell(node, Input::Undrain)),
         "/v1/admin/leave" if methods.take(Method::PUT) => json(&leave(node)?),
         "/v1/admin/certificate" if methods.take(Method::GET) => json(&folder.certificate()),
         "/v1/admin/certificate" if methods.take(Method::PUT) => {
@@ -131,8 +132,8 @@ async fn propose(node: &Handle, Proposal { after, amendment }: Proposal) -> Resu
     ledger::amend(node, after, amendment).await
 }
 
-fn drain(node: &Handle) -> NodeReport {
-    node.input(Input::Drain);
+fn tell(node: &Handle, input: Input) -> NodeReport {
+    node.input(input);
     NodeReport::of(node)
 }
 

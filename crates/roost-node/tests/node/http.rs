@@ -235,7 +235,7 @@ async fn a_wrong_method_is_told_which_are_allowed() {
         ("GET", "/v1/ids", "POST"),
         ("POST", "/v1/socket", "GET, HEAD"),
         ("POST", "/v1/cluster", "GET, HEAD"),
-        ("GET", "/v1/admin/drain", "PUT"),
+        ("GET", "/v1/admin/drain", "PUT, DELETE"),
         ("POST", "/v1/admin/certificate", "GET, HEAD, PUT"),
         ("POST", "/console", "GET, HEAD"),
         ("GET", "/bump/c", "POST"),

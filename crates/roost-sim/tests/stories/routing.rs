@@ -225,6 +225,28 @@ fn a_commit_goes_round_when_three_of_its_four_links_are_slow() {
 }
 
 #[test]
+fn a_node_whose_drain_is_called_off_leads_again_and_can_be_drained_again() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5]), 1);
+    let (node, price) = (sim.node("nyc1"), registers(1, |_| "p@nyc1".into()).remove(0));
+    put(&mut sim, node, &price, 1);
+    sim.request(node, plain_request(&price.key, Operation::Place(pinned(true))));
+    for _ in 0..2 {
+        sim.drain(node);
+        assert!(sim.run_until(secs(5), |sim| {
+            sim.core(node).is_some_and(|it| it.router().may_stop(it.context().now.instant))
+        }));
+        assert_ne!(sim.owner(&price.key), Some(node));
+        sim.undrain(node);
+        assert!(sim.run_until(secs(30), |sim| sim.owner(&price.key) == Some(node)));
+        for gateway in sim.others(&[node]) {
+            put(&mut sim, gateway, &price, 2);
+            assert!(time_to_put(&mut sim, gateway, &price, 3) < ms(100));
+        }
+    }
+    sim.finish();
+}
+
+#[test]
 fn a_drained_node_that_has_to_lead_again_is_reached() {
     let (mut sim, register, _) = cluster_with_register();
     let gateway = sim.node("lon1");

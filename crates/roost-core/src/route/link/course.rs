@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use super::gauge::{Gauge, LONGEST_SHORT, NEAR_ACK_DELAY};
-use super::packet::Path;
+use super::packet::{Intent, Path};
 use super::probes::{self, Probes};
 use super::restraint::Restraint;
 use crate::context::Context;
@@ -30,8 +30,8 @@ pub(super) struct Course {
     pub path: Path,
     /// No path has answered for a long time.
     pub is_silent: bool,
-    /// The peer has said that it is about to stop.
-    pub is_leaving: bool,
+    /// The latest that the peer has said.
+    pub intent: Intent,
     /// Of the last acknowledged parcel.
     pub round_trip: Duration,
     /// Round trips in a row that were slow.
@@ -55,7 +55,7 @@ impl Course {
             gauge: Gauge::new(peer),
             path: Path::Direct,
             is_silent: false,
-            is_leaving: false,
+            intent: Intent::default(),
             round_trip: Duration::ZERO,
             slow_trips: 0,
             strikes: 0,
@@ -105,7 +105,7 @@ impl Course {
     }
 
     pub fn is_gone(&self) -> bool {
-        self.is_silent || self.is_leaving
+        self.is_silent || self.intent.is_leaving()
     }
 
     /// The direct path is in doubt, but no other has proved quicker yet.

@@ -37,7 +37,7 @@ use backlog::Backlog;
 use gauge::Gauge;
 use pacer::Pacer;
 pub use packet::RouteMessage;
-use packet::{Epoch, Path};
+use packet::{Epoch, Intent, Path};
 use peer::Link;
 use restraint::Restraint;
 
@@ -87,7 +87,7 @@ pub(super) struct Links {
     pacer: Pacer,
     /// When `restraint.is_swamped` was last judged.
     surveyed_at: Instant,
-    is_leaving: bool,
+    intent: Intent,
 }
 
 struct Entry {
@@ -111,7 +111,7 @@ impl Links {
             backlog: Backlog::default(),
             pacer: Pacer::default(),
             surveyed_at: Instant::default(),
-            is_leaving: false,
+            intent: Intent::default(),
         }
     }
 
@@ -139,10 +139,14 @@ impl Links {
 
     /// From now on every packet says that this node is about to stop. Returns whom to tell.
     pub fn say_farewell(&mut self) -> Vec<NodeId> {
-        self.is_leaving = true;
-        self.links.values_mut().for_each(|entry| entry.link.says_farewell = true);
+        self.set_leaving(true);
         let alive = self.links.iter().filter(|(_, entry)| !entry.link.course.is_silent);
         alive.map(|(&peer, _)| peer).collect()
+    }
+
+    pub fn set_leaving(&mut self, is_leaving: bool) {
+        self.intent.set_leaving(is_leaving);
+        self.links.values_mut().for_each(|entry| entry.link.intent = self.intent);
     }
 
     /// Relays the packet, appends its envelopes to `to`, or returns the replication that it carries.
@@ -166,7 +170,7 @@ impl Links {
         }
         if packet.to != cx.me && relay == Some(cx.me) {
             cx.counters.relayed += 1;
-            if self.is_leaving {
+            if self.intent.is_leaving() {
                 self.touch(from).link.nudge(cx.now.instant);
             }
             cx.send(packet.to, PeerMessage::Route(packet));
@@ -263,10 +267,10 @@ impl Links {
         self.touch(peer);
         let link = &mut self.links.get_mut(&peer).expect("just touched").link;
         let (was_alarmed, was_leaving) =
-            (link.course.is_on_new_detour(now), link.course.is_leaving);
+            (link.course.is_on_new_detour(now), link.course.intent.is_leaving());
         let in_doubt = link.meet(now, packet.from_epoch, packet.path);
         let carried = link.receive(cx, packet, to, &mut self.backlog);
-        let has_said_farewell = link.course.is_leaving && !was_leaving;
+        let has_said_farewell = link.course.intent.is_leaving() && !was_leaving;
         if was_alarmed && link.course.path == Path::Direct {
             self.restraint.on_false_alarm(now);
         }
@@ -363,7 +367,7 @@ impl Links {
 
     fn touch(&mut self, peer: NodeId) -> &mut Entry {
         let entry = self.links.entry(peer).or_insert_with(|| Entry {
-            link: Link::new(peer, self.epoch, self.is_leaving),
+            link: Link::new(peer, self.epoch, self.intent),
             is_touched: false,
             has_ride: false,
             timer: None,

@@ -21,11 +21,26 @@ pub(super) enum Path {
     Relay(NodeId),
 }
 
+/// Whether a node is about to stop. It counts the changes of mind since the node started, so that a
+/// late packet undoes none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Intent(u32);
+
+impl Intent {
+    pub fn is_leaving(self) -> bool {
+        self.0 % 2 == 1
+    }
+
+    pub fn set_leaving(&mut self, is_leaving: bool) {
+        self.0 += u32::from(is_leaving != self.is_leaving());
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RouteMessage {
     pub(super) from: NodeId,
     pub(super) from_epoch: Epoch,
-    pub(super) is_leaving: bool,
+    pub(super) intent: Intent,
     /// How long the sender's packets queue.
     pub(super) backlog_millis: u8,
     pub(super) to: NodeId,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use super::backlog::Backlog;
 use super::course::Course;
-use super::packet::{Ack, Body, Epoch, Path, RouteMessage, Urgency};
+use super::packet::{Ack, Body, Epoch, Intent, Path, RouteMessage, Urgency};
 use super::receipts::{Hedged, Label, Receipts};
 use super::restraint::Restraint;
 use super::unacked::{Sent, Unacked};
@@ -50,8 +50,8 @@ pub(super) struct Link {
     /// Of second copies.
     rounds: u64,
     receipts: Receipts,
-    /// This node is about to stop, which every packet then says.
-    pub says_farewell: bool,
+    /// This node's, which every packet says.
+    pub intent: Intent,
 }
 
 struct OpenParcel {
@@ -63,7 +63,7 @@ struct OpenParcel {
 }
 
 impl Link {
-    pub fn new(peer: NodeId, my_epoch: Epoch, says_farewell: bool) -> Self {
+    pub fn new(peer: NodeId, my_epoch: Epoch, intent: Intent) -> Self {
         Self {
             peer,
             my_epoch,
@@ -80,7 +80,7 @@ impl Link {
             unanswered: 0,
             rounds: 0,
             receipts: Receipts::default(),
-            says_farewell,
+            intent,
         }
     }
 
@@ -173,7 +173,7 @@ impl Link {
             return None;
         }
         self.receipts.owe_nothing();
-        self.course.is_leaving = false;
+        self.course.intent = Intent::default();
         if self.course.is_silent {
             self.course.revive(now, path);
         }
@@ -188,8 +188,8 @@ impl Link {
         to: &mut VecDeque<Envelope>,
         backlog: &mut Backlog,
     ) -> Option<ShardMessage> {
-        let RouteMessage { from_epoch, is_leaving, to_epoch, path, ack, body, .. } = packet;
-        self.course.is_leaving |= is_leaving;
+        let RouteMessage { from_epoch, intent, to_epoch, path, ack, body, .. } = packet;
+        self.course.intent = self.course.intent.max(intent);
         self.course.gauge.peer_backlog = Duration::from_millis(packet.backlog_millis.into());
         self.heard_at = Some(cx.now.instant);
         if to_epoch.is_some_and(|epoch| epoch != self.my_epoch) {
@@ -422,7 +422,7 @@ impl Link {
         let packet = RouteMessage {
             from: cx.me,
             from_epoch: self.my_epoch,
-            is_leaving: self.says_farewell,
+            intent: self.intent,
             backlog_millis: self.course.gauge.own_backlog.as_millis().try_into().unwrap_or(u8::MAX),
             to: self.peer,
             to_epoch: self.peer_epoch,
