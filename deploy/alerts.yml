@@ -97,6 +97,13 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Work waits for a fix ({{ $labels.cause }}); run `roost failed list`" }
 
+      # Every node lacks something from the start of a rolling deploy until its own turn.
+      - alert: RoostBuildIsBehind
+        expr: roost_build_lacks > 0
+        for: 15m
+        labels: { severity: page }
+        annotations: { summary: "Work for another build waits on {{ $labels.instance }}; run `roost status`" }
+
       - alert: RoostTenantCodeFails
         expr: rate(roost_handler_panics_total[5m]) + rate(roost_timer_failures_total[5m]) + rate(roost_effect_failures_total[5m]) > 0
         for: 15m

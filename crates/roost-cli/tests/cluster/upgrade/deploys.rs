@@ -167,6 +167,8 @@ async fn after_a_rollback_nothing_of_the_newer_build_is_refused_for_good_or_eras
     restart_with(&mut cluster, "first").await;
 
     let client = cluster.strict_client("nyc1-0");
+    let metrics = client.request_bytes(roost_client::Method::GET, "/metrics", &()).await.unwrap();
+    assert!(str::from_utf8(&metrics).unwrap().contains("\nroost_build_lacks 5\n"));
     let status_of = |error: roost_client::Error| error.problem().map(|problem| problem.status);
     for (path, status) in [("/doors/north", 503), ("/dors/north", 404)] {
         let reply = client.request_bytes(roost_client::Method::GET, path, &()).await;
