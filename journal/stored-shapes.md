@@ -71,3 +71,14 @@ was too busy for times to mean anything.
 The round trip is made only if the old and new texts have different names. Comparing the names took 7% of a hold, so texts that
 differ only in numbers are now recognised first. Writing through one buffer, and checking UTF-8 once for each row, pay for the
 rest on every turn but the hold, which writes the most rows.
+
+So holds were looked at again, counting `App::invoke` alone over 2,000 holds and releases, without the setting up of the hall.
+
+| Millions | 100 seats | 10,000 seats |
+|---|---|---|
+| 0.1.0 | 65.7 | 71.6 |
+| As above | 72.1 | 77.8 |
+| A write reuses the key of the read before it, plain values are not read back, and arguments are checked as UTF-8 once | 68.6 | 74.3 |
+| A string that needs no escaping is copied whole | 67.2 | 72.9 |
+
+That leaves 2%. We did not skip the read-back of a value that changed only in its numbers, since a type may refuse a number when it is read.

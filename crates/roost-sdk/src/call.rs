@@ -1,6 +1,6 @@
 //! Calls as values, checked by the compiler against the method that they name.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::marker::PhantomData;
 
 use bytes::Bytes;
@@ -93,16 +93,27 @@ pub(crate) fn to_json(value: &(impl Serialize + ?Sized)) -> Bytes {
 /// What `write` appends, sized exactly because the host may keep it for long. Small texts are
 /// written in a buffer that is used again, so that each takes one allocation.
 pub(crate) fn lasting(write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
-    const MAX_SCRATCH_BYTES: usize = 16 << 10;
-    thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+    with_scratch(|scratch| {
+        write(scratch);
+        match scratch.capacity() > MAX_SCRATCH_BYTES {
+            true => std::mem::take(scratch).into_boxed_slice().into(),
+            false => Bytes::copy_from_slice(scratch),
+        }
+    })
+}
 
-    let mut scratch = SCRATCH.take();
-    scratch.clear();
-    write(&mut scratch);
-    if scratch.capacity() > MAX_SCRATCH_BYTES {
-        return scratch.into_boxed_slice().into();
-    }
-    let bytes = Bytes::copy_from_slice(&scratch);
-    SCRATCH.set(scratch);
-    bytes
+const MAX_SCRATCH_BYTES: usize = 16 << 10;
+
+/// Lends an empty buffer, which most often needs no allocation.
+pub(crate) fn with_scratch<R>(work: impl FnOnce(&mut Vec<u8>) -> R) -> R {
+    thread_local!(static SCRATCH: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+
+    SCRATCH.with(|scratch| match scratch.try_borrow_mut() {
+        Ok(mut scratch) => {
+            scratch.clear();
+            work(&mut scratch)
+        }
+        // A type of the tenant's may build a call while it is being written.
+        Err(_) => work(&mut Vec::new()),
+    })
 }

@@ -172,8 +172,8 @@ pub fn refused(refusal: impl Refusal) -> Failure {
 pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Failure> {
     // serde would also fill a struct from an array, by position.
     let parsed = match json.trim_ascii_start().first() {
-        None => serde_json::from_slice(b"{}"),
-        Some(b'{') => serde_json::from_slice(json),
+        None => crate::state::parse(b"{}"),
+        Some(b'{') => crate::state::parse(json),
         Some(_) => return Err(Failure::BadArguments("arguments are a JSON object".into())),
     };
     parsed.map_err(|error| Failure::BadArguments(error.to_string()))

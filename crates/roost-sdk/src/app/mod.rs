@@ -146,7 +146,7 @@ impl App {
         let (class, _) = self.find(invocation.class, &invocation.call.method)?;
         let rows = Arc::new(WatchedRows::new(invocation.rows));
         let completion = self.invoke(Invocation { rows: rows.clone(), ..invocation })?;
-        let is_safe = rows.are_safe_from(&completion.changes, &class.fields, unknown);
+        let is_safe = rows.are_safe_from(&completion.changes, class.fields, unknown);
         is_safe.then_some(completion).ok_or(Failure::NoSuchMethod)
     }
 

@@ -10,7 +10,7 @@ use serde::de::DeserializeOwned;
 
 use super::scan::Scan;
 use super::{Draft, Key, KeyRef, value};
-use crate::call::lasting;
+use crate::call::{lasting, with_scratch};
 use crate::limits;
 use crate::shape::{Fields, Shape};
 
@@ -19,8 +19,8 @@ pub struct Field {
     name: &'static str,
     /// Those of its class.
     fields: fn() -> &'static Fields,
-    /// The stored row that was read last, with its key. A rewrite looks at it again.
-    last_read: Cell<Option<(Vec<u8>, Option<Bytes>)>>,
+    /// The stored row that was read last, with its key. A rewrite most often needs both again.
+    last_read: Cell<Option<(Bytes, Option<Bytes>)>>,
 }
 
 impl Field {
@@ -29,11 +29,11 @@ impl Field {
     }
 
     pub(super) fn contains(&self, key: &(impl KeyRef + ?Sized)) -> bool {
-        self.row(self.row_key(key)).is_some()
+        self.row(self.lasting_key(key)).is_some()
     }
 
     pub(super) fn get<V: DeserializeOwned>(&self, key: &(impl KeyRef + ?Sized)) -> Option<V> {
-        let row_key = self.row_key(key);
+        let row_key = self.lasting_key(key);
         let key_bytes = row_key.len();
         self.row(row_key).map(|json| self.decode(key_bytes, &json))
     }
@@ -44,10 +44,11 @@ impl Field {
         key: &(impl KeyRef + ?Sized),
         value: &V,
     ) {
-        let (row_key, mut json) = (self.lasting_key(key), self.encode(value));
-        if json.contains(&b'{')
+        let ((row_key, read), mut json) = (self.key_to_write(key), self.encode(value));
+        if !value::is_plain::<V>()
+            && json.contains(&b'{')
             && !self.draft.is_migrating()
-            && let Some(old) = self.row_to_replace(&row_key)
+            && let Some(old) = self.row_to_replace(&row_key, read)
             && let Some(merged) = value::keep_unknown::<V>(&old, &json, &|| self.shape())
         {
             json = merged.into_bytes().into_boxed_slice().into();
@@ -65,7 +66,7 @@ impl Field {
     }
 
     pub(super) fn remove(&mut self, key: &(impl KeyRef + ?Sized)) {
-        self.draft.set_row(self.lasting_key(key), None);
+        self.draft.set_row(self.key_to_write(key).0, None);
     }
 
     pub(super) fn range<K: Key, V: DeserializeOwned>(
@@ -73,12 +74,12 @@ impl Field {
         keys: impl RangeBounds<K>,
     ) -> impl DoubleEndedIterator<Item = (K, V)> {
         let start = match keys.start_bound() {
-            Bound::Unbounded => Bound::Included(self.row_key(&()).into()),
-            bound => bound.map(|key| self.row_key(key).into()),
+            Bound::Unbounded => Bound::Included(self.lasting_key(&())),
+            bound => bound.map(|key| self.lasting_key(key)),
         };
         let end = match keys.end_bound() {
             Bound::Unbounded => Bound::Excluded([self.name.as_bytes(), &[1]].concat().into()),
-            bound => bound.map(|key| self.row_key(key).into()),
+            bound => bound.map(|key| self.lasting_key(key)),
         };
         Scan::new(&self.draft, start, end).map(|(row_key, json)| {
             let mut rest = &row_key[self.name.len() + 1..];
@@ -88,7 +89,7 @@ impl Field {
         })
     }
 
-    fn row(&self, row_key: Vec<u8>) -> Option<Bytes> {
+    fn row(&self, row_key: Bytes) -> Option<Bytes> {
         self.draft.written(&row_key).unwrap_or_else(|| {
             let stored = self.draft.stored(&row_key);
             self.last_read.set(Some((row_key, stored.clone())));
@@ -96,17 +97,19 @@ impl Field {
         })
     }
 
-    fn row_to_replace(&self, row_key: &[u8]) -> Option<Bytes> {
-        self.draft.written(row_key).unwrap_or_else(|| match self.last_read.take() {
-            Some((key, stored)) if key == row_key => stored,
-            _ => self.draft.stored(row_key),
-        })
+    fn row_to_replace(&self, row_key: &[u8], read: Option<Option<Bytes>>) -> Option<Bytes> {
+        self.draft.written(row_key).or(read).unwrap_or_else(|| self.draft.stored(row_key))
     }
 
-    fn row_key(&self, key: &(impl KeyRef + ?Sized)) -> Vec<u8> {
-        let mut row_key = Vec::with_capacity(48);
-        self.write_key(key, &mut row_key);
-        row_key
+    /// The row's key, and what was stored under it if that was the last read.
+    fn key_to_write(&self, key: &(impl KeyRef + ?Sized)) -> (Bytes, Option<Option<Bytes>>) {
+        with_scratch(|row_key| {
+            self.write_key(key, row_key);
+            match self.last_read.take() {
+                Some((key, stored)) if key == *row_key => (key, Some(stored)),
+                _ => (Bytes::copy_from_slice(row_key), None),
+            }
+        })
     }
 
     fn write_key(&self, key: &(impl KeyRef + ?Sized), row_key: &mut Vec<u8>) {

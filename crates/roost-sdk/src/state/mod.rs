@@ -18,4 +18,4 @@ pub use field::Field;
 pub use key::{Key, KeyRef};
 pub use list::List;
 pub use table::Table;
-pub(crate) use value::WatchedRows;
+pub(crate) use value::{WatchedRows, parse};
