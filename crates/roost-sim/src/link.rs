@@ -70,7 +70,7 @@ impl Sim {
     /// Tells `peer` that its connection to a dead process broke, if there is a machine to say so.
     pub(crate) fn refuse_connection(&mut self, dead: NodeId, peer: NodeId) {
         if self.machines[dead.0 as usize].refuses && !self.network.cuts.contains(&(dead, peer)) {
-            let delay = self.map.rtt(self.site_of(dead), self.site_of(peer)) / 2;
+            let delay = self.map.direct_rtt(self.site_of(dead), self.site_of(peer)) / 2;
             self.deliver_after(delay, peer, Input::LinkDown(dead).into());
         }
     }

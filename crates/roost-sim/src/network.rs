@@ -89,7 +89,7 @@ impl Network {
             tally.note("fault: packet lost");
             return [None; 2];
         }
-        let usual = || map.rtt(map.node(from).site, map.node(to).site) / 2;
+        let usual = || map.direct_rtt(map.node(from).site, map.node(to).site) / 2;
         let delay = self.slow.get(&(from, to)).copied().unwrap_or_else(usual);
         let mut arrival = leaves + delay + us(dice.u64(20..120));
         arrival += self.weather.noise.lateness(2 * delay, dice);

@@ -101,7 +101,7 @@ impl Simulated for Cluster {
         self.sim.mend_links();
         for ends in links {
             let [a, b] = ends.map(|site| SiteId(site as u16));
-            let rtt = self.sim.map().rtt(a, b).max(Duration::from_secs_f64(rtt_ms / 1e3));
+            let rtt = self.sim.map().direct_rtt(a, b).max(Duration::from_secs_f64(rtt_ms / 1e3));
             let [these, those] = [a, b].map(|site| self.sim.map().site(site).nodes.clone());
             for (a, b) in these.iter().flat_map(|a| those.iter().map(move |b| (*a, *b))) {
                 self.sim.slow_link(a, b, rtt);

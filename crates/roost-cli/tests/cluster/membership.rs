@@ -95,7 +95,7 @@ async fn a_real_cluster_replaces_its_estimated_round_trips_with_measured_ones() 
     cluster.init().await;
     let across = |cluster: &Cluster| {
         let charter = Charter::load(&cluster.dir().join("nyc3-0/charter.json")).unwrap();
-        charter.map.rtt(SiteId(0), SiteId(4))
+        charter.map.direct_rtt(SiteId(0), SiteId(4))
     };
     let estimate = across(&cluster);
     cluster.start(&NYC);

@@ -24,6 +24,10 @@ pub struct ClusterMap {
     pub(super) founding_shards: Vec<Vec<ShardId>>,
     /// The site of each slot group that is named after one. Only grows.
     pub(super) named_groups: BTreeMap<u64, SiteId>,
+    /// From each site to each site. `None` in a cluster that was founded on direct links alone,
+    /// until [`MapChange::UseRelays`](super::MapChange::UseRelays).
+    #[serde(default)]
+    pub(super) next_hops: Option<Vec<Vec<SiteId>>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,7 +39,7 @@ pub struct SiteInfo {
     pub nodes: Vec<NodeId>,
     /// Anchored here, ordered so that a slot picks a shard on the node that it picks.
     pub shards: Vec<ShardId>,
-    /// To each site.
+    /// Of the direct link to each site.
     pub rtt_micros: Vec<u32>,
     /// The other sites that have nodes, nearest first.
     pub nearest: Vec<SiteId>,
@@ -139,7 +143,26 @@ impl ClusterMap {
         self.node(self.shard(shard).anchor).site
     }
 
+    /// The distance between two sites: the round trip by their best path.
     pub fn rtt(&self, from: SiteId, to: SiteId) -> Duration {
+        match self.relay(from, to) {
+            Some(relay) => self.direct_rtt(from, relay) + self.direct_rtt(relay, to),
+            None => self.direct_rtt(from, to),
+        }
+    }
+
+    /// The site that the best path goes through, if the direct link is a poor one.
+    pub fn relay(&self, from: SiteId, to: SiteId) -> Option<SiteId> {
+        let hop = self.next_hops.as_ref()?[usize::from(from.0)][usize::from(to.0)];
+        (hop != to).then_some(hop)
+    }
+
+    pub fn uses_relays(&self) -> bool {
+        self.next_hops.is_some()
+    }
+
+    /// The round trip of the link itself, however poor.
+    pub fn direct_rtt(&self, from: SiteId, to: SiteId) -> Duration {
         Duration::from_micros(self.site(from).rtt_micros[usize::from(to.0)].into())
     }
 

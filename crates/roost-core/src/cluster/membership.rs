@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::paths;
 use super::topology::MAX_SITES;
 use super::{ClusterMap, MEMBERS, NodeInfo, NodeState, ShardInfo, SiteInfo};
 use super::{Slot, Topology, TopologyError, TopologySite};
@@ -33,6 +34,9 @@ pub enum MapChange {
     Retire(Vec<NodeId>),
     /// What one site has measured.
     RoundTrips { from: SiteId, rtt_micros: Vec<(SiteId, u32)> },
+    /// From here on, distances are those of the best paths. Founders and heirs follow from
+    /// distances, so an upgraded node must apply all earlier changes as its peers once did.
+    UseRelays,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -66,6 +70,7 @@ impl ClusterMap {
             shards: Vec::new(),
             founding_shards: Vec::new(),
             named_groups: BTreeMap::new(),
+            next_hops: Some(Vec::new()),
         };
         for (site, rtt_ms) in topology.sites.iter().zip(&topology.rtt_ms) {
             map.push_site(site, rtt_ms.iter().map(|ms| (ms * 1000.0).round() as u32).collect());
@@ -92,6 +97,7 @@ impl ClusterMap {
             &MapChange::Enlist(node) => self.enlist(node)?,
             MapChange::Retire(nodes) => self.retire(nodes)?,
             MapChange::RoundTrips { from, rtt_micros } => self.set_rtts(*from, rtt_micros)?,
+            MapChange::UseRelays => self.next_hops = Some(Vec::new()),
         }
         self.rank_sites();
         self.version += 1;
@@ -252,13 +258,17 @@ impl ClusterMap {
         ShardId(self.shards.len() as u32 - 1)
     }
 
+    /// Works out all that follows from the round trips.
     fn rank_sites(&mut self) {
+        if self.uses_relays() {
+            self.next_hops = Some(paths::next_hops(&self.sites));
+        }
         let in_service: Vec<_> =
             self.site_ids().filter(|&site| !self.site(site).nodes.is_empty()).collect();
         let mut centres: Vec<SiteId> = Vec::new();
         for site in self.site_ids() {
             let mut nearest: Vec<_> = in_service.iter().copied().filter(|&id| id != site).collect();
-            nearest.sort_by_key(|&other| self.rtt(site, other));
+            nearest.sort_by_cached_key(|&other| self.rtt(site, other));
             let closest = centres.iter().copied().min_by_key(|&centre| self.rtt(site, centre));
             let region = closest.filter(|&centre| self.rtt(site, centre) <= REGION_RADIUS);
             if region.is_none() && in_service.contains(&site) {

@@ -3,6 +3,7 @@
 mod map;
 mod membership;
 mod noise;
+mod paths;
 mod slot;
 #[cfg(test)]
 mod tests;

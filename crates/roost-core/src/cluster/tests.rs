@@ -1,5 +1,7 @@
 //! What changes of membership do to the map.
 
+use std::time::Duration;
+
 use super::*;
 use crate::ids::{NodeId, ObjectKey, SiteId};
 
@@ -110,4 +112,59 @@ fn fences_and_changes_give_one_map_in_either_order() {
     }
     fenced_last.fence(NodeId(5));
     assert_eq!(fenced_first, fenced_last);
+}
+
+/// The default world, in which nyc1's link to nyc3, its nearest neighbour, takes 21 ms.
+fn world_with_a_poor_link() -> Topology {
+    let mut topology = world(1).topology();
+    (topology.rtt_ms[0][2], topology.rtt_ms[2][0]) = (21.0, 21.0);
+    topology
+}
+
+#[test]
+fn a_poor_link_counts_as_the_way_round_it() {
+    let map = ClusterMap::found(&world_with_a_poor_link(), 1);
+    let (nyc1, nyc3) = (SiteId(0), SiteId(2));
+    let relay = map.relay(nyc1, nyc3).unwrap();
+    assert_eq!(map.relay(nyc3, nyc1), Some(relay));
+    assert_eq!(map.rtt(nyc1, nyc3), map.rtt(nyc1, relay) + map.rtt(relay, nyc3));
+    assert!(map.is_nearby(nyc1, nyc3));
+    assert_eq!(map.direct_rtt(nyc1, nyc3), Duration::from_millis(21));
+    assert_eq!(map.topology(), world_with_a_poor_link());
+}
+
+#[test]
+fn a_relay_that_saves_little_is_not_taken() {
+    let mut map = world(1);
+    let (nyc1, lon1) = (SiteId(0), SiteId(5));
+    let mut relay_at = |millis: u32| {
+        let rtt_micros = vec![(lon1, millis * 1000)];
+        map.apply(&MapChange::RoundTrips { from: nyc1, rtt_micros }).unwrap();
+        map.relay(nyc1, lon1)
+    };
+    assert!(relay_at(85).is_none() && relay_at(130).is_some() && relay_at(70).is_none());
+}
+
+#[test]
+fn a_removed_site_relays_nothing() {
+    let mut map = ClusterMap::found(&world_with_a_poor_link(), 1);
+    let first = map.relay(SiteId(0), SiteId(2)).unwrap();
+    map.apply(&MapChange::Retire(map.site(first).nodes.clone())).unwrap();
+    assert_ne!(map.relay(SiteId(0), SiteId(2)).unwrap(), first);
+}
+
+#[test]
+fn an_older_map_founds_shards_as_it_did_until_it_is_told_to_use_relays() {
+    let mut stored = serde_json::to_value(world(1)).unwrap();
+    stored.as_object_mut().unwrap().remove("next_hops").unwrap();
+    let mut map: ClusterMap = serde_json::from_value(stored).unwrap();
+    let rtt_micros = vec![(SiteId(2), 150_000)];
+    map.apply(&MapChange::RoundTrips { from: SiteId(0), rtt_micros }).unwrap();
+    let nyc3_is_founder = |map: &mut ClusterMap| {
+        map.apply(&MapChange::AddNode { site: SiteId(0), absent: Vec::new() }).unwrap();
+        map.shards.last().unwrap().founders.contains(&NodeId(2))
+    };
+    assert!(!nyc3_is_founder(&mut map));
+    map.apply(&MapChange::UseRelays).unwrap();
+    assert!(nyc3_is_founder(&mut map));
 }

@@ -69,7 +69,8 @@ impl Replica {
     /// How long it should take to ask every voter and hear back.
     pub fn exchange_time(&self, cx: &Context) -> Duration {
         let voters = self.ledger.log().membership().voters.iter();
-        SLACK + voters.map(|&node| roster::rtt(&cx.map, cx.me, node)).max().unwrap_or_default()
+        SLACK
+            + voters.map(|&node| roster::direct_rtt(&cx.map, cx.me, node)).max().unwrap_or_default()
     }
 
     pub fn on_timeout(&mut self, cx: &mut Context, host: &mut Host) {

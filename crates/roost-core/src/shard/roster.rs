@@ -41,6 +41,11 @@ pub fn rtt(map: &ClusterMap, from: NodeId, to: NodeId) -> Duration {
     site(map, from).zip(site(map, to)).map_or(UNKNOWN_RTT, |(from, to)| map.rtt(from, to))
 }
 
+/// What a vote takes, since it goes by no relay.
+pub fn direct_rtt(map: &ClusterMap, from: NodeId, to: NodeId) -> Duration {
+    site(map, from).zip(site(map, to)).map_or(UNKNOWN_RTT, |(from, to)| map.direct_rtt(from, to))
+}
+
 /// The voters in the order in which they should lead: the anchor's site, then the near sites, then
 /// the far ones, and last the nodes that are leaving. Each of a node's shards starts with a
 /// different near site, so they spread out when it fails.

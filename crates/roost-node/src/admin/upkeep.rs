@@ -23,7 +23,7 @@ const SAMPLE_TIMEOUT: Duration = Duration::from_secs(2);
 const SAMPLES_AT_ONCE: usize = 8;
 
 /// Has the node's build admitted. Then puts a node that has joined in service, once the shards that
-/// were made for it serve.
+/// were made for it serve, and has a cluster of the first release use relays.
 pub async fn enlist(node: Handle) {
     if let Err(misfit) = submit_build(&node).await {
         tracing::error!(build = node.shared().build.name, "{misfit}");
@@ -39,6 +39,10 @@ pub async fn enlist(node: Handle) {
             propose(&node, Amendment::Map(MapChange::Enlist(me))).await;
         }
         sleep(Duration::from_millis(250)).await;
+    }
+    while !node.map().uses_relays() {
+        propose(&node, Amendment::Map(MapChange::UseRelays)).await;
+        sleep(Duration::from_millis(fastrand::u64(500..5000))).await;
     }
 }
 
@@ -105,7 +109,7 @@ async fn corrections(charter: &Charter, from: SiteId) -> Vec<(SiteId, u32)> {
         }
     }
     let is_news = |&(site, rtt): &(SiteId, Duration)| {
-        rtt < SAMPLE_TIMEOUT && differs_clearly(charter.map.rtt(from, site), rtt)
+        rtt < SAMPLE_TIMEOUT && differs_clearly(charter.map.direct_rtt(from, site), rtt)
     };
     let news = earlier.into_iter().zip(least).filter(is_news);
     news.map(|(site, rtt)| (site, rtt.as_micros() as u32)).collect()

@@ -122,7 +122,7 @@ impl Faults {
         let slow_rtt = slow.and_then(|slow| Duration::try_from_secs_f64(slow.rtt_ms / 1e3).ok());
         let cuts = |from, to| self.partition.as_ref().is_some_and(|cut| cut.cuts(from, to));
         Path {
-            rtt: map.rtt(my_site, peer.site).max(slow_rtt.unwrap_or_default()),
+            rtt: map.direct_rtt(my_site, peer.site).max(slow_rtt.unwrap_or_default()),
             noise: self.noise.unwrap_or_default(),
             loses_sent: cuts(here, there),
             loses_received: cuts(there, here),

@@ -38,7 +38,7 @@ impl Gauge {
     /// The round trip that the map promises.
     pub fn expected(&self, cx: &Context, path: Path) -> Duration {
         match path {
-            Path::Direct => cx.map.rtt(cx.site(), self.site(cx)),
+            Path::Direct => cx.map.direct_rtt(cx.site(), self.site(cx)),
             Path::Relay(relay) => self.through(cx, cx.map.node(relay).site),
         }
     }
@@ -114,6 +114,6 @@ impl Gauge {
     }
 
     fn through(&self, cx: &Context, site: SiteId) -> Duration {
-        cx.map.rtt(cx.site(), site) + cx.map.rtt(site, self.site(cx))
+        cx.map.direct_rtt(cx.site(), site) + cx.map.direct_rtt(site, self.site(cx))
     }
 }

@@ -12,7 +12,7 @@ impl Rig {
             return;
         }
         let site = |node| self.map.node(NodeId(node)).site;
-        let mut delay = self.map.rtt(site(from), site(to)) / 2;
+        let mut delay = self.map.direct_rtt(site(from), site(to)) / 2;
         delay += self.jitter.mul_f64(-(1.0 - self.random.f64()).ln());
         delay += ms(if self.slow.contains(&(from, to)) { 100 } else { 0 });
         delay += ms(if is_held { self.random.u64(..40) } else { 0 });
