@@ -16,8 +16,6 @@ pub(super) struct Envelope {
     pub hops: u8,
     /// The origin leads the shard that its reply names.
     pub from_leader: bool,
-    /// The origin would have letters from afar come by its funnels.
-    pub from_crowded: bool,
     pub content: Content,
 }
 
@@ -58,13 +56,6 @@ pub(super) enum Note {
 impl Envelope {
     pub fn is_bulk(&self) -> bool {
         matches!(&self.content, Content::Letter(letter) if letter.priority() == Priority::Bulk)
-    }
-
-    /// Whether it is of the kinds that clients cause in great numbers.
-    pub fn is_routine(&self) -> bool {
-        use Letter::{Delivery, Reply, Snapshot};
-        matches!(self.content, Content::Letter(Delivery(_) | Reply(_) | Snapshot(_)))
-            && !self.is_bulk()
     }
 
     pub fn is_request(&self) -> bool {

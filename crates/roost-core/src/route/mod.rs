@@ -11,8 +11,6 @@ mod envelope;
 mod errand;
 mod errands;
 mod farewell;
-mod flow;
-mod funnels;
 mod gateway;
 mod lanes;
 mod leaders;

@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use super::envelope::{Content, Envelope, Note, answering_shard};
 use super::farewell::Farewell;
-use super::funnels::wait_for_ride;
-use super::lanes::{Lanes, forwarders};
+use super::lanes::{forwarders, ways};
 use super::leaders::Leaders;
 use super::link::{Break, LinkHealth, Links, RouteMessage};
 use crate::cluster::{MEMBERS, NodeState};
@@ -52,7 +51,6 @@ pub(super) enum Arrival {
 
 pub(super) struct Post {
     links: Links,
-    lanes: Lanes,
     leaders: Leaders,
     unsorted: VecDeque<Envelope>,
     arrivals: VecDeque<Arrival>,
@@ -70,7 +68,6 @@ impl Post {
     pub fn new(cx: &mut Context) -> Self {
         Self {
             links: Links::new(cx),
-            lanes: Lanes::default(),
             leaders: Leaders::default(),
             unsorted: VecDeque::new(),
             arrivals: VecDeque::new(),
@@ -237,7 +234,6 @@ impl Post {
         if let Some((shard, leader)) = envelope.leader() {
             self.learn_leader(cx, shard, leader);
         }
-        self.lanes.funnels.observe(cx, &envelope);
         match envelope.to {
             to if is_here(cx, shards, to) => self.open(cx, shards, envelope),
             Address::Node(_) => self.pass_on(cx, envelope),
@@ -348,11 +344,9 @@ impl Post {
         if envelope.origin != cx.me {
             self.farewell.on_needed(cx.now.instant);
         }
-        let forwarder =
-            self.lanes.ways(cx, &mut envelope).find(|&node| self.is_responsive(cx, node));
+        let forwarder = ways(cx, &envelope).find(|&node| self.is_responsive(cx, node));
         let next = forwarder.unwrap_or(envelope.target);
-        let patience = wait_for_ride(cx, &envelope, next);
-        self.links.send(cx, next, envelope, patience);
+        self.links.send(cx, next, envelope, Duration::ZERO);
     }
 
     /// Whether to choose the node where others would do as well. A frozen one fails this long
@@ -371,15 +365,7 @@ fn seal(cx: &Context, to: Address, content: Content) -> Envelope {
         Address::Node(node) => node,
         Address::Shard(_) => cx.me,
     };
-    Envelope {
-        origin: cx.me,
-        to,
-        target,
-        hops: 0,
-        from_leader: false,
-        from_crowded: false,
-        content,
-    }
+    Envelope { origin: cx.me, to, target, hops: 0, from_leader: false, content }
 }
 
 fn is_here(cx: &Context, shards: &Shards, address: Address) -> bool {

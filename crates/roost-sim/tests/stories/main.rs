@@ -10,7 +10,6 @@ mod errands;
 mod failed_work;
 mod failover;
 mod full_networks;
-mod funnels;
 mod holds;
 mod large_values;
 mod leases;

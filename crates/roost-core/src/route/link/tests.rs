@@ -78,15 +78,7 @@ impl World {
     fn send(&mut self, origin: NodeId, target: NodeId) {
         let note = Note::WhoLeads { shard: ShardId(self.journeys.len() as u32), asker: origin };
         let (to, content) = (Address::Node(target), Content::Note(note));
-        let envelope = Envelope {
-            origin,
-            to,
-            target,
-            hops: 1,
-            from_leader: false,
-            from_crowded: false,
-            content,
-        };
+        let envelope = Envelope { origin, to, target, hops: 1, from_leader: false, content };
         self.journeys.push((self.now, Vec::new()));
         let (cx, links) = &mut self.nodes[origin.0 as usize];
         links.send(cx, target, envelope, Duration::ZERO);
