@@ -274,7 +274,7 @@ impl Sim {
             match output {
                 Output::Respond(client, response) => self.on_response(client, response),
                 Output::Update(client, answer) => self.on_update(client, &answer),
-                Output::Stalled(..) => {}
+                Output::Stalled(client, is_stalled) => self.on_stalled(client, is_stalled),
                 Output::Send(to, message) => messages.push((to, message)),
                 Output::Disk(task) => self.start_writing(id, task),
                 Output::RunEffect(run) => self.run_effect(id, run),

@@ -12,6 +12,7 @@ pub struct Watching {
     pub gateway: NodeId,
     ask: Ask,
     latest: Option<(Version, Outcome)>,
+    is_stalled: bool,
 }
 
 impl Sim {
@@ -21,7 +22,7 @@ impl Sim {
         let ask = Ask { mode: Mode::Watch, ..Ask::new(object, call) };
         let call = ask.runtime_call().expect("a method");
         if self.is_up(gateway) {
-            self.watches.insert(client, Watching { gateway, ask, latest: None });
+            self.watches.insert(client, Watching { gateway, ask, latest: None, is_stalled: false });
             let caller = Caller::Server(String::new());
             let watch = Watch { object: object.key.clone(), call, caller };
             self.deliver(gateway, Input::Watch(client, watch).into());
@@ -41,6 +42,15 @@ impl Sim {
             Some((_, Outcome::Answered { reply, .. })) => Some(reply.clone()),
             _ => None,
         }
+    }
+
+    /// Whether a live watch has been told that it may be missing changes.
+    pub fn is_stalled(&self, client: ClientId) -> bool {
+        self.watches.get(&client).is_some_and(|watching| watching.is_stalled)
+    }
+
+    pub(crate) fn on_stalled(&mut self, client: ClientId, is_stalled: bool) {
+        self.watches.entry(client).and_modify(|watching| watching.is_stalled = is_stalled);
     }
 
     pub(crate) fn live_watches(&self) -> Vec<(ClientId, Ask)> {

@@ -178,7 +178,9 @@ impl Watches {
                 self.watchers.entry(client).and_modify(|watcher| watcher.polling_since = None);
                 match response.answer {
                     Ok(answer) => self.on_answer(cx, client, &question, answer),
-                    Err((Problem::Unavailable, _)) => self.on_failed_poll(cx, client),
+                    Err((Problem::Unavailable | Problem::OldBuild, _)) => {
+                        self.on_failed_poll(cx, client)
+                    }
                     Err(_) => {}
                 }
             }

@@ -6,7 +6,7 @@ use roost_core::ids::NodeId;
 use roost_core::request::Operation;
 use roost_core::snapshot::Census;
 use roost_sim::{
-    Ask, Call, Class, Object, Reply, Seed, Sim, Traffic, metros, ms, plain_request, secs,
+    Ask, Call, Class, Flaw, Object, Reply, Seed, Sim, Traffic, metros, ms, plain_request, secs,
 };
 
 use crate::raw::confine_to_nyc;
@@ -150,6 +150,23 @@ fn a_confined_object_has_no_copy_outside_its_sites() {
     warm(&mut sim, &london, &register);
     assert!(london.iter().all(|&node| census(&sim, node).bytes == 0));
     assert_eq!(read(&mut sim, london[0], &register, Call::Get), (holds(1), false));
+    sim.finish();
+}
+
+#[test]
+fn a_watch_that_polls_an_owner_whose_build_lacks_its_method_says_that_it_is_stalled() {
+    let (mut sim, register, _) = cluster_with_register();
+    confine_to_nyc(&mut sim, &register.key);
+    let watch = sim.watch(sim.node("lon1"), &register, Call::Get);
+    sim.run_for(secs(1));
+    let owner = sim.owner(&register.key).unwrap();
+    sim.flaw_build(owner, Flaw { class: Some("register"), name: "get", panics: false });
+    put(&mut sim, owner, &register, 2);
+    assert!(sim.run_until(secs(10), |sim| sim.is_stalled(watch)));
+
+    sim.revive(owner);
+    assert!(sim.run_until(secs(10), |sim| !sim.is_stalled(watch)));
+    assert_eq!(sim.watched(watch), holds(2));
     sim.finish();
 }
 
