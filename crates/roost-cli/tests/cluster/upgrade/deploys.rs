@@ -1,10 +1,13 @@
 //! Builds that may follow each other do so under load, and those that may not never serve.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
-use roost_node::config::CHARTER_FILE;
+use futures_util::future::join_all;
+use roost_node::config::{CHARTER_FILE, FAULTS_FILE};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -204,8 +207,11 @@ async fn an_export_that_the_cluster_would_misread_is_not_imported() {
 /// The charter and the five data folders of a cluster that Roost 0.1.0 ran and stopped.
 const RELEASED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster-0.1.0");
 
-#[tokio::test]
-async fn a_cluster_of_the_first_release_opens_whole_and_takes_the_shapes_of_its_build() {
+/// When its hall was written.
+const RELEASED_AT_MS: i64 = 1_799_162_336_938;
+
+/// Not yet started.
+async fn released_cluster(mode: &str) -> Cluster {
     let mut cluster = Cluster::empty();
     cluster.init().await;
     let charter_in = |folder: &Path| -> Value {
@@ -218,11 +224,45 @@ async fn a_cluster_of_the_first_release_opens_whole_and_takes_the_shapes_of_its_
     for part in ["id", "addresses", "authorities", "token_keys"] {
         charter[part] = today[part].clone();
     }
+    charter["mode"] = mode.into();
     for name in NYC {
         fs::write(cluster.dir().join(name).join(CHARTER_FILE), charter.to_string()).unwrap();
         fs::remove_dir_all(cluster.data_dir(name)).unwrap();
         copy_folder(&Path::new(RELEASED).join(name), &cluster.data_dir(name));
     }
+    cluster
+}
+
+#[tokio::test]
+async fn a_hall_that_the_first_release_wrote_an_hour_ahead_is_found_asleep_and_keeps_time() {
+    let mut cluster = released_cluster("test_bed").await;
+    let offset_ms = RELEASED_AT_MS - 3_600_000 - UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+    let clocks = BTreeMap::from(NYC.map(|name| (name, offset_ms)));
+    let faults = json!({"clocks": clocks});
+    for name in NYC {
+        fs::write(cluster.dir().join(name).join(FAULTS_FILE), faults.to_string()).unwrap();
+    }
+    cluster.start(&NYC);
+    cluster.until_healthy(&NYC).await;
+    until("it is found with no call to it", async || {
+        let found = NYC.map(|name| cluster.metric(name, "roost_objects_ahead_total"));
+        join_all(found).await.iter().any(|&count| count > 0.0).then_some(())
+    })
+    .await;
+
+    let client = cluster.client("nyc3-0");
+    let hold = json!({"buyer": "bob", "seats": [0], "ttl_ms": 500});
+    call(&client, "seatmap", "hall", "hold", hold).await;
+    until("a new hold lapses", async || {
+        let counts: Value = read(&client, "seatmap", "hall", "counts").await;
+        (counts == json!({"free": 9, "held": 0, "sold": 1})).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_cluster_of_the_first_release_opens_whole_and_takes_the_shapes_of_its_build() {
+    let mut cluster = released_cluster("production").await;
     cluster.start(&NYC);
     cluster.renew_token().await;
     cluster.until_healthy(&NYC).await;
