@@ -63,6 +63,18 @@ lay where kept work met something older, which had assumed that work is gone wit
 
 We first let a timer that panics put the expiry off too. An older test forbids that, since a bug could then keep data for good.
 
+## A third reading: the log, clocks, the copier and health
+
+We found nothing that loses data in the log's new layout, in eras, or in copies and moves that resume. The bugs were in what people are told.
+
+| Bug | Cause |
+|---|---|
+| A node that could hear but not speak stayed [healthy](health.md) while its shards were idle | It judged itself by what it received. Only its leaders know that it is not heard |
+| Two drains at once both failed, and both nodes stayed drained | Nothing but a restart could end a drain |
+| A watch that polled an owner with an old build went quiet | Watches learned to report `unavailable` while gateways learned to call that case `old_build` |
+| Two fast clocks could decide the time after a power cut | With one member lost, [four clocks can tie](clocks.md#the-clusters-time). The simulator found this one |
+| The simulator excused a write in doubt after three clock steps, however small | Its new rule counted wrong clocks, and dropped the old one's 2 s |
+
 ## Seen and left
 
 These are from reading.
@@ -71,3 +83,6 @@ These are from reading.
   would let calls overtake its timers after the fix.
 - A higher schema forgets the fields that it drops. If their rows were never removed, a later field of that name can have another key type.
 - The number of a piece of failed work can be given again once its object has retired and been born anew.
+- A watch whose every poll is refused as `overloaded` is not called stalled.
+- If `roost drain` runs twice at once for one node and only one run fails, that run can undo the other's drain.
+- A key whose own text is in quotes, sent as `"\"k\""`, is stored where 0.1.0 kept `"k"`. A caller who uses both on one object gets one answer, or 422.

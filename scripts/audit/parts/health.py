@@ -19,7 +19,7 @@ from repeating import repeating
 from targets import pinned_log
 
 NOTICED_WITHIN_S = 3
-"""The manual sets no bound. This is three times as long as a leader lasts without a quorum."""
+"""The manual says 2 s for a cut. The rest is for a busy machine."""
 LOOK_S = 1.5
 COMMAND_TIMEOUT_S = 15
 
