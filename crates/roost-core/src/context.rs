@@ -11,7 +11,7 @@ use crate::counters::Counters;
 use crate::ids::{Incarnation, NodeId, SiteId};
 use crate::io::{Address, Letter, Output, PeerMessage};
 use crate::request::{ReplyTo, Verdict};
-use crate::time::{ClusterClock, Now};
+use crate::time::{ClusterClock, Instant, Now};
 
 pub struct Context {
     pub me: NodeId,
@@ -24,6 +24,8 @@ pub struct Context {
     pub random: fastrand::Rng,
     pub counters: Counters,
     pub pacer: Pacer,
+    /// When this node's network was last found full.
+    pub congested_at: Option<Instant>,
     /// For the driver.
     pub outputs: Vec<Output>,
     /// For the router.
@@ -48,6 +50,7 @@ impl Context {
             random: fastrand::Rng::with_seed(incarnation.0 as u64),
             counters: Counters::default(),
             pacer: Pacer::default(),
+            congested_at: None,
             outputs: Vec::new(),
             letters: VecDeque::new(),
         }

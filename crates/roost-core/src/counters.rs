@@ -31,6 +31,8 @@ counters! {
     pub effect_failures: u64,
     /// Objects created.
     pub births: u64,
+    /// Empty ids that were reserved for the site that used them.
+    pub reservations: u64,
     /// Objects moved.
     pub moves: u64,
     /// Moves given up.

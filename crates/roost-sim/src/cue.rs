@@ -33,7 +33,7 @@ impl Cue {
             Self::Write => counters.writes,
             Self::Candidacy => sim.map.shard_ids().filter(stands).count() as u64,
             Self::Election => counters.elections,
-            Self::Move => counters.births + counters.moves,
+            Self::Move => counters.births + counters.reservations + counters.moves,
             Self::Replacement => {
                 let led = sim.statuses(id).into_iter().filter(|status| status.leader == Some(id));
                 led.filter(|status| status.members.len() > MEMBERS).map(|it| it.last.0).sum()

@@ -94,6 +94,7 @@ impl Sim {
     pub(crate) fn retire_counters(&mut self, node: &Node) {
         let counters = &node.context().counters;
         self.tally.add("births", counters.births);
+        self.tally.add("reservations", counters.reservations);
         self.tally.add("moves", counters.moves);
         self.tally.add("moves aborted", counters.moves_aborted);
         self.tally.add("elections", counters.elections);

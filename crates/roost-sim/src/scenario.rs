@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use roost_core::ids::NodeId;
+use roost_core::owner::RESERVATION_LIFETIME;
 
 use crate::dice::{Dice, ms, secs, us};
 use crate::{Cue, Flood, Nemesis, Seed, Sim, Tally, Traffic, metros};
@@ -41,6 +42,8 @@ pub fn run_seed(seed: Seed) -> Tally {
         outage(&mut sim, &mut traffic);
     } else if dice.chance(0.04) {
         flood(&mut sim, traffic);
+    } else if dice.chance(0.06) {
+        browse(&mut sim, &mut traffic);
     } else {
         storm(&mut sim, &mut traffic);
     }
@@ -74,6 +77,21 @@ fn storm(sim: &mut Sim, traffic: &mut Traffic) {
     sim.run_for(secs(3)); // For slow turns to end.
     sim.demand_answers_but_from(&[]);
     traffic.run_for(sim, ms(500));
+}
+
+/// Most calls only look, so ids are reserved and follow their callers. A second storm comes as the
+/// reservations go back to their registrars.
+fn browse(sim: &mut Sim, traffic: &mut Traffic) {
+    sim.wait_until_healthy();
+    traffic.mix.looks = sim.dice.pick(&[0.35, 0.5]);
+    traffic.welcome_newcomers(sim, 5);
+    let span = sim.dice.span(secs(1)..secs(4));
+    Nemesis::random(sim).run_for(sim, traffic, span);
+    sim.heal();
+    if sim.dice.bool() {
+        sim.run_for(RESERVATION_LIFETIME - span - secs(1));
+    }
+    storm(sim, traffic);
 }
 
 /// Members fail and a log moves, while it is written faster than it can be copied or nearly so.

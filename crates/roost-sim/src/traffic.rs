@@ -6,6 +6,7 @@ use roost_check::{Call, Class, Mode};
 use roost_core::ids::{NodeId, ObjectKey, SiteId};
 use roost_core::io::ClientId;
 use roost_core::request::{Operation, Placement};
+use roost_sdk::runtime;
 
 use crate::Sim;
 use crate::ask::{Ask, Object, plain_request};
@@ -33,6 +34,8 @@ pub struct Mix {
     pub bursts: f64,
     /// The chance that a write which had to wait is at once read back through every node.
     pub chases: f64,
+    /// Of the calls, those that are reads beyond the usual 45%.
+    pub looks: f64,
     /// Of the errands.
     pub bulky: f64,
     /// Of the reads.
@@ -97,6 +100,7 @@ impl Traffic {
             errands: dice.pick(&[0.0, 0.0, 0.2]),
             watches: dice.pick(&[0.0, 0.0, 0.1]),
             reviews: 0.0,
+            looks: 0.0,
             wishes: dice.pick(&[0.0, 0.5]),
             bursts: dice.pick(&[0.0, 0.0, 0.0, 0.6]),
             chases: dice.pick(&[0.0, 0.3, 0.6]),
@@ -110,6 +114,20 @@ impl Traffic {
 
     pub fn objects(&self) -> &[Object] {
         &self.objects
+    }
+
+    /// Adds ids that nothing has touched, and reads the diarists, which messages then find reserved.
+    pub fn welcome_newcomers(&mut self, sim: &mut Sim, count: usize) {
+        for _ in 0..count {
+            let id = format!("o{}", self.objects.len());
+            self.objects.push(Object::new(sim.dice.pick(&Class::ALL), &id));
+        }
+        for diarist in DIARISTS {
+            let diary = runtime::Call { method: "diary".to_owned(), args: "{}".into() };
+            let request = plain_request(&diarist_key(diarist), Operation::Read(diary));
+            let gateway = sim.any_gateway();
+            self.in_flight.push((sim.begin_request(gateway, request), None));
+        }
     }
 
     pub fn run_for(&mut self, sim: &mut Sim, span: Duration) {
@@ -201,7 +219,7 @@ impl Traffic {
 
     fn ask(&mut self, object: &Object, dice: &mut Dice) -> Ask {
         let session = Some(dice.u32(..SESSIONS));
-        if dice.chance(0.45) {
+        if dice.chance(0.45 + self.mix.looks) {
             let snapshot = dice.chance(self.mix.snapshots);
             let mode = if snapshot { Mode::Snapshot } else { Mode::Linearizable };
             let session = session.filter(|_| dice.bool());

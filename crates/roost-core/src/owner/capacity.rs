@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::inspect::{HotObject, hottest};
 use super::precopy::Setback;
+use super::reservation::Allowance;
 use super::tenure::Tenure;
 use crate::context::Context;
 use crate::ids::{ObjectKey, ShardId};
@@ -34,6 +35,7 @@ pub(super) struct Capacity {
     setbacks: VecDeque<(ObjectKey, Setback)>,
     rebalance_at: Instant,
     introductions: Ration,
+    reservations: Allowance,
     turns: u32,
     /// Turns a second, as of the last review.
     load: u32,
@@ -63,6 +65,10 @@ impl Capacity {
 
     pub fn allows_introduction(&mut self, now: Instant) -> bool {
         self.introductions.spend(now, INTRODUCTION_PACE, INTRODUCTION_PACE * INTRODUCTIONS_AT_ONCE)
+    }
+
+    pub fn allows_reservation(&mut self, now: Instant) -> bool {
+        self.reservations.spend(now)
     }
 
     pub fn welcomes_load(&self) -> bool {

@@ -1,7 +1,7 @@
 //! Finding objects. The directory gives hints: a stale entry costs a hop, never a second instance.
 //!
 //! Its one authority is over absence. An id's registrar, the shard that holds its slot, has an
-//! entry from the object's birth until it retires, and only the registrar can bear it.
+//! entry from the id's first write or reservation until it retires, and only it can make one.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -120,6 +120,12 @@ pub fn directory_entry(key: &ObjectKey, view: impl Fn(&Space) -> SpaceView) -> O
     view(&slot_space(Slot::of(key))).read(key.as_bytes())
 }
 
+/// Whether the object is empty, and its version too low to show since the last restore. Only its
+/// owner may answer then, which raises it.
+pub fn predates_restore(header: &Header, view: impl Fn(&Space) -> SpaceView) -> bool {
+    header.schema.is_none() && header.version < view(&VERSION_FLOOR).read(b"").unwrap_or_default()
+}
+
 /// The slot's floor if `shard` holds it, and otherwise the way towards it.
 fn floor_in(
     space: &SpaceView,
@@ -182,9 +188,21 @@ impl Owner<'_> {
         }
     }
 
+    /// An empty object reads as an unborn id would, so it too rises above the last restore.
+    pub fn lift_if_empty(&mut self, object: &mut Object) {
+        if object.life == Life::Here && predates_restore(&object.header, |it| self.log.space(it)) {
+            object.header.version = self.tenure.version_floor;
+            self.save(object, Patch::default());
+        }
+    }
+
     /// For a write. It also lifts an object that is older than the last restore above the floor.
     pub fn raise_version(&self, object: &mut Object) {
         object.header.version = object.header.version.max(self.tenure.version_floor).next();
+    }
+
+    pub fn holds_slot(&self, slot: Slot) -> bool {
+        self.floor(slot).is_ok()
     }
 
     fn floor(&self, slot: Slot) -> Result<Floor, Location> {
@@ -194,7 +212,7 @@ impl Owner<'_> {
     }
 
     fn notice_if_stray(&mut self, slot: Slot) {
-        let is_stray = self.cx.map.registrar(slot) != self.shard && self.floor(slot).is_ok();
+        let is_stray = self.cx.map.registrar(slot) != self.shard && self.holds_slot(slot);
         let strays = &mut self.tenure.stray_slots.queue;
         if is_stray && strays.len() < MAX_STRAY_SLOTS {
             strays.entry(slot).or_default();
@@ -207,9 +225,8 @@ impl Owner<'_> {
         spaces.into_iter().map(|space| self.log.last_write(space)).fold(LogIndex(0), LogIndex::max)
     }
 
-    /// Bears the object.
+    /// Enters the id in its slot, which makes this instance its one owner.
     pub fn register(&mut self, object: &mut Object) {
-        self.cx.counters.births += 1;
         self.rise_to_floor(object);
         self.inherit_receipts(object);
         object.life = Life::Here;
@@ -224,7 +241,7 @@ impl Owner<'_> {
     /// Tells the registrar of a move: at once if that is this shard, or else by the channel.
     pub fn announce(&mut self, object: ObjectKey, location: Location) {
         let slot = Slot::of(&object);
-        if self.floor(slot).is_ok() {
+        if self.holds_slot(slot) {
             self.on_located(object, location);
         } else {
             self.send_record(self.cx.map.registrar(slot), &Record::Located { object, location });

@@ -45,6 +45,8 @@ pub(super) const IMPORT_ROW: &[u8] = b"i";
 /// The files that imports have given the object its turn with. In a slot's space, followed by an
 /// object's key: those of an object that has retired.
 pub(super) const RECEIPTS: &[u8] = b"r";
+/// The object is empty, and is kept here for those who use its id.
+pub(super) const RESERVATION_ROW: &[u8] = b"v";
 /// The other rows are a copy that is still arriving.
 pub(super) const STAGING_ROW: &[u8] = b"s";
 

@@ -1,7 +1,7 @@
 //! The end of an object: deletion, expiry, and folding what is left into its slot's floor.
 //!
 //! A deleted object stays as an empty shell while it has idempotency keys, messages or effects to
-//! see through. Only then does it retire, and nothing of it is left.
+//! see through, or while its id is reserved. Only then does it retire, and nothing is left.
 
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use roost_sdk::runtime::Changes;
 use super::header::Header;
 use super::layout::{DATA_PREFIX, Edit, FAILED_EFFECTS_ROW};
 use super::object::Object;
+use super::reservation::RESERVATION_LIFETIME;
 use super::tenure::Owner;
 use crate::storage::Patch;
 use crate::time::Timestamp;
@@ -20,7 +21,7 @@ const RETIRE_AFTER: Duration = Duration::from_secs(15);
 
 impl Object {
     /// Whether even an empty object holds something that only a delete removes.
-    pub fn is_reserved(&self) -> bool {
+    pub fn is_kept(&self) -> bool {
         self.header.placed || self.header.importing
     }
 
@@ -33,8 +34,8 @@ impl Object {
         let Header { schema, next_task, awaited, sweep_at, time, .. } = self.header;
         let is_spent =
             schema.is_none() && next_task.is_none() && awaited == 0 && sweep_at.is_none();
-        (is_spent && !self.is_reserved())
-            .then(|| self.header.convergence.cluster_time(time + RETIRE_AFTER))
+        let idle = self.reservation.map_or(RETIRE_AFTER, |_| RESERVATION_LIFETIME);
+        (is_spent && !self.is_kept()).then(|| self.header.convergence.cluster_time(time + idle))
     }
 
     /// In the cluster's time.

@@ -9,6 +9,7 @@ use roost_sdk::runtime::{Call, Failure, Message};
 use serde::{Deserialize, Serialize};
 
 use super::agenda::Task;
+use super::birth::Touch;
 use super::directory::Found;
 use super::effects::EffectTicket;
 use super::layout::{AWAITED, Edit, Typed, UNSENT, decode, row};
@@ -216,7 +217,7 @@ impl Owner<'_> {
         if was_unborn {
             let map = &self.cx.map;
             let origin = map.has_shard(sender.shard).then(|| map.shard_site(sender.shard));
-            self.go_to_birth_site(object, origin, None, true);
+            self.go_to_birth_site(object, Touch { origin, hint: None, is_first: true });
         }
     }
 }

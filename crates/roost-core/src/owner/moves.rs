@@ -25,6 +25,9 @@ use crate::time::Timestamp;
 /// How long a pointer spares gateways with stale caches the way to the registrar.
 const POINTER_LIFETIME: Duration = Duration::from_secs(60);
 
+/// An object of less than this may move in one record.
+const SMALL_BYTES: usize = 16 << 10;
+
 const JOURNEY_KEPT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,10 +81,34 @@ pub(super) struct Leg {
 impl Owner<'_> {
     /// Moves an object that was born in this entry, and so is small, with no copy beforehand.
     pub fn depart_newborn(&mut self, object: &mut Object, destination: Destination) {
-        let mut patch = Patch::of_rows(self.log.space(&object.space).under(b"", None, usize::MAX));
-        patch.rows.remove(HEADER_ROW);
+        let rows = self.log.space(&object.space).under(b"", None, usize::MAX);
         let attempts = self.tenure.attempts.of(&object.key, None).collect();
-        self.depart(object, destination, None, Cargo { patch, attempts });
+        self.depart_whole(object, destination, Cargo { patch: Patch::of_rows(rows), attempts });
+    }
+
+    /// Moves the object with no copy beforehand, and says so, if one small record holds it.
+    ///
+    /// The target has no say, so a confined object never goes this way.
+    pub fn depart_if_small(&mut self, object: &mut Object, destination: &Destination) -> bool {
+        let page = self.log.space(&object.space).page(b"", None, SMALL_BYTES);
+        let mut cargo = Cargo { patch: Patch::of_rows(page.rows), attempts: Vec::new() };
+        let mut bytes = cargo.bytes();
+        cargo.attempts.extend(self.tenure.attempts.of(&object.key, None).take_while(|attempt| {
+            bytes += attempt.bytes();
+            bytes < SMALL_BYTES
+        }));
+        let is_small = page.more_after.is_none() && bytes < SMALL_BYTES;
+        let goes = is_small && destination.confined_to.is_empty();
+        if goes {
+            self.abort_transfer(&object.key);
+            self.depart_whole(object, destination.clone(), cargo);
+        }
+        goes
+    }
+
+    fn depart_whole(&mut self, object: &mut Object, destination: Destination, mut cargo: Cargo) {
+        cargo.patch.rows.remove(HEADER_ROW);
+        self.depart(object, destination, None, cargo);
     }
 
     pub fn depart(
@@ -107,7 +134,8 @@ impl Owner<'_> {
         let location = Location { shard, move_number, via: Some(via) };
         self.announce(object.key.clone(), location);
         // A newborn leaves from its registrar, whose entry is all the pointer that it needs.
-        self.vacate(object, location, transfer.is_some());
+        let leaves_pointer = transfer.is_some() || !self.holds_slot(Slot::of(&object.key));
+        self.vacate(object, location, leaves_pointer);
         location
     }
 

@@ -12,6 +12,7 @@ use super::header::Header;
 use super::input_gate::Waiting;
 use super::layout::{Edit, HEADER_ROW};
 use super::rate::Rate;
+use super::reservation::Reservation;
 use super::tenure::Owner;
 use crate::collections::Map;
 use crate::ids::{LogIndex, ObjectKey, ShardId};
@@ -36,6 +37,8 @@ pub(super) struct Object {
     /// As last saved, apart from `time`. For an unborn object, made up from its slot's floor.
     pub header: Header,
     pub life: Life,
+    /// Only while it is empty.
+    pub reservation: Option<Reservation>,
     /// Tells this instance from an earlier one of the same tenure.
     pub instance: u64,
     /// Of its class in this build, which may lack the class.
@@ -152,9 +155,13 @@ impl Owner<'_> {
         objects.instances += 1;
         objects.checks.push_back((self.cx.now.instant, key.clone(), objects.instances));
         let class = self.cx.classes.class(key.class());
+        let space = Space::from(key);
+        let may_be_reserved = life == Life::Here && header.schema.is_none();
+        let reservation = may_be_reserved.then(|| Reservation::of(&self.log.space(&space)));
         Box::new(Object {
             key: key.clone(),
-            space: key.into(),
+            space,
+            reservation: reservation.flatten(),
             header,
             life,
             instance: objects.instances,
@@ -203,6 +210,7 @@ impl Owner<'_> {
             self.register(object);
         }
         assert!(object.life == Life::Here, "{:?} was written after it left", object.key);
+        let patch = self.end_reservation(object, patch);
         self.arm(object);
         self.write(object, patch.with(HEADER_ROW.into(), &object.header.row()))
     }

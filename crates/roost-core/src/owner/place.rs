@@ -1,9 +1,8 @@
-//! Which site an object goes to: by its birth, its demand or a person's order.
-
-use std::time::Duration;
+//! Which site an object goes to after its birth: by its demand or a person's order.
 
 use roost_sdk::runtime::Failure;
 
+use super::birth::SET_UP_TIME;
 use super::confinement::would_lie_within;
 use super::moves::{Destination, Reason};
 use super::object::{Life, Object};
@@ -15,9 +14,6 @@ use crate::placement::{Advice, Grounds, Situation};
 use crate::request::{Delivery, Placement, Problem, Verdict};
 use crate::storage::Patch;
 use crate::time::age;
-
-/// How long the site that created an object elsewhere may work on it without drawing it back.
-const SET_UP_TIME: Duration = Duration::from_secs(3600);
 
 const MAX_ORDERS: usize = 16;
 const NO_PLACE: &str = "an object's five copies lie in its site and the four nearest, which must \
@@ -40,42 +36,6 @@ impl Owner<'_> {
     /// The site where a request came in, unless this node's map is too old to know it.
     pub fn origin(&self, delivery: &Delivery) -> Option<SiteId> {
         self.cx.map.find_node(delivery.reply_to.gateway).map(|node| node.site)
-    }
-
-    /// An empty object has just been written. It belongs in the hinted site, or else in the one
-    /// that its id names, or else in its caller's.
-    pub fn go_to_birth_site(
-        &mut self,
-        object: &mut Object,
-        origin: Option<SiteId>,
-        hint: Option<SiteId>,
-        is_newborn: bool,
-    ) {
-        if object.header.placed {
-            return;
-        }
-        let map = &self.cx.map;
-        let named = object.key.id().rsplit_once('@').and_then(|(_, name)| map.site_named(name));
-        let mut choices = [hint, named, origin].into_iter().flatten();
-        let Some((site, shard)) =
-            choices.find_map(|site| Some((site, shard_in(map, site, &object.key, &[])?)))
-        else {
-            return;
-        };
-        if let Some(office) = origin.filter(|&origin| hint.is_some() && origin != site) {
-            object.header.set_up_from = Some((office, self.cx.now.wall + SET_UP_TIME));
-            self.save(object, Patch::default());
-        }
-        // Better to be born far away than to wait in the channel to a shard that is down.
-        if site == self.site() || self.tenure.channels.is_stalled(shard) {
-            return;
-        }
-        let destination = Destination::new(shard, Reason::Birth, &object.header);
-        if is_newborn {
-            self.depart_newborn(object, destination);
-        } else if self.may_move(object) {
-            self.begin_transfer(object, destination);
-        }
     }
 
     pub fn follow_demand(&mut self, object: &mut Object, origin: SiteId, writes: bool) {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use roost_sdk::runtime::{Call, Caller, Changes, Completion, Failure};
 
 use super::agenda::{Task, TaskId};
+use super::birth::Touch;
 use super::header::TenantRows;
 use super::keys::KeyRow;
 use super::layout::{DATA_PREFIX, row};
@@ -103,6 +104,7 @@ impl Owner<'_> {
 
     fn start_request(&mut self, object: &mut Object, serving: Serving) -> Option<Turn> {
         let request = &serving.delivery.request;
+        self.lift_if_empty(object);
         if let Some(verdict) = self.verdict_on_repeat(object, &serving) {
             self.reply(object, &serving, verdict, false);
             return None;
@@ -272,6 +274,8 @@ impl Owner<'_> {
         let recorded = request.operation.writes() && (applied.is_some() || may_repeat);
         let logged = recorded || applied.is_some();
         let was_unborn = object.life == Life::Unborn;
+        // What a write has just emptied is left to retire.
+        let reserves = (applied.is_none() || was_unborn) && is_use(&request.operation, &answer);
         let Applied { mut patch, filled } = applied.unwrap_or_default();
         if recorded {
             object.header.time = object.time(self.cx.now.wall);
@@ -285,10 +289,14 @@ impl Owner<'_> {
             self.save(object, patch);
         }
         let origin = self.origin(delivery);
+        let touch = Touch { origin, hint: request.birth_site, is_first: was_unborn };
         if filled {
-            self.go_to_birth_site(object, origin, request.birth_site, was_unborn);
-        } else if let (Some(origin), Operation::Read(_) | Operation::Write(_)) =
-            (origin, &request.operation)
+            self.go_to_birth_site(object, touch);
+        } else if reserves && object.header.schema.is_none() {
+            self.reserve(object, touch, logged);
+        }
+        if let (false, Some(origin), Operation::Read(_) | Operation::Write(_)) =
+            (filled, origin, &request.operation)
         {
             self.follow_demand(object, origin, request.operation.writes());
             self.return_to_lane(object);
@@ -332,10 +340,11 @@ impl Owner<'_> {
         let edits = !was_empty && (delete || !rows.is_empty() || !timers.is_empty());
         let sends = !messages.is_empty() || !effects.is_empty();
         self.rise_to_floor(object);
-        if !(fills || edits || sends || delete && object.is_reserved()) {
+        if !(fills || edits || sends || delete && object.is_kept()) {
             return None;
         }
         self.cx.counters.writes += 1;
+        self.cx.counters.births += u64::from(fills && was_empty);
         self.raise_version(object);
         object.header.time = object.header.time.max(time);
         if delete {
@@ -364,6 +373,13 @@ impl Owner<'_> {
         patch.rows.extend(rows.into_iter().map(|(key, value)| (row(&[DATA_PREFIX, &key]), value)));
         Some(Applied { patch, filled: fills && was_empty })
     }
+}
+
+/// Whether a request shows that somebody near its gateway uses the id. A malformed call does not,
+/// nor does an operator's, and snapshot reads have their own way to be near.
+fn is_use(operation: &Operation, answer: &Answer) -> bool {
+    matches!(operation, Operation::Read(_) | Operation::Write(_) | Operation::Delete)
+        && matches!(answer.result, Ok(_) | Err(Failure::Refused { .. }))
 }
 
 /// What is left to do for a turn that changed its object.

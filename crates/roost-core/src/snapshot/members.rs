@@ -13,7 +13,7 @@ use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId};
 use crate::io::{Address, Letter};
-use crate::owner::{Presence, TenantRows};
+use crate::owner::{Presence, TenantRows, predates_restore};
 use crate::route::Router;
 use crate::shard::Shards;
 use crate::storage::Space;
@@ -54,9 +54,10 @@ impl Members {
             warm.read_at = cx.now.instant;
             warm.proofs.iter().any(|&(index, until)| index <= applied && is_fresh(cx, until))
         };
-        let rows = is_proved.then(|| shards.storage().committed(shard, &Space::from(object)))?;
+        let committed = |space: &Space| shards.storage().committed(shard, space);
+        let rows = is_proved.then(|| committed(&object.into()))?;
         let Presence::Here(header) = Presence::of(&rows) else { return None };
-        (!header.importing).then(|| State {
+        (!header.importing && !predates_restore(&header, committed)).then(|| State {
             version: header.version,
             schema: header.schema,
             owner: router.leading_site(cx, shards, shard),

@@ -14,7 +14,7 @@ use crate::collections::Map;
 use crate::context::Context;
 use crate::copier::RoundRobin;
 use crate::ids::{MoveNumber, ObjectKey, ShardId, Version};
-use crate::owner::{DATA_PREFIX, Header, Standing, TenantRows};
+use crate::owner::{DATA_PREFIX, Header, Standing, TenantRows, predates_restore};
 use crate::request::Location;
 use crate::shard::Shards;
 use crate::storage::Space;
@@ -151,6 +151,9 @@ impl Source {
         let committed = |space: &Space| shards.storage().committed(shard, space);
         let header = match Standing::of(object, shard, &cx.map, committed) {
             Standing::Here(header) if header.importing => return self.without_rows(News::Waiting),
+            Standing::Here(header) if predates_restore(&header, committed) => {
+                return self.without_rows(News::Unborn);
+            }
             Standing::Here(header) => header,
             Standing::Absent(_) => return self.without_rows(News::Unborn),
             Standing::Elsewhere(location) => return self.without_rows(News::Elsewhere(location)),

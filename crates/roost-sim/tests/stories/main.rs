@@ -20,6 +20,7 @@ mod placement;
 mod raw;
 mod relays;
 mod removed_rows;
+mod reservations;
 mod routing;
 mod seeds;
 mod snapshots;

@@ -120,6 +120,7 @@ impl Owner<'_> {
         let first_task = self.log.space(&object.space).under(TASK, None, 1).pop();
         object.header.next_task = first_task.map(|(row, _)| TaskId::of_row(&row));
         if page.last {
+            self.cx.counters.births += 1;
             object.header.schema = page.schema;
             self.adopt_failed_work(object);
         }

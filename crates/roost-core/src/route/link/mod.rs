@@ -333,6 +333,7 @@ impl Links {
     /// The packet that begins a pause tells the backlog, so that the peer allows for the pause.
     fn begin_pauses(&mut self, cx: &mut Context) {
         let excess = self.backlog.congestion.excess(cx.now.instant);
+        cx.congested_at = (!excess.is_zero()).then_some(cx.now.instant).or(cx.congested_at);
         for peer in self.pacer.begin_pauses(cx, excess) {
             if let Some(Entry { link, .. }) = self.links.get_mut(&peer) {
                 link.tell_backlog(cx, self.backlog.delay);

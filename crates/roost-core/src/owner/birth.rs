@@ -1,0 +1,88 @@
+//! Where an id's life begins: in the site that first uses it, wherever its registrar is.
+//!
+//! A first write sends the new object there. A first call that leaves the id empty sends it there
+//! too, as a [reservation](super::reservation). Either way the id leaves in the log entry that
+//! registers it, and the reply says where it went, so only that one call crosses to the registrar.
+
+use std::time::Duration;
+
+use super::moves::{Destination, Reason};
+use super::object::{Life, Object};
+use super::place::shard_in;
+use super::reservation::RENEW_AFTER;
+use super::tenure::Owner;
+use crate::ids::{ShardId, SiteId};
+use crate::storage::Patch;
+
+/// How long the site that created an object elsewhere may work on it without drawing it back.
+pub(super) const SET_UP_TIME: Duration = Duration::from_secs(3600);
+
+/// What a call says of where its object belongs.
+#[derive(Clone, Copy)]
+pub(super) struct Touch {
+    /// The caller's site, if this node's map has it.
+    pub origin: Option<SiteId>,
+    pub hint: Option<SiteId>,
+    /// The id was not registered before this call.
+    pub is_first: bool,
+}
+
+impl Owner<'_> {
+    /// An empty object has just been written.
+    pub fn go_to_birth_site(&mut self, object: &mut Object, touch: Touch) {
+        let Some((site, shard)) = self.birthplace(object, touch) else { return };
+        if let Some(office) = touch.origin.filter(|&it| touch.hint.is_some() && it != site) {
+            object.header.set_up_from = Some((office, self.cx.now.wall + SET_UP_TIME));
+            self.save(object, Patch::default());
+        }
+        if !self.is_worth_leaving_for(site, shard) {
+            return;
+        }
+        let destination = Destination::new(shard, Reason::Birth, &object.header);
+        if touch.is_first {
+            self.depart_newborn(object, destination);
+        } else if !self.depart_if_small(object, &destination) && self.may_move(object) {
+            self.begin_transfer(object, destination);
+        }
+    }
+
+    /// A call has left its object empty. `is_logged` if it has cost a log entry already.
+    pub fn reserve(&mut self, object: &mut Object, touch: Touch, is_logged: bool) {
+        let Some((site, shard)) = self.birthplace(object, touch) else { return };
+        let Some(origin) = touch.origin else { return };
+        let is_far = !self.cx.map.is_nearby(origin, self.site());
+        let mut reservation = object.reservation.unwrap_or_default();
+        let is_drawn = reservation.on_call(is_far) || touch.is_first;
+        let leaves = is_drawn && self.is_worth_leaving_for(site, shard);
+        let age = object.time(self.cx.now.wall).since(object.header.time);
+        // An id that belongs at its registrar is near already, and is best left unborn.
+        let is_due = object.reservation.map_or(!touch.is_first, |_| age >= RENEW_AFTER);
+        object.reservation = object.reservation.and(Some(reservation));
+        if !(leaves || is_due) || !(is_logged || self.may_reserve()) {
+            return;
+        }
+        if leaves && !touch.is_first {
+            reservation.count_move();
+        }
+        self.write_reservation(object, reservation);
+        if leaves {
+            self.depart_if_small(object, &Destination::new(shard, Reason::Birth, &object.header));
+        }
+    }
+
+    /// The hinted site, or else the one that the id names, or else the caller's. `None` if a person
+    /// has chosen, or an import will.
+    fn birthplace(&self, object: &Object, touch: Touch) -> Option<(SiteId, ShardId)> {
+        assert!(!matches!(object.life, Life::Left(_)), "{:?} is placed after it left", object.key);
+        let (map, key) = (&self.cx.map, &object.key);
+        let named = key.id().rsplit_once('@').and_then(|(_, name)| map.site_named(name));
+        let choices = [touch.hint, named, touch.origin].into_iter().flatten();
+        let mut places = choices.filter_map(|site| Some((site, shard_in(map, site, key, &[])?)));
+        places.next().filter(|_| !object.is_kept())
+    }
+
+    /// Better to be born far away than to wait in the channel to a shard that is down.
+    fn is_worth_leaving_for(&self, site: SiteId, shard: ShardId) -> bool {
+        site != self.site() && !self.tenure.channels.is_stalled(shard)
+    }
+}
