@@ -29,6 +29,17 @@ impl ShardMessage {
         self.priority() != Priority::Bulk && !self.notes.iter().any(elects)
     }
 
+    /// Whether it will be answered, so that the link's acknowledgement needs no packet of its own.
+    pub fn is_question(&self) -> bool {
+        let asks = |task: &Task| matches!(task, Task::Heartbeat | Task::Append { .. });
+        self.notes.iter().any(|note| matches!(&note.body, Body::Lead(lead) if asks(&lead.task)))
+    }
+
+    /// The size of the entries or rows that it carries.
+    pub fn load_bytes(&self) -> usize {
+        self.notes.iter().map(|note| note.body.load_bytes() as usize).sum()
+    }
+
     /// If it answers a poll, which is done at once: when that was sent, by the `receiver`'s clock.
     pub fn polled_at(&self, receiver: Incarnation) -> Option<Instant> {
         let answers =
