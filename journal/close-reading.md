@@ -80,8 +80,7 @@ We found nothing that loses data in the log's new layout, in eras, or in copies 
 These are from reading.
 
 - Work on an object whose schema is newer than its owner's build is not tried, so `roost failed` does not list it. To fail it instead
-  would let calls overtake its timers after the fix.
-- A higher schema forgets the fields that it drops. If their rows were never removed, a later field of that name can have another key type.
+  would let calls overtake its timers after the fix. `roost_build_lacks` has an alert.
 - The number of a piece of failed work can be given again once its object has retired and been born anew.
 - A watch whose every poll is refused as `overloaded` is not called stalled.
 - If `roost drain` runs twice at once for one node and only one run fails, that run can undo the other's drain.

@@ -53,6 +53,23 @@ turn, and would leave no way to say that one is gone for good. Matching by value
 Two things are still taken on trust: a changed value that is written over another is an edit of that other, and a null is the same
 as a missing member.
 
+## Where the members cannot be placed
+
+A value has no identity once it is read. When an old build edits an item of a `Vec`, or moves a value to another row, matching by
+likeness lost members. Such a turn now changes nothing and waits for a build that knows them, which P9 allows.
+
+## What no shape shows
+
+A type with no JSON schema says nothing of what is inside a tagged or untagged enum or a flattened struct. A required member that
+is renamed there fails loudly, but an optional one reads as its default, though its old value is kept. Three ways to close that
+were weighed and not built:
+
+| Option | Against it |
+|---|---|
+| Refuse to compile such a type | Released programs would stop compiling |
+| Fail a read whose row has an unknown member and lacks a known one | It also fails, for good, a member that was rightly removed before another was added |
+| Learn the members from serde's error messages | Some hundreds of lines of guessing, and an untagged enum still shows nothing |
+
 ## What it costs
 
 Every write is read back, since a walk over the value finds a NaN but not a member that is skipped when written and required when

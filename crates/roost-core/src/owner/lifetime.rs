@@ -67,9 +67,10 @@ impl Owner<'_> {
         self.save(object, Patch::default());
     }
 
-    /// A timer that crashes does not, or a bug could keep data beyond its time for good.
+    /// Whatever a deploy may yet put right does. It is alerted on, and an operator can discard it.
     fn has_work_that_defers_expiry(&self, object: &Object) -> bool {
-        self.failed_counts(&object.key).of(Cause::Unsupported) > 0
+        let counts = self.failed_counts(&object.key);
+        Cause::ALL.into_iter().any(|cause| cause.blames_the_build() && counts.of(cause) > 0)
             || self.has_failed_message(object)
     }
 

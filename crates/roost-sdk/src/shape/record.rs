@@ -91,7 +91,7 @@ impl ShapeRecord {
         }
         for (name, class) in &build.classes {
             let recorded = next.classes.entry(name.clone()).or_insert_with(|| class.clone());
-            problems.extend(fold(name, recorded, class, &self.retired));
+            problems.extend(fold(name, recorded, class, &mut next.retired));
             recorded.methods.clone_from(&class.methods);
             next.retired.remove(name);
         }
@@ -109,11 +109,11 @@ impl ShapeRecord {
     /// Takes in the record of an export, if this record's builds could have followed its builds.
     pub fn import(&mut self, exported: &Self) -> Result<(), Misfit> {
         let (mut next, mut problems) = (self.clone(), Vec::new());
-        let retired = &self.retired | &exported.retired;
+        next.retired.extend(exported.retired.iter().filter(|path| path.contains('.')).cloned());
         for (name, class) in &exported.classes {
             let mut merged = class.clone();
             if let Some(ours) = self.classes.get(name) {
-                problems.extend(fold(name, &mut merged, ours, &retired));
+                problems.extend(fold(name, &mut merged, ours, &mut next.retired));
                 merged.methods.clone_from(&ours.methods);
             } else {
                 // No build here has the class, so none need have it. One that brings it is checked.
@@ -121,7 +121,6 @@ impl ShapeRecord {
             }
             next.classes.insert(name.clone(), merged);
         }
-        next.retired.extend(exported.retired.iter().filter(|path| path.contains('.')).cloned());
         if !problems.is_empty() {
             return Err(Misfit(problems));
         }
@@ -195,7 +194,7 @@ fn fold(
     name: &str,
     recorded: &mut ClassShape,
     built: &ClassShape,
-    retired: &BTreeSet<String>,
+    retired: &mut BTreeSet<String>,
 ) -> Vec<String> {
     let (stored, schema) = (recorded.schema, built.schema);
     if schema < stored {
@@ -217,7 +216,12 @@ fn fold(
     });
     let mut problems: Vec<_> = moved.collect();
     if schema > stored {
-        *recorded = built.clone();
+        // The migration may leave a dropped field's rows, which a later build could misread.
+        let earlier = std::mem::replace(recorded, built.clone()).fields.into_iter();
+        for (field, shape) in earlier.filter(|(field, _)| !built.fields.contains_key(field)) {
+            retired.insert(format!("{name}.{field}"));
+            recorded.fields.insert(field, shape);
+        }
         return problems;
     }
 

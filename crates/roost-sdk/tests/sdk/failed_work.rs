@@ -182,6 +182,18 @@ fn an_object_does_not_expire_with_a_timer_that_a_rollback_cannot_run() {
 }
 
 #[test]
+fn an_object_does_not_expire_with_a_timer_that_panics_until_that_is_discarded() {
+    let world = world_that_panics_at_two();
+    world.call("b", Book::CALL.enter(1)).unwrap();
+    world.call("b", Book::CALL.enter_by_timer(2)).unwrap();
+    world.advance(Duration::from_hours(3));
+    assert_eq!(numbers(&world), [1]);
+    world.discard(&only_failed(&world, Kind::Timer, Cause::Crashed));
+    world.advance(Duration::from_hours(3));
+    assert!(numbers(&world).is_empty());
+}
+
+#[test]
 fn a_failing_timer_is_kept_until_it_is_replaced() {
     let world = world_that_panics_at_two();
     world.call("b", Book::CALL.enter_by_timer(2)).unwrap();

@@ -61,6 +61,18 @@ fn assert_refused<const N: usize>(builds: [App; N], reason: &str) {
 }
 
 #[test]
+fn a_field_that_a_schema_dropped_comes_back_only_as_it_was() {
+    let first = || hall!({ seats: Table<u32, bool> });
+    let without = || hall!(schema 2 { open: Cell<bool> });
+    let wider = hall!(schema 3 { open: Cell<bool>, seats: Table<u64, bool> });
+    assert_refused([first(), without(), wider], "`hall.seats` is stored as Table<u32, _>");
+    let same = hall!(schema 2 { open: Cell<bool>, seats: Table<u32, bool> });
+    assert_eq!(refusal_of_last([first(), without(), same]), None);
+    let more = hall!(schema 2 { open: Cell<bool>, name: Cell<String> });
+    assert_eq!(refusal_of_last([first(), without(), more]), None);
+}
+
+#[test]
 fn a_table_keeps_its_keys_whatever_the_schema() {
     let first = || hall!({ seats: Table<u32, bool> });
     let wider = "`hall.seats` is stored as Table<u32, _>, and is now Table<u64, _>";

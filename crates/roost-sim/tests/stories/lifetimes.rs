@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use roost_core::request::Operation;
-use roost_sdk::{App, Cell, Class, State, Turn, class};
+use roost_sdk::{App, Cell, Class, Refusal, State, Turn, class};
 use roost_sim::{Seed, Sim, metros, ms, object_key, plain_request, secs};
 use serde_json::json;
 
@@ -23,9 +23,15 @@ impl Draft {
     }
 
     #[roost(internal)]
-    fn publish(&mut self) {
-        assert!(!self.text.take().is_empty(), "there is nothing to publish");
+    fn publish(&mut self) -> Result<(), DraftRefusal> {
+        if self.text.take().is_empty() { Err(DraftRefusal::Empty) } else { Ok(()) }
     }
+}
+
+#[derive(Debug, thiserror::Error, Refusal)]
+enum DraftRefusal {
+    #[error("there is nothing to publish")]
+    Empty,
 }
 
 #[test]
@@ -90,7 +96,7 @@ fn a_cart_expires_thirty_days_after_its_last_write_though_it_sleeps() {
 }
 
 #[test]
-fn a_timer_that_keeps_failing_does_not_keep_its_object_from_expiring() {
+fn a_timer_that_keeps_refusing_does_not_keep_its_object_from_expiring() {
     let (mut sim, draft) = (Sim::new(Seed(7)), object_key("draft", "ann@nyc1"));
     let home = sim.node("nyc1");
     sim.install(App::new().with_class::<Draft>());

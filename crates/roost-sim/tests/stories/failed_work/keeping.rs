@@ -88,6 +88,25 @@ fn a_failing_timer_is_listed_until_it_is_replaced_or_discarded() {
     assert_eq!((numbers(&mut sim), count_failed(&sim)), (json!([1]), 0));
 }
 
+#[test]
+fn a_timer_that_panics_keeps_its_object_from_expiring_until_it_runs_or_is_discarded() {
+    for is_discarded in [false, true] {
+        let mut sim = cluster_of(with_book::<BookThatPanicsAtTwo>());
+        tell(&mut sim, &book(), "enter", json!({"number": 1}));
+        tell(&mut sim, &book(), "enter_after", json!({"number": 2, "after_ms": 1000}));
+        sim.run_for(secs(210));
+        let number = only_failed(&mut sim, &book()).number;
+        if is_discarded {
+            order(&mut sim, &book(), Discard(number)).unwrap();
+        } else {
+            deploy(&mut sim, good());
+        }
+        assert_eq!(numbers(&mut sim), if is_discarded { json!([1]) } else { json!([1, 2]) });
+        sim.run_for(secs(201));
+        assert_eq!(numbers(&mut sim), json!([]));
+    }
+}
+
 /// Returns the number of the book's timer too, which has backed off for minutes.
 fn cluster_with_failed_timer_of_deleted_book() -> (Sim, u64) {
     let mut sim = cluster_of(with_book::<BookThatPanicsAtTwo>());
