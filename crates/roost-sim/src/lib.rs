@@ -23,6 +23,7 @@ mod backups;
 mod calls;
 mod clients;
 mod clock;
+mod cpu;
 mod cue;
 pub mod decoders;
 pub mod diarist;
@@ -58,6 +59,7 @@ use std::time::Duration;
 pub use ask::{Ask, Object, object_key, plain_request};
 pub use audit::{Errand, diarist_key};
 pub use backups::{Backup, Meanwhile};
+pub use cpu::{CpuCosts, Work};
 pub use cue::Cue;
 pub use dice::{Seed, ms, poisson_gap, secs, us};
 pub use faults::Hazards;
@@ -98,6 +100,9 @@ pub struct Sim {
     machines: Vec<Machine>,
     network: network::Network,
     hazards: Hazards,
+    cpu_costs: Option<CpuCosts>,
+    /// Of all nodes, since it was last taken.
+    work: Work,
     wall_clocks: wall_clocks::WallClocks,
     clients: clients::Clients,
     watches: BTreeMap<ClientId, watches::Watching>,
@@ -168,6 +173,8 @@ impl Sim {
             map,
             network: Default::default(),
             hazards: Default::default(),
+            cpu_costs: None,
+            work: Work::default(),
             wall_clocks: Default::default(),
             clients: Default::default(),
             watches: Default::default(),

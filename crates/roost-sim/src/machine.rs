@@ -16,6 +16,7 @@ use roost_core::{Node, Start, codec};
 use roost_sdk::runtime::Classes;
 
 use crate::clock::Clock;
+use crate::cpu::{CpuCosts, Work};
 use crate::dice::{ms, us};
 use crate::flaws::{Build, Flaw};
 use crate::{Event, Sim, trace};
@@ -59,6 +60,8 @@ pub struct Process {
     pub inbox: VecDeque<Arrival>,
     /// Whatever arrives before this joins the next batch.
     busy_until: Duration,
+    /// What the step that lasts until then has yet to hand over.
+    unsent: Vec<Output>,
     /// The earliest [`Event::Wake`] on the agenda.
     wake_planned: Duration,
     /// It has left a batch open.
@@ -126,6 +129,16 @@ impl Sim {
         self.classes = Arc::new(app);
     }
 
+    /// From now on a node's work takes it this long.
+    pub fn charge_for_cpu(&mut self, costs: CpuCosts) {
+        self.cpu_costs = Some(costs);
+    }
+
+    /// What all nodes have done since this was last called.
+    pub fn take_work(&mut self) -> Work {
+        std::mem::take(&mut self.work)
+    }
+
     /// Starts a node that is down. A damaged disk is set aside for an empty one.
     pub fn start(&mut self, id: NodeId) {
         trace::enter(self.now, Some(id));
@@ -160,6 +173,7 @@ impl Sim {
             writing: Vec::new(),
             inbox: VecDeque::new(),
             busy_until: self.now,
+            unsent: Vec::new(),
             wake_planned: Duration::MAX,
             owes_flush: false,
             idle_steps: 0,
@@ -187,16 +201,25 @@ impl Sim {
 
     /// Steps the node only if it has asked for that, so a wrong `wake_at` shows as a stall.
     pub(crate) fn wake(&mut self, id: NodeId) {
-        if self.next_step(id).is_some_and(|at| at <= self.now) {
+        if self.is_due(id) {
+            let unsent = std::mem::take(&mut self.process(id).expect("it is due").unsent);
+            self.act_on(id, unsent);
+        }
+        if self.is_due(id) {
             self.step(id);
         }
         self.plan_wake(id);
     }
 
+    fn is_due(&self, id: NodeId) -> bool {
+        self.next_step(id).is_some_and(|at| at <= self.now)
+    }
+
     fn next_step(&self, id: NodeId) -> Option<Duration> {
         let machine = &self.machines[id.0 as usize];
         let process = machine.process.as_ref().filter(|process| !process.paused)?;
-        let wanted = match process.inbox.is_empty() && !process.owes_flush {
+        let is_idle = process.inbox.is_empty() && process.unsent.is_empty();
+        let wanted = match is_idle && !process.owes_flush {
             true => machine.clock.time_of(process.node.wake_at()),
             false => self.now,
         };
@@ -214,7 +237,12 @@ impl Sim {
     fn step(&mut self, id: NodeId) {
         trace::enter(self.now, Some(id));
         let now = self.machines[id.0 as usize].clock.read(self.now);
-        let had_input = self.process(id).is_some_and(|process| process.take_in(now));
+        let Some(process) = self.process(id) else { return };
+        let packets = process.inbox.iter().filter(|it| matches!(it, Arrival::Packet { .. }));
+        let mut work =
+            Work { wake_ups: 1, packets_received: packets.count() as u64, ..Work::default() };
+        let writes_before = process.node.context().counters.writes;
+        let had_input = process.take_in(now);
         let worked = self.run_turns(id, now) || had_input;
 
         let Some(process) = &mut self.machines[id.0 as usize].process else { return };
@@ -226,7 +254,11 @@ impl Sim {
             process.node.flush(now, &mut outputs);
         }
         let longest_us = if process.owes_flush { 1000 } else { 100 };
-        process.busy_until = self.now + us(self.dice.u64(10..longest_us));
+        work.writes = process.node.context().counters.writes - writes_before;
+        work.count(&outputs);
+        self.work += work;
+        let took = self.cpu_costs.map(|costs| costs.of_driver(&work));
+        process.busy_until = self.now + took.unwrap_or_else(|| us(self.dice.u64(10..longest_us)));
         let idle = !worked && outputs.is_empty() && process.node.wake_at() <= now.instant;
         let has_flushed = u32::from(!process.owes_flush);
         process.idle_steps = if idle { process.idle_steps + has_flushed } else { 0 };
@@ -237,11 +269,15 @@ impl Sim {
         self.assert_leases_of(id);
         self.assert_time_of(id);
 
-        outputs.retain(|_| !is_doomed || self.dice.bool());
-        self.act_on(id, outputs);
         if is_doomed {
+            outputs.retain(|_| self.dice.bool());
+            self.act_on(id, outputs);
             self.tally.note("fault: crash in mid-step");
             self.crash(id);
+        } else if took.is_some() {
+            self.process(id).expect("it has just stepped").unsent = outputs;
+        } else {
+            self.act_on(id, outputs);
         }
     }
 

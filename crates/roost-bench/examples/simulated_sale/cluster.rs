@@ -1,6 +1,7 @@
 //! The simulator, as the benchmark's cluster.
 
 use std::fmt;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -11,7 +12,7 @@ use roost_core::cluster::{Noise, Topology};
 use roost_core::ids::SiteId;
 use roost_core::io::ClientId;
 use roost_core::request;
-use roost_sim::{Ask, Object, Seed, Sim, Weather, us};
+use roost_sim::{Ask, CpuCosts, Object, Seed, Sim, Weather, Work, us};
 use serde::Serialize;
 
 use crate::packets::PacketKinds;
@@ -23,8 +24,9 @@ pub struct Cluster {
     sim: Sim,
     open: HashMap<ClientId, Ask>,
     random: fastrand::Rng,
-    /// Packets sent and steps taken, as measuring began and ended.
-    marks: Vec<[u64; 2]>,
+    /// What was done before measuring began, and then until it ended.
+    marks: Vec<Work>,
+    cpu_costs: CpuCosts,
     kinds: PacketKinds,
 }
 
@@ -32,6 +34,9 @@ pub struct Cluster {
 pub struct Costs {
     packets_per_write: f64,
     wake_ups_per_write: f64,
+    syncs_per_write: f64,
+    /// Of all nodes, by the simulator's costs.
+    cpu_micros_per_request: f64,
     packets_per_write_by_kind: Vec<(&'static str, f64)>,
 }
 
@@ -42,16 +47,31 @@ impl Cluster {
         sim.nodes().for_each(|id| sim.restart(id));
         sim.wait_until_healthy();
         let random = fastrand::Rng::with_seed(seed);
-        Self { sim, open: HashMap::default(), random, marks: Vec::new(), kinds: Default::default() }
+        let (open, marks, kinds) = Default::default();
+        Self { sim, open, random, marks, cpu_costs: CpuCosts::MEASURED, kinds }
+    }
+
+    pub fn limit(&mut self, cpu_costs: Option<CpuCosts>, packets_per_second: Option<NonZeroU32>) {
+        if let Some(costs) = cpu_costs {
+            self.cpu_costs = costs;
+            self.sim.charge_for_cpu(costs);
+        }
+        if let Some(cap) = packets_per_second {
+            self.sim.nodes().for_each(|id| self.sim.cap_network(id, cap.get()));
+        }
     }
 
     pub fn costs(&self, writes: u64) -> Costs {
-        let [packets, steps] =
-            [0, 1].map(|nth| (self.marks[1][nth] - self.marks[0][nth]) as f64 / writes as f64);
+        let work = &self.marks[1];
+        let [packets, wake_ups, syncs] =
+            [work.packets_sent, work.wake_ups, work.syncs].map(|it| it as f64 / writes as f64);
+        let cpu_micros = self.cpu_costs.of_all_threads(work).as_micros();
         let by_kind = self.kinds.shares().map(|(kind, share)| (kind, share * packets));
         Costs {
             packets_per_write: packets,
-            wake_ups_per_write: steps,
+            wake_ups_per_write: wake_ups,
+            syncs_per_write: syncs,
+            cpu_micros_per_request: cpu_micros as f64 / work.requests as f64,
             packets_per_write_by_kind: by_kind.collect(),
         }
     }
@@ -114,18 +134,19 @@ impl Simulated for Cluster {
     }
 
     fn mark(&mut self) {
-        self.marks.push([self.sim.packets_sent(), self.sim.steps()]);
+        self.marks.push(self.sim.take_work());
     }
 }
 
 impl fmt::Display for Costs {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { packets_per_write, wake_ups_per_write, packets_per_write_by_kind } = self;
+        let Self { packets_per_write, wake_ups_per_write, syncs_per_write, .. } = self;
+        writeln!(f, "{:.0} µs of CPU for each request, by the model", self.cpu_micros_per_request)?;
         write!(
             f,
-            "for each write: {wake_ups_per_write:.2} wake-ups and {packets_per_write:.2} packets"
+            "for each write: {wake_ups_per_write:.2} wake-ups, {syncs_per_write:.2} syncs and {packets_per_write:.2} packets"
         )?;
-        let mut kinds = packets_per_write_by_kind.iter();
+        let mut kinds = self.packets_per_write_by_kind.iter();
         kinds.try_for_each(|(kind, packets)| write!(f, "\n  {kind:<24}{packets:8.3}"))
     }
 }

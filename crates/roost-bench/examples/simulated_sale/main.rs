@@ -6,14 +6,16 @@
 mod cluster;
 mod packets;
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use roost_bench::OnSale;
 use roost_bench::rehearsal::Rehearsal;
 use roost_core::cluster::Topology;
+use roost_sim::CpuCosts;
 
 use crate::cluster::Cluster;
 
@@ -33,6 +35,12 @@ struct Options {
     seconds: u32,
     #[arg(long, default_value_t = 3)]
     warmup: u32,
+    /// Make work take time: this many times what it took real processes
+    #[arg(long, value_name = "FACTOR", num_args = 0..=1, default_missing_value = "1", value_parser = factor)]
+    cpu: Option<f64>,
+    /// The most packets that a node can send in a second, beyond which they queue
+    #[arg(long, value_name = "PACKETS")]
+    network_cap: Option<NonZeroU32>,
     /// [default: a fresh one]
     #[arg(long)]
     seed: Option<u64>,
@@ -46,6 +54,12 @@ struct Options {
     sale: OnSale,
 }
 
+fn factor(text: &str) -> Result<f64> {
+    let factor = text.parse()?;
+    ensure!((0.01..=100.0).contains(&factor), "it must be from 0.01 to 100");
+    Ok(factor)
+}
+
 fn main() -> Result<ExitCode> {
     let options = Options::parse();
     let path = options.topology.display();
@@ -53,6 +67,7 @@ fn main() -> Result<ExitCode> {
     let topology = Topology::parse(&json).with_context(|| format!("{path}"))?;
     let seed = options.seed.unwrap_or_else(|| fastrand::u32(..).into());
     let mut cluster = Cluster::start(&topology, options.nodes_per_site, seed);
+    cluster.limit(options.cpu.map(|it| CpuCosts::MEASURED.scaled(it)), options.network_cap);
     let rehearsal = Rehearsal {
         sale: &options.sale,
         topology: &topology,
