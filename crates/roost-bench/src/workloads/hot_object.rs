@@ -15,6 +15,9 @@ pub struct HotObject {
     /// Requests a second to other objects in the queue's site
     #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(1..))]
     neighbour_rate: u32,
+    /// Give each join an idempotency key of its own, as plain HTTP clients do
+    #[arg(long)]
+    fresh_keys: bool,
 }
 
 impl Workload for HotObject {
@@ -28,7 +31,7 @@ impl Workload for HotObject {
             Some(join(crowd.site(rng), nth))
         });
         let neighbours = Registers::bystanders(&[home], self.neighbour_rate.into());
-        Ok(Plan::of(joins)
+        Ok(Plan { fresh_keys: self.fresh_keys, ..Plan::of(joins) }
             .with_stream(neighbours)
             .with_study(ByFamily { family: queue.family, names: ["hot object", "neighbours"] }))
     }
