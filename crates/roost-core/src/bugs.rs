@@ -29,6 +29,15 @@ pub enum Bug {
     ForgottenMailInTransit,
     /// An effect's key is made from its object's version, as if a request had recorded it.
     ForgottenLineage,
+    /// A follower reports an entry to a gateway before it is synced.
+    ReportBeforeSync,
+    UnconfirmedReport,
+    /// A gateway answers once two members have synced the entry.
+    TwoReports,
+    /// A gateway counts what members say of an index, whatever their term.
+    ReportsOfAnyTerm,
+    /// A leader proves its committed rows fresh, though a gateway may know of later ones.
+    UndatedProof,
 }
 
 #[cfg(debug_assertions)]

@@ -11,7 +11,7 @@ use crate::ids::{NodeId, ObjectKey, ShardId};
 use crate::owner::{EffectTicket, ShardLetter, backup};
 use crate::request::{Answer, Delivery, Location, Reply, Request, Response, Verdict};
 use crate::route::RouteMessage;
-use crate::shard::ShardMessage;
+use crate::shard::{CommitNews, Condition, ShardMessage};
 use crate::snapshot::SnapshotLetter;
 use crate::storage::{DiskEvent, DiskTask};
 use roost_sdk::runtime::Caller;
@@ -99,6 +99,9 @@ impl PeerMessage {
 pub enum Letter {
     Delivery(Delivery),
     Reply(Reply),
+    /// No client may see it until the condition is met.
+    Provisional(Condition, Reply),
+    CommitNews(CommitNews),
     Shard(ShardLetter),
     Snapshot(SnapshotLetter),
     /// To a gateway that used the object just before it moved, or is near it.
@@ -108,7 +111,11 @@ pub enum Letter {
 impl Letter {
     pub fn priority(&self) -> Priority {
         match self {
-            Self::Delivery(_) | Self::Reply(_) | Self::Located(..) => Priority::Request,
+            Self::Delivery(_)
+            | Self::Reply(_)
+            | Self::Provisional(..)
+            | Self::CommitNews(_)
+            | Self::Located(..) => Priority::Request,
             Self::Shard(letter) => letter.priority(),
             Self::Snapshot(letter) => letter.priority(),
         }

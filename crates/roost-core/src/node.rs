@@ -200,6 +200,10 @@ impl Node {
                     owners.on_letter(cx, shards, shard, letter);
                 }
                 (_, Letter::Reply(reply)) => router.on_reply(cx, shards, reply),
+                (_, Letter::Provisional(condition, reply)) => {
+                    router.on_provisional(cx, shards, condition, reply);
+                }
+                (_, Letter::CommitNews(news)) => router.on_commit_news(cx, shards, news),
                 (_, Letter::Located(object, location)) => router.learn(cx, &object, Some(location)),
                 (to, Letter::Snapshot(letter)) => snapshots.on_letter(cx, shards, to, letter),
                 (Address::Node(_), Letter::Delivery(_) | Letter::Shard(_)) => {}

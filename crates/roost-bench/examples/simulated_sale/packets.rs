@@ -5,12 +5,15 @@ use roost_core::io::PeerMessage;
 use roost_sim::Packet;
 
 /// Each with the mark that it leaves in a message's debug form.
-const KINDS: [(&str, &str); 12] = [
+const KINDS: [(&str, &str); 15] = [
     ("detoured", "path: Relay("),
     ("entries", "task: Append"),
     ("followers' acks", "body: Ack("),
     ("requests", "Letter(Delivery("),
     ("replies", "Letter(Reply("),
+    ("provisional replies", "Letter(Provisional("),
+    ("reports to gateways", "CommitNews(Synced"),
+    ("commits to gateways", "CommitNews(Committed"),
     ("snapshot feeds", "Letter(Snapshot("),
     ("heartbeats", "task: Heartbeat"),
     ("news of commits", "task: Notice"),

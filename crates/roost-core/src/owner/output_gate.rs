@@ -2,6 +2,8 @@
 //!
 //! An answer that committed nothing itself also waits for the lease, checked after its turn. If
 //! the leader loses its place, each held request is told exactly what is known of it.
+//!
+//! A reply with a shortcut leaves sooner, as a provisional one, and its gateway holds it instead.
 
 use std::collections::VecDeque;
 
@@ -12,10 +14,13 @@ use crate::context::Context;
 use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId};
 use crate::io::{Address, EffectRun, Letter, Output};
 use crate::request::{Delivery, Location, Reply, ReplyTo, Timing, Verdict};
+use crate::shard::Condition;
 use crate::time::Instant;
 
 pub(super) enum Held {
     Reply(HeldReply),
+    /// The gateway has the reply. It needs a verdict only if the leader loses its place.
+    Provisional(ReplyTo),
     Forward(ShardId, Box<Delivery>),
     Letter(ShardId, ShardLetter),
     Located(NodeId, ObjectKey, Location),
@@ -29,6 +34,17 @@ pub(super) struct HeldReply {
     pub logged: bool,
     pub timing: Timing,
     pub since: Option<Instant>,
+}
+
+impl HeldReply {
+    fn into_reply(self, now: Instant) -> Reply {
+        let commit = self.since.map(|since| now - since).unwrap_or_default();
+        Reply {
+            copy: self.to.copy,
+            verdict: self.verdict,
+            timing: Timing { commit, ..self.timing },
+        }
+    }
 }
 
 impl Held {
@@ -48,13 +64,11 @@ impl Held {
 
     fn send(self, cx: &mut Context) {
         match self {
-            Self::Reply(HeldReply { to, verdict, mut timing, since, .. }) => {
-                timing.commit = since.map(|since| cx.now.instant - since).unwrap_or_default();
-                cx.post(
-                    Address::Node(to.gateway),
-                    Letter::Reply(Reply { copy: to.copy, verdict, timing }),
-                );
+            Self::Reply(held) => {
+                let to = Address::Node(held.to.gateway);
+                cx.post(to, Letter::Reply(held.into_reply(cx.now.instant)));
             }
+            Self::Provisional(_) => {}
             Self::Forward(shard, delivery) => {
                 cx.post(Address::Shard(shard), Letter::Delivery(*delivery))
             }
@@ -73,17 +87,55 @@ pub(super) struct OutputGate {
     held: VecDeque<(LogIndex, Held)>,
     /// Durable, but the lease had run out. A renewal proves that no other leader came between.
     unleased: Vec<Held>,
+    /// Until the next flush decides which way they go.
+    new_answers: Vec<(LogIndex, HeldReply)>,
+    /// Replies with a shortcut, until the leader has synced their entry. Sorted by index.
+    unsynced: VecDeque<(LogIndex, HeldReply)>,
 }
 
 impl OutputGate {
     pub fn hold(&mut self, until: LogIndex, held: Held) {
         let until = if Bug::OpenOutputGate.is_planted() { LogIndex(0) } else { until };
-        // A write's place is at the back, and a search through a busy gate is slow.
-        if self.held.back().is_none_or(|(last, _)| *last <= until) {
-            return self.held.push_back((until, held));
+        match held {
+            Held::Reply(reply @ HeldReply { verdict: Verdict::Answered { .. }, .. }) => {
+                self.new_answers.push((until, reply));
+            }
+            held => insert(&mut self.held, until, held),
         }
-        let position = self.held.partition_point(|(index, _)| *index <= until);
-        self.held.insert(position, (until, held));
+    }
+
+    /// Asks for a shortcut for each new answer. Comes before [`Self::send_provisional`].
+    pub fn take_shortcuts(&mut self, mut try_shortcut: impl FnMut(LogIndex, NodeId) -> bool) {
+        for (until, reply) in self.new_answers.drain(..) {
+            if try_shortcut(until, reply.to.gateway) {
+                insert(&mut self.unsynced, until, reply);
+            } else {
+                insert(&mut self.held, until, Held::Reply(reply));
+            }
+        }
+    }
+
+    /// Of the replies with a shortcut that rest on entries up to `through`, sends those that have a
+    /// `condition`. The others wait like any reply. Comes before [`Self::release`].
+    pub fn send_provisional(
+        &mut self,
+        cx: &mut Context,
+        through: LogIndex,
+        leased: bool,
+        condition: impl Fn(LogIndex, NodeId) -> Option<Condition>,
+    ) {
+        while let Some((index, held)) = self.unsynced.pop_front_if(|(index, _)| *index <= through) {
+            let to = held.to;
+            match condition(index, to.gateway).filter(|_| held.logged || leased) {
+                Some(condition) => {
+                    cx.counters.provisional_replies += 1;
+                    let reply = held.into_reply(cx.now.instant);
+                    cx.post(Address::Node(to.gateway), Letter::Provisional(condition, reply));
+                    insert(&mut self.held, index, Held::Provisional(to));
+                }
+                None => insert(&mut self.held, index, Held::Reply(held)),
+            }
+        }
     }
 
     pub fn raise_epoch(&mut self, epoch: Epoch) {
@@ -114,12 +166,21 @@ impl OutputGate {
         committed: LogIndex,
         leader: Option<NodeId>,
     ) {
+        self.take_shortcuts(|_, _| false);
+        self.send_provisional(cx, LogIndex(u64::MAX), false, |_, _| None);
+        // Even if its entry is committed, the news of that will no longer go out.
+        for (_, held) in &self.held {
+            if let Held::Provisional(to) = held {
+                cx.post_verdict(*to, Verdict::Unknown { shard });
+            }
+        }
         self.release(cx, committed, false);
         for held in self.unleased.into_iter().chain(self.held.into_iter().map(|(_, held)| held)) {
             match held {
                 Held::Reply(HeldReply { to, logged: true, .. }) => {
                     cx.post_verdict(to, Verdict::Unknown { shard });
                 }
+                Held::Provisional(_) => {}
                 Held::Reply(reply) => disown(cx, shard, leader, reply.to),
                 Held::Forward(_, delivery) => disown(cx, shard, leader, delivery.reply_to),
                 // If their cause commits after all, the next leader finds it in the rows.
@@ -127,6 +188,14 @@ impl OutputGate {
             }
         }
     }
+}
+
+fn insert<T>(queue: &mut VecDeque<(LogIndex, T)>, until: LogIndex, item: T) {
+    // A write's place is at the back, and a search through a busy gate is slow.
+    if queue.back().is_none_or(|(last, _)| *last <= until) {
+        return queue.push_back((until, item));
+    }
+    queue.insert(queue.partition_point(|(index, _)| *index <= until), (until, item));
 }
 
 /// Tells a gateway that its copy changed nothing, and to look for the leader.

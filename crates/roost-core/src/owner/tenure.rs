@@ -185,7 +185,11 @@ impl<'a> Owner<'a> {
         self.flush_channels();
         self.evict_idle_objects();
         let leased = self.log.holds_lease(self.cx.now.instant);
-        self.tenure.output.release(self.cx, self.log.committed(), leased);
+        let (log, me, output) = (&mut self.log, self.cx.me, &mut self.tenure.output);
+        output.take_shortcuts(|index, gateway| log.try_shortcut(self.cx, index, gateway));
+        let condition = |index, gateway| log.condition(me, index, gateway);
+        output.send_provisional(self.cx, log.synced().max(log.committed()), leased, condition);
+        output.release(self.cx, log.committed(), leased);
         self.tenure.unflushed = false;
     }
 

@@ -1,11 +1,13 @@
 //! What the post carries.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::ClusterMap;
 use crate::ids::{NodeId, ObjectKey, ShardId};
 use crate::io::{Address, Letter, Priority};
-use crate::request::{Location, Reply, Verdict};
+use crate::request::{Location, Verdict};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Envelope {
@@ -63,7 +65,7 @@ impl Envelope {
     }
 
     pub fn is_reply(&self) -> bool {
-        matches!(self.content, Content::Letter(Letter::Reply(_)))
+        matches!(self.content, Content::Letter(Letter::Reply(_) | Letter::Provisional(..)))
     }
 
     /// Whether an answer is likely to come back, on which an acknowledgement can ride.
@@ -76,6 +78,7 @@ impl Envelope {
     pub fn is_hearsay(&self) -> bool {
         match &self.content {
             Content::Letter(Letter::Snapshot(letter)) => letter.is_expendable(),
+            Content::Letter(Letter::CommitNews(news)) => !news.is_awaited(),
             Content::Letter(_) => false,
             Content::Note(note) => matches!(note, Note::WhereIs { .. } | Note::Sighted { .. }),
         }
@@ -83,7 +86,16 @@ impl Envelope {
 
     /// Whether a second copy would do no harm.
     pub fn may_repeat(&self) -> bool {
-        self.is_reply() || matches!(self.content, Content::Note(_))
+        self.is_reply()
+            || matches!(self.content, Content::Note(_) | Content::Letter(Letter::CommitNews(_)))
+    }
+
+    /// How long it may wait for a packet to ride on, wherever it is going.
+    pub fn patience(&self) -> Duration {
+        match self.content {
+            Content::Letter(Letter::CommitNews(news)) => news.patience(),
+            _ => Duration::ZERO,
+        }
     }
 
     /// The leader that this envelope reveals to every node that it passes.
@@ -109,10 +121,9 @@ impl Envelope {
 
 /// The shard in which a reply says that its object is.
 pub(super) fn answering_shard(letter: &Letter) -> Option<ShardId> {
-    match letter {
-        Letter::Reply(Reply { verdict: Verdict::Answered { location, .. }, .. }) => {
-            location.map(|location| location.shard)
-        }
+    let (Letter::Reply(reply) | Letter::Provisional(_, reply)) = letter else { return None };
+    match reply.verdict {
+        Verdict::Answered { location, .. } => location.map(|location| location.shard),
         _ => None,
     }
 }

@@ -1,12 +1,14 @@
 //! Getting a request to its object and the answer back, and letters to shards and nodes.
 //!
-//! Everything here is a hint. A wrong one costs hops or time, and never a right answer.
+//! Everything here but the `commit_gate` is a hint. A wrong one costs hops or time, and never a right answer.
 //!
 //! - The `gateway` sees a client's request through, however many copies that takes.
+//! - The `commit_gate` holds a provisional reply until its entry is committed.
 //! - The `post` carries a letter to a node or to a shard's leader, and a request at most once.
 //! - A `link` carries the post between two nodes, and goes round when the direct way is slow.
 
 mod backlog;
+mod commit_gate;
 mod envelope;
 mod errand;
 mod errands;
@@ -25,8 +27,9 @@ use crate::context::Context;
 use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
 use crate::io::{Address, ClientId, Letter};
 use crate::request::{Location, Reply, Request};
-use crate::shard::{ShardMessage, Shards};
+use crate::shard::{CommitNews, Condition, ShardMessage, Shards};
 use crate::time::Instant;
+use commit_gate::CommitGate;
 use envelope::Note;
 use farewell::Farewell;
 use gateway::Gateway;
@@ -35,12 +38,13 @@ use post::{Arrival, Post};
 
 pub struct Router {
     gateway: Gateway,
+    commit_gate: CommitGate,
     post: Post,
 }
 
 impl Router {
     pub fn new(cx: &mut Context) -> Self {
-        Self { gateway: Gateway::new(cx), post: Post::new(cx) }
+        Self { gateway: Gateway::new(cx), commit_gate: CommitGate::default(), post: Post::new(cx) }
     }
 
     /// Acts as the request's gateway, and responds to the client exactly once.
@@ -56,6 +60,24 @@ impl Router {
 
     pub fn on_reply(&mut self, cx: &mut Context, shards: &Shards, reply: Reply) {
         self.gateway.on_reply(cx, shards, &mut self.post, reply);
+    }
+
+    pub fn on_provisional(
+        &mut self,
+        cx: &mut Context,
+        shards: &Shards,
+        condition: Condition,
+        reply: Reply,
+    ) {
+        for reply in self.commit_gate.on_provisional(cx.now.instant, condition, reply) {
+            self.gateway.on_reply(cx, shards, &mut self.post, reply);
+        }
+    }
+
+    pub fn on_commit_news(&mut self, cx: &mut Context, shards: &Shards, news: CommitNews) {
+        for reply in self.commit_gate.on_news(cx.now.instant, news) {
+            self.gateway.on_reply(cx, shards, &mut self.post, reply);
+        }
     }
 
     /// Returns any replication that came by a detour, and its sender.
@@ -101,7 +123,7 @@ impl Router {
         cx: &mut Context,
         shards: &Shards,
     ) -> Option<(Address, Letter)> {
-        let Self { gateway, post } = self;
+        let Self { gateway, post, .. } = self;
         loop {
             match post.next_arrival(cx, shards)? {
                 Arrival::Letter(to, letter) => return Some((to, letter)),
@@ -124,6 +146,7 @@ impl Router {
     /// Acts on timeouts. Called on every flush, so it is cheap when none is due.
     pub fn tick(&mut self, cx: &mut Context, shards: &Shards) {
         self.post.tick(cx, shards);
+        self.commit_gate.tick(cx.now.instant);
         self.gateway.tick(cx, shards, &mut self.post);
     }
 

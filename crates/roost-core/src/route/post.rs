@@ -346,7 +346,8 @@ impl Post {
         }
         let forwarder = ways(cx, &envelope).find(|&node| self.is_responsive(cx, node));
         let next = forwarder.unwrap_or(envelope.target);
-        self.links.send(cx, next, envelope, Duration::ZERO);
+        let patience = envelope.patience();
+        self.links.send(cx, next, envelope, patience);
     }
 
     /// Whether to choose the node where others would do as well. A frozen one fails this long

@@ -1,11 +1,14 @@
 //! Which followers a leader sends to at once. A commit and a lease each need only two of the four.
 //!
 //! A new entry goes to the two that have lately been fastest, and the others get it in a later
-//! batch. If the commit is late, everyone gets everything, and the follower that was late is no
+//! batch. An entry with a `shortcut` goes to the two that are best placed for its gateways.
+//! If the commit is late, everyone gets everything, and the follower that was late is no
 //! longer among the fastest. Heartbeats go to the same two, and to everyone at a roll call or when
 //! the last one did not renew the lease.
 
 use std::time::Duration;
+
+use smallvec::SmallVec;
 
 use super::leadership::Leadership;
 use super::ledger::Ledger;
@@ -14,6 +17,7 @@ use super::membership::QUORUM;
 use super::peers::Peers;
 use super::progress::Progress;
 use super::timing::{BEAT, BEATS_PER_ROLL_CALL, LEASE};
+use crate::cluster::MEMBERS;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::time::Instant;
@@ -22,10 +26,29 @@ const NEEDED: usize = QUORUM - 1;
 /// Followers that were slow may be quick again, and must not then wait for their leader's disk.
 const LATEST_OWN_SYNC: Duration = Duration::from_millis(3);
 
+/// Followers that make a quorum with their leader, the faster first.
+pub type Pair = [NodeId; NEEDED];
+
+/// An entry that is not yet committed.
+#[derive(Clone, Copy)]
+pub struct Flight {
+    pub sent_at: Instant,
+    /// Who got it first, unless everyone did.
+    pub pair: Option<Pair>,
+    /// The pair was chosen for gateways, and may not be the fastest.
+    is_steered: bool,
+}
+
+impl Flight {
+    fn steered_to(&self) -> Option<Pair> {
+        self.pair.filter(|_| self.is_steered)
+    }
+}
+
 #[derive(Clone, Copy)]
 pub enum Audience {
     Nobody,
-    Fastest([NodeId; NEEDED]),
+    Two(Pair),
     Everyone,
 }
 
@@ -33,7 +56,7 @@ impl Audience {
     pub fn includes(self, follower: &Progress) -> bool {
         match self {
             Self::Nobody => false,
-            Self::Fastest(nodes) => nodes.contains(&follower.node),
+            Self::Two(nodes) => nodes.contains(&follower.node),
             Self::Everyone => true,
         }
     }
@@ -50,45 +73,58 @@ impl Leadership {
         let Some(fastest) = self.fastest(cx, peers, ledger.log()) else {
             return Audience::Everyone;
         };
-        let hedge_at = oldest + peers.patience(cx, fastest[NEEDED - 1]);
+        let awaited = oldest.steered_to().unwrap_or(fastest);
+        let hedge_at = oldest.sent_at + peers.patience(cx, awaited[NEEDED - 1]);
         if cx.now.instant >= hedge_at {
             cx.counters.late_commits += u64::from(was_on_time);
             return Audience::Everyone;
         }
         self.hedge_at = Some(hedge_at);
-        Audience::Fastest(fastest)
+        Audience::Two(self.uncommitted.back().and_then(Flight::steered_to).unwrap_or(fastest))
     }
 
-    /// When the leader's own copy of a new entry is needed: not before enough followers have
-    /// answered. On a busy node it shares a sync with some other shard's entry before that.
-    pub fn own_sync_wanted_at(&self, cx: &Context, peers: &Peers, log: &Log) -> Instant {
-        let slower = self.fastest(cx, peers, log).map(|fastest| fastest[NEEDED - 1]);
-        let wait = slower.map_or(Duration::ZERO, |node| peers.latency(cx, node));
-        cx.now.instant + wait.min(LATEST_OWN_SYNC)
+    /// Notes that an entry is about to be appended, and returns when the leader's own copy is
+    /// needed: not before enough followers have answered. On a busy node it shares a sync with some
+    /// other shard's entry before that.
+    pub fn launch(&mut self, cx: &Context, peers: &Peers, log: &Log) -> Instant {
+        let (now, steered) = (cx.now.instant, self.steer(cx, peers, log));
+        let plan = steered.or_else(|| {
+            let fastest = self.fastest(cx, peers, log)?;
+            Some((fastest, peers.latency(cx, fastest[NEEDED - 1])))
+        });
+        let (pair, wait) = plan.unzip();
+        self.uncommitted.push_back(Flight { sent_at: now, pair, is_steered: steered.is_some() });
+        now + wait.unwrap_or_default().min(LATEST_OWN_SYNC)
     }
 
     /// Who gets a heartbeat that is not a roll call, besides any follower that [`is_overdue`].
     pub fn beat_audience(&self, cx: &Context, peers: &Peers, log: &Log) -> Audience {
         let was_renewed = self.lease_until - cx.now.instant > LEASE - BEAT * 3 / 2;
         let fastest = self.fastest(cx, peers, log).filter(|_| was_renewed);
-        fastest.map_or(Audience::Everyone, Audience::Fastest)
+        fastest.map_or(Audience::Everyone, Audience::Two)
     }
 
-    /// Fastest first. `None` unless there are two that would be enough.
-    fn fastest(&self, cx: &Context, peers: &Peers, log: &Log) -> Option<[NodeId; NEEDED]> {
-        let (now, membership) = (cx.now.instant, log.membership());
-        let mut best = [(Duration::MAX, cx.me); NEEDED + 1];
-        for follower in &self.followers {
-            let counts = membership.voters.contains(&follower.node) && follower.is_fit(now, log);
-            if counts && !follower.draining {
-                let latency = peers.latency(cx, follower.node).max(follower.waited(now));
-                best[NEEDED] = (latency, follower.node);
-                best.sort_unstable();
-            }
-        }
-        let fastest: [NodeId; NEEDED] = std::array::from_fn(|rank| best[rank].1);
-        let is_enough = membership.has_quorum(|node| node == cx.me || fastest.contains(&node));
-        is_enough.then_some(fastest)
+    /// `None` unless there are two that would be enough.
+    pub fn fastest(&self, cx: &Context, peers: &Peers, log: &Log) -> Option<Pair> {
+        let fastest = self.ranked(cx, peers, log).first_chunk::<NEEDED>()?.map(|(_, node)| node);
+        let is_among = |node| node == cx.me || fastest.contains(&node);
+        log.membership().has_quorum(is_among).then_some(fastest)
+    }
+
+    /// The followers that can be counted on, fastest first, each with its latency of late.
+    pub fn ranked(
+        &self,
+        cx: &Context,
+        peers: &Peers,
+        log: &Log,
+    ) -> SmallVec<[(Duration, NodeId); MEMBERS]> {
+        let (now, voters) = (cx.now.instant, &log.membership().voters);
+        let counts =
+            |it: &&Progress| voters.contains(&it.node) && it.is_fit(now, log) && !it.draining;
+        let timed = |it: &Progress| (peers.latency(cx, it.node).max(it.waited(now)), it.node);
+        let mut ranked: SmallVec<_> = self.followers.iter().filter(counts).map(timed).collect();
+        ranked.sort_unstable();
+        ranked
     }
 }
 

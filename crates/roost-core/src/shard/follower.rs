@@ -5,7 +5,9 @@ use super::ledger::Ledger;
 use super::log::{Entry, Position};
 use super::message::{Ack, Body, Has, Lead, Sender, Task};
 use super::replica::{Promise, Replica, Role};
+use super::shortcut::{EntryId, OwedReports};
 use super::timing::PROMISE;
+use crate::bugs::Bug;
 use crate::context::Context;
 use crate::copier::Pass;
 use crate::ids::{LogIndex, NodeId};
@@ -31,6 +33,7 @@ pub struct Following {
     pub caught_up_at: Option<Instant>,
     /// The pass of the last piece of a copy, if that had to be dropped.
     pub missed: Option<Pass>,
+    pub owed: OwedReports,
     /// `None` if an ack is due even with nothing new to report.
     reported: Option<(Has, Option<Pass>)>,
 }
@@ -47,6 +50,7 @@ impl Following {
             is_heard: true,
             caught_up_at: None,
             missed: None,
+            owed: OwedReports::default(),
             reported: None,
         }
     }
@@ -121,6 +125,19 @@ impl Replica {
     pub fn owe_ack(&mut self) {
         if let Role::Following(following) = &mut self.role {
             following.reported = None;
+        }
+    }
+
+    /// Tells the gateways that wait for it what an ack would tell the leader, if that would count.
+    pub fn flush_reports(&mut self, cx: &mut Context) {
+        let Role::Following(following) = &mut self.role else { return };
+        if self.ledger.is_whole() && (self.confirmed || Bug::UnconfirmedReport.is_planted()) {
+            let index = match Bug::ReportBeforeSync.is_planted() {
+                true => following.verified,
+                false => following.verified.min(self.ledger.durable()),
+            };
+            let (shard, term) = (self.ledger.shard, self.ledger.term());
+            following.owed.send(cx, EntryId { shard, term, index });
         }
     }
 

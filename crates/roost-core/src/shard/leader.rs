@@ -3,9 +3,11 @@
 use super::leadership::Leadership;
 use super::ledger::Ledger;
 use super::log::Payload;
+use super::peers::Peers;
 use super::roster;
+use super::shortcut::Condition;
 use crate::context::Context;
-use crate::ids::{LogIndex, SiteId, Term};
+use crate::ids::{LogIndex, NodeId, SiteId, Term};
 use crate::storage::{Patch, Space, SpaceView, Storage};
 use crate::time::Instant;
 
@@ -16,6 +18,8 @@ pub struct Leader<'a> {
     pub(super) ledger: &'a Ledger,
     pub(super) leadership: &'a mut Leadership,
     pub(super) storage: &'a mut Storage,
+    pub(super) peers: &'a Peers,
+    pub(super) is_confirmed: bool,
 }
 
 impl Leader<'_> {
@@ -41,8 +45,25 @@ impl Leader<'_> {
         self.storage.staged_index(self.ledger.shard, space).unwrap_or(self.committed())
     }
 
+    /// A gateway may know of later commits, so rows that go by this need [a date](super::Shards::current_at).
     pub fn committed(&self) -> LogIndex {
         self.ledger.commit()
+    }
+
+    /// The leader's own copy is synced through here.
+    pub fn synced(&self) -> LogIndex {
+        self.ledger.durable()
+    }
+
+    /// Has followers tell the gateway when they have synced the entry, if that would save time.
+    pub fn try_shortcut(&mut self, cx: &Context, index: LogIndex, gateway: NodeId) -> bool {
+        self.leadership.try_shortcut(cx, self.peers, self.ledger, index, gateway)
+    }
+
+    /// `Some` if a reply that rests on the entry may go to the gateway now, as a provisional one.
+    /// The gateway is then told when the entry commits.
+    pub fn condition(&self, me: NodeId, index: LogIndex, gateway: NodeId) -> Option<Condition> {
+        self.leadership.condition(me, self.ledger, index, gateway).filter(|_| self.is_confirmed)
     }
 
     /// Whether no other leader can have committed anything by `now`.

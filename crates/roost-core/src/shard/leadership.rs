@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::ShardEvent;
 use super::election::Mandate;
+use super::fanout::Flight;
 use super::handover::Handover;
 use super::host::Host;
 use super::ledger::{Ledger, Record};
@@ -13,6 +14,7 @@ use super::membership::{Membership, QUORUM};
 use super::message::{Ack, Body, Has, Sender};
 use super::progress::Progress;
 use super::replica::{Replica, Role};
+use super::shortcut::Shortcuts;
 use super::timing::{BEAT, LEASE, SILENCE};
 use crate::bugs::Bug;
 use crate::context::Context;
@@ -34,8 +36,9 @@ pub struct Leadership {
     pub is_serving: bool,
     /// The size of what the owner has written since the last flush, if it has.
     pub open_bytes: Option<u64>,
-    /// When each uncommitted entry was appended, oldest first.
-    pub uncommitted: VecDeque<Instant>,
+    /// One for each uncommitted entry of this term, oldest first.
+    pub uncommitted: VecDeque<Flight>,
+    pub shortcuts: Shortcuts,
     /// When to stop relying on the fastest followers alone.
     pub hedge_at: Option<Instant>,
     pub handover: Option<Handover>,
@@ -111,10 +114,9 @@ impl Replica {
     pub fn append(&mut self, cx: &Context, host: &mut Host, payload: Payload) {
         let Role::Leading(leadership) = &mut self.role else { return };
         assert!(leadership.open_bytes.is_none(), "the open entry has the next index");
-        leadership.uncommitted.push_back(cx.now.instant);
         let (after, commit) = (self.ledger.log().last_index(), self.ledger.commit());
         let entries = vec![Entry { term: self.ledger.term(), payload }];
-        let wanted = leadership.own_sync_wanted_at(cx, &host.peers, self.ledger.log());
+        let wanted = leadership.launch(cx, &host.peers, self.ledger.log());
         self.ledger.record_by(
             &mut host.storage,
             Record::Entries { after, entries, commit },

@@ -90,6 +90,11 @@ pub enum Body {
         hint: LogIndex,
         sent: Instant,
     },
+    /// Asks a follower to tell the gateway once it has synced the entry.
+    Report {
+        index: LogIndex,
+        gateway: NodeId,
+    },
     /// Tells a leader that the note's term has replaced its own.
     Outdated,
     /// The leader of `term` has stepped down, and will never use its lease again.
@@ -121,7 +126,9 @@ impl Body {
 
     pub fn priority(&self) -> Priority {
         match self {
-            Self::Lead(Lead { task: Task::Append { .. }, .. }) => Priority::Request,
+            Self::Lead(Lead { task: Task::Append { .. }, .. }) | Self::Report { .. } => {
+                Priority::Request
+            }
             Self::Lead(Lead { task: Task::Copy(..), .. }) => Priority::Bulk,
             _ => Priority::Lease,
         }

@@ -3,7 +3,7 @@
 //! An entry is committed once members in three of five sites have synced it, and from then on it is
 //! in the log of every later leader. That holds through any loss or delay of messages, any crash,
 //! and up to two members at once that return with an old or empty disk. A leader that
-//! [holds its lease](Leader::holds_lease) knows of everything that is committed.
+//! [holds its lease](Leader::holds_lease) has everything that is committed in its log.
 //!
 //! The protocol is Raft, with these additions:
 //!
@@ -11,6 +11,7 @@
 //! - When too few are confirmed, all five *recover* in two rounds (`election`, `leadership`).
 //! - Followers *promise* not to vote for a while, which makes the lease (`follower`, `timing`).
 //! - Entries go first to the fastest two followers (`fanout`, `replication`).
+//! - Followers tell a nearby gateway what they have synced, which saves it a hop (`shortcut`).
 //! - A shard picks its own leader (`handover`) and members (`repair`, `catch_up`, `removal`).
 
 mod catch_up;
@@ -38,6 +39,7 @@ mod repair;
 mod replica;
 mod replication;
 mod roster;
+mod shortcut;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -55,13 +57,16 @@ pub use self::ledger::Holding;
 use self::ledger::{Ledger, Logged, Record};
 use self::log::{Base, Position};
 use self::membership::Membership;
+pub(crate) use self::membership::QUORUM;
 pub use self::message::ShardMessage;
 use self::message::{Body, Sender};
 pub use self::persist::founding_preamble;
 use self::replica::{Replica, Role};
 use self::replication::Due;
+pub use self::shortcut::{CommitNews, Condition, EntryId};
 pub use self::status::{ShardRole, ShardStatus, Status};
 use self::timing::{BEAT, BEATS_PER_ROLL_CALL, SILENCE};
+use crate::bugs::Bug;
 use crate::context::Context;
 use crate::ids::{LogIndex, NodeId, ShardId, Term};
 use crate::storage::{Damage, Disk, DiskEvent, Storage};
@@ -206,6 +211,7 @@ impl Shards {
         let due = Due { beat, roll_call: beat && self.beats == 0, lazy };
         for replica in self.replicas.values_mut() {
             replica.flush_entries(cx, host, due);
+            replica.flush_reports(cx);
             replica.flush_ack(host);
         }
         host.outbox.flush(cx, &host.peers, host.storage.synced());
@@ -236,12 +242,14 @@ impl Shards {
 
     /// `Some` from [`ShardEvent::Leading`] until [`ShardEvent::SteppedDown`].
     pub fn leader(&mut self, shard: ShardId) -> Option<Leader<'_>> {
-        let Replica { ledger, role, .. } = self.replicas.get_mut(&shard)?;
+        let Replica { ledger, role, confirmed, .. } = self.replicas.get_mut(&shard)?;
         let Role::Leading(leadership) = role else { return None };
         leadership.is_serving.then_some(Leader {
             ledger,
             leadership,
             storage: &mut self.host.storage,
+            peers: &self.host.peers,
+            is_confirmed: *confirmed,
         })
     }
 
@@ -254,6 +262,15 @@ impl Shards {
     pub fn holds_lease(&self, shard: ShardId, now: Instant) -> bool {
         let leadership = self.replicas.get(&shard).and_then(Replica::leadership);
         leadership.is_some_and(|leadership| leadership.holds_lease(now))
+    }
+
+    /// If this node holds the lease: the latest moment at which its committed rows were sure to have
+    /// every write that had been answered. It is `now` unless an entry with a shortcut is in flight.
+    pub fn current_at(&self, shard: ShardId, now: Instant) -> Option<Instant> {
+        let replica = self.replicas.get(&shard)?;
+        let leadership = replica.leadership().filter(|it| it.holds_lease(now))?;
+        let at = leadership.ahead_of_gateways_at(now, replica.ledger.commit());
+        Some(if Bug::UndatedProof.is_planted() { now } else { at })
     }
 
     /// Who leads, or is being handed the lead, as far as this node knows as a member. It may be

@@ -16,7 +16,7 @@ const PING_INTERVAL: Duration = Duration::from_millis(600);
 const PROBATION: Duration = Duration::from_secs(2);
 
 /// Assumed of a peer's disk until it has been timed.
-const TYPICAL_SYNC: Duration = Duration::from_micros(500);
+pub const TYPICAL_SYNC: Duration = Duration::from_micros(500);
 
 /// Bounds on how much longer than usual an ack may take. The upper one is what a link that has just
 /// turned slow can cost, beyond the round trip to another member.

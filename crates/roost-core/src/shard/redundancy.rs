@@ -27,7 +27,7 @@ impl Leadership {
         let is_current = |member| self.has_current_copy(member, now, ledger);
         self.holds_lease(now)
             && ledger.log().membership().has_quorum(is_current)
-            && self.uncommitted.front().is_none_or(|&oldest| now - oldest < LONGEST_LAG)
+            && self.uncommitted.front().is_none_or(|oldest| now - oldest.sent_at < LONGEST_LAG)
     }
 }
 

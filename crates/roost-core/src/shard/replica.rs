@@ -94,6 +94,13 @@ impl Replica {
             }
             Body::Canvass(canvass) => self.on_canvass(cx, host, from, is_current, canvass),
             Body::Ballot(ballot) => self.on_ballot(cx, host, from, is_current, ballot),
+            Body::Report { index, gateway } => {
+                if let Role::Following(following) = &mut self.role
+                    && is_current
+                {
+                    following.owed.add(index, gateway);
+                }
+            }
             Body::Enquiry => self.tell_of_members(host, from.node, true),
             Body::Members(base) => self.on_members(cx, host, base),
         }

@@ -184,6 +184,7 @@ impl Leadership {
                 host.lazy_at.get_or_insert(now + LAZY_DELAY);
             }
         }
+        self.flush_shortcuts(cx, host, ledger, eager);
     }
 
     /// Frees the log that no follower needs. Returns how far all of them have it, and from where

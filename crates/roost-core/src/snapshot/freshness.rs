@@ -2,7 +2,9 @@
 //!
 //! A node stamps a question with its own monotonic clock. A leader that holds its lease when it
 //! answers knows the newest committed state, so that state was the newest at some moment after the
-//! stamp. A relay passes on only as much time as its own proof had left when the question came.
+//! stamp. If a gateway may have seen a commit first, the proof is shorter by as long as that can
+//! have been so.
+//! A relay passes on only as much time as its own proof had left when the question came.
 
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use super::letter::Stamp;
 use crate::bugs::Bug;
 use crate::context::Context;
 use crate::ids::ShardId;
+use crate::shard::Shards;
 use crate::time::Instant;
 
 /// How long a proof lasts. On clocks that run 10% slow, that is still under two seconds.
@@ -30,6 +33,12 @@ impl Stamp {
     pub(super) fn proves_until(self, cx: &Context, fresh_for: Duration) -> Instant {
         if self.start == start(cx) { self.at + fresh_for } else { Instant::default() }
     }
+}
+
+/// Until when a leader's committed rows may be served. In the past on any other node.
+pub fn own_proof(cx: &Context, shards: &Shards, shard: ShardId) -> Instant {
+    let current_at = shards.current_at(shard, cx.now.instant);
+    current_at.map_or(Instant::default(), |at| unless_paused(cx, at + FRESH_FOR))
 }
 
 pub fn is_fresh(cx: &Context, until: Instant) -> bool {

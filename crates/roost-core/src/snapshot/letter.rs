@@ -33,11 +33,12 @@ pub enum SnapshotLetter {
         from: NodeId,
         stamp: Stamp,
     },
-    /// At some moment after the stamp, nothing beyond `index` was committed.
+    /// The rows as of `index`, or any later ones, may be served for `fresh_for` after the stamp.
     Committed {
         shard: ShardId,
         stamp: Stamp,
         index: LogIndex,
+        fresh_for: Duration,
     },
 }
 

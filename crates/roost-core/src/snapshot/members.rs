@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::freshness::{FRESH_FOR, is_fresh, next_renewal};
+use super::freshness::{is_fresh, next_renewal, own_proof};
 use super::letter::{SnapshotLetter, Stamp};
 use super::turns::State;
 use crate::collections::Map;
@@ -48,7 +48,7 @@ impl Members {
     ) -> Option<State> {
         let applied = shards.applied(shard)?;
         let is_proved = if shards.leads(shard) {
-            shards.holds_lease(shard, cx.now.instant)
+            cx.now.instant < own_proof(cx, shards, shard)
         } else {
             let warm = self.warm.entry(shard).or_default();
             warm.read_at = cx.now.instant;
@@ -72,18 +72,18 @@ impl Members {
         from: NodeId,
         stamp: Stamp,
     ) {
-        if let Some(leader) =
-            shards.leader(shard).filter(|leader| leader.holds_lease(cx.now.instant))
-        {
-            let letter = SnapshotLetter::Committed { shard, stamp, index: leader.committed() };
+        let fresh_for = own_proof(cx, shards, shard) - cx.now.instant;
+        if let Some(leader) = shards.leader(shard).filter(|_| !fresh_for.is_zero()) {
+            let letter =
+                SnapshotLetter::Committed { shard, stamp, index: leader.committed(), fresh_for };
             cx.post(Address::Node(from), Letter::Snapshot(letter));
         }
     }
 
-    pub fn on_answer(&mut self, cx: &Context, shard: ShardId, stamp: Stamp, index: LogIndex) {
+    pub fn on_answer(&mut self, cx: &Context, shard: ShardId, index: LogIndex, until: Instant) {
         if let Some(warm) = self.warm.get_mut(&shard) {
             warm.proofs.retain(|&(_, until)| cx.now.instant < until);
-            warm.proofs.push((index, stamp.proves_until(cx, FRESH_FOR)));
+            warm.proofs.push((index, until));
         }
     }
 

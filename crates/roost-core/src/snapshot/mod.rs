@@ -132,8 +132,8 @@ impl Snapshots {
                 Members::on_question(cx, shards, shard, from, stamp);
             }
             (Address::Node(_), SnapshotLetter::AskCommitted { .. }) => {}
-            (_, SnapshotLetter::Committed { shard, stamp, index }) => {
-                self.members.on_answer(cx, shard, stamp, index);
+            (_, SnapshotLetter::Committed { shard, stamp, index, fresh_for }) => {
+                self.members.on_answer(cx, shard, index, stamp.proves_until(cx, fresh_for));
             }
         }
     }

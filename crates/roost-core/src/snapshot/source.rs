@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::feed::{Feed, Offer, SUBSCRIPTION, tell};
-use super::freshness::FRESH_FOR;
+use super::freshness::own_proof;
 use super::letter::{Head, News, Rank, Step, Subscribe};
 use crate::collections::Map;
 use crate::context::Context;
@@ -171,8 +171,7 @@ impl Source {
         }
         let location = Location { shard, move_number, via: None };
         let head = Head { version, schema, confined_to, location, owner: cx.site() };
-        let fresh_until =
-            if shards.holds_lease(shard, now) { now + FRESH_FOR } else { Instant::default() };
+        let fresh_until = own_proof(cx, shards, shard);
         Some(Offer::Rows { head, rows: Arc::new(TenantRows(committed(&space))), fresh_until })
     }
 

@@ -1,10 +1,13 @@
 //! Which objects there are, a page of one shard's directory at a time.
 
+use std::time::Duration;
+
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_core::ids::{ObjectKey, ShardId, Version};
 use roost_core::owner::backup::{SlotTraffic, registered};
 use roost_core::owner::{Inspection, objects_with_failed_work};
 use roost_core::request::Operation;
+use roost_core::storage::ShardView;
 use serde::{Deserialize, Serialize};
 
 use super::ledger::SYSTEM_TENANT;
@@ -14,6 +17,9 @@ use crate::{Handle, clock};
 /// The node does nothing else while it reads a page.
 pub const MAX_LISTED: usize = 500;
 const INSPECTIONS_AT_ONCE: usize = 32;
+/// Longer than a commit takes anywhere.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(2);
+const COMMIT_POLL: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Name {
@@ -71,14 +77,27 @@ pub struct Summary {
     pub size_is_exact: bool,
 }
 
-/// Only the leaseholder answers, so no object whose birth was acknowledged is missing.
-pub(super) fn list(node: &Handle, query: ListQuery) -> Result<Listing, Problem> {
+/// The shard's committed rows, once they have every write that has been answered by now. Only the
+/// leaseholder can tell, and a gateway may see a commit just before it does.
+async fn current_view(node: &Handle, shard: ShardId) -> Option<ShardView> {
+    let asked = clock::now().instant;
+    while clock::now().instant < asked + COMMIT_TIMEOUT {
+        let (current_at, view) = node.with_node(|core| {
+            let current_at = core.shards().current_at(shard, clock::now().instant)?;
+            Some((current_at, core.shards().storage().shard_view(shard)))
+        })?;
+        if current_at >= asked {
+            return Some(view);
+        }
+        tokio::time::sleep(COMMIT_POLL).await;
+    }
+    None
+}
+
+/// No object whose birth was acknowledged is missing.
+pub(super) async fn list(node: &Handle, query: ListQuery) -> Result<Listing, Problem> {
     let ListQuery { shard, after, limit, failing } = query;
-    let view = node.with_node(|core| {
-        let shards = core.shards();
-        let leads = shards.leads(shard) && shards.holds_lease(shard, clock::now().instant);
-        leads.then(|| shards.storage().shard_view(shard))
-    });
+    let view = current_view(node, shard).await;
     let view =
         view.ok_or_else(|| Problem::new(503, "not_leader", "another node leads the shard"))?;
     let (after, limit) = (after.as_ref().map(Name::key).transpose()?, limit.min(MAX_LISTED));

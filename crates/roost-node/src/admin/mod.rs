@@ -79,7 +79,9 @@ pub(crate) async fn serve(
         "/v1/admin/activity" if methods.take(Method::GET) => {
             json(&activity::Activity::sample(node).await)
         }
-        "/v1/admin/list" if methods.take(Method::POST) => json(&catalog::list(node, parse(body)?)?),
+        "/v1/admin/list" if methods.take(Method::POST) => {
+            json(&catalog::list(node, parse(body)?).await?)
+        }
         "/v1/admin/summaries" if methods.take(Method::PUT) => {
             json(&catalog::summarize(node, parse(body)?).await?)
         }

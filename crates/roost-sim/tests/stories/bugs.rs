@@ -122,10 +122,12 @@ fn a_reply_that_skips_the_output_gate() {
 #[test]
 fn a_write_applied_for_each_copy() {
     catches(Bug::ForgottenAttempts, "broken by log", |sim, _, owner| {
-        let (log, gateway) = (Object::new(Class::Log, "sales@nyc1"), sim.node("nyc5"));
+        let (log, gateway) = (Object::new(Class::Log, "sales@nyc1"), sim.node("lon1"));
         sim.call(owner, &log, Call::Append { value: 1 });
         sim.cut_one_way(&[owner], &[gateway]);
+        let is_written = Cue::Write.comes(sim);
         let append = sim.begin(gateway, Ask::new(&log, Call::Append { value: 2 }));
+        assert!(sim.run_until(secs(1), is_written));
         sim.run_for(ms(4));
         sim.crash(owner);
         sim.wait_for(append);
@@ -153,6 +155,87 @@ fn a_snapshot_of_any_age() {
         for _ in 0..30 {
             sim.begin(reader, read.clone());
             sim.run_for(ms(100));
+        }
+    });
+}
+
+#[test]
+fn a_report_before_the_sync() {
+    catches(Bug::ReportBeforeSync, "Durable broken", |sim, register, owner| {
+        let (gateway, others) = (sim.node("nyc2"), sim.others(&[owner]));
+        others.iter().for_each(|&id| sim.hang_disk(id));
+        try_puts(sim, gateway, register);
+        sim.destroy(owner);
+        others.iter().for_each(|&id| sim.restart(id));
+        sim.start(owner);
+        get(sim, gateway, register);
+    });
+}
+
+#[test]
+fn an_answer_on_two_reports() {
+    catches(Bug::TwoReports, "Durable broken", |sim, register, owner| {
+        let (gateway, survivor) = (sim.node("nyc2"), sim.node("nyc3"));
+        sim.isolate(&[owner, gateway]);
+        try_puts(sim, gateway, register);
+        [owner, gateway].into_iter().for_each(|id| sim.destroy(id));
+        get(sim, survivor, register);
+    });
+}
+
+/// A member helps to elect the next leader and forgets that, while the last has yet to give up.
+#[test]
+fn a_report_by_an_unconfirmed_member() {
+    catches(Bug::UnconfirmedReport, "Durable broken", |sim, register, owner| {
+        let [gateway, forgetful, survivor] = ["nyc2", "nyc3", "nyc4"].map(|site| sim.node(site));
+        sim.run_for(ms(100));
+        let old_disk = sim.copy_disk(forgetful);
+        sim.drift_clock(owner, -47_000);
+        sim.isolate(&[owner, gateway]);
+        let is_replaced = |sim: &Sim| sim.owner(&register.key).is_some_and(|new| new != owner);
+        assert!(sim.run_until(secs(2), is_replaced));
+
+        sim.roll_back_disk(forgetful, old_disk);
+        sim.mend_links();
+        sim.isolate(&[owner, gateway, forgetful]);
+        sim.start(forgetful);
+        sim.begin(gateway, Ask::new(register, Call::Put { value: 2 }));
+        sim.run_for(ms(100));
+        sim.heal();
+        get(sim, survivor, register);
+    });
+}
+
+/// The gateway holds an answer whose entry the next leader replaces, and then hears of that one's.
+#[test]
+fn reports_of_another_term() {
+    catches(Bug::ReportsOfAnyTerm, "broken by register", |sim, register, owner| {
+        let (gateway, survivor) = (sim.node("nyc2"), sim.node("nyc3"));
+        sim.isolate(&[owner, gateway]);
+        let write = sim.begin(gateway, Ask::new(register, Call::Put { value: 2 }));
+        put(sim, survivor, register, 3);
+        sim.crash(owner);
+        sim.mend_links();
+        sim.wait_for(write);
+    });
+}
+
+/// The owner stops hearing its followers just as they commit a write, and its lease runs on.
+#[test]
+fn a_proof_that_overlooks_a_commit() {
+    catches(Bug::UndatedProof, "Fresh broken", |sim, register, _| {
+        let followers = ["nyc2", "nyc3", "nyc4", "nyc5"].map(|site| sim.node(site));
+        let (reader, read) = (sim.node("lon1"), Ask::new(register, Call::Get).snapshot());
+        for _ in 0..20 {
+            sim.ask(reader, read.clone());
+        }
+        let is_written = Cue::Write.comes(sim);
+        sim.begin(followers[0], Ask::new(register, Call::Put { value: 2 }));
+        assert!(sim.run_until(secs(1), is_written));
+        sim.cut_one_way(&followers, &sim.others(&followers));
+        for _ in 0..60 {
+            sim.begin(reader, read.clone());
+            sim.run_for(ms(50));
         }
     });
 }
