@@ -164,12 +164,15 @@ pub struct Delivery {
     pub reply_to: ReplyTo,
     /// On every write without an idempotency key, and the same on each copy of it.
     pub attempt: Option<AttemptId>,
-    /// Another copy was sent before this one and may still run, so even a refusal is recorded.
+    /// Another copy was sent before this one and may still run, so even a refusal is recorded,
+    /// and it does not count as demand.
     pub has_twin: bool,
     /// From the [`Location`] that the copy was sent to.
     pub via: Option<Via>,
     /// How often shards have passed it on.
     pub forwards: u8,
+    /// The gateway's site could commit when it was sent, so an object may be sent there unasked.
+    pub site_commits: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

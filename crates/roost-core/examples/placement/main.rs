@@ -15,8 +15,10 @@ use traces::{Trace, World};
 fn main() {
     let seed = std::env::args().nth(1).map_or(1, |seed| seed.parse().expect("SEED is a number"));
     let mut world = World::new(seed);
-    println!("| Trace | Never | Majority, 1 s | Majority, 5 s | Roost | Best fixed | Hindsight |");
-    println!("|---|---|---|---|---|---|---|");
+    println!(
+        "| Trace | Never | Majority, 1 s | Majority, 5 s | Roost | Large | Best fixed | Hindsight |"
+    );
+    println!("|---|---|---|---|---|---|---|---|");
     for (name, trace) in all_traces(&mut world) {
         let map = &world.map;
         let scores = [
@@ -24,6 +26,7 @@ fn main() {
             replay(map, &trace, Majority::over(Duration::from_secs(1))),
             replay(map, &trace, Majority::over(Duration::from_secs(5))),
             replay(map, &trace, Roost::default()),
+            replay(map, &trace, Roost::large()),
             best_fixed(map, &trace),
             hindsight(map, &trace),
         ];
@@ -40,6 +43,9 @@ fn all_traces(world: &mut World) -> Vec<(String, Trace)> {
         ("Even, 2/s".to_owned(), world.even(2.0)),
         ("One traveller".to_owned(), world.traveller()),
         ("Drift round the world".to_owned(), world.drift()),
+        ("Rush, 100/s".to_owned(), world.rush(100.0)),
+        ("Round of five continents".to_owned(), world.round(1.0, 100.0)),
+        ("Swings of 5 s and 2 s".to_owned(), world.lopsided_swings(5.0, 0.4, 100.0)),
         ("Stays of random length".to_owned(), world.irregular_swings()),
     ];
     for stay in [0.25, 0.5, 1.0, 2.0, 4.0, 8.0, 30.0] {

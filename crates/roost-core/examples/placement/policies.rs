@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::SiteId;
-use roost_core::placement::{Advice, Demand, Grounds, Patience, Situation};
+use roost_core::placement::{Advice, Demand, Grounds, Hysteresis, Situation, write_time};
 use roost_core::time::Timestamp;
 
 use crate::traces::{HOME, Trace};
@@ -14,6 +14,9 @@ pub struct Score {
     pub mean_ms: f64,
     /// When each move ended.
     pub moves: Vec<Timestamp>,
+    /// When each move ended that left its metro.
+    #[cfg_attr(not(test), expect(dead_code))]
+    pub far_moves: Vec<Timestamp>,
 }
 
 pub trait Policy {
@@ -25,7 +28,12 @@ pub trait Policy {
         now: Timestamp,
     ) -> Advice;
 
-    fn on_arrival(&mut self, _grounds: Grounds, _distance: Duration, _now: Timestamp) {}
+    fn on_arrival(&mut self, _map: &ClusterMap, _grounds: Grounds, _now: Timestamp) {}
+
+    /// The round trips that a move takes to prepare. A small object needs none.
+    fn preparation(&self) -> u32 {
+        0
+    }
 }
 
 pub struct Never;
@@ -72,7 +80,7 @@ impl Policy for Majority {
                     since: now,
                     saving: Duration::ZERO,
                     wait: Duration::ZERO,
-                    doubt: 0.0,
+                    far_share: 0.0,
                 },
             ),
             _ => Advice::Wait,
@@ -83,7 +91,27 @@ impl Policy for Majority {
 #[derive(Default)]
 pub struct Roost {
     demand: Demand,
-    patience: Patience,
+    hysteresis: Hysteresis,
+    is_large: bool,
+}
+
+impl Roost {
+    /// For an object that must be copied ahead.
+    pub fn large() -> Self {
+        Self { is_large: true, ..Self::default() }
+    }
+
+    /// For an object that has had these requests, and was kept at home meanwhile.
+    #[cfg(test)]
+    pub fn after(map: &ClusterMap, requests: &[(Timestamp, SiteId)]) -> Self {
+        let mut roost = Self::default();
+        let Self { hysteresis, .. } = roost;
+        for &(now, from) in requests {
+            let situation = Situation { map, site: HOME, hysteresis, allows: &|_| false };
+            roost.demand.on_request(situation, from, true, now);
+        }
+        roost
+    }
 }
 
 impl Policy for Roost {
@@ -94,36 +122,42 @@ impl Policy for Roost {
         from: SiteId,
         now: Timestamp,
     ) -> Advice {
-        self.demand.record(from, true, now);
-        self.demand.advise(Situation { map, site, patience: self.patience, allows: &|_| true }, now)
+        let situation = Situation { map, site, hysteresis: self.hysteresis, allows: &|_| true };
+        self.demand.on_request(situation, from, true, now)
     }
 
-    fn on_arrival(&mut self, grounds: Grounds, distance: Duration, now: Timestamp) {
-        *self =
-            Self { demand: Demand::default(), patience: Patience::after(grounds, distance, now) };
+    fn on_arrival(&mut self, map: &ClusterMap, grounds: Grounds, now: Timestamp) {
+        self.demand = Demand::inherit(map, self.demand.history_after(grounds.follows), now);
+        self.hysteresis = self.hysteresis.after(grounds, now);
+    }
+
+    fn preparation(&self) -> u32 {
+        if self.is_large { 2 } else { 0 }
     }
 }
 
 fn path_ms(map: &ClusterMap, client: SiteId, owner: SiteId) -> f64 {
-    millis(map.rtt(client, owner) + map.rtt(owner, map.site(owner).nearest[1]))
+    millis(write_time(map, client, owner))
 }
 
 fn millis(span: Duration) -> f64 {
     span.as_secs_f64() * 1000.0
 }
 
-/// A move takes two round trips to prepare, while the old owner serves. For one more after that,
+/// The old owner serves while a move is prepared. For a round trip after that,
 /// requests go through both owners, as gateways have yet to learn of it.
 pub fn replay(map: &ClusterMap, trace: &Trace, mut policy: impl Policy) -> Score {
     let (mut owner, mut total, mut moves) = (HOME, 0.0, Vec::new());
     let mut preparing: Option<(SiteId, Grounds, Timestamp)> = None;
+    let mut far_moves = Vec::new();
     let mut left = (HOME, Timestamp::default());
     for &(now, from) in trace {
         if let Some((to, grounds, at)) = preparing.take_if(|(.., at)| *at <= now) {
             let distance = map.rtt(owner, to);
             left = (owner, at + distance);
             owner = to;
-            policy.on_arrival(grounds, distance, at);
+            policy.on_arrival(map, grounds, at);
+            far_moves.extend((!map.is_nearby(left.0, to)).then_some(at));
             moves.push(at);
         }
         let (old_owner, stale_until) = left;
@@ -134,19 +168,19 @@ pub fn replay(map: &ClusterMap, trace: &Trace, mut policy: impl Policy) -> Score
         }
         match policy.on_request(map, owner, from, now) {
             Advice::Move(to, grounds) if preparing.is_none() => {
-                preparing = Some((to, grounds, now + map.rtt(owner, to) * 2))
+                preparing = Some((to, grounds, now + map.rtt(owner, to) * policy.preparation()))
             }
             Advice::Stay => preparing = preparing.filter(|(_, grounds, _)| !grounds.follows),
             Advice::Move(..) | Advice::Wait => {}
         }
     }
-    Score { mean_ms: total / trace.len() as f64, moves }
+    Score { mean_ms: total / trace.len() as f64, moves, far_moves }
 }
 
 pub fn best_fixed(map: &ClusterMap, trace: &Trace) -> Score {
     let total = |owner| trace.iter().map(|&(_, from)| path_ms(map, from, owner)).sum::<f64>();
     let best = map.site_ids().map(total).fold(f64::INFINITY, f64::min);
-    Score { mean_ms: best / trace.len() as f64, moves: Vec::new() }
+    Score { mean_ms: best / trace.len() as f64, moves: Vec::new(), far_moves: Vec::new() }
 }
 
 /// The cheapest schedule for one who knows the whole trace. A move costs a round trip between the
@@ -171,5 +205,9 @@ pub fn hindsight(map: &ClusterMap, trace: &Trace) -> Score {
         best = map.site_ids().map(arrive).collect();
     }
     let (total, moves) = best.into_iter().min_by(cheaper).expect("there are sites");
-    Score { mean_ms: total / trace.len() as f64, moves: vec![Timestamp::default(); moves] }
+    Score {
+        mean_ms: total / trace.len() as f64,
+        moves: vec![Timestamp::default(); moves],
+        far_moves: Vec::new(),
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::policies::{Roost, best_fixed, replay};
+use crate::policies::{Roost, Score, best_fixed, replay};
 use crate::traces::{START, Trace, World};
 
 fn worlds() -> impl Iterator<Item = (u64, World)> {
@@ -14,7 +14,7 @@ fn shifted_demand_is_followed_within_ten_seconds() {
     for (seed, mut world) in worlds() {
         for rate in [5.0, 50.0, 2000.0] {
             let trace = world.shift(rate);
-            let moves = replay(&world.map, &trace, Roost::default()).moves;
+            let moves = replay(&world.map, &trace, Roost::default()).far_moves;
             let shift = START + Duration::from_secs(30);
             assert_eq!(moves.len(), 1, "seed {seed}, {rate}/s");
             assert!(
@@ -29,10 +29,11 @@ fn shifted_demand_is_followed_within_ten_seconds() {
 fn a_hop_that_did_not_pay_does_not_slow_a_shift_abroad() {
     let mut world = World::new(0);
     let trace = world.hop_then_shift();
-    let moves = replay(&world.map, &trace, Roost::default()).moves;
+    let Score { moves, far_moves, .. } = replay(&world.map, &trace, Roost::default());
     let shift = START + Duration::from_secs(110);
-    assert!(matches!(moves[..], [_, hop, _] if hop < shift), "{moves:?}");
-    assert!(moves[2] < shift + Duration::from_secs(10), "{moves:?}");
+    let [there, back] = far_moves[..] else { panic!("{far_moves:?}") };
+    assert!(moves.iter().any(|&hop| there < hop && hop < shift), "{moves:?}");
+    assert!((shift..shift + Duration::from_secs(10)).contains(&back), "{moves:?}");
 }
 
 #[test]
@@ -46,13 +47,21 @@ fn a_cart_follows_its_user_within_five_requests() {
     }
 }
 
+/// A new object's first few requests may agree by chance, and nothing tells them from a rush. So it
+/// may make one move more than an object that has had sixteen.
+fn moves_if_new_and_if_known(world: &World, trace: &Trace) -> (usize, usize) {
+    let (first, rest) = trace.split_at(16);
+    let known = replay(&world.map, &rest.to_vec(), Roost::after(&world.map, first));
+    (replay(&world.map, trace, Roost::default()).moves.len(), known.moves.len())
+}
+
 #[test]
 fn even_demand_causes_one_move_at_most() {
     for (seed, mut world) in worlds() {
         for rate in [0.5, 2.0, 20.0, 200.0] {
             let trace = world.even(rate);
-            let moves = replay(&world.map, &trace, Roost::default()).moves.len();
-            assert!(moves <= 1, "{moves} moves with seed {seed} at {rate}/s");
+            let (new, known) = moves_if_new_and_if_known(&world, &trace);
+            assert!(new <= 2 && known <= 1, "{new} and {known} moves with seed {seed} at {rate}/s");
         }
     }
 }
@@ -121,8 +130,33 @@ fn a_steady_tie_between_two_continents_causes_one_move_at_most() {
     for (seed, mut world) in worlds() {
         for rate in [10.0, 100.0] {
             let trace = world.evenly_split(rate);
-            let moves = replay(&world.map, &trace, Roost::default()).moves.len();
-            assert!(moves <= 1, "{moves} moves with seed {seed} at {rate}/s");
+            let (new, known) = moves_if_new_and_if_known(&world, &trace);
+            assert!(new <= 2 && known <= 1, "{new} and {known} moves with seed {seed} at {rate}/s");
+        }
+    }
+}
+
+#[test]
+fn a_rush_on_a_new_object_is_followed_within_300_ms_whatever_its_strays() {
+    for (seed, mut world) in worlds() {
+        for rate in [100.0, 1000.0] {
+            let trace = world.rush(rate);
+            let moves = replay(&world.map, &trace, Roost::default()).far_moves;
+            let last = moves.last().expect("it moves").since(START);
+            assert!(last <= Duration::from_millis(300), "{last:?} with seed {seed} at {rate}/s");
+        }
+    }
+}
+
+#[test]
+fn a_round_of_five_continents_causes_two_moves_at_most() {
+    for (seed, mut world) in worlds() {
+        for rate in [5.0, 20.0, 100.0, 1000.0] {
+            let trace = world.round(1.0, rate);
+            for policy in [Roost::default(), Roost::large()] {
+                let moves = replay(&world.map, &trace, policy).moves.len();
+                assert!(moves <= 2, "{moves} moves with seed {seed} at {rate}/s");
+            }
         }
     }
 }

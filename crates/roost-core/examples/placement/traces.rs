@@ -100,6 +100,26 @@ impl World {
         trace
     }
 
+    /// Twenty swings, whose stays in Europe are `share` as long as those in America.
+    pub fn lopsided_swings(&mut self, seconds: f64, share: f64, rate: f64) -> Trace {
+        let stay =
+            |swing| swing_stay(swing, if swing % 2 == 0 { seconds } else { seconds * share });
+        self.arrivals(rate, (0..20).map(stay))
+    }
+
+    /// Twenty-five stays that go round the continents, in a random order.
+    pub fn round(&mut self, seconds: f64, rate: f64) -> Trace {
+        let mut order: Vec<_> = (0..CONTINENTS).collect();
+        self.random.shuffle(&mut order);
+        let stay = |continent| Stay { continent, seconds, stray: 0.0 };
+        self.arrivals(rate, order.into_iter().cycle().take(25).map(stay))
+    }
+
+    /// Five seconds of buyers in Europe, a fifth of them from anywhere.
+    pub fn rush(&mut self, rate: f64) -> Trace {
+        self.arrivals(rate, [Stay { continent: EUROPE, seconds: 5.0, stray: 0.2 }])
+    }
+
     pub fn irregular_swings(&mut self) -> Trace {
         let stays: Vec<_> =
             (0..40).map(|swing| swing_stay(swing, 0.25 * 120f64.powf(self.random.f64()))).collect();

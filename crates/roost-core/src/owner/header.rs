@@ -10,7 +10,7 @@ use super::agenda::TaskId;
 use super::convergence::Convergence;
 use super::layout::{DATA_PREFIX, HEADER_ROW, Typed};
 use crate::ids::{MoveNumber, SiteId, Version};
-use crate::placement::Patience;
+use crate::placement::Hysteresis;
 use crate::request::Location;
 use crate::storage::{SpaceView, end_of, join};
 use crate::time::Timestamp;
@@ -56,7 +56,7 @@ pub struct Header {
     pub(super) placed: bool,
     /// Until then, requests from the site that set the object up for others do not draw it.
     pub(super) set_up_from: Option<(SiteId, Timestamp)>,
-    pub(super) patience: Patience,
+    pub(super) hysteresis: Hysteresis,
     /// The time of the last write. No turn sees an earlier one.
     pub(super) time: Timestamp,
     /// How `time` runs on. It is stored beside the header, and begins anew after a move.

@@ -13,7 +13,6 @@ use super::moves::{Leg, Reason};
 use super::object::Object;
 use super::tenure::{Owner, Tenure};
 use crate::ids::{NodeId, ObjectKey, ShardId, SiteId, Version};
-use crate::placement::Grounds;
 use crate::storage::SpaceView;
 use crate::time::{Instant, Timestamp};
 
@@ -76,7 +75,7 @@ pub struct Inspection {
     /// False if the object is larger than `rows` and `bytes` say.
     pub size_is_exact: bool,
     pub turns_per_second: u32,
-    /// The latest requests, by site.
+    /// The requests that it remembers, by site. Older ones count for less.
     pub demand: BTreeMap<String, u32>,
     /// The earliest timers, and callbacks that wait or fail.
     pub timers: Vec<TimerReport>,
@@ -139,8 +138,8 @@ impl Owner<'_> {
         let transfer = self.tenure.transfers.get(&object.key);
         let journey: Vec<Leg> = space.read(JOURNEY_ROW).unwrap_or_default();
         let mut demand = BTreeMap::new();
-        for (site, count) in object.demand.sources() {
-            *demand.entry(self.site_name(site)).or_default() += count;
+        for (site, count) in object.demand.history().sources().filter(|&(_, count)| count >= 0.5) {
+            demand.insert(self.site_name(site), count.round() as u32);
         }
         let (current, lagging) = self.log.current_and_lagging(self.cx.now.instant);
         let sites_of =
@@ -177,9 +176,14 @@ impl Owner<'_> {
             Reason::Order => "requested".to_owned(),
             Reason::Rebalance => "rebalance: back to its lane".to_owned(),
             Reason::Overload => "overload: its node was too busy".to_owned(),
-            Reason::Demand(Grounds { follows, since, saving, .. }) => {
-                let kind = if follows { "demand" } else { "scattered demand" };
-                format!("{kind}: {saving:.1?} less for each request, over {:.1?}", at.since(since))
+            Reason::Demand(grounds) => {
+                let kind = match grounds.follows {
+                    true => "demand",
+                    false if grounds.is_scattered() => "scattered demand",
+                    false => "centre of demand",
+                };
+                let (saving, span) = (grounds.saving, at.since(grounds.since));
+                format!("{kind}: {saving:.1?} less for each request, over {span:.1?}")
             }
         };
         MoveReport { at, from: self.shard_site_name(from), to: self.shard_site_name(to), reason }

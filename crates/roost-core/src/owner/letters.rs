@@ -14,6 +14,7 @@ use crate::bugs::Bug;
 use crate::copier::Pass;
 use crate::ids::{ChannelSeq, ObjectKey, ShardId};
 use crate::io::Priority;
+use crate::placement::Tally;
 use crate::request::{Location, Via};
 use crate::time::Timestamp;
 
@@ -98,6 +99,11 @@ pub(super) enum Record {
         horizon: Timestamp,
         receipts: Vec<FileId>,
     },
+    /// Where the requests came from, of an object that has just arrived.
+    Demand {
+        object: ObjectKey,
+        history: Tally,
+    },
 }
 
 impl Owner<'_> {
@@ -136,6 +142,7 @@ impl Owner<'_> {
             }
             Record::Slot(slot) => self.on_slot(slot),
             Record::Parcel(parcel) => self.on_parcel(parcel),
+            Record::Demand { object, history } => self.inherit_demand(&object, history),
             Record::Probe => {}
         }
     }

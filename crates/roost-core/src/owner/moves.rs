@@ -17,7 +17,7 @@ use super::staging::TransferId;
 use super::tenure::Owner;
 use crate::cluster::Slot;
 use crate::ids::{ObjectKey, ShardId, SiteId};
-use crate::placement::{Grounds, Patience};
+use crate::placement::{Grounds, Hysteresis};
 use crate::request::Location;
 use crate::storage::Patch;
 use crate::time::Timestamp;
@@ -117,7 +117,7 @@ impl Owner<'_> {
         destination: Destination,
         transfer: Option<TransferId>,
         cargo: Cargo,
-    ) -> Location {
+    ) {
         let Destination { shard, reason, pinned, confined_to } = destination;
         self.cx.counters.moves += u64::from(reason != Reason::Birth);
         self.disarm(object);
@@ -134,9 +134,13 @@ impl Owner<'_> {
         let location = Location { shard, move_number, via: Some(via) };
         self.announce(object.key.clone(), location);
         // A newborn leaves from its registrar, whose entry is all the pointer that it needs.
-        let leaves_pointer = transfer.is_some() || !self.holds_slot(Slot::of(&object.key));
+        let leaves_pointer = reason != Reason::Birth
+            || transfer.is_some()
+            || !self.holds_slot(Slot::of(&object.key));
         self.vacate(object, location, leaves_pointer);
-        location
+        if reason != Reason::Birth {
+            self.hand_on_demand(object, location, reason);
+        }
     }
 
     /// Sends what is left of an empty object, its numbers, to its registrar.
@@ -188,11 +192,14 @@ impl Owner<'_> {
         let now = self.cx.now.wall;
         // This node's clock may be ahead of the one that stamped the keys.
         header.sweep_at = header.sweep_at.map(|at| at.max(now + MIN_LIFETIME));
-        header.patience = match reason {
-            Reason::Demand(grounds) => Patience::after(grounds, self.round_trip_to(from), now),
-            Reason::Order => Patience::after_order(now),
-            Reason::Birth | Reason::Overload | Reason::Rebalance => header.patience,
+        header.hysteresis = match reason {
+            Reason::Demand(grounds) => header.hysteresis.after(grounds, now),
+            Reason::Order => Hysteresis::after_order(now),
+            Reason::Birth | Reason::Overload | Reason::Rebalance => header.hysteresis,
         };
+        if let Reason::Demand(Grounds { follows: true, .. }) = reason {
+            header.set_up_from = None; // Its users have come, so the setting up is over.
+        }
         let confined_to = std::mem::take(&mut header.confined_to);
         let mut object = self.instantiate(&key, header, Life::Here);
         self.set_confinement(&mut object, confined_to);

@@ -226,7 +226,7 @@ impl Owner<'_> {
             else {
                 continue;
             };
-            let allowed = match (crowded, object.demand.is_challenged()) {
+            let allowed = match (crowded, object.demand.is_contested(self.cx.now.wall)) {
                 (true, _) => Duration::from_secs(2),
                 (false, true) => IDLE_WHILE_CHALLENGED,
                 (false, false) => IDLE,

@@ -4,14 +4,16 @@ use roost_sdk::runtime::Failure;
 
 use super::birth::SET_UP_TIME;
 use super::confinement::would_lie_within;
+use super::letters::Record;
 use super::moves::{Destination, Reason};
 use super::object::{Life, Object};
+use super::output_gate::Held;
 use super::tenure::Owner;
 use super::turns::{Applied, NULL, Serving};
-use crate::cluster::ClusterMap;
+use crate::cluster::{ClusterMap, MEMBERS};
 use crate::ids::{ObjectKey, ShardId, SiteId};
-use crate::placement::{Advice, Grounds, Situation};
-use crate::request::{Delivery, Placement, Problem, Verdict};
+use crate::placement::{Advice, Demand, Grounds, Situation, Tally};
+use crate::request::{Delivery, Location, Placement, Problem, Verdict};
 use crate::storage::Patch;
 use crate::time::age;
 
@@ -38,27 +40,37 @@ impl Owner<'_> {
         self.cx.map.find_node(delivery.reply_to.gateway).map(|node| node.site)
     }
 
-    pub fn follow_demand(&mut self, object: &mut Object, origin: SiteId, writes: bool) {
+    pub fn follow_demand(&mut self, object: &mut Object, origin: SiteId, delivery: &Delivery) {
         let (now, header) = (self.cx.now.wall, &object.header);
         let is_set_up = header.set_up_from.is_some_and(|(office, until)| {
             office == origin && age(until, now + SET_UP_TIME) < SET_UP_TIME
         });
-        if object.life != Life::Here || header.pinned || is_set_up {
+        if object.life != Life::Here {
             return;
+        }
+        // A second copy of a request is no second request.
+        if header.pinned || is_set_up || delivery.has_twin {
+            return object.demand.note_bystander(origin);
         }
         let map = &*self.cx.map;
         let shard_for = |site| shard_in(map, site, &object.key, &header.confined_to);
         let allows = |site| shard_for(site).is_some();
         let situation =
-            Situation { map, site: self.site(), patience: header.patience, allows: &allows };
-        object.demand.record(origin, writes, now);
-        match object.demand.advise(situation, now) {
+            Situation { map, site: self.site(), hysteresis: header.hysteresis, allows: &allows };
+        let writes = delivery.request.operation.writes();
+        match object.demand.on_request(situation, origin, writes, now) {
             Advice::Move(site, grounds) if self.may_move(object) => {
-                let reason = Reason::Demand(grounds);
-                let shard =
-                    shard_for(site).filter(|&shard| !self.tenure.channels.is_stalled(shard));
-                if let Some(shard) = shard {
-                    self.begin_transfer(object, Destination::new(shard, reason, &object.header));
+                let shard = shard_for(site).expect("the site was allowed");
+                let destination = Destination::new(shard, Reason::Demand(grounds), header);
+                // An object that is sent to a shard which cannot commit is out of reach until it
+                // can. So it goes uninvited only on the word of one of that shard's members.
+                let is_vouched_for = delivery.site_commits
+                    && (origin == site
+                        || map.site(site).nearest.iter().take(MEMBERS - 1).any(|&it| it == origin));
+                if !(self.tenure.channels.is_stalled(shard)
+                    || is_vouched_for && self.depart_if_small(object, &destination))
+                {
+                    self.begin_transfer(object, destination);
                 }
             }
             Advice::Stay => {
@@ -69,6 +81,27 @@ impl Owner<'_> {
                 }
             }
             Advice::Move(..) | Advice::Wait => {}
+        }
+    }
+
+    /// Tells the sites that have used an object where it has just gone, and its new owner of them.
+    pub fn hand_on_demand(&mut self, object: &Object, location: Location, reason: Reason) {
+        let follows = matches!(reason, Reason::Demand(Grounds { follows: true, .. }));
+        let history = object.demand.history_after(follows);
+        let departure = self.log.last_write(&object.space);
+        for (site, _) in history.sources() {
+            for &gateway in &self.cx.map.site(site).nodes {
+                let hint = Held::Located(gateway, object.key.clone(), location);
+                self.tenure.output.hold(departure, hint);
+            }
+        }
+        self.send_record(location.shard, &Record::Demand { object: object.key.clone(), history });
+    }
+
+    pub fn inherit_demand(&mut self, key: &ObjectKey, history: Tally) {
+        if let Some(mut object) = self.wake(key) {
+            object.demand = Demand::inherit(&self.cx.map, history, self.cx.now.wall);
+            self.put_back(object);
         }
     }
 

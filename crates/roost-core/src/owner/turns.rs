@@ -289,7 +289,11 @@ impl Owner<'_> {
             self.save(object, patch);
         }
         let origin = self.origin(delivery);
-        let touch = Touch { origin, hint: request.birth_site, is_first: was_unborn };
+        // An import's hint restores a site, and its gateway is no office that sets the object up.
+        let caller = origin.filter(|_| {
+            request.birth_site.is_none() || !matches!(request.operation, Operation::Import(..))
+        });
+        let touch = Touch { origin: caller, hint: request.birth_site, is_first: was_unborn };
         if filled {
             self.go_to_birth_site(object, touch);
         } else if reserves && object.header.schema.is_none() {
@@ -298,13 +302,12 @@ impl Owner<'_> {
         if let (false, Some(origin), Operation::Read(_) | Operation::Write(_)) =
             (filled, origin, &request.operation)
         {
-            self.follow_demand(object, origin, request.operation.writes());
+            self.follow_demand(object, origin, delivery);
             self.return_to_lane(object);
         }
         if origin != Some(self.site()) {
             self.introduce(object);
         }
-        self.note_gateway(&object.key, delivery.reply_to.gateway);
         let verdict = Verdict::Answered { answer, recorded, location: object.location(self.shard) };
         self.reply(object, &serving, verdict, logged);
     }

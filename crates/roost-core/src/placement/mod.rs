@@ -1,69 +1,60 @@
 //! When an object should move, and where: a pure function of where its requests came from.
 //!
-//! An object moves in one of two ways.
+//! An object belongs in the site where its demand [costs](cost) least. It gets there in two ways.
 //!
-//! - It **follows** demand that has gathered elsewhere. Requests that back another site open a
-//!   *challenge*, which lasts while they outnumber the rest three to two. It wins once their lead
-//!   rules out chance and it has outlasted the object's [`Patience`], which grows after each move
-//!   that did not pay.
-//! - It **settles** amid scattered demand, at the site that is cheapest over a large sample. It
-//!   does so once, so scattered demand cannot make it bounce.
+//! - It **follows** demand that has changed. Requests from a place that it serves badly open a
+//!   [`Challenge`], which wins once its lead rules out chance and it has outlasted the object's
+//!   wait. A rush need not wait. The object then forgets its earlier demand.
+//! - It **settles** in the cheapest site for all the demand that it remembers, once the saving is
+//!   beyond doubt. Amid scattered demand it does so seldom, and so cannot bounce.
 
-mod patience;
+mod challenge;
+mod cost;
+mod hysteresis;
 mod tally;
 
 use std::time::Duration;
 
-pub use patience::Patience;
+use challenge::Challenge;
+pub use cost::write_time;
+pub use hysteresis::Hysteresis;
+use hysteresis::Wait;
 use serde::{Deserialize, Serialize};
-use tally::{FAR, Tally};
+use tally::Saving;
+pub use tally::Tally;
 
 use crate::cluster::ClusterMap;
 use crate::ids::SiteId;
 use crate::time::Timestamp;
 
-/// Demand is weighed at most this often, so a hot object pays next to nothing for each request.
-const SLICE: Duration = Duration::from_millis(100);
+/// Sites are compared whenever a tally has grown by this share, so a hot object pays next to
+/// nothing for each request.
+const GROWTH: f32 = 0.125;
 
-/// The lead that wins a challenge from one site if demand has never been mixed, and what a crowd
-/// of sites and full doubt add to it.
-const MIN_LEAD: f32 = 4.0;
-const LEAD_FOR_CROWD: usize = 6;
-const LEAD_FOR_DOUBT: f32 = 32.0;
+/// Requests fade by half in this many waits, which is long beside any visit that is sat out.
+const HALF_LIFE: f32 = 8.0;
 
-/// Chance reaches any fixed lead in the end, so full doubt adds this much more each time the number
-/// of lost challenges grows e-fold. That keeps the odds over all of them together small.
-const LEAD_FOR_LOSSES: f32 = 32.0;
+/// So many requests never fade, and scattered demand settles on no fewer.
+const SAMPLE: f32 = 48.0;
 
-/// Doubt counts only far requests, so it says nothing of how mixed demand is within a city. A move
-/// there gains little, and is always doubted this much.
-const DOUBT_NEXT_DOOR: f32 = 0.4;
+/// Demand is scattered if this share of it is far even from the best site.
+const SCATTERED: f32 = 0.35;
 
-/// The share of doubt that survives each request.
-const DOUBT_MEMORY: f32 = 0.96;
+/// Settling must save this share of what is at stake, beyond what chance can explain.
+const MARGIN: f32 = 0.05;
 
-/// The least that a move must save each request. An object settles only once, so less will do.
-const MIN_SAVING: Duration = Duration::from_millis(2);
-const MIN_SETTLING_SAVING: Duration = Duration::from_millis(1);
+/// No move is worth making for less than this for each request.
+const MIN_SAVING_MS: f32 = 0.25;
 
-/// The least sample that settles an object, in requests and in time.
-const SAMPLE_REQUESTS: u64 = 48;
-const SAMPLE_TIME: Duration = Duration::from_secs(1);
-
-/// Demand is scattered, or even has no majority, if this share is far even from the best site.
-const SCATTERED: f32 = 0.3;
-const NO_MAJORITY: f32 = 0.55;
-
-/// Settling must save this share of the latency, and this share of the distance moved.
-const SETTLING_MARGIN: f32 = 0.025;
-const SETTLING_DISTANCE_MARGIN: f32 = 0.15;
+/// Scattered demand moves an object again only if it has really changed.
+const MIN_RESETTLING_MS: f32 = 10.0;
 
 /// What the policy needs to know of an object besides its demand.
 #[derive(Clone, Copy)]
 pub struct Situation<'a> {
     pub map: &'a ClusterMap,
     pub site: SiteId,
-    pub patience: Patience,
+    pub hysteresis: Hysteresis,
     /// Whether the object may go to a site.
     pub allows: &'a dyn Fn(SiteId) -> bool,
 }
@@ -72,138 +63,216 @@ pub struct Situation<'a> {
 pub enum Advice {
     /// Nothing new is known.
     Wait,
-    /// Demand has not gathered anywhere else, so a move that follows it should be called off.
+    /// Demand has not stayed where it gathered, so a move that follows it should be called off.
     Stay,
     Move(SiteId, Grounds),
 }
 
+/// It is stored with each move, so its encoding is fixed.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Grounds {
     /// It follows demand, or else it settles.
     pub follows: bool,
     /// When the requests began that the move rests on.
     pub since: Timestamp,
-    /// For each request, on average.
+    /// In cost, for each request.
     pub saving: Duration,
-    /// Both are handed on, or every move would make the object gullible again.
+    /// It is handed on, or every move would make the object gullible again.
     pub wait: Duration,
-    pub doubt: f32,
+    /// The share of those requests that are far from the new site too.
+    pub far_share: f32,
+}
+
+impl Grounds {
+    pub fn is_scattered(self) -> bool {
+        self.far_share >= SCATTERED
+    }
 }
 
 /// Where one object's writes and owner reads have come from lately.
 #[derive(Debug, Default)]
 pub struct Demand {
-    /// Requests not yet weighed.
-    slice: Tally,
-    weighed_at: Timestamp,
-    /// Every request since the challenge began. Empty without one.
-    challenge: Tally,
-    /// Every request since the object last considered settling.
-    sample: Tally,
-    /// The recent share of requests that were far, yet belonged to no lasting challenge.
-    doubt: Option<f32>,
-    lost_challenges: f32,
-    /// When the first convincing challenge began, which ended the good of the last move.
-    contested_at: Option<Timestamp>,
+    /// Every request since the object last followed demand.
+    history: Tally,
+    faded_at: Timestamp,
+    /// The requests to let pass before the sites are compared again, for each of the two rules.
+    until_following: f32,
+    until_settling: f32,
+    challenge: Option<Box<Challenge>>,
+    /// `None` until a challenge convinces. The object's [`Hysteresis`] says it meanwhile.
+    wait: Option<Wait>,
 }
 
 impl Demand {
-    pub fn record(&mut self, from: SiteId, writes: bool, now: Timestamp) {
-        self.slice.add(from, writes, now);
+    /// For an object that brings its [`history`](Self::history_after) from another shard.
+    pub fn inherit(map: &ClusterMap, history: Tally, now: Timestamp) -> Self {
+        Self { history: history.within(map), faded_at: now, ..Self::default() }
     }
 
-    pub fn is_challenged(&self) -> bool {
-        !self.challenge.is_empty()
-    }
-
-    /// The latest requests, by site.
-    pub fn sources(&self) -> impl Iterator<Item = (SiteId, u32)> {
-        self.sample.sources().chain(self.slice.sources())
-    }
-
-    pub fn advise(&mut self, situation: Situation<'_>, now: Timestamp) -> Advice {
-        let too_soon = (self.weighed_at..self.weighed_at + SLICE).contains(&now);
-        if too_soon || self.slice.is_empty() {
-            return Advice::Wait;
+    /// What the object remembers after a move, which `follows` its challenge or not.
+    pub fn history_after(&self, follows: bool) -> Tally {
+        match self.challenge.as_ref().filter(|_| follows) {
+            Some(challenge) => challenge.tally.clone().with_sites_of(&self.history),
+            None => self.history.clone(),
         }
-        self.weighed_at = now;
-        self.challenge.absorb(&self.slice);
-        self.sample.absorb(&self.slice);
-        let advice = match self.weigh_challenge(situation, now) {
-            Advice::Stay => self.weigh_sample(situation, now).unwrap_or(Advice::Stay),
-            challenged => challenged,
-        };
-        self.slice.clear();
-        if situation.patience.may_move(now) { advice } else { Advice::Wait }
     }
 
-    fn weigh_challenge(&mut self, situation: Situation<'_>, now: Timestamp) -> Advice {
-        let Situation { map, site, patience, allows } = situation;
-        let doubt = self.doubt.unwrap_or(patience.doubt());
-        let tally = &self.challenge;
-        let leads = |rival| {
-            tally.lead(map, site, rival) > 0.0 && tally.saving(map, site, rival) >= MIN_SAVING
-        };
-        let Some(rival) = tally.cheapest(map, site, &|rival| allows(rival) && leads(rival)) else {
-            let kept = DOUBT_MEMORY.powf(tally.requests() as f32);
-            self.doubt = Some(doubt * kept + tally.share_far_from(map, site) * (1.0 - kept));
-            self.lost_challenges += 1.0;
-            self.challenge.clear();
+    pub fn history(&self) -> &Tally {
+        &self.history
+    }
+
+    /// Whether forgetting it would cost the object a move, or cause a bad one.
+    pub fn is_contested(&self, now: Timestamp) -> bool {
+        self.challenge.is_some() || self.wait.is_some_and(|wait| wait.is_raised(now))
+    }
+
+    /// Remembers a site whose requests must not draw the object.
+    pub fn note_bystander(&mut self, from: SiteId) {
+        self.history.list(from);
+    }
+
+    pub fn on_request(
+        &mut self,
+        situation: Situation<'_>,
+        from: SiteId,
+        writes: bool,
+        now: Timestamp,
+    ) -> Advice {
+        self.fade(situation, now);
+        let was_challenged = self.is_challenged();
+        self.contest(situation, from, writes, now);
+        self.history.add(from, writes, now);
+        if was_challenged && !self.is_challenged() {
             return Advice::Stay;
-        };
-        let since = tally.began();
-        let crowd = tally.sources().skip(1).take(LEAD_FOR_CROWD).count() as f32;
-        let distance = map.rtt(site, rival);
-        let caution = if distance <= FAR { doubt.max(DOUBT_NEXT_DOOR) } else { doubt };
-        // Squared, since a few strays are no threat and should not slow a real shift.
-        let for_losses = LEAD_FOR_LOSSES * caution * caution * self.lost_challenges.ln_1p();
-        let convincing = tally.lead(map, site, rival)
-            >= MIN_LEAD + crowd + LEAD_FOR_DOUBT * caution + for_losses;
-        if convincing && patience.is_contested_from(distance) {
-            self.contested_at.get_or_insert(since);
         }
-        let wait = patience.wait(self.contested_at, now);
-        let wait_to_hop = (distance <= FAR).then(|| patience.wait_to_hop(self.contested_at, now));
-        let lasted = now.since(since) >= wait.max(wait_to_hop.unwrap_or_default());
-        // Without this, demand that has already swung back would still win on its past.
-        let still_wanted = self.slice.lead(map, site, rival) > 0.0;
-        if !(convincing && lasted && still_wanted) {
+        if !situation.hysteresis.may_move(now) {
             return Advice::Wait;
         }
-        Advice::Move(
-            rival,
-            Grounds { follows: true, since, saving: tally.saving(map, site, rival), wait, doubt },
-        )
+        self.follow(situation, now).or_else(|| self.settle(situation, now)).unwrap_or(Advice::Wait)
     }
 
-    fn weigh_sample(&mut self, situation: Situation<'_>, now: Timestamp) -> Option<Advice> {
-        let Situation { map, site, patience, allows } = situation;
-        let since = self.sample.began();
-        if self.sample.requests() < SAMPLE_REQUESTS || now.since(since) < SAMPLE_TIME {
+    fn is_challenged(&self) -> bool {
+        self.challenge.as_ref().is_some_and(|challenge| challenge.has_convinced())
+    }
+
+    fn wait(&self, situation: Situation<'_>) -> Wait {
+        self.wait.unwrap_or_else(|| situation.hysteresis.wait())
+    }
+
+    fn fade(&mut self, situation: Situation<'_>, now: Timestamp) {
+        let wait = self.wait(situation).at(now);
+        if (self.faded_at..self.faded_at + wait).contains(&now) {
+            return;
+        }
+        let waits = now.since(std::mem::replace(&mut self.faded_at, now)).div_duration_f32(wait);
+        let least = (SAMPLE / self.history.requests()).min(1.0);
+        let factor = (-waits / HALF_LIFE).exp2().max(least);
+        self.history.scale(factor);
+        self.until_settling *= factor;
+    }
+
+    /// Counts the request for or against the challenge, or opens one with it.
+    fn contest(&mut self, situation: Situation<'_>, from: SiteId, writes: bool, now: Timestamp) {
+        let Situation { map, site, hysteresis, .. } = situation;
+        if let Some(challenge) = &mut self.challenge {
+            challenge.tally.add(from, writes, now);
+            challenge.count(challenge.is_backed_by(map, site, from), now);
+            if challenge.is_convincing(now) {
+                let began = challenge.tally.began();
+                self.wait.get_or_insert_with(|| hysteresis.wait_after_contest(began));
+            }
+        }
+        if let Some(lost) = self.challenge.take_if(|challenge| challenge.is_lost())
+            && let Some((visit, sure_after)) = lost.visit()
+        {
+            self.wait = Some(self.wait(situation).after_visit(visit, sure_after, now));
+        }
+        if self.challenge.is_none() && from != site && !map.writes_locally(from, site) {
+            let mut challenge = Challenge::open(situation, from, &self.history, now);
+            challenge.tally.add(from, writes, now);
+            challenge.count(true, now);
+            (self.challenge, self.until_following) = (Some(Box::new(challenge)), 0.0);
+        }
+    }
+
+    fn follow(&mut self, situation: Situation<'_>, now: Timestamp) -> Option<Advice> {
+        let Situation { map, site, allows, .. } = situation;
+        let challenge = self.challenge.as_ref().filter(|it| it.is_convincing(now))?;
+        let (wait, tally) = (self.wait(situation), &challenge.tally);
+        let has_lasted = now.since(tally.began()) >= wait.at(now);
+        let has_won = has_lasted || challenge.is_rush(wait.is_raised(now));
+        if !has_won || !is_due(&mut self.until_following, tally) {
             return None;
         }
-        let sample = std::mem::take(&mut self.sample);
-        if !patience.may_settle(now) || sample.share_far_from(map, site) < SCATTERED {
+        let rival = tally.candidates(map).find(|&rival| allows(rival));
+        let saving = |rival| tally.saving(map, site, rival).mean;
+        let Some(rival) = rival.filter(|&rival| saving(rival) >= MIN_SAVING_MS) else {
+            self.challenge = None;
+            return Some(Advice::Stay);
+        };
+        let grounds = grounds(map, tally, rival, saving(rival), wait.at(now));
+        Some(Advice::Move(rival, Grounds { follows: true, since: challenge.since(now), ..grounds }))
+    }
+
+    fn settle(&mut self, situation: Situation<'_>, now: Timestamp) -> Option<Advice> {
+        let Situation { map, site, hysteresis, allows } = situation;
+        let (wait, history) = (self.wait(situation).at(now), &self.history);
+        let span = now.since(history.began());
+        let is_at_home = history.sources().all(|(source, _)| source == site);
+        // A move would lose the lesson of a visit that has yet to be judged.
+        let is_learning =
+            self.is_challenged() || self.wait.is_none() && hysteresis.unpaid_visit(now).is_some();
+        let is_free = span >= wait && !is_at_home && !is_learning && hysteresis.may_settle(now);
+        if !is_free || !is_due(&mut self.until_settling, history) {
             return None;
         }
-        let least = sample.mean_cost(map, site).mul_f32(SETTLING_MARGIN).max(MIN_SETTLING_SAVING);
-        // The second term is about two standard errors of the saving.
-        let share = SETTLING_DISTANCE_MARGIN + 1.5 / (sample.requests() as f32).sqrt();
-        let pays = |rival| {
-            sample.saving(map, site, rival) >= map.rtt(site, rival).mul_f32(share).max(least)
-        };
-        // A short sample of two regions that take turns can favour either, so it moves nothing far.
-        let is_sound =
-            |rival| map.rtt(site, rival) <= FAR || sample.share_far_from(map, rival) > NO_MAJORITY;
-        let best =
-            sample.cheapest(map, site, &|rival| allows(rival) && pays(rival) && is_sound(rival))?;
-        let grounds = Grounds {
-            follows: false,
-            since,
-            saving: sample.saving(map, site, best),
-            wait: patience.wait(self.contested_at, now),
-            doubt: sample.share_far_from(map, best),
-        };
-        (grounds.doubt >= SCATTERED).then_some(Advice::Move(best, grounds))
+        let cheaper = history.candidates(map).take_while(|&rival| rival != site);
+        let mut most_ms = None;
+        let (rival, spare_ms, grounds) = cheaper.filter(|&it| allows(it)).find_map(|rival| {
+            let saving = history.saving(map, site, rival);
+            // A sure but small gain would only be the first of two moves.
+            if saving.mean < *most_ms.get_or_insert(saving.mean) / 2.0 {
+                return None;
+            }
+            let grounds = grounds(map, history, rival, saving.mean, wait);
+            // A step towards the centre of a metro risks little, and a few requests can justify it.
+            let is_centring = map.is_nearby(site, rival) && !grounds.is_scattered();
+            let spare_ms = saving.mean - saving_needed(&saving, is_centring, hysteresis);
+            let is_sure = spare_ms >= 0.0 && (is_centring || history.requests() >= SAMPLE);
+            is_sure.then_some((rival, spare_ms, grounds))
+        })?;
+        // A short history may be little more than one visit, which is no reason to go far.
+        let for_distance = cost::millis(map.rtt(site, rival)) * wait.div_duration_f32(span * 2);
+        (spare_ms >= for_distance).then_some(Advice::Move(rival, grounds))
+    }
+}
+
+/// What settling must save for each request, in milliseconds.
+fn saving_needed(saving: &Saving, is_centring: bool, hysteresis: Hysteresis) -> f32 {
+    let errors = if is_centring { 1.0 } else { 2.0 };
+    // Chance makes some site look better in the end, so a second time takes more.
+    let errors = if hysteresis.has_settled() { errors * 2.0 } else { errors };
+    let resettles = !is_centring && hysteresis.has_settled_amid_scatter();
+    let least = if resettles { MIN_RESETTLING_MS } else { MIN_SAVING_MS };
+    least.max(MARGIN * saving.stake + errors * saving.error)
+}
+
+/// Counts a request off, and if that was the last, starts again.
+fn is_due(countdown: &mut f32, tally: &Tally) -> bool {
+    *countdown -= 1.0;
+    let is_due = *countdown <= 0.0;
+    if is_due {
+        *countdown = tally.requests() * GROWTH;
+    }
+    is_due
+}
+
+fn grounds(map: &ClusterMap, tally: &Tally, to: SiteId, saving_ms: f32, wait: Duration) -> Grounds {
+    Grounds {
+        follows: false,
+        since: tally.began(),
+        saving: Duration::from_secs_f32(saving_ms.max(0.0) / 1000.0),
+        wait,
+        far_share: tally.count_where(|source| !map.is_nearby(source, to)) / tally.requests(),
     }
 }

@@ -1,131 +1,131 @@
 //! Requests counted by site, and what they would have cost with the object elsewhere.
 
-use std::cmp::Reverse;
-use std::time::Duration;
+use serde::{Deserialize, Serialize};
 
-use crate::cluster::ClusterMap;
+use super::cost::Costs;
+use crate::cluster::{ClusterMap, MEMBERS};
 use crate::ids::SiteId;
 use crate::time::Timestamp;
 
-/// Only the busiest sources are tried as owners, which keeps weighing linear in the sources.
-const CANDIDATES: usize = 32;
+/// Only the busiest sources and their neighbours are tried as owners, which keeps the work linear
+/// in the sources.
+const BUSIEST: usize = 16;
 
-/// Beyond this round trip a request is not near the site.
-pub(super) const FAR: Duration = Duration::from_millis(7);
-
-/// Demand may come back, so of sites that are about as good the one nearest the last is chosen:
-/// the way back counts as this share of the requests.
-const WAY_BACK: f32 = 0.3;
-
-#[derive(Debug, Default)]
-pub(super) struct Tally {
-    /// Sorted by site.
-    sources: Vec<(SiteId, u32)>,
-    writes: u32,
+/// Counts are fractions, since old requests fade. It is stored in channel records.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// Sorted by site. A site stays, however far its count has faded.
+    sources: Vec<(SiteId, f32)>,
+    /// The sum of the counts, and the part of it that is writes.
+    requests: f32,
+    writes: f32,
     /// When the first request came, if there is one.
     began: Timestamp,
 }
 
+/// What requests would have saved with their object in another site, in milliseconds for each.
+pub(super) struct Saving {
+    pub mean: f32,
+    /// The mean of gains and losses alike.
+    pub stake: f32,
+    /// The standard error of `mean`, if the sites are in truth equally good.
+    pub error: f32,
+}
+
 impl Tally {
-    pub fn add(&mut self, from: SiteId, writes: bool, now: Timestamp) {
-        self.merge([(from, 1)], writes.into(), now);
-    }
-
-    pub fn absorb(&mut self, later: &Self) {
-        self.merge(later.sources(), later.writes, later.began);
-    }
-
-    fn merge(
-        &mut self,
-        sources: impl IntoIterator<Item = (SiteId, u32)>,
-        writes: u32,
-        began: Timestamp,
-    ) {
+    pub(super) fn add(&mut self, from: SiteId, writes: bool, now: Timestamp) {
         // A start in the future is left over from a clock that has since been set back.
-        self.began = if self.is_empty() { began } else { self.began.min(began) };
-        self.writes = self.writes.saturating_add(writes);
-        for (from, count) in sources {
-            match self.sources.binary_search_by_key(&from, |&(site, _)| site) {
-                Ok(found) => self.sources[found].1 = self.sources[found].1.saturating_add(count),
-                Err(gap) => self.sources.insert(gap, (from, count)),
-            }
-        }
+        self.began = if self.requests == 0.0 { now } else { self.began.min(now) };
+        *self.count_of(from) += 1.0;
+        self.requests += 1.0;
+        self.writes += f32::from(writes);
     }
 
-    pub fn clear(&mut self) {
-        self.sources.clear();
-        self.writes = 0;
+    fn count_of(&mut self, site: SiteId) -> &mut f32 {
+        let found = self.sources.binary_search_by_key(&site, |&(source, _)| source);
+        let position = found.inspect_err(|&gap| self.sources.insert(gap, (site, 0.0)));
+        &mut self.sources[position.unwrap_or_else(|gap| gap)].1
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.sources.is_empty()
+    /// Lists the site, without a request.
+    pub(super) fn list(&mut self, site: SiteId) {
+        self.count_of(site);
     }
 
-    pub fn began(&self) -> Timestamp {
+    /// Lists the other's sites too, without their requests.
+    pub(super) fn with_sites_of(mut self, other: &Self) -> Self {
+        other.sources().for_each(|(site, _)| self.list(site));
+        self
+    }
+
+    /// Leaves out the sites that the map is too old to know.
+    pub(super) fn within(mut self, map: &ClusterMap) -> Self {
+        self.sources.retain(|&(site, _)| map.has_site(site));
+        self.requests = self.count_where(|_| true);
+        self.writes = self.writes.min(self.requests);
+        self
+    }
+
+    pub(super) fn scale(&mut self, factor: f32) {
+        self.sources.iter_mut().for_each(|(_, count)| *count *= factor);
+        self.requests *= factor;
+        self.writes *= factor;
+    }
+
+    pub(super) fn began(&self) -> Timestamp {
         self.began
     }
 
-    pub fn sources(&self) -> impl Iterator<Item = (SiteId, u32)> {
+    pub(super) fn requests(&self) -> f32 {
+        self.requests
+    }
+
+    pub fn sources(&self) -> impl ExactSizeIterator<Item = (SiteId, f32)> {
         self.sources.iter().copied()
     }
 
-    pub fn requests(&self) -> u64 {
-        self.sources().map(|(_, count)| u64::from(count)).sum()
+    pub(super) fn count_where(&self, matches: impl Fn(SiteId) -> bool) -> f32 {
+        self.sources().filter(|&(site, _)| matches(site)).map(|(_, count)| count).sum()
     }
 
-    fn sum(&self, weight: impl Fn(SiteId) -> f32) -> f32 {
-        self.sources().map(|(source, count)| count as f32 * weight(source)).sum()
+    /// A few requests say little of the mix, so one write and one read are added to them.
+    fn costs<'a>(&self, map: &'a ClusterMap, owner: SiteId) -> Costs<'a> {
+        Costs::new(map, owner, (self.writes + 1.0) / (self.requests + 2.0))
     }
 
-    pub fn share_far_from(&self, map: &ClusterMap, site: SiteId) -> f32 {
-        self.sum(|source| f32::from(map.rtt(source, site) > FAR)) / self.requests() as f32
+    /// The object had a reason to be in `site`, which counts as one request from there.
+    pub(super) fn saving(&self, map: &ClusterMap, site: SiteId, rival: SiteId) -> Saving {
+        let (here, there) = (self.costs(map, site), self.costs(map, rival));
+        let (mut sum, mut stakes, mut squares) = (0.0, 0.0, 0.0);
+        for (source, count) in self.sources().chain([(site, 1.0)]) {
+            let saved = here.of_request_from(source) - there.of_request_from(source);
+            sum += count * saved;
+            stakes += count * saved.abs();
+            squares += count * saved * saved;
+        }
+        let [mean, stake, error] = [sum, stakes, f32::sqrt(squares)].map(|it| it / self.requests);
+        Saving { mean, stake, error }
     }
 
-    /// By how many requests those that back `rival` exceed three to two. A request backs it if the
-    /// move would save it at least a third of the distance moved, and a third of its own way.
-    pub fn lead(&self, map: &ClusterMap, site: SiteId, rival: SiteId) -> f32 {
-        let backs = |source| {
-            let way = map.rtt(source, site);
-            map.rtt(source, rival) + way.max(map.rtt(site, rival)) / 3 < way
+    /// The sites that might serve these requests best, cheapest first.
+    pub(super) fn candidates(&self, map: &ClusterMap) -> impl Iterator<Item = SiteId> {
+        let mut busiest = self.sources.clone();
+        busiest.sort_by(|a, b| b.1.total_cmp(&a.1));
+        busiest.truncate(BUSIEST);
+        // The centre of a crowd may itself have sent nothing.
+        let with_neighbours = |(source, _): (SiteId, f32)| {
+            map.site(source).nearest.iter().copied().take(MEMBERS - 1).chain([source])
         };
-        self.sum(|source| if backs(source) { 1.0 } else { -1.5 })
-    }
-
-    pub fn mean_cost(&self, map: &ClusterMap, owner: SiteId) -> Duration {
-        let micros = |site| map.rtt(owner, site).as_micros() as f32;
-        // A write waits for the second-nearest neighbour.
-        let commit = map.site(owner).nearest.get(1).map_or(0.0, |&neighbour| micros(neighbour));
-        let total = self.sum(micros) + self.writes as f32 * commit;
-        Duration::from_micros((total / self.requests() as f32) as u64)
-    }
-
-    /// For each request, had the object been in `rival` and not `site`.
-    pub fn saving(&self, map: &ClusterMap, site: SiteId, rival: SiteId) -> Duration {
-        self.mean_cost(map, site).saturating_sub(self.mean_cost(map, rival))
-    }
-
-    /// The best of the sites that `qualifies`, for an object that is now in `site`.
-    pub fn cheapest(
-        &self,
-        map: &ClusterMap,
-        site: SiteId,
-        qualifies: &dyn Fn(SiteId) -> bool,
-    ) -> Option<SiteId> {
-        let is_worth_trying =
-            |&(source, _): &(SiteId, u32)| map.rtt(source, site) >= super::MIN_SAVING / 2;
-        let mut sources: Vec<_> = self.sources().filter(is_worth_trying).collect();
-        sources.sort_by_key(|&(_, count)| Reverse(count));
-        // An isolated site commits slowly, and a barred one not at all, so try its neighbour too.
-        let with_neighbour = |(source, _): (SiteId, u32)| {
-            let neighbour = map.site(source).nearest.first().copied();
-            std::iter::once(source).chain(neighbour)
+        let mut sites: Vec<_> = busiest.into_iter().flat_map(with_neighbours).collect();
+        sites.sort_unstable();
+        sites.dedup();
+        let priced = |owner| {
+            let costs = self.costs(map, owner);
+            let each = self.sources().map(|(source, count)| count * costs.of_request_from(source));
+            (each.sum::<f32>(), owner)
         };
-        let mut candidates: Vec<_> =
-            sources.into_iter().take(CANDIDATES).flat_map(with_neighbour).collect();
-        candidates.sort_unstable();
-        candidates.dedup();
-        let cost =
-            |&rival: &SiteId| self.mean_cost(map, rival) + map.rtt(site, rival).mul_f32(WAY_BACK);
-        candidates.into_iter().filter(|&rival| rival != site && qualifies(rival)).min_by_key(cost)
+        let mut priced: Vec<_> = sites.into_iter().map(priced).collect();
+        priced.sort_by(|a, b| a.0.total_cmp(&b.0));
+        priced.into_iter().map(|(_, site)| site)
     }
 }

@@ -99,9 +99,10 @@ impl Errand {
             request: self.request.clone(),
             reply_to: ReplyTo { copy: first.copy + u64::from(self.copies), ..first },
             attempt: self.attempt,
-            has_twin: writes && self.open != 0,
+            has_twin: self.open != 0,
             via: None,
             forwards: 0,
+            site_commits: false,
         };
         self.open |= 1 << self.copies;
         self.copies += 1;

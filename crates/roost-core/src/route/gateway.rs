@@ -251,6 +251,9 @@ impl Gateway {
         };
         cx.counters.retries += u64::from(delivery.reply_to != first);
         delivery.via = location.and_then(|at| at.via);
+        let own_shards = &cx.map.site(cx.site()).shards;
+        delivery.site_commits = cx.map.shard_site(shard) != cx.site()
+            && own_shards.iter().any(|&own| shards.holds_lease(own, cx.now.instant));
         cx.post(Address::Shard(shard), Letter::Delivery(delivery));
         let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(shard));
         let patience = PATIENCE * (1 << errand.timeouts.min(2)) + 2 * round_trip;

@@ -5,6 +5,7 @@ mod bad_disks;
 mod bugs;
 mod cold_objects;
 mod decoders;
+mod demand;
 mod directory;
 mod errands;
 mod failed_work;

@@ -5,7 +5,7 @@ use roost_core::ids::NodeId;
 use roost_core::request::{Operation, Outcome, Problem};
 use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, plain_request, secs};
 
-use crate::raw::pinned;
+use crate::raw::{pinned, place};
 use crate::{cluster_with_register, get, holds, put, time_to_put};
 
 fn retries(sim: &Sim) -> u64 {
@@ -113,6 +113,7 @@ fn a_write_that_waits_in_vain_for_a_leader_is_reported_not_applied() {
 #[test]
 fn sites_that_cannot_reach_each_other_are_joined_through_a_third() {
     let (mut sim, register, owner) = cluster_with_register();
+    place(&mut sim, &register.key, pinned(true)).result.unwrap();
     let gateway = sim.node("lon1");
     sim.partition(&[gateway], &[owner]);
     put(&mut sim, gateway, &register, 2);
@@ -319,6 +320,7 @@ fn a_gateway_whose_clock_is_an_hour_out_still_writes_once() {
 #[test]
 fn a_request_that_a_restarted_node_refuses_is_sent_again_at_once() {
     let (mut sim, register, owner) = cluster_with_register();
+    place(&mut sim, &register.key, pinned(true)).result.unwrap();
     let gateway = sim.node("lon1");
     put(&mut sim, gateway, &register, 2);
     let usual = time_to_put(&mut sim, gateway, &register, 3);

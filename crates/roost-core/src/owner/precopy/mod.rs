@@ -8,7 +8,6 @@
 mod bookmark;
 mod source;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use self::bookmark::{BOOKMARK_EVERY, Mark};
@@ -24,7 +23,7 @@ use super::output_gate::Held;
 use super::staging::{Invitation, Progress, TransferId};
 use super::tenure::Owner;
 use crate::copier::{Backpressure, Copier, Limits};
-use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId};
+use crate::ids::{LogIndex, ObjectKey, ShardId};
 use crate::request::{Delivery, Operation, Request};
 use crate::storage::Patch;
 use crate::time::Instant;
@@ -63,8 +62,6 @@ pub(super) struct Transfer {
     id: TransferId,
     /// Requests that wait for the object to be there.
     pub orders: Vec<Delivery>,
-    /// Those that the object has answered meanwhile, which are told where it goes.
-    gateways: BTreeSet<NodeId>,
     source: Source,
     copier: Copier<Chunk>,
     chunks_read: u32,
@@ -155,7 +152,6 @@ impl Owner<'_> {
             destination,
             id,
             orders: Vec::new(),
-            gateways: BTreeSet::new(),
             source,
             chunks_read: 0,
             copied_bytes: 0,
@@ -168,12 +164,6 @@ impl Owner<'_> {
             wake_at: now,
         };
         self.tenure.transfers.entry(key.clone()).insert_entry(transfer).into_mut()
-    }
-
-    pub fn note_gateway(&mut self, key: &ObjectKey, gateway: NodeId) {
-        if let Some(transfer) = self.tenure.transfers.get_mut(key) {
-            transfer.gateways.insert(gateway);
-        }
     }
 
     /// Whether the request must be declined, so that its object's move can catch up.
@@ -274,11 +264,7 @@ impl Owner<'_> {
         let mut object = self.wake(key).expect("an object leaves only by its transfer");
         self.close_transfer(key);
         self.capacity.note_setback(key, None);
-        let location = self.depart(&mut object, transfer.destination, Some(transfer.id), remainder);
-        let departure = self.log.last_write(&object.space);
-        for gateway in transfer.gateways {
-            self.tenure.output.hold(departure, Held::Located(gateway, key.clone(), location));
-        }
+        self.depart(&mut object, transfer.destination, Some(transfer.id), remainder);
         self.put_back(object);
         transfer.orders.into_iter().for_each(|order| self.admit(order));
     }
