@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use roost_sdk::runtime::Classes;
 
@@ -12,6 +13,8 @@ use crate::ids::{Incarnation, NodeId, SiteId};
 use crate::io::{Address, Letter, Output, PeerMessage};
 use crate::request::{ReplyTo, Verdict};
 use crate::time::{ClusterClock, Instant, Now};
+
+const SPARE_NETWORK_FOR: Duration = Duration::from_secs(5);
 
 pub struct Context {
     pub me: NodeId,
@@ -60,6 +63,11 @@ impl Context {
     pub fn advance(&mut self, machine: Now) {
         self.clock.advance(machine);
         self.now = self.clock.now();
+    }
+
+    /// Whether work that only saves time later should wait, since the network has lately been full.
+    pub fn must_spare_network(&self) -> bool {
+        self.congested_at.is_some_and(|at| self.now.instant - at < SPARE_NETWORK_FOR)
     }
 
     pub fn site(&self) -> SiteId {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::ClusterMap;
 use crate::ids::{NodeId, ObjectKey, ShardId};
-use crate::owner::{EffectTicket, ShardLetter, backup};
+use crate::owner::{EffectTicket, ResidentsLetter, ShardLetter, backup};
 use crate::request::{Answer, Delivery, Location, Reply, Request, Response, Verdict};
 use crate::route::RouteMessage;
 use crate::shard::{CommitNews, Condition, ShardMessage};
@@ -104,8 +104,9 @@ pub enum Letter {
     CommitNews(CommitNews),
     Shard(ShardLetter),
     Snapshot(SnapshotLetter),
-    /// To a gateway that used the object just before it moved, or is near it.
+    /// To a gateway that used the object just before it moved.
     Located(ObjectKey, Location),
+    Residents(ResidentsLetter),
 }
 
 impl Letter {
@@ -115,7 +116,8 @@ impl Letter {
             | Self::Reply(_)
             | Self::Provisional(..)
             | Self::CommitNews(_)
-            | Self::Located(..) => Priority::Request,
+            | Self::Located(..)
+            | Self::Residents(_) => Priority::Request,
             Self::Shard(letter) => letter.priority(),
             Self::Snapshot(letter) => letter.priority(),
         }

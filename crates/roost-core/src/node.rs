@@ -205,6 +205,7 @@ impl Node {
                 }
                 (_, Letter::CommitNews(news)) => router.on_commit_news(cx, shards, news),
                 (_, Letter::Located(object, location)) => router.learn(cx, &object, Some(location)),
+                (_, Letter::Residents(letter)) => router.on_residents(cx, shards, letter),
                 (to, Letter::Snapshot(letter)) => snapshots.on_letter(cx, shards, to, letter),
                 (Address::Node(_), Letter::Delivery(_) | Letter::Shard(_)) => {}
             }

@@ -14,6 +14,9 @@ pub const MEMBERS: usize = 5;
 /// The longest path that leaves a write at local speed.
 const NEAR: Duration = Duration::from_millis(7);
 
+/// The longest that a quick request takes in all.
+const QUICK: Duration = Duration::from_millis(10);
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub version: u64,
@@ -175,6 +178,12 @@ impl ClusterMap {
     pub fn writes_locally(&self, client: SiteId, owner: SiteId) -> bool {
         let commit = self.site(owner).nearest.get(1).map(|&second| self.rtt(owner, second));
         self.rtt(client, owner) + commit.unwrap_or_default() <= NEAR
+    }
+
+    /// The site itself, and those from which a read of its objects could be quick, nearest first.
+    pub fn neighbourhood(&self, site: SiteId) -> impl Iterator<Item = SiteId> {
+        let others = self.site(site).nearest.iter().copied();
+        std::iter::once(site).chain(others.take_while(move |&other| self.rtt(site, other) < QUICK))
     }
 
     /// The node of `site` in the same lane as `node`.

@@ -1,4 +1,4 @@
-//! What the shards that one node leads have to share: time for turns, moves and introductions.
+//! What the shards that one node leads have to share: time for turns, moves and reservations.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -6,10 +6,10 @@ use std::time::Duration;
 use super::inspect::{HotObject, hottest};
 use super::precopy::Setback;
 use super::reservation::Allowance;
+use super::residents::Bulletins;
 use super::tenure::Tenure;
 use crate::context::Context;
 use crate::ids::{ObjectKey, ShardId};
-use crate::ration::Ration;
 use crate::time::Instant;
 
 /// Moves in flight from one node, not counting those that a person asked for.
@@ -22,10 +22,6 @@ const BUSY: u32 = 20_000;
 /// A node looks at one object that is out of its lane in this time at most.
 const REBALANCE_PACE: Duration = Duration::from_millis(20);
 
-/// Each introduction takes a few packets, so a node makes 50 a second, or 500 at once.
-const INTRODUCTION_PACE: Duration = Duration::from_millis(20);
-const INTRODUCTIONS_AT_ONCE: u32 = 500;
-
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -34,7 +30,7 @@ pub(super) struct Capacity {
     /// The last few objects whose latest move was given up, oldest first.
     setbacks: VecDeque<(ObjectKey, Setback)>,
     rebalance_at: Instant,
-    introductions: Ration,
+    pub bulletins: Bulletins,
     reservations: Allowance,
     turns: u32,
     /// Turns a second, as of the last review.
@@ -61,10 +57,6 @@ impl Capacity {
 
     pub fn count_rebalance(&mut self, now: Instant) {
         self.rebalance_at = now + REBALANCE_PACE;
-    }
-
-    pub fn allows_introduction(&mut self, now: Instant) -> bool {
-        self.introductions.spend(now, INTRODUCTION_PACE, INTRODUCTION_PACE * INTRODUCTIONS_AT_ONCE)
     }
 
     pub fn allows_reservation(&mut self, now: Instant) -> bool {

@@ -29,8 +29,8 @@ const WINDOW_BYTES: usize = 4 << 20;
 const LETTER_BYTES: usize = 128 << 10;
 const LONGEST_RESEND: Duration = Duration::from_millis(500);
 
-/// Acknowledged records are removed this lazily, so that removal seldom costs an entry of its own.
-const TRIM_AFTER: Duration = Duration::from_secs(1);
+/// Acknowledged records are removed by an entry that is made anyway, unless none is for this long.
+const TRIM_AFTER: Duration = Duration::from_secs(10);
 
 const RECEIVED: &[u8] = b"r";
 
@@ -167,9 +167,9 @@ impl Owner<'_> {
             }
         }
         self.tenure.channels.outbound = outbound;
-        if let Some((_, patch)) =
-            self.tenure.channels.spent.take_if(|(since, _)| now - *since >= TRIM_AFTER)
-        {
+        let is_due =
+            |(since, _): &mut (Instant, _)| self.log.open_bytes() > 0 || now - *since >= TRIM_AFTER;
+        if let Some((_, patch)) = self.tenure.channels.spent.take_if(is_due) {
             self.log.write(&OUTBOX, patch);
         }
     }

@@ -26,7 +26,6 @@ mod header;
 mod held_mail;
 mod input_gate;
 mod inspect;
-mod introductions;
 mod keys;
 mod layout;
 mod letters;
@@ -40,6 +39,7 @@ mod place;
 mod precopy;
 mod rate;
 mod reservation;
+mod residents;
 mod siblings;
 mod staging;
 mod tenure;
@@ -60,6 +60,7 @@ pub use inspect::{HotObject, Inspection};
 pub use layout::{DATA_PREFIX, HEADER_ROW};
 pub use letters::ShardLetter;
 pub use reservation::RESERVATION_LIFETIME;
+pub use residents::ResidentsLetter;
 use tenure::{Owner, Tenure};
 pub(crate) use turns::OwnerTicket;
 
@@ -184,6 +185,7 @@ impl Owners {
             self.for_each(cx, shards, |owner| owner.shed_to_siblings(&hottest));
         }
         self.for_each(cx, shards, |owner| owner.flush());
+        self.capacity.bulletins.flush(cx);
     }
 
     /// Completes each open entry. Nothing may run between this and the sealing of the entries.
@@ -196,7 +198,8 @@ impl Owners {
     }
 
     pub fn wake_at(&self, cx: &Context) -> Option<Instant> {
-        self.tenures.values().filter_map(|tenure| tenure.wake_at(cx.now)).min()
+        let tenures = self.tenures.values().filter_map(|tenure| tenure.wake_at(cx.now));
+        tenures.chain(self.capacity.bulletins.wake_at()).min()
     }
 
     /// The objects with the most turns in the last second, busiest first.

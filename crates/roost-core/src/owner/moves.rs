@@ -161,6 +161,7 @@ impl Owner<'_> {
 
     fn vacate(&mut self, object: &mut Object, location: Location, leaves_pointer: bool) {
         self.set_confinement(object, Vec::new());
+        self.unlist_resident(&object.key);
         self.index_failed(&object.key, FailedCounts::default());
         object.life = Life::Left(location);
         let mut patch = Patch::clearing(b"");
@@ -204,6 +205,7 @@ impl Owner<'_> {
         let mut object = self.instantiate(&key, header, Life::Here);
         self.set_confinement(&mut object, confined_to);
         self.adopt_failed_work(&mut object);
+        self.list_resident(&key);
         let mut patch = Patch::default();
         if reason != Reason::Birth {
             let mut journey: Vec<Leg> = self.read(&object.space, JOURNEY_ROW).unwrap_or_default();

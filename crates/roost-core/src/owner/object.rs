@@ -49,7 +49,6 @@ pub(super) struct Object {
     pub running: bool,
     /// It is in the queue of ready objects.
     ready: bool,
-    pub is_introduced: bool,
     pub demand: Demand,
     pub rate: Rate,
     /// How far the sweep of expired keys has come, and the earliest expiry that it has kept.
@@ -170,7 +169,6 @@ impl Owner<'_> {
             waiting: VecDeque::new(),
             running: false,
             ready: false,
-            is_introduced: false,
             demand: Demand::default(),
             rate: Rate::default(),
             sweep: None,

@@ -31,9 +31,6 @@ pub(super) const RENEW_AFTER: Duration = Duration::from_secs(60);
 /// and moves only by demand, like any object.
 const MAX_MOVES: u8 = 3;
 
-/// A reservation turns a read into two commits, which a full network could not spare.
-const PAUSE_AFTER_CONGESTION: Duration = Duration::from_secs(5);
-
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Reservation {
     /// How often it has followed a far caller.
@@ -90,11 +87,10 @@ impl Allowance {
 }
 
 impl Owner<'_> {
-    /// Spends from the allowance if it says yes.
+    /// Spends from the allowance if it says yes. A reservation turns a read into two commits,
+    /// which a full network could not spare.
     pub fn may_reserve(&mut self) -> bool {
-        let now = self.cx.now.instant;
-        self.cx.congested_at.is_none_or(|at| now - at >= PAUSE_AFTER_CONGESTION)
-            && self.capacity.allows_reservation(now)
+        !self.cx.must_spare_network() && self.capacity.allows_reservation(self.cx.now.instant)
     }
 
     /// Grants or renews it.

@@ -305,8 +305,9 @@ impl Owner<'_> {
             self.follow_demand(object, origin, delivery);
             self.return_to_lane(object);
         }
-        if origin != Some(self.site()) {
-            self.introduce(object);
+        if delivery.forwards > 0 && object.life == Life::Here {
+            // It may be older than the list, or its slot may have left it since it came.
+            self.list_resident(&object.key);
         }
         let verdict = Verdict::Answered { answer, recorded, location: object.location(self.shard) };
         self.reply(object, &serving, verdict, logged);

@@ -26,7 +26,8 @@ pub(super) struct Errand {
     pub setbacks: u32,
     /// Copies in a row that got no verdict in time.
     pub timeouts: u32,
-    pub lead: Lead,
+    /// The shard that a hint led to in vain, if the last one did.
+    pub misled_by: Option<ShardId>,
     /// The last verdict was that the owner's build cannot run it.
     met_old_build: bool,
     attempt: Option<AttemptId>,
@@ -44,17 +45,6 @@ pub(super) enum Stage {
     /// For its turn among the many that are to be sent again.
     InBacklog,
     BackingOff,
-}
-
-/// What is known of the object's whereabouts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Lead {
-    /// Go by the cache and the local replicas.
-    Hints,
-    /// They had nothing, so the registrar and the neighbours have been asked.
-    Cold,
-    /// They pointed at this shard in vain.
-    Misled(ShardId),
 }
 
 /// What the gateway should do about a verdict.
@@ -77,7 +67,7 @@ impl Errand {
             shard: ShardId::default(),
             setbacks: 0,
             timeouts: 0,
-            lead: Lead::Hints,
+            misled_by: None,
             met_old_build: false,
             attempt: None,
             copies: 0,

@@ -6,12 +6,11 @@
 use std::time::Duration;
 
 use super::envelope::Note;
-use super::errand::{COPY_BITS, Errand, Lead, Next, Stage};
+use super::errand::{COPY_BITS, Errand, Next, Stage};
 use super::errands::Errands;
 use super::locations::Locations;
 use super::post::Post;
 use super::throttle::Throttles;
-use super::witnesses::Witnesses;
 use crate::cluster::Slot;
 use crate::collections::Map;
 use crate::context::Context;
@@ -24,15 +23,15 @@ use crate::time::{Era, Instant, Timestamp};
 /// Leaves room within the promised 5 s for a slow clock and a busy node.
 const DEADLINE: Duration = Duration::from_millis(4400);
 /// How long a first copy may take beyond the network. Links notice most losses sooner.
-const PATIENCE: Duration = Duration::from_millis(500);
+pub(super) const PATIENCE: Duration = Duration::from_millis(500);
 /// Enough to follow a stale hint, a move and a change of leader without a pause.
 const PROMPT_RESENDS: u32 = 4;
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LAST_BACKOFF: Duration = Duration::from_millis(160);
 /// From the backlog. Those that only go on to wait for a leader are not paced, but take time too.
 const MAX_RELEASED_AT_ONCE: usize = 64;
-/// What neighbours get beyond their round trip, before a distant registrar is asked too.
-const HEAD_START: Duration = Duration::from_millis(2);
+/// Of a lost registrar. One may have been lost together with the leader.
+const FOLLOWERS_ASKED: usize = 2;
 /// About 60,000 small requests. Those for a shard with no leader may take half.
 const MAX_BYTES: usize = 64 << 20;
 
@@ -46,7 +45,6 @@ pub(super) struct Gateway {
     /// How far, in milliseconds, the clocks of shards that refused a stamp are ahead of this one.
     skews: Map<ShardId, i64>,
     throttles: Throttles,
-    witnesses: Witnesses,
 }
 
 impl Gateway {
@@ -59,7 +57,6 @@ impl Gateway {
             last_nonce: cx.random.u64(..),
             skews: Map::default(),
             throttles: Throttles::default(),
-            witnesses: Witnesses::default(),
         }
     }
 
@@ -122,7 +119,7 @@ impl Gateway {
         }
     }
 
-    /// A witness has seen a cold object.
+    /// A follower of a lost registrar has said where the object is.
     pub fn on_sighted(
         &mut self,
         cx: &mut Context,
@@ -131,12 +128,13 @@ impl Gateway {
         id: u64,
         location: Location,
     ) {
-        if cx.map.has_shard(location.shard)
-            && self.errands.get(id).is_some_and(|errand| errand.lead == Lead::Cold)
-            && let Some(mut errand) = self.errands.take(id)
+        let Some(errand) = self.errands.get(id).filter(|it| it.stage == Stage::Parked) else {
+            return;
+        };
+        self.locations.learn(cx, &errand.request.object, Some(location));
+        if locate(&mut self.locations, cx, shards, post, errand).is_some()
+            && let Some(errand) = self.errands.take(id)
         {
-            self.locations.learn(cx, &errand.request.object, Some(location));
-            errand.lead = Lead::Hints;
             self.send(cx, shards, post, id, errand);
         }
     }
@@ -158,6 +156,7 @@ impl Gateway {
     }
 
     pub fn tick(&mut self, cx: &mut Context, shards: &Shards, post: &mut Post) {
+        self.locations.neighbours.tick(cx, shards);
         for _ in 0..MAX_RELEASED_AT_ONCE {
             let Some((id, errand, pace)) = self.errands.release() else { break };
             self.send(cx, shards, post, id, errand);
@@ -181,7 +180,7 @@ impl Gateway {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.errands.wake_at()
+        self.errands.wake_at().into_iter().chain(self.locations.neighbours.wake_at()).min()
     }
 
     /// Takes whatever hints a verdict holds.
@@ -196,7 +195,7 @@ impl Gateway {
                 // The way to a slot has no move number, and would lose to the hint that led astray.
                 self.locations.learn(cx, object, None);
                 self.locations.learn(cx, object, location);
-                errand.lead = location.map_or(Lead::Misled(errand.shard), |_| Lead::Hints);
+                errand.misled_by = location.is_none().then_some(errand.shard);
             }
             Verdict::NotLeader { shard, leader: Some(leader) } => {
                 post.learn_leader(cx, shard, leader);
@@ -223,25 +222,12 @@ impl Gateway {
     ) {
         let object = &errand.request.object;
         let registrar = || cx.map.registrar(Slot::of(object));
-        let location = self.locate(cx, shards, post, &errand);
+        let location = locate(&mut self.locations, cx, shards, post, &errand);
         let shard = location.map_or_else(registrar, |at| at.shard);
         errand.shard = shard;
-        if location.is_none() && errand.lead != Lead::Cold && errand.setbacks < 2 {
-            errand.lead = Lead::Cold;
-            let neighbours = self.witnesses.nearby(cx, post, object, shard);
-            if let Some(round_trip) = ask(cx, post, id, object, &neighbours) {
-                return self.errands.wait(
-                    cx,
-                    id,
-                    errand,
-                    Stage::BackingOff,
-                    round_trip + HEAD_START,
-                );
-            }
-        }
         if post.is_lost(shard) && !shards.leads(shard) {
-            if location.is_none() && errand.lead == Lead::Cold {
-                ask(cx, post, id, object, &Witnesses::of_registrar(cx, object, shard));
+            if location.is_none() {
+                ask_followers(cx, post, id, object, shard);
             }
             return self.park(cx, post, id, errand);
         }
@@ -258,33 +244,6 @@ impl Gateway {
         let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(shard));
         let patience = PATIENCE * (1 << errand.timeouts.min(2)) + 2 * round_trip;
         self.errands.wait(cx, id, errand, Stage::Awaiting, patience);
-    }
-
-    /// With `None`, the way is through the registrar.
-    fn locate(
-        &mut self,
-        cx: &Context,
-        shards: &Shards,
-        post: &Post,
-        errand: &Errand,
-    ) -> Option<Location> {
-        let object = &errand.request.object;
-        // A look saves nothing if it has just failed, or if the registrar is on the way anyhow.
-        let will_do = |registrar| {
-            let is_on_the_way = cx.map.shard_site(registrar) == cx.site();
-            (errand.lead == Lead::Cold || is_on_the_way) && !post.is_lost(registrar)
-        };
-        let location = match self.locations.cached(object) {
-            Some(cached) if !post.is_lost(cached.shard) => Some(cached),
-            None if will_do(cx.map.registrar(Slot::of(object))) => None,
-            // A stale hint to a lost shard would cost an election and not a hop.
-            _ => self.locations.refresh(cx, shards, object),
-        };
-        // A replica that lags could mislead for ever, so in the end only the registrar is asked.
-        location.filter(|at| match errand.lead {
-            Lead::Misled(shard) => at.shard != shard && errand.setbacks < 2,
-            Lead::Hints | Lead::Cold => true,
-        })
     }
 
     fn stamp(&mut self, cx: &Context, shard: ShardId) -> AttemptId {
@@ -315,16 +274,42 @@ impl Gateway {
     }
 }
 
-/// Asks where the errand's object is, and returns the round trip to the furthest of `witnesses`.
-fn ask(
+/// With `None`, the way is through the registrar.
+fn locate(
+    locations: &mut Locations,
+    cx: &Context,
+    shards: &Shards,
+    post: &Post,
+    errand: &Errand,
+) -> Option<Location> {
+    let object = &errand.request.object;
+    // An id that names this site is most likely at its registrar, which is on the way if not.
+    let is_local = |slot: Slot| {
+        let registrar = cx.map.registrar(slot);
+        !slot.is_plain() && cx.map.shard_site(registrar) == cx.site() && !post.is_lost(registrar)
+    };
+    let location = match locations.cached(object) {
+        Some(cached) if !post.is_lost(cached.shard) => Some(cached),
+        None if is_local(Slot::of(object)) => None,
+        // A stale hint to a lost shard would cost an election and not a hop.
+        _ => locations.refresh(cx, shards, object),
+    };
+    // A replica that lags could mislead for ever, so in the end only the registrar is asked.
+    location
+        .filter(|at| errand.misled_by.is_none_or(|shard| at.shard != shard && errand.setbacks < 2))
+}
+
+/// Asks those who have a copy of the lost registrar's entries. Nobody, if the id names its site:
+/// then the object is most likely in that very shard, and all of them would ask in vain.
+fn ask_followers(
     cx: &Context,
     post: &mut Post,
     errand: u64,
     object: &ObjectKey,
-    witnesses: &[NodeId],
-) -> Option<Duration> {
-    for &witness in witnesses {
-        post.send_note(cx, witness, Note::WhereIs { object: object.clone(), errand });
+    registrar: ShardId,
+) {
+    let followers = cx.map.candidates(cx.map.shard(registrar).anchor).skip(1).take(FOLLOWERS_ASKED);
+    for follower in followers.filter(|&node| node != cx.me && Slot::of(object).is_plain()) {
+        post.send_note(cx, follower, Note::WhereIs { object: object.clone(), errand });
     }
-    witnesses.iter().map(|&witness| cx.map.rtt(cx.site(), cx.map.node(witness).site)).max()
 }

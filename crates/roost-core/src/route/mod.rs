@@ -18,14 +18,15 @@ mod lanes;
 mod leaders;
 mod link;
 mod locations;
+mod neighbours;
 mod post;
 mod replicas;
 mod throttle;
-mod witnesses;
 
 use crate::context::Context;
 use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
 use crate::io::{Address, ClientId, Letter};
+use crate::owner::ResidentsLetter;
 use crate::request::{Location, Reply, Request};
 use crate::shard::{CommitNews, Condition, ShardMessage, Shards};
 use crate::time::Instant;
@@ -78,6 +79,10 @@ impl Router {
         for reply in self.commit_gate.on_news(cx.now.instant, news) {
             self.gateway.on_reply(cx, shards, &mut self.post, reply);
         }
+    }
+
+    pub fn on_residents(&mut self, cx: &mut Context, shards: &Shards, letter: ResidentsLetter) {
+        self.gateway.locations.on_letter(cx, shards, letter);
     }
 
     /// Returns any replication that came by a detour, and its sender.

@@ -1,77 +1,97 @@
 //! A site's first request for a nearby object, whose registrar is overseas.
 
-use std::time::Duration;
-
+use roost_core::cluster::Slot;
 use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, secs};
 
 use crate::{get, holds, put, time_to_put};
 
-/// A register in `nyc1`, of which `nyc6` to `nyc9` have no replica.
-fn metro_with_register(nodes_per_site: u16) -> (Sim, Object) {
+/// Registers in `nyc1`, of which `nyc6` to `nyc9` have no replica.
+fn metro_with_registers(nodes_per_site: u16, count: usize) -> (Sim, Vec<Object>) {
     let mut sim = Sim::in_world(Seed(7), &metros(&[9, 5]), nodes_per_site);
-    let is_overseas = |node| sim.map().site_of(node).name.starts_with("lon");
-    let register = (0..)
-        .map(|n| Object::new(Class::Register, &format!("price-{n}")))
-        .find(|register| sim.registrar(&register.key).is_some_and(is_overseas))
-        .unwrap();
+    let registers = overseas_ids(&sim, "price", count);
+    write_all(&mut sim, &registers);
+    (sim, registers)
+}
+
+fn overseas_ids(sim: &Sim, name: &str, count: usize) -> Vec<Object> {
+    let registrar = |id: &Object| sim.map().shard_site(sim.map().registrar(Slot::of(&id.key)));
+    let ids = (0..).map(|n| Object::new(Class::Register, &format!("{name}-{n}")));
+    ids.filter(|id| registrar(id) >= sim.site("lon1")).take(count).collect()
+}
+
+fn write_all(sim: &mut Sim, registers: &[Object]) {
     let home = sim.node("nyc1");
-    time_to_put(&mut sim, home, &register, 1);
-    sim.run_for(secs(1));
-    (sim, register)
-}
-
-/// How much longer the first write through each of the site's nodes takes than its second, at most.
-fn price_of_asking(sim: &mut Sim, site: &str, register: &Object) -> Duration {
-    let gateways = sim.map().site(sim.site(site)).nodes.clone();
-    let price = |gateway| {
-        let first = time_to_put(sim, gateway, register, 2);
-        first.saturating_sub(time_to_put(sim, gateway, register, 3))
-    };
-    gateways.into_iter().map(price).max().unwrap()
-}
-
-fn use_next_door(sim: &mut Sim, register: &Object) {
-    let neighbour = sim.node("nyc2");
-    assert_eq!(get(sim, neighbour, register), holds(1));
-    sim.run_for(ms(10));
-}
-
-/// The sites without a replica forget what they were told, and the object falls asleep.
-fn forget(sim: &mut Sim) {
-    for node in ["nyc7", "nyc8", "nyc9"].map(|site| sim.node(site)) {
-        sim.kill(node);
-        sim.restart(node);
+    for register in registers {
+        sim.begin(home, Ask::new(register, Call::Put { value: 1 }));
+        sim.run_for(ms(1) / 10);
     }
-    sim.run_for(secs(70));
+    sim.run_for(secs(1));
 }
 
-#[test]
-fn an_object_is_known_to_every_node_near_it_once_one_other_site_has_used_it() {
-    let (mut sim, register) = metro_with_register(3);
-    use_next_door(&mut sim, &register);
-    for site in ["nyc7", "nyc8", "nyc9"] {
-        let price = price_of_asking(&mut sim, site, &register);
+/// No node of the site takes longer over its first write to the register than over its second.
+#[track_caller]
+fn assert_known_in(sim: &mut Sim, site: &str, register: &Object) {
+    for gateway in sim.map().site(sim.site(site)).nodes.clone() {
+        let first = time_to_put(sim, gateway, register, 2);
+        let price = first.saturating_sub(time_to_put(sim, gateway, register, 3));
         assert!(price < ms(1), "{site} lost {price:?}");
     }
+}
+
+#[test]
+fn an_object_is_known_to_every_node_near_it_before_any_has_used_it() {
+    let (mut sim, registers) = metro_with_registers(3, 4);
+    for (site, register) in ["nyc2", "nyc7", "nyc8", "nyc9"].into_iter().zip(&registers) {
+        assert_known_in(&mut sim, site, register);
+    }
     sim.finish();
 }
 
 #[test]
-fn a_forgotten_object_is_introduced_again_when_it_wakes() {
-    let (mut sim, register) = metro_with_register(1);
-    use_next_door(&mut sim, &register);
-    forget(&mut sim);
-    use_next_door(&mut sim, &register);
-    let price = price_of_asking(&mut sim, "nyc9", &register);
-    assert!(price < ms(1), "{price:?}");
+fn after_a_power_cut_a_node_fetches_every_page_of_its_neighbours_lists() {
+    let (mut sim, registers) = metro_with_registers(1, 4000);
+    sim.nodes().for_each(|id| sim.crash(id));
+    sim.heal();
+    sim.wait_until_healthy();
+    sim.run_for(secs(5));
+    registers.iter().step_by(200).for_each(|register| assert_known_in(&mut sim, "nyc9", register));
+}
+
+#[test]
+fn a_node_that_missed_the_bulletins_is_answered_and_catches_up_at_its_next_fetch() {
+    let (mut sim, _) = metro_with_registers(1, 1);
+    let (deaf, registers) = (sim.node("nyc9"), overseas_ids(&sim, "missed", 2));
+    sim.isolate(&[deaf]);
+    write_all(&mut sim, &registers);
+    sim.mend_links();
+    sim.run_for(secs(5));
+    assert_eq!(get(&mut sim, deaf, &registers[0]), holds(1));
+    sim.run_for(secs(900));
+    assert_known_in(&mut sim, "nyc9", &registers[1]);
     sim.finish();
 }
 
 #[test]
-fn a_site_that_was_not_told_asks_its_neighbours_and_not_the_registrar() {
-    let (mut sim, register) = metro_with_register(1);
-    let price = price_of_asking(&mut sim, "nyc9", &register);
-    assert!((ms(1)..ms(10)).contains(&price), "{price:?}");
+fn a_node_that_knew_an_object_abroad_hears_when_it_comes_near() {
+    let (mut sim, _) = metro_with_registers(1, 1);
+    let (register, [abroad, gateway]) =
+        (&overseas_ids(&sim, "tour", 1)[0], ["lon1", "nyc9"].map(|site| sim.node(site)));
+    put(&mut sim, abroad, register, 1);
+    assert_eq!(get(&mut sim, gateway, register), holds(1));
+    let order = sim.begin_move(abroad, &register.key, sim.site("nyc1"));
+    assert!(sim.wait_for(order).unwrap().answer.is_ok());
+    assert_known_in(&mut sim, "nyc9", register);
+    sim.finish();
+}
+
+#[test]
+fn a_first_request_for_a_far_object_waits_for_no_neighbour() {
+    let (mut sim, _) = metro_with_registers(1, 1);
+    let (register, gateway) = (&overseas_ids(&sim, "far", 1)[0], sim.node("nyc9"));
+    let registrar = sim.registrar(&register.key).unwrap();
+    put(&mut sim, registrar, register, 1);
+    let first = time_to_put(&mut sim, gateway, register, 2);
+    assert!(first < time_to_put(&mut sim, gateway, register, 3) + ms(1), "{first:?}");
     sim.finish();
 }
 
