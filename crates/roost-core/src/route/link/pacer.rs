@@ -1,18 +1,38 @@
-//! Spaces the packets to each peer while the network is full, so that each carries more.
+//! Spaces the packets on busy links, so that each carries more. Nothing is dropped.
 //!
-//! A full network queues below the links' priorities, where a heartbeat waits like any other packet.
-//! Once that queue outlasts a lease, elections and searches keep it full by themselves. So the
-//! waiting is done here instead, where all that is for one peer joins one packet. A node then sends
-//! no more for a heavier load, whatever causes it. Nothing is dropped.
+//! A packet costs both ends far more than what is in it. So a *busy* link sends only at the node's
+//! next *departure*, which comes the later the more packets left at the last. Busy links share it,
+//! so that they share a wake-up, and an entry's two followers one wait. A long one also pauses for
+//! a small part of its round trip. A quiet link never waits.
+//!
+//! While the network is full every link pauses, and for much longer. A full network queues below the
+//! links' priorities, where a heartbeat waits like any other packet. Once that queue outlasts a
+//! lease, elections and searches keep it full by themselves. So the waiting is done here instead,
+//! and a node sends no more for a heavier load, whatever causes it.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use smallvec::SmallVec;
+
 use super::packet::Path;
+use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::io::{Output, PeerMessage};
 use crate::time::Instant;
+
+/// How long each packet puts the next departure off. Sending then takes about a tenth of a core.
+const SPACING: Duration = Duration::from_micros(125);
+/// A write waits at up to four departures.
+const LONGEST_WAIT: Duration = Duration::from_micros(600);
+/// A long link's packets are this part of its round trip apart, which is within the map's error.
+const ROUND_TRIP_SHARE: u32 = 16;
+/// A link is busy if its packets are less than this many waits apart. Waiting would merge few others.
+const BUSY_WITHIN_WAITS: u32 = 3;
+/// A silence of this many waits makes a link quiet at once.
+const QUIET_AFTER_WAITS: u32 = 12;
+/// About how many packets the usual interval remembers, so that a burst is not paced.
+const MEMORY: u32 = 16;
 
 /// A pause is this many times the queue's excess, so that the queue settles well within a lease.
 pub(super) const GAIN: u32 = 3;
@@ -21,66 +41,136 @@ const LONGEST_IF_PRESSING: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Pacer {
-    /// Empty while the network has room.
-    pauses: BTreeMap<NodeId, Pause>,
+    links: Map<NodeId, Pace>,
+    /// Exactly the peers for which something is held.
+    waiting: Vec<NodeId>,
+    /// When busy links may next send.
+    departure: Instant,
+    /// Of the flush in progress, or else of the last.
+    flushed_at: Instant,
 }
 
-/// Follows a packet to the peer.
-struct Pause {
-    began: Instant,
-    ends: Instant,
+#[derive(Default)]
+struct Pace {
+    sent_at: Instant,
+    /// Between its packets, smoothed.
+    interval: Option<Duration>,
+    busy_until: Instant,
+    /// For its length, or for a full network.
+    paused_until: Instant,
+    is_network_full: bool,
     held: Vec<PeerMessage>,
 }
 
 impl Pacer {
+    /// When the link may send again, unless it may in this flush.
     pub fn pause_ends(&self, peer: NodeId) -> Option<Instant> {
-        self.pauses.get(&peer).map(|pause| pause.ends)
+        self.links.get(&peer)?.pause_ends(self.flushed_at, self.departure)
     }
 
     /// Takes the outputs that are for paused peers, and gives back those whose pause has ended.
     pub fn hold_and_release(&mut self, cx: &mut Context) {
-        if self.pauses.is_empty() {
-            return;
+        let (now, me) = (cx.now.instant, cx.me);
+        self.flushed_at = now;
+        let Self { links, waiting, departure, .. } = self;
+        let must_wait = |links: &Map<NodeId, Pace>, output: &Output| {
+            let Output::Send(peer, message) = output else { return false };
+            let Some(pace) = links.get(peer) else { return false };
+            // What is relayed has waited once already, on a way that is longer than it should be.
+            let is_relayed = matches!(message, PeerMessage::Route(packet) if packet.from != me);
+            pace.pause_ends(now, *departure).is_some() && (pace.is_network_full || !is_relayed)
+        };
+        let taken: SmallVec<[_; 4]> =
+            cx.outputs.extract_if(.., |output| must_wait(links, output)).collect();
+        for output in taken {
+            let Output::Send(peer, message) = output else { unreachable!("only these wait") };
+            let pace = links.get_mut(&peer).expect("only known links pause");
+            if pace.held.is_empty() {
+                waiting.push(peer);
+            }
+            pace.hold(message);
         }
-        self.hold(cx);
-        let now = cx.now.instant;
-        for (peer, pause) in self.pauses.extract_if(.., |_, pause| pause.ends <= now) {
-            pause.held.into_iter().for_each(|message| cx.send(peer, message));
-        }
+        waiting.retain(|&peer| {
+            let pace = links.get_mut(&peer).expect("only known links pause");
+            let is_paused = pace.pause_ends(now, *departure).is_some();
+            if !is_paused {
+                pace.release(cx, peer);
+            }
+            is_paused
+        });
     }
 
-    /// If the queue is too long by any `excess`, pauses and returns each peer that a packet is
-    /// leaving for.
-    pub fn begin_pauses(&mut self, cx: &Context, excess: Duration) -> Vec<NodeId> {
-        if excess.is_zero() {
-            return Vec::new();
+    /// Pauses the links on which packets are leaving. If the network's queue is too long by any
+    /// `excess`, returns the peers that are paused for that.
+    pub fn begin_pauses(&mut self, cx: &mut Context, excess: Duration) -> Vec<NodeId> {
+        let (now, peers) = (cx.now.instant, addressees(cx));
+        let (mut is_any_busy, mut congested) = (false, Vec::new());
+        for &peer in &peers {
+            let pace = self.links.entry(peer).or_default();
+            if pace.is_network_full && now < pace.paused_until {
+                continue;
+            }
+            pace.on_packet(now, cx.map.direct_rtt(cx.site(), cx.map.node(peer).site), excess);
+            is_any_busy |= now < pace.busy_until;
+            congested.extend(pace.is_network_full.then_some(peer));
+            if !pace.held.is_empty() {
+                pace.release(cx, peer);
+                self.waiting.retain(|&other| other != peer);
+            }
         }
-        let (began, ends) = (cx.now.instant, cx.now.instant + excess * GAIN);
-        let paused = cx.outputs.iter().filter_map(|output| {
-            let Output::Send(peer, _) = *output else { return None };
-            let pause = Pause { began, ends, held: Vec::new() };
-            self.pauses.insert(peer, pause).is_none().then_some(peer)
-        });
-        paused.collect()
+        if is_any_busy && self.departure <= now {
+            self.departure = now + (SPACING * peers.len() as u32).min(LONGEST_WAIT);
+        }
+        congested
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.pauses.values().filter(|pause| !pause.held.is_empty()).map(|pause| pause.ends).min()
+        self.waiting.iter().map(|&peer| self.pause_ends(peer).unwrap_or(self.flushed_at)).min()
+    }
+}
+
+impl Pace {
+    fn pause_ends(&self, now: Instant, departure: Instant) -> Option<Instant> {
+        let departure = if now < self.busy_until { departure } else { now };
+        Some(self.paused_until.max(departure)).filter(|&ends| now < ends)
     }
 
-    fn hold(&mut self, cx: &mut Context) {
-        for output in std::mem::take(&mut cx.outputs) {
-            match output {
-                Output::Send(peer, message) if let Some(pause) = self.pauses.get_mut(&peer) => {
-                    if is_pressing(&message) {
-                        pause.ends = pause.ends.min(pause.began + LONGEST_IF_PRESSING);
-                    }
-                    pause.held.push(message);
-                }
-                output => cx.outputs.push(output),
-            }
-        }
+    fn on_packet(&mut self, now: Instant, round_trip: Duration, excess: Duration) {
+        let wait = LONGEST_WAIT.max(round_trip / ROUND_TRIP_SHARE);
+        let quiet = wait * QUIET_AFTER_WAITS;
+        let gap = (now - std::mem::replace(&mut self.sent_at, now)).min(quiet);
+        let interval = (self.interval.unwrap_or(quiet) * (MEMORY - 1) + gap) / MEMORY;
+        let is_busy = interval < wait * BUSY_WITHIN_WAITS && gap < quiet;
+        let for_length = if is_busy && wait > LONGEST_WAIT { wait } else { Duration::ZERO };
+        self.interval = Some(if gap < quiet { interval } else { quiet });
+        self.busy_until = if is_busy { now + quiet } else { now };
+        self.paused_until = now + for_length.max(excess * GAIN);
+        self.is_network_full = !excess.is_zero();
     }
+
+    fn hold(&mut self, message: PeerMessage) {
+        if is_pressing(&message) {
+            self.paused_until = self.paused_until.min(self.sent_at + LONGEST_IF_PRESSING);
+        }
+        self.held.push(message);
+    }
+
+    /// Puts what was held ahead of anything newer.
+    fn release(&mut self, cx: &mut Context, peer: NodeId) {
+        cx.outputs.splice(..0, self.held.drain(..).map(|message| Output::Send(peer, message)));
+    }
+}
+
+/// The peers that this flush sends a packet to.
+fn addressees(cx: &Context) -> SmallVec<[NodeId; 16]> {
+    let sends = cx.outputs.iter().filter_map(|output| match *output {
+        Output::Send(peer, _) => cx.map.has_node(peer).then_some(peer),
+        _ => None,
+    });
+    let mut peers: SmallVec<_> = sends.collect();
+    peers.sort_unstable();
+    peers.dedup();
+    peers
 }
 
 /// Leases cannot wait for long. Nor can a detour, since its far end is not told of the pause.
@@ -88,5 +178,50 @@ fn is_pressing(message: &PeerMessage) -> bool {
     match message {
         PeerMessage::Shard(_) => true,
         PeerMessage::Route(packet) => packet.path != Path::Direct,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NEAR: Duration = Duration::from_millis(2);
+    const FAR: Duration = Duration::from_millis(80);
+
+    /// Sends packets so many microseconds apart. Returns how long the link must then wait, on a
+    /// node whose next departure is as late as can be.
+    fn wait_after(pace: &mut Pace, round_trip: Duration, packets: u32, micros: u64) -> Duration {
+        for _ in 0..packets {
+            pace.on_packet(
+                pace.sent_at + Duration::from_micros(micros),
+                round_trip,
+                Duration::ZERO,
+            );
+        }
+        let now = pace.sent_at;
+        pace.pause_ends(now, now + LONGEST_WAIT).map_or(Duration::ZERO, |ends| ends - now)
+    }
+
+    #[test]
+    fn a_quiet_link_never_waits_even_in_a_burst() {
+        let mut pace = Pace::default();
+        assert_eq!(wait_after(&mut pace, NEAR, 1000, 2000), Duration::ZERO);
+        assert_eq!(wait_after(&mut pace, NEAR, 1, 50_000), Duration::ZERO);
+        assert_eq!(wait_after(&mut pace, NEAR, 16, 10), Duration::ZERO);
+    }
+
+    #[test]
+    fn a_busy_link_waits_for_the_departure_until_it_falls_quiet() {
+        let mut pace = Pace::default();
+        assert_eq!(wait_after(&mut pace, NEAR, 50, 500), LONGEST_WAIT);
+        let later = pace.sent_at + Duration::from_millis(10);
+        assert_eq!(pace.pause_ends(later, later + LONGEST_WAIT), None);
+    }
+
+    #[test]
+    fn a_long_link_waits_for_a_part_of_its_round_trip_once_it_is_busy() {
+        let mut pace = Pace::default();
+        assert_eq!(wait_after(&mut pace, FAR, 100, 20_000), Duration::ZERO);
+        assert_eq!(wait_after(&mut pace, FAR, 100, 5000), FAR / ROUND_TRIP_SHARE);
     }
 }
