@@ -1,6 +1,7 @@
 // The entry point: one session with a cluster.
 
 import { Gateways, MAX_TIMEOUT_MS, type Token } from "./gateways.js";
+import { type Fetch, Http } from "./http.js";
 import { type Connection, type Method, type Methods, ObjectHandle } from "./object.js";
 import { Session } from "./session.js";
 import { Watches } from "./watches.js";
@@ -12,6 +13,8 @@ export interface Options {
   token?: Token;
   /** How long a call is retried: 30 seconds by default, and ten minutes at most. */
   timeoutMs?: number;
+  /** Carries every call, in place of the global `fetch` and of Node's WebSocket for calls. */
+  fetch?: Fetch;
 }
 
 type Untyped = Record<string, Record<string, Method>>;
@@ -20,11 +23,11 @@ type Untyped = Record<string, Record<string, Method>>;
 export class Roost<Api extends { [Name in keyof Api]: Methods<Api[Name]> } = Untyped> {
   readonly #connection: Connection;
 
-  constructor({ gateways: urls, token, timeoutMs = 30_000 }: Options) {
+  constructor({ gateways: urls, token, timeoutMs = 30_000, fetch }: Options) {
     if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS)) {
       throw new RangeError(`timeoutMs must be between 1 and ${MAX_TIMEOUT_MS}`);
     }
-    const gateways = new Gateways(urls, token, timeoutMs);
+    const gateways = new Gateways(urls, token, timeoutMs, new Http(fetch));
     this.#connection = { gateways, session: new Session(), watches: new Watches(gateways) };
   }
 
@@ -41,6 +44,7 @@ export class Roost<Api extends { [Name in keyof Api]: Methods<Api[Name]> } = Unt
   /** A fresh id whose object is born in the gateway's site, at local speed. */
   async mintId(): Promise<string> {
     const { gateways } = this.#connection;
-    return (await gateways.send<{ id: string }>({ method: "POST", path: "/v1/ids" })).body.id;
+    const overHttp = () => ({ method: "POST", path: "/v1/ids" }) as const;
+    return (await gateways.send<{ id: string }>({ overHttp })).body.id;
   }
 }

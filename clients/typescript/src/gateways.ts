@@ -1,8 +1,11 @@
 // Sends a request until a gateway gives a final answer or time runs out. Every request that comes
 // here must be safe to send twice.
 
-import { afterDoubt, OVERLOADED, type RoostError, readError, unanswered } from "./answer.js";
+import { callSockets } from "#call-sockets";
+import { afterDoubt, OVERLOADED, type RoostError, unanswered } from "./answer.js";
 import { backoffMs, sleep } from "./backoff.js";
+import type { Http } from "./http.js";
+import type { Failure, Request, Success } from "./request.js";
 import { callTheRoll } from "./roll-call.js";
 import { Vigil } from "./vigil.js";
 
@@ -17,37 +20,37 @@ const WATCH_GRACE_MS = 250;
 
 export type Token = string | (() => string | Promise<string>);
 
-export interface HttpRequest {
-  method: "GET" | "QUERY" | "POST" | "DELETE";
-  path: string;
-  headers?: Record<string, string>;
-  body?: string;
-  signal?: AbortSignal | undefined;
-}
-
-export interface HttpReply<Body> {
-  body: Body;
-  headers: Headers;
-}
-
-interface Failure {
-  error: RoostError;
-  retryAfterMs: number;
+interface FailedAttempt extends Failure {
   /** A roll call has already found another gateway. */
   dismissed?: boolean;
+  /** Its WebSocket closed, which a proxy or a lapsed token does to a healthy gateway too. */
+  socketBroke?: boolean;
+}
+
+/** What lasts through all the attempts of one request. */
+interface Progress {
+  readonly request: Request;
+  readonly signal: AbortSignal | undefined;
+  readonly deadline: number;
+  failures: number;
+  minStayMs: number;
 }
 
 export class Gateways {
   readonly #all: Vigil[];
   readonly #token: Token | undefined;
   readonly #timeoutMs: number;
+  readonly #http: Http;
+  readonly #sockets = callSockets();
   #index = 0;
   /** Told of a gateway that the calls have left, and that has stayed silent since. */
   onGone: ((url: string) => void) | undefined;
 
-  constructor(urls: string[], token: Token | undefined, timeoutMs: number) {
+  constructor(urls: string[], token: Token | undefined, timeoutMs: number, http: Http) {
     if (urls.length === 0) throw new TypeError("Roost needs at least one gateway");
-    this.#all = urls.map((url) => new Vigil(baseUrl(url), (suspect) => this.#replace(suspect)));
+    const alarm = (suspect: Vigil) => this.#replace(suspect);
+    this.#all = urls.map((url) => new Vigil(baseUrl(url), http, alarm));
+    this.#http = http;
     this.#token = token;
     this.#timeoutMs = timeoutMs;
   }
@@ -65,29 +68,29 @@ export class Gateways {
     return typeof this.#token === "function" ? this.#token() : this.#token;
   }
 
-  async send<Body>(request: HttpRequest): Promise<HttpReply<Body>> {
+  async send<Body>(request: Request, signal?: AbortSignal): Promise<Success<Body>> {
     const [began, deadline] = [Date.now(), performance.now() + this.#timeoutMs];
     /** The latest error, with the outcome of all the attempts so far. */
     let verdict: RoostError | undefined;
-    let minStayMs = 0;
-    for (let failures = 0; ; failures++) {
+    const progress: Progress = { request, signal, deadline, failures: 0, minStayMs: 0 };
+    for (; ; progress.failures++) {
       const token = await this.token();
       // A token may need a sign-in, and only the wall clock runs while a laptop sleeps.
       if (verdict && Date.now() - began > MAX_TIMEOUT_MS) throw verdict;
       const gateway = this.#inUse;
-      const reply = await this.#attempt<Body>(gateway, request, token, deadline, minStayMs);
-      if ("body" in reply) return reply;
+      const reply = await this.#attempt(gateway, token, progress);
+      if ("body" in reply) return reply as Success<Body>;
 
-      const { error, retryAfterMs, dismissed } = reply;
+      const { error, retryAfterMs, dismissed, socketBroke } = reply;
       // An overloaded object is just as overloaded through the next gateway.
       const overloaded = error.status === OVERLOADED;
-      if (error.retryable && !overloaded && !dismissed) this.abandon(gateway.url);
+      if (error.retryable && !overloaded && !dismissed && !socketBroke) this.abandon(gateway.url);
       // So that a call makes few copies, and a long upload that silences every gateway gets through.
-      if (dismissed) minStayMs = Math.max(FIRST_STAY_MS, 4 * minStayMs);
-      const waitMs = backoffMs(failures) + (overloaded ? retryAfterMs : 0);
+      if (dismissed) progress.minStayMs = Math.max(FIRST_STAY_MS, 4 * progress.minStayMs);
+      const waitMs = backoffMs(progress.failures) + (overloaded ? retryAfterMs : 0);
       verdict = verdict?.outcome === "unknown" ? afterDoubt(error) : error;
       if (!error.retryable || performance.now() + waitMs >= deadline) throw verdict;
-      await sleep(waitMs, request.signal);
+      await sleep(waitMs, signal);
     }
   }
 
@@ -111,49 +114,41 @@ export class Gateways {
     }, WATCH_GRACE_MS);
   }
 
-  async #attempt<Body>(
+  async #attempt(
     gateway: Vigil,
-    { method, path, body, signal, ...request }: HttpRequest,
     token: string | undefined,
-    deadline: number,
-    minStayMs: number,
-  ): Promise<HttpReply<Body> | Failure> {
-    const headers = new Headers(request.headers);
-    if (body !== undefined) headers.set("content-type", "application/json");
-    if (token !== undefined) headers.set("authorization", `Bearer ${token}`);
-
+    { request, signal, deadline, failures, minStayMs }: Progress,
+  ): Promise<Success | FailedAttempt> {
     signal?.throwIfAborted();
-    const attempt = new AbortController();
-    const abort = () => attempt.abort();
-    const timer = setTimeout(abort, Math.min(ATTEMPT_TIMEOUT_MS, deadline - performance.now()));
-    signal?.addEventListener("abort", abort);
-    const staysUntil = performance.now() + minStayMs;
-    let [answered, dismissed] = [false, false];
+    // Retries go by HTTP, so whatever ails a socket costs a call one attempt at most.
+    const sockets = failures === 0 && !this.#http.isCustom ? this.#sockets : undefined;
+    const bySocket = sockets?.send(gateway.url, token, request);
+    const { reply, cancel } = bySocket ?? this.#http.send(gateway.url, token, request.overHttp());
+
+    const began = performance.now();
+    let [answered, dismissed, timedOut] = [false, false, false];
+    const timeOut = () => {
+      timedOut = true;
+      cancel();
+    };
+    const timer = setTimeout(timeOut, Math.min(ATTEMPT_TIMEOUT_MS, deadline - began));
+    signal?.addEventListener("abort", cancel);
     const end = gateway.wait(() => {
-      dismissed = performance.now() >= staysUntil;
-      if (dismissed) abort();
+      dismissed = performance.now() >= began + minStayMs;
+      if (dismissed) cancel();
     });
     try {
-      const response = await fetch(gateway.url + path, {
-        method,
-        headers,
-        body,
-        // A browser may otherwise answer a read from its cache, or queue it behind an equal one.
-        cache: "no-store",
-        signal: attempt.signal,
-      });
+      const answer = await reply;
       answered = true;
-      if (response.ok) return { body: (await response.json()) as Body, headers: response.headers };
-      const retryAfterMs = (Number(response.headers.get("retry-after")) || 0) * 1000;
-      return { error: await readError(response), retryAfterMs };
+      return answer;
     } catch (cause) {
       signal?.throwIfAborted();
       const error = unanswered(`${gateway.url} did not answer`, cause);
-      return { error, retryAfterMs: 0, dismissed };
+      return { error, retryAfterMs: 0, dismissed, socketBroke: bySocket && !timedOut };
     } finally {
       end(answered);
       clearTimeout(timer);
-      signal?.removeEventListener("abort", abort);
+      signal?.removeEventListener("abort", cancel);
     }
   }
 }

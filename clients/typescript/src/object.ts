@@ -1,12 +1,11 @@
 // One object's methods, typed by the description that `roost-types` generates.
 
 import { type Answer, RoostError } from "./answer.js";
-import type { Gateways, HttpRequest } from "./gateways.js";
+import { Call, deletion, type Target, targetOf, type Write } from "./call.js";
+import type { Gateways } from "./gateways.js";
+import type { Request } from "./request.js";
 import type { Session } from "./session.js";
 import type { Watches } from "./watches.js";
-
-/** Proxies often refuse a URL of over 8 KiB. */
-const MAX_URL_ARGUMENTS_BYTES = 6 << 10;
 
 export interface Method {
   args: object;
@@ -53,14 +52,12 @@ export interface Connection {
 
 export class ObjectHandle<Class extends Methods<Class>> {
   readonly #connection: Connection;
-  readonly #className: string;
-  readonly #path: string;
+  readonly #target: Target;
   readonly id: string;
 
   constructor(connection: Connection, className: string, id: string) {
     this.#connection = connection;
-    this.#className = className;
-    this.#path = `/v1/objects/${segment(className)}/${segment(id)}`;
+    this.#target = targetOf(className, id);
     this.id = id;
   }
 
@@ -69,7 +66,8 @@ export class ObjectHandle<Class extends Methods<Class>> {
     method: Name,
     ...[args, options]: Rest<Class[Name], WriteOptions>
   ): Promise<Answer<Class[Name]["result"]>> {
-    return this.#write(this.#post(method, args), options ?? {});
+    const call = new Call(this.#target, method, args);
+    return this.#write((write) => call.write(write), options ?? {});
   }
 
   /** Like `call`, but a refusal is returned, with its code typed. */
@@ -90,7 +88,7 @@ export class ObjectHandle<Class extends Methods<Class>> {
     method: Name,
     ...[args, options]: Rest<Class[Name], ReadOptions>
   ): Promise<Answer<Class[Name]["result"]>> {
-    return this.#read(this.#get(method, args), options ?? {});
+    return this.#read(new Call(this.#target, method, args), options ?? {});
   }
 
   /**
@@ -102,8 +100,8 @@ export class ObjectHandle<Class extends Methods<Class>> {
     ...[args, options]: Rest<Class[Name], { signal?: AbortSignal }>
   ): AsyncGenerator<Answer<Class[Name]["result"]>, void> {
     const signal = options?.signal;
-    const query = { class: this.#className, object: this.id, method, args: args ?? {} };
-    const read = () => this.#read(this.#get(method, args), { snapshot: true, signal });
+    const query = { class: this.#target.className, object: this.id, method, args: args ?? {} };
+    const read = () => this.#read(new Call(this.#target, method, args), { snapshot: true, signal });
     try {
       for await (const answer of this.#connection.watches.watch(query, read, signal)) {
         this.#saw(answer);
@@ -116,43 +114,26 @@ export class ObjectHandle<Class extends Methods<Class>> {
   }
 
   async delete(options: WriteOptions = {}): Promise<void> {
-    await this.#write({ method: "DELETE", path: this.#path }, options);
+    await this.#write((write) => deletion(this.#target, write), options);
   }
 
-  #post(method: string, args: object | undefined): HttpRequest & { body: string } {
-    const path = `${this.#path}/${segment(method)}`;
-    return { method: "POST", path, body: JSON.stringify(args ?? {}) };
+  #write(request: (write: Write) => Request, options: WriteOptions): Promise<Answer> {
+    const { key, birthSite, signal } = options;
+    const send = (key: string, sequence?: number) =>
+      this.#send(request({ key, sequence, birthSite }), signal);
+    return key === undefined ? this.#connection.session.withKey(send) : send(key);
   }
 
-  /** A read is repeated with no key, so it goes by a verb under which a node runs no write. */
-  #get(method: string, args: object | undefined): HttpRequest {
-    const { path, body } = this.#post(method, args);
-    const escaped = encodeURIComponent(body);
-    if (escaped.length > MAX_URL_ARGUMENTS_BYTES) return { method: "QUERY", path, body };
-    return { method: "GET", path: `${path}?roost-args=${escaped}` };
+  #read(call: Call, { snapshot, signal }: ReadOptions): Promise<Answer> {
+    const floor = snapshot ? this.#connection.session.floor(this.#target.path) : undefined;
+    return this.#send(call.read(floor), signal);
   }
 
-  #write(request: HttpRequest, { key, birthSite, signal }: WriteOptions): Promise<Answer> {
-    const send = (headers: Record<string, string>) => {
-      if (birthSite !== undefined) headers["roost-birth-site"] = birthSite;
-      return this.#send({ ...request, headers, signal });
-    };
-    if (key === undefined) return this.#connection.session.withKey(send);
-    return send({ "idempotency-key": key });
-  }
-
-  #read(request: HttpRequest, { snapshot, signal }: ReadOptions): Promise<Answer> {
-    const floor = snapshot ? this.#connection.session.floor(this.#path) : undefined;
-    if (floor === undefined) return this.#send({ ...request, signal });
-    const headers = { "roost-read": "snapshot", "roost-min-version": String(floor) };
-    return this.#send({ ...request, headers, signal });
-  }
-
-  async #send(request: HttpRequest): Promise<Answer> {
+  async #send(request: Request, signal: AbortSignal | undefined): Promise<Answer> {
     try {
-      const { body, headers } = await this.#connection.gateways.send<Answer>(request);
+      const { body, owner } = await this.#connection.gateways.send<Answer>(request, signal);
       this.#saw(body);
-      return { ...body, owner: headers.get("roost-owner") ?? undefined };
+      return { result: body.result, version: body.version, owner };
     } catch (error) {
       if (error instanceof RoostError) this.#saw(error);
       throw error;
@@ -161,12 +142,6 @@ export class ObjectHandle<Class extends Methods<Class>> {
 
   /** A refusal shows the object at a version too, and later reads must not fall behind it. */
   #saw({ version }: Answer | RoostError): void {
-    if (version !== undefined) this.#connection.session.saw(this.#path, version);
+    if (version !== undefined) this.#connection.session.saw(this.#target.path, version);
   }
-}
-
-function segment(text: string): string {
-  // URLs drop these even when they are escaped, which would address something else.
-  if (/^\.{0,2}$/.test(text)) throw new TypeError(`"${text}" cannot be used in a URL's path`);
-  return encodeURIComponent(text);
 }

@@ -32,10 +32,10 @@ export class Session {
    * Runs one write under a key that no other write in flight has. Keys are used again with a
    * higher sequence number, so an object keeps one record for many writes.
    */
-  async withKey<T>(write: (headers: Record<string, string>) => Promise<T>): Promise<T> {
+  async withKey<T>(write: (key: string, sequence: number) => Promise<T>): Promise<T> {
     const { text, sequence } = this.#idleKeys.pop() ?? { text: randomText(), sequence: 1 };
     try {
-      return await write({ "idempotency-key": text, "idempotency-sequence": String(sequence) });
+      return await write(text, sequence);
     } finally {
       this.#idleKeys.push({ text, sequence: sequence + 1 });
     }

@@ -4,6 +4,7 @@
 // is usual comes from the silences that ended, so a distant or overloaded gateway gets more time.
 
 import { isProblem } from "./answer.js";
+import type { Http } from "./http.js";
 
 /** Collecting garbage or drawing a page takes this long now and then. */
 const MIN_USUAL_MS = 20;
@@ -18,6 +19,7 @@ const PAUSE_MS = 100;
 
 export class Vigil {
   readonly url: string;
+  readonly #http: Http;
   readonly #alarm: (suspect: Vigil) => Promise<void>;
   /** For each call that waits, what asks it to leave. */
   readonly #calls = new Set<() => void>();
@@ -29,8 +31,9 @@ export class Vigil {
   #timer: ReturnType<typeof setTimeout> | undefined;
   #isAlarmed = false;
 
-  constructor(url: string, alarm: (suspect: Vigil) => Promise<void>) {
+  constructor(url: string, http: Http, alarm: (suspect: Vigil) => Promise<void>) {
     this.url = url;
+    this.#http = http;
     this.#alarm = alarm;
   }
 
@@ -66,7 +69,7 @@ export class Vigil {
   async probe(): Promise<boolean> {
     try {
       const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);
-      const response = await fetch(`${this.url}/healthz`, { signal, cache: "no-store" });
+      const response = await this.#http.fetch(`${this.url}/healthz`, { signal });
       await response.arrayBuffer();
       if (!response.ok && !isProblem(response)) return false;
     } catch {

@@ -1,0 +1,105 @@
+// A call of a method, written for HTTP or for a WebSocket. The node takes both to mean the same.
+
+import type { HttpRequest, Request } from "./request.js";
+
+/** Proxies often refuse a URL of over 8 KiB. */
+const MAX_URL_ARGUMENTS_BYTES = 6 << 10;
+/** A frame delays those behind it, and one of over 2 MiB would close the socket. */
+const MAX_FRAME_LENGTH = 256 << 10;
+/** A header trims or recodes other keys, and a retry over HTTP would then apply a second time. */
+const PLAIN_KEY = /^[!-~]+$/;
+
+export interface Target {
+  /** The object's URL path. */
+  path: string;
+  className: string;
+  id: string;
+}
+
+export interface Write {
+  key: string;
+  sequence?: number | undefined;
+  birthSite?: string | undefined;
+}
+
+export class Call {
+  readonly #target: Target;
+  readonly #method: string;
+  readonly #path: string;
+  /** Written at once, so that a retry is the same call even if the caller changes its arguments. */
+  readonly #args: string;
+
+  constructor(target: Target, method: string, args: object | undefined) {
+    this.#target = target;
+    this.#method = method;
+    this.#path = `${target.path}/${segment(method)}`;
+    this.#args = JSON.stringify(args ?? {});
+  }
+
+  write(write: Write): Request {
+    const { key, sequence, birthSite } = write;
+    return {
+      overHttp: () => {
+        return { method: "POST", path: this.#path, headers: headersOf(write), body: this.#args };
+      },
+      asFrame: () => {
+        if (birthSite !== undefined || !PLAIN_KEY.test(key)) return undefined;
+        return this.#frame(`"key":${quote(key)},"sequence":${sequence ?? null}`);
+      },
+    };
+  }
+
+  /**
+   * A read is repeated with no key, so it goes in a form under which a node runs no write. With a
+   * `floor` a copy may answer, from that version or a later one.
+   */
+  read(floor: number | undefined): Request {
+    if (floor === undefined) {
+      return { overHttp: () => this.#get({}), asFrame: () => this.#frame(`"read":"linearizable"`) };
+    }
+    return {
+      overHttp: () => this.#get({ "roost-read": "snapshot", "roost-min-version": String(floor) }),
+      asFrame: () => this.#frame(`"read":"snapshot","min_version":${floor}`),
+    };
+  }
+
+  #get(headers: Record<string, string>): HttpRequest {
+    const [path, body] = [this.#path, this.#args];
+    const escaped = body.length > MAX_URL_ARGUMENTS_BYTES ? body : encodeURIComponent(body);
+    if (escaped.length > MAX_URL_ARGUMENTS_BYTES) return { method: "QUERY", path, headers, body };
+    return { method: "GET", path: `${path}?roost-args=${escaped}`, headers };
+  }
+
+  #frame(mode: string): string | undefined {
+    const { className, id } = this.#target;
+    const names = `"class":${quote(className)},"object":${quote(id)},"method":${quote(this.#method)}`;
+    const frame = `"op":"call",${names},${mode},"args":${this.#args}`;
+    return frame.length <= MAX_FRAME_LENGTH ? frame : undefined;
+  }
+}
+
+export function targetOf(className: string, id: string): Target {
+  return { path: `/v1/objects/${segment(className)}/${segment(id)}`, className, id };
+}
+
+export function deletion({ path }: Target, write: Write): Request {
+  return { overHttp: () => ({ method: "DELETE", path, headers: headersOf(write) }) };
+}
+
+function headersOf({ key, sequence, birthSite }: Write): Record<string, string> {
+  const headers: Record<string, string> = { "idempotency-key": key };
+  if (sequence !== undefined) headers["idempotency-sequence"] = String(sequence);
+  if (birthSite !== undefined) headers["roost-birth-site"] = birthSite;
+  return headers;
+}
+
+/** Plain JavaScript may pass a number, which a URL or a header would take as text. */
+function quote(text: string): string {
+  return JSON.stringify(String(text));
+}
+
+function segment(text: string): string {
+  // URLs drop these even when they are escaped, which would address something else.
+  if (/^\.{0,2}$/.test(text)) throw new TypeError(`"${text}" cannot be used in a URL's path`);
+  return encodeURIComponent(text);
+}
