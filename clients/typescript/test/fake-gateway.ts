@@ -23,16 +23,22 @@ export function problem(status: number, outcome: string, more: object = {}): Ste
 
 export const hangUp: Step = (response) => response.destroy();
 
-/** Answers each request with the next step, and with the last one from then on. */
+/** Answers each request with the next step, and with the last one from then on, until frozen. */
 export async function fakeGateway(test: TestContext, ...steps: Step[]) {
   const requests: IncomingHttpHeaders[] = [];
+  let isFrozen = false;
+  const freeze = () => {
+    isFrozen = true;
+  };
   const server = createServer((request, response) => {
+    if (isFrozen) return;
     steps[Math.min(requests.push(request.headers), steps.length) - 1]?.(response);
   });
   const sockets = new WebSocketServer({ server });
   await once(server.listen(0, "127.0.0.1"), "listening");
   test.after(() => server.close().closeAllConnections());
-  return { url: `http://127.0.0.1:${(server.address() as AddressInfo).port}`, requests, sockets };
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  return { url, requests, sockets, freeze };
 }
 
 /** One object, through a new client of these gateways. */

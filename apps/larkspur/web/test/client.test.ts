@@ -2,8 +2,10 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
+import { subscribe } from "node:diagnostics_channel";
 import { copyFileSync, readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
+import { Roost, type RoostError } from "roost-client";
 import { cluster, through, urlOf } from "./cluster.js";
 
 function run(command: string, ...args: string[]): string {
@@ -62,6 +64,48 @@ test("one key applies once through any site, whatever the id holds", async () =>
   assert.deepEqual((await log.read("read")).result, [1]);
   await log.delete();
   assert.deepEqual((await log.read("read", {}, { snapshot: true })).result, []);
+});
+
+test("a call gets the same answer on a busy client's socket as over HTTP", async () => {
+  let fetches = 0;
+  subscribe("undici:request:create", () => fetches++);
+  const answersBy = async (roost: Roost, id: string) => {
+    const [log, register] = [roost.object("log", id), roost.object("register", id)];
+    const calls = [
+      () => log.call("append", { value: 'é"\\\u2028😀' }),
+      () => log.call("append", { value: 2 }, { key: '"quoted"' }),
+      () => log.call("append", { value: 2 }, { key: "quoted" }),
+      () => log.call("append", { value: 3 }, { key: "quoted" }),
+      () => log.call("append", { value: 3 }, { key: "k".repeat(300) }),
+      () => log.call("append", { valve: 1 }),
+      () => log.call("append", []),
+      () => log.call("length"),
+      () => log.call("demolish"),
+      () => log.read("append", { value: 1 }),
+      () => log.read("read", {}, { snapshot: true }),
+      () => register.call("cas", { expect: 1, value: 2 }),
+      () => roost.object("nothing", id).read("get"),
+      () => roost.object("log", "a\nb").read("length"),
+    ];
+    const answers = [];
+    const brief = ({ status, code, outcome, version }: RoostError) => [
+      status,
+      code,
+      outcome,
+      version,
+    ];
+    for (const call of calls)
+      answers.push(await call().then((it) => [it.result, it.version], brief));
+    return answers;
+  };
+  const gateways = [urlOf(0)];
+  const overHttp = await answersBy(new Roost({ gateways, fetch }), "by/http é");
+  const busy = new Roost({ gateways });
+  for (let before = -1; before < fetches; await busy.object("log", "warm").read("length"))
+    before = fetches;
+  const before = fetches;
+  assert.deepEqual(await answersBy(busy, "by/socket é"), overHttp);
+  assert.equal(fetches, before);
 });
 
 test("writes and a watch carry on when their gateway, which owns the object, dies", async () => {

@@ -31,6 +31,18 @@ await assert.rejects(hold("bob", [0]), { status: 403 });
 await assert.rejects(hold("ann", [...Array(11).keys()]), { code: "too_many_seats" });
 await assert.rejects(ann.call("buy", { buyer: "ann", seats: [0] }), { status: 403 });
 
+// A busy client's calls move to a socket, which must not outlive its token.
+let busyToken = signIn("eve", 3);
+const busy = hallWith(() => busyToken);
+await assert.rejects(
+  async () => {
+    for (;;) await Promise.all([busy.read("counts"), setTimeout(20)]);
+  },
+  { status: 401, code: "token_expired" },
+);
+busyToken = signIn("eve", 600);
+await busy.read("counts");
+
 // The node ends a socket when its token lapses, and the watch carries on with the next token.
 const FIRST_TOKEN_SECONDS = 4;
 let lifetime = FIRST_TOKEN_SECONDS;
