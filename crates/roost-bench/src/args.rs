@@ -114,7 +114,7 @@ pub(crate) struct Options {
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
     /// How requests reach the gateways
-    #[arg(long, value_enum, default_value_t)]
+    #[arg(long, value_enum, default_value_t = Protocol::Http2)]
     pub protocol: Protocol,
     /// Send each request to its object's node in the site, as a tenant's server can, not to any
     #[arg(long, value_name = "TENANT", num_args = 0..=1, default_missing_value = "default")]

@@ -22,7 +22,7 @@ struct Args {
     /// The gateway's process, unless `--dir` names it
     #[arg(long)]
     pid: Option<u32>,
-    #[arg(long, value_delimiter = ',', default_value = "http1,http2,websocket")]
+    #[arg(long, value_delimiter = ',', default_value = "http1,http2,websocket,auto")]
     protocols: Vec<Protocol>,
     #[arg(long, value_delimiter = ',', default_value = "1,64")]
     in_flight: Vec<usize>,

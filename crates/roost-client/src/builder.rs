@@ -20,11 +20,13 @@ pub enum Protocol {
     /// HTTP/1.1, with a connection for each call in flight.
     Http1,
     /// HTTP/2, with one connection for all calls.
-    #[default]
     Http2,
     /// One WebSocket for all calls and watches.
     #[cfg_attr(feature = "clap", value(name = "websocket"))]
     WebSocket,
+    /// HTTP/2, and a WebSocket for calls while there are many, since they cost less there.
+    #[default]
+    Auto,
 }
 
 /// Builds a [`Client`].

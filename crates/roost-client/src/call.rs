@@ -13,6 +13,8 @@ use crate::Error;
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'@');
 /// Escaping may triple them, and proxies often refuse a URL of over 8 KiB.
 const MAX_URL_ARGUMENTS_BYTES: usize = 2 << 10;
+/// A frame delays those behind it, and one of over 2 MiB, escapes included, closes the socket.
+const MAX_FRAME_TEXT_BYTES: usize = 256 << 10;
 
 /// A successful call.
 #[derive(Clone, Debug, Deserialize)]
@@ -75,6 +77,19 @@ pub(crate) struct Call<'a> {
 }
 
 impl<'a> Call<'a> {
+    /// Whether a WebSocket frame can say exactly what HTTP would.
+    pub fn fits_a_frame(&self) -> bool {
+        let key = match self.mode {
+            Mode::Write { birth_site: Some(_), .. } => return false,
+            Mode::Write { key, .. } => key,
+            Mode::Read | Mode::Snapshot { .. } | Mode::Watch { .. } => "",
+        };
+        let texts = [self.class, self.id, self.method, key, self.args.map_or("", RawValue::get)];
+        // A header may trim other keys, and a retry over HTTP would then apply a second time.
+        key.bytes().all(|byte| byte.is_ascii_graphic())
+            && texts.map(str::len).iter().sum::<usize>() <= MAX_FRAME_TEXT_BYTES
+    }
+
     /// The call's HTTP method, its path and query, and its body.
     ///
     /// The arguments always travel as one piece of JSON. What `name=value` means in a query depends

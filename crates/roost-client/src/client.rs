@@ -9,14 +9,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
-use crate::call::{Call, Mode, ObjectKey, RawReply, encode};
+use crate::call::{Call, ObjectKey, RawReply, encode};
 use crate::gateways::{Gateway, Gateways};
 use crate::http::{Http, KEY, request, with};
 use crate::keys::Keys;
 use crate::lanes::Lanes;
 use crate::retry::{Repeat, Retries};
 use crate::session::Session;
-use crate::{Builder, Error, Object, Protocol};
+use crate::{Builder, Error, Object, Protocol, upgrade};
 
 /// A gateway answers every call within 5 s, so one that takes longer is frozen or cut off.
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
@@ -111,24 +111,33 @@ impl Client {
     }
 
     pub(crate) async fn call(&self, call: &Call<'_>) -> Result<RawReply, Error> {
-        let http = &self.0.http;
-        // Only HTTP carries a hint at birth.
-        let by_socket = self.0.protocol == Protocol::WebSocket
-            && !matches!(call.mode, Mode::Write { birth_site: Some(_), .. });
         let attempt = |gateway| async move {
-            let Gateway { url, socket, allowance, .. }: &Gateway = gateway;
+            let Gateway { allowance, .. }: &Gateway = gateway;
             let sent = Instant::now().into_std();
             allowance.take(sent)?;
-            let reply = if by_socket {
-                socket.send(http, url, call).await?.next(url).await
-            } else {
-                http.exchange(gateway, http.request_for(gateway, call)?).await
-            };
+            let reply = self.call_at(gateway, call).await;
             allowance.settle(sent, Instant::now().into_std(), reply.as_ref().err());
             reply
         };
         let lane = self.0.lanes.of(call.class, call.id);
         self.retrying(lane, Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await
+    }
+
+    async fn call_at(&self, gateway: &Gateway, call: &Call<'_>) -> Result<RawReply, Error> {
+        let (Gateway { index, url, socket, upgrade, .. }, http) = (gateway, &self.0.http);
+        match self.0.protocol {
+            Protocol::WebSocket if call.fits_a_frame() => {
+                return socket.send(http, url, call).await?.next(url).await;
+            }
+            Protocol::Auto if call.fits_a_frame() => match socket.send_if_open(call) {
+                Some(mut answers) => {
+                    return answers.next(url).await.inspect(|_| upgrade.on_answer());
+                }
+                None => upgrade::consider(&self.0.gateways.all[*index], http),
+            },
+            _ => {}
+        }
+        http.exchange(gateway, http.request_for(gateway, call)?).await
     }
 
     /// Makes attempts until one succeeds, an error is final, or the client's patience runs out.

@@ -20,6 +20,7 @@ use crate::line::Line;
 use crate::roll_call::keep_vigil;
 use crate::silence::Silence;
 use crate::socket::SocketSlot;
+use crate::upgrade::Upgrade;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a shunned gateway is asked whether it is back.
@@ -34,6 +35,7 @@ pub(crate) struct Gateway {
     pub url: String,
     pub http2: Line<Http2>,
     pub socket: SocketSlot,
+    pub upgrade: Upgrade,
     pub allowance: Allowance,
     failed: AtomicBool,
     /// Changes only under the lock of `vigil`.
@@ -53,7 +55,7 @@ struct Vigil {
 
 impl Gateway {
     fn new(index: usize, url: &str) -> Result<Self, Error> {
-        let (http2, socket, allowance, failed, absent, found_absent) = Default::default();
+        let (http2, socket, upgrade, allowance, failed, absent, found_absent) = Default::default();
         let (url, now) = (base_url(url)?, Instant::now());
         let vigil = Mutex::new(Vigil {
             silence: Silence::new(now),
@@ -61,7 +63,18 @@ impl Gateway {
             asked: now,
             absent_since: now,
         });
-        Ok(Self { index, url, http2, socket, allowance, failed, absent, found_absent, vigil })
+        Ok(Self {
+            index,
+            url,
+            http2,
+            socket,
+            upgrade,
+            allowance,
+            failed,
+            absent,
+            found_absent,
+            vigil,
+        })
     }
 
     /// Notes how an attempt ended. Even an error, if it is the gateway's own, shows it alive.

@@ -41,7 +41,9 @@ pub(crate) type Request = Box<http::Request<Bytes>>;
 
 pub(crate) struct Http {
     pub authorization: Option<HeaderValue>,
-    connector: HttpsConnector<HttpConnector>,
+    http2_connector: HttpsConnector<HttpConnector>,
+    /// Offers only HTTP/1.1 in the TLS handshake, as a WebSocket needs.
+    http1_connector: HttpsConnector<HttpConnector>,
     /// `None` if requests go by HTTP/2.
     http1: Option<Http1>,
 }
@@ -62,26 +64,21 @@ impl Http {
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
         tcp.set_keepalive(Some(KEEP_ALIVE));
-        let http2 = protocol == Protocol::Http2;
-        let https = HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http();
-        let connector = if http2 {
-            https.enable_http2().wrap_connector(tcp)
-        } else {
-            https.enable_http1().wrap_connector(tcp)
-        };
+        let http2 = matches!(protocol, Protocol::Http2 | Protocol::Auto);
+        let https = |tls| HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http();
+        let http2_connector = https(tls.clone()).enable_http2().wrap_connector(tcp.clone());
+        let http1_connector = https(tls).enable_http1().wrap_connector(tcp);
         let http1 = (!http2).then(|| Http1 {
             pool: Pool::builder(TokioExecutor::new())
                 .timer(TokioTimer::new())
-                .build(connector.clone()),
+                .build(http1_connector.clone()),
             connections: Semaphore::new(HTTP1_CONNECTIONS),
         });
-        Self { authorization, connector, http1 }
+        Self { authorization, http2_connector, http1_connector, http1 }
     }
 
-    pub async fn connect(&self, gateway: &str) -> Result<Transport, Error> {
-        let address = gateway.parse().expect("gateway URLs are checked when the client is built");
-        let stream = self.connector.clone().call(address).await.map(TokioIo::new);
-        stream.map_err(|error| Error::unreachable(gateway, &*error, Outcome::NotApplied))
+    pub async fn connect_for_socket(&self, gateway: &str) -> Result<Transport, Error> {
+        connect(self.http1_connector.clone(), gateway).await
     }
 
     pub fn head(&self, method: Method, gateway: &Gateway, path: &str) -> request::Builder {
@@ -129,7 +126,7 @@ impl Http {
             return Ok(response.map(Body::Http1).into());
         }
         let open = || async {
-            let opened = Http2::open(self.connect(url).await?).await;
+            let opened = Http2::open(connect(self.http2_connector.clone(), url).await?).await;
             opened.map_err(|error| Error::unreachable(url, &error, Outcome::NotApplied))
         };
         let connection = gateway.http2.get(open).await?;
@@ -138,6 +135,15 @@ impl Http {
             response.map_err(|error| Error::unreachable(url, &error, Outcome::Unknown))?;
         Ok(response.map(Body::Http2).into())
     }
+}
+
+async fn connect(
+    mut connector: HttpsConnector<HttpConnector>,
+    gateway: &str,
+) -> Result<Transport, Error> {
+    let address = gateway.parse().expect("gateway URLs are checked when the client is built");
+    let stream = connector.call(address).await.map(TokioIo::new);
+    stream.map_err(|error| Error::unreachable(gateway, &*error, Outcome::NotApplied))
 }
 
 pub(crate) fn request(head: request::Builder, json: Option<&RawValue>) -> Result<Request, Error> {

@@ -38,6 +38,7 @@ mod roll_call;
 mod session;
 mod silence;
 mod socket;
+mod upgrade;
 mod watch;
 
 pub use ::http::Method;

@@ -42,7 +42,7 @@ impl<C: Connection> Line<C> {
         Ok(self.open().insert(connection).clone())
     }
 
-    fn usable(&self) -> Option<C> {
+    pub fn usable(&self) -> Option<C> {
         let mut open = self.open();
         open.take_if(|connection| !connection.is_usable());
         open.clone()

@@ -2,6 +2,7 @@
 //! outcome, and the next attempt opens a new one.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -22,6 +23,8 @@ use crate::line::{Connection, Line};
 use crate::{Error, Outcome, Problem};
 
 const READ_BUFFER_BYTES: usize = 16 << 10;
+/// What a node's `Retry-After` says. A frame has no headers.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 type Stream = WebSocketStream<Transport>;
 type Commands = mpsc::UnboundedSender<Command>;
@@ -41,12 +44,19 @@ impl Connection for Commands {
     }
 }
 
-enum Command {
+/// What a socket does after a while with no request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum WhenIdle {
+    Stay,
+    Close,
+}
+
+pub(crate) enum Command {
     Send { id: u64, frame: String, waiter: Waiter },
     Forget { id: u64 },
 }
 
-struct Waiter {
+pub(crate) struct Waiter {
     answers: watch::Sender<Latest>,
     is_watch: bool,
 }
@@ -65,19 +75,37 @@ impl SocketSlot {
         gateway: &str,
         call: &Call<'_>,
     ) -> Result<Answers, Error> {
+        let commands = self.open(http, gateway, WhenIdle::Stay).await?;
+        let closed = || Error::lost(gateway, "the WebSocket closed");
+        self.send_on(commands, call).ok_or_else(closed)
+    }
+
+    /// After `None`, nothing was sent.
+    pub fn send_if_open(&self, call: &Call<'_>) -> Option<Answers> {
+        self.send_on(self.line.usable()?, call)
+    }
+
+    pub async fn open(
+        &self,
+        http: &Http,
+        gateway: &str,
+        when_idle: WhenIdle,
+    ) -> Result<Commands, Error> {
         let open = || async {
             let (commands, inbox) = mpsc::unbounded_channel();
-            tokio::spawn(serve(connect(http, gateway).await?, inbox));
+            tokio::spawn(serve(connect(http, gateway).await?, inbox, when_idle));
             Ok(commands)
         };
-        let commands = self.line.get(open).await?;
+        self.line.get(open).await
+    }
+
+    fn send_on(&self, commands: Commands, call: &Call<'_>) -> Option<Answers> {
         let id = self.last_id.fetch_add(1, Relaxed) + 1;
         let frame = serde_json::to_string(&RequestFrame::new(id, call)).expect("frames are JSON");
         let (answers, latest) = watch::channel(None);
         let waiter = Waiter { answers, is_watch: matches!(call.mode, Mode::Watch { .. }) };
-        // If the socket has just closed, the waiter is dropped and `Answers` reports it.
-        let _ = commands.send(Command::Send { id, frame, waiter });
-        Ok(Answers { id, latest, commands })
+        commands.send(Command::Send { id, frame, waiter }).ok()?;
+        Some(Answers { id, latest, commands })
     }
 }
 
@@ -113,7 +141,7 @@ async fn connect(http: &Http, gateway: &str) -> Result<Stream, Error> {
     let not_sent = |error: &(dyn std::error::Error + 'static)| {
         Error::unreachable(gateway, error, Outcome::NotApplied)
     };
-    let transport = http.connect(gateway).await?;
+    let transport = http.connect_for_socket(gateway).await?;
     let url = format!("{}/v1/socket", gateway.replacen("http", "ws", 1));
     let mut request = url.into_client_request().map_err(|error| not_sent(&error))?;
     request.headers_mut().extend(http.authorization.clone().map(|token| (AUTHORIZATION, token)));
@@ -128,8 +156,12 @@ async fn connect(http: &Http, gateway: &str) -> Result<Stream, Error> {
     }
 }
 
-/// Runs until the socket fails or falls silent, or the client is dropped.
-async fn serve(socket: Stream, mut commands: mpsc::UnboundedReceiver<Command>) -> Option<()> {
+/// Runs until the socket fails or falls silent, or can get no more commands and owes no answer.
+async fn serve(
+    socket: Stream,
+    mut commands: mpsc::UnboundedReceiver<Command>,
+    when_idle: WhenIdle,
+) -> Option<()> {
     let (mut sink, mut source) = socket.split();
     let (outbox, mut frames) = mpsc::unbounded_channel();
     // Writing is a future of its own so that a full socket cannot stop answers from being read.
@@ -146,13 +178,14 @@ async fn serve(socket: Stream, mut commands: mpsc::UnboundedReceiver<Command>) -
     let mut waiters = HashMap::<u64, Waiter>::default();
     let mut check = tokio::time::interval_at(tokio::time::Instant::now() + KEEP_ALIVE, KEEP_ALIVE);
     check.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    let mut heard = true;
-    loop {
+    let (mut heard, mut used, mut takes_commands) = (true, true, true);
+    while takes_commands || !waiters.is_empty() {
         tokio::select! {
             biased;
-            command = commands.recv() => match command {
-                None => break,
+            command = commands.recv(), if takes_commands => match command {
+                None => takes_commands = false,
                 Some(Command::Send { id, frame, waiter }) => {
+                    used = true;
                     waiters.insert(id, waiter);
                     outbox.send(Message::text(frame)).ok()?;
                 }
@@ -171,6 +204,10 @@ async fn serve(socket: Stream, mut commands: mpsc::UnboundedReceiver<Command>) -
             }
             _ = check.tick() => {
                 std::mem::take(&mut heard).then_some(())?;
+                if !std::mem::take(&mut used) && waiters.is_empty() && when_idle == WhenIdle::Close {
+                    // Commands that are already queued are still received, and answered.
+                    commands.close();
+                }
                 outbox.send(Message::Ping(Bytes::new())).ok()?;
             }
         }
@@ -185,7 +222,10 @@ fn deliver(waiters: &mut HashMap<u64, Waiter>, body: Bytes) -> Option<()> {
     let AnswerFrame { id, error } = serde_json::from_slice(&body).ok()?;
     // An answer that nobody awaits belongs to a request that was cancelled.
     if let Some(waiter) = waiters.get(&id) {
-        let answer = error.map_or(Ok(RawReply { body, owner: None }), |error| Err(error.into()));
+        let answer = error.map_or(Ok(RawReply { body, owner: None }), |problem| {
+            let retry_after = (problem.retryable && !waiter.is_watch).then_some(RETRY_AFTER);
+            Err(Problem { retry_after, ..problem }.into())
+        });
         waiter.answers.send_replace(Some(answer));
         // A watch may go on after an error, so it stays until it is cancelled.
         if !waiter.is_watch {

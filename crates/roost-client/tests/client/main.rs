@@ -2,4 +2,5 @@
 
 mod calls;
 mod scripted;
+mod upgrade;
 mod watches;
