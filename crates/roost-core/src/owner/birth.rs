@@ -23,8 +23,17 @@ pub(super) struct Touch {
     /// The caller's site, if this node's map has it.
     pub origin: Option<SiteId>,
     pub hint: Option<SiteId>,
+    /// The caller's site has a shard that holds a lease.
+    pub origin_commits: bool,
     /// The id was not registered before this call.
     pub is_first: bool,
+}
+
+impl Touch {
+    /// An id that is sent to a shard which cannot commit is out of everybody's reach until it can.
+    fn vouches_for(self, site: SiteId) -> bool {
+        self.origin_commits && self.origin == Some(site)
+    }
 }
 
 impl Owner<'_> {
@@ -40,8 +49,10 @@ impl Owner<'_> {
         }
         let destination = Destination::new(shard, Reason::Birth, &object.header);
         if touch.is_first {
-            self.depart_newborn(object, destination);
-        } else if !self.depart_if_small(object, &destination) && self.may_move(object) {
+            return self.depart_newborn(object, destination);
+        }
+        let has_left = touch.vouches_for(site) && self.depart_if_small(object, &destination);
+        if !has_left && self.may_move(object) {
             self.begin_transfer(object, destination);
         }
     }
@@ -53,7 +64,7 @@ impl Owner<'_> {
         let is_far = !self.cx.map.is_nearby(origin, self.site());
         let mut reservation = object.reservation.unwrap_or_default();
         let is_drawn = reservation.on_call(is_far) || touch.is_first;
-        let leaves = is_drawn && self.is_worth_leaving_for(site, shard);
+        let leaves = is_drawn && touch.vouches_for(site) && self.is_worth_leaving_for(site, shard);
         let age = object.time(self.cx.now.wall).since(object.header.time);
         // An id that belongs at its registrar is near already, and is best left unborn.
         let is_due = object.reservation.map_or(!touch.is_first, |_| age >= RENEW_AFTER);

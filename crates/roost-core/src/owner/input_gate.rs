@@ -163,6 +163,7 @@ impl Owner<'_> {
         let held = if delivery.forwards < MAX_FORWARDS {
             delivery.forwards += 1;
             delivery.via = location.via;
+            delivery.site_commits |= self.origin(&delivery) == Some(self.site());
             Held::Forward(location.shard, Box::new(delivery))
         } else {
             Held::hint(delivery.reply_to, Verdict::Elsewhere(Some(location)))

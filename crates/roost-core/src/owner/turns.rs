@@ -293,7 +293,12 @@ impl Owner<'_> {
         let caller = origin.filter(|_| {
             request.birth_site.is_none() || !matches!(request.operation, Operation::Import(..))
         });
-        let touch = Touch { origin: caller, hint: request.birth_site, is_first: was_unborn };
+        let touch = Touch {
+            origin: caller,
+            hint: request.birth_site,
+            origin_commits: delivery.site_commits,
+            is_first: was_unborn,
+        };
         if filled {
             self.go_to_birth_site(object, touch);
         } else if reserves && object.header.schema.is_none() {

@@ -153,6 +153,31 @@ fn a_registrar_never_takes_back_an_id_whose_holder_it_cannot_reach() {
 }
 
 #[test]
+fn a_read_from_a_site_that_cannot_commit_takes_the_id_from_nobody() {
+    let mut sim = three_metros();
+    let (register, [stranded, abroad]) =
+        (stranger(&sim, Class::Register), ["nyc1", "sin1"].map(|site| sim.node(site)));
+    ["nyc2", "nyc3", "nyc4", "nyc5"].into_iter().for_each(|site| sim.kill(sim.node(site)));
+    sim.run_for(secs(2));
+    assert_eq!(get(&mut sim, stranded, &register), Some(Reply::Null));
+    put(&mut sim, abroad, &register, 1);
+    sim.finish();
+}
+
+#[test]
+fn an_id_that_was_handed_back_is_reserved_again_by_its_next_touch() {
+    for idle in [secs(10), secs(70)] {
+        let mut sim = three_metros();
+        let (register, home) = (stranger(&sim, Class::Register), sim.node("nyc1"));
+        get(&mut sim, home, &register);
+        sim.run_for(RESERVATION_LIFETIME + idle);
+        assert!(time(&mut sim, home, Ask::new(&register, Call::Get)) > ms(50));
+        assert_near(&mut sim, "nyc1", &register, Call::Get);
+        sim.finish();
+    }
+}
+
+#[test]
 fn a_scan_of_unborn_ids_is_answered_in_full_and_reserves_only_its_allowance() {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
     let [gateway, registrar] = ["nyc1", "nyc2"].map(|site| sim.node(site));
