@@ -62,10 +62,10 @@ groups:
         annotations: { summary: "{{ $labels.instance }} refuses requests; run `roost top`" }
 
       - alert: RoostNodeNearlyFull
-        expr: rate(process_cpu_seconds_total{job="roost"}[5m]) > 0.8
+        expr: rate(roost_driver_cpu_seconds_total[5m]) > 0.8 and roost_workers > 0
         for: 10m
         labels: { severity: ticket }
-        annotations: { summary: "{{ $labels.instance }} is near one core; add a node to its site" }
+        annotations: { summary: "{{ $labels.instance }} has little time left for its objects; add a machine to its site" }
 
       - alert: RoostClockIsWrong
         expr: abs(roost_clock_skew_seconds) > 1

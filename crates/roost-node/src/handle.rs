@@ -21,12 +21,13 @@ use crate::link::FaultsInForce;
 use crate::metrics::Metrics;
 use crate::tenant::Tenant;
 use crate::watch::Watches;
+use crate::workers::{self, Workers};
 
 /// Cheap to clone, and usable from any thread.
 #[derive(Clone)]
 pub struct Handle(Arc<Shared>);
 
-/// Its locks are all but uncontended: one thread does the work, unless a handler hangs.
+/// Its locks are held briefly, but for the core's, which no client's call takes.
 pub(crate) struct Shared {
     folder: NodeFolder,
     app: Arc<App>,
@@ -38,6 +39,7 @@ pub(crate) struct Shared {
     pub watches: Watches,
     pub faults: Mutex<FaultsInForce>,
     pub clients: Clients,
+    pub workers: Arc<Workers>,
     pub tenant: Tenant,
     pub metrics: Metrics,
     pub started: Timestamp,
@@ -55,6 +57,7 @@ impl Handle {
         let is_open = folder.charter().mode.is_open();
         Self(Arc::new(Shared {
             clients: Clients::new(&folder),
+            workers: Arc::new(Workers::for_this_machine()),
             folder,
             app,
             build,
@@ -99,6 +102,9 @@ impl Handle {
     /// on its way whether or not its response is awaited.
     pub fn request(&self, request: Request) -> impl Future<Output = Response> + Unpin + use<> {
         let (client, response) = oneshot::channel();
+        if workers::is_worker_thread() {
+            self.0.inbox.wait_for_room();
+        }
         self.0.inbox.push(Event::Request(request, client));
         response.unwrap_or_else(|_| Response::failed(Problem::Unavailable, Outcome::Unknown))
     }

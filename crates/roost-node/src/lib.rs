@@ -1,8 +1,8 @@
 //! Roost's I/O: the shell that drives a [`roost_core::Node`] with a real disk, links and clients.
 //!
-//! One thread runs the core, its links and its clients, in batches. Others only sync the disk,
-//! write checkpoints, run the tenant's async code, watch for a handler that hangs, and take the
-//! clients of a hot object's owner.
+//! One thread, the driver, runs the core and its links in batches. It serves clients too while it
+//! has the time, and workers do when it has not. Other threads only sync the disk, write
+//! checkpoints, run the tenant's async code, and watch for a handler that hangs.
 
 pub mod admin;
 mod build;
@@ -20,8 +20,20 @@ mod run;
 mod side_thread;
 mod tenant;
 mod watch;
+mod workers;
 
 pub use build::describe_build;
 use handle::Handle;
 pub use link::{Faults, Partition, Slow};
 pub use run::run;
+
+/// A switch for timing arrangements of threads against each other.
+fn trial(name: &str) -> u64 {
+    static SET: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
+        let parse = |(name, value): (String, String)| {
+            Some((name.strip_prefix("ROOST_TRY_")?.to_owned(), value.parse().ok()?))
+        };
+        std::env::vars().filter_map(parse).collect()
+    });
+    SET.iter().find(|(it, _)| it == name).map_or(0, |&(_, value)| value)
+}

@@ -1,15 +1,20 @@
-//! Runtimes beside the node's own.
+//! Runtimes beside the driver's own.
 
 use std::future::pending;
-use std::thread;
+use std::{io, thread};
 
+use rustix::process::getpid;
+use rustix::thread::{sched_getaffinity, sched_setaffinity};
 use tokio::runtime::{Builder, Handle};
 
 /// Starts a thread that runs tasks for as long as the process lasts.
-pub fn start(name: &str, builder: &mut Builder) -> Handle {
-    let runtime = builder.build().expect("the process can open an epoll instance");
+pub fn start(name: &str, builder: &mut Builder) -> io::Result<Handle> {
+    let runtime = builder.build()?;
     let handle = runtime.handle().clone();
-    let thread = thread::Builder::new().name(name.into());
-    thread.spawn(move || runtime.block_on(pending::<()>())).expect("a thread can start");
-    handle
+    thread::Builder::new().name(name.into()).spawn(move || {
+        // It would inherit the one core that a busy driver keeps to.
+        let _ = sched_getaffinity(Some(getpid())).and_then(|all| sched_setaffinity(None, &all));
+        runtime.block_on(pending::<()>());
+    })?;
+    Ok(handle)
 }

@@ -31,6 +31,7 @@ impl Tenant {
         self.runtime.get_or_init(|| {
             let mut builder = runtime::Builder::new_current_thread();
             side_thread::start("tenant", builder.enable_all().max_blocking_threads(16))
+                .expect("a thread can start")
         })
     }
 }

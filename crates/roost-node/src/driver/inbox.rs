@@ -1,8 +1,8 @@
 //! What tasks and threads leave for the driver's next batch.
 
-use std::task::Waker;
+use std::task::{Context, Poll, Waker};
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use roost_core::ids::NodeId;
 use roost_core::io::Input;
 use roost_core::request::{Request, Response};
@@ -26,30 +26,85 @@ pub enum Event {
     Stop,
 }
 
-/// Needs no bound of its own: each sender is bounded, and every batch empties it.
+/// A worker waits while this many events do, so rounds stay short under any load.
+const ROOM: usize = 1024;
+
+/// Each sender is bounded, and every round empties it.
 #[derive(Default)]
-pub struct Inbox(Mutex<(Vec<Event>, Option<Waker>)>);
+pub struct Inbox {
+    state: Mutex<State>,
+    emptied: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    events: Vec<Event>,
+    /// Only while the driver waits. Otherwise it will look anyway, and a push wakes nobody.
+    driver: Option<Waker>,
+}
 
 impl Inbox {
     pub fn push(&self, event: Event) {
-        let waker = {
-            let (events, waker) = &mut *self.0.lock();
-            events.push(event);
-            waker.take()
+        let driver = {
+            let mut state = self.state.lock();
+            state.events.push(event);
+            state.driver.take()
         };
-        if let Some(waker) = waker {
-            waker.wake();
+        if let Some(driver) = driver {
+            driver.wake();
         }
     }
 
-    pub fn has_events(&self) -> bool {
-        !self.0.lock().0.is_empty()
+    /// Holds up the whole calling thread, which must not be the driver's. So a worker's clients feel
+    /// an overloaded driver just as they would on its own thread: their sockets are not read.
+    pub fn wait_for_room(&self) {
+        self.emptied.wait_while(&mut self.state.lock(), |state| state.events.len() >= ROOM);
     }
 
-    /// Swaps the events into `empty`, and has the next one wake the driver.
-    pub fn take(&self, empty: &mut Vec<Event>, driver: &Waker) {
-        let (events, waker) = &mut *self.0.lock();
-        std::mem::swap(events, empty);
-        waker.get_or_insert_with(|| driver.clone());
+    /// Has the next event wake the driver, unless one has come already.
+    pub fn poll_events(&self, cx: &mut Context<'_>) -> Poll<()> {
+        let mut state = self.state.lock();
+        if !state.events.is_empty() {
+            return Poll::Ready(());
+        }
+        state.driver = Some(cx.waker().clone());
+        Poll::Pending
+    }
+
+    /// Swaps the events into `empty`.
+    pub fn take(&self, empty: &mut Vec<Event>) {
+        let mut state = self.state.lock();
+        std::mem::swap(&mut state.events, empty);
+        state.driver = None;
+        self.emptied.notify_all();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn a_worker_that_floods_the_inbox_never_gets_more_than_one_round_ahead() {
+        let (inbox, mut taken) = (Inbox::default(), 0);
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                for _ in 0..10 * ROOM {
+                    inbox.wait_for_room();
+                    inbox.push(Event::Wake);
+                }
+            });
+            while taken < 10 * ROOM {
+                while inbox.state.lock().events.len() < ROOM {
+                    thread::yield_now();
+                }
+                let mut round = Vec::new();
+                inbox.take(&mut round);
+                assert_eq!(round.len(), ROOM);
+                taken += round.len();
+            }
+        });
     }
 }

@@ -1,21 +1,25 @@
 //! The event loop: feeds the core in batches and acts on what it decides.
 //!
 //! The driver is the runtime's main future, which tokio polls ahead of its tasks and again after
-//! every few of them. Links belong to the driver and clients to tasks, so no number of clients can
-//! keep a heartbeat waiting.
+//! every few of them. Links belong to the driver and clients to tasks, here or on a worker, so no
+//! number of clients can keep a heartbeat waiting.
 
 mod affinity;
 mod batch;
+mod cores;
 mod in_cluster;
 mod inbox;
+mod scaling;
 mod threads;
+mod tick;
 mod turns;
+mod usage;
 
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use affinity::Affinity;
 use batch::Batch;
+use cores::Cores;
 use foldhash::HashMap;
 pub use inbox::{Event, Inbox};
 use roost_core::Node;
@@ -24,6 +28,7 @@ use roost_core::request::Response;
 use roost_core::time::{Instant, Now};
 use roost_core::turn::Turn;
 pub use threads::drive;
+use tick::Tick;
 use tokio::sync::oneshot;
 pub use turns::Turns;
 
@@ -44,7 +49,8 @@ pub struct Driver {
     links: Links,
     disks: Disks,
     alarm: Alarm,
-    affinity: Affinity,
+    cores: Cores,
+    tick: Tick,
     clients: HashMap<ClientId, oneshot::Sender<Response>>,
     next_client: u64,
     batch: Batch,
@@ -71,7 +77,8 @@ impl Driver {
             node,
             disks,
             alarm: Alarm::new()?,
-            affinity: Affinity::default(),
+            cores: Cores::default(),
+            tick: Tick::default(),
             clients: HashMap::default(),
             next_client: 0,
             batch: Batch::default(),
@@ -86,6 +93,9 @@ impl Driver {
     /// Runs one round. If it has turns, this returns for them and ends the round when next polled.
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Pause> {
         let is_mid_round = std::mem::take(&mut self.is_mid_round);
+        if !is_mid_round {
+            std::task::ready!(self.tick.poll(cx));
+        }
         if is_mid_round || self.gather(cx) {
             let node = self.node.clone();
             let mut core = node.shared().core.lock();
@@ -95,9 +105,13 @@ impl Driver {
             self.end_round(&mut core);
         }
         let links_due = self.links.transmit();
-        self.affinity.review(clock::instant());
+        self.cores.review(clock::instant(), self.node.shared());
+        self.tick.period = Duration::from_micros(crate::trial("TICK"));
         // Entering the runtime after turns swallows the wake-ups that came during them.
-        if self.node.shared().inbox.has_events() || self.links.has_news() {
+        if !self.tick.period.is_zero()
+            || self.node.shared().inbox.poll_events(cx).is_ready()
+            || self.links.has_news()
+        {
             cx.waker().wake_by_ref();
         } else {
             self.alarm.wake_by(cx, self.core_due.min(links_due));
@@ -107,7 +121,7 @@ impl Driver {
 
     /// Returns whether the core has work. Often only a link has.
     fn gather(&mut self, cx: &mut Context<'_>) -> bool {
-        self.node.shared().inbox.take(&mut self.events, cx.waker());
+        self.node.shared().inbox.take(&mut self.events);
         self.links.receive(cx, &mut self.inputs);
         !self.events.is_empty() || !self.inputs.is_empty() || clock::instant() >= self.core_due
     }
@@ -148,8 +162,9 @@ impl Driver {
     }
 
     fn end_round(&mut self, core: &mut Node) {
+        self.cores.count_round(self.next_client + core.context().counters.turns);
         let now = clock::now();
-        self.core_due = if self.batch.stays_open(now.instant) {
+        self.core_due = if self.batch.stays_open(now.instant) && crate::trial("NO_HOLD") == 0 {
             core.flush_answers(now, &mut self.outputs);
             now.instant
         } else {

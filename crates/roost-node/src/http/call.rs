@@ -166,9 +166,9 @@ pub fn send(
         request.key = None;
     }
     let started = clock::instant();
-    let Clients { calls, strain, annex, .. } = &shared.clients;
-    annex.count_call(started, || shared.core.lock().context().counters.turns);
-    let share = calls.take(1).filter(|_| strain.admits(started));
+    let Clients { calls, strain, .. } = &shared.clients;
+    let beside_it = |sample| shared.workers.spawn(from.map_or(0, Place::number), sample);
+    let share = calls.take(1).filter(|_| strain.admits(started, beside_it));
     let held = (share.ok_or_else(|| busy(node, &request))?, from.map(Place::busy));
     let node = node.clone();
     Ok(node.request(request).map(move |response| {

@@ -155,6 +155,11 @@ impl Open {
 }
 
 impl Place {
+    /// Connections are numbered in the order that they came.
+    pub fn number(&self) -> u64 {
+        self.0.id
+    }
+
     pub fn busy(&self) -> Busy {
         self.0.activity.busy.fetch_add(1, Relaxed);
         Busy(self.clone())

@@ -4,7 +4,6 @@
 //! node hold is bounded: connections, requests, bytes and watches.
 
 mod access;
-mod annex;
 mod budget;
 mod call;
 mod closing;
@@ -27,8 +26,6 @@ mod token;
 mod upload;
 mod watching;
 
-use std::sync::Arc;
-
 pub use access::Limits;
 pub(crate) use methods::Methods;
 pub(crate) use objects::parse;
@@ -50,7 +47,6 @@ pub(crate) struct Clients {
     /// Calls that wait for their answer.
     calls: budget::Budget,
     strain: strain::Strain,
-    annex: Arc<annex::Annex>,
     /// Bytes of large bodies, on their way in or out.
     bytes: budget::Budget,
     /// Edge handlers that are running.
@@ -67,7 +63,6 @@ impl Clients {
             gate: access::Gate::default(),
             calls: budget::Budget::new(MAX_CALLS),
             strain: strain::Strain::default(),
-            annex: Arc::new(annex::Annex::new()),
             bytes: budget::Budget::new(MAX_BYTES),
             handlers: budget::Budget::new(MAX_HANDLERS),
             stopping: Default::default(),

@@ -18,6 +18,7 @@ use tokio_rustls::TlsAcceptor;
 use super::connections::Place;
 use super::intake::Intake;
 use super::routes;
+use crate::workers::Socket;
 use crate::{Handle, clock, net};
 
 pub const MAX_HEAD_BYTES: usize = 64 << 10;
@@ -36,14 +37,16 @@ pub async fn serve(node: &Handle, listener: TcpListener, stop: impl Future<Outpu
     let graceful = GracefulShutdown::new();
     let (mut stop, mut sweeps) = (pin!(stop), interval(SWEEP_EVERY));
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let sampled = node.clone();
-    tokio::spawn(async move { sampled.shared().clients.strain.sample().await });
     loop {
         tokio::select! {
             socket = net::accept(&listener) => {
                 if let Some(place) = clients.connections.admit() {
+                    let number = place.number();
                     let client = Client { node: node.clone(), place, stopping: graceful.watcher() };
-                    clients.annex.spawn(client.serve(socket).boxed());
+                    // A client's broken connection is its own affair.
+                    if let Ok(socket) = prepare(socket) {
+                        node.shared().workers.spawn(number, client.serve(socket).boxed());
+                    }
                 }
             }
             _ = sweeps.tick() => clients.connections.close_expired(clock::instant()),
@@ -58,6 +61,12 @@ pub async fn serve(node: &Handle, listener: TcpListener, stop: impl Future<Outpu
         clients.stopping.closed().await;
     };
     let _ = timeout(FINISH_WITHIN, finished).await;
+}
+
+fn prepare(socket: TcpStream) -> std::io::Result<Intake<Socket>> {
+    socket.set_nodelay(true)?;
+    set_tcp_user_timeout(&socket, STALL_TIMEOUT_MS)?;
+    Ok(Intake::new(Socket::new(socket)))
 }
 
 fn protocols(streams: Streams) -> auto::Builder<Streams> {
@@ -79,7 +88,7 @@ struct Streams(Handle, Place);
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Streams {
     fn execute(&self, stream: F) {
         if let Some(held) = self.0.shared().clients.connections.admit_stream(&self.1) {
-            tokio::spawn(stream.map(|()| drop(held)));
+            self.0.shared().workers.spawn(self.1.number(), stream.map(|()| drop(held)).boxed());
         }
     }
 }
@@ -91,12 +100,9 @@ struct Client {
 }
 
 impl Client {
-    async fn serve(self, socket: TcpStream) {
+    async fn serve(self, socket: Intake<Socket>) {
         let place = self.place.clone();
         let conversation = async {
-            socket.set_nodelay(true)?;
-            set_tcp_user_timeout(&socket, STALL_TIMEOUT_MS)?;
-            let socket = Intake::new(socket);
             match self.node.folder().tls().https.clone() {
                 // Boxed, or every plain connection would carry the size of a TLS one.
                 Some(tls) => Box::pin(self.speak_securely(tls.into(), socket)).await?,
@@ -104,15 +110,10 @@ impl Client {
             }
             std::io::Result::Ok(())
         };
-        // A client's broken connection is its own affair.
         tokio::select! { biased; _ = conversation => {}, () = place.lost() => {} }
     }
 
-    async fn speak_securely(
-        self,
-        tls: TlsAcceptor,
-        socket: Intake<TcpStream>,
-    ) -> std::io::Result<()> {
+    async fn speak_securely(self, tls: TlsAcceptor, socket: Intake<Socket>) -> std::io::Result<()> {
         self.speak(tls.accept(socket).await?).await;
         Ok(())
     }

@@ -71,7 +71,7 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
         }
         Some(())
     };
-    exchange.node.shared().clients.annex.spawn(conversation.map(drop).boxed());
+    exchange.node.shared().workers.spawn(exchange.place.number(), conversation.map(drop).boxed());
     Ok(accepted)
 }
 

@@ -4,15 +4,16 @@
 //! much of what an answer does, so only a few are made. They tell clients to hold back, and a
 //! client that will not is slowed by its connection while the node goes on with useful work.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::BoxFuture;
 use parking_lot::Mutex;
 use roost_core::time::Instant;
-use tokio::sync::Notify;
 
 use crate::clock;
 
-/// A call that has waited longer than this for the node's thread is late.
+/// A call that has waited longer than this for its thread is late.
 const LATE: Duration = Duration::from_millis(50);
 /// Calls are refused once they have been late for this long. Catching up after a failover is
 /// quicker.
@@ -25,26 +26,19 @@ const SAMPLE_EVERY: Duration = Duration::from_millis(2);
 const REFUSES_ONE_IN: u64 = 8;
 
 #[derive(Default)]
-pub struct Strain {
-    gauge: Mutex<Gauge>,
-    sample_wanted: Notify,
-}
+pub struct Strain(Arc<Mutex<Gauge>>);
 
 impl Strain {
-    pub fn admits(&self, now: Instant) -> bool {
-        let mut gauge = self.gauge.lock();
-        if gauge.begin_sample(now) {
-            self.sample_wanted.notify_one();
+    /// Now and then gives `spawn` a sample to run beside clients' tasks, to wait as long as they do.
+    pub fn admits(&self, now: Instant, spawn: impl FnOnce(BoxFuture<'static, ()>)) -> bool {
+        let mut gauge = self.0.lock();
+        let (is_due, admits) = (gauge.begin_sample(now), gauge.admits(now));
+        drop(gauge);
+        if is_due {
+            let gauge = Arc::clone(&self.0);
+            spawn(Box::pin(async move { gauge.lock().end_sample(clock::instant()) }));
         }
-        gauge.admits(now)
-    }
-
-    /// Runs as a task beside the clients' own, so that it waits as long as they do.
-    pub async fn sample(&self) {
-        loop {
-            self.sample_wanted.notified().await;
-            self.gauge.lock().end_sample(clock::instant());
-        }
+        admits
     }
 }
 

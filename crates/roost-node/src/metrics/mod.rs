@@ -51,6 +51,7 @@ impl Counter {
 #[derive(Default)]
 pub struct Metrics {
     pub batches: Counter,
+    pub driver_micros: Counter,
     pub packets_sent: Counter,
     pub messages_dropped: Counter,
     pub peers_refused: Counter,
@@ -99,6 +100,10 @@ fn process(page: &mut Page, node: &Handle) {
     let cpu = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
     let cpu = ConstCounter::new(cpu.tv_sec as f64 + cpu.tv_nsec as f64 / 1e9);
     page.add("process_cpu_seconds_total", "CPU time of all threads.", cpu);
+    let driver = ConstCounter::new(node.shared().metrics.driver_micros.get() as f64 / 1e6);
+    page.add("roost_driver_cpu_seconds_total", "CPU time of the core's thread.", driver);
+    let workers = node.shared().workers.in_use();
+    page.gauge("roost_workers", "Other threads that serve clients.", workers);
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let field = |name: &str| -> Option<u64> {
         let line = status.lines().find_map(|line| line.strip_prefix(name))?;

@@ -7,17 +7,18 @@
 mod claim;
 
 use std::fs;
+use std::mem::take;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use claim::Claim;
-use roost_core::time::Instant;
 use rustix::process::{Pid, getpid};
 use rustix::thread::{gettid, sched_getaffinity, sched_setaffinity};
 
+use super::usage::Shares;
 use crate::disk::LOG_THREAD;
 
-const REVIEW_EVERY: Duration = Duration::from_millis(400);
+const DECIDE_EVERY: Duration = Duration::from_millis(400);
 /// Shares of the time that the driver runs. From the first it wants a core, and from the second
 /// all of it: a sync would wait too long for its turn there.
 const BUSY: f64 = 0.1;
@@ -26,16 +27,9 @@ const FULL: f64 = 0.7;
 #[derive(Default)]
 pub struct Affinity {
     claim: Option<Claim>,
-    last: Usage,
-}
-
-/// The driver's times since its thread began, as of `at`.
-#[derive(Clone, Copy, Default)]
-struct Usage {
-    at: Instant,
-    ran: Duration,
-    /// Ready to run, while something else did.
-    waited: Duration,
+    /// Since the last decision, and the driver's shares of it, each times its seconds.
+    span: Duration,
+    used: Shares,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -47,20 +41,20 @@ enum Need {
 }
 
 impl Affinity {
-    /// Called on the driver's thread, as often as it likes.
-    pub fn review(&mut self, now: Instant) {
-        if now - self.last.at >= REVIEW_EVERY
-            && let Err(why) = self.settle(now)
-        {
-            tracing::debug!(%why, "cannot keep to one core");
+    /// Called on the driver's thread, with its shares of the `span` since the last call.
+    pub fn review(&mut self, span: Duration, driver: Shares) -> Result<()> {
+        self.span += span;
+        self.used.ran += driver.ran * span.as_secs_f64();
+        self.used.waited += driver.waited * span.as_secs_f64();
+        if self.span < DECIDE_EVERY {
+            return Ok(());
         }
+        let (seconds, used) = (take(&mut self.span).as_secs_f64(), take(&mut self.used));
+        self.settle(Need::of(Shares { ran: used.ran / seconds, waited: used.waited / seconds }))
     }
 
-    fn settle(&mut self, now: Instant) -> Result<()> {
-        let before = self.last;
-        self.last.at = now;
-        self.last = Usage::read(now)?;
-        let (need, had_claim) = (self.last.need_since(before), self.claim.is_some());
+    fn settle(&mut self, need: Need) -> Result<()> {
+        let had_claim = self.claim.is_some();
         if need == Need::Nothing && !had_claim {
             return Ok(());
         }
@@ -86,19 +80,11 @@ impl Affinity {
     }
 }
 
-impl Usage {
-    fn read(at: Instant) -> Result<Self> {
-        let text = fs::read_to_string("/proc/thread-self/schedstat")?;
-        let mut times = text.split(' ').map_while(|nanos| nanos.parse().ok());
-        let (ran, waited) = times.next().zip(times.next()).context("schedstat has no times")?;
-        Ok(Self { at, ran: Duration::from_nanos(ran), waited: Duration::from_nanos(waited) })
-    }
-
-    fn need_since(self, before: Self) -> Need {
-        let ran = self.ran.saturating_sub(before.ran);
-        match ran.div_duration_f64(self.at - before.at) {
+impl Need {
+    fn of(Shares { ran, waited }: Shares) -> Self {
+        match ran {
             // Something else wants this core as much, and the kernel may know of a better one.
-            _ if self.waited.saturating_sub(before.waited) > ran => Need::Nothing,
+            _ if waited > ran => Need::Nothing,
             ..BUSY => Need::Nothing,
             ..FULL => Need::SharedCore,
             _ => Need::WholeCore,
@@ -111,8 +97,7 @@ mod tests {
     use super::*;
 
     fn after_a_second(ran_ms: u64, waited_ms: u64) -> Need {
-        let (ran, waited) = (Duration::from_millis(ran_ms), Duration::from_millis(waited_ms));
-        Usage { at: Instant(0) + Duration::from_secs(1), ran, waited }.need_since(Usage::default())
+        Need::of(Shares { ran: ran_ms as f64 / 1e3, waited: waited_ms as f64 / 1e3 })
     }
 
     #[test]

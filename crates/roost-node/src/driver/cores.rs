@@ -1,0 +1,81 @@
+//! Fits the node's threads to its load: how many workers it uses, and where the driver runs.
+//!
+//! Nothing rests on this but speed. If the kernel gives no account of threads, they stay as they are.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use roost_core::time::Instant;
+use rustix::thread::gettid;
+
+use super::affinity::Affinity;
+use super::scaling::{Load, Scaling};
+use super::usage::Usage;
+use crate::handle::Shared;
+use crate::workers::MAX_WORKERS;
+
+/// A driver that has run fewer rounds than this is reviewed less often, so that idling stays cheap.
+const FEW_ROUNDS: u32 = 20;
+const REVIEW_EVERY: Duration = Duration::from_millis(100);
+const REVIEW_AT_LEAST_EVERY: Duration = Duration::from_millis(400);
+
+#[derive(Default)]
+pub struct Cores {
+    reviewed: Instant,
+    /// Since then.
+    rounds: u32,
+    /// Requests and turns since the node started: by now, and by the last review.
+    calls: u64,
+    calls_reviewed: u64,
+    driver: Usage,
+    workers: [Usage; MAX_WORKERS],
+    scaling: Scaling,
+    affinity: Affinity,
+}
+
+impl Cores {
+    /// `calls` is the number of requests and turns since the node started.
+    pub fn count_round(&mut self, calls: u64) {
+        self.calls = calls;
+        self.rounds += 1;
+    }
+
+    /// Called on the driver's thread, as often as it likes.
+    pub fn review(&mut self, now: Instant, node: &Shared) {
+        let span = now - self.reviewed;
+        if span >= if self.rounds < FEW_ROUNDS { REVIEW_AT_LEAST_EVERY } else { REVIEW_EVERY } {
+            self.reviewed = now;
+            if let Err(why) = self.adjust(span, node) {
+                tracing::debug!(%why, "cannot fit the threads to the load");
+            }
+        }
+    }
+
+    fn adjust(&mut self, span: Duration, node: &Shared) -> Result<()> {
+        let rounds = std::mem::take(&mut self.rounds).max(1);
+        let calls = self.calls - std::mem::replace(&mut self.calls_reviewed, self.calls);
+        let driver = self.driver.advance(gettid(), span)?;
+        let (ran, workers) = (span.mul_f64(driver.ran), &node.workers);
+        node.metrics.driver_micros.add(ran.as_micros() as u64);
+        let usages = workers.threads().zip(&mut self.workers);
+        let work = usages.map(|(thread, usage)| Ok(usage.advance(thread, span)?.ran));
+        let load = Load {
+            rate: calls as f64 / span.as_secs_f64(),
+            driver: driver.ran,
+            round: ran / rounds,
+            workers: workers.in_use(),
+            work: work.sum::<Result<_>>()?,
+        };
+        let wanted = self.scaling.workers_for(load);
+        workers.resize(match crate::trial("WORKERS") {
+            0 => wanted,
+            8 => fastrand::usize(..3),
+            9 => 0,
+            fixed => fixed as usize,
+        })?;
+        if crate::trial("FLOAT") > 0 {
+            return Ok(());
+        }
+        self.affinity.review(span, driver)
+    }
+}
