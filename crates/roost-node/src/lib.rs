@@ -26,14 +26,3 @@ pub use build::describe_build;
 use handle::Handle;
 pub use link::{Faults, Partition, Slow};
 pub use run::run;
-
-/// A switch for timing arrangements of threads against each other.
-fn trial(name: &str) -> u64 {
-    static SET: std::sync::LazyLock<Vec<(String, u64)>> = std::sync::LazyLock::new(|| {
-        let parse = |(name, value): (String, String)| {
-            Some((name.strip_prefix("ROOST_TRY_")?.to_owned(), value.parse().ok()?))
-        };
-        std::env::vars().filter_map(parse).collect()
-    });
-    SET.iter().find(|(it, _)| it == name).map_or(0, |&(_, value)| value)
-}

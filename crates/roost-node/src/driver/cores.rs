@@ -66,16 +66,7 @@ impl Cores {
             workers: workers.in_use(),
             work: work.sum::<Result<_>>()?,
         };
-        let wanted = self.scaling.workers_for(load);
-        workers.resize(match crate::trial("WORKERS") {
-            0 => wanted,
-            8 => fastrand::usize(..3),
-            9 => 0,
-            fixed => fixed as usize,
-        })?;
-        if crate::trial("FLOAT") > 0 {
-            return Ok(());
-        }
+        workers.resize(self.scaling.workers_for(load))?;
         self.affinity.review(span, driver)
     }
 }

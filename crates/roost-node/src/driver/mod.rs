@@ -11,7 +11,6 @@ mod in_cluster;
 mod inbox;
 mod scaling;
 mod threads;
-mod tick;
 mod turns;
 mod usage;
 
@@ -28,7 +27,6 @@ use roost_core::request::Response;
 use roost_core::time::{Instant, Now};
 use roost_core::turn::Turn;
 pub use threads::drive;
-use tick::Tick;
 use tokio::sync::oneshot;
 pub use turns::Turns;
 
@@ -50,7 +48,6 @@ pub struct Driver {
     disks: Disks,
     alarm: Alarm,
     cores: Cores,
-    tick: Tick,
     clients: HashMap<ClientId, oneshot::Sender<Response>>,
     next_client: u64,
     batch: Batch,
@@ -78,7 +75,6 @@ impl Driver {
             disks,
             alarm: Alarm::new()?,
             cores: Cores::default(),
-            tick: Tick::default(),
             clients: HashMap::default(),
             next_client: 0,
             batch: Batch::default(),
@@ -93,9 +89,6 @@ impl Driver {
     /// Runs one round. If it has turns, this returns for them and ends the round when next polled.
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Pause> {
         let is_mid_round = std::mem::take(&mut self.is_mid_round);
-        if !is_mid_round {
-            std::task::ready!(self.tick.poll(cx));
-        }
         if is_mid_round || self.gather(cx) {
             let node = self.node.clone();
             let mut core = node.shared().core.lock();
@@ -106,12 +99,8 @@ impl Driver {
         }
         let links_due = self.links.transmit();
         self.cores.review(clock::instant(), self.node.shared());
-        self.tick.period = Duration::from_micros(crate::trial("TICK"));
         // Entering the runtime after turns swallows the wake-ups that came during them.
-        if !self.tick.period.is_zero()
-            || self.node.shared().inbox.poll_events(cx).is_ready()
-            || self.links.has_news()
-        {
+        if self.node.shared().inbox.poll_events(cx).is_ready() || self.links.has_news() {
             cx.waker().wake_by_ref();
         } else {
             self.alarm.wake_by(cx, self.core_due.min(links_due));
@@ -164,7 +153,7 @@ impl Driver {
     fn end_round(&mut self, core: &mut Node) {
         self.cores.count_round(self.next_client + core.context().counters.turns);
         let now = clock::now();
-        self.core_due = if self.batch.stays_open(now.instant) && crate::trial("NO_HOLD") == 0 {
+        self.core_due = if self.batch.stays_open(now.instant) {
             core.flush_answers(now, &mut self.outputs);
             now.instant
         } else {

@@ -113,19 +113,7 @@ impl Worker {
     fn start(worker: usize) -> io::Result<Self> {
         let mut builder = runtime::Builder::new_current_thread();
         // Answers are woken from the driver's thread, and must not wait behind new requests.
-        builder.enable_time().global_queue_interval(2).max_blocking_threads(2);
-        if crate::trial("HOME_IO") == 0 {
-            builder.enable_io();
-        }
-        let rest = std::time::Duration::from_micros(crate::trial("WORKER_TICK"));
-        if !rest.is_zero() {
-            let woke = Arc::new(parking_lot::Mutex::new(crate::clock::instant()));
-            let woken = Arc::clone(&woke);
-            builder.on_thread_unpark(move || *woken.lock() = crate::clock::instant());
-            builder.on_thread_park(move || {
-                thread::sleep(*woke.lock() + rest - crate::clock::instant())
-            });
-        }
+        builder.enable_all().global_queue_interval(2).max_blocking_threads(2);
         let runtime = side_thread::start("worker", &mut builder)?;
         // The first task that it runs.
         let (started, on_started) = mpsc::channel();

@@ -27,12 +27,11 @@ impl Socket {
     /// A move forgets who was waiting. That was the task that has moved, and it asks again.
     fn here(&mut self) -> io::Result<Pin<&mut TcpStream>> {
         if self.worker != WORKER.get()
-            && crate::trial("HOME_IO") == 0
             && let Some(stream) = self.stream.take()
         {
             self.stream = Some(TcpStream::from_std(stream.into_std()?)?);
+            self.worker = WORKER.get();
         }
-        self.worker = WORKER.get();
         self.stream.as_mut().map(Pin::new).ok_or_else(|| ErrorKind::NotConnected.into())
     }
 }
