@@ -9,6 +9,7 @@ use roost_sdk::runtime::Classes;
 use crate::cluster::ClusterMap;
 use crate::copier::Pacer;
 use crate::counters::Counters;
+use crate::departure::Departure;
 use crate::ids::{Incarnation, NodeId, SiteId};
 use crate::io::{Address, Letter, Output, PeerMessage};
 use crate::request::{ReplyTo, Verdict};
@@ -27,6 +28,7 @@ pub struct Context {
     pub random: fastrand::Rng,
     pub counters: Counters,
     pub pacer: Pacer,
+    pub departure: Departure,
     /// When this node's network was last found full.
     pub congested_at: Option<Instant>,
     /// For the driver.
@@ -53,6 +55,7 @@ impl Context {
             random: fastrand::Rng::with_seed(incarnation.0 as u64),
             counters: Counters::default(),
             pacer: Pacer::default(),
+            departure: Departure::default(),
             congested_at: None,
             outputs: Vec::new(),
             letters: VecDeque::new(),

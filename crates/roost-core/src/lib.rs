@@ -18,6 +18,7 @@ pub mod collections;
 mod context;
 pub mod copier;
 mod counters;
+pub mod departure;
 pub mod ids;
 pub mod io;
 mod node;

@@ -184,14 +184,20 @@ impl Owners {
         if let Some(hottest) = self.capacity.review(cx, &self.tenures) {
             self.for_each(cx, shards, |owner| owner.shed_to_siblings(&hottest));
         }
-        self.for_each(cx, shards, |owner| owner.flush());
+        for (&shard, tenure) in &mut self.tenures {
+            if shards.leader(shard).is_some_and(|log| tenure.needs_flush(cx.now, &log))
+                && let Some(mut owner) = Owner::new(cx, shards, shard, tenure, &mut self.capacity)
+            {
+                owner.flush();
+            }
+        }
         self.capacity.bulletins.flush(cx);
     }
 
-    /// Completes each open entry. Nothing may run between this and the sealing of the entries.
+    /// Completes each entry that is about to be sealed. Nothing may run between this and that.
     pub fn seal(&mut self, cx: &mut Context, shards: &mut Shards) {
         for (&shard, tenure) in &mut self.tenures {
-            if let Some(mut log) = shards.leader(shard) {
+            if let Some(mut log) = shards.leader(shard).filter(|log| !log.keeps_entry_open()) {
                 tenure.attempts.seal(&mut log, cx.now.wall);
             }
         }

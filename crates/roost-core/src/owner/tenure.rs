@@ -34,6 +34,10 @@ const CLOCK_STEP: Duration = Duration::from_secs(5);
 /// the frame is for the turn or record that passes this, which may hold a result twice.
 const FULL_ENTRY_BYTES: usize = MAX_FRAME_BYTES / 4;
 
+/// Chores such as evicting idle objects have no timer, and are done by a flush this often at least,
+/// if there is one.
+const CHORES_EVERY: Duration = Duration::from_millis(5);
+
 /// All that a leader holds beyond the shard's rows. None of it is needed to take over.
 pub(super) struct Tenure {
     pub term: Term,
@@ -58,8 +62,26 @@ pub(super) struct Tenure {
     wall_changed: Now,
     /// Something may have happened that the last flush did not see.
     unflushed: bool,
+    /// When that flush was, and what it saw of the log.
+    flushed: Option<(Instant, LogState)>,
     /// No turn starts until the log has room again.
     pub log_full: bool,
+}
+
+/// What opens the gates.
+#[derive(Clone, Copy, PartialEq)]
+struct LogState {
+    committed: LogIndex,
+    synced: LogIndex,
+    is_leased: bool,
+    has_room: bool,
+}
+
+impl LogState {
+    fn of(log: &Leader<'_>, now: Instant) -> Self {
+        let (committed, synced) = (log.committed(), log.synced());
+        Self { committed, synced, is_leased: log.holds_lease(now), has_room: log.has_room() }
+    }
 }
 
 impl Tenure {
@@ -83,12 +105,20 @@ impl Tenure {
             clock_steady_since: now.instant,
             wall_changed: now,
             unflushed: true,
+            flushed: None,
             log_full: false,
         }
     }
 
     pub fn has_turns(&self) -> bool {
         !self.log_full && self.objects.ready() > 0
+    }
+
+    pub fn needs_flush(&self, now: Now, log: &Leader<'_>) -> bool {
+        let Some((at, seen)) = self.flushed.filter(|_| !self.unflushed) else { return true };
+        now.instant - at >= CHORES_EVERY
+            || seen != LogState::of(log, now.instant)
+            || self.wake_at(now).is_some_and(|at| at <= now.instant)
     }
 
     pub fn wake_at(&self, now: Now) -> Option<Instant> {
@@ -191,6 +221,9 @@ impl<'a> Owner<'a> {
         output.send_provisional(self.cx, log.synced().max(log.committed()), leased, condition);
         output.release(self.cx, log.committed(), leased);
         self.tenure.unflushed = false;
+        let now = self.cx.now.instant;
+        let seen = LogState { has_room: !self.tenure.log_full, ..LogState::of(&self.log, now) };
+        self.tenure.flushed = Some((now, seen));
     }
 
     /// Any number of records and slow turns can come in one batch, whether the log has room or not.

@@ -4,6 +4,7 @@ use super::leadership::Leadership;
 use super::ledger::Ledger;
 use super::log::Payload;
 use super::peers::Peers;
+use super::rest::Rest;
 use super::roster;
 use super::shortcut::Condition;
 use crate::context::Context;
@@ -34,6 +35,7 @@ impl Leader<'_> {
 
     /// Adds to the open entry and returns its index. Visible in [`Self::space`] at once.
     pub fn write(&mut self, space: &Space, patch: Patch) -> LogIndex {
+        self.leadership.stir();
         *self.leadership.open_bytes.get_or_insert(0) += (space.0.len() + patch.size()) as u64;
         let index = self.ledger.log().last_index().next();
         self.storage.stage(self.ledger.shard, index, space, patch);
@@ -57,6 +59,7 @@ impl Leader<'_> {
 
     /// Has followers tell the gateway when they have synced the entry, if that would save time.
     pub fn try_shortcut(&mut self, cx: &Context, index: LogIndex, gateway: NodeId) -> bool {
+        self.leadership.stir();
         self.leadership.try_shortcut(cx, self.peers, self.ledger, index, gateway)
     }
 
@@ -98,6 +101,11 @@ impl Leader<'_> {
             Payload::Members(_) => None,
         });
         Some(patches.collect())
+    }
+
+    /// Whether the flush that is [planned](super::Shards::plan_flush) leaves the open entry open.
+    pub fn keeps_entry_open(&self) -> bool {
+        matches!(self.leadership.rest, Rest::Open(_))
     }
 
     /// The size of what has been written to the open entry.

@@ -14,6 +14,7 @@ use super::membership::{Membership, QUORUM};
 use super::message::{Ack, Body, Has, Sender};
 use super::progress::Progress;
 use super::replica::{Replica, Role};
+use super::rest::Rest;
 use super::shortcut::Shortcuts;
 use super::timing::{BEAT, LEASE, SILENCE};
 use crate::bugs::Bug;
@@ -57,6 +58,7 @@ pub struct Leadership {
     pub needs_review: bool,
     /// All members should hear at once that a membership has committed, or that the shard serves.
     pub needs_roll_call: bool,
+    pub rest: Rest,
 }
 
 impl Leadership {
@@ -74,7 +76,7 @@ impl Leadership {
 
     /// Leaves out the deadline and retries, which the next heartbeat is soon enough for, unless
     /// entries are waiting.
-    pub fn wake_at(&self, ledger: &Ledger) -> Instant {
+    pub fn next_timer(&self, ledger: &Ledger) -> Instant {
         if self.open_bytes.is_some() || self.needs_review || self.needs_roll_call {
             return Instant::default();
         }

@@ -38,6 +38,7 @@ mod removal;
 mod repair;
 mod replica;
 mod replication;
+mod rest;
 mod roster;
 mod shortcut;
 mod status;
@@ -199,8 +200,19 @@ impl Shards {
         }
     }
 
-    /// Seals each open entry, sends it, and starts the group commit. Nothing else seals, so all
-    /// writes to a shard between two flushes are one atomic entry.
+    /// Decides which entries the [flush](Self::flush) that must follow leaves open.
+    pub fn plan_flush(&mut self, cx: &Context) {
+        let (now, host) = (cx.now.instant, &self.host);
+        let is_due = self.beat_at <= now || host.lazy_at.is_some_and(|at| at <= now);
+        for Replica { ledger, role, .. } in self.replicas.values_mut() {
+            if let Role::Leading(leadership) = role {
+                leadership.plan_flush(cx, &host.peers, ledger, is_due);
+            }
+        }
+    }
+
+    /// Seals the entries that can leave, sends them, and starts the group commit. Nothing else
+    /// seals, so all writes to a shard between two flushes are in one atomic entry.
     pub fn flush(&mut self, cx: &mut Context) {
         let (now, host) = (cx.now.instant, &mut self.host);
         let lazy = host.lazy_at.take_if(|at| *at <= now).is_some();
@@ -209,11 +221,7 @@ impl Shards {
             (self.beat_at, self.beats) = (now + BEAT, (self.beats + 1) % BEATS_PER_ROLL_CALL);
         }
         let due = Due { beat, roll_call: beat && self.beats == 0, lazy };
-        for replica in self.replicas.values_mut() {
-            replica.flush_entries(cx, host, due);
-            replica.flush_reports(cx);
-            replica.flush_ack(host);
-        }
+        self.replicas.values_mut().for_each(|replica| replica.flush(cx, host, due));
         host.outbox.flush(cx, &host.peers, host.storage.synced());
         if host.storage.wants_checkpoint(now) {
             let ledgers = self.replicas.values().map(|replica| &replica.ledger);

@@ -7,6 +7,8 @@ use super::host::Host;
 use super::leadership::Leadership;
 use super::ledger::{Holding, Ledger, Record};
 use super::message::{Body, Note, Sender, Standing};
+use super::replication::Due;
+use super::rest::Rest;
 use super::timing::PROMISE;
 use crate::bugs::Bug;
 use crate::context::Context;
@@ -76,6 +78,7 @@ impl Replica {
     }
 
     pub fn on_note(&mut self, cx: &mut Context, host: &mut Host, from: Sender, note: Note) {
+        self.stir();
         let Note { term, body, .. } = note;
         if term > self.ledger.term() {
             self.enter_term(cx, host, term);
@@ -107,9 +110,31 @@ impl Replica {
     }
 
     pub fn on_synced(&mut self, cx: &Context, host: &mut Host) {
+        let was_durable = self.ledger.durable();
         self.ledger.on_synced(host.storage.synced());
-        self.check_confirmation(cx);
-        self.advance_commit(cx, host);
+        if self.ledger.durable() != was_durable {
+            self.stir();
+            self.check_confirmation(cx);
+            self.advance_commit(cx, host);
+        }
+    }
+
+    fn stir(&mut self) {
+        if let Role::Leading(leadership) = &mut self.role {
+            leadership.stir();
+        }
+    }
+
+    /// Ends the batch.
+    pub fn flush(&mut self, cx: &mut Context, host: &mut Host, due: Due) {
+        if self.leadership().is_some_and(|leadership| matches!(leadership.rest, Rest::None)) {
+            self.flush_entries(cx, host, due);
+            if let Role::Leading(leadership) = &mut self.role {
+                leadership.begin_rest(&self.ledger);
+            }
+        }
+        self.flush_reports(cx);
+        self.flush_ack(host);
     }
 
     pub fn tick(&mut self, cx: &mut Context, host: &mut Host) {

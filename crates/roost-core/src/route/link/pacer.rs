@@ -111,6 +111,7 @@ impl Pacer {
                 continue;
             }
             pace.on_packet(now, cx.map.direct_rtt(cx.site(), cx.map.node(peer).site), excess);
+            cx.departure.busy_until.insert(peer, pace.busy_until);
             is_any_busy |= now < pace.busy_until;
             congested.extend(pace.is_network_full.then_some(peer));
             if !pace.held.is_empty() {
@@ -120,6 +121,7 @@ impl Pacer {
         }
         if is_any_busy && self.departure <= now {
             self.departure = now + (SPACING * peers.len() as u32).min(LONGEST_WAIT);
+            cx.departure.at = self.departure;
         }
         congested
     }

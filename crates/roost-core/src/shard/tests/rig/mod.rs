@@ -244,6 +244,7 @@ impl Rig {
         process.cx.advance(Now { instant: clock, wall: Timestamp(clock.0 / 1_000_000) });
         input(&mut process);
         process.shards.tick(&mut process.cx);
+        process.shards.plan_flush(&process.cx);
         process.shards.flush(&mut process.cx);
         self.acknowledge(&mut process);
         for output in std::mem::take(&mut process.cx.outputs) {
