@@ -10,7 +10,7 @@ use super::object::{Life, Object};
 use super::output_gate::Held;
 use super::tenure::Owner;
 use super::turns::{Applied, NULL, Serving};
-use crate::cluster::{ClusterMap, MEMBERS};
+use crate::cluster::ClusterMap;
 use crate::ids::{ObjectKey, ShardId, SiteId};
 use crate::placement::{Advice, Demand, Grounds, Situation, Tally};
 use crate::request::{Delivery, Location, Placement, Problem, Verdict};
@@ -63,10 +63,8 @@ impl Owner<'_> {
                 let shard = shard_for(site).expect("the site was allowed");
                 let destination = Destination::new(shard, Reason::Demand(grounds), header);
                 // An object that is sent to a shard which cannot commit is out of reach until it
-                // can. So it goes uninvited only on the word of one of that shard's members.
-                let is_vouched_for = delivery.site_commits
-                    && (origin == site
-                        || map.site(site).nearest.iter().take(MEMBERS - 1).any(|&it| it == origin));
+                // can. So it goes uninvited only on the word of a site in the same metro.
+                let is_vouched_for = delivery.site_commits && map.is_nearby(origin, site);
                 if !(self.tenure.channels.is_stalled(shard)
                     || is_vouched_for && self.depart_if_small(object, &destination))
                 {

@@ -102,8 +102,8 @@ fn lead_needed(situation: Situation<'_>, place: SiteId, history: &Tally, now: Ti
     // Little is at stake next door, and an object that has just moved may have been fooled once.
     let is_urgent = !map.is_nearby(site, place) && hysteresis.is_rested(now);
     let least = if is_urgent { MIN_LEAD } else { 2.0 * MIN_LEAD };
-    // One visitor makes several requests, and should not take an object from a crowd.
-    let crowd = history.sources().filter(|&(_, count)| count >= 0.5).skip(1).take(CROWD).count();
+    // One visitor makes several requests, and should not take an object from its other users.
+    let crowd = history.sources().filter(|&(_, count)| count >= 0.5).take(CROWD).count();
     // The more strays there have been, the longer a run of them chance will bring.
     let for_strays = |strays: f32| DOUBT * strays * strays / (history.requests() + DOUBT);
     let (mut strays, reach) = (0.0, reach(map, site, place));

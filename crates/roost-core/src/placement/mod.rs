@@ -1,9 +1,9 @@
 //! When an object should move, and where: a pure function of where its requests came from.
 //!
-//! An object belongs in the site where its demand [costs](cost) least. It gets there in two ways.
+//! An object belongs in the site where its demand costs least. It gets there in two ways.
 //!
 //! - It **follows** demand that has changed. Requests from a place that it serves badly open a
-//!   [`Challenge`], which wins once its lead rules out chance and it has outlasted the object's
+//!   *challenge*, which wins once its lead rules out chance and it has outlasted the object's
 //!   wait. A rush need not wait. The object then forgets its earlier demand.
 //! - It **settles** in the cheapest site for all the demand that it remembers, once the saving is
 //!   beyond doubt. Amid scattered demand it does so seldom, and so cannot bounce.
@@ -11,6 +11,7 @@
 mod challenge;
 mod cost;
 mod hysteresis;
+mod settling;
 mod tally;
 
 use std::time::Duration;
@@ -20,7 +21,6 @@ pub use cost::write_time;
 pub use hysteresis::Hysteresis;
 use hysteresis::Wait;
 use serde::{Deserialize, Serialize};
-use tally::Saving;
 pub use tally::Tally;
 
 use crate::cluster::ClusterMap;
@@ -40,14 +40,8 @@ const SAMPLE: f32 = 48.0;
 /// Demand is scattered if this share of it is far even from the best site.
 const SCATTERED: f32 = 0.35;
 
-/// Settling must save this share of what is at stake, beyond what chance can explain.
-const MARGIN: f32 = 0.05;
-
 /// No move is worth making for less than this for each request.
 const MIN_SAVING_MS: f32 = 0.25;
-
-/// Scattered demand moves an object again only if it has really changed.
-const MIN_RESETTLING_MS: f32 = 10.0;
 
 /// What the policy needs to know of an object besides its demand.
 #[derive(Clone, Copy)]
@@ -84,6 +78,17 @@ pub struct Grounds {
 }
 
 impl Grounds {
+    /// For settling in `to`.
+    fn of(map: &ClusterMap, tally: &Tally, to: SiteId, saving_ms: f32, wait: Duration) -> Self {
+        Self {
+            follows: false,
+            since: tally.began(),
+            saving: Duration::from_secs_f32(saving_ms.max(0.0) / 1000.0),
+            wait,
+            far_share: tally.count_where(|source| !map.is_nearby(source, to)) / tally.requests(),
+        }
+    }
+
     pub fn is_scattered(self) -> bool {
         self.far_share >= SCATTERED
     }
@@ -210,12 +215,12 @@ impl Demand {
             self.challenge = None;
             return Some(Advice::Stay);
         };
-        let grounds = grounds(map, tally, rival, saving(rival), wait.at(now));
+        let grounds = Grounds::of(map, tally, rival, saving(rival), wait.at(now));
         Some(Advice::Move(rival, Grounds { follows: true, since: challenge.since(now), ..grounds }))
     }
 
     fn settle(&mut self, situation: Situation<'_>, now: Timestamp) -> Option<Advice> {
-        let Situation { map, site, hysteresis, allows } = situation;
+        let Situation { site, hysteresis, .. } = situation;
         let (wait, history) = (self.wait(situation).at(now), &self.history);
         let span = now.since(history.began());
         let is_at_home = history.sources().all(|(source, _)| source == site);
@@ -226,35 +231,8 @@ impl Demand {
         if !is_free || !is_due(&mut self.until_settling, history) {
             return None;
         }
-        let cheaper = history.candidates(map).take_while(|&rival| rival != site);
-        let mut most_ms = None;
-        let (rival, spare_ms, grounds) = cheaper.filter(|&it| allows(it)).find_map(|rival| {
-            let saving = history.saving(map, site, rival);
-            // A sure but small gain would only be the first of two moves.
-            if saving.mean < *most_ms.get_or_insert(saving.mean) / 2.0 {
-                return None;
-            }
-            let grounds = grounds(map, history, rival, saving.mean, wait);
-            // A step towards the centre of a metro risks little, and a few requests can justify it.
-            let is_centring = map.is_nearby(site, rival) && !grounds.is_scattered();
-            let spare_ms = saving.mean - saving_needed(&saving, is_centring, hysteresis);
-            let is_sure = spare_ms >= 0.0 && (is_centring || history.requests() >= SAMPLE);
-            is_sure.then_some((rival, spare_ms, grounds))
-        })?;
-        // A short history may be little more than one visit, which is no reason to go far.
-        let for_distance = cost::millis(map.rtt(site, rival)) * wait.div_duration_f32(span * 2);
-        (spare_ms >= for_distance).then_some(Advice::Move(rival, grounds))
+        settling::advise(situation, history, wait, span)
     }
-}
-
-/// What settling must save for each request, in milliseconds.
-fn saving_needed(saving: &Saving, is_centring: bool, hysteresis: Hysteresis) -> f32 {
-    let errors = if is_centring { 1.0 } else { 2.0 };
-    // Chance makes some site look better in the end, so a second time takes more.
-    let errors = if hysteresis.has_settled() { errors * 2.0 } else { errors };
-    let resettles = !is_centring && hysteresis.has_settled_amid_scatter();
-    let least = if resettles { MIN_RESETTLING_MS } else { MIN_SAVING_MS };
-    least.max(MARGIN * saving.stake + errors * saving.error)
 }
 
 /// Counts a request off, and if that was the last, starts again.
@@ -267,12 +245,5 @@ fn is_due(countdown: &mut f32, tally: &Tally) -> bool {
     is_due
 }
 
-fn grounds(map: &ClusterMap, tally: &Tally, to: SiteId, saving_ms: f32, wait: Duration) -> Grounds {
-    Grounds {
-        follows: false,
-        since: tally.began(),
-        saving: Duration::from_secs_f32(saving_ms.max(0.0) / 1000.0),
-        wait,
-        far_share: tally.count_where(|source| !map.is_nearby(source, to)) / tally.requests(),
-    }
-}
+#[cfg(test)]
+mod tests;

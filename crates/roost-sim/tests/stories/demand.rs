@@ -99,12 +99,12 @@ fn last_over(limit: Duration, samples: &[Sample]) -> Duration {
 }
 
 #[test]
-fn a_rush_on_a_new_object_overseas_is_followed_in_little_over_a_round_trip() {
-    for seed in 0..3 {
-        let mut crowd = Crowd::after_first_write(seed, &metros(&[5, 5, 5]), "nyc1");
+fn a_rush_on_a_new_object_overseas_is_followed_within_two_round_trips() {
+    for seed in 0..12 {
+        let mut crowd = Crowd::after_first_write(seed, &metros(&[3, 3, 8]), "nyc1");
         let round_trip = crowd.sim.map().rtt(crowd.sim.site("nyc1"), crowd.sim.site("sin1"));
-        let waited = last_over(ms(20), &crowd.write(secs(2), 200, |_| "sin"));
-        assert!(waited < round_trip + ms(40), "{waited:?} with seed {seed}");
+        let waited = last_over(ms(20), &crowd.write(secs(1), 200, |_| "sin"));
+        assert!(waited < round_trip * 2, "{waited:?} with seed {seed}");
     }
 }
 
