@@ -202,3 +202,92 @@ fn insert<T>(queue: &mut VecDeque<(LogIndex, T)>, until: LogIndex, item: T) {
 pub(super) fn disown(cx: &mut Context, shard: ShardId, leader: Option<NodeId>, to: ReplyTo) {
     cx.post_verdict(to, Verdict::NotLeader { shard, leader });
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::cluster::{ClusterMap, Topology};
+    use crate::ids::{Incarnation, Term, Version};
+    use crate::request::Answer;
+    use crate::shard::EntryId;
+
+    const SHARD: ShardId = ShardId(0);
+    const ENTRY: LogIndex = LogIndex(7);
+    const BEFORE: LogIndex = LogIndex(6);
+
+    /// A gate that holds one answer, which rests on [`ENTRY`] and has a shortcut.
+    fn gate_with_answer(logged: bool) -> (OutputGate, Context) {
+        let map = Arc::new(ClusterMap::found(&Topology { sites: vec![], rtt_ms: vec![] }, 1));
+        let classes = Arc::new(roost_sdk::App::new());
+        let cx = Context::new(NodeId(0), Incarnation(1), Default::default(), map, classes);
+        let answer = Answer { result: Ok(Default::default()), version: Version(1) };
+        let verdict = Verdict::Answered { answer, recorded: logged, location: None };
+        let (to, timing) = (ReplyTo { gateway: NodeId(1), copy: 0 }, Timing::default());
+        let mut gate = OutputGate::default();
+        gate.hold(ENTRY, Held::Reply(HeldReply { to, verdict, logged, timing, since: None }));
+        gate.take_shortcuts(|_, _| true);
+        (gate, cx)
+    }
+
+    fn condition(index: LogIndex, _: NodeId) -> Option<Condition> {
+        let entry = EntryId { shard: SHARD, term: Term(1), index };
+        Some(Condition { entry, leader: NodeId(0), voters: [0, 1, 2, 3, 4].map(NodeId) })
+    }
+
+    fn sent(cx: &mut Context) -> Vec<&'static str> {
+        let kind = |(_, letter)| match letter {
+            Letter::Provisional(..) => "provisional",
+            Letter::Reply(Reply { verdict: Verdict::Answered { .. }, .. }) => "answer",
+            Letter::Reply(Reply { verdict: Verdict::Unknown { .. }, .. }) => "unknown",
+            other => panic!("{other:?}"),
+        };
+        cx.letters.drain(..).map(kind).collect()
+    }
+
+    #[test]
+    fn a_provisional_reply_waits_for_the_leaders_sync_and_replaces_the_usual_one() {
+        let (mut gate, mut cx) = gate_with_answer(true);
+        gate.send_provisional(&mut cx, BEFORE, true, condition);
+        assert!(sent(&mut cx).is_empty());
+        gate.send_provisional(&mut cx, ENTRY, false, condition);
+        gate.release(&mut cx, ENTRY, true);
+        assert_eq!(sent(&mut cx), ["provisional"]);
+    }
+
+    #[test]
+    fn an_answer_that_logged_nothing_leaves_neither_way_without_the_lease() {
+        let (mut gate, mut cx) = gate_with_answer(false);
+        gate.send_provisional(&mut cx, ENTRY, false, condition);
+        gate.release(&mut cx, ENTRY, false);
+        assert!(sent(&mut cx).is_empty());
+        gate.release(&mut cx, ENTRY, true);
+        assert_eq!(sent(&mut cx), ["answer"]);
+    }
+
+    #[test]
+    fn an_answer_whose_shortcut_has_closed_waits_for_the_commit() {
+        let (mut gate, mut cx) = gate_with_answer(true);
+        gate.send_provisional(&mut cx, ENTRY, true, |_, _| None);
+        gate.release(&mut cx, BEFORE, true);
+        assert!(sent(&mut cx).is_empty());
+        gate.release(&mut cx, ENTRY, true);
+        assert_eq!(sent(&mut cx), ["answer"]);
+    }
+
+    #[test]
+    fn a_leader_that_loses_its_place_leaves_no_gateway_waiting() {
+        for (synced, committed, letters) in [
+            (BEFORE, BEFORE, &["unknown"][..]),
+            (BEFORE, ENTRY, &["answer"]),
+            (ENTRY, BEFORE, &["provisional", "unknown"]),
+            (ENTRY, ENTRY, &["provisional", "unknown"]),
+        ] {
+            let (mut gate, mut cx) = gate_with_answer(true);
+            gate.send_provisional(&mut cx, synced, true, condition);
+            gate.close(&mut cx, SHARD, committed, None);
+            assert_eq!(sent(&mut cx), letters);
+        }
+    }
+}

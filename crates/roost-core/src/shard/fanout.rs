@@ -88,13 +88,10 @@ impl Leadership {
     /// other shard's entry before that.
     pub fn launch(&mut self, cx: &Context, peers: &Peers, log: &Log) -> Instant {
         let (now, steered) = (cx.now.instant, self.steer(cx, peers, log));
-        let plan = steered.or_else(|| {
-            let fastest = self.fastest(cx, peers, log)?;
-            Some((fastest, peers.latency(cx, fastest[NEEDED - 1])))
-        });
-        let (pair, wait) = plan.unzip();
+        let pair = steered.or_else(|| self.fastest(cx, peers, log));
         self.uncommitted.push_back(Flight { sent_at: now, pair, is_steered: steered.is_some() });
-        now + wait.unwrap_or_default().min(LATEST_OWN_SYNC)
+        let wait = pair.map_or(Duration::ZERO, |pair| peers.latency(cx, pair[NEEDED - 1]));
+        now + wait.min(LATEST_OWN_SYNC)
     }
 
     /// Who gets a heartbeat that is not a roll call, besides any follower that [`is_overdue`].

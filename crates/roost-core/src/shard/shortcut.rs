@@ -2,7 +2,8 @@
 //!
 //! The leader sends its reply as a provisional one once its own copy is synced, and the gateway
 //! holds that until two followers have reported. So a client may learn of a commit before the
-//! leader does. When the leader does learn, it tells the gateway too, in case a report is late.
+//! leader does. When the leader does learn, it tells the gateway too, in case a report was lost.
+//! If one of the two is late, the other followers are asked as well.
 //!
 //! A shortcut costs packets, so it is taken only where it saves time. Safety rests on what a
 //! [`Condition`] and a report say, and not on who is asked.
@@ -20,6 +21,7 @@ use super::ledger::Ledger;
 use super::log::Log;
 use super::message::{Body, Note};
 use super::peers::{Peers, TYPICAL_SYNC};
+use super::progress::Progress;
 use super::roster;
 use crate::cluster::MEMBERS;
 use crate::context::Context;
@@ -27,18 +29,14 @@ use crate::ids::{LogIndex, NodeId, ShardId, Term};
 use crate::io::{Address, Letter};
 use crate::time::Instant;
 
-pub fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
-}
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static KNOB: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| knob($name, $default));
-        *KNOB
-    }};
-}
-
 /// Beyond this round trip the gain is a small part of the whole, and reports would need long links.
 const FAR: Duration = Duration::from_millis(20);
+
+/// Less than this is lost in the jitter, and not worth two more packets.
+const LEAST_GAIN: Duration = Duration::from_micros(250);
+
+/// How long news of a commit waits for a packet to ride on. It is what a lost report costs.
+const NEWS_PATIENCE: Duration = Duration::from_millis(2);
 
 /// The most that a follower owes at once. Beyond it, gateways wait for the leader's word.
 const MAX_OWED: usize = 4096;
@@ -79,9 +77,7 @@ impl CommitNews {
     /// How long it may wait for a packet to ride on.
     pub fn patience(self) -> Duration {
         match self {
-            Self::Committed { is_awaited: false, .. } => {
-                Duration::from_micros(knob!("ROOST_LAZY", 2000))
-            }
+            Self::Committed { is_awaited: false, .. } => NEWS_PATIENCE,
             _ => Duration::ZERO,
         }
     }
@@ -101,6 +97,7 @@ struct Shortcut {
     gateway: NodeId,
     /// The followers that the entry went to first.
     reporters: Pair,
+    /// The reporters, and the other followers too once the commit is late.
     asked: SmallVec<[NodeId; MEMBERS]>,
 }
 
@@ -136,8 +133,8 @@ impl Forecast<'_> {
     }
 
     fn by_shortcut(&self, pair: Pair, gateway: NodeId) -> Duration {
-        // A latency is the way there, a sync and the way back.
-        let synced = |node| (self.peers.latency(self.cx, node) + TYPICAL_SYNC) / 2;
+        let synced =
+            |node| self.peers.latency(self.cx, node).saturating_sub(self.one_way(node, self.cx.me));
         let reports = pair.map(|node| synced(node) + self.one_way(node, gateway));
         reports.into_iter().fold(TYPICAL_SYNC + self.one_way(self.cx.me, gateway), Duration::max)
     }
@@ -161,11 +158,8 @@ impl Leadership {
         gateway: NodeId,
     ) -> bool {
         let log = ledger.log();
-        if index <= ledger.commit() || gateway == cx.me || log.membership().is_joint() {
-            return false;
-        }
-        let round_trip = roster::rtt(&cx.map, cx.me, gateway);
-        if round_trip > FAR {
+        let is_near = || gateway != cx.me && roster::rtt(&cx.map, cx.me, gateway) <= FAR;
+        if index <= ledger.commit() || log.membership().is_joint() || !is_near() {
             return false;
         }
         let flight = self.uncommitted.get((index.0 - ledger.commit().0 - 1) as usize);
@@ -184,12 +178,8 @@ impl Leadership {
         let Some(pair) = pair else { return false };
         // Followers that have had the entry for a while have synced it, but must still be asked.
         let (forecast, late_by) = (Forecast { cx, peers }, age.saturating_sub(TYPICAL_SYNC));
-        let by_leader = forecast.by_leader(pair, gateway);
-        let least_gain = Duration::from_micros(knob!("ROOST_GAIN", 250));
-        if by_leader < forecast.by_shortcut(pair, gateway) + late_by + least_gain
-            || by_leader + round_trip / 2 < age + Duration::from_micros(knob!("ROOST_FLOOR", 0))
-            || (flight.is_some() && knob!("ROOST_SEALED", 1) == 0)
-        {
+        let by_shortcut = forecast.by_shortcut(pair, gateway) + late_by;
+        if by_shortcut + LEAST_GAIN > forecast.by_leader(pair, gateway) {
             return false;
         }
         match flight {
@@ -200,8 +190,8 @@ impl Leadership {
     }
 
     /// Chooses the followers for the entry that is about to be appended, if gateways are to hear
-    /// from them. Also returns how soon the leader's own sync is then needed.
-    pub fn steer(&mut self, cx: &Context, peers: &Peers, log: &Log) -> Option<(Pair, Duration)> {
+    /// from them.
+    pub fn steer(&mut self, cx: &Context, peers: &Peers, log: &Log) -> Option<Pair> {
         if self.shortcuts.for_open_entry.is_empty() {
             return None;
         }
@@ -212,23 +202,11 @@ impl Leadership {
         let able: SmallVec<[_; MEMBERS]> =
             self.ranked(cx, peers, log).into_iter().filter(is_prompt).map(|it| it.1).collect();
         let pairs = (0..able.len()).flat_map(|b| (0..b).map(move |a| (a, b)));
-        let pairs = pairs.map(|(a, b)| [able[a], able[b]]).filter(|_| knob!("ROOST_STEER", 1) > 0);
-        let cost = |pair: &Pair| {
-            // A follower's report to itself takes no packet.
-            let saved = gateways.iter().filter(|it| pair.contains(it)).count() as u32;
-            forecast.longest_wait(*pair, &gateways)
-                + Duration::from_micros(knob!("ROOST_PACKET", 0)) * (2 - saved)
-                + Duration::from_micros(knob!("ROOST_STICK", 0)) * u32::from(*pair != fastest)
-        };
-        let pair = [fastest].into_iter().chain(pairs).min_by_key(cost)?;
-
-        let spare = |&gateway: &NodeId| {
-            forecast.by_shortcut(pair, gateway) - forecast.one_way(cx.me, gateway)
-        };
-        let own_sync_within = gateways.iter().map(spare).min()?;
+        let pairs = [fastest].into_iter().chain(pairs.map(|(a, b)| [able[a], able[b]]));
+        let pair = pairs.min_by_key(|&pair| forecast.longest_wait(pair, &gateways))?;
         let index = log.last_index().next();
         gateways.into_iter().for_each(|gateway| self.shortcuts.add(index, gateway, pair));
-        Some((pair, own_sync_within))
+        Some(pair)
     }
 
     /// What a reply that rests on the entry must wait for at the gateway, if it may be sent now.
@@ -255,7 +233,7 @@ impl Leadership {
         self.uncommitted.front().filter(|_| may_lag).map_or(now, |oldest| oldest.sent_at)
     }
 
-    /// Tells gateways of commits, and asks for reports: of everyone, once the commit is late.
+    /// Tells gateways of commits, and asks for reports: of every follower, if all get the entries.
     pub fn flush_shortcuts(
         &mut self,
         cx: &mut Context,
@@ -264,23 +242,29 @@ impl Leadership {
         audience: Audience,
     ) {
         self.announce_commit(cx, ledger);
-        let is_late = matches!(audience, Audience::Everyone) && knob!("ROOST_ASK_ALL", 1) > 0;
-        for Shortcut { index, gateway, reporters, asked } in &mut self.shortcuts.sealed {
-            if !is_late && asked.len() >= reporters.len() {
-                continue;
+        let is_late = matches!(audience, Audience::Everyone);
+        for shortcut in self.shortcuts.sealed.iter_mut().filter(|it| is_late || it.asked.is_empty())
+        {
+            let Shortcut { index, gateway, reporters, .. } = *shortcut;
+            if shortcut.asked.is_empty() && index > ledger.durable() {
+                // The provisional reply should arrive no later than the reports.
+                let forecast = Forecast { cx, peers: &host.peers };
+                let spare =
+                    forecast.by_shortcut(reporters, gateway) - forecast.one_way(cx.me, gateway);
+                host.storage.hurry(cx.now.instant + spare);
             }
-            for follower in &self.followers {
-                let node = follower.node;
-                let is_wanted = reporters.contains(&node) || (is_late && follower.confirmed);
-                if is_wanted && !asked.contains(&node) {
-                    asked.push(node);
-                    let body = Body::Report { index: *index, gateway: *gateway };
+            for &Progress { node, confirmed, .. } in &self.followers {
+                let is_wanted = reporters.contains(&node) || (is_late && confirmed);
+                if is_wanted && !shortcut.asked.contains(&node) {
+                    shortcut.asked.push(node);
+                    let body = Body::Report { index, gateway };
                     host.outbox.send(node, Note { shard: ledger.shard, term: ledger.term(), body });
                 }
             }
         }
     }
 
+    /// A gateway awaits the news if too few of those who were asked to report have the entry.
     fn announce_commit(&mut self, cx: &mut Context, ledger: &Ledger) {
         let entry = EntryId { shard: ledger.shard, term: ledger.term(), index: ledger.commit() };
         let mut gateways = SmallVec::<[(NodeId, bool); 8]>::new();

@@ -139,6 +139,11 @@ impl Storage {
         seq
     }
 
+    /// All that has been logged is `wanted` by then at the latest.
+    pub fn hurry(&mut self, wanted: Instant) {
+        self.wal.hurry(wanted);
+    }
+
     /// Every record up to this one is durable.
     pub fn synced(&self) -> RecordSeq {
         self.wal.synced()

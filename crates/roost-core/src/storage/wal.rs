@@ -142,8 +142,7 @@ impl Wal {
     /// Also returns the record's size in bytes. Until it is `wanted`, the record waits for the
     /// chance to share another's sync.
     pub fn log(&mut self, record: &impl Serialize, wanted: Instant) -> (RecordSeq, usize) {
-        // Time for its own sync, and for one that is in flight by then.
-        self.due = earliest(self.due, wanted - 2 * self.sync_time);
+        self.due = earliest(self.due, self.start_for(wanted));
         let start = self.frame.len();
         self.frame.put_u32_le(0);
         codec::encode_into(record, &mut self.frame);
@@ -151,6 +150,16 @@ impl Wal {
         (&mut self.frame[start..]).put_u32_le(narrow(length));
         self.logged.0 += 1;
         (self.logged, length)
+    }
+
+    /// The records that wait, if any do, are now `wanted` sooner.
+    pub fn hurry(&mut self, wanted: Instant) {
+        self.due = self.due.map(|due| due.min(self.start_for(wanted)));
+    }
+
+    /// Leaves time for a sync, and for one that is in flight by then.
+    fn start_for(&self, wanted: Instant) -> Instant {
+        wanted - 2 * self.sync_time
     }
 
     /// When the next frame is to be written. `None` while one is in flight or none is needed.

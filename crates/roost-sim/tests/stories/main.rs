@@ -24,6 +24,7 @@ mod removed_rows;
 mod reservations;
 mod routing;
 mod seeds;
+mod shortcuts;
 mod snapshots;
 mod stopped_clocks;
 mod upgrades;

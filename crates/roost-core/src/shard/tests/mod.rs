@@ -6,3 +6,4 @@ mod membership;
 mod recovery;
 mod replication;
 mod rig;
+mod shortcut;
