@@ -181,9 +181,7 @@ impl Owners {
 
     /// Opens the output gates as far as is safe, and does whatever is due.
     pub fn flush(&mut self, cx: &mut Context, shards: &mut Shards) {
-        if let Some(hottest) = self.capacity.review(cx, &self.tenures) {
-            self.for_each(cx, shards, |owner| owner.shed_to_siblings(&hottest));
-        }
+        self.capacity.recount_transfers(&self.tenures);
         for (&shard, tenure) in &mut self.tenures {
             if shards.leader(shard).is_some_and(|log| tenure.needs_flush(cx.now, &log))
                 && let Some(mut owner) = Owner::new(cx, shards, shard, tenure, &mut self.capacity)

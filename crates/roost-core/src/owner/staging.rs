@@ -53,7 +53,7 @@ struct Staging {
 impl Owner<'_> {
     /// To refuse is to do nothing: the first chunk then finds no place.
     pub fn on_invitation(&mut self, via: Via, invitation: Invitation) {
-        let Invitation { object: key, move_number, confined_to, reason } = invitation;
+        let Invitation { object: key, move_number, confined_to, .. } = invitation;
         let transfer = TransferId { move_number, invitation: via.seq };
         let space = Space::from(&key);
         // An invitation can be long delayed, and come after a later one or the object itself.
@@ -61,9 +61,7 @@ impl Owner<'_> {
             || matches!(Presence::of(&self.log.space(&space)), Presence::Here(_));
         let is_stale =
             is_here || self.staging(&key).is_some_and(|staging| staging.transfer > transfer);
-        let is_too_busy = matches!(reason, Reason::Overload | Reason::Rebalance)
-            && !self.capacity.welcomes_load();
-        if is_stale || is_too_busy || !self.lies_within(&confined_to) {
+        if is_stale || !self.lies_within(&confined_to) {
             return;
         }
         self.discard_staged_copy(&key);

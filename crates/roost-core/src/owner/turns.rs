@@ -170,7 +170,6 @@ impl Owner<'_> {
     ) -> Turn {
         object.running = true;
         object.rate.count(self.cx.now.instant);
-        self.capacity.count_turn();
         let time = object.time(self.cx.now.wall);
         let ticket = OwnerTicket {
             shard: self.shard,
