@@ -24,6 +24,9 @@ const WORLDS: [(&[usize], u16); 8] = [
 /// Worlds with relays between regions and with lanes across them, for one seed in twenty.
 const WIDE_WORLDS: [(&[usize], u16); 3] = [(&[5, 5, 5], 1), (&[5, 3], 2), (&[2, 2, 1], 3)];
 
+/// Worlds where most registrars are far, and some neighbours have no replica.
+const FAR_WORLDS: [(&[usize], u16); 3] = [(&[3, 2, 1], 1), (&[6, 3], 1), (&[3, 2], 2)];
+
 /// Long enough for idempotency keys to expire, and for deleted objects to be forgotten.
 const LULL: Duration = Duration::from_mins(35);
 
@@ -34,19 +37,19 @@ const LULL: Duration = Duration::from_mins(35);
 /// If one is broken.
 pub fn run_seed(seed: Seed) -> Tally {
     let mut dice = Dice::new(Seed(!seed.0));
-    let (sites, nodes_per_site) =
-        if dice.chance(0.05) { dice.pick(&WIDE_WORLDS) } else { dice.pick(&WORLDS) };
-    let mut sim = Sim::cold(seed, &metros(sites), nodes_per_site);
-    let mut traffic = Traffic::random(&mut sim);
-    if dice.chance(0.15) {
-        outage(&mut sim, &mut traffic);
+    let world = if dice.chance(0.05) { dice.pick(&WIDE_WORLDS) } else { dice.pick(&WORLDS) };
+    let (story, (sites, nodes_per_site)): (fn(&mut Sim, Traffic), _) = if dice.chance(0.15) {
+        (|sim, mut traffic| outage(sim, &mut traffic), world)
     } else if dice.chance(0.04) {
-        flood(&mut sim, traffic);
+        (flood, world)
     } else if dice.chance(0.06) {
-        browse(&mut sim, &mut traffic);
+        (browse, dice.pick(&FAR_WORLDS))
     } else {
-        storm(&mut sim, &mut traffic);
-    }
+        (|sim, mut traffic| storm(sim, &mut traffic), world)
+    };
+    let mut sim = Sim::cold(seed, &metros(sites), nodes_per_site);
+    let traffic = Traffic::random(&mut sim);
+    story(&mut sim, traffic);
     sim.finish()
 }
 
@@ -81,17 +84,17 @@ fn storm(sim: &mut Sim, traffic: &mut Traffic) {
 
 /// Most calls only look, so ids are reserved and follow their callers. A second storm comes as the
 /// reservations go back to their registrars.
-fn browse(sim: &mut Sim, traffic: &mut Traffic) {
+fn browse(sim: &mut Sim, mut traffic: Traffic) {
     sim.wait_until_healthy();
     traffic.mix.looks = sim.dice.pick(&[0.35, 0.5]);
     traffic.welcome_newcomers(sim, 5);
     let span = sim.dice.span(secs(1)..secs(4));
-    Nemesis::random(sim).run_for(sim, traffic, span);
+    Nemesis::random(sim).run_for(sim, &mut traffic, span);
     sim.heal();
     if sim.dice.bool() {
         sim.run_for(RESERVATION_LIFETIME - span - secs(1));
     }
-    storm(sim, traffic);
+    storm(sim, &mut traffic);
 }
 
 /// Members fail and a log moves, while it is written faster than it can be copied or nearly so.

@@ -47,6 +47,29 @@ async fn create_hall_with_hold(client: &Client, id: &str) {
 }
 
 #[tokio::test]
+async fn ids_that_were_only_read_are_served_nearby_but_neither_listed_nor_exported() {
+    let cluster = Cluster::dev().await;
+    let client = cluster.client("lon2-0");
+    put(&client, "written", 1).await;
+    let site_of = async |id: &str| {
+        let report = cluster.roost(&["inspect", "register", id, "--json"]).await.json();
+        assert_eq!(report["exists"], false);
+        report["site"].as_str().unwrap().to_owned()
+    };
+    // A node that finds this machine's network congested reserves nothing for a while.
+    let mut is_reserved = false;
+    for id in (0..200).map(|n| format!("read-{n}")) {
+        if !is_reserved && site_of(&id).await.starts_with("nyc") {
+            call(&client, "register", &id, "get", json!({})).await;
+            is_reserved = site_of(&id).await == "lon2";
+        }
+    }
+    assert!(is_reserved);
+    assert_eq!(cluster.roost(&["list", "--json"]).await.json().as_array().unwrap().len(), 1);
+    assert_eq!(contents(&cluster.roost(&["export", "-"]).await.ok()).len(), 1);
+}
+
+#[tokio::test]
 async fn a_fresh_cluster_gets_equal_objects_with_their_timers_keys_and_places() {
     let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
     let client = old.client("lon2-0");

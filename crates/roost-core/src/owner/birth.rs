@@ -1,8 +1,9 @@
 //! Where an id's life begins: in the site that first uses it, wherever its registrar is.
 //!
 //! A first write sends the new object there. A first call that leaves the id empty sends it there
-//! too, as a [reservation](super::reservation). Either way the id leaves in the log entry that
-//! registers it, and the reply says where it went, so only that one call crosses to the registrar.
+//! too, as a [reservation](super::reservation), unless the registrar is near anyway. The id leaves
+//! in the log entry that registers it, and the reply says where it went, so only that one call
+//! crosses to the registrar.
 
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use super::object::{Life, Object};
 use super::place::shard_in;
 use super::reservation::RENEW_AFTER;
 use super::tenure::Owner;
+use crate::cluster::Slot;
 use crate::ids::{ShardId, SiteId};
 use crate::storage::Patch;
 
@@ -61,13 +63,19 @@ impl Owner<'_> {
     pub fn reserve(&mut self, object: &mut Object, touch: Touch, is_logged: bool) {
         let Some((site, shard)) = self.birthplace(object, touch) else { return };
         let Some(origin) = touch.origin else { return };
-        let is_far = !self.cx.map.is_nearby(origin, self.site());
+        let (map, here) = (&self.cx.map, self.site());
         let mut reservation = object.reservation.unwrap_or_default();
-        let is_drawn = reservation.on_call(is_far) || touch.is_first;
+        let is_drawn = match touch.is_first {
+            true => !map.writes_locally(origin, here),
+            false => reservation.on_call(!map.is_nearby(origin, here)),
+        };
         let leaves = is_drawn && touch.vouches_for(site) && self.is_worth_leaving_for(site, shard);
         let age = object.time(self.cx.now.wall).since(object.header.time);
-        // An id that belongs at its registrar is near already, and is best left unborn.
-        let is_due = object.reservation.map_or(!touch.is_first, |_| age >= RENEW_AFTER);
+        let is_due = match object.reservation {
+            Some(_) => age >= RENEW_AFTER,
+            // At its registrar, an id is served as quickly without one.
+            None => !self.holds_slot(Slot::of(&object.key)),
+        };
         object.reservation = object.reservation.and(Some(reservation));
         if !(leaves || is_due) || !(is_logged || self.may_reserve()) {
             return;

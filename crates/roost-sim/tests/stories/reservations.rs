@@ -179,8 +179,8 @@ fn an_id_that_was_handed_back_is_reserved_again_by_its_next_touch() {
 
 #[test]
 fn a_scan_of_unborn_ids_is_answered_in_full_and_reserves_only_its_allowance() {
-    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
-    let [gateway, registrar] = ["nyc1", "nyc2"].map(|site| sim.node(site));
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5]), 1);
+    let [gateway, registrar] = ["nyc1", "lon2"].map(|site| sim.node(site));
     let ids = (0..).map(|n| Object::new(Class::Register, &format!("guess-{n}")));
     let ids: Vec<_> =
         ids.filter(|it| sim.registrar(&it.key) == Some(registrar)).take(3000).collect();
@@ -193,6 +193,19 @@ fn a_scan_of_unborn_ids_is_answered_in_full_and_reserves_only_its_allowance() {
     assert_eq!(sim.requests_in_flight(), 0);
     let held = ids.iter().filter(|id| sim.owner(&id.key).is_some()).count();
     assert!((10..=1500).contains(&held), "{held} in half a second");
+}
+
+#[test]
+fn a_read_of_an_id_whose_registrar_is_near_writes_nothing() {
+    let mut sim = three_metros();
+    let (register, neighbour) = (stranger(&sim, Class::Register), sim.node("lon1"));
+    let entries = sim.total(|it| it.entries);
+    for gateway in [neighbour, neighbour.next()] {
+        assert_eq!(get(&mut sim, gateway, &register), Some(Reply::Null));
+    }
+    assert_eq!(sim.total(|it| it.entries), entries);
+    assert_near(&mut sim, "lon2", &register, Call::Put { value: 1 });
+    sim.finish();
 }
 
 #[test]
@@ -229,10 +242,12 @@ fn a_watch_of_an_unborn_id_sees_its_first_write_through_any_reservations() {
 #[test]
 fn a_message_finds_a_reserved_id_and_the_object_outlives_the_reservation() {
     let mut sim = Sim::new(Seed(7));
-    let [ann, bob] = ["ann@lon1", "bob"].map(|id| object_key("diarist", id));
     let [home, abroad] = ["nyc1", "lon1"].map(|site| sim.node(site));
+    let mut ids = (0..).map(|n| object_key("diarist", &format!("bob-{n}")));
+    let bob = ids.find(|id| sim.registrar(id) == Some(abroad)).unwrap();
+    let ann = object_key("diarist", "ann@lon1");
     assert_eq!(read(&mut sim, home, &bob, "diary", json!({})), json!([]));
-    write(&mut sim, abroad, &ann, "alarm", json!({"token": 1, "after_ms": 0, "to": "bob"}));
+    write(&mut sim, abroad, &ann, "alarm", json!({"token": 1, "after_ms": 0, "to": bob.id()}));
     sim.run_for(RESERVATION_LIFETIME + secs(10));
     assert_eq!(read(&mut sim, abroad, &bob, "diary", json!({})).as_array().unwrap().len(), 1);
     assert_eq!(sim.owner(&bob), Some(home));
@@ -254,7 +269,8 @@ fn a_confined_empty_id_follows_nobody_out_of_its_sites() {
 #[test]
 fn an_id_that_was_reserved_before_a_restore_rises_above_its_floor_or_is_imported() {
     let mut old = Sim::new(Seed(7));
-    let [saved, lost, gone] = ["saved", "lost", "gone"].map(|id| Object::new(Class::Register, id));
+    let ids: Vec<_> = strangers(&old, Class::Register).take(3).collect();
+    let [saved, lost, gone] = ids.try_into().unwrap();
     let [home, neighbour] = ["nyc1", "nyc2"].map(|site| old.node(site));
     put(&mut old, home, &saved, 1);
     let backup = old.export();
