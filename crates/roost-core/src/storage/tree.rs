@@ -64,7 +64,8 @@ impl Tree {
 
     /// `None` if the answer lies beneath.
     pub fn get(&self, key: &[u8]) -> Option<Option<Bytes>> {
-        match self.rows.get(key) {
+        // Inline keys compare faster with each other than with a slice.
+        match Compact::inline(key).map_or_else(|| self.rows.get(key), |key| self.rows.get(&key)) {
             Some((value, _)) => Some(value.as_ref().map(Compact::to_bytes)),
             None => self.cleared.keys().any(|prefix| key.starts_with(prefix)).then_some(None),
         }
