@@ -228,12 +228,4 @@ impl Owners {
     ) -> Option<Owner<'a>> {
         Owner::new(cx, shards, shard, self.tenures.get_mut(&shard)?, &mut self.capacity)
     }
-
-    fn for_each(&mut self, cx: &mut Context, shards: &mut Shards, act: impl Fn(&mut Owner<'_>)) {
-        for (&shard, tenure) in &mut self.tenures {
-            if let Some(mut owner) = Owner::new(cx, shards, shard, tenure, &mut self.capacity) {
-                act(&mut owner);
-            }
-        }
-    }
 }
