@@ -61,6 +61,19 @@ pub(crate) struct Waiter {
     is_watch: bool,
 }
 
+/// A message that waits for room in the socket.
+struct Unsent {
+    message: Message,
+    /// Where its answers go, if it is a request.
+    answers: Option<watch::Sender<Latest>>,
+}
+
+impl From<Message> for Unsent {
+    fn from(message: Message) -> Self {
+        Self { message, answers: None }
+    }
+}
+
 /// The answers to one request: one for a call, many for a watch. Dropping it cancels the request.
 pub(crate) struct Answers {
     id: u64,
@@ -168,8 +181,11 @@ async fn serve(
     let mut writing = std::pin::pin!(async move {
         let mut batch = Vec::new();
         while frames.recv_many(&mut batch, usize::MAX).await > 0 {
-            for frame in batch.drain(..) {
-                sink.feed(frame).await.ok()?;
+            for Unsent { message, answers } in batch.drain(..) {
+                // A gateway that has fallen behind must not be given work that nobody waits for.
+                if !answers.is_some_and(|answers| answers.is_closed()) {
+                    sink.feed(message).await.ok()?;
+                }
             }
             sink.flush().await.ok()?;
         }
@@ -186,12 +202,14 @@ async fn serve(
                 None => takes_commands = false,
                 Some(Command::Send { id, frame, waiter }) => {
                     used = true;
+                    let answers = Some(waiter.answers.clone());
                     waiters.insert(id, waiter);
-                    outbox.send(Message::text(frame)).ok()?;
+                    outbox.send(Unsent { message: Message::text(frame), answers }).ok()?;
                 }
                 Some(Command::Forget { id }) => {
                     if waiters.remove(&id).is_some_and(|waiter| waiter.is_watch) {
-                        outbox.send(Message::text(format!(r#"{{"id":{id},"op":"cancel"}}"#))).ok()?;
+                        let cancel = format!(r#"{{"id":{id},"op":"cancel"}}"#);
+                        outbox.send(Message::text(cancel).into()).ok()?;
                     }
                 }
             },
@@ -208,12 +226,12 @@ async fn serve(
                     // Commands that are already queued are still received, and answered.
                     commands.close();
                 }
-                outbox.send(Message::Ping(Bytes::new())).ok()?;
+                outbox.send(Message::Ping(Bytes::new()).into()).ok()?;
             }
         }
     }
     let close = CloseFrame { code: CloseCode::Normal, reason: "".into() };
-    outbox.send(Message::Close(Some(close))).ok()?;
+    outbox.send(Message::Close(Some(close)).into()).ok()?;
     drop(outbox);
     tokio::time::timeout(KEEP_ALIVE, writing).await.ok()?
 }

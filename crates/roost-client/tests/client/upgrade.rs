@@ -4,11 +4,13 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use futures_util::{SinkExt, StreamExt};
+use futures_util::future::{join, join_all};
+use futures_util::{FutureExt, SinkExt, StreamExt};
 use roost_client::{Client, Outcome};
 use serde_json::{Value, json};
 use tokio::io::copy_bidirectional;
 use tokio::net::TcpStream;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 use tokio_tungstenite::tungstenite::Message;
 
@@ -24,6 +26,7 @@ struct Sockets {
     asked: AtomicUsize,
     open: AtomicUsize,
     frames: Mutex<Vec<Value>>,
+    thaw: Notify,
 }
 
 /// Serves WebSockets itself, and passes HTTP/2 on to `http`. The method says how a frame fares.
@@ -61,6 +64,10 @@ async fn serve_socket(stream: TcpStream, sockets: &Sockets) {
         sockets.frames.lock().unwrap().push(frame.clone());
         let answer = match frame["method"].as_str() {
             Some("hang_up") => break,
+            Some("freeze") => {
+                sockets.thaw.notified().await;
+                continue;
+            }
             Some("crowd") if std::mem::take(&mut is_crowded) => {
                 let mut error: Value = problem(429, "not_applied").1.parse().unwrap();
                 error["status"] = 429.into();
@@ -117,6 +124,25 @@ async fn what_a_frame_cannot_say_goes_by_http() {
     ];
     assert_eq!(replies.map(|reply| reply.unwrap().version), [BY_HTTP; 3]);
     assert_eq!(cart.call_once::<()>("order-1", "add", &()).await.unwrap().version, BY_SOCKET);
+}
+
+#[tokio::test]
+async fn a_call_that_was_given_up_is_not_sent_from_behind_a_full_socket() {
+    const CALLS: usize = 200;
+    let (client, _http, sockets) = busy_client().await;
+    let (cart, args) = (client.object("cart", "c"), json!({"note": "x".repeat(200_000)}));
+    // Together they are far more than the kernel's buffers hold.
+    let calls = (0..CALLS).map(|_| cart.call::<()>("large", &args));
+    let mut calls = Box::pin(join(cart.call::<()>("freeze", &()), join_all(calls)));
+    while sockets.frames.lock().unwrap().last().unwrap()["method"] != "freeze" {
+        assert!(calls.as_mut().now_or_never().is_none());
+        tokio::task::yield_now().await;
+    }
+    drop(calls);
+    sockets.thaw.notify_one();
+    assert_eq!(write(&client).await, BY_SOCKET);
+    let frames = sockets.frames.lock().unwrap();
+    assert!(frames.iter().filter(|frame| frame["method"] == "large").count() < CALLS);
 }
 
 #[tokio::test]
