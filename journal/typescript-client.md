@@ -9,9 +9,10 @@ all of its tabs, so with an event stream for each watch a second tab would block
 
 Decided by argument; the alternatives were not built.
 
-- **Watches share one WebSocket, and calls stay on HTTP.** A browser does not say why a socket failed
+- **Watches share one WebSocket, and a browser's calls stay on HTTP.** A browser does not say why a socket failed
   to open, so an expired token would look like a dead gateway and be retried for ever. For the same
-  reason each watch begins, and resumes, with one HTTP read.
+  reason each watch begins, and resumes, with one HTTP read. In Node a busy client's calls
+  move to a socket of their own, which was [measured](call-cost.md).
 - **A real read is the heartbeat.** Browsers cannot send pings, and a pong would not show that the
   gateway still reaches the cluster.
 - **Keys are pooled and numbered.** A fresh key for each write leaves a record in the object for 15
