@@ -43,7 +43,8 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [stored-shapes](stored-shapes.md) | The charter records what builds store, and a rewrite keeps what its build does not know |
 | [checkout](checkout.md) | Each charge ends in one sale or one refund, with no transaction |
 | [client-sessions](client-sessions.md) | The Rust client's keys and versions, in bounded memory |
-| [typescript-client](typescript-client.md) | Watches share one WebSocket, and calls stay on HTTP |
+| [typescript-client](typescript-client.md) | Watches share one WebSocket, and a browser's calls stay on HTTP |
+| [call-cost](call-cost.md) | A busy client's calls move to a WebSocket, which no call waits for |
 | **Checking** | |
 | [history-checker](history-checker.md) | Histories are sorted by version, not searched |
 | [simulator](simulator.md) | How we know that the simulator looks in the right places, and the bugs that it found |
