@@ -1,20 +1,21 @@
 //! Carries envelopes to a neighbouring node, at most once, by the quickest path that works.
 //!
-//! All that goes to a peer in one flush is one numbered parcel. If its acknowledgement is overdue,
-//! a second copy goes through a third site, and later parcels and replication follow it until a
-//! probe finds the direct path well again. The far end drops repeats, so an owner never sees a
-//! hedge. A peer that no path reaches falls silent, which is how the post learns of a death.
+//! All that goes to a peer in one flush is one numbered parcel, and replication leaves beside it.
+//! Both take the link's next hop, which starts as the map's best path. If an acknowledgement is
+//! overdue, they are sent by a rival path too, and the quicker one is kept. The far end drops
+//! repeats, so an owner never sees a hedge. A peer that no path reaches falls silent, which is how
+//! the post learns of a death.
 
 mod backlog;
+mod budget;
 mod congestion;
-mod course;
-mod gauge;
 mod pacer;
 mod packet;
 mod peer;
-mod probes;
 mod receipts;
-mod restraint;
+mod rtt;
+mod selector;
+mod table;
 #[cfg(test)]
 mod tests;
 mod unacked;
@@ -27,25 +28,24 @@ use serde::{Deserialize, Serialize};
 
 use super::envelope::Envelope;
 use crate::cluster::NodeState;
-use crate::collections::Map;
+use crate::collections::{Map, Set};
 use crate::context::Context;
 use crate::ids::NodeId;
-use crate::io::{Output, PeerMessage, Priority};
+use crate::io::{Output, PeerMessage};
 use crate::shard::ShardMessage;
 use crate::time::Instant;
 use backlog::Backlog;
-use gauge::Gauge;
+use congestion::HARMLESS;
 use pacer::Pacer;
 pub use packet::RouteMessage;
 use packet::{Epoch, Intent, Path};
 use peer::Link;
-use restraint::Restraint;
+use rtt as restraint;
+use selector::{PathSelector, Shared};
+use table::PathTable;
 
 /// How long a link is reported after its last use.
 const REPORTED_FOR: Duration = Duration::from_secs(5);
-/// More links than a lost site and a few slow ones account for, unless it is under an eighth.
-const MAX_TROUBLED: usize = 16;
-const SURVEY_EVERY: Duration = Duration::from_millis(50);
 
 /// A peer has fallen silent, or has restarted.
 pub(super) struct Break {
@@ -58,7 +58,7 @@ pub(super) struct Break {
 pub struct LinkHealth {
     pub peer: NodeId,
     pub state: LinkState,
-    /// Of the direct path, by the map.
+    /// By the map.
     pub expected: Duration,
     /// As last measured, by the path in use.
     pub round_trip: Duration,
@@ -69,7 +69,7 @@ pub enum LinkState {
     Healthy,
     /// Slow, and no third site is quicker.
     Slow,
-    /// Slow or cut, and carried through this node.
+    /// Its planned path is slow or cut, so it is carried through this node.
     Detoured(NodeId),
     Silent,
 }
@@ -82,11 +82,11 @@ pub(super) struct Links {
     touched: Vec<NodeId>,
     timers: BTreeSet<(Instant, NodeId)>,
     breaks: VecDeque<Break>,
-    restraint: Restraint,
+    shared: Shared,
     backlog: Backlog,
     pacer: Pacer,
-    /// When `restraint.is_swamped` was last judged.
-    surveyed_at: Instant,
+    /// Empty between flushes, and kept for its capacity.
+    outputs: Vec<Output>,
     intent: Intent,
 }
 
@@ -95,6 +95,9 @@ struct Entry {
     /// Needs the next flush.
     is_touched: bool,
     has_ride: bool,
+    /// As `shared` has them.
+    is_gone: bool,
+    is_detoured: bool,
     /// Its place in `timers`.
     timer: Option<Instant>,
 }
@@ -107,24 +110,24 @@ impl Links {
             touched: Vec::new(),
             timers: BTreeSet::new(),
             breaks: VecDeque::new(),
-            restraint: Restraint::default(),
+            shared: Shared::default(),
             backlog: Backlog::default(),
             pacer: Pacer::default(),
-            surveyed_at: Instant::default(),
+            outputs: Vec::new(),
             intent: Intent::default(),
         }
     }
 
     /// The envelope may wait as long as `patience` for a packet to ride on.
     pub fn send(&mut self, cx: &mut Context, peer: NodeId, envelope: Envelope, patience: Duration) {
-        self.touch(peer).link.send(cx, envelope, patience);
+        self.touch(cx, peer).link.send(cx, envelope, patience);
     }
 
     /// Whether a letter should avoid the peer. Asking keeps it probed.
     pub fn shuns(&mut self, cx: &Context, peer: NodeId) -> bool {
-        let is_gone = self.links.get(&peer).is_some_and(|entry| entry.link.course.is_gone());
+        let is_gone = self.links.get(&peer).is_some_and(|entry| entry.link.is_gone());
         if is_gone {
-            self.touch(peer).link.used_at = Some(cx.now.instant);
+            self.touch(cx, peer).link.used_at = Some(cx.now.instant);
         }
         is_gone
     }
@@ -134,13 +137,13 @@ impl Links {
     }
 
     pub fn is_silent(&self, peer: NodeId) -> bool {
-        self.links.get(&peer).is_some_and(|entry| entry.link.course.is_silent)
+        self.links.get(&peer).is_some_and(|entry| entry.link.is_silent)
     }
 
     /// From now on every packet says that this node is about to stop. Returns whom to tell.
     pub fn say_farewell(&mut self) -> Vec<NodeId> {
         self.set_leaving(true);
-        let alive = self.links.iter().filter(|(_, entry)| !entry.link.course.is_silent);
+        let alive = self.links.iter().filter(|(_, entry)| !entry.link.is_silent);
         alive.map(|(&peer, _)| peer).collect()
     }
 
@@ -157,38 +160,33 @@ impl Links {
         to: &mut VecDeque<Envelope>,
     ) -> Option<(NodeId, ShardMessage)> {
         let is_known = |node| cx.map.has_node(node) && cx.map.node(node).state != NodeState::Gone;
-        let relay = match packet.path {
-            Path::Direct => None,
-            Path::Relay(relay) => Some(relay),
-        };
-        let from = packet.from;
-        if ![from, packet.to].into_iter().chain(relay).all(is_known) {
+        let (from, ends) = (packet.from, [packet.from, packet.to]);
+        let is_third = |relay| cx.map.has_node(relay) && !ends.contains(&relay);
+        let relay = packet.path.relay();
+        if !ends.into_iter().chain(relay).all(is_known) || !packet.relays().all(is_third) {
             return None;
         }
         if packet.to == cx.me && from != cx.me {
             return self.receive(cx, packet, to).map(|message| (from, message));
         }
-        if packet.to != cx.me && relay == Some(cx.me) {
-            cx.counters.relayed += 1;
-            if self.intent.is_leaving() {
-                self.touch(from).link.nudge(cx.now.instant);
-            }
-            cx.send(packet.to, PeerMessage::Route(packet));
+        if packet.to != cx.me && from != cx.me && relay.is_some() {
+            self.relay(cx, packet);
         }
         None
     }
 
     pub fn on_round_trip(&mut self, cx: &Context, peer: NodeId, sent: Instant) {
         if cx.map.has_node(peer) {
-            let (gauge, now) = (Gauge::new(peer), cx.now.instant);
-            let late = gauge.excess(cx, Path::Direct, now - sent);
-            self.backlog.on_round_trip(now, gauge.site(cx), late);
+            let (table, now) = (PathTable::new(cx, peer), cx.now.instant);
+            let late =
+                (now - sent).saturating_sub(table.rtt(cx, Path::Direct) + table.tolerance(cx));
+            self.backlog.on_round_trip(now, table.site, late);
         }
     }
 
     pub fn on_link_down(&mut self, cx: &Context, peer: NodeId) {
         if cx.map.has_node(peer) {
-            let in_doubt = self.touch(peer).link.on_down(cx.now.instant);
+            let in_doubt = self.touch(cx, peer).link.on_down(cx.now.instant);
             self.note_break(peer, in_doubt);
         }
     }
@@ -202,35 +200,29 @@ impl Links {
             && at <= cx.now.instant
         {
             self.timers.pop_first();
-            self.survey(cx.now.instant);
-            let relays = self.relays(cx, peer);
-            self.touch(peer).timer = None;
+            self.touch(cx, peer).timer = None;
             let link = &mut self.links.get_mut(&peer).expect("only links have timers").link;
-            let in_doubt = link.tick(cx, &relays, &mut self.restraint);
+            let in_doubt = link.tick(cx, &mut self.shared);
             self.note_break(peer, in_doubt);
         }
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
-        self.escort_replication(cx);
+        self.route_replication(cx);
         self.pacer.hold_and_release(cx);
         self.find_rides(cx);
-        for peer in self.touched.drain(..) {
-            let entry = self.links.get_mut(&peer).expect("only links are touched");
-            // A paused link's parcel stays open, so that round trips do not count the pause.
-            let pause_ends = self.pacer.pause_ends(peer);
-            if pause_ends.is_none() {
-                entry.link.flush(cx, entry.has_ride, &mut self.restraint);
+        let mut next = 0;
+        while let Some(&peer) = self.touched.get(next) {
+            self.review_relay(cx, peer);
+            self.flush_link(cx, peer);
+            while let Some(relay) = self.shared.missed.pop() {
+                self.shuns(cx, relay);
             }
-            (entry.is_touched, entry.has_ride) = (false, false);
-            let timer = pause_ends.or_else(|| entry.link.wake_at(cx));
-            if timer != entry.timer {
-                if let Some(at) = std::mem::replace(&mut entry.timer, timer) {
-                    self.timers.remove(&(at, peer));
-                }
-                self.timers.extend(timer.map(|at| (at, peer)));
-            }
+            next += 1;
         }
+        self.touched.clear();
+        // What goes by a relay waits for the relay's pause.
+        self.pacer.hold_and_release(cx);
         self.begin_pauses(cx);
     }
 
@@ -241,16 +233,16 @@ impl Links {
     pub fn health(&self, cx: &Context) -> Vec<LinkHealth> {
         let mut health: Vec<_> = (self.links.iter())
             .filter(|(_, entry)| entry.link.was_used_within(cx.now.instant, REPORTED_FOR))
-            .map(|(&peer, Entry { link: Link { course, .. }, .. })| LinkHealth {
-                peer,
-                state: match course.path {
-                    _ if course.is_silent => LinkState::Silent,
-                    Path::Relay(relay) => LinkState::Detoured(relay),
-                    Path::Direct if course.is_sluggish() => LinkState::Slow,
-                    Path::Direct => LinkState::Healthy,
-                },
-                expected: course.gauge.expected(cx, Path::Direct),
-                round_trip: course.round_trip,
+            .map(|(&peer, Entry { link, .. })| {
+                let PathSelector { table, path, .. } = link.selector;
+                let state = match path.relay().filter(|_| path != table.planned(cx)) {
+                    _ if link.is_silent => LinkState::Silent,
+                    Some(relay) => LinkState::Detoured(relay),
+                    None if link.rtt.path_delay() > HARMLESS => LinkState::Slow,
+                    None => LinkState::Healthy,
+                };
+                let (expected, round_trip) = (table.distance(cx), link.rtt.round_trip);
+                LinkHealth { peer, state, expected, round_trip }
             })
             .collect();
         health.sort_by_key(|link| link.peer);
@@ -263,56 +255,82 @@ impl Links {
         packet: RouteMessage,
         to: &mut VecDeque<Envelope>,
     ) -> Option<ShardMessage> {
-        let (peer, now) = (packet.from, cx.now.instant);
-        self.touch(peer);
+        let peer = packet.from;
+        self.touch(cx, peer);
         let link = &mut self.links.get_mut(&peer).expect("just touched").link;
-        let (was_alarmed, was_leaving) =
-            (link.course.is_on_new_detour(now), link.course.intent.is_leaving());
-        let in_doubt = link.meet(now, packet.from_epoch, packet.path);
+        let in_doubt = link.meet(cx.now.instant, packet.from_epoch, packet.path);
         let carried = link.receive(cx, packet, to, &mut self.backlog);
-        let has_said_farewell = link.course.intent.is_leaving() && !was_leaving;
-        if was_alarmed && link.course.path == Path::Direct {
-            self.restraint.on_false_alarm(now);
-        }
-        if has_said_farewell {
-            let courses = self.links.values_mut().map(|entry| &mut entry.link.course);
-            for course in courses.filter(|course| course.path == Path::Relay(peer)) {
-                course.take(now, Path::Direct);
-            }
-        }
         self.note_break(peer, in_doubt);
         carried
+    }
+
+    /// The relay that the sender chose uses its own next hop, since the links to a site are often
+    /// slow together. That next one sends direct, so no packet goes in circles.
+    fn relay(&mut self, cx: &mut Context, packet: RouteMessage) {
+        cx.counters.relayed += 1;
+        if self.intent.is_leaving() {
+            self.touch(cx, packet.from).link.nudge(cx.now.instant);
+        }
+        let link = self.links.get(&packet.to).filter(|_| packet.path == Path::Relay(cx.me));
+        let next = link.and_then(|entry| entry.link.selector.path.relay());
+        let next = next.filter(|&next| next != packet.from).unwrap_or(packet.to);
+        cx.send(next, PeerMessage::Route(packet));
     }
 
     fn note_break(&mut self, peer: NodeId, in_doubt: Option<Vec<Envelope>>) {
         self.breaks.extend(in_doubt.map(|in_doubt| Break { peer, in_doubt }));
     }
 
-    /// Checks the links on which entries are going out, and sends replication by their detours.
-    fn escort_replication(&mut self, cx: &mut Context) {
-        let mut detoured = Vec::new();
-        for output in &cx.outputs {
-            let Output::Send(peer, PeerMessage::Shard(message)) = output else { continue };
-            let link = self.links.get(peer).map(|entry| &entry.link);
-            let takes_detour = link.is_some_and(|link| link.course.suits_replication(cx));
-            let is_watched = takes_detour || message.priority() == Priority::Request;
-            if is_watched && cx.map.has_node(*peer) && link.is_none_or(|it| it.wants_check(cx)) {
-                self.touch(*peer).link.check(cx.now.instant);
-            }
-            detoured.extend(takes_detour.then_some(*peer));
-        }
-        if detoured.is_empty() {
-            return;
-        }
-        for output in std::mem::take(&mut cx.outputs) {
+    /// Sends the shards' messages by their links.
+    fn route_replication(&mut self, cx: &mut Context) {
+        let mut outputs = std::mem::replace(&mut cx.outputs, std::mem::take(&mut self.outputs));
+        for output in outputs.drain(..) {
             match output {
-                Output::Send(peer, PeerMessage::Shard(message))
-                    if detoured.contains(&peer) && message.may_detour() =>
-                {
-                    self.touch(peer).link.carry(cx, message);
+                Output::Send(peer, PeerMessage::Shard(message)) if message.may_detour() => {
+                    self.touch(cx, peer).link.replicate(cx, message);
                 }
                 output => cx.outputs.push(output),
             }
+        }
+        self.outputs = outputs;
+    }
+
+    /// Tells the other links whether the peer is fit to relay for them.
+    fn review_relay(&mut self, cx: &mut Context, peer: NodeId) {
+        let entry = self.links.get_mut(&peer).expect("only links are touched");
+        let (is_gone, is_detoured) =
+            (entry.link.is_gone(), entry.link.selector.path != Path::Direct);
+        let note =
+            |set: &mut Set<NodeId>, is_in| if is_in { set.insert(peer) } else { set.remove(&peer) };
+        if std::mem::replace(&mut entry.is_detoured, is_detoured) != is_detoured {
+            note(&mut self.shared.detoured, is_detoured);
+        }
+        if std::mem::replace(&mut entry.is_gone, is_gone) != is_gone {
+            note(&mut self.shared.gone, is_gone);
+            let relies = |entry: &Entry| is_gone && entry.link.selector.path == Path::Relay(peer);
+            let stranded = self.links.iter().filter(|(_, entry)| relies(entry));
+            for other in stranded.map(|(&other, _)| other).collect::<Vec<_>>() {
+                self.touch(cx, other);
+                let link = &mut self.links.get_mut(&other).expect("just touched").link;
+                link.reroute(cx, &self.shared);
+            }
+        }
+    }
+
+    fn flush_link(&mut self, cx: &mut Context, peer: NodeId) {
+        let entry = self.links.get_mut(&peer).expect("only links are touched");
+        // A paused link's parcel stays open, so that round trips do not count the pause.
+        let pause_ends = self.pacer.pause_ends(peer).filter(|_| !entry.is_detoured);
+        if pause_ends.is_none() {
+            entry.link.flush(cx, entry.has_ride, &mut self.shared);
+        }
+        (entry.is_touched, entry.has_ride) = (false, false);
+        let timer = pause_ends.or_else(|| entry.link.wake_at(cx));
+        if timer != entry.timer {
+            if let Some(at) = std::mem::replace(&mut entry.timer, timer) {
+                self.timers.remove(&(at, peer));
+            }
+            self.timers.extend(timer.map(|at| (at, peer)));
         }
     }
 
@@ -325,7 +343,7 @@ impl Links {
             if let Output::Send(peer, _) = *output
                 && self.links.get(&peer).is_some_and(|entry| entry.link.wants_ride())
             {
-                self.touch(peer).has_ride = true;
+                self.touch(cx, peer).has_ride = true;
             }
         }
     }
@@ -341,39 +359,16 @@ impl Links {
         }
     }
 
-    fn survey(&mut self, now: Instant) {
-        if now - self.surveyed_at >= SURVEY_EVERY {
-            let in_use = self.links.values().map(|it| &it.link).filter(|it| it.is_in_use(now));
-            let troubled = in_use.clone().filter(|link| link.course.is_troubled()).count();
-            self.restraint.is_swamped = troubled > MAX_TROUBLED.max(in_use.count() / 8);
-            self.surveyed_at = now;
-        }
-    }
-
-    /// The relays that the link to `peer` may try now, best first.
-    fn relays(&self, cx: &Context, peer: NodeId) -> Vec<NodeId> {
-        let link = &self.links[&peer].link;
-        if self.restraint.is_swamped || !link.needs_relays(cx) {
-            return Vec::new();
-        }
-        let mut relays = link.course.gauge.relays(cx);
-        relays.retain(|&relay| self.reaches_directly(relay));
-        relays
-    }
-
-    fn reaches_directly(&self, peer: NodeId) -> bool {
-        let course = self.links.get(&peer).map(|entry| &entry.link.course);
-        course.is_none_or(|course| !course.is_gone() && course.path == Path::Direct)
-    }
-
-    fn touch(&mut self, peer: NodeId) -> &mut Entry {
+    fn touch(&mut self, cx: &Context, peer: NodeId) -> &mut Entry {
         let entry = self.links.entry(peer).or_insert_with(|| Entry {
-            link: Link::new(peer, self.epoch, self.intent),
+            link: Link::new(PathSelector::new(cx, peer, &self.shared), self.epoch, self.intent),
             is_touched: false,
             has_ride: false,
+            is_gone: false,
+            is_detoured: false,
             timer: None,
         });
-        entry.link.course.gauge.own_backlog = self.backlog.delay;
+        entry.link.rtt.own_backlog = self.backlog.delay;
         if !std::mem::replace(&mut entry.is_touched, true) {
             self.touched.push(peer);
         }

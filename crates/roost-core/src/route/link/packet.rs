@@ -8,7 +8,6 @@ use crate::ids::NodeId;
 use crate::io::Priority;
 use crate::route::envelope::Envelope;
 use crate::shard::ShardMessage;
-use crate::time::Instant;
 
 /// A short name for one start of one node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,11 +50,20 @@ pub struct RouteMessage {
     pub(super) body: Body,
 }
 
-/// Names the highest parcel that has arrived, and returns by the path that it took.
+/// Names the highest parcel that has arrived.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Ack {
     pub seq: u64,
     pub waited_micros: u32,
+    /// Of the latest race.
+    pub winner: Option<Winner>,
+}
+
+/// The path by which a raced parcel came first.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Winner {
+    pub seq: u64,
+    pub path: Path,
 }
 
 /// How long a parcel's acknowledgement may wait for a packet to ride on.
@@ -64,31 +72,51 @@ pub(super) enum Urgency {
     /// For ever: its sender does not watch it, since the peer's own parcels watch the link.
     Lazy,
     Prompt,
-    /// Not at all: it was sent before by another path, on which it is overdue. The rounds of
-    /// second copies are counted, so that one which itself came late can be told.
+    /// Not at all: an earlier one is overdue, so its sender is trying this path too.
     Hedge {
-        round: u64,
+        rival: Path,
     },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Parcel {
+    pub seq: u64,
+    pub urgency: Urgency,
+    /// It left by two paths at the same moment.
+    pub is_raced: bool,
+    pub envelopes: Arc<Vec<Envelope>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Body {
     Empty,
-    Parcel {
-        seq: u64,
-        urgency: Urgency,
-        envelopes: Arc<Vec<Envelope>>,
-    },
+    Parcel(Parcel),
     /// Neither numbered nor hedged: it may wait behind all else, and its sender repeats it.
     Bulk(Box<Envelope>),
-    /// Replication, which takes a detour too. It repeats and orders its own messages.
+    /// Replication by a relay, or its second copy. Shards take repeats in any order.
     Shard(Box<ShardMessage>),
-    Probe(Instant),
-    /// Returns by the path that its probe took.
-    Echo(Instant),
+}
+
+impl Path {
+    pub fn relay(self) -> Option<NodeId> {
+        match self {
+            Self::Direct => None,
+            Self::Relay(relay) => Some(relay),
+        }
+    }
 }
 
 impl RouteMessage {
+    /// Every relay that it names.
+    pub(super) fn relays(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let winner = self.ack.and_then(|ack| ack.winner).map(|winner| winner.path);
+        let rival = match self.body {
+            Body::Parcel(Parcel { urgency: Urgency::Hedge { rival }, .. }) => Some(rival),
+            _ => None,
+        };
+        [Some(self.path), winner, rival].into_iter().flatten().filter_map(Path::relay)
+    }
+
     pub fn priority(&self) -> Priority {
         match &self.body {
             Body::Bulk(_) => Priority::Bulk,

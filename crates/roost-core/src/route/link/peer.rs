@@ -5,14 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::backlog::Backlog;
-use super::course::Course;
-use super::packet::{Ack, Body, Epoch, Intent, Path, RouteMessage, Urgency};
-use super::receipts::{Hedged, Label, Receipts};
-use super::restraint::Restraint;
-use super::unacked::{Sent, Unacked};
+use super::packet::{Ack, Body, Epoch, Intent, Parcel, Path, RouteMessage, Urgency};
+use super::receipts::Receipts;
+use super::rtt::RttEstimator;
+use super::selector::{PathSelector, Shared};
+use super::unacked::{PEER_WATCHES_FOR, Sent, Unacked};
 use crate::codec;
 use crate::context::Context;
-use crate::ids::NodeId;
 use crate::io::PeerMessage;
 use crate::route::envelope::Envelope;
 use crate::shard::ShardMessage;
@@ -20,145 +19,155 @@ use crate::time::Instant;
 
 /// A parcel is closed once it is this large.
 const PARCEL_BYTES: usize = 64 << 10;
-/// Answers to a peer that was heard this lately need no acknowledgement.
-const JUST_HEARD: Duration = Duration::from_millis(100);
-/// How often replication checks its link, with an empty parcel in a packet that it sends anyway.
-const CHECK_EVERY: Duration = Duration::from_millis(20);
+/// How long an acknowledgement waits for a packet to ride on, on a short link and on a long one.
+const NEAR_ACK_DELAY: Duration = Duration::from_millis(3);
+const FAR_ACK_DELAY: Duration = Duration::from_millis(30);
 /// Replies are not watched, so their asker checks a link that is quiet this long while it waits.
 const REPLY_PATIENCE: Duration = Duration::from_millis(10);
-/// A link is probed only for this long after a letter needed it.
-const IN_USE: Duration = Duration::from_secs(1);
+/// A nearby peer that is this late has most likely stopped, since a slow link is soon gone round.
+const SUSPICION: Duration = Duration::from_millis(15);
+/// Beyond any slow link, and well within an election.
+const SILENCE: Duration = Duration::from_millis(300);
 /// A peer that went while in use is probed this long, so its connection is open when it is needed.
 const AWAITED: Duration = Duration::from_secs(30);
 
 pub(super) struct Link {
-    peer: NodeId,
     my_epoch: Epoch,
     peer_epoch: Option<Epoch>,
-    pub course: Course,
-    /// When a letter last needed it.
-    pub used_at: Option<Instant>,
-    outbox: Option<OpenParcel>,
-    last_sent: u64,
-    last_sent_at: Instant,
-    last_acked: u64,
-    unacked: Unacked,
-    heard_at: Option<Instant>,
-    checked_at: Instant,
-    /// Requests sent less replies received. Too many if some were passed on and answered elsewhere.
-    unanswered: usize,
-    /// Of second copies.
-    rounds: u64,
-    receipts: Receipts,
     /// This node's, which every packet says.
     pub intent: Intent,
+    /// The latest that the peer has said.
+    peer_intent: Intent,
+    pub selector: PathSelector,
+    /// By which acknowledgements come.
+    return_path: Path,
+    pub rtt: RttEstimator,
+    /// No path has answered for a long time.
+    pub is_silent: bool,
+    /// When a letter or a shard last needed it.
+    pub used_at: Option<Instant>,
+    outbox: Option<OpenParcel>,
+    last_sent: (u64, Instant),
+    last_acked: (u64, Instant),
+    unacked: Unacked,
+    heard_at: Option<Instant>,
+    /// Requests sent less replies received. Too many if some were passed on and answered elsewhere.
+    unanswered: usize,
+    receipts: Receipts,
 }
 
+/// It may hold nothing, to learn whether the peer is there.
+#[derive(Default)]
 struct OpenParcel {
-    /// There may be none, to learn whether the peer is there.
     envelopes: Vec<Envelope>,
+    /// Has left already, and is kept for a second copy.
+    replication: Vec<ShardMessage>,
     bytes: usize,
+    /// Whatever its envelopes are.
+    is_watched: bool,
     /// When it leaves without a ride.
     due: Instant,
 }
 
 impl Link {
-    pub fn new(peer: NodeId, my_epoch: Epoch, intent: Intent) -> Self {
+    pub fn new(selector: PathSelector, my_epoch: Epoch, intent: Intent) -> Self {
         Self {
-            peer,
             my_epoch,
             peer_epoch: None,
-            course: Course::new(peer),
+            intent,
+            peer_intent: Intent::default(),
+            return_path: selector.path,
+            selector,
+            rtt: RttEstimator::default(),
+            is_silent: false,
             used_at: None,
             outbox: None,
-            last_sent: 0,
-            last_sent_at: Instant::default(),
-            last_acked: 0,
+            last_sent: Default::default(),
+            last_acked: Default::default(),
             unacked: Unacked::default(),
             heard_at: None,
-            checked_at: Instant::default(),
             unanswered: 0,
-            rounds: 0,
             receipts: Receipts::default(),
-            intent,
         }
     }
 
     pub fn send(&mut self, cx: &mut Context, envelope: Envelope, patience: Duration) {
         let now = cx.now.instant;
         self.used_at = Some(now);
-        let parcel = self.open_parcel(now + patience);
         if envelope.is_bulk() {
-            return self.emit(cx, self.course.path, Body::Bulk(Box::new(envelope)));
+            self.open_parcel(now + patience).is_watched = true;
+            return self.emit(cx, self.selector.path, None, Body::Bulk(Box::new(envelope)));
         }
-        let is_request = envelope.is_request();
+        self.unanswered += usize::from(envelope.is_request());
+        let parcel = self.open_parcel(now + patience);
         parcel.bytes += codec::encoded_len(&envelope);
         parcel.envelopes.push(envelope);
         if parcel.bytes >= PARCEL_BYTES {
-            self.close_parcel(cx);
+            self.close_parcel(cx, self.selector.rival());
         }
-        self.unanswered += usize::from(is_request);
     }
 
-    /// Sends a parcel in the next flush, if only an empty one.
-    pub fn nudge(&mut self, now: Instant) {
-        self.open_parcel(now);
-    }
-
-    /// Whether replication that is going out should take a parcel along.
-    pub fn wants_check(&self, cx: &Context) -> bool {
-        cx.now.instant - self.checked_at >= CHECK_EVERY && self.course.gauge.is_short(cx)
-    }
-
-    pub fn check(&mut self, now: Instant) {
-        self.checked_at = now;
-        self.nudge(now);
-        if !self.course.is_silent {
+    /// Sends a shard's message by the link's path, with a parcel beside it that watches the link.
+    pub fn replicate(&mut self, cx: &mut Context, message: ShardMessage) {
+        let (now, bytes) = (cx.now.instant, message.load_bytes());
+        if !self.is_silent {
             self.used_at = Some(now);
         }
+        let parcel = self.open_parcel(now);
+        parcel.is_watched |= message.is_question();
+        if parcel.bytes + bytes < PARCEL_BYTES {
+            parcel.bytes += bytes;
+            parcel.replication.push(message.clone());
+            self.selector.rival().into_iter().for_each(|rival| self.repeat(cx, rival, &message));
+        }
+        let PathSelector { table, path, .. } = self.selector;
+        if path != Path::Direct && table.suits_replication(cx, path) {
+            self.emit(cx, path, None, Body::Shard(Box::new(message)));
+        } else {
+            cx.send(table.peer, PeerMessage::Shard(message));
+        }
+    }
+
+    /// Sends a watched parcel in the next flush, if only an empty one.
+    pub fn nudge(&mut self, now: Instant) {
+        self.open_parcel(now).is_watched = true;
     }
 
     pub fn tell_backlog(&mut self, cx: &mut Context, backlog: Duration) {
-        self.course.gauge.own_backlog = backlog;
-        self.emit_with(cx, Path::Direct, None, Body::Empty);
-    }
-
-    pub fn carry(&mut self, cx: &mut Context, message: ShardMessage) {
-        self.emit(cx, self.course.path, Body::Shard(Box::new(message)));
+        self.rtt.own_backlog = backlog;
+        self.emit(cx, Path::Direct, None, Body::Empty);
     }
 
     /// With `has_ride`, a packet is going to the peer anyway.
-    pub fn flush(&mut self, cx: &mut Context, has_ride: bool, restraint: &mut Restraint) {
-        let (hedged, now) = (self.receipts.take_hedged(), cx.now.instant);
-        if let Some(Hedged { path, is_earned: true, .. }) = hedged {
-            self.follow(cx, path, restraint);
-        }
+    pub fn flush(&mut self, cx: &mut Context, has_ride: bool, shared: &mut Shared) {
+        let now = cx.now.instant;
+        let has_ride = has_ride && self.selector.path == Path::Direct;
         if self.outbox.as_ref().is_some_and(|parcel| has_ride || parcel.due <= now) {
-            restraint.on_parcel();
-            self.close_parcel(cx);
+            let rival = self.selector.rival().or_else(|| self.probe(cx, shared));
+            if self.close_parcel(cx, rival) {
+                shared.budget.on_parcel();
+            }
         }
-        let is_due = hedged.is_some() || self.receipts.due().is_some_and(|due| due <= now);
-        if let Some(path) = self.receipts.owed_by()
-            && (is_due || has_ride && path == Path::Direct)
-        {
-            self.emit(cx, path, Body::Empty);
+        if self.receipts.due().is_some_and(|due| has_ride || due <= now) {
+            self.race(cx, self.selector.rival(), Body::Empty);
         }
-        // Acknowledgements race by both paths, since either direction may be at fault.
-        if let Some(Hedged { seq, path, .. }) = hedged {
-            self.emit_with(cx, path, Some(Ack { seq, waited_micros: 0 }), Body::Empty);
-        }
-    }
-
-    pub fn is_in_use(&self, now: Instant) -> bool {
-        self.was_used_within(now, IN_USE)
     }
 
     pub fn was_used_within(&self, now: Instant, span: Duration) -> bool {
         self.used_at.is_some_and(|at| now < at + span)
     }
 
+    pub fn is_gone(&self) -> bool {
+        self.is_silent || self.peer_intent.is_leaving()
+    }
+
+    /// Whether to prefer another node, where any would do. Never for a far or congested peer.
     pub fn is_suspect(&self, cx: &Context) -> bool {
-        self.unacked.first_watched().is_some_and(|first| self.course.is_suspect(cx, first.due))
+        let Some(first) = self.unacked.first_watched() else { return false };
+        let network = self.expected(cx) + self.rtt.queueing();
+        cx.map.is_nearby(cx.site(), self.selector.table.site)
+            && !self.rtt.is_congested()
+            && first.due.max(self.last_acked.1) + SUSPICION + network <= cx.now.instant
     }
 
     pub fn wants_ride(&self) -> bool {
@@ -173,9 +182,11 @@ impl Link {
             return None;
         }
         self.receipts.owe_nothing();
-        self.course.intent = Intent::default();
-        if self.course.is_silent {
-            self.course.revive(now, path);
+        self.peer_intent = Intent::default();
+        if std::mem::take(&mut self.is_silent) {
+            self.take(now, path);
+        } else if former.is_some() {
+            self.take(now, self.selector.path);
         }
         former.map(|_| self.unacked.give_up())
     }
@@ -189,251 +200,319 @@ impl Link {
         backlog: &mut Backlog,
     ) -> Option<ShardMessage> {
         let RouteMessage { from_epoch, intent, to_epoch, path, ack, body, .. } = packet;
-        self.course.intent = self.course.intent.max(intent);
-        self.course.gauge.peer_backlog = Duration::from_millis(packet.backlog_millis.into());
+        self.peer_intent = self.peer_intent.max(intent);
         self.heard_at = Some(cx.now.instant);
-        if to_epoch.is_some_and(|epoch| epoch != self.my_epoch) {
-            // Any packet tells the peer of this epoch, and a probe's echo confirms it.
-            if !matches!(body, Body::Empty | Body::Echo(_)) {
-                self.emit(cx, path, Body::Probe(cx.now.instant));
-            }
-            return None;
-        }
+        let is_for_me = to_epoch.is_none_or(|epoch| epoch == self.my_epoch);
+        let unheard = self.last_acked.0 + 1..=self.last_sent.0;
+        let ack = ack.filter(|ack| is_for_me && unheard.contains(&ack.seq));
+        // A copy that lost its race is old news, so only a fresh packet can end a backlog.
+        let least = if ack.is_some() { Duration::ZERO } else { self.rtt.peer_backlog };
+        self.rtt.peer_backlog = Duration::from_millis(packet.backlog_millis.into()).max(least);
         if let Some(ack) = ack {
             self.on_ack(cx, ack, path, backlog);
         }
         match body {
             Body::Empty => {}
-            Body::Parcel { seq, urgency, envelopes } => {
-                if self.on_parcel(cx, Label { epoch: from_epoch, seq, urgency, path }) {
-                    let replies = envelopes.iter().filter(|it| it.is_reply()).count();
-                    self.unanswered = self.unanswered.saturating_sub(replies);
-                    to.extend(Arc::unwrap_or_clone(envelopes));
-                }
+            Body::Shard(message) => return Some(*message),
+            // Any packet tells the peer of this epoch, and the answer to a parcel confirms it.
+            _ if !is_for_me => {
+                self.nudge(cx.now.instant);
+                self.close_parcel(cx, Some(path).filter(|&path| path != self.selector.path));
             }
             Body::Bulk(envelope) => to.push_back(*envelope),
-            Body::Probe(sent_at) => self.emit(cx, path, Body::Echo(sent_at)),
-            Body::Echo(sent_at) => self.on_echo(cx, path, sent_at),
-            Body::Shard(message) => return Some(*message),
+            Body::Parcel(parcel) => self.on_parcel(cx, from_epoch, path, parcel, to),
         }
         None
     }
 
     /// The connection broke. If the peer has only now fallen silent, returns what may be lost.
     pub fn on_down(&mut self, now: Instant) -> Option<Vec<Envelope>> {
-        if self.course.path != Path::Direct {
+        if self.selector.path != Path::Direct {
             return None;
         }
         self.peer_epoch = None;
         self.receipts.owe_nothing();
-        (!self.course.is_silent).then(|| self.fall_silent(now))
+        (!self.is_silent).then(|| self.fall_silent(now))
     }
 
-    /// Whether [`Self::tick`] may need relays.
-    pub fn needs_relays(&self, cx: &Context) -> bool {
-        let now = cx.now.instant;
-        let is_due = self.hedge_at(cx).into_iter().chain(self.probe_at(cx)).any(|at| at <= now);
-        is_due && self.is_in_use(now)
+    /// Leaves a relay that has gone, without waiting to find that out.
+    pub fn reroute(&mut self, cx: &mut Context, shared: &Shared) {
+        self.take(cx.now.instant, PathSelector::best(cx, self.selector.table, shared));
+        self.resend(cx, self.selector.path);
     }
 
     /// If the peer has only now fallen silent, returns what may be lost.
-    pub fn tick(
-        &mut self,
-        cx: &mut Context,
-        relays: &[NodeId],
-        restraint: &mut Restraint,
-    ) -> Option<Vec<Envelope>> {
+    pub fn tick(&mut self, cx: &mut Context, shared: &mut Shared) -> Option<Vec<Envelope>> {
         let now = cx.now.instant;
         let is_due = |at: Option<Instant>| at.is_some_and(|at| at <= now);
         if is_due(self.silent_at(cx)) {
             return Some(self.fall_silent(now));
         }
-        if let Some(since) = self.hedge_at(cx).filter(|&at| at <= now)
-            && self.course.has_had_grace(cx, since, restraint.grace(now))
-        {
-            if self.course.is_on_trial() {
-                restraint.on_false_alarm(now);
-            }
-            if self.course.strike(now, if restraint.allows_hedge(now) { relays } else { &[] }) {
-                self.hedge(cx);
-            }
+        if is_due(self.hedge_at(cx)) {
+            let rival = self.selector.next_rival(cx, shared);
+            self.hedge(cx, rival, |rival| Urgency::Hedge { rival });
         }
         if is_due(self.doubt_at(cx)) {
             self.unanswered = 0;
-            if restraint.allows_probe(now) {
+            if shared.budget.allows_probe(now) {
                 cx.counters.probes += 1;
                 self.nudge(now);
             }
         }
-        if is_due(self.probe_at(cx)) {
-            for path in self.course.probe(cx, relays, restraint) {
-                cx.counters.probes += 1;
-                self.emit(cx, path, Body::Probe(now));
-            }
+        if is_due(self.search_at(cx)) {
+            self.search(cx, shared);
         }
         None
     }
 
     pub fn wake_at(&self, cx: &Context) -> Option<Instant> {
         let parcel_due = self.outbox.as_ref().map(|parcel| parcel.due);
-        let watches = [self.hedge_at(cx), self.silent_at(cx), self.doubt_at(cx), self.probe_at(cx)];
+        let watches =
+            [self.hedge_at(cx), self.silent_at(cx), self.doubt_at(cx), self.search_at(cx)];
         [parcel_due, self.receipts.due()].into_iter().chain(watches).flatten().min()
+    }
+
+    /// The round trip that the map promises, out by this end's path and back by the peer's.
+    fn expected(&self, cx: &Context) -> Duration {
+        let PathSelector { table, path, .. } = self.selector;
+        (table.rtt(cx, path) + table.rtt(cx, self.return_path)) / 2
+    }
+
+    /// The same at both ends.
+    fn ack_delay(&self, cx: &Context, urgency: Urgency) -> Option<Duration> {
+        let table = self.selector.table;
+        match urgency {
+            Urgency::Lazy => None,
+            Urgency::Hedge { .. } => Some(Duration::ZERO),
+            Urgency::Prompt if !table.is_short(cx) => Some(FAR_ACK_DELAY),
+            Urgency::Prompt => Some(NEAR_ACK_DELAY.max(table.distance(cx) / 2)),
+        }
     }
 
     fn hedge_at(&self, cx: &Context) -> Option<Instant> {
         let first = self.unacked.first_watched().filter(|first| !first.is_cold)?;
-        self.course.hedge_at(cx, first.due)
+        let PathSelector { table, changed_at, .. } = self.selector;
+        let network = self.selector.rival().map_or(self.expected(cx), |it| table.rtt(cx, it));
+        let allowance = network + table.tolerance(cx) + self.rtt.slack(first.due);
+        (self.selector.may_hedge(cx) && !self.rtt.is_congested())
+            .then(|| first.due.max(changed_at) + allowance)
     }
 
+    /// When to give the peer up. It allows for the round trips that open a connection.
     fn silent_at(&self, cx: &Context) -> Option<Instant> {
         let first = self.unacked.first_watched()?;
-        Some(self.course.silent_at(cx, first.due, first.is_cold))
+        let round_trips = if first.is_cold { 3 } else { 2 };
+        let network = self.selector.table.distance(cx) * round_trips + self.rtt.queueing();
+        Some(first.due.max(self.last_acked.1) + SILENCE + network + self.rtt.pause())
     }
 
     /// When to ask whether a reply to a request that was acknowledged is held up on the link.
     fn doubt_at(&self, cx: &Context) -> Option<Instant> {
-        let Course { gauge, is_silent, .. } = &self.course;
         let is_idle = self.outbox.is_none() && self.unacked.first_watched().is_none();
-        let may_help = || gauge.is_short(cx) && !gauge.is_congested() && !is_silent;
+        let may_help =
+            || self.selector.table.is_short(cx) && !self.rtt.is_congested() && !self.is_silent;
         let heard_at = self.heard_at.filter(|_| self.unanswered > 0 && is_idle && may_help())?;
         Some(heard_at + REPLY_PATIENCE)
     }
 
-    fn probe_at(&self, cx: &Context) -> Option<Instant> {
-        let at = self.course.probe_at()?.max(cx.now.instant);
-        let span = if self.course.is_gone() { AWAITED } else { IN_USE };
-        self.was_used_within(at, span).then_some(at)
+    /// When to look for a peer that is gone, to which no letter goes that could be a probe.
+    fn search_at(&self, cx: &Context) -> Option<Instant> {
+        let at = self.is_gone().then(|| self.selector.probe_at().max(cx.now.instant))?;
+        self.was_used_within(at, AWAITED).then_some(at)
     }
 
-    /// The peer found its path slow, which it most likely is in this direction too.
-    fn follow(&mut self, cx: &mut Context, path: Path, restraint: &mut Restraint) {
-        if self.course.path != path
-            && !self.course.gauge.is_congested()
-            && restraint.allows_hedge(cx.now.instant)
-        {
-            self.course.revive(cx.now.instant, path);
-            self.hedge(cx);
-        }
-    }
-
-    /// What is still on a path that is left goes again by the better one. Otherwise it would seem
-    /// overdue there, or be acknowledged with later parcels before it has arrived.
-    fn on_echo(&mut self, cx: &mut Context, path: Path, sent_at: Instant) {
-        let left = self.course.path;
-        self.course.on_echo(cx, path, sent_at);
-        if self.course.path != left {
-            self.hedge(cx);
-        }
-    }
-
-    /// Returns whether the parcel is new.
-    fn on_parcel(&mut self, cx: &Context, label: Label) -> bool {
+    fn search(&mut self, cx: &mut Context, shared: &mut Shared) {
+        let rival = self.selector.search(cx, shared);
         let now = cx.now.instant;
-        let is_new =
-            self.receipts.admit(now, label, self.course.gauge.ack_delay(cx, label.urgency));
-        if is_new && label.urgency == Urgency::Prompt && self.receipts.is_latest(label) {
-            self.course.on_question_by(now, label.path);
+        if shared.budget.allows_probe(now) {
+            let is_wanted = self.is_silent && self.was_used_within(now, 2 * SILENCE);
+            let rival = rival.filter(|_| is_wanted && shared.budget.allows_probe(now));
+            cx.counters.probes += 1 + u64::from(rival.is_some());
+            let urgency = rival.map_or(Urgency::Prompt, |rival| Urgency::Hedge { rival });
+            let parcel = self.number(now, urgency, rival, Arc::default());
+            self.race(cx, rival, Body::Parcel(parcel));
         }
-        is_new
     }
 
-    fn on_ack(
+    fn probe(&mut self, cx: &mut Context, shared: &mut Shared) -> Option<Path> {
+        let is_able = self.peer_epoch.is_some() && !self.is_gone();
+        let delay = if self.rtt.is_congested() { Duration::ZERO } else { self.rtt.path_delay() };
+        let rival = is_able.then(|| self.selector.probe(cx, delay, shared))??;
+        cx.counters.probes += 1;
+        Some(rival)
+    }
+
+    /// Sends all that is unacknowledged by the rival, and starts a race with an empty parcel.
+    fn hedge(&mut self, cx: &mut Context, rival: Option<Path>, urgency: fn(Path) -> Urgency) {
+        if self.outbox.is_some() && rival.is_some() {
+            self.close_parcel(cx, self.selector.rival());
+        }
+        self.selector.hedge(cx.now.instant, rival, self.last_sent.0 + 1);
+        if let Some(rival) = rival {
+            cx.counters.hedges += 1;
+            self.resend(cx, rival);
+            self.dispatch(cx, OpenParcel::default(), urgency(rival), Some(rival));
+        }
+    }
+
+    fn on_parcel(
         &mut self,
-        cx: &Context,
-        Ack { seq, waited_micros }: Ack,
+        cx: &mut Context,
+        epoch: Epoch,
         path: Path,
-        backlog: &mut Backlog,
+        Parcel { seq, urgency, is_raced, envelopes }: Parcel,
+        to: &mut VecDeque<Envelope>,
     ) {
-        if seq <= self.last_acked || seq > self.last_sent {
+        let (now, table) = (cx.now.instant, self.selector.table);
+        if is_raced {
+            // A detour costs packets, so the planned path need only be nearly as quick.
+            let handicap = table.came_as_planned(cx, path).then(|| table.tolerance(cx));
+            self.receipts.judge(now, seq, path, handicap);
+        }
+        let was_acknowledged = self.receipts.due().is_none();
+        if !self.receipts.admit(now, epoch, seq, self.ack_delay(cx, urgency)) {
             return;
         }
-        self.last_acked = seq;
-        let due = self.unacked.first_watched().filter(|first| first.seq <= seq).map(|it| it.due);
-        let waited = Duration::from_micros(waited_micros.into());
-        let sent_at = self.unacked.acknowledge(seq, path);
-        let round_trip = sent_at.map(|at| cx.now.instant - (at + waited));
-        // Behind the longest queues links fall silent, and give their parcels up.
-        let latest = (seq == self.last_sent).then(|| cx.now.instant - (self.last_sent_at + waited));
-        if let Some(round_trip) = round_trip.or(latest) {
-            let late = self.course.gauge.excess(cx, path, round_trip);
-            backlog.on_round_trip(cx.now.instant, self.course.gauge.site(cx), late);
+        let replies = envelopes.iter().filter(|it| it.is_reply()).count();
+        self.unanswered = self.unanswered.saturating_sub(replies);
+        to.extend(Arc::unwrap_or_clone(envelopes));
+        // Unless the wait was for this end's own acknowledgement, the way back may be at fault too.
+        if let Urgency::Hedge { rival } = urgency
+            && (path == rival || was_acknowledged)
+            && rival != self.selector.path
+            && self.selector.rival() != Some(rival)
+            && !self.rtt.is_congested()
+        {
+            self.hedge(cx, Some(rival), |_| Urgency::Prompt);
         }
-        self.course.on_ack(cx, path, round_trip, due);
+    }
+
+    fn on_ack(&mut self, cx: &mut Context, ack: Ack, path: Path, backlog: &mut Backlog) {
+        let (now, Ack { seq, winner, .. }) = (cx.now.instant, ack);
+        (self.last_acked, self.return_path, self.is_silent) = ((seq, now), path, false);
+        self.measure(cx, ack, backlog);
+        let rival = self.selector.rival();
+        if let Some(path) = self.selector.on_ack(seq, winner) {
+            self.take(now, path);
+            // What is still on the path that is left may have been overtaken, and never arrive.
+            if rival != Some(path) {
+                self.resend(cx, path);
+            }
+        }
+        self.unacked.acknowledge(seq);
+    }
+
+    fn measure(&mut self, cx: &Context, ack: Ack, backlog: &mut Backlog) {
+        let (now, table, expected) = (cx.now.instant, self.selector.table, self.expected(cx));
+        if let Some(first) = self.unacked.first_watched().filter(|first| first.seq <= ack.seq) {
+            self.rtt.on_late_ack(now, now - (first.due + expected));
+        }
+        // Behind the longest queues links fall silent, and give their parcels up.
+        let latest = (ack.seq == self.last_sent.0).then_some(self.last_sent.1);
+        if let Some(sent_at) = latest.or_else(|| self.unacked.sent_at(ack.seq)) {
+            // The peer timed the wait, and its clock may be a tenth slower.
+            let waited = Duration::from_micros(ack.waited_micros.into());
+            let round_trip = now - (sent_at + waited);
+            let excess = round_trip.saturating_sub(expected + table.tolerance(cx) + waited / 9);
+            self.rtt.on_round_trip(round_trip, excess);
+            backlog.on_round_trip(now, table.site, excess);
+        }
     }
 
     /// The parcel that is being filled, which now leaves by `due`.
     fn open_parcel(&mut self, due: Instant) -> &mut OpenParcel {
-        let parcel = self.outbox.get_or_insert(OpenParcel { envelopes: Vec::new(), bytes: 0, due });
+        let parcel = self.outbox.get_or_insert_with(|| OpenParcel { due, ..Default::default() });
         parcel.due = parcel.due.min(due);
         parcel
     }
 
-    fn close_parcel(&mut self, cx: &mut Context) {
-        let Some(OpenParcel { envelopes, bytes, .. }) = self.outbox.take() else {
-            return;
-        };
-        (self.last_sent, self.last_sent_at) = (self.last_sent + 1, cx.now.instant);
-        let (seq, at, envelopes) = (self.last_sent, cx.now.instant, Arc::new(envelopes));
-        let was_just_heard = self.heard_at.is_some_and(|heard| at - heard < JUST_HEARD);
-        let is_watched = |it: &Envelope| it.is_question() || !(was_just_heard || it.is_hearsay());
-        let is_check = envelopes.is_empty() || self.checked_at == at;
-        let is_prompt = is_check || envelopes.iter().any(is_watched);
-        let urgency = if is_prompt { Urgency::Prompt } else { Urgency::Lazy };
-        if !self.course.is_silent && (is_prompt || self.course.gauge.is_short(cx)) {
-            let (envelopes, is_cold) = (Arc::clone(&envelopes), self.peer_epoch.is_none());
-            let due = self.course.gauge.ack_delay(cx, urgency).map(|delay| at + delay);
-            let first =
-                (if self.course.is_on_trial() { Path::Direct } else { self.course.path }, at);
-            self.unacked.push(Sent { seq, first, at, is_cold, bytes, envelopes }, due);
-        }
-        let body = Body::Parcel { seq, urgency, envelopes };
-        if self.course.is_on_trial() && self.peer_epoch.is_some() {
-            self.emit(cx, Path::Direct, body.clone());
-        }
-        self.emit(cx, self.course.path, body);
+    /// Returns whether the parcel is watched.
+    fn close_parcel(&mut self, cx: &mut Context, rival: Option<Path>) -> bool {
+        let Some(parcel) = self.outbox.take() else { return false };
+        let peer_watches = self.heard_at.is_some_and(|at| cx.now.instant - at < PEER_WATCHES_FOR);
+        let is_watched = |it: &Envelope| it.is_question() || !(peer_watches || it.is_hearsay());
+        let is_watched = parcel.is_watched || parcel.envelopes.iter().any(is_watched);
+        self.dispatch(cx, parcel, if is_watched { Urgency::Prompt } else { Urgency::Lazy }, rival);
+        is_watched
     }
 
-    /// Sends the unacknowledged parcels again, by the present path.
-    fn hedge(&mut self, cx: &mut Context) {
-        self.rounds += 1;
-        let urgency = Urgency::Hedge { round: self.rounds };
-        for (seq, envelopes) in self.unacked.resend(cx.now.instant) {
-            cx.counters.hedges += 1;
-            self.emit(cx, self.course.path, Body::Parcel { seq, urgency, envelopes });
+    fn dispatch(
+        &mut self,
+        cx: &mut Context,
+        OpenParcel { envelopes, replication, bytes, .. }: OpenParcel,
+        urgency: Urgency,
+        rival: Option<Path>,
+    ) {
+        let (at, is_cold) = (cx.now.instant, self.peer_epoch.is_none());
+        assert!(!is_cold || rival.is_none() || envelopes.is_empty(), "two starts could get it");
+        let parcel = self.number(at, urgency, rival, Arc::new(envelopes));
+        if !self.is_silent && (urgency != Urgency::Lazy || self.selector.table.is_short(cx)) {
+            let (seq, envelopes) = (parcel.seq, Arc::clone(&parcel.envelopes));
+            let due = self.ack_delay(cx, urgency).map(|delay| at + delay);
+            self.unacked.push(Sent { seq, at, is_cold, bytes, envelopes, replication }, due);
         }
+        self.race(cx, rival, Body::Parcel(parcel));
+    }
+
+    fn number(
+        &mut self,
+        now: Instant,
+        urgency: Urgency,
+        rival: Option<Path>,
+        envelopes: Arc<Vec<Envelope>>,
+    ) -> Parcel {
+        self.last_sent = (self.last_sent.0 + 1, now);
+        Parcel { seq: self.last_sent.0, urgency, is_raced: rival.is_some(), envelopes }
+    }
+
+    fn resend(&self, cx: &mut Context, path: Path) {
+        for Sent { seq, envelopes, replication, .. } in self.unacked.repeatable() {
+            replication.iter().for_each(|message| self.repeat(cx, path, message));
+            let (seq, envelopes) = (*seq, Arc::clone(envelopes));
+            let parcel = Parcel { seq, urgency: Urgency::Prompt, is_raced: false, envelopes };
+            self.emit(cx, path, None, Body::Parcel(parcel));
+        }
+    }
+
+    fn repeat(&self, cx: &mut Context, path: Path, message: &ShardMessage) {
+        if self.selector.table.suits_replication(cx, path) {
+            self.emit(cx, path, None, Body::Shard(Box::new(message.clone())));
+        }
+    }
+
+    fn take(&mut self, now: Instant, path: Path) {
+        self.selector.take(now, path, self.last_sent.0 + 1);
+        self.rtt.forget();
     }
 
     fn fall_silent(&mut self, now: Instant) -> Vec<Envelope> {
-        self.course.fall_silent(now);
+        self.take(now, Path::Direct);
+        self.is_silent = true;
         self.unacked.give_up()
     }
 
-    fn emit(&mut self, cx: &mut Context, path: Path, body: Body) {
-        // Bulk may wait behind all else, so nothing rides on it.
-        let is_bulk = matches!(body, Body::Bulk(_));
-        let ack = if is_bulk { None } else { self.receipts.take_ack(cx.now.instant, path) };
-        if path != Path::Direct {
-            self.course.probes.on_detoured_packet();
+    /// Sends by the path and by any rival, with the acknowledgement that is owed.
+    fn race(&mut self, cx: &mut Context, rival: Option<Path>, body: Body) {
+        let ack = self.receipts.take_ack(cx.now.instant);
+        if let Some(rival) = rival {
+            self.emit(cx, rival, ack, body.clone());
         }
-        self.emit_with(cx, path, ack, body);
+        self.emit(cx, self.selector.path, ack, body);
     }
 
-    fn emit_with(&self, cx: &mut Context, path: Path, ack: Option<Ack>, body: Body) {
+    fn emit(&self, cx: &mut Context, path: Path, ack: Option<Ack>, body: Body) {
+        let peer = self.selector.table.peer;
         let packet = RouteMessage {
             from: cx.me,
             from_epoch: self.my_epoch,
             intent: self.intent,
-            backlog_millis: self.course.gauge.own_backlog.as_millis().try_into().unwrap_or(u8::MAX),
-            to: self.peer,
+            backlog_millis: self.rtt.own_backlog.as_millis().try_into().unwrap_or(u8::MAX),
+            to: peer,
             to_epoch: self.peer_epoch,
             path,
             ack,
             body,
         };
-        let first = match path {
-            Path::Direct => self.peer,
-            Path::Relay(relay) => relay,
-        };
-        cx.send(first, PeerMessage::Route(packet));
+        cx.send(path.relay().unwrap_or(peer), PeerMessage::Route(packet));
     }
 }

@@ -4,14 +4,14 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::packet::Path;
 use crate::route::envelope::Envelope;
+use crate::shard::ShardMessage;
 use crate::time::Instant;
 
 /// Past this, the oldest lose their chance of a second copy.
 const MAX_BYTES: usize = 4 << 20;
-/// A peer that finds the link slow says so well within this.
-const UNWATCHED_KEPT: Duration = Duration::from_millis(100);
+/// A peer that was heard this lately is watching the link, and says so if it finds it slow.
+pub(super) const PEER_WATCHES_FOR: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Unacked {
@@ -23,14 +23,13 @@ pub(super) struct Unacked {
 
 pub(super) struct Sent {
     pub seq: u64,
-    /// By which path and when its first copy went.
-    pub first: (Path, Instant),
-    /// When it was last sent.
     pub at: Instant,
     /// It went to an unknown epoch, which could not tell a second copy from the first.
     pub is_cold: bool,
     pub bytes: usize,
     pub envelopes: Arc<Vec<Envelope>>,
+    /// What left beside it.
+    pub replication: Vec<ShardMessage>,
 }
 
 /// A parcel whose acknowledgement is waited for.
@@ -49,7 +48,7 @@ impl Unacked {
         self.bytes += sent.bytes;
         self.parcels.push_back(sent);
         let first_watched = self.first_watched().map_or(u64::MAX, |first| first.seq);
-        let is_spent = |old: &Sent| old.seq < first_watched && now - old.at > UNWATCHED_KEPT;
+        let is_spent = |old: &Sent| old.seq < first_watched && now - old.at > PEER_WATCHES_FOR;
         while let Some(old) =
             self.parcels.pop_front_if(|old| self.bytes > MAX_BYTES || is_spent(old))
         {
@@ -61,31 +60,25 @@ impl Unacked {
         self.watched.front().copied()
     }
 
-    /// Forgets all up to `seq`, and returns when that one was sent by `path`.
-    pub fn acknowledge(&mut self, seq: u64, path: Path) -> Option<Instant> {
+    pub fn sent_at(&self, seq: u64) -> Option<Instant> {
+        let position = self.parcels.binary_search_by_key(&seq, |sent| sent.seq).ok()?;
+        Some(self.parcels[position].at)
+    }
+
+    /// Forgets all up to `seq`.
+    pub fn acknowledge(&mut self, seq: u64) {
         while self.watched.pop_front_if(|watched| watched.seq <= seq).is_some() {}
-        let mut sent_at = None;
         while let Some(sent) = self.parcels.pop_front_if(|sent| sent.seq <= seq) {
             self.bytes -= sent.bytes;
-            sent_at = (sent.seq == seq).then_some(if sent.first.0 == path {
-                sent.first.1
-            } else {
-                sent.at
-            });
         }
-        sent_at
     }
 
-    /// Those that may be sent again, now.
-    pub fn resend(&mut self, now: Instant) -> Vec<(u64, Arc<Vec<Envelope>>)> {
-        let again = |sent: &mut Sent| {
-            sent.at = now;
-            (sent.seq, Arc::clone(&sent.envelopes))
-        };
-        self.parcels.iter_mut().filter(|sent| !sent.is_cold).map(again).collect()
+    /// Those that may be sent again, oldest first.
+    pub fn repeatable(&self) -> impl Iterator<Item = &Sent> {
+        self.parcels.iter().filter(|sent| !sent.is_cold)
     }
 
-    /// Forgets all, and returns what they held.
+    /// Forgets all, and returns the envelopes that they held.
     pub fn give_up(&mut self) -> Vec<Envelope> {
         let Self { parcels, .. } = std::mem::take(self);
         parcels.into_iter().flat_map(|sent| Arc::unwrap_or_clone(sent.envelopes)).collect()
