@@ -9,9 +9,10 @@ use crate::ration::Ration;
 use crate::time::Instant;
 
 /// Races are earned by watched parcels, and a few by time, so that a quiet node has some.
-const RACE_COST: Duration = Duration::from_millis(100);
+pub(super) const RACE_COST: Duration = Duration::from_millis(100);
 const PARCELS_PER_RACE: u32 = 50;
-const MAX_RACES: u32 = 48;
+/// A queue that is just beginning looks like slow links, and a larger burst would complete it.
+const MAX_RACES: u32 = 12;
 
 /// Shared by all of a node's links.
 #[derive(Default)]

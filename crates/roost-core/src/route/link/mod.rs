@@ -259,7 +259,7 @@ impl Links {
         self.touch(cx, peer);
         let link = &mut self.links.get_mut(&peer).expect("just touched").link;
         let in_doubt = link.meet(cx.now.instant, packet.from_epoch, packet.path);
-        let carried = link.receive(cx, packet, to, &mut self.backlog);
+        let carried = link.receive(cx, packet, to, &mut self.backlog, &mut self.shared.budget);
         self.note_break(peer, in_doubt);
         carried
     }

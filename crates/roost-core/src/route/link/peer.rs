@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::backlog::Backlog;
+use super::budget::{HedgeBudget, RACE_COST};
 use super::packet::{Ack, Body, Epoch, Intent, Parcel, Path, RouteMessage, Urgency};
 use super::receipts::Receipts;
 use super::rtt::RttEstimator;
@@ -141,6 +142,9 @@ impl Link {
     /// With `has_ride`, a packet is going to the peer anyway.
     pub fn flush(&mut self, cx: &mut Context, has_ride: bool, shared: &mut Shared) {
         let now = cx.now.instant;
+        if self.selector.rival().is_some() && self.rtt.is_congested() {
+            self.selector.postpone_hedge(now);
+        }
         let has_ride = has_ride && self.selector.path == Path::Direct;
         if self.outbox.as_ref().is_some_and(|parcel| has_ride || parcel.due <= now) {
             let rival = self.selector.rival().or_else(|| self.probe(cx, shared));
@@ -198,6 +202,7 @@ impl Link {
         packet: RouteMessage,
         to: &mut VecDeque<Envelope>,
         backlog: &mut Backlog,
+        budget: &mut HedgeBudget,
     ) -> Option<ShardMessage> {
         let RouteMessage { from_epoch, intent, to_epoch, path, ack, body, .. } = packet;
         self.peer_intent = self.peer_intent.max(intent);
@@ -220,7 +225,7 @@ impl Link {
                 self.close_parcel(cx, Some(path).filter(|&path| path != self.selector.path));
             }
             Body::Bulk(envelope) => to.push_back(*envelope),
-            Body::Parcel(parcel) => self.on_parcel(cx, from_epoch, path, parcel, to),
+            Body::Parcel(parcel) => self.on_parcel(cx, from_epoch, path, parcel, to, budget),
         }
         None
     }
@@ -250,7 +255,11 @@ impl Link {
         }
         if is_due(self.hedge_at(cx)) {
             let rival = self.selector.next_rival(cx, shared);
-            self.hedge(cx, rival, |rival| Urgency::Hedge { rival });
+            if rival.is_none() || shared.budget.allows_hedge(now) {
+                self.hedge(cx, rival, |rival| Urgency::Hedge { rival });
+            } else {
+                self.selector.postpone_hedge(now + RACE_COST);
+            }
         }
         if is_due(self.doubt_at(cx)) {
             self.unanswered = 0;
@@ -291,11 +300,11 @@ impl Link {
 
     fn hedge_at(&self, cx: &Context) -> Option<Instant> {
         let first = self.unacked.first_watched().filter(|first| !first.is_cold)?;
-        let PathSelector { table, changed_at, .. } = self.selector;
+        let PathSelector { table, waits_from, .. } = self.selector;
         let network = self.selector.rival().map_or(self.expected(cx), |it| table.rtt(cx, it));
         let allowance = network + table.tolerance(cx) + self.rtt.slack(first.due);
         (self.selector.may_hedge(cx) && !self.rtt.is_congested())
-            .then(|| first.due.max(changed_at) + allowance)
+            .then(|| first.due.max(waits_from) + allowance)
     }
 
     /// When to give the peer up. It allows for the round trips that open a connection.
@@ -362,6 +371,7 @@ impl Link {
         path: Path,
         Parcel { seq, urgency, is_raced, envelopes }: Parcel,
         to: &mut VecDeque<Envelope>,
+        budget: &mut HedgeBudget,
     ) {
         let (now, table) = (cx.now.instant, self.selector.table);
         if is_raced {
@@ -382,6 +392,7 @@ impl Link {
             && rival != self.selector.path
             && self.selector.rival() != Some(rival)
             && !self.rtt.is_congested()
+            && budget.allows_hedge(now)
         {
             self.hedge(cx, Some(rival), |_| Urgency::Prompt);
         }

@@ -50,13 +50,13 @@ pub(super) struct PathSelector {
     hedge: Option<Hedge>,
     /// Races of earlier parcels no longer count.
     judged_from: u64,
-    /// When the path or its rival was taken.
-    pub changed_at: Instant,
+    /// Nothing is overdue by a path before it was taken, nor while the budget is spent.
+    pub waits_from: Instant,
     probes: Probes,
 }
 
 struct Hedge {
-    /// `None` once the rivals or the budget have run out.
+    /// `None` once the rivals have run out.
     rival: Option<Path>,
     tried: Vec<Path>,
 }
@@ -73,7 +73,7 @@ impl PathSelector {
     pub fn new(cx: &Context, peer: NodeId, shared: &Shared) -> Self {
         let (table, probes) = (PathTable::new(cx, peer), Probes::default());
         let path = Self::best(cx, table, shared);
-        Self { table, path, hedge: None, judged_from: 0, changed_at: cx.now.instant, probes }
+        Self { table, path, hedge: None, judged_from: 0, waits_from: cx.now.instant, probes }
     }
 
     /// The planned path, or if its relay is unfit the shortest other.
@@ -94,9 +94,9 @@ impl PathSelector {
 
     /// The rival for a hedge that is due. Shorter paths than the present one have lost to it, so
     /// they come after the next longer one.
-    pub fn next_rival(&self, cx: &Context, shared: &mut Shared) -> Option<Path> {
+    pub fn next_rival(&self, cx: &Context, shared: &Shared) -> Option<Path> {
         let tried = self.hedge.as_ref().map_or(&[][..], |hedge| &hedge.tried);
-        if tried.len() >= MAX_RIVALS || !shared.budget.allows_hedge(cx.now.instant) {
+        if tried.len() >= MAX_RIVALS {
             return None;
         }
         let mut paths = self.table.all(cx);
@@ -114,7 +114,12 @@ impl PathSelector {
         }
         let hedge = self.hedge.get_or_insert(Hedge { rival, tried: Vec::new() });
         hedge.tried.extend(rival);
-        (hedge.rival, self.changed_at) = (rival, now);
+        (hedge.rival, self.waits_from) = (rival, now);
+    }
+
+    /// Stops sending by the rival.
+    pub fn postpone_hedge(&mut self, until: Instant) {
+        (self.hedge, self.waits_from) = (None, until);
     }
 
     /// The peer has acknowledged through `seq`. Returns the path to take, if another has won.
@@ -130,7 +135,7 @@ impl PathSelector {
     /// Changes the path. Only races from the parcel `seq` on can change it again.
     pub fn take(&mut self, now: Instant, path: Path, seq: u64) {
         tracing::debug!(peer = %self.table.peer, ?path, "a link changes its path");
-        (self.path, self.hedge, self.judged_from, self.changed_at) = (path, None, seq, now);
+        (self.path, self.hedge, self.judged_from, self.waits_from) = (path, None, seq, now);
         self.probes = Probes { last_at: now, ..Probes::default() };
     }
 
