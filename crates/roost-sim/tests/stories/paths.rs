@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use roost_core::ids::NodeId;
-use roost_sim::{Class, Object, Seed, Sim, metros, ms, secs};
+use roost_core::request::Operation;
+use roost_sim::{Class, Object, Seed, Sim, metros, ms, plain_request, secs};
 
+use crate::raw::pinned;
 use crate::{put, time_to_put};
 
-/// Two metros, in which these links of nyc1, which owns the register, take 21 ms.
+/// Two metros, in which these links of nyc1, where the register is pinned, take 21 ms.
 fn cluster_with_poor_links(sites: &[usize], poor: &[usize]) -> (Sim, Object, NodeId) {
     let mut world = metros(sites);
     for &site in poor {
@@ -16,6 +18,7 @@ fn cluster_with_poor_links(sites: &[usize], poor: &[usize]) -> (Sim, Object, Nod
     let mut sim = Sim::in_world(Seed(7), &world, 1);
     let (register, owner) = (Object::new(Class::Register, "price@nyc1"), sim.node("nyc1"));
     put(&mut sim, owner, &register, 1);
+    sim.request(owner, plain_request(&register.key, Operation::Place(pinned(true))));
     (sim, register, owner)
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::backlog::MAX_DELAY;
-use super::restraint::Lateness;
+use super::rtt::Lateness;
 use crate::time::Instant;
 
 /// A queue up to this long threatens no lease.

@@ -40,7 +40,6 @@ use pacer::Pacer;
 pub use packet::RouteMessage;
 use packet::{Epoch, Intent, Path};
 use peer::Link;
-use rtt as restraint;
 use selector::{PathSelector, Shared};
 use table::PathTable;
 
