@@ -420,11 +420,13 @@ impl Link {
         }
         // Behind the longest queues links fall silent, and give their parcels up.
         let latest = (ack.seq == self.last_sent.0).then_some(self.last_sent.1);
-        if let Some(sent_at) = latest.or_else(|| self.unacked.sent_at(ack.seq)) {
-            // The peer timed the wait, and its clock may be a tenth slower.
-            let waited = Duration::from_micros(ack.waited_micros.into());
+        let waited = Duration::from_micros(ack.waited_micros.into());
+        // One that has long waited for a ride tells of the network as it was then.
+        if waited <= 2 * FAR_ACK_DELAY + self.rtt.pause()
+            && let Some(sent_at) = latest.or_else(|| self.unacked.sent_at(ack.seq))
+        {
             let round_trip = now - (sent_at + waited);
-            let excess = round_trip.saturating_sub(expected + table.tolerance(cx) + waited / 9);
+            let excess = round_trip.saturating_sub(expected + table.tolerance(cx));
             self.rtt.on_round_trip(round_trip, excess);
             backlog.on_round_trip(now, table.site, excess);
         }
