@@ -181,9 +181,14 @@ impl ClusterClock {
         let (now, own) = (self.machine.instant, signed(self.machine.wall));
         self.readings.retain(|_, reading| now - reading.received < READING_LIFE);
         let peers = || self.readings.values().map(|reading| reading.wall_at(now));
-        let vouching = peers().filter(|peer| (own - peer.earliest).abs() <= TOLERANCE_MS);
-        let allows = |peer: &Range| (peer.earliest..=peer.latest).contains(&own);
-        let contradicting = peers().filter(|peer| !allows(&peer.widened())).count();
+        // A late message looks like a clock that is behind. So a reading that fits the time which
+        // this node has kept is no reason to leave that for its wall clock.
+        let kept = (self.is_sure && self.skew_ms().abs() > TOLERANCE_MS).then(|| self.time_ms());
+        let vouching = peers().filter(|peer| {
+            (own - peer.earliest).abs() <= TOLERANCE_MS
+                && kept.is_none_or(|kept| !peer.widened().contains(kept))
+        });
+        let contradicting = peers().filter(|peer| !peer.widened().contains(own)).count();
 
         if 1 + vouching.count() >= majority(1 + self.readings.len()).max(QUORUM) {
             (self.follows_wall, self.is_sure) = (true, true);
@@ -205,6 +210,7 @@ impl ClusterClock {
 
         // Peers that have kept time outvote wall clocks that are too few to decide.
         let time = overrule(self.time_ms(), &times, if self.is_sure { 2 } else { 1 });
+        let time = refine(time, &times);
         self.is_sure |= !times.is_empty();
         let time = overrule(time, &walls, if self.is_sure { QUORUM } else { 1 });
         self.is_sure |= walls.len() >= 2 * QUORUM - 1;
@@ -218,6 +224,10 @@ impl ClusterClock {
 }
 
 impl Range {
+    fn contains(self, time: i64) -> bool {
+        (self.earliest..=self.latest).contains(&time)
+    }
+
     fn widened(self) -> Self {
         Self { earliest: self.earliest - TOLERANCE_MS, latest: self.latest + TOLERANCE_MS }
     }
@@ -226,7 +236,19 @@ impl Range {
 /// Leaves `time` as it is, unless most of the clocks, and `at_least` so many, are surely all ahead
 /// of it or all behind it. Then it goes only as far as all of those are sure of.
 fn overrule(time: i64, clocks: &[Range], at_least: usize) -> i64 {
-    let needed = majority(clocks.len()).max(at_least);
+    clamp(time, clocks, majority(clocks.len()).max(at_least))
+}
+
+/// Goes as far as two of the clocks are sure of, if most allow that time. Otherwise the slowest
+/// reading of a majority would decide how close the time comes.
+fn refine(time: i64, clocks: &[Range]) -> i64 {
+    let closer = clamp(time, clocks, 2);
+    let allowing = clocks.iter().filter(|clock| clock.contains(closer)).count();
+    if allowing >= majority(clocks.len()) { closer } else { time }
+}
+
+/// The nearest to `time` that `needed` of the clocks are not surely ahead of, nor surely behind.
+fn clamp(time: i64, clocks: &[Range], needed: usize) -> i64 {
     let sorted = |bound: fn(&Range) -> i64| {
         let mut bounds: Vec<_> = clocks.iter().map(bound).collect();
         bounds.sort_unstable();

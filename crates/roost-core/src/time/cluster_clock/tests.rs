@@ -164,3 +164,39 @@ fn a_slow_reading_does_not_take_the_time_further_back_than_it_proves() {
     let clocks = readings.map(|(earliest, latest)| Range { earliest, latest });
     assert_eq!(overrule(0, &clocks, QUORUM), -1);
 }
+
+/// Node 0 hears nodes 1 and 2 at once. To and from the others, messages take so long.
+fn hear_two_peers_late(members: &mut Members, there_ms: i64, back_ms: i64) {
+    members.running = 1;
+    let echoed = members.machine(0).instant;
+    members.run_for(there_ms);
+    let late = [3, 4].map(|peer| (peer, members.clocks[peer].report(Duration::ZERO)));
+    members.run_for(back_ms);
+    for (peer, report) in late {
+        members.clocks[0].hear(NodeId(peer as u32), report, echoed);
+    }
+    for peer in [1, 2] {
+        let (report, now) = (members.clocks[peer].report(Duration::ZERO), members.machine(0));
+        members.clocks[0].hear(NodeId(peer as u32), report, now.instant);
+    }
+}
+
+#[test]
+fn late_messages_do_not_vouch_for_a_clock_that_has_jumped_back_as_far() {
+    for late_ms in (100..=1400).step_by(100) {
+        let mut members = Members::start([0; 5]);
+        members.errors_ms[0] = -late_ms - 200;
+        hear_two_peers_late(&mut members, 0, late_ms);
+        assert_eq!(members.worst_error_ms(), 0, "{late_ms} ms late");
+    }
+}
+
+#[test]
+fn a_member_that_restarts_with_a_wrong_clock_takes_the_time_of_its_two_quickest_peers() {
+    for (error_ms, there_ms, back_ms) in [(-HOUR, 0, 1400), (HOUR, 1400, 0)] {
+        let mut members = Members::start([error_ms, 0, 0, 0, 0]);
+        members.restart(0);
+        hear_two_peers_late(&mut members, there_ms, back_ms);
+        assert_eq!(members.worst_error_ms(), 0, "{error_ms}");
+    }
+}
