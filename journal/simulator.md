@@ -147,3 +147,20 @@ its requests explain. There was no other flood, but in 419 seeds of 100,000 a no
 full asked to be woken for a move that could not go on, and would have burned a core for as long as its disk was behind. The check for
 spinning had allowed 5,000 idle steps in a row, and a heartbeat always came first. It now allows 300, and seed 4 fails without the fix.
 At 20 it also fired in three seeds of 30,000 and one story, on bursts of work with no output that ended by themselves.
+
+## Fresh seeds beside new work
+
+A loop ran fresh seeds on each new commit while reserved ids, moves in one record and the commit in three hops were being built.
+
+**Seed 211266 at `e2f96ce`: a request chased its object for 4.4 s.** Two disks had hung, which looked like the cause and was not. A hall was
+deleted and created by turns, and each creation sent it to a birthplace: 32 moves while the request lasted. A move in one record is as quick
+as the requests that are forwarded behind it. So they arrived together, the next creation in the queue sent the hall on, and the rest of the
+queue was forwarded again. Moves by invitation had hidden this, since the object serves while it waits for the answer. An object now takes
+that slower way if a request in its queue has been forwarded twice. Once would not do, since the registrar forwards every cold request. The
+rule is in the move itself, so it holds for reservations and rushes too.
+
+**Seed 213742 at `e2f96ce`: a leader's time was 1,135 ms behind.** Its wall clock had stepped back by that much, and it had rightly kept its
+own time. Then two peers' messages came a second late. A late message looks like a clock that is behind, so both vouched for the wrong clock,
+which made three of five. A reading that fits the kept time now vouches for no other. Looking for more of the kind found that a node which
+restarts with a wrong clock came only as close as the slowest reading of a majority, 1.4 s in the test. It now goes as far as two peers' times
+prove, if most allow that. Dropping slow readings would have been simpler, but after a power cut they may be the ones that outvote two wrong clocks.

@@ -28,6 +28,9 @@ const POINTER_LIFETIME: Duration = Duration::from_secs(60);
 /// An object of less than this may move in one record.
 const SMALL_BYTES: usize = 16 << 10;
 
+/// A request's first forward may be the registrar's. After this many it has missed its object.
+const CHASING_FORWARDS: u8 = 2;
+
 const JOURNEY_KEPT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -88,8 +91,13 @@ impl Owner<'_> {
 
     /// Moves the object with no copy beforehand, and says so, if one small record holds it.
     ///
-    /// The target has no say, so a confined object never goes this way.
+    /// The target has no say, so a confined object never goes this way. Nor does one that a chasing
+    /// request has caught up with: the object is as quick as the request, and might leave it behind
+    /// at every stop.
     pub fn depart_if_small(&mut self, object: &mut Object, destination: &Destination) -> bool {
+        if object.waiting.iter().any(|it| it.delivery.forwards >= CHASING_FORWARDS) {
+            return false;
+        }
         let page = self.log.space(&object.space).page(b"", None, SMALL_BYTES);
         let mut cargo = Cargo { patch: Patch::of_rows(page.rows), attempts: Vec::new() };
         let mut bytes = cargo.bytes();
