@@ -210,18 +210,21 @@ impl Links {
         self.route_replication(cx);
         self.pacer.hold_and_release(cx);
         self.find_rides(cx);
+        let is_network_full = !self.backlog.congestion.excess(cx.now.instant).is_zero();
         let mut next = 0;
         while let Some(&peer) = self.touched.get(next) {
             self.review_relay(cx, peer);
-            self.flush_link(cx, peer);
+            self.flush_link(cx, peer, is_network_full);
             while let Some(relay) = self.shared.missed.pop() {
                 self.shuns(cx, relay);
             }
             next += 1;
         }
         self.touched.clear();
-        // What goes by a relay waits for the relay's pause.
-        self.pacer.hold_and_release(cx);
+        if is_network_full {
+            // What goes by a relay waits here, for less long than a link would.
+            self.pacer.hold_and_release(cx);
+        }
         self.begin_pauses(cx);
     }
 
@@ -316,10 +319,13 @@ impl Links {
         }
     }
 
-    fn flush_link(&mut self, cx: &mut Context, peer: NodeId) {
+    fn flush_link(&mut self, cx: &mut Context, peer: NodeId, is_network_full: bool) {
         let entry = self.links.get_mut(&peer).expect("only links are touched");
+        let PathSelector { table, path, .. } = entry.link.selector;
+        // A detour is late enough as it is.
+        let is_paced = path == Path::Direct || !is_network_full && path == table.planned(cx);
         // A paused link's parcel stays open, so that round trips do not count the pause.
-        let pause_ends = self.pacer.pause_ends(peer).filter(|_| !entry.is_detoured);
+        let pause_ends = self.pacer.pause_ends(path.relay().unwrap_or(peer)).filter(|_| is_paced);
         if pause_ends.is_none() {
             entry.link.flush(cx, entry.has_ride, &mut self.shared);
         }
