@@ -92,8 +92,8 @@ impl PathSelector {
         self.table.joins_sites(cx) && self.hedge.as_ref().is_none_or(|it| it.rival.is_some())
     }
 
-    /// The rival for a hedge that is due. Shorter paths than the present one have lost to it, so
-    /// they come after the next longer one.
+    /// The rival for a hedge that is due: the shortest that is untried. But paths that are shorter
+    /// than a detour have lost to it, so they come after the next longer one.
     pub fn next_rival(&self, cx: &Context, shared: &Shared) -> Option<Path> {
         let tried = self.hedge.as_ref().map_or(&[][..], |hedge| &hedge.tried);
         if tried.len() >= MAX_RIVALS {
@@ -103,7 +103,8 @@ impl PathSelector {
         paths.retain(|path| *path != self.path && shared.allows(*path) && !tried.contains(path));
         let (rtt, present) = (|path| self.table.rtt(cx, path), self.table.rtt(cx, self.path));
         let is_affordable = |&path: &Path| (present..2 * present).contains(&rtt(path));
-        let longer = paths.iter().copied().find(is_affordable).filter(|_| tried.is_empty());
+        let skips_shorter = tried.is_empty() && self.path != self.table.planned(cx);
+        let longer = paths.iter().copied().find(is_affordable).filter(|_| skips_shorter);
         longer.or(paths.first().copied())
     }
 
