@@ -16,6 +16,7 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [consensus](consensus.md) | A Raft of our own, and what it costs beside the `raft` crate |
 | [leases-and-handover](leases-and-handover.md) | Lease lengths, the order of succession, and a handover that cannot abort |
 | [two-followers-first](two-followers-first.md) | Entries go to two followers first, not all four |
+| [three-hops](three-hops.md) | Followers tell the gateway of a commit: the rules, why they are safe, and what they cost |
 | [write-ahead-log](write-ahead-log.md) | The log goes by record numbers, so that files can be reused |
 | [torn-sectors](torn-sectors.md) | No write touches the only copy of a synced record, and a full disk keeps its data |
 | [layered-rows](layered-rows.md) | Only changes live in memory |

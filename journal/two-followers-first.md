@@ -88,4 +88,4 @@ then need a notice of the commit, which the late entry used to bring. It was thr
 
 When a client's link to the owner is slow, the way round and the commit come to 8 or 9 ms before any work. Followers could
 acknowledge straight to the gateway, which would then release a provisional reply. That takes one crossing off the path, and
-costs two packets a write and a second place that decides what is durable.
+costs two packets a write and a second place that decides what is durable. It has [since been built](three-hops.md).
