@@ -164,3 +164,6 @@ own time. Then two peers' messages came a second late. A late message looks like
 which made three of five. A reading that fits the kept time now vouches for no other. Looking for more of the kind found that a node which
 restarts with a wrong clock came only as close as the slowest reading of a majority, 1.4 s in the test. It now goes as far as two peers' times
 prove, if most allow that. Dropping slow readings would have been simpler, but after a power cut they may be the ones that outvote two wrong clocks.
+
+The check of leaders' times excuses one whose shard has too few members left to outvote two wrong clocks. It counted lost nodes and wrong clocks
+over the whole cluster, so it also excused leaders whose own five were all there. It now counts each shard's voters.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use roost_core::cluster::{MEMBERS, NodeState};
+use roost_core::cluster::NodeState;
 use roost_core::ids::NodeId;
 use roost_core::time::Timestamp;
 
@@ -121,10 +121,18 @@ impl Sim {
         self.has_lost_the_time() && ms(ahead.abs_diff(behind)) >= secs(2)
     }
 
-    /// How many more of a shard's members have right clocks than wrong ones, at worst.
-    fn lead_of_right_clocks(&self) -> isize {
-        let gone = self.nodes().filter(|&id| self.map.node(id).state == NodeState::Gone).count();
-        MEMBERS.cast_signed() - (gone + 2 * self.wall_clocks.ever_wrong.len()).cast_signed()
+    /// Members that all start afresh have only their wall clocks, and those that are left of a shard
+    /// may be too few to outvote the wrong ones. In a tie, none goes ahead.
+    fn cannot_know_time(&self, id: NodeId, is_behind: bool) -> bool {
+        let is_undecided = |voters: &Vec<NodeId>| {
+            let left = voters.iter().filter(|&&it| self.map.node(it).state != NodeState::Gone);
+            let vote = |it| if self.wall_clocks.ever_wrong.contains(it) { -1 } else { 1 };
+            left.map(vote).sum::<i32>() < i32::from(is_behind)
+        };
+        self.core(id).is_some_and(|node| {
+            let mut led = self.statuses(id).into_iter().filter(|it| node.shards().leads(it.shard));
+            !node.context().clock.is_sure() && led.all(|it| it.voters.iter().any(is_undecided))
+        })
     }
 
     /// Checks the time that the node has just gone by, if that may have been an object's.
@@ -137,13 +145,10 @@ impl Sim {
         }
         let error_ms = node.context().now.wall.0.wrapping_sub(self.true_time().0).cast_signed();
         let drift = (self.now - since).mul_f64(f64::from(MAX_DRIFT_PPM) / 1e6);
-        // Members that all start afresh have only their wall clocks. In a tie, none goes ahead.
-        let cannot_know = !node.context().clock.is_sure()
-            && self.lead_of_right_clocks() < isize::from(error_ms < 0);
         assert!(
             self.has_lost_the_time()
-                || cannot_know
-                || ms(error_ms.unsigned_abs()) < MAX_ERROR + drift.min(MAX_ERROR),
+                || ms(error_ms.unsigned_abs()) < MAX_ERROR + drift.min(MAX_ERROR)
+                || self.cannot_know_time(id, error_ms < 0),
             "node {id} leads with a time that is {error_ms} ms out"
         );
         let (behind, ahead) = self.wall_clocks.leaders_errors_ms;
