@@ -167,3 +167,7 @@ prove, if most allow that. Dropping slow readings would have been simpler, but a
 
 The check of leaders' times excuses one whose shard has too few members left to outvote two wrong clocks. It counted lost nodes and wrong clocks
 over the whole cluster, so it also excused leaders whose own five were all there. It now counts each shard's voters.
+
+**Seeds 236363 and 236874 at `33041c6`: a link's own assertion.** A link had given its peer up, still heard it, and joined in its hedge. Then the
+connection broke. The link forgot which start of the peer it had been speaking to, but only falling silent ended a hedge, and it was silent
+already. Its next parcel would have gone by two paths to whichever start was there. A broken connection now always ends the hedge.

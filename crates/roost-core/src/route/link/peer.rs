@@ -236,6 +236,8 @@ impl Link {
             return None;
         }
         self.peer_epoch = None;
+        // Even a silent link may be hedging, if it still heard the peer.
+        self.selector.postpone_hedge(now);
         self.receipts.owe_nothing();
         (!self.is_silent).then(|| self.fall_silent(now))
     }

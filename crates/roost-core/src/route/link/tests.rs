@@ -293,6 +293,25 @@ fn a_restarted_peer_gets_no_second_copy_of_what_its_past_received() {
 }
 
 #[test]
+fn a_silent_peer_that_hedged_and_then_died_gets_one_copy_in_its_next_start() {
+    let mut world = World::new();
+    world.delays.extend((0..10).map(|node| ((A, NodeId(node)), None)));
+    world.stream(400);
+    world.send(B, A);
+    world.run_for(20 * MS);
+    let (cx, links) = &mut world.nodes[0];
+    assert!(links.is_silent(B) && links.links[&B].link.selector.rival().is_some());
+    links.on_link_down(cx, B);
+
+    world.nodes[1] = world.start(B, 99);
+    world.in_flight.clear();
+    world.delays.clear();
+    world.journeys.clear();
+    world.stream(1);
+    assert_eq!(world.times().len(), 1);
+}
+
+#[test]
 fn a_peer_that_is_late_by_every_path_draws_few_second_copies() {
     let mut world = World::new();
     (0..10).for_each(|node| world.set_delay(NodeId(node), B, Some(30 * MS)));
