@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use super::Situation;
 use super::tally::Tally;
-use crate::cluster::ClusterMap;
 use crate::ids::SiteId;
 use crate::time::Timestamp;
 
@@ -18,7 +17,7 @@ const MIN_LEAD: f32 = 2.0;
 const DOUBT: f32 = 2.0;
 
 /// The most that it adds to have had requests from many sites.
-const CROWD: usize = 6;
+const CROWD: f32 = 6.0;
 
 /// Evenly split demand all but never reaches this lead by chance. A greater one is not kept, so a
 /// challenge ends soon after its demand does.
@@ -30,35 +29,49 @@ pub(super) struct Challenge {
     place: SiteId,
     /// Every request since then, from anywhere.
     pub tally: Tally,
-    /// The requests that the object remembered then.
-    earlier: f32,
     /// It lasts while this is positive.
     lead: f32,
-    lead_needed: f32,
+    /// Worked out at the second request, which most challenges never have.
+    opposition: Option<Opposition>,
     /// When the lead was last enough.
     convinced_at: Option<Timestamp>,
 }
 
+/// What the object's earlier demand holds against a challenge.
+#[derive(Debug)]
+struct Opposition {
+    /// Those that would not have backed it.
+    requests: f32,
+    lead_needed: f32,
+}
+
 impl Challenge {
-    /// Against an object whose demand has been `history`.
-    pub fn open(situation: Situation<'_>, place: SiteId, history: &Tally, now: Timestamp) -> Self {
-        let (tally, earlier) = (Tally::default(), history.requests());
-        let lead_needed = lead_needed(situation, place, history, now);
-        Self { place, tally, earlier, lead: 0.0, lead_needed, convinced_at: None }
+    pub fn open(from: SiteId, writes: bool, now: Timestamp) -> Self {
+        let mut tally = Tally::default();
+        tally.add(from, writes, now);
+        Self { place: from, tally, lead: 1.0, opposition: None, convinced_at: None }
     }
 
-    /// Whether a request from `from` would count for it.
-    pub fn is_backed_by(&self, map: &ClusterMap, site: SiteId, from: SiteId) -> bool {
-        let way = map.rtt(from, self.place);
-        let is_close = map.is_nearby(from, self.place) || way <= reach(map, site, self.place);
-        is_close && way < map.rtt(from, site)
-    }
-
-    pub fn count(&mut self, backs: bool, now: Timestamp) {
-        self.lead = MAX_LEAD.min(self.lead + if backs { 1.0 } else { -DISSENT });
+    /// `history` has every request before this one.
+    pub fn count(
+        &mut self,
+        situation: Situation<'_>,
+        history: &Tally,
+        from: SiteId,
+        writes: bool,
+        now: Timestamp,
+    ) {
+        self.tally.add(from, writes, now);
+        if !backs(situation, self.place, from) {
+            self.lead -= DISSENT;
+            return;
+        }
+        self.lead = MAX_LEAD.min(self.lead + 1.0);
+        let oppose = || Opposition::to(self.place, situation, history, now);
+        let lead_needed = self.opposition.get_or_insert_with(oppose).lead_needed;
         // Several sites agree by chance more often than one site repeats itself.
         let is_crowd = self.tally.sources().len() > 1;
-        if self.lead >= self.lead_needed.max(MIN_LEAD + f32::from(is_crowd)).floor() && backs {
+        if self.lead >= lead_needed.max(MIN_LEAD + f32::from(is_crowd)).floor() {
             self.convinced_at = Some(now);
         }
     }
@@ -74,8 +87,11 @@ impl Challenge {
     /// Whether it is a rush, which dwarfs all that came before. An object that `is_wary` of
     /// swings, and has forgotten how large they were, asks for a full lead.
     pub fn is_rush(&self, is_wary: bool) -> bool {
-        let is_blind = is_wary && self.earlier == 0.0;
-        self.tally.requests() >= DISSENT * self.earlier && (!is_blind || self.lead >= MAX_LEAD)
+        self.opposition.as_ref().is_some_and(|opposition| {
+            let is_blind = is_wary && opposition.requests == 0.0;
+            self.tally.requests() >= DISSENT * opposition.requests
+                && (!is_blind || self.lead >= MAX_LEAD)
+        })
     }
 
     /// When its demand began: on average, one gap before the first request.
@@ -97,26 +113,41 @@ impl Challenge {
     }
 }
 
-fn lead_needed(situation: Situation<'_>, place: SiteId, history: &Tally, now: Timestamp) -> f32 {
-    let Situation { map, site, hysteresis, .. } = situation;
-    // Little is at stake next door, and an object that has just moved may have been fooled once.
-    let is_urgent = !map.is_nearby(site, place) && hysteresis.is_rested(now);
-    let least = if is_urgent { MIN_LEAD } else { 2.0 * MIN_LEAD };
-    // One visitor makes several requests, and should not take an object from its other users.
-    let crowd = history.sources().filter(|&(_, count)| count >= 0.5).take(CROWD).count();
-    // The more strays there have been, the longer a run of them chance will bring.
-    let for_strays = |strays: f32| DOUBT * strays * strays / (history.requests() + DOUBT);
-    let (mut strays, reach) = (0.0, reach(map, site, place));
-    for (_, count) in history.sources().filter(|&(source, _)| map.rtt(source, site) > reach) {
-        strays += count;
-        if for_strays(strays) >= MAX_LEAD {
-            break;
+impl Opposition {
+    /// `history` ends with the challenge's first request.
+    fn to(place: SiteId, situation: Situation<'_>, history: &Tally, now: Timestamp) -> Self {
+        let Situation { map, site, hysteresis, .. } = situation;
+        let (mut backers, mut locals, mut others, mut sites) = (-1.0, 0.0, 0.0, 0.0);
+        for (source, count) in history.sources() {
+            if backs(situation, place, source) {
+                backers += count;
+                continue;
+            }
+            let is_local = map.rtt(source, site) <= reach(situation, place);
+            *(if is_local { &mut locals } else { &mut others }) += count;
+            sites += f32::from(count >= 0.5);
         }
+        // Little is at stake next door, and an object that has just moved may have been fooled.
+        let is_urgent = !map.is_nearby(site, place) && hysteresis.is_rested(now);
+        let least = if is_urgent { MIN_LEAD } else { 2.0 * MIN_LEAD };
+        // The more strays there have been, the longer a run of them chance will bring. Earlier
+        // backers were strays only as far as anybody used the object where it is.
+        let strays = others + f32::min(backers, locals * DISSENT);
+        let for_strays = DOUBT * strays * strays / (history.requests() + DOUBT);
+        // One visitor makes several requests, and should not take an object from its other users.
+        let lead_needed = MAX_LEAD.min(least + for_strays.max(CROWD.min(sites)));
+        Self { requests: locals + others, lead_needed }
     }
-    MAX_LEAD.min(least + for_strays(strays).max(crowd as f32))
 }
 
-/// Sites within this of either end count as that end.
-fn reach(map: &ClusterMap, site: SiteId, place: SiteId) -> Duration {
-    map.rtt(site, place) / 3
+/// Whether a request from `from` counts for a challenge from `place`.
+fn backs(situation: Situation<'_>, place: SiteId, from: SiteId) -> bool {
+    let Situation { map, site, .. } = situation;
+    let way = map.rtt(from, place);
+    (map.is_nearby(from, place) || way <= reach(situation, place)) && way < map.rtt(from, site)
+}
+
+/// Sites within this of the object, or of a challenge's place, count as being there.
+fn reach(situation: Situation<'_>, place: SiteId) -> Duration {
+    situation.map.rtt(situation.site, place) / 3
 }

@@ -180,8 +180,7 @@ impl Demand {
     fn contest(&mut self, situation: Situation<'_>, from: SiteId, writes: bool, now: Timestamp) {
         let Situation { map, site, hysteresis, .. } = situation;
         if let Some(challenge) = &mut self.challenge {
-            challenge.tally.add(from, writes, now);
-            challenge.count(challenge.is_backed_by(map, site, from), now);
+            challenge.count(situation, &self.history, from, writes, now);
             if challenge.is_convincing(now) {
                 let began = challenge.tally.began();
                 self.wait.get_or_insert_with(|| hysteresis.wait_after_contest(began));
@@ -193,10 +192,8 @@ impl Demand {
             self.wait = Some(self.wait(situation).after_visit(visit, sure_after, now));
         }
         if self.challenge.is_none() && from != site && !map.writes_locally(from, site) {
-            let mut challenge = Challenge::open(situation, from, &self.history, now);
-            challenge.tally.add(from, writes, now);
-            challenge.count(true, now);
-            (self.challenge, self.until_following) = (Some(Box::new(challenge)), 0.0);
+            self.challenge = Some(Box::new(Challenge::open(from, writes, now)));
+            self.until_following = 0.0;
         }
     }
 
