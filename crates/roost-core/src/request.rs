@@ -173,6 +173,8 @@ pub struct Delivery {
     pub forwards: u8,
     /// The gateway's site could commit when it was sent, so an object may be sent there unasked.
     pub site_commits: bool,
+    /// It went to the registrar by a troubled link, so that is further away than the map says.
+    pub is_delayed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -20,13 +20,15 @@ use crate::storage::Patch;
 pub(super) const SET_UP_TIME: Duration = Duration::from_secs(3600);
 
 /// What a call says of where its object belongs.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Touch {
     /// The caller's site, if this node's map has it.
     pub origin: Option<SiteId>,
     pub hint: Option<SiteId>,
     /// The caller's site has a shard that holds a lease.
     pub origin_commits: bool,
+    /// The call came by a troubled link.
+    pub is_delayed: bool,
     /// The id was not registered before this call.
     pub is_first: bool,
 }
@@ -66,7 +68,7 @@ impl Owner<'_> {
         let (map, here) = (&self.cx.map, self.site());
         let mut reservation = object.reservation.unwrap_or_default();
         let is_drawn = match touch.is_first {
-            true => !map.writes_locally(origin, here),
+            true => touch.is_delayed || !map.writes_locally(origin, here),
             false => reservation.on_call(!map.is_nearby(origin, here)),
         };
         let leaves = is_drawn && touch.vouches_for(site) && self.is_worth_leaving_for(site, shard);

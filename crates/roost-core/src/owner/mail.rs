@@ -217,10 +217,7 @@ impl Owner<'_> {
         if was_unborn {
             let map = &self.cx.map;
             let origin = map.has_shard(sender.shard).then(|| map.shard_site(sender.shard));
-            self.go_to_birth_site(
-                object,
-                Touch { origin, hint: None, origin_commits: false, is_first: true },
-            );
+            self.go_to_birth_site(object, Touch { origin, is_first: true, ..Touch::default() });
         }
     }
 }

@@ -213,7 +213,7 @@ impl Owner<'_> {
         let mut object = self.instantiate(&key, header, Life::Here);
         self.set_confinement(&mut object, confined_to);
         self.adopt_failed_work(&mut object);
-        self.list_resident(&key);
+        self.list_resident(&key, reason != Reason::Birth);
         let mut patch = Patch::default();
         if reason != Reason::Birth {
             let mut journey: Vec<Leg> = self.read(&object.space, JOURNEY_ROW).unwrap_or_default();

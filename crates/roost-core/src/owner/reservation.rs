@@ -60,29 +60,14 @@ impl Reservation {
     }
 }
 
-/// What one node may write for callers who write nothing: 1,000 times a second at most.
-///
-/// It starts slowly, so that a surge cannot fill the network before that is noticed.
+/// What one node may write for callers who write nothing: 1,000 times a second, or at once.
 #[derive(Default)]
-pub(super) struct Allowance {
-    ration: Ration,
-    /// How much was spent in about the last second, and in its last tenth.
-    usual: f32,
-    burst: f32,
-    counted_at: Instant,
-}
+pub(super) struct Allowance(Ration);
 
 impl Allowance {
     /// Returns whether there was any left.
     pub fn spend(&mut self, now: Instant) -> bool {
-        let seconds = (now - std::mem::replace(&mut self.counted_at, now)).as_secs_f32();
-        self.usual *= (-seconds).exp();
-        self.burst *= (-seconds * 10.0).exp();
-        let is_allowed = self.burst <= 1.0 + 0.3 * self.usual
-            && self.ration.spend(now, Duration::from_millis(1), Duration::from_secs(1));
-        self.usual += f32::from(is_allowed);
-        self.burst += f32::from(is_allowed);
-        is_allowed
+        self.0.spend(now, Duration::from_millis(1), Duration::from_secs(1))
     }
 }
 
@@ -128,9 +113,9 @@ mod tests {
     }
 
     #[test]
-    fn a_flood_gets_a_thousand_a_second() {
+    fn a_flood_gets_a_thousand_at_once_and_a_thousand_a_second() {
         let mut allowance = Allowance::default();
         let times = (0..100_000).map(|nth| Instant::default() + Duration::from_micros(nth * 100));
-        assert!((8_000..11_000).contains(&times.filter(|&now| allowance.spend(now)).count()));
+        assert_eq!(times.filter(|&now| allowance.spend(now)).count(), 10_999);
     }
 }

@@ -105,7 +105,10 @@ impl Bulletins {
 
 impl Owner<'_> {
     /// Unless it is listed already, or is at its registrar, where a gateway would look anyway.
-    pub fn list_resident(&mut self, key: &ObjectKey) {
+    ///
+    /// Members find it in their replicas, so they are told only if it `has_moved`: their caches may
+    /// still point to where it was.
+    pub fn list_resident(&mut self, key: &ObjectKey, has_moved: bool) {
         if self.cx.map.registrar(Slot::of(key)) == self.shard || self.is_listed(key) {
             return;
         }
@@ -113,9 +116,8 @@ impl Owner<'_> {
         self.put(&RESIDENTS, resident_row(hash), &());
         let (map, member_sites) = (&self.cx.map, self.log.member_sites(self.cx));
         for site in map.neighbourhood(self.site()) {
-            // A member finds the object in its replica.
             let counterpart = map.counterpart(map.shard(self.shard).anchor, site);
-            let member = counterpart.filter(|_| member_sites.contains(&site));
+            let member = counterpart.filter(|_| !has_moved && member_sites.contains(&site));
             for &node in map.site(site).nodes.iter().filter(|&&node| Some(node) != member) {
                 self.capacity.bulletins.add(node, self.shard, hash);
             }

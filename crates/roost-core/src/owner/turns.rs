@@ -296,6 +296,7 @@ impl Owner<'_> {
             origin: caller,
             hint: request.birth_site,
             origin_commits: delivery.site_commits,
+            is_delayed: delivery.is_delayed,
             is_first: was_unborn,
         };
         if filled {
@@ -311,7 +312,7 @@ impl Owner<'_> {
         }
         if delivery.forwards > 0 && object.life == Life::Here {
             // It may be older than the list, or its slot may have left it since it came.
-            self.list_resident(&object.key);
+            self.list_resident(&object.key, false);
         }
         let verdict = Verdict::Answered { answer, recorded, location: object.location(self.shard) };
         self.reply(object, &serving, verdict, logged);

@@ -93,6 +93,7 @@ impl Errand {
             via: None,
             forwards: 0,
             site_commits: false,
+            is_delayed: false,
         };
         self.open |= 1 << self.copies;
         self.copies += 1;

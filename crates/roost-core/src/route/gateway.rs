@@ -237,6 +237,7 @@ impl Gateway {
         };
         cx.counters.retries += u64::from(delivery.reply_to != first);
         delivery.via = location.and_then(|at| at.via);
+        delivery.is_delayed = location.is_none() && post.is_delayed(cx, shard);
         let own_shards = &cx.map.site(cx.site()).shards;
         delivery.site_commits = cx.map.shard_site(shard) != cx.site()
             && own_shards.iter().any(|&own| shards.holds_lease(own, cx.now.instant));

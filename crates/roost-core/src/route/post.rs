@@ -184,6 +184,11 @@ impl Post {
             })
     }
 
+    /// Whether the way to the shard's anchor is longer than the map says.
+    pub fn is_delayed(&self, cx: &Context, shard: ShardId) -> bool {
+        self.links.is_troubled(cx, cx.map.shard(shard).anchor)
+    }
+
     pub fn link_health(&self, cx: &Context) -> Vec<LinkHealth> {
         self.links.health(cx)
     }

@@ -72,15 +72,19 @@ fn a_node_that_missed_the_bulletins_is_answered_and_catches_up_at_its_next_fetch
 }
 
 #[test]
-fn a_node_that_knew_an_object_abroad_hears_when_it_comes_near() {
+fn nodes_that_knew_an_object_abroad_hear_when_it_comes_near() {
     let (mut sim, _) = metro_with_registers(1, 1);
-    let (register, [abroad, gateway]) =
-        (&overseas_ids(&sim, "tour", 1)[0], ["lon1", "nyc9"].map(|site| sim.node(site)));
+    let (register, abroad) = (&overseas_ids(&sim, "tour", 1)[0], sim.node("lon1"));
+    let (member, stranger) = ("nyc2", "nyc9");
     put(&mut sim, abroad, register, 1);
-    assert_eq!(get(&mut sim, gateway, register), holds(1));
+    for gateway in [member, stranger].map(|site| sim.node(site)) {
+        assert_eq!(sim.ask(gateway, Ask::new(register, Call::Get).snapshot()), holds(1));
+    }
     let order = sim.begin_move(abroad, &register.key, sim.site("nyc1"));
     assert!(sim.wait_for(order).unwrap().answer.is_ok());
-    assert_known_in(&mut sim, "nyc9", register);
+    sim.run_for(ms(50));
+    assert_known_in(&mut sim, member, register);
+    assert_known_in(&mut sim, stranger, register);
     sim.finish();
 }
 

@@ -192,7 +192,7 @@ fn a_scan_of_unborn_ids_is_answered_in_full_and_reserves_only_its_allowance() {
     sim.run_for(secs(1));
     assert_eq!(sim.requests_in_flight(), 0);
     let held = ids.iter().filter(|id| sim.owner(&id.key).is_some()).count();
-    assert!((10..=1500).contains(&held), "{held} in half a second");
+    assert!((1000..=1500).contains(&held), "{held} in half a second");
 }
 
 #[test]
@@ -205,6 +205,20 @@ fn a_read_of_an_id_whose_registrar_is_near_writes_nothing() {
     }
     assert_eq!(sim.total(|it| it.entries), entries);
     assert_near(&mut sim, "lon2", &register, Call::Put { value: 1 });
+    sim.finish();
+}
+
+#[test]
+fn a_near_registrar_behind_a_slow_link_counts_as_far() {
+    let mut sim = three_metros();
+    let [gateway, registrar] = ["lon1", "lon2"].map(|site| sim.node(site));
+    let ids =
+        strangers(&sim, Class::Register).filter(|it| sim.registrar(&it.key) == Some(registrar));
+    let ids: Vec<_> = ids.take(3).collect();
+    sim.slow_link(gateway, registrar, ms(200));
+    ids.iter().for_each(|id| _ = get(&mut sim, gateway, id));
+    sim.run_for(ms(100));
+    assert_eq!(sim.owner(&ids[2].key), Some(gateway));
     sim.finish();
 }
 

@@ -73,6 +73,18 @@ pub enum LinkState {
     Silent,
 }
 
+impl LinkState {
+    fn of(cx: &Context, link: &Link) -> Self {
+        let PathSelector { table, path, .. } = link.selector;
+        match path.relay().filter(|_| path != table.planned(cx)) {
+            _ if link.is_silent => Self::Silent,
+            Some(relay) => Self::Detoured(relay),
+            None if link.rtt.path_delay() > HARMLESS => Self::Slow,
+            None => Self::Healthy,
+        }
+    }
+}
+
 pub(super) struct Links {
     epoch: Epoch,
     /// Never forgotten, because each remembers which parcels have arrived.
@@ -133,6 +145,10 @@ impl Links {
 
     pub fn is_suspect(&self, cx: &Context, peer: NodeId) -> bool {
         self.links.get(&peer).is_some_and(|entry| entry.link.is_suspect(cx))
+    }
+
+    pub fn is_troubled(&self, cx: &Context, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|it| LinkState::of(cx, &it.link) != LinkState::Healthy)
     }
 
     pub fn is_silent(&self, peer: NodeId) -> bool {
@@ -236,15 +252,9 @@ impl Links {
         let mut health: Vec<_> = (self.links.iter())
             .filter(|(_, entry)| entry.link.was_used_within(cx.now.instant, REPORTED_FOR))
             .map(|(&peer, Entry { link, .. })| {
-                let PathSelector { table, path, .. } = link.selector;
-                let state = match path.relay().filter(|_| path != table.planned(cx)) {
-                    _ if link.is_silent => LinkState::Silent,
-                    Some(relay) => LinkState::Detoured(relay),
-                    None if link.rtt.path_delay() > HARMLESS => LinkState::Slow,
-                    None => LinkState::Healthy,
-                };
-                let (expected, round_trip) = (table.distance(cx), link.rtt.round_trip);
-                LinkHealth { peer, state, expected, round_trip }
+                let (expected, round_trip) =
+                    (link.selector.table.distance(cx), link.rtt.round_trip);
+                LinkHealth { peer, state: LinkState::of(cx, link), expected, round_trip }
             })
             .collect();
         health.sort_by_key(|link| link.peer);
