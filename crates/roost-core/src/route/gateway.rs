@@ -289,11 +289,15 @@ fn locate(
         let registrar = cx.map.registrar(slot);
         !slot.is_plain() && cx.map.shard_site(registrar) == cx.site() && !post.is_lost(registrar)
     };
-    let location = match locations.cached(object) {
-        Some(cached) if !post.is_lost(cached.shard) => Some(cached),
-        None if is_local(Slot::of(object)) => None,
-        // A stale hint to a lost shard would cost an election and not a hop.
-        _ => locations.refresh(cx, shards, object),
+    let hint = match locations.cached(object) {
+        None if !is_local(Slot::of(object)) => locations.find(cx, shards, object),
+        cached => cached,
+    };
+    // A stale hint to a lost shard would cost an election and not a hop.
+    let is_doubtful = |at: Location| post.is_lost(at.shard) || errand.misled_by == Some(at.shard);
+    let location = match hint {
+        Some(at) if is_doubtful(at) => locations.refresh(cx, shards, object).or(hint),
+        hint => hint,
     };
     // A replica that lags could mislead for ever, so in the end only the registrar is asked.
     location

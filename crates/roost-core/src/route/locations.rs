@@ -1,7 +1,7 @@
 //! Where objects are, as far as this node can tell without asking.
 //!
-//! It looks in a bounded cache of what replies have said, then in its own replicas, and then in
-//! its lists of its neighbours' objects.
+//! It looks in a bounded cache of what replies have said, then in its lists of its neighbours'
+//! objects, and then in its own replicas.
 
 use std::mem;
 
@@ -30,7 +30,11 @@ pub(super) struct Locations {
 
 impl Locations {
     pub fn find(&mut self, cx: &Context, shards: &Shards, object: &ObjectKey) -> Option<Location> {
-        self.cached(object).or_else(|| self.refresh(cx, shards, object))
+        // A replica of the registrar hears of a move later than the object's new neighbours do.
+        let listed = |shard| Location { shard, move_number: MoveNumber(0), via: None };
+        (self.cached(object))
+            .or_else(|| self.neighbours.find(object).map(listed))
+            .or_else(|| self.refresh(cx, shards, object))
     }
 
     pub fn cached(&self, object: &ObjectKey) -> Option<Location> {
@@ -38,7 +42,7 @@ impl Locations {
         self.young.get(&hash).or_else(|| self.old.get(&hash)).copied()
     }
 
-    /// The newer of what the cache and this node's replicas say, or else what the lists do.
+    /// The newer of what the cache and this node's replicas say.
     pub fn refresh(
         &mut self,
         cx: &Context,
@@ -48,8 +52,7 @@ impl Locations {
         if let Some(location) = replicas::find(cx, shards, object) {
             self.learn(cx, object, Some(location));
         }
-        let listed = |shard| Location { shard, move_number: MoveNumber(0), via: None };
-        self.cached(object).or_else(|| self.neighbours.find(object).map(listed))
+        self.cached(object)
     }
 
     /// Keeps the newer of this location and the one that it has. `None` forgets the object.
