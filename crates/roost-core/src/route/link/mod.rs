@@ -332,6 +332,9 @@ impl Links {
     fn flush_link(&mut self, cx: &mut Context, peer: NodeId, is_network_full: bool) {
         let entry = self.links.get_mut(&peer).expect("only links are touched");
         let PathSelector { table, path, .. } = entry.link.selector;
+        let rtt = table.rtt(cx, path) + entry.link.rtt.path_delay();
+        let is_longer = !entry.link.is_silent && rtt > table.distance(cx) + table.tolerance(cx);
+        cx.note_lengthened(table.site, is_longer.then_some(rtt));
         // A detour is late enough as it is.
         let is_paced = path == Path::Direct || !is_network_full && path == table.planned(cx);
         // A paused link's parcel stays open, so that round trips do not count the pause.

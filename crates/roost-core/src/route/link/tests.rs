@@ -339,3 +339,27 @@ fn a_node_whose_own_packets_queue_draws_no_extra_ones_and_is_not_given_up() {
     queue_for(&mut world, 400 * MS);
     assert_eq!((world.extra_packets() - before, world.breaks), (0, Vec::new()));
 }
+
+#[test]
+fn the_measured_distance_is_that_of_the_detour_while_it_lasts() {
+    let mut world = World::new();
+    let (mapped, site) = (world.map.rtt(SiteId(0), SiteId(1)), SiteId(1));
+    world.set_delay(A, B, Some(100 * MS));
+    world.stream(50);
+    assert!((mapped + MS / 2..5 * MS).contains(&world.nodes[0].0.measured_rtt(site)));
+    world.delays.clear();
+    world.stream(50);
+    assert_eq!(world.nodes[0].0.measured_rtt(site), mapped);
+}
+
+#[test]
+fn a_relay_goes_round_its_own_slow_link() {
+    let mut world = World::new();
+    let (beside_a, beside_b) = (NodeId(2), NodeId(3));
+    for (a, b) in [(A, B), (beside_a, B), (A, beside_b), (A, NodeId(4))] {
+        world.set_delay(a, b, Some(100 * MS));
+    }
+    world.stream_on(&[(A, B), (beside_a, B)], 1000);
+    let times = world.times();
+    assert!(times[1000..].iter().all(|&time| time < 5 * MS), "{times:?}");
+}
