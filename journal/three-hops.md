@@ -77,9 +77,13 @@ model of the rules and shares no code with the core, which the simulator's five 
 | Two terms, a crash before or after a sync | 265,468 |
 | Two terms, three restarts, two old disks, a recovery | 208,659 |
 | Two terms, one member replaced | 1,042,222 |
+| Only with `--ignored`: two crashes; three terms and a restart; a replacement and a restart | 1,602,279; 2,478,135; 19,993,854 |
 
 Each of the twelve rules is then removed in turn, and a promise breaks within ten steps. The first model followed every member's
 reports in every term, and none of its three checks finished in 40 s. It now follows one answer.
+
+Each planted bug has a story that catches it. Three hundred random seeds found two of them unaided: an answer on two reports in 2 seeds, and reports
+of another term in 3. They missed the other three, so passing seeds says little about those rules.
 
 ## What it gains and costs
 
@@ -119,6 +123,8 @@ Commit `e2f96ce` has each, chosen by a `ROOST_*` variable. Links were not yet pa
 - A read of a hot object gained only half of its hop at first. The leader puts off its own sync until the acks are due, and the provisional reply waited for that.
   A shortcut now brings the sync forward. A story found it.
 - Choosing followers for a gateway can choose one whose link has just broken. That costs one late commit, as it does with the fastest two.
+- We expected placement to gain from counting three hops in a write's cost. On three seeds of `rough-30` it missed 10 ms on 4.5, 2.3 and 1.8% of
+  near writes, against 4.1, 1.8 and 1.7% with four, so it still counts four.
 
 ## Not built
 

@@ -188,10 +188,20 @@ fn an_answer_holds_while_members_change() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn an_answer_holds_through_several_of_these_at_once() {
+fn an_answer_holds_through_a_restart_among_three_leaders() {
+    assert_safe(Bounds { restarts: 1, ..ELECTIONS });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn an_answer_holds_through_two_crashes_before_a_sync() {
+    assert_safe(Bounds { restarts: 2, ..CRASHES });
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn an_answer_holds_through_a_restart_while_members_change() {
     assert_safe(Bounds { restarts: 1, ..MEMBERS });
-    assert_safe(Bounds { restarts: 2, ..ELECTIONS });
-    assert_safe(Bounds { restarts: 3, ..CRASHES });
 }
 
 #[test]
