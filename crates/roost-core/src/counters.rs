@@ -61,9 +61,9 @@ counters! {
     pub shard_messages: u64,
     /// Copies of requests that this gateway sent after their first.
     pub retries: u64,
-    /// Overdue parcels sent again through a third site.
+    /// Times that a link sent its overdue parcels by a second path.
     pub hedges: u64,
-    /// Probes of links that are slow or silent.
+    /// Probes of links that are slow, detoured or silent.
     pub probes: u64,
     /// Packets carried for two other sites.
     pub relayed: u64,

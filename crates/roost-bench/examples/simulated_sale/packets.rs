@@ -5,8 +5,8 @@ use roost_core::io::PeerMessage;
 use roost_sim::Packet;
 
 /// Each with the mark that it leaves in a message's debug form.
-const KINDS: [(&str, &str); 15] = [
-    ("detoured", "path: Relay("),
+const KINDS: [(&str, &str); 14] = [
+    ("relayed", "path: Relay("),
     ("entries", "task: Append"),
     ("followers' acks", "body: Ack("),
     ("requests", "Letter(Delivery("),
@@ -17,8 +17,7 @@ const KINDS: [(&str, &str); 15] = [
     ("snapshot feeds", "Letter(Snapshot("),
     ("heartbeats", "task: Heartbeat"),
     ("news of commits", "task: Notice"),
-    ("probes", "body: Probe("),
-    ("echoes", "body: Echo("),
+    ("probes and hedges", "is_raced: true"),
     ("lone acknowledgements", "body: Empty"),
     ("others", ""),
 ];

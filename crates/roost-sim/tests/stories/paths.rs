@@ -67,12 +67,13 @@ fn the_loss_of_a_relay_costs_little_and_its_return_is_noticed() {
 }
 
 #[test]
-fn heartbeats_find_a_slow_link_before_a_write_needs_it() {
-    let (mut sim, register, owner) = cluster_with_poor_links(&[3, 5], &[]);
-    sim.slow_link(owner, sim.node("nyc3"), ms(200));
-    sim.run_for(ms(300));
-    let took = time_to_put(&mut sim, owner, &register, 2);
-    assert!(took < ms(6), "{took:?}");
+fn an_idle_leader_keeps_its_lease_when_the_relay_of_its_heartbeats_is_lost() {
+    let (mut sim, register, owner) = cluster_with_poor_links(&[5, 5], &[2, 3, 4]);
+    let relay = sim.node("nyc2");
+    sim.run_for(secs(2));
+    assert_eq!(sim.map().relay(sim.site_of(owner), sim.site("nyc4")), Some(sim.site_of(relay)));
+    sim.crash(relay);
+    assert!(!sim.run_until(secs(5), |sim| sim.owner(&register.key) != Some(owner)));
     sim.finish();
 }
 

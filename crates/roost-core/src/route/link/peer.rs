@@ -13,7 +13,7 @@ use super::selector::{PathSelector, Shared};
 use super::unacked::{PEER_WATCHES_FOR, Sent, Unacked};
 use crate::codec;
 use crate::context::Context;
-use crate::io::PeerMessage;
+use crate::io::{PeerMessage, Priority};
 use crate::route::envelope::Envelope;
 use crate::shard::ShardMessage;
 use crate::time::Instant;
@@ -114,8 +114,11 @@ impl Link {
         if !self.is_silent {
             self.used_at = Some(now);
         }
+        // Heartbeats leave in bursts, which a narrow network makes late. Hedging those would fill
+        // it, so they are watched only where they depend on a relay.
+        let matters = message.priority() == Priority::Request || self.selector.path != Path::Direct;
         let parcel = self.open_parcel(now);
-        parcel.is_watched |= message.is_question();
+        parcel.is_watched |= matters && message.is_question();
         if parcel.bytes + bytes < PARCEL_BYTES {
             parcel.bytes += bytes;
             parcel.replication.push(message.clone());
