@@ -299,9 +299,7 @@ impl Links {
         for output in outputs.drain(..) {
             match output {
                 Output::Send(peer, PeerMessage::Shard(message)) if message.may_detour() => {
-                    self.touch(cx, peer);
-                    let link = &mut self.links.get_mut(&peer).expect("just touched").link;
-                    link.replicate(cx, message, &self.shared);
+                    self.touch(cx, peer).link.replicate(cx, message);
                 }
                 output => cx.outputs.push(output),
             }

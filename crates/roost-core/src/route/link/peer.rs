@@ -109,13 +109,7 @@ impl Link {
     }
 
     /// Sends a shard's message by the link's path, with a parcel beside it that watches the link.
-    pub fn replicate(&mut self, cx: &mut Context, message: ShardMessage, shared: &Shared) {
-        if self.selector.rival().is_none()
-            && self.selector.table.is_short(cx)
-            && let Some(twin) = self.selector.next_rival(cx, shared)
-        {
-            self.repeat(cx, twin, &message);
-        }
+    pub fn replicate(&mut self, cx: &mut Context, message: ShardMessage) {
         let (now, bytes) = (cx.now.instant, message.load_bytes());
         if !self.is_silent {
             self.used_at = Some(now);
@@ -355,10 +349,6 @@ impl Link {
     }
 
     fn probe(&mut self, cx: &mut Context, shared: &mut Shared) -> Option<Path> {
-        if self.peer_epoch.is_some() && !self.is_gone() && self.selector.table.is_short(cx) {
-            let probe = self.selector.probe(cx, Duration::ZERO, shared);
-            return probe.or_else(|| self.selector.next_rival(cx, shared));
-        }
         let is_able = self.peer_epoch.is_some() && !self.is_gone();
         let delay = if self.rtt.is_congested() { Duration::ZERO } else { self.rtt.path_delay() };
         let rival = is_able.then(|| self.selector.probe(cx, delay, shared))??;
