@@ -9,6 +9,7 @@ import argparse
 import json
 import math
 import os
+import random
 import re
 import statistics
 import subprocess
@@ -25,11 +26,22 @@ FIGURES = ROOT / "docs" / "figures"
 Results = dict[str, list[Figures]]
 
 
+def topology(world: str) -> Path:
+    if not world.startswith("drawn-"):
+        return ROOT / "topologies" / f"{world}.json"
+    sites, seed = world.removeprefix("drawn-"), str(random.getrandbits(32))
+    draw = [str(ROOT / "scripts" / "draw-topology"), "--sites", sites, "--seed", seed]
+    path = ROOT / "target" / f"{world}-{seed}.json"
+    path.parent.mkdir(exist_ok=True)
+    path.write_bytes(subprocess.check_output(draw))
+    return path
+
+
 def run(name: str) -> Figures:
     """One run on a fresh cluster with a fresh seed. A failed run is kept too, and says so."""
     experiment = EXPERIMENTS[name]
     shape = {
-        "TOPOLOGY": str(ROOT / "topologies" / f"{experiment.world}.json"),
+        "TOPOLOGY": str(topology(experiment.world)),
         "NODES_PER_SITE": str(experiment.nodes_per_site),
         "CORES": str(experiment.cores or ""),
     }

@@ -12,7 +12,7 @@ Figures = dict[str, Any]
 class Experiment:
     arguments: str
     keep: Callable[[Report], Figures]
-    # A file in topologies/.
+    # A file in topologies/, or `drawn-N` for N sites drawn afresh.
     world: str = "world-10"
     nodes_per_site: int = 1
     # The cores that all the nodes share, if not the whole machine's.
@@ -54,6 +54,19 @@ def headline(report: Report) -> Figures:
     }
 
 
+def rough(report: Report) -> Figures:
+    misses = report["over_10_ms"]
+    return load(report) | {
+        "refusals": p99(report, "near_refusals"),
+        "reads": p99(report, "near_owner_reads"),
+        **{
+            f"avoidable {kind.removeprefix('near_')} %": shares["avoidable_in_four_hops"] * 100
+            for kind, shares in misses.items()
+        },
+        "all_under_10": report["requests_under_10_ms_share"],
+    }
+
+
 def register(report: Report) -> Figures:
     return {
         "rate": report["rate"],
@@ -70,7 +83,8 @@ def findings(report: Report) -> Figures:
 
 def groups(report: Report) -> Figures:
     near = {name: group["near_writes"]["p99_ms"] for name, group in report["groups"].items()}
-    return {"rate": report["rate"]} | near | findings(report)
+    owner = report["costs"]["busiest_node_cpu_seconds"] / report["measured_seconds"]
+    return {"rate": report["rate"], "busiest_cores": owner} | near | findings(report)
 
 
 def aimed(report: Report) -> Figures:
@@ -127,6 +141,7 @@ def soak(report: Report) -> Figures:
     return headline(report) | {"mib": report["costs"]["resident_mib"][::30]}
 
 
+METRO = "on-sale --seconds 8 --objects 100000 --rate"
 LOSS = "site-loss --seconds 10 --lose-at 3 --slow-links 0 --rate 20000"
 SURGE = "surge --objects 20000 --slow-links 0 --seconds 12 --warmup 1 --rate 2500"
 REGISTER = "register --rate 100000 --seconds 5 --warmup 2 --protocol"
@@ -139,6 +154,13 @@ EXPERIMENTS: dict[str, Experiment] = {
     "peak-10": Experiment("on-sale --seconds 20", headline),
     "peak-30": Experiment("on-sale --seconds 12", headline, world="world-30"),
     "world-240": Experiment("on-sale --seconds 12 --rate 10000", headline, world="world-240"),
+    **{
+        world: Experiment("on-sale --rough --rate 5000", rough, world)
+        for world in ("rough-30", "rough-240", "drawn-30", "drawn-60", "drawn-120")
+    },
+    "site-peak": Experiment(f"{METRO} 41667", load, "one-metro"),
+    "site-peak-4": Experiment(f"{METRO} 41667", load, "one-metro", nodes_per_site=4),
+    "site-peak-thrice": Experiment(f"{METRO} 125000", load, "one-metro"),
     "aimed": Experiment("aimed --seconds 12", aimed),
     **{
         f"load-{rate}": Experiment(f"on-sale --seconds 6 --objects 40000 --rate {rate}", load)
