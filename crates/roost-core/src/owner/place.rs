@@ -58,12 +58,7 @@ impl Owner<'_> {
         let situation =
             Situation { map, site: self.site(), hysteresis: header.hysteresis, allows: &allows };
         let writes = delivery.request.operation.writes();
-        let is_busy = object.rate.per_second(self.cx.now.instant) >= 5;
-        let delays = if is_busy { self.log.late_followers(self.cx) } else { Vec::new() };
-        let is_on_time = |site| allows(site) && delays.iter().all(|&(late, _)| late != site);
-        let calm = Situation { allows: &is_on_time, ..situation };
-        let advice = object.demand.on_request(calm, origin, writes, now);
-        match object.demand.evade(situation, &delays, now).unwrap_or(advice) {
+        match object.demand.on_request(situation, origin, writes, now) {
             Advice::Move(site, grounds) if self.may_move(object) => {
                 let shard = shard_for(site).expect("the site was allowed");
                 let destination = Destination::new(shard, Reason::Demand(grounds), header);

@@ -63,8 +63,6 @@ impl Hysteresis {
     pub fn after(self, grounds: Grounds, now: Timestamp) -> Self {
         let delay_ms = millis(now.since(grounds.since));
         let last_move = match grounds.follows {
-            // It has fled slow links, which it cannot see from here. So it stays as if ordered to.
-            false if grounds.saving.is_zero() => LastMove::Ordered,
             true => LastMove::Followed { delay_ms },
             false if grounds.is_scattered() => LastMove::Settled,
             false => LastMove::Centred { delay_ms },
@@ -80,10 +78,6 @@ impl Hysteresis {
 
     pub(super) fn may_settle(self, now: Timestamp) -> bool {
         self.streak_at(now) < 2
-    }
-
-    pub(super) fn has_stayed(self, now: Timestamp) -> bool {
-        self.may_move(now) && age(self.arrived, now) >= MIN_WAIT
     }
 
     pub(super) fn is_rested(self, now: Timestamp) -> bool {

@@ -10,7 +10,6 @@
 
 mod challenge;
 mod cost;
-mod evasion;
 mod hysteresis;
 mod settling;
 mod tally;
@@ -155,18 +154,6 @@ impl Demand {
             return Advice::Wait;
         }
         self.follow(situation, now).or_else(|| self.settle(situation, now)).unwrap_or(Advice::Wait)
-    }
-
-    /// For a busy object, whose site's links now take `delays` beyond the map.
-    pub fn evade(
-        &self,
-        situation: Situation<'_>,
-        delays: &[(SiteId, Duration)],
-        now: Timestamp,
-    ) -> Option<Advice> {
-        let wait = self.wait(situation).at(now);
-        let is_free = self.history.requests() >= SAMPLE && situation.hysteresis.has_stayed(now);
-        is_free.then(|| evasion::advise(situation, &self.history, delays, wait))?
     }
 
     fn is_challenged(&self) -> bool {

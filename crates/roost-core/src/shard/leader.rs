@@ -120,20 +120,6 @@ impl Leader<'_> {
         members.map(|node| roster::site(&cx.map, node).unwrap_or(SiteId(u16::MAX))).collect()
     }
 
-    /// The followers' sites that are late beyond the map, and by how much. What all of them have in
-    /// common is this node's own load, and is left out.
-    pub fn late_followers(&self, cx: &Context) -> Vec<(SiteId, std::time::Duration)> {
-        let delay = |node| {
-            let expected = roster::rtt(&cx.map, cx.me, node);
-            let site = roster::site(&cx.map, node)?;
-            Some((site, self.peers.latency(cx, node).saturating_sub(expected)))
-        };
-        let delays = self.leadership.followers.iter().filter_map(|it| delay(it.node));
-        let common = delays.clone().map(|(_, delay)| delay).min().unwrap_or_default();
-        let delays = delays.map(|(site, delay)| (site, delay - common));
-        delays.filter(|&(_, delay)| delay.as_millis() >= 3).collect()
-    }
-
     /// Keeps repair from adding a member outside `sites`. `None` allows any. Volatile: the owner
     /// sets it when it starts to lead, before the next tick, and when confined objects come or go.
     pub fn confine(&mut self, sites: Option<Vec<SiteId>>) {
