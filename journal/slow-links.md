@@ -1,5 +1,7 @@
 # Going round slow links
 
+The mechanisms here have since been replaced by [races](paths.md), which keep their lessons.
+
 With 1% of links at 200 ms, a request that crosses one link is slow exactly at p99. Slow links also
 change every few seconds, so whatever notices one has to do so within milliseconds.
 
