@@ -6,8 +6,9 @@
 
 use std::time::Duration;
 
-/// A write waits for about eight rounds on its way, on all the nodes that it visits.
-const LONG_ROUND: Duration = Duration::from_micros(700);
+/// A write waits for about six rounds on its way, so these put it near 10 ms. With shorter ones a
+/// worker costs a third of what each core serves, and saves little time.
+const LONG_ROUND: Duration = Duration::from_micros(1500);
 /// Shares of a thread's time.
 const FULL: f64 = 0.85;
 const EASY: f64 = 0.6;

@@ -143,6 +143,8 @@ mod tests {
         let serve = async move {
             while socket.read_u8().await.is_ok() {
                 socket.write_u8(WORKER.get().map_or(HOME, |it| it as u8)).await.unwrap();
+                // A task moves only between polls, and a quick client could keep one going.
+                tokio::task::yield_now().await;
             }
         };
         workers.spawn(number, serve.boxed());

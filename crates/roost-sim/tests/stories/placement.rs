@@ -1,7 +1,5 @@
 //! Objects go where their users are, unless their tenant says otherwise.
 
-use std::collections::BTreeSet;
-
 use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::request::{IdempotencyKey, Operation, Outcome, Placement, Problem, Request};
 use roost_sdk::runtime::Failure;
@@ -108,22 +106,23 @@ fn confining_an_object_elsewhere_takes_it_there_and_leaves_nothing_behind() {
 }
 
 #[test]
-fn a_hot_object_gets_its_node_to_itself() {
+fn a_hot_objects_neighbours_stay_in_their_lane_and_are_answered_at_once() {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 2);
     let (home, site) = (sim.node("nyc1"), sim.site("nyc1"));
     let keys = (0..).map(|number| object_key("register", &format!("{number}@nyc1")));
     let keys: Vec<_> =
         keys.filter(|key| sim.map().lane_node(site, key) == Some(home)).take(4).collect();
-    for _ in 0..300 {
-        let hot = std::iter::repeat_n(&keys[0], 220);
-        for key in hot.chain(&keys[1..]) {
-            sim.begin_request(home, write_request(key, "put", json!({"value": 1})));
+    for round in 0..300 {
+        let began = sim.now();
+        for _ in 0..220 {
+            sim.begin_request(home, write_request(&keys[0], "put", json!({"value": 1})));
         }
-        sim.run_for(ms(10));
+        write(&mut sim, home, &keys[1 + round % 3], "put", json!({"value": round}));
+        let took = sim.now() - began;
+        assert!(round < 3 || took < ms(10), "round {round} took {took:?}");
+        sim.run_for(ms(10).saturating_sub(took));
     }
-    assert_eq!(sim.owner(&keys[0]), Some(home));
-    let others: BTreeSet<_> = keys[1..].iter().map(|key| sim.owner(key)).collect();
-    assert_eq!(others, [Some(sim.map().site(site).nodes[1])].into());
+    assert!(keys.iter().all(|key| sim.owner(key) == Some(home)));
 }
 
 #[test]
