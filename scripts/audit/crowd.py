@@ -1,7 +1,7 @@
 """A crowd that posts to one chat over WebSockets as fast as it is answered, despite `Retry-After`.
 
 Each connection has a process of its own, since the recorder could not reach the rates at which a
-node sheds requests, uses funnels or moves its clients to a second thread.
+node sheds requests or moves its clients to worker threads.
 """
 
 import json
