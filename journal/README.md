@@ -26,7 +26,7 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [finding-leaders](finding-leaders.md) | Objects and leaders are found without a flood |
 | [slow-links](slow-links.md) | A hedge first, then a detour, round a slow link, and what the slowest requests wait for |
 | [paths](paths.md) | One notion of distance, and races that choose each link's next hop |
-| [funnels](funnels.md) | Far requests are gathered beside their owner, not in their own region |
+| [funnels](funnels.md) | Far requests are gathered beside their owner, not in their own region. Since [deleted](threads.md) |
 | [introductions](introductions.md) | An object is introduced to the sites near it, so that their first request need not ask |
 | [full-networks](full-networks.md) | A congested node spaces its packets, and sheds nothing |
 | [overload](overload.md) | Where to shed, and what one hot object can take |
@@ -58,4 +58,5 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [baseline](baseline.md) | The first commit that did the whole job, and its figures |
 | [per-core-cost](per-core-cost.md) | What a request costs, and each attempt to lower it |
 | [one-core-each](one-core-each.md) | A busy node claims a core; the allocator; and the seven wrong guesses before that |
+| [threads](threads.md) | Clients move to worker threads when rounds grow long; the arrangements that lost, and what was deleted |
 | [separate-machines](separate-machines.md) | Second copies get a budget: a congestion collapse, and what else only 240 real machines showed |
