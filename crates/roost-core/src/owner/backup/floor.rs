@@ -21,7 +21,7 @@ pub(super) fn version_floor(space: &SpaceView) -> Version {
 }
 
 /// The floor for a restore, `now`, of a file that was `exported` then. `known` is the higher of the
-/// file's floor and the cluster's. `None` if that would pass [`MAX_RESTORED_VERSION`].
+/// file's floor and the cluster's. `None` if that would pass `MAX_RESTORED_VERSION`.
 pub fn floor_for_restore(known: Version, exported: Timestamp, now: Timestamp) -> Option<Version> {
     let [exported, now] = [exported, now].map(|time| time.0.saturating_mul(1000));
     let floor = match known.0.max(exported) {
