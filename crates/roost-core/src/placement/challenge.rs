@@ -10,7 +10,7 @@ use crate::time::Timestamp;
 /// What a request from elsewhere takes off the lead, so a challenge needs two thirds of the demand.
 const DISSENT: f32 = 2.0;
 
-/// The lead that convinces if all earlier demand was local. One request may be a stray.
+/// A challenge needs this lead, and more for the object's earlier demand.
 const MIN_LEAD: f32 = 2.0;
 
 /// What each earlier request adds to the lead that is needed, if all of them were strays.
@@ -69,9 +69,7 @@ impl Challenge {
         self.lead = MAX_LEAD.min(self.lead + 1.0);
         let oppose = || Opposition::to(self.place, situation, history, now);
         let lead_needed = self.opposition.get_or_insert_with(oppose).lead_needed;
-        // Several sites agree by chance more often than one site repeats itself.
-        let is_crowd = self.tally.sources().len() > 1;
-        if self.lead >= lead_needed.max(MIN_LEAD + f32::from(is_crowd)).floor() {
+        if self.lead >= lead_needed.floor() {
             self.convinced_at = Some(now);
         }
     }
@@ -135,7 +133,8 @@ impl Opposition {
         let strays = others + f32::min(backers, locals * DISSENT);
         let for_strays = DOUBT * strays * strays / (history.requests() + DOUBT);
         // One visitor makes several requests, and should not take an object from its other users.
-        let lead_needed = MAX_LEAD.min(least + for_strays.max(CROWD.min(sites)));
+        // It has had one at least, even if it remembers none.
+        let lead_needed = MAX_LEAD.min(least + for_strays.max(f32::clamp(sites, 1.0, CROWD)));
         Self { requests: locals + others, lead_needed }
     }
 }

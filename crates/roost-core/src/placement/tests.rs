@@ -28,7 +28,7 @@ fn an_object_that_disk_format_1_left_wary_still_follows_its_user() {
     let stored = codec::encode(&(60_000u32, Timestamp(NOW.0 - 3_600_000), 4u32, 700u32, 100u8));
     let hysteresis: Hysteresis = codec::decode(&stored).unwrap();
     assert_eq!(codec::encode(&hysteresis), stored);
-    assert_eq!(writes_to_move(Demand::default(), hysteresis, "lon1"), Some(2));
+    assert_eq!(writes_to_move(Demand::default(), hysteresis, "lon1"), Some(3));
 }
 
 #[test]
@@ -36,7 +36,7 @@ fn a_history_may_name_a_site_that_its_new_owner_has_not_heard_of() {
     let mut history = Tally::default();
     (0..100).for_each(|_| history.add(SiteId(999), true, NOW));
     let demand = Demand::inherit(&world(), history, NOW);
-    assert_eq!(writes_to_move(demand, Hysteresis::default(), "lon1"), Some(2));
+    assert_eq!(writes_to_move(demand, Hysteresis::default(), "lon1"), Some(3));
 }
 
 #[test]

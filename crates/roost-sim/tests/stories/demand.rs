@@ -12,6 +12,7 @@ use roost_sim::{Seed, Sim, metros, ms, object_key, plain_request, secs};
 use serde_json::json;
 
 use crate::raw::{answer, inspect, write, write_request};
+use crate::{cluster_with_register, put};
 
 const GOAL: Duration = ms(10);
 
@@ -109,11 +110,22 @@ fn a_rush_on_a_new_object_overseas_is_followed_within_two_round_trips() {
 }
 
 #[test]
-fn a_stray_first_write_costs_the_real_user_two_far_requests() {
+fn a_stray_first_write_costs_the_real_user_three_far_requests() {
     let mut crowd = Crowd::after_first_write(7, &metros(&[5, 5]), "nyc1");
     let samples = crowd.write(secs(10), 1, |_| "lon2");
-    assert_eq!(samples.iter().filter(|sample| sample.latency >= GOAL).count(), 2);
+    assert_eq!(samples.iter().filter(|sample| sample.latency >= GOAL).count(), 3);
     assert_eq!(crowd.site(), "lon2");
+}
+
+#[test]
+fn one_buyer_overseas_does_not_take_a_new_object_from_its_site() {
+    let (mut sim, register, owner) = cluster_with_register();
+    for value in [2, 3] {
+        let buyer = sim.node("lon1");
+        put(&mut sim, buyer, &register, value);
+    }
+    sim.run_for(secs(1));
+    assert_eq!(sim.owner(&register.key), Some(owner));
 }
 
 #[test]
