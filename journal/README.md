@@ -8,6 +8,7 @@ Entries describe their own day. The present is in [docs/](../docs).
 | **Objects** | |
 | [rows-not-objects](rows-not-objects.md) | A shard replicates rows, and an object is never loaded |
 | [birth](birth.md) | The registrar runs an object's first write |
+| [reservations](reservations.md) | A first touch that writes nothing takes the id to its caller, as an empty object |
 | [once-only](once-only.md) | Stamps and one horizon make a write apply once; messages go a batch at a time |
 | [clocks](clocks.md) | Only a quorum of clocks sets the time; objects that are ahead run slow; leases on an unslewed clock |
 | [placement](placement.md) | Place by the whole cost, follow a rush at once, and sit out swings: the policies against hindsight |
@@ -28,6 +29,7 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [paths](paths.md) | One notion of distance, and races that choose each link's next hop |
 | [funnels](funnels.md) | Far requests are gathered beside their owner, not in their own region. Since [deleted](threads.md) |
 | [introductions](introductions.md) | An object is introduced to the sites near it, so that their first request need not ask |
+| [neighbours](neighbours.md) | Nodes keep lists of the objects near them, which replaces witnesses and introductions |
 | [full-networks](full-networks.md) | A congested node spaces its packets, and sheds nothing |
 | [overload](overload.md) | Where to shed, and what one hot object can take |
 | **The node** | |

@@ -26,3 +26,5 @@ a tenant who confines data, who must confine the id before writing to it.
 
 A refusal that must be remembered, under an idempotency key or for a hedged copy, does bear an
 empty object to keep the record. It retires by itself.
+
+A first call that writes nothing now [reserves](reservations.md) the id, which a later first write moves on from.

@@ -51,3 +51,5 @@ spell, on the same three seeds, `78c353c` with arrival took 14.6 · 11.2 · 14.0
 
 On a contended Zen 3 host, alternating, the p99 was 1,938 · 27 · 27 · 18 ms before and 97 · 5,382 · 15 · 15 with both, which shows little.
 Thirty sites did not change: their tail is the shared disk.
+
+[Lists of neighbours](neighbours.md) have since replaced both introductions and asking.

@@ -10,7 +10,7 @@ second site to use an object, but never the first, which for a cart is usually t
 
 | | | |
 |---|---|---|
-| Witnesses and introductions | Two mechanisms, and a round trip | Last in `7e01f72` |
+| Witnesses and introductions | Two mechanisms, and a round trip | As in `7e01f72` |
 | Introduce each arrival, into the cache | At the target's scale a metro has several times the objects that the cache holds, and a restart forgets them. So witnesses would stay | On paper only |
 | Send the request itself to the witnesses | No state, and about 1 ms. But five copies of each cold write, each of which must be answered before the gateway may say `not_applied` | On paper only |
 | Each shard lists its objects for its neighbours | A row for each object away from its registrar, and 6 to 12 bytes in each neighbour | Built, `07ba50d` |
