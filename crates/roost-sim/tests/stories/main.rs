@@ -17,6 +17,7 @@ mod leases;
 mod lifetimes;
 mod membership;
 mod moves;
+mod pacing;
 mod paths;
 mod placement;
 mod raw;

@@ -1,9 +1,9 @@
 //! Spaces the packets on busy links, so that each carries more. Nothing is dropped.
 //!
-//! A packet costs both ends far more than what is in it. So a *busy* link sends only at the node's
-//! next *departure*, which comes the later the more packets left at the last. Busy links share it,
-//! so that they share a wake-up, and an entry's two followers one wait. A long one also pauses for
-//! a small part of its round trip. A quiet link never waits.
+//! A packet costs both ends more than what is in it. So a *busy* link sends only at the node's next
+//! [*departure*](crate::departure), and each packet, on any link, puts departures off a little. Busy
+//! links share them, so that they share a wake-up, and an entry's two followers one wait. A quiet
+//! link never waits.
 //!
 //! While the network is full every link pauses, and for much longer. A full network queues below the
 //! links' priorities, where a heartbeat waits like any other packet. Once that queue outlasts a
@@ -21,16 +21,14 @@ use crate::ids::NodeId;
 use crate::io::{Output, PeerMessage};
 use crate::time::Instant;
 
-/// How long each packet puts the next departure off. Sending then takes about a tenth of a core.
+/// The time that each packet takes up, so a node sends 8,000 a second unless its links are many.
 const SPACING: Duration = Duration::from_micros(125);
-/// A write waits at up to four departures.
+/// Between departures. A write waits for up to four.
 const LONGEST_WAIT: Duration = Duration::from_micros(600);
-/// A long link's packets are this part of its round trip apart, which is within the map's error.
-const ROUND_TRIP_SHARE: u32 = 16;
-/// A link is busy if its packets are less than this many waits apart. Waiting would merge few others.
-const BUSY_WITHIN_WAITS: u32 = 3;
-/// A silence of this many waits makes a link quiet at once.
-const QUIET_AFTER_WAITS: u32 = 12;
+/// A link is busy if its packets are closer than this. On any other, a wait would merge few.
+const BUSY_INTERVAL: Duration = LONGEST_WAIT.saturating_mul(3);
+/// A silence this long makes a link quiet at once.
+const QUIET: Duration = LONGEST_WAIT.saturating_mul(12);
 /// About how many packets the usual interval remembers, so that a burst is not paced.
 const MEMORY: u32 = 16;
 
@@ -44,6 +42,8 @@ pub(super) struct Pacer {
     links: Map<NodeId, Pace>,
     /// Exactly the peers for which something is held.
     waiting: Vec<NodeId>,
+    /// The end of the time that packets have taken up.
+    taken_until: Instant,
     /// When busy links may next send.
     departure: Instant,
     /// Of the flush in progress, or else of the last.
@@ -56,7 +56,7 @@ struct Pace {
     /// Between its packets, smoothed.
     interval: Option<Duration>,
     busy_until: Instant,
-    /// For its length, or for a full network.
+    /// For a full network.
     paused_until: Instant,
     is_network_full: bool,
     held: Vec<PeerMessage>,
@@ -110,7 +110,7 @@ impl Pacer {
             if pace.is_network_full && now < pace.paused_until {
                 continue;
             }
-            pace.on_packet(now, cx.map.direct_rtt(cx.site(), cx.map.node(peer).site), excess);
+            pace.on_packet(now, excess);
             cx.departure.busy_until.insert(peer, pace.busy_until);
             is_any_busy |= now < pace.busy_until;
             congested.extend(pace.is_network_full.then_some(peer));
@@ -119,9 +119,10 @@ impl Pacer {
                 self.waiting.retain(|&other| other != peer);
             }
         }
+        let taken_until = self.taken_until.max(now) + SPACING * peers.len() as u32;
+        self.taken_until = taken_until.min(now + LONGEST_WAIT);
         if is_any_busy && self.departure <= now {
-            self.departure = now + (SPACING * peers.len() as u32).min(LONGEST_WAIT);
-            cx.departure.at = self.departure;
+            (self.departure, cx.departure.at) = (self.taken_until, self.taken_until);
         }
         congested
     }
@@ -137,16 +138,13 @@ impl Pace {
         Some(self.paused_until.max(departure)).filter(|&ends| now < ends)
     }
 
-    fn on_packet(&mut self, now: Instant, round_trip: Duration, excess: Duration) {
-        let wait = LONGEST_WAIT.max(round_trip / ROUND_TRIP_SHARE);
-        let quiet = wait * QUIET_AFTER_WAITS;
-        let gap = (now - std::mem::replace(&mut self.sent_at, now)).min(quiet);
-        let interval = (self.interval.unwrap_or(quiet) * (MEMORY - 1) + gap) / MEMORY;
-        let is_busy = interval < wait * BUSY_WITHIN_WAITS && gap < quiet;
-        let for_length = if is_busy && wait > LONGEST_WAIT { wait } else { Duration::ZERO };
-        self.interval = Some(if gap < quiet { interval } else { quiet });
-        self.busy_until = if is_busy { now + quiet } else { now };
-        self.paused_until = now + for_length.max(excess * GAIN);
+    fn on_packet(&mut self, now: Instant, excess: Duration) {
+        let gap = now - std::mem::replace(&mut self.sent_at, now);
+        let usual = self.interval.filter(|_| gap < QUIET);
+        let interval = usual.map_or(QUIET, |usual| (usual * (MEMORY - 1) + gap) / MEMORY);
+        self.interval = Some(interval);
+        self.busy_until = if interval < BUSY_INTERVAL { now + QUIET } else { now };
+        self.paused_until = now + excess * GAIN;
         self.is_network_full = !excess.is_zero();
     }
 
@@ -166,7 +164,7 @@ impl Pace {
 /// The peers that this flush sends a packet to.
 fn addressees(cx: &Context) -> SmallVec<[NodeId; 16]> {
     let sends = cx.outputs.iter().filter_map(|output| match *output {
-        Output::Send(peer, _) => cx.map.has_node(peer).then_some(peer),
+        Output::Send(peer, _) => Some(peer),
         _ => None,
     });
     let mut peers: SmallVec<_> = sends.collect();
@@ -187,18 +185,11 @@ fn is_pressing(message: &PeerMessage) -> bool {
 mod tests {
     use super::*;
 
-    const NEAR: Duration = Duration::from_millis(2);
-    const FAR: Duration = Duration::from_millis(80);
-
     /// Sends packets so many microseconds apart. Returns how long the link must then wait, on a
     /// node whose next departure is as late as can be.
-    fn wait_after(pace: &mut Pace, round_trip: Duration, packets: u32, micros: u64) -> Duration {
+    fn wait_after(pace: &mut Pace, packets: u32, micros: u64) -> Duration {
         for _ in 0..packets {
-            pace.on_packet(
-                pace.sent_at + Duration::from_micros(micros),
-                round_trip,
-                Duration::ZERO,
-            );
+            pace.on_packet(pace.sent_at + Duration::from_micros(micros), Duration::ZERO);
         }
         let now = pace.sent_at;
         pace.pause_ends(now, now + LONGEST_WAIT).map_or(Duration::ZERO, |ends| ends - now)
@@ -207,23 +198,16 @@ mod tests {
     #[test]
     fn a_quiet_link_never_waits_even_in_a_burst() {
         let mut pace = Pace::default();
-        assert_eq!(wait_after(&mut pace, NEAR, 1000, 2000), Duration::ZERO);
-        assert_eq!(wait_after(&mut pace, NEAR, 1, 50_000), Duration::ZERO);
-        assert_eq!(wait_after(&mut pace, NEAR, 16, 10), Duration::ZERO);
+        assert_eq!(wait_after(&mut pace, 1000, 2000), Duration::ZERO);
+        assert_eq!(wait_after(&mut pace, 1, 50_000), Duration::ZERO);
+        assert_eq!(wait_after(&mut pace, 16, 10), Duration::ZERO);
     }
 
     #[test]
     fn a_busy_link_waits_for_the_departure_until_it_falls_quiet() {
         let mut pace = Pace::default();
-        assert_eq!(wait_after(&mut pace, NEAR, 50, 500), LONGEST_WAIT);
+        assert_eq!(wait_after(&mut pace, 50, 500), LONGEST_WAIT);
         let later = pace.sent_at + Duration::from_millis(10);
         assert_eq!(pace.pause_ends(later, later + LONGEST_WAIT), None);
-    }
-
-    #[test]
-    fn a_long_link_waits_for_a_part_of_its_round_trip_once_it_is_busy() {
-        let mut pace = Pace::default();
-        assert_eq!(wait_after(&mut pace, FAR, 100, 20_000), Duration::ZERO);
-        assert_eq!(wait_after(&mut pace, FAR, 100, 5000), FAR / ROUND_TRIP_SHARE);
     }
 }
