@@ -160,6 +160,7 @@ impl Owner<'_> {
         // Waiting for the commit keeps the request behind its object, and keeps a move that may
         // yet be lost out of gateways' caches.
         let index = self.last_write_about(&delivery.request.object);
+        self.tenure.chases.on_miss(self.cx.now.instant, &delivery);
         let held = if delivery.forwards < MAX_FORWARDS {
             delivery.forwards += 1;
             delivery.via = location.via;

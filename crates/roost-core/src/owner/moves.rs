@@ -1,6 +1,7 @@
 //! The moment of a move. One log entry takes the object out of its shard and puts it into a
 //! channel record, so a crash at any step leaves exactly one holder.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -18,9 +19,10 @@ use super::tenure::Owner;
 use crate::cluster::Slot;
 use crate::ids::{ObjectKey, ShardId, SiteId};
 use crate::placement::{Grounds, Hysteresis};
+use crate::request::Delivery;
 use crate::request::Location;
 use crate::storage::Patch;
-use crate::time::Timestamp;
+use crate::time::{Instant, Timestamp};
 
 /// How long a pointer spares gateways with stale caches the way to the registrar.
 const POINTER_LIFETIME: Duration = Duration::from_secs(60);
@@ -31,7 +33,33 @@ const SMALL_BYTES: usize = 16 << 10;
 /// A request's first forward may be the registrar's. After this many it has missed its object.
 const CHASING_FORWARDS: u8 = 2;
 
+/// Long enough for an object to cross the world and come back.
+const CHASE_LASTS: Duration = Duration::from_secs(1);
+const MAX_CHASES: usize = 64;
+
 const JOURNEY_KEPT: usize = 16;
+
+/// The objects that chasing requests have lately missed at this shard, the latest last.
+#[derive(Default)]
+pub(super) struct Chases(VecDeque<(ObjectKey, Instant)>);
+
+impl Chases {
+    /// The request has found its object gone.
+    pub fn on_miss(&mut self, now: Instant, delivery: &Delivery) {
+        if delivery.forwards >= CHASING_FORWARDS {
+            let object = &delivery.request.object;
+            self.0.retain(|(other, until)| other != object && now < *until);
+            if self.0.len() == MAX_CHASES {
+                self.0.pop_front();
+            }
+            self.0.push_back((object.clone(), now + CHASE_LASTS));
+        }
+    }
+
+    fn is_on(&self, now: Instant, object: &ObjectKey) -> bool {
+        self.0.iter().any(|(other, until)| other == object && now < *until)
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Reason {
@@ -92,10 +120,11 @@ impl Owner<'_> {
     /// Moves the object with no copy beforehand, and says so, if one small record holds it.
     ///
     /// The target has no say, so a confined object never goes this way. Nor does one that a chasing
-    /// request has caught up with: the object is as quick as the request, and might leave it behind
-    /// at every stop.
+    /// request has caught up with, or has lately missed here: the object is as quick as the request,
+    /// and might leave it behind at every stop.
     pub fn depart_if_small(&mut self, object: &mut Object, destination: &Destination) -> bool {
-        if object.waiting.iter().any(|it| it.delivery.forwards >= CHASING_FORWARDS) {
+        let is_caught = object.waiting.iter().any(|it| it.delivery.forwards >= CHASING_FORWARDS);
+        if is_caught || self.tenure.chases.is_on(self.cx.now.instant, &object.key) {
             return false;
         }
         let page = self.log.space(&object.space).page(b"", None, SMALL_BYTES);

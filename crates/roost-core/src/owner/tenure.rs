@@ -17,6 +17,7 @@ use super::failed::FailedIndex;
 use super::input_gate::InputGate;
 use super::layout::{Edit, Typed};
 use super::mail::Whereabouts;
+use super::moves::Chases;
 use super::object::Objects;
 use super::output_gate::{OutputGate, disown};
 use super::precopy::Transfer;
@@ -50,6 +51,7 @@ pub(super) struct Tenure {
     pub channels: Channels,
     pub transfers: BTreeMap<ObjectKey, Transfer>,
     pub whereabouts: Whereabouts,
+    pub chases: Chases,
     /// `None` if no mail is held.
     pub review_mail_at: Option<Instant>,
     pub failed: FailedIndex,
@@ -97,6 +99,7 @@ impl Tenure {
             channels: Channels::default(),
             transfers: BTreeMap::new(),
             whereabouts: Whereabouts::default(),
+            chases: Chases::default(),
             review_mail_at: Some(now.instant),
             failed: FailedIndex::default(),
             stray_slots: StraySlots::default(),
