@@ -20,16 +20,16 @@ pub struct CpuCosts {
     pub packet: Duration,
     /// From a client's bytes to the reply's.
     pub request: Duration,
-    /// Its turn, and its entry at all five members, charged to the owner.
+    /// What it adds to a request, charged to the owner.
     pub write: Duration,
     /// On the log's thread, so it delays nothing else.
     pub sync: Duration,
 }
 
 impl CpuCosts {
-    /// From a profile of real processes on the on-sale.
+    /// By `scripts/fit-cpu-costs`, on a virtual machine with Zen 3 cores.
     pub const MEASURED: Self =
-        Self { wake_up: us(20), packet: us(10), request: us(45), write: us(40), sync: us(75) };
+        Self { wake_up: us(75), packet: us(21), request: us(37), write: us(6), sync: us(125) };
 
     /// The same work on a machine that takes `factor` times as long.
     pub fn scaled(self, factor: f64) -> Self {

@@ -71,7 +71,7 @@ fn a_thread_that_is_charged_for_its_work_can_be_full() {
         write(&mut sim, &object, &[gateway], 500, us(200)).1
     };
     assert!(longest_wait(1.0) < ms(5));
-    assert!(longest_wait(5.0) > ms(50));
+    assert!(longest_wait(10.0) > ms(50));
 }
 
 #[test]
