@@ -1,125 +1,132 @@
-# Placement: follow gathered demand, settle amid scattered demand
+# Placement: the whole cost, a quick rush, and no bouncing
 
 ## The problem
 
-An object should cross an ocean within seconds when its users do, and a cart should follow one user
-after a handful of requests. Yet a sale with buyers everywhere must stay put, and demand that swings
-must cost little more than never moving, at any period. The first two want a twitchy policy and the
-last two a dull one.
+A rush on a new sale should draw it within a round trip, and a cart should follow one user. Yet a sale
+with buyers everywhere must stay put, and demand that swings must cost little more than never moving.
+The first two want a twitchy policy and the last two a dull one.
 
-## Method
+The first release's policy counted only the client's distance, and always waited half a second and an
+invitation. In the simulator it kept an object at the edge of its metro, made a rush wait 855 ms, moved
+an object four times under demand that went round five continents, and sent a site that had been quiet
+during a move across the ocean and back. It also took an import's site for a birth hint, so an imported
+object ignored the importing gateway's site for an hour. Each of these is a story in `stories/demand.rs`.
+
+## The policy
+
+One cost, two rules. A request costs its round trip and its commit, and up to 40 ms more for its risk
+of missing 10 ms. *Follow* counts a run of requests from one place against the object's history.
+*Settle* takes the cheapest site for the whole history, when the saving is beyond chance. The history
+moves with the object, and says which sites to tell.
+
+We wanted one rule and did not get it. A single fading tally (commit 63b1f15) made four moves for one shift,
+and cost 31% over the best fixed owner in short swings. The policy has 22 named constants where it had 25,
+and half as much code again.
+
+## In the model
 
 `cargo run --release -p roost-core --example placement -- 101` replays traces over the thirty-site
-world. A request costs its round trip to the owner plus the owner's commit. A move takes two round
-trips to prepare and sends requests through both owners for one more. *Hindsight* is the cheapest
-schedule by dynamic programming, with a move charged a round trip for 100 ms of requests. Cells are
-mean latency, with moves in brackets. This is a model; real runs are in [benchmarks](../docs/benchmarks.md).
+world. A move sends requests through both owners for a round trip, and a *large* object first takes two
+to prepare. *Hindsight* is the cheapest schedule by dynamic programming. Cells are mean latency, with
+moves in brackets.
 
-| Trace | Never | Majority, 1 s | Majority, 5 s | Roost | Best fixed | Hindsight |
-|---|---|---|---|---|---|---|
-| Shift, 200/s | 56.4 ms (0) | 12.9 ms (1) | 14.3 ms (1) | 12.6 ms (1) | 32.3 ms (0) | 12.1 ms (63) |
-| Shift, 2/s | 55.7 ms (0) | 13.0 ms (3) | 13.0 ms (1) | 17.0 ms (1) | 32.0 ms (0) | 10.6 ms (25) |
-| Even, 500/s | 95.3 ms (0) | 126.2 ms (1530) | 116.3 ms (802) | 93.2 ms (1) | 93.1 ms (0) | 93.1 ms (9) |
-| Even, 2/s | 96.4 ms (0) | 111.0 ms (423) | 107.5 ms (176) | 94.7 ms (1) | 94.4 ms (0) | 71.8 ms (545) |
-| One traveller | 93.8 ms (0) | 5.0 ms (4) | 8.1 ms (4) | 14.1 ms (4) | 92.0 ms (0) | 4.8 ms (7) |
-| Drift round the world | 95.1 ms (0) | 18.1 ms (98) | 13.1 ms (4) | 15.6 ms (4) | 92.9 ms (0) | 11.5 ms (219) |
-| Stays of random length | 40.3 ms (0) | 10.5 ms (32) | 14.0 ms (9) | 15.3 ms (17) | 35.5 ms (0) | 3.6 ms (51) |
-| Swings of 0.25 s | 40.3 ms (0) | 44.2 ms (7) | 43.2 ms (10) | 38.4 ms (1) | 35.8 ms (0) | 28.0 ms (19) |
-| Swings of 0.5 s | 39.4 ms (0) | 41.2 ms (13) | 41.5 ms (2) | 35.7 ms (1) | 36.3 ms (0) | 15.3 ms (19) |
-| Swings of 1 s | 39.8 ms (0) | 57.2 ms (19) | 54.2 ms (17) | 35.5 ms (1) | 36.1 ms (0) | 8.9 ms (19) |
-| Swings of 2 s | 39.6 ms (0) | 30.0 ms (19) | 31.3 ms (19) | 26.6 ms (19) | 36.2 ms (0) | 5.7 ms (19) |
-| Swings of 4 s | 39.7 ms (0) | 16.3 ms (19) | 52.3 ms (19) | 14.7 ms (19) | 36.1 ms (0) | 4.1 ms (25) |
-| Swings of 8 s | 39.5 ms (0) | 9.5 ms (19) | 27.5 ms (19) | 8.6 ms (19) | 36.2 ms (0) | 3.3 ms (32) |
-| Swings of 30 s | 39.6 ms (0) | 4.4 ms (19) | 9.2 ms (19) | 4.2 ms (19) | 36.2 ms (0) | 2.7 ms (38) |
+| Trace | Never | Majority, 1 s | Majority, 5 s | Roost | Large | Best fixed | Hindsight |
+|---|---|---|---|---|---|---|---|
+| Shift, 200/s | 56.4 ms (0) | 12.8 ms (1) | 14.2 ms (1) | 13.0 ms (1) | 13.1 ms (1) | 32.3 ms (0) | 12.1 ms (63) |
+| Shift, 2/s | 55.7 ms (0) | 13.0 ms (3) | 13.0 ms (1) | 16.5 ms (2) | 16.5 ms (2) | 32.0 ms (0) | 10.6 ms (25) |
+| Even, 500/s | 95.3 ms (0) | 136.0 ms (6625) | 119.8 ms (2833) | 93.1 ms (1) | 93.1 ms (1) | 93.1 ms (0) | 93.1 ms (9) |
+| Even, 2/s | 96.4 ms (0) | 105.6 ms (426) | 104.7 ms (176) | 94.6 ms (1) | 94.6 ms (1) | 94.4 ms (0) | 71.8 ms (545) |
+| One traveller | 93.8 ms (0) | 5.0 ms (4) | 8.1 ms (4) | 11.1 ms (4) | 11.1 ms (4) | 92.0 ms (0) | 4.8 ms (7) |
+| Drift round the world | 95.1 ms (0) | 18.1 ms (98) | 13.1 ms (4) | 14.7 ms (9) | 14.8 ms (9) | 92.9 ms (0) | 11.5 ms (219) |
+| Rush, 100/s | 81.5 ms (0) | 29.1 ms (1) | 29.1 ms (1) | 29.3 ms (2) | 31.7 ms (2) | 26.7 ms (0) | 27.5 ms (19) |
+| Round of five continents | 95.1 ms (0) | 79.6 ms (25) | 111.7 ms (27) | 113.9 ms (2) | 115.5 ms (2) | 93.1 ms (0) | 14.9 ms (43) |
+| Swings of 5 s and 2 s | 23.6 ms (0) | 14.7 ms (19) | 23.6 ms (0) | 25.0 ms (3) | 25.3 ms (3) | 22.4 ms (0) | 4.3 ms (27) |
+| Stays of random length | 47.0 ms (0) | 9.3 ms (37) | 20.1 ms (21) | 21.0 ms (17) | 21.4 ms (17) | 29.6 ms (0) | 3.6 ms (56) |
+| Swings of 0.25 s | 39.9 ms (0) | 44.5 ms (15) | 49.5 ms (13) | 38.0 ms (1) | 38.0 ms (1) | 35.9 ms (0) | 28.0 ms (19) |
+| Swings of 0.5 s | 39.8 ms (0) | 44.4 ms (13) | 45.2 ms (16) | 37.9 ms (1) | 37.9 ms (1) | 36.0 ms (0) | 15.3 ms (19) |
+| Swings of 1 s | 39.8 ms (0) | 45.2 ms (19) | 44.0 ms (17) | 37.8 ms (1) | 37.8 ms (1) | 35.9 ms (0) | 8.9 ms (19) |
+| Swings of 2 s | 39.5 ms (0) | 23.9 ms (19) | 25.3 ms (17) | 35.4 ms (2) | 35.7 ms (2) | 36.2 ms (0) | 5.7 ms (21) |
+| Swings of 4 s | 39.8 ms (0) | 13.1 ms (19) | 49.4 ms (19) | 24.5 ms (19) | 26.8 ms (19) | 36.0 ms (0) | 4.1 ms (25) |
+| Swings of 8 s | 39.8 ms (0) | 7.8 ms (19) | 25.9 ms (19) | 13.3 ms (19) | 14.5 ms (19) | 36.0 ms (0) | 3.3 ms (33) |
+| Swings of 30 s | 39.6 ms (0) | 4.0 ms (19) | 8.8 ms (19) | 5.4 ms (19) | 5.7 ms (19) | 36.2 ms (0) | 2.7 ms (39) |
 
-Seeds 102 and 103 agree to about a millisecond, except in the sparse or irregular traces, where
-Roost had 17.7 and 20.8 ms (shift at 2/s), 19.3 and 20.8 ms (drift), 9.3 and 16.4 ms (random
-stays).
+Following the recent majority wins where demand is clean. But it moves thousands of times under even
+demand, and each window has a period that defeats it.
 
-## The options
+| Switched off | With it | Without |
+|---|---|---|
+| A rush needs no wait | 24 ms to decide at 100/s, in the median | 1,214 ms |
+| Waiting out visits that would not pay | Swings cost 1.07 of the best fixed owner at worst | 1.90 |
+| A longer lead after strays | A tie between two continents: two moves at most | Six or more in 36 traces of 40 |
+| A rest after two moves | No round of 200 has three moves | 12 have |
+| A wait of 1.2 s, not 0.5 | The same, and a shift takes 1.2 s | 25 have, swings cost 1.13, and a shift takes 0.5 s |
 
-**Never move** is what the peers do. It is never terrible and never good.
+## On real processes
 
-**Follow the recent majority** wins by a few milliseconds where demand is clean, because it needs
-no convincing. Under even demand it moves 800 to 1,500 times in ten minutes and costs up to 32% more
-than staying. And each window has a period that defeats it: 57 ms against 36 for the 1 s window at
-stays of 1 s, 52 against 36 for the 5 s window at 4 s.
+`roost bench demand --rate 50 --seconds 60 --stays 0.25,1,1.5,3` on `world-30.json`, seeds 32 and 33, on one
+busy machine. Other changes since the release also cut latency, and so the ratios.
 
-**One rule: move when the expected saving passes a margin** (commit 63b1f15). Counts since demand
-began to favour a rival, a margin of a fifth of the distance or 1.5 ms, and patience that doubles
-after a move that did not pay. It broke three of our five promises at the first try: four moves for
-one shift at 5/s, two under even demand, and 31% over the best fixed owner in short swings.
+| | Release | Now |
+|---|---|---|
+| A rush, until its first near answer | 1.09 · 1.19 s | 0.25 · 0.34 s |
+| A shift | 1.05 · 1.06 s | 1.46 · 1.38 s |
+| A traveller's far requests | 6 · 6 | 3 · 4 |
+| Moves in a round of the continents | 2 · 2, and 4 with seed 31 | 1 · 2 |
+| Even swings over the best fixed owner, at worst | 1.07 · 1.11 | 1.03 · 1.06 |
+| Stays of 5 s and 2 s | 1.22 · 1.24 | 1.16 · 1.14 |
+| The most beyond the path within a second of a move | 151 · 168 ms | 24 · 16 ms |
 
-**Two rules** (chosen). *Follow* counts votes, not milliseconds: a request backs a rival if it would
-be a third quicker there, and backers must lead three to two. *Settle* uses milliseconds, over a
-large sample, once.
+## In the rough on-sale
+
+Near requests that missed 10 ms by `owner far` or `move`, in the simulator at 10,000/s for 60 s. *Before* is the commit
+before 679939f, with seed 21. *Now* has seed 23, and also later changes to paths and lookups.
+
+| % of writes, refusals, owner reads | Before | Now |
+|---|---|---|
+| `rough-30.json` | 0.87, 2.09, 0.13 | 0.19, 0.82, 0.05 |
+| 60 drawn sites | 0.47, 0.77, 0.14 | 0.20, 0.76, 0.05 |
+| `rough-240.json` | 0.66, 1.30, 0.17 | 0.29, 0.60, 0.07 |
+
+Each share of refusals is about ten requests. Much of what is left is the first round trip of a rush, and an
+overseas buyer's second request to a cold sale, which counts as near since nobody else has come for 10 s.
 
 ## What went wrong on the way
 
-- We took "never move" for the safe answer to fast swings. It is 11 to 12% worse than the best fixed
-  owner, since sites of one city differ by 17 ms across the ocean. So the object has to make one
-  small move within its city, and that is why *settle* exists.
-- Those same differences were the one rule's undoing. A tenth of the requests coming from far away
-  swamps a 1.5 ms margin with noise, so objects hopped next door, and each hop wiped their patience.
-- Judging whether a move paid at each new challenge was wrong: by the second swing back the object
-  had been in place for long enough to look well paid. It is judged at the first convincing one.
-- A one-second sample of two regions that take turns often shows 70% for one of them. Settling on
-  it crossed the ocean at the worst moment, and cost 12% at stays near 0.8 s. Now a sample moves an
-  object far only if no region has a majority.
-- A fixed lead is reached by chance in the end. With steady demand split evenly between two cities,
-  the simulator saw the object cross the ocean within five minutes in six seeds of ten. The lead now
-  grows with the logarithm of the challenges lost. That first made a real shift at 5/s take over
-  10 s, as three strays in a row looked like much doubt, so doubt now averages 25 requests, not 10.
+- **Two requests are one buyer.** At first two from one site moved a new object, which suits a cart whose
+  first write was a stray. The model's requests are independent, so it saw no harm. But a hold and its
+  purchase took cold sales overseas, and the smooth on-sale's p99.9 went from under 9 ms to 70 and 110.
+  It now takes three, and one for each site that uses the object, and the p99.9 is as it was.
+- **A move in one step can strand an object** in the channel to a shard that has no quorum. So a gateway
+  says whether its site can commit, and without that the target is invited. Asking this of a member of the
+  target's shard was too strict: in a metro of eight, one rush in twelve took 355 ms, not 175.
+- A read that was sent twice during a failover counted twice, and moved its object.
+- Settling in the middle of a visit lost the lesson of that visit, and swings cost 1.18.
+- A rush's first requests counted against it once a stray had ended its challenge.
 
-Why one bad move is the most that steady swings can cause: following costs the share
-*delay / stay* of far requests, and staying costs a half. So a move pays if demand stays for longer
-than the object took to come. When one does not, the object waits for one and a half such visits,
-which the next visit cannot outlast.
+## Fleeing slow links did not pay
 
-## The swing test, checked
+When a site's links to both its neighbours are slow, an owner next door is quicker. Commit 27e59a0 moves a busy
+object when two followers are late. Near writes that missed avoidably on `rough-30.json` at 4,000/s, seeds 11 to 13:
 
-The swing test was first written for 20 requests/s with Poisson arrivals, failed, and was narrowed to
-200/s and steadier arrivals. To see whether that hid a fault, we gave the same traces to an *ideal
-fixed* owner, which knows the pattern and starts at its best site. Cells are the worst of 200 seeds
-over the best fixed owner in hindsight, with Poisson arrivals (20 seeds for the last).
+| | All causes, % | By a slow link | By a far owner |
+|---|---|---|---|
+| Staying | 3.86 · 2.81 · 1.32 | 3.21 · 2.30 · 1.38 | 0.14 · 0.11 · 0.13 |
+| Fleeing | 3.88 · 2.78 · 1.25 | 3.19 · 2.22 · 1.39 | 0.14 · 0.11 · 0.13 |
+| Fleeing, and staying away for 7 s | 3.83 · 2.65 · 1.25 | 2.68 · 1.63 · 1.37 | 0.60 · 0.60 · 0.12 |
 
-| Stays of 0.25 s | 10/s | 50/s | 200/s | 1,000/s |
-|---|---|---|---|---|
-| Ideal fixed owner | 2.04 | 1.47 | 1.13 | 1.02 |
-| Roost, then | 2.22 | 1.58 | 1.23 | 1.13 |
-
-So the narrowing was sound: in a short trace one side sends more by luck, and only hindsight knows
-which. But the gap between the rows is ours. Traces with random moments and equally many requests in
-each stay, between any two continents, take that luck out. They showed three faults.
-
-- **A hop next door made the object deaf to a real shift.** A move that saves 2 ms takes long to
-  convince, so it is easily judged not to have paid, and its patience then applied to oceans too. A
-  challenge from next door also counted as the end of a far move's good. Stays of 10 s were never
-  followed, and in one trace a shift waited 47 s. Hops and far moves are now judged apart.
-- **Settling asked for 2 ms,** which is 6% of a mean of 36. It now asks for 1 ms and 2.5%.
-- **A move counted as paid at 1.2 times its delay,** which leaves too little for the move itself.
-  At 1.4, stays of random length cost 4% more (20.7 against 19.9 ms over 200 seeds).
-
-| Worst of 200 seeds, any two continents | 10/s | 20/s | 50/s | 100/s | 1,000/s |
-|---|---|---|---|---|---|
-| Stays of 0.25 to 3 s, before | 1.14 | 1.11 | 1.09 | 1.08 | 1.07 |
-| Stays of 0.25 to 3 s, after | 1.14 | 1.11 | 1.07 | 1.07 | 1.06 |
-| Stays of 10 s, before | 1.07 | 1.11 | 1.03 | 0.24 | 0.93 |
-| Stays of 10 s, after | 0.37 | 0.30 | 0.26 | 0.24 | 0.24 |
-
-Waiting twice a visit after an unpaid move, and not one and a half times, helped a little at 5 and
-10/s, and took two of five traces of random stays from 15 to 27 ms and from 9 to 13.
-
-The tests now also hold each such trace at 50/s to a tenth, and Poisson traces at 5 to 20/s on average.
+From its refuge the object cannot see the slow links, so it came back within 100 ms. Kept away, it missed as often by
+distance. At a real peak a busy sale is also far too large to copy for a fault of seconds. Handing over the shard's lead
+would copy nothing, and is untried.
 
 ## What it misses
 
-A single trace at 20/s or less can still cost 11 to 14% more than the best fixed owner, and up to 19%
-at 5/s. Twenty short swings are over before the object has the 48 requests that it settles on, and a
-poor site in the right city costs a tenth by itself. Settling sooner would move objects on noise.
-
-The caution costs the lone traveller four far requests after each journey, where the majority rule
-pays one or two.
+- **Lopsided swings** cost 1.10 to 1.15 of the best fixed owner when one side stays for a tenth or two fifths as long. When the
+  other side has 60% in stays of a third of a second, twenty swings are over before the object is sure, and cost 1.6. The release had 2.2, 1.2 and 1.5.
+- At 10 requests/s one trace of even swings can cost 1.19, where the release's worst was 1.11.
+- A new object's first requests may agree by chance. Under even demand, 9 in 100 then move twice, where none did.
+- At 20 requests/s a tenth of rushes take over 350 ms to be recognised.
+- Stays of 2 to 3 s are sat out, where the release followed them and saved a fifth. A round with 2 s on each continent makes up to four moves.
+- An object that has been idle, or has a new leader, remembers no demand, and is as easily drawn as a new one.
 
 ## Copying more gently did not help
 
@@ -142,12 +149,11 @@ copy's CPU. Once the store wrote its tables in slices it was 2.9 to 4.8 ms in fi
 **A gateway that nobody told.** One run had a request 76 ms beyond its path. The simulator, with the
 same traffic, showed one of 70: it entered at the *new owner's* node, whose cache still named the old
 one, and crossed the ocean twice. A gateway learned only from replies, and one with 40 requests a
-second has none at the cut-over about one time in twenty. Now the source tells every gateway that it
-answered during the copy. That also spares a lone traveller one far request after each move.
+second has none at the cut-over about one time in twenty. Now the source tells every site that has used the object. That also spares a lone traveller one far request after each move.
 Checking the gateway's own replicas would need no letter, but costs every far request a lookup and
 helps only members.
 
 **The map.** Sites of one city differ by up to 17 ms across the ocean. The path of a request that
 meets a cut-over is counted through both owners and back, but the answer takes the new owner's own
 link, which may be that much longer. It is most of the figure at a cut-over, and leaves little of the
-20 ms. Funnels for a crowded owner add their detour to every far request, moving or not.
+20 ms.
