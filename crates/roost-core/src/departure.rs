@@ -12,12 +12,9 @@ pub struct Departure {
 }
 
 impl Departure {
-    pub fn is_busy(&self, now: Instant, peer: NodeId) -> bool {
-        self.busy_until.get(&peer).is_some_and(|&until| now < until)
-    }
-
     /// `None` if a packet to the peer need not wait for it.
     pub fn awaited_by(&self, now: Instant, peer: NodeId) -> Option<Instant> {
-        (now < self.at && self.is_busy(now, peer)).then_some(self.at)
+        let is_busy = || self.busy_until.get(&peer).is_some_and(|&until| now < until);
+        (now < self.at && is_busy()).then_some(self.at)
     }
 }

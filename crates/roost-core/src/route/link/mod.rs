@@ -338,7 +338,8 @@ impl Links {
         // A detour is late enough as it is.
         let is_paced = path == Path::Direct || !is_network_full && path == table.planned(cx);
         // A paused link's parcel stays open, so that round trips do not count the pause.
-        let pause_ends = self.pacer.pause_ends(path.relay().unwrap_or(peer)).filter(|_| is_paced);
+        let pause_ends =
+            self.pacer.pause_ends(cx, path.relay().unwrap_or(peer)).filter(|_| is_paced);
         if pause_ends.is_none() {
             entry.link.flush(cx, entry.has_ride, &mut self.shared);
         }

@@ -42,12 +42,10 @@ pub(super) struct Pacer {
     links: Map<NodeId, Pace>,
     /// Exactly the peers for which something is held.
     waiting: Vec<NodeId>,
+    /// When the first of those may send, as of the last flush.
+    wake_at: Option<Instant>,
     /// The end of the time that packets have taken up.
     taken_until: Instant,
-    /// When busy links may next send.
-    departure: Instant,
-    /// Of the flush in progress, or else of the last.
-    flushed_at: Instant,
 }
 
 #[derive(Default)]
@@ -55,49 +53,39 @@ struct Pace {
     sent_at: Instant,
     /// Between its packets, smoothed.
     interval: Option<Duration>,
-    busy_until: Instant,
     /// For a full network.
     paused_until: Instant,
-    is_network_full: bool,
     held: Vec<PeerMessage>,
 }
 
 impl Pacer {
     /// When the link may send again, unless it may in this flush.
-    pub fn pause_ends(&self, peer: NodeId) -> Option<Instant> {
-        self.links.get(&peer)?.pause_ends(self.flushed_at, self.departure)
+    pub fn pause_ends(&self, cx: &Context, peer: NodeId) -> Option<Instant> {
+        self.long_pause_ends(cx, peer).max(cx.departure.awaited_by(cx.now.instant, peer))
     }
 
     /// Takes the outputs that are for paused peers, and gives back those whose pause has ended.
     pub fn hold_and_release(&mut self, cx: &mut Context) {
-        let (now, me) = (cx.now.instant, cx.me);
-        self.flushed_at = now;
-        let Self { links, waiting, departure, .. } = self;
-        let must_wait = |links: &Map<NodeId, Pace>, output: &Output| {
-            let Output::Send(peer, message) = output else { return false };
-            let Some(pace) = links.get(peer) else { return false };
-            // What is relayed has waited once already, on a way that is longer than it should be.
-            let is_relayed = matches!(message, PeerMessage::Route(packet) if packet.from != me);
-            pace.pause_ends(now, *departure).is_some() && (pace.is_network_full || !is_relayed)
-        };
-        let taken: SmallVec<[_; 4]> =
-            cx.outputs.extract_if(.., |output| must_wait(links, output)).collect();
+        let mut outputs = std::mem::take(&mut cx.outputs);
+        let taken: SmallVec<[_; 4]> = outputs.extract_if(.., |it| self.must_wait(cx, it)).collect();
+        cx.outputs = outputs;
         for output in taken {
             let Output::Send(peer, message) = output else { unreachable!("only these wait") };
-            let pace = links.get_mut(&peer).expect("only known links pause");
+            let pace = self.links.entry(peer).or_default();
             if pace.held.is_empty() {
-                waiting.push(peer);
+                self.waiting.push(peer);
             }
             pace.hold(message);
         }
+        let mut waiting = std::mem::take(&mut self.waiting);
         waiting.retain(|&peer| {
-            let pace = links.get_mut(&peer).expect("only known links pause");
-            let is_paused = pace.pause_ends(now, *departure).is_some();
+            let is_paused = self.pause_ends(cx, peer).is_some();
             if !is_paused {
-                pace.release(cx, peer);
+                self.links.entry(peer).or_default().release(cx, peer);
             }
             is_paused
         });
+        self.waiting = waiting;
     }
 
     /// Pauses the links on which packets are leaving. If the network's queue is too long by any
@@ -107,13 +95,14 @@ impl Pacer {
         let (mut is_any_busy, mut congested) = (false, Vec::new());
         for &peer in &peers {
             let pace = self.links.entry(peer).or_default();
-            if pace.is_network_full && now < pace.paused_until {
+            if now < pace.paused_until {
                 continue;
             }
-            pace.on_packet(now, excess);
-            cx.departure.busy_until.insert(peer, pace.busy_until);
-            is_any_busy |= now < pace.busy_until;
-            congested.extend(pace.is_network_full.then_some(peer));
+            let is_busy = pace.on_packet(now);
+            cx.departure.busy_until.insert(peer, if is_busy { now + QUIET } else { now });
+            is_any_busy |= is_busy;
+            pace.paused_until = now + excess * GAIN;
+            congested.extend((!excess.is_zero()).then_some(peer));
             if !pace.held.is_empty() {
                 pace.release(cx, peer);
                 self.waiting.retain(|&other| other != peer);
@@ -121,31 +110,42 @@ impl Pacer {
         }
         let taken_until = self.taken_until.max(now) + SPACING * peers.len() as u32;
         self.taken_until = taken_until.min(now + LONGEST_WAIT);
-        if is_any_busy && self.departure <= now {
-            (self.departure, cx.departure.at) = (self.taken_until, self.taken_until);
+        if is_any_busy && cx.departure.at <= now {
+            cx.departure.at = self.taken_until;
         }
+        let ends = self.waiting.iter().map(|&peer| self.pause_ends(cx, peer).unwrap_or(now));
+        self.wake_at = ends.min();
         congested
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.waiting.iter().map(|&peer| self.pause_ends(peer).unwrap_or(self.flushed_at)).min()
+        self.wake_at
+    }
+
+    fn long_pause_ends(&self, cx: &Context, peer: NodeId) -> Option<Instant> {
+        Some(self.links.get(&peer)?.paused_until).filter(|&ends| cx.now.instant < ends)
+    }
+
+    fn must_wait(&self, cx: &Context, output: &Output) -> bool {
+        match output {
+            // What is relayed has waited once already, on a way that is longer than it should be.
+            Output::Send(peer, PeerMessage::Route(packet)) if packet.from != cx.me => {
+                self.long_pause_ends(cx, *peer).is_some()
+            }
+            Output::Send(peer, _) => self.pause_ends(cx, *peer).is_some(),
+            _ => false,
+        }
     }
 }
 
 impl Pace {
-    fn pause_ends(&self, now: Instant, departure: Instant) -> Option<Instant> {
-        let departure = if now < self.busy_until { departure } else { now };
-        Some(self.paused_until.max(departure)).filter(|&ends| now < ends)
-    }
-
-    fn on_packet(&mut self, now: Instant, excess: Duration) {
+    /// Returns whether the link is busy.
+    fn on_packet(&mut self, now: Instant) -> bool {
         let gap = now - std::mem::replace(&mut self.sent_at, now);
         let usual = self.interval.filter(|_| gap < QUIET);
         let interval = usual.map_or(QUIET, |usual| (usual * (MEMORY - 1) + gap) / MEMORY);
         self.interval = Some(interval);
-        self.busy_until = if interval < BUSY_INTERVAL { now + QUIET } else { now };
-        self.paused_until = now + excess * GAIN;
-        self.is_network_full = !excess.is_zero();
+        interval < BUSY_INTERVAL
     }
 
     fn hold(&mut self, message: PeerMessage) {
@@ -185,29 +185,25 @@ fn is_pressing(message: &PeerMessage) -> bool {
 mod tests {
     use super::*;
 
-    /// Sends packets so many microseconds apart. Returns how long the link must then wait, on a
-    /// node whose next departure is as late as can be.
-    fn wait_after(pace: &mut Pace, packets: u32, micros: u64) -> Duration {
-        for _ in 0..packets {
-            pace.on_packet(pace.sent_at + Duration::from_micros(micros), Duration::ZERO);
-        }
-        let now = pace.sent_at;
-        pace.pause_ends(now, now + LONGEST_WAIT).map_or(Duration::ZERO, |ends| ends - now)
+    /// Sends packets so many microseconds apart, and says whether the link is then busy.
+    fn send(pace: &mut Pace, packets: u32, micros: u64) -> bool {
+        let gap = Duration::from_micros(micros);
+        (0..packets).fold(false, |_, _| pace.on_packet(pace.sent_at + gap))
     }
 
     #[test]
-    fn a_quiet_link_never_waits_even_in_a_burst() {
+    fn a_link_is_quiet_under_a_light_load_and_in_a_burst() {
         let mut pace = Pace::default();
-        assert_eq!(wait_after(&mut pace, 1000, 2000), Duration::ZERO);
-        assert_eq!(wait_after(&mut pace, 1, 50_000), Duration::ZERO);
-        assert_eq!(wait_after(&mut pace, 16, 10), Duration::ZERO);
+        assert!(!send(&mut pace, 1000, 2000));
+        assert!(!send(&mut pace, 1, 50_000));
+        assert!(!send(&mut pace, 16, 10));
     }
 
     #[test]
-    fn a_busy_link_waits_for_the_departure_until_it_falls_quiet() {
+    fn a_link_is_busy_under_a_steady_load_until_it_falls_silent() {
         let mut pace = Pace::default();
-        assert_eq!(wait_after(&mut pace, 50, 500), LONGEST_WAIT);
-        let later = pace.sent_at + Duration::from_millis(10);
-        assert_eq!(pace.pause_ends(later, later + LONGEST_WAIT), None);
+        assert!(send(&mut pace, 50, 500));
+        assert!(send(&mut pace, 1, 3000));
+        assert!(!send(&mut pace, 1, 10_000));
     }
 }
