@@ -36,6 +36,18 @@ class Placements:
         self.expect("birth", self.bear(f"@{named}"), [named])
         self.expect("birth", self.bear(f"@{named}", hinted), [hinted])
 
+    def try_births_of_reserved_ids(self, far_node: Node) -> None:
+        """A read or a refusal from afar does not decide where the object is born."""
+        for _ in range(3):
+            read, refused = unique("register/placed-"), unique("register/placed-")
+            for touch in (
+                Call(read, "get", {}, "read"),
+                Call(refused, "cas", {"expect": "never", "value": unique("v")}, "write"),
+            ):
+                self.user.send(touch, far_node)
+                self.user.insist(put(touch.target))
+                self.expect("birth", touch.target, [self.user.home.site])
+
     def try_a_move(self, site: str) -> None:
         register = self.bear()
         self.cluster.move(register, site)
@@ -56,7 +68,9 @@ def try_from_every_node(cluster: Cluster) -> None:
         trials, here = Placements(cluster, node), sites.index(node.site)
         trials.try_births(named=sites[here - 1], hinted=sites[here - 2])
         trials.try_a_move(sites[here - 3])
-        trials.try_demand("lon1" if region_of(node.site) == "nyc" else "nyc1")
+        far_site = "lon1" if region_of(node.site) == "nyc" else "nyc1"
+        trials.try_births_of_reserved_ids(next(it for it in cluster.nodes if it.site == far_site))
+        trials.try_demand(far_site)
 
     with ThreadPoolExecutor(16) as pool:
         list(pool.map(try_from, cluster.nodes))

@@ -85,6 +85,7 @@ class Run:
         return [
             *(self.user(site, n).act for n, site in zip(range(USERS), cycle(self.homes))),
             *(partial(self.user(site, "born").race_to_give_birth, births) for site in self.homes),
+            *(self.user(site, "reserved").race_for_a_reserved_id for site in self.homes),
             *[self.move_something] * 2,
             Pantry(hands, self.seed).turn_a_stretch_over,
         ]

@@ -147,3 +147,17 @@ class User:
         if turn % 2:
             self.send(shared.setdefault(log, Call(log, "append", {"value": log}, "write", log)))
         self.send(append(log))
+
+    def race_for_a_reserved_id(self) -> None:
+        """All sites read a new id or are refused by it, so that it is reserved and drawn about.
+
+        Then, or meanwhile, each tries to be the first to write it.
+        """
+        time.sleep(BIRTH_EVERY_S - now() % BIRTH_EVERY_S)
+        register = f"register/reserved-{round(now() / BIRTH_EVERY_S)}"
+        for _ in range(self.dice.randint(2, 4)):
+            time.sleep(self.dice.random() / 4)
+            refused = Call(register, "cas", {"expect": "never", "value": unique("v")}, "write")
+            self.send(self.dice.choice([Call(register, "get", {}, "read"), refused]))
+        self.write(register, "cas", expect=None, value=unique("v"))
+        self.read(register, "get")
