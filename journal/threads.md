@@ -62,3 +62,19 @@ and TLS are about 5% of a busy driver, and applying entries 7%, so neither would
 | Comparing short keys by words (`e99a628`) | `memcmp` was 5% of a hot owner's driver. Kept, but not timed by itself |
 
 Shape B had also lost 28% to reservations of ids whose registrar was near, which `763713f` ended.
+
+## Where it ended
+
+At `5c9550c`, in turn with the release. That has the commit in three hops and the new placement, and no longer holds a crowded batch open.
+
+| | The release | Now | |
+|---|---|---|---|
+| Peak, for each core | 3,788 with four nodes a site, 7,389 with one | 7,264 · 7,170, with no worker | 1.9 times, and the target is 3 |
+| Its p99 | 30.1 and 13.6 | 11.8 · 10.4 | |
+| Triple, p50 and p99 | | 14.3, 2,527 · 15.4, 3,373, with two workers and a full driver | Missed |
+| Shape B, for each core | 15,546 · 12,886 | 8,878 · 9,885 · 9,130, with no worker | A third lower |
+| An idle node of 240 | | 25 MiB, 6 threads, 0.4% of a core | |
+
+Shape B now takes 700 packets and 250 syncs for 1,000 requests, against 335 and 100. I suspect the end of the held batch (`521f15b`), but did
+not isolate it. Nor did I find why triple's p99 rose from 22 ms: it was already 1.7 s at `20d84dc`, with the first limit for workers.
+On this machine neither the release nor any arrangement kept up with 100,000 writes/s to one object, since the driver was full.
