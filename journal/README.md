@@ -60,5 +60,6 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [baseline](baseline.md) | The first commit that did the whole job, and its figures |
 | [per-core-cost](per-core-cost.md) | What a request costs, and each attempt to lower it |
 | [one-core-each](one-core-each.md) | A busy node claims a core; the allocator; and the seven wrong guesses before that |
+| [pacing](pacing.md) | Busy links send together, the simulator pays for its work, and why that saved packets but little CPU |
 | [threads](threads.md) | Clients move to worker threads when rounds grow long; the arrangements that lost, and what was deleted |
 | [separate-machines](separate-machines.md) | Second copies get a budget: a congestion collapse, and what else only 240 real machines showed |
