@@ -53,9 +53,13 @@ The pause on long links also hid a fault. An object that was deleted and created
 reads: for over 2 s in 29 of 30 seeds without the pause, and for 0.7 to 1.8 s with it. A shard now remembers which objects a chasing
 request has missed, and does not send those off in one record.
 
-The open entry replaced the driver's rule for a [crowded node](per-core-cost.md#keeping-a-batch-open-kept). One object's 4,000 writes in 0.4 s
-made 4,000 entries, and now make under 2,200. In overload it gave 6 to 8% more for each core. The closed-loop register load, for which that rule
-was made, has not been timed again. Late followers, links' acknowledgements and news of commits still have their own waits for a ride.
+With the open entry, one object's 4,000 writes in 0.4 s make under 2,200 entries, where they made 4,000. In overload it gave 6 to 8% more
+for each core. Late followers, links' acknowledgements and news of commits still have their own waits for a ride.
+
+**It does not replace the driver's rule for a [crowded node](per-core-cost.md#keeping-a-batch-open-kept).** I thought that it would, and deleted the rule
+(`521f15b`). The closed-loop register load then gave 8,900 to 9,900 requests/s for each core against the release's 12,900 and 15,500, with
+twice the packets. Other changes lay between the two, but a departure waits 0.6 ms at most and the rule 3 ms, so the rule is back. The real
+figures above were taken without it.
 
 ## The core's share
 

@@ -21,8 +21,6 @@ each of those. On these virtual machines waking an idle core is dear.
 
 ## Keeping a batch open: kept
 
-Since replaced by [pacing](pacing.md).
-
 A batch used to end whenever the node had looked at all that was waiting, which was every 10 to 12
 requests. Now a crowded node answers its reads and goes round again before it sends anything, for as
 long as each round brings more requests. It never sleeps on an open batch, so it adds no wait when

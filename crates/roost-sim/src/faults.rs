@@ -14,7 +14,7 @@ use crate::{Sim, trace};
 pub struct Hazards {
     /// A turn takes up to 2.5 s, while its node carries on.
     pub slow_turn: f64,
-    /// A node cuts its turns short, or waits for a departure as if its links were busy.
+    /// A node cuts its turns short, leaves its batch open, or acts as if its links were busy.
     pub held_batch: f64,
     /// A write takes up to 0.6 s to reach the disk.
     pub slow_write: f64,

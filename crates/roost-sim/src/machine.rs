@@ -64,6 +64,8 @@ pub struct Process {
     unsent: Vec<Output>,
     /// The earliest [`Event::Wake`] on the agenda.
     wake_planned: Duration,
+    /// It has left a batch open.
+    owes_flush: bool,
     idle_steps: u32,
 }
 
@@ -173,6 +175,7 @@ impl Sim {
             busy_until: self.now,
             unsent: Vec::new(),
             wake_planned: Duration::MAX,
+            owes_flush: false,
             idle_steps: 0,
         });
         self.plan_wake(id);
@@ -216,7 +219,7 @@ impl Sim {
         let machine = &self.machines[id.0 as usize];
         let process = machine.process.as_ref().filter(|process| !process.paused)?;
         let is_idle = process.inbox.is_empty() && process.unsent.is_empty();
-        let wanted = match is_idle {
+        let wanted = match is_idle && !process.owes_flush {
             true => machine.clock.time_of(process.node.wake_at()),
             false => self.now,
         };
@@ -245,10 +248,15 @@ impl Sim {
         let Some(process) = &mut self.machines[id.0 as usize].process else { return };
         let mut outputs = Vec::new();
         let is_held = self.dice.chance(self.hazards.held_batch);
-        if is_held {
-            process.node.delay_departure(now.instant + us(self.dice.u64(10..2000)));
+        process.owes_flush = is_held && self.dice.bool();
+        if process.owes_flush {
+            process.node.flush_answers(now, &mut outputs);
+        } else {
+            if is_held {
+                process.node.delay_departure(now.instant + us(self.dice.u64(10..2000)));
+            }
+            process.node.flush(now, &mut outputs);
         }
-        process.node.flush(now, &mut outputs);
         let longest_us = if is_held { 1000 } else { 100 };
         work.writes = process.node.context().counters.writes - writes_before;
         work.count(&outputs);
@@ -256,7 +264,8 @@ impl Sim {
         let took = self.cpu_costs.map(|costs| costs.of_driver(&work));
         process.busy_until = self.now + took.unwrap_or_else(|| us(self.dice.u64(10..longest_us)));
         let idle = !worked && outputs.is_empty() && process.node.wake_at() <= now.instant;
-        process.idle_steps = if idle { process.idle_steps + 1 } else { 0 };
+        let has_flushed = u32::from(!process.owes_flush);
+        process.idle_steps = if idle { process.idle_steps + has_flushed } else { 0 };
         assert!(process.idle_steps < MAX_IDLE_STEPS, "node {id} spins");
         let is_doomed = process.doomed_in == Some(0);
         process.doomed_in = process.doomed_in.map(|steps| steps.saturating_sub(1));

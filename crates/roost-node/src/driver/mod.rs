@@ -5,6 +5,7 @@
 //! number of clients can keep a heartbeat waiting.
 
 mod affinity;
+mod batch;
 mod cores;
 mod in_cluster;
 mod inbox;
@@ -16,6 +17,7 @@ mod usage;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use batch::Batch;
 use cores::Cores;
 use foldhash::HashMap;
 pub use inbox::{Event, Inbox};
@@ -48,6 +50,7 @@ pub struct Driver {
     cores: Cores,
     clients: HashMap<ClientId, oneshot::Sender<Response>>,
     next_client: u64,
+    batch: Batch,
     /// The round has left the runtime to run turns, and is yet to end.
     is_mid_round: bool,
     /// The core has nothing to do before this, unless it is told something.
@@ -74,6 +77,7 @@ impl Driver {
             cores: Cores::default(),
             clients: HashMap::default(),
             next_client: 0,
+            batch: Batch::default(),
             is_mid_round: false,
             core_due: Instant::default(),
             events: Vec::new(),
@@ -132,6 +136,7 @@ impl Driver {
         match event {
             Event::Input(input) => core.handle(now, input),
             Event::Request(request, client) => {
+                self.batch.on_request(now.instant);
                 self.next_client += 1;
                 self.clients.insert(ClientId(self.next_client), client);
                 core.handle(now, Input::Request(ClientId(self.next_client), request));
@@ -148,9 +153,14 @@ impl Driver {
     fn end_round(&mut self, core: &mut Node) {
         self.cores.count_round(self.next_client + core.context().counters.turns);
         let now = clock::now();
-        self.node.shared().metrics.batches.add(1);
-        core.flush(now, &mut self.outputs);
-        self.core_due = core.wake_at();
+        self.core_due = if self.batch.stays_open(now.instant) {
+            core.flush_answers(now, &mut self.outputs);
+            now.instant
+        } else {
+            self.node.shared().metrics.batches.add(1);
+            core.flush(now, &mut self.outputs);
+            core.wake_at()
+        };
         clock::follow(core.context().now);
         for output in self.outputs.drain(..) {
             match output {
