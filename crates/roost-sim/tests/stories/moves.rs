@@ -213,21 +213,26 @@ fn chunks_that_only_wait_for_a_commit_are_not_sent_again() {
 
 #[test]
 fn a_request_catches_up_with_an_object_that_is_born_again_wherever_it_comes() {
-    let mut sim = Sim::new(Seed(7));
-    let register = Object::new(Class::Register, "restless");
-    let (ends, bystander) = (["nyc1", "lon1"].map(|site| sim.node(site)), sim.node("nyc3"));
-    sim.demand_answers_but_from(&[]);
-    let mut reads = Vec::new();
-    for round in 0..300 {
-        for gateway in ends {
-            sim.begin(gateway, Ask::new(&register, Call::Delete));
-            sim.begin(gateway, Ask::new(&register, Call::Put { value: round }));
+    for seed in 0..30 {
+        let mut sim = Sim::new(Seed(seed));
+        let register = Object::new(Class::Register, "restless");
+        let (ends, bystander) = (["nyc1", "lon1"].map(|site| sim.node(site)), sim.node("nyc3"));
+        sim.demand_answers_but_from(&[]);
+        let mut reads = Vec::new();
+        for round in 0..100 {
+            for gateway in ends {
+                sim.begin(gateway, Ask::new(&register, Call::Delete));
+                sim.begin(gateway, Ask::new(&register, Call::Put { value: round }));
+            }
+            reads.push(sim.begin(bystander, Ask::new(&register, Call::Get)));
+            sim.run_for(ms(20));
+            if let Some(nth) = round.checked_sub(50) {
+                assert!(
+                    sim.poll(reads[nth as usize]).is_some(),
+                    "read {nth} has chased it for 1 s"
+                );
+            }
         }
-        reads.push(sim.begin(bystander, Ask::new(&register, Call::Get)));
-        sim.run_for(ms(20));
-        if let Some(nth) = round.checked_sub(50) {
-            assert!(sim.poll(reads[nth as usize]).is_some(), "read {nth} has chased it for 1 s");
-        }
+        sim.finish();
     }
-    sim.finish();
 }
