@@ -157,7 +157,8 @@ deleted and created by turns, and each creation sent it to a birthplace: 32 move
 as the requests that are forwarded behind it. So they arrived together, the next creation in the queue sent the hall on, and the rest of the
 queue was forwarded again. Moves by invitation had hidden this, since the object serves while it waits for the answer. An object now takes
 that slower way if a request in its queue has been forwarded twice. Once would not do, since the registrar forwards every cold request. The
-rule is in the move itself, so it holds for reservations and rushes too.
+rule is in the move itself, so it holds for reservations and rushes too. That was half of the fix, and its story passed by the luck of its one seed: requests
+that trail the object by a moment are never in its queue. A shard now also remembers for a second which objects such requests have missed there, and the story has thirty seeds.
 
 **Seed 213742 at `e2f96ce`: a leader's time was 1,135 ms behind.** Its wall clock had stepped back by that much, and it had rightly kept its
 own time. Then two peers' messages came a second late. A late message looks like a clock that is behind, so both vouched for the wrong clock,
@@ -166,8 +167,14 @@ restarts with a wrong clock came only as close as the slowest reading of a major
 prove, if most allow that. Dropping slow readings would have been simpler, but after a power cut they may be the ones that outvote two wrong clocks.
 
 The check of leaders' times excuses one whose shard has too few members left to outvote two wrong clocks. It counted lost nodes and wrong clocks
-over the whole cluster, so it also excused leaders whose own five were all there. It now counts each shard's voters.
+over the whole cluster, so it also excused leaders whose own five were all there. It now counts the right clocks among each shard's voters. At first
+it counted only their wrong ones too, and seed 770016366 at `9778d8f` failed it: two of six nodes were lost, and after a power cut the other four were evenly split.
+One shard's three were two to one, but a node has one time for all its shards, and rightly took the earlier.
 
 **Seeds 236363 and 236874 at `33041c6`: a link's own assertion.** A link had given its peer up, still heard it, and joined in its hedge. Then the
 connection broke. The link forgot which start of the peer it had been speaking to, but only falling silent ended a hedge, and it was silent
 already. Its next parcel would have gone by two paths to whichever start was there. A broken connection now always ends the hedge.
+
+**A limit that is still wrong.** With faults and worlds drawn more harshly than usual, one seed failed with "a busy log does not move". Its two repairs had taken
+four minutes, and the log had grown to 6 GiB at full scale, where the limit of 600 s assumes 4. The copy never stalled: 22 MiB a second, against 11 of writes, and it ended about
+a minute late. A limit of 10 s and 150 s for each GiB passed that seed but failed at least seven of 400 floods, which we have not traced. So the limit stands, and a long run may meet it.

@@ -124,10 +124,13 @@ impl Sim {
     /// Members that all start afresh have only their wall clocks, and those that are left of a shard
     /// may be too few to outvote the wrong ones. In a tie, none goes ahead.
     fn cannot_know_time(&self, id: NodeId, is_behind: bool) -> bool {
+        let (wrong, is_left) =
+            (&self.wall_clocks.ever_wrong, |it: NodeId| self.map.node(it).state != NodeState::Gone);
+        // A node has one time for all its shards, so a wrong clock in another has a say too.
+        let against = wrong.iter().filter(|&&it| is_left(it)).count();
         let is_undecided = |voters: &Vec<NodeId>| {
-            let left = voters.iter().filter(|&&it| self.map.node(it).state != NodeState::Gone);
-            let vote = |it| if self.wall_clocks.ever_wrong.contains(it) { -1 } else { 1 };
-            left.map(vote).sum::<i32>() < i32::from(is_behind)
+            let right = voters.iter().filter(|&&it| is_left(it) && !wrong.contains(&it)).count();
+            right < against + usize::from(is_behind)
         };
         self.core(id).is_some_and(|node| {
             let mut led = self.statuses(id).into_iter().filter(|it| node.shards().leads(it.shard));

@@ -31,3 +31,8 @@ fn slowed_writers_do_not_rush_into_one_entry_that_outgrows_the_backlog() {
 fn four_members_whose_clocks_are_evenly_split_after_a_power_cut_serve() {
     run_seed(Seed(3396));
 }
+
+#[test]
+fn a_leader_serves_whose_peers_clocks_are_evenly_split_only_over_all_its_shards() {
+    run_seed(Seed(770_016_366));
+}
