@@ -2,12 +2,20 @@
 
 import time
 
+from cluster import sites_of
 from record import Whereabouts
 
 from . import data_folders
 from .stage import Stage
 
 REPAIR_S = 16
+SIBLINGS_GIVEN_UP_S = 4
+
+
+def give_repair_time(stage: Stage) -> None:
+    """A leader tries a dead member's siblings before it turns to another site."""
+    has_siblings = len(stage.cluster.nodes) > len(sites_of(stage.cluster.nodes))
+    time.sleep(REPAIR_S + SIBLINGS_GIVEN_UP_S * has_siblings)
 
 
 def outlast_repair(stage: Stage) -> None:
@@ -15,7 +23,7 @@ def outlast_repair(stage: Stage) -> None:
     cluster, (first, second, third) = stage.cluster, stage.neighbours(3)
     cluster.kill(first + second)
     stage.ride_out(first + second)
-    time.sleep(REPAIR_S)
+    give_repair_time(stage)
     cluster.kill(third)
     stage.ride_out(first + second + third)
     data_folders.swap(first)
@@ -35,7 +43,7 @@ def lose_a_confined_copy(stage: Stage) -> None:
     with stage.repeating(lambda user: user.read(log, "read"), [outsider]):
         cluster.kill(site)
         stage.ride_out(site)
-        time.sleep(REPAIR_S)
+        give_repair_time(stage)
     holders = [node.site for node in cluster.nodes if data_folders.holds(node, secret)]
     stage.record.whereabouts.append(Whereabouts("confinement", log, allowed, holders))
     cluster.start(site)
