@@ -126,12 +126,44 @@ Two failures were the audit's own:
 The payment server now declines a refunded reference even under a key that it once approved, as Larkspur's manual says. A restore
 needs that: the old cluster may have refunded an order that the restored one is still charging.
 
+## After the work on speed
+
+These runs are of `9778d8f`, which has reserved ids, the commit in three hops, planned paths, pacing and worker threads. Every
+site now also reads a new id or is refused by it, and then races to write it first. All runs shared 32 cores with the simulator.
+
+| Run | Seed | Result |
+|---|---|---|
+| All seven parts | 609432 | 145 checks held, and **`crowds_are_answered` failed** in `faults` |
+| `faults`, two nodes a site, beside it | 404927 | **Stuck** in `outlast_repair`, so its record was not judged |
+| The same, with 4 s more for repair | 404927 | All 36 held |
+| Five crowds | 609432 | All 36 held |
+| Four crowds, each through one gateway | 5150 | All 36 held |
+
+**Late answers.** Of one crowd's 813,024 posts, 225 got their 503 after 5.1 to 5.2 s, all on one connection. None was lost or applied
+twice. A gateway gives up after 4.4 s, as in 0.1.0, but counts from when it reads a request. So 0.6 s must cover the waits in sockets and
+for a core. The machine was starved: some task waited for a core half of the time, and that crowd got 83,000 posts through, where the five later ones
+got 374,000 to 449,000. Even in those, a node's thread waited for a core for up to 0.7 s of a second. Their slowest answers took
+4.41 to 4.65 s, and those of 0.1.0 beside them 4.46 to 4.88 s. So this is probably the machine, and not new. That is inferred, since the failed run
+did not record its threads' waits. The check stays as it is.
+
+**Late repair.** Two sites were dead for 17 s, a third was killed, and seven shards that had not yet replaced a member rightly stopped. The audit's
+wait had been fitted to one node a site. On an idle cluster the first replacement comes after 12.6 s with one, and after 16.6 s with two, and in 0.1.0 after 12.5 and
+16.6 s. A leader spends 4 s on the dead member's sibling before it begins the 2 s of probation for another site. The audit now allows those 4 s. Asking
+both at once would save 2 s, and is not built.
+
+**Workers were not audited.** Metrics that were read every second or so showed provisional replies, reservations, relays and hedges in the first two runs, but no worker.
+A spread crowd seldom keeps a driver 85% busy on a shared machine. All eight connections on one gateway did in each of four crowds, which is now the fault `crowd_one_gateway`.
+In a fifth, whose driver got only 67% of a core, no worker started, and the audit does not check that one does.
+The fault came after these runs, so their seeds now give another order of faults.
+
 ## What it cannot see
 
 - Unsynced writes that a power cut would drop, hung or full disks, and monotonic clocks that drift or stop.
 - A leader that changes in the middle of a long copy, except by chance.
 - A key at the end of its 15 minutes, exports of format 1, discarded work, tokens, `QUERY` and HTTP/2.
 - The Rust and TypeScript clients, since it has its own.
+- A reservation's end or ration, lasting loss or jitter on a link, and placement other than by birth, order or one far writer.
+- Under wrong clocks, a timer that is up to 250 ms early at every ring. The leeway is given for each ring, and for the whole part.
 
 ## What it found at first
 

@@ -55,6 +55,7 @@ REPEATABLE: list[Fault] = [
     network.outlive_leases,
     overload.kill_a_crowded_owner,
     overload.pause_a_crowded_owner,
+    overload.crowd_one_gateway,
 ]
 FAILURES = Menu(
     REPEATABLE,

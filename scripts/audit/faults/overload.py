@@ -16,13 +16,14 @@ CROWD_GATEWAYS, CROWD_S = 8, 8
 
 
 @contextmanager
-def crowding(stage: Stage, site: list[Node]) -> Iterator[None]:
+def crowding(stage: Stage, site: list[Node], is_spread: bool = True) -> Iterator[None]:
     """A crowd from near and far floods a chat in the site. At the end the chat is moved."""
     crowd, office = Crowd(unique("chat/crowded-")), stage.user(site[0])
     stage.record.crowds.append(crowd)
     stage.cluster.move(crowd.target, site[0].site, "--pin")
     others = stage.cluster.others(site)
-    gateways = stage.dice.choices(others, k=CROWD_GATEWAYS)
+    entrances = others if is_spread else [stage.dice.choice(others)]
+    gateways = stage.dice.choices(entrances, k=CROWD_GATEWAYS)
     readers = site + stage.dice.sample(others, 3)
     with (
         stage.repeating(lambda user: user.read(crowd.target, "length"), readers),
@@ -54,3 +55,10 @@ def pause_a_crowded_owner(stage: Stage) -> None:
     with crowding(stage, site), stage.cluster.pausing(site):
         stage.ride_out(site)
         stage.ask_late(site)
+
+
+def crowd_one_gateway(stage: Stage) -> None:
+    """Given a core of its own, the gateway starts worker threads, while the owner fails."""
+    site = stage.one_site()
+    with crowding(stage, site, is_spread=False), stage.cluster.pausing(site):
+        stage.ride_out(site)
