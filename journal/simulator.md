@@ -178,3 +178,8 @@ already. Its next parcel would have gone by two paths to whichever start was the
 **A limit that is still wrong.** With faults and worlds drawn more harshly than usual, one seed failed with "a busy log does not move". Its two repairs had taken
 four minutes, and the log had grown to 6 GiB at full scale, where the limit of 600 s assumes 4. The copy never stalled: 22 MiB a second, against 11 of writes, and it ended about
 a minute late. A limit of 10 s and 150 s for each GiB passed that seed but failed at least seven of 400 floods, which we have not traced. So the limit stands, and a long run may meet it.
+
+**Seed 780034253 at `6f7b53e`: the long run met it.** The check timed two moves as one. An earlier order was still moving the log when the last was given, at
+128 s, and orders take turns. That move ended at 341 s. The last then began, with about 5 GiB, and ended at 804 s: 463 s after its start, and 76 s after the
+limit. Our first guess, that pages were chasing the end of the list, was wrong. The limit is still 600 s, and now starts again, once, if an earlier order takes the log elsewhere first.
+That changes no seed's story.

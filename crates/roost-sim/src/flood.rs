@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use roost_core::copier::Limits;
-use roost_core::ids::{NodeId, ObjectKey, SiteId};
+use roost_core::ids::{NodeId, ObjectKey, ShardId, SiteId};
 use roost_core::io::ClientId;
 use roost_core::request::{Operation, Placement, Request};
 use roost_sdk::runtime::Call;
@@ -89,9 +89,15 @@ impl Flood {
     }
 
     /// Gives the order again whenever it fails, as `roost move` does. Says whether it was met.
+    /// Orders take turns, so if an earlier one takes the log elsewhere first, the limit runs from then.
     pub fn move_to(&mut self, sim: &mut Sim, site: SiteId, limit: Duration) -> bool {
-        let end = sim.now() + limit;
+        let (mut end, mut source) = (sim.now() + limit, self.shard(sim));
         while sim.now() < end {
+            if let Some(shard) = self.shard(sim).filter(|&it| sim.map().shard_site(it) != site)
+                && source.take_if(|source| *source != shard).is_some()
+            {
+                end = sim.now() + limit;
+            }
             let (order, mut response) = (self.order(sim, site), None);
             self.run_for(sim, STEP);
             self.run_until(sim, end.saturating_sub(sim.now()), |sim| {
@@ -127,6 +133,10 @@ impl Flood {
         for (position, number) in self.acknowledged {
             assert!(values.get(position) == Some(&value(number)), "value {number} is not in place");
         }
+    }
+
+    fn shard(&self, sim: &Sim) -> Option<ShardId> {
+        sim.holding_lease(&self.log).map(|(shard, _)| shard)
     }
 
     fn append(&mut self, sim: &mut Sim) {

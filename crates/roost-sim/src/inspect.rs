@@ -116,7 +116,7 @@ impl Sim {
         status.map(|status| status.members).unwrap_or_default()
     }
 
-    fn holding_lease(&self, object: &ObjectKey) -> Option<(ShardId, NodeId)> {
+    pub(crate) fn holding_lease(&self, object: &ObjectKey) -> Option<(ShardId, NodeId)> {
         self.leases().find(|(shard, id)| self.header(*id, *shard, object).is_some())
     }
 
