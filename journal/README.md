@@ -58,6 +58,7 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [load-generator](load-generator.md) | A load generator whose figures can be trusted |
 | [rough-benchmark](rough-benchmark.md) | A benchmark as rough as a customer, and what it found in the first release |
 | [baseline](baseline.md) | The first commit that did the whole job, and its figures |
+| [first-release](first-release/README.md) | Every figure of 0.1.0, with its method |
 | [per-core-cost](per-core-cost.md) | What a request costs, and each attempt to lower it |
 | [one-core-each](one-core-each.md) | A busy node claims a core; the allocator; and the seven wrong guesses before that |
 | [pacing](pacing.md) | Busy links send together, the simulator pays for its work, and why that saved packets but little CPU |

@@ -146,6 +146,8 @@ got 374,000 to 449,000. Even in those, a node's thread waited for a core for up 
 4.41 to 4.65 s, and those of 0.1.0 beside them 4.46 to 4.88 s. So this is probably the machine, and not new. That is inferred, since the failed run
 did not record its threads' waits. The check stays as it is.
 
+The whole audit was then run once more, with the simulator made to yield its cores and with `crowd_one_gateway` among the faults. All 146 checks held.
+
 **Late repair.** Two sites were dead for 17 s, a third was killed, and seven shards that had not yet replaced a member rightly stopped. The audit's
 wait had been fitted to one node a site. On an idle cluster the first replacement comes after 12.6 s with one, and after 16.6 s with two, and in 0.1.0 after 12.5 and
 16.6 s. A leader spends 4 s on the dead member's sibling before it begins the 2 s of probation for another site. The audit now allows those 4 s. Asking

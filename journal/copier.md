@@ -73,3 +73,16 @@ larger. With the limits scaled down in the simulator, followers that were a few 
 
 Writers were also either stopped or free. Those who had waited then all joined one entry, which at the simulator's scale was larger than the
 backlog, and the copy began again for ever (seed 425). Now an entry takes only what the debt leaves room for.
+
+## The busy queue, at its full rate
+
+`scripts/drills rejoin` at `9778d8f`, with a fresh key for each join. The drill first left the follower 45 s, which was a guess, and too short.
+
+| The machine's load average | Joins a second | The follower, which had about 3.5 million joins to copy |
+|---|---|---|
+| Up to 69 | Not recorded | Not back when the load ended, after 43 s |
+| About 50 | 47,000 | The same |
+| About 65 | About 23,000 during the copy | Back after 184 s |
+| About 15 | 50,000 | Back after 41 to 49 s |
+
+So the copy ends under the load, but takes about as long as the rows took to write. Why it took four times as long on the starved machine was not traced. The drill now leaves 120 s.

@@ -88,7 +88,7 @@ Commit `1cc99d0` beside the peers, in one sitting: 11,525 requests/s for each co
 etcd's 1,322 and bare hyper's 45,088. That is 8.7 times etcd, or 10.0 times with each held to a p99 of
 10 ms, and a quarter of hyper. It is not 21,500. That machine ran hyper at half, and etcd at 61%, of
 the rates from which the goal was set, and on the busy development machine Roost's own figure ranged
-from 12,000 to 15,500 within the hour. [The benchmarks](../docs/benchmarks.md) have the whole table.
+from 12,000 to 15,500 within the hour. [The benchmarks](first-release/README.md) have the whole table.
 
 Shape A of the benchmarks, which has the same path but no births and no store reads, gives 26,579. The
 profile of the register load is flat:
