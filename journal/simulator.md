@@ -183,3 +183,7 @@ a minute late. A limit of 10 s and 150 s for each GiB passed that seed but faile
 128 s, and orders take turns. That move ended at 341 s. The last then began, with about 5 GiB, and ended at 804 s: 463 s after its start, and 76 s after the
 limit. Our first guess, that pages were chasing the end of the list, was wrong. The limit is still 600 s, and now starts again, once, if an earlier order takes the log elsewhere first.
 That changes no seed's story.
+
+**Seed 780067769 at `6f7b53e` still fails, and is only partly traced.** It has the same message, but one move. That began at 461 s, so the log had been
+growing for almost eight minutes, and is probably far beyond the 4 GiB that the limit assumes. The move was not given up in the 295 s that we replayed. Why the
+shard took so long to be whole before it, and whether the move would end, are open. A replay takes about ten minutes.
