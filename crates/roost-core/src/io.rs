@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::ClusterMap;
 use crate::ids::{NodeId, ObjectKey, ShardId};
 use crate::owner::{EffectTicket, ResidentsLetter, ShardLetter, backup};
+use crate::placement::{Load, LoadReport};
 use crate::request::{Answer, Delivery, Location, Reply, Request, Response, Verdict};
 use crate::route::RouteMessage;
 use crate::shard::{CommitNews, Condition, ShardMessage};
@@ -40,6 +41,8 @@ pub enum Input {
     Drain,
     /// The node is not going to stop after all.
     Undrain,
+    /// Several times a second while the node has work. Without it the node counts as calm.
+    Load(Load),
 }
 
 pub enum Output {
@@ -107,6 +110,7 @@ pub enum Letter {
     /// To a gateway that used the object just before it moved.
     Located(ObjectKey, Location),
     Residents(ResidentsLetter),
+    Load(LoadReport),
 }
 
 impl Letter {
@@ -117,6 +121,7 @@ impl Letter {
             | Self::Provisional(..)
             | Self::CommitNews(_)
             | Self::Located(..)
+            | Self::Load(_)
             | Self::Residents(_) => Priority::Request,
             Self::Shard(letter) => letter.priority(),
             Self::Snapshot(letter) => letter.priority(),

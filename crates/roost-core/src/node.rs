@@ -101,6 +101,7 @@ impl Node {
                 shards.undrain();
                 router.undrain();
             }
+            Input::Load(load) => owners.on_load(cx, load),
         }
         self.settle();
     }
@@ -215,6 +216,7 @@ impl Node {
                 (_, Letter::CommitNews(news)) => router.on_commit_news(cx, shards, news),
                 (_, Letter::Located(object, location)) => router.learn(cx, &object, Some(location)),
                 (_, Letter::Residents(letter)) => router.on_residents(cx, shards, letter),
+                (_, Letter::Load(report)) => owners.on_load_report(cx, report),
                 (to, Letter::Snapshot(letter)) => snapshots.on_letter(cx, shards, to, letter),
                 (Address::Node(_), Letter::Delivery(_) | Letter::Shard(_)) => {}
             }

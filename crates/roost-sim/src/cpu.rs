@@ -7,9 +7,13 @@ use std::ops::AddAssign;
 use std::time::Duration;
 
 use roost_core::io::Output;
+use roost_core::placement::Load;
 use roost_core::storage::DiskTask;
 
-use crate::dice::us;
+use crate::dice::{ms, us};
+
+/// As often as a real driver.
+const MEASURE_EVERY: Duration = ms(100);
 
 /// What each piece of work costs the thread that drives the node.
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +57,27 @@ impl CpuCosts {
 
     pub fn of_all_threads(&self, work: &Work) -> Duration {
         self.of_driver(work) + self.sync.mul_f64(work.syncs as f64)
+    }
+}
+
+/// Measures a node's load as its driver would.
+#[derive(Default)]
+pub(crate) struct Meter {
+    since: Duration,
+    ran: Duration,
+    rounds: u32,
+    calls: u64,
+}
+
+impl Meter {
+    pub fn on_round(&mut self, now: Duration, took: Duration, calls: u64) -> Option<Load> {
+        (self.ran, self.rounds, self.calls) =
+            (self.ran + took, self.rounds + 1, self.calls + calls);
+        let span = Some(now + took - self.since).filter(|&span| span >= MEASURE_EVERY)?;
+        let Self { ran, rounds, calls, .. } =
+            std::mem::replace(self, Self { since: now + took, ..Self::default() });
+        let calls_per_second = calls as f32 / span.as_secs_f32();
+        Some(Load { busy: ran.div_duration_f32(span), round: ran / rounds, calls_per_second })
     }
 }
 

@@ -16,7 +16,7 @@ use roost_core::{Node, Start, codec};
 use roost_sdk::runtime::Classes;
 
 use crate::clock::Clock;
-use crate::cpu::{CpuCosts, Work};
+use crate::cpu::{CpuCosts, Meter, Work};
 use crate::dice::{ms, us};
 use crate::flaws::{Build, Flaw};
 use crate::{Event, Sim, trace};
@@ -67,6 +67,7 @@ pub struct Process {
     /// It has left a batch open.
     owes_flush: bool,
     idle_steps: u32,
+    meter: Meter,
 }
 
 pub enum Arrival {
@@ -177,6 +178,7 @@ impl Sim {
             wake_planned: Duration::MAX,
             owes_flush: false,
             idle_steps: 0,
+            meter: Meter::default(),
         });
         self.plan_wake(id);
     }
@@ -241,7 +243,8 @@ impl Sim {
         let packets = process.inbox.iter().filter(|it| matches!(it, Arrival::Packet { .. }));
         let mut work =
             Work { wake_ups: 1, packets_received: packets.count() as u64, ..Work::default() };
-        let writes_before = process.node.context().counters.writes;
+        let counters = &process.node.context().counters;
+        let (writes_before, turns_before) = (counters.writes, counters.turns);
         let had_input = process.take_in(now);
         let worked = self.run_turns(id, now) || had_input;
 
@@ -263,6 +266,9 @@ impl Sim {
         self.work += work;
         let took = self.cpu_costs.map(|costs| costs.of_driver(&work));
         process.busy_until = self.now + took.unwrap_or_else(|| us(self.dice.u64(10..longest_us)));
+        let calls = work.requests + process.node.context().counters.turns - turns_before;
+        let load = took.and_then(|took| process.meter.on_round(self.now, took, calls));
+        process.inbox.extend(load.map(|load| Input::Load(load).into()));
         let idle = !worked && outputs.is_empty() && process.node.wake_at() <= now.instant;
         let has_flushed = u32::from(!process.owes_flush);
         process.idle_steps = if idle { process.idle_steps + has_flushed } else { 0 };

@@ -107,7 +107,8 @@ impl Roost {
         let mut roost = Self::default();
         let Self { hysteresis, .. } = roost;
         for &(now, from) in requests {
-            let situation = Situation { map, site: HOME, hysteresis, allows: &|_| false };
+            let situation =
+                Situation { map, site: HOME, hysteresis, allows: &|_| false, surcharge: &|_| 0.0 };
             roost.demand.on_request(situation, from, true, now);
         }
         roost
@@ -122,7 +123,13 @@ impl Policy for Roost {
         from: SiteId,
         now: Timestamp,
     ) -> Advice {
-        let situation = Situation { map, site, hysteresis: self.hysteresis, allows: &|_| true };
+        let situation = Situation {
+            map,
+            site,
+            hysteresis: self.hysteresis,
+            allows: &|_| true,
+            surcharge: &|_| 0.0,
+        };
         self.demand.on_request(situation, from, true, now)
     }
 

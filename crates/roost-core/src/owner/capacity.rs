@@ -8,6 +8,7 @@ use super::reservation::Allowance;
 use super::residents::Bulletins;
 use super::tenure::Tenure;
 use crate::ids::{ObjectKey, ShardId};
+use crate::placement::Loads;
 use crate::time::Instant;
 
 /// Moves in flight from one node, not counting those that a person asked for.
@@ -23,6 +24,7 @@ pub(super) struct Capacity {
     setbacks: VecDeque<(ObjectKey, Setback)>,
     rebalance_at: Instant,
     pub bulletins: Bulletins,
+    pub loads: Loads,
     reservations: Allowance,
 }
 

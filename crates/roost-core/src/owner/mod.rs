@@ -66,6 +66,8 @@ pub(crate) use turns::OwnerTicket;
 
 use crate::context::Context;
 use crate::ids::ShardId;
+use crate::io::{Address, Letter};
+use crate::placement::{Load, LoadReport};
 use crate::request::Delivery;
 use crate::shard::{ShardEvent, Shards};
 use crate::time::Instant;
@@ -145,6 +147,21 @@ impl Owners {
         if let Some(mut owner) = self.owner(cx, shards, shard) {
             owner.on_backup_order(order);
         }
+    }
+
+    pub fn on_load(&mut self, cx: &mut Context, load: Load) {
+        let report = self.capacity.loads.on_measured(cx.now.instant, cx.me, load);
+        let Some(report) = report else { return };
+        let (map, here) = (cx.map.clone(), cx.site());
+        for &site in map.site(here).nearest.iter().take_while(|&&site| map.is_nearby(here, site)) {
+            for &node in &map.site(site).nodes {
+                cx.post(Address::Node(node), Letter::Load(report));
+            }
+        }
+    }
+
+    pub fn on_load_report(&mut self, cx: &Context, report: LoadReport) {
+        self.capacity.loads.on_report(cx.now.instant, report);
     }
 
     pub fn next_turn(&mut self, cx: &mut Context, shards: &mut Shards) -> Option<Turn> {

@@ -55,13 +55,25 @@ impl Owner<'_> {
         let map = &*self.cx.map;
         let shard_for = |site| shard_in(map, site, &object.key, &header.confined_to);
         let allows = |site| shard_for(site).is_some();
+        let (here, instant) = (self.site(), self.cx.now.instant);
+        let turns = object.rate.per_second(instant);
+        // Only nodes nearby tell of their load, so a far one is taken to be as full as this one.
+        let neighbour_in =
+            |site| map.lane_node(site, &object.key).filter(|_| map.is_nearby(here, site));
+        let surcharge = |site| {
+            neighbour_in(site).map_or(0.0, |it| self.capacity.loads.surcharge(instant, it, turns))
+        };
+        let hysteresis = header.hysteresis;
         let situation =
-            Situation { map, site: self.site(), hysteresis: header.hysteresis, allows: &allows };
+            Situation { map, site: here, hysteresis, allows: &allows, surcharge: &surcharge };
         let writes = delivery.request.operation.writes();
         match object.demand.on_request(situation, origin, writes, now) {
             Advice::Move(site, grounds) if self.may_move(object) => {
                 let shard = shard_for(site).expect("the site was allowed");
                 let destination = Destination::new(shard, Reason::Demand(grounds), header);
+                if let Some(neighbour) = neighbour_in(site) {
+                    self.capacity.loads.book(instant, neighbour, turns);
+                }
                 // An object that is sent to a shard which cannot commit is out of reach until it
                 // can. So it goes uninvited only on the word of a site in the same metro.
                 let is_vouched_for = delivery.site_commits && map.is_nearby(origin, site);

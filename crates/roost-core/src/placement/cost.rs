@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::Situation;
 use crate::cluster::ClusterMap;
 use crate::ids::SiteId;
 
@@ -20,17 +21,20 @@ pub(super) struct Costs<'a> {
     map: &'a ClusterMap,
     owner: SiteId,
     write_share: f32,
+    surcharge: f32,
 }
 
 impl<'a> Costs<'a> {
-    pub fn new(map: &'a ClusterMap, owner: SiteId, write_share: f32) -> Self {
-        Self { map, owner, write_share }
+    pub fn new(situation: Situation<'a>, owner: SiteId, write_share: f32) -> Self {
+        let Situation { map, site, surcharge, .. } = situation;
+        let surcharge = if owner == site { 0.0 } else { surcharge(owner) };
+        Self { map, owner, write_share, surcharge }
     }
 
     pub fn of_request_from(self, client: SiteId) -> f32 {
         let read = with_lateness(self.map.rtt(client, self.owner));
         let write = with_lateness(write_time(self.map, client, self.owner));
-        read + (write - read) * self.write_share
+        read + (write - read) * self.write_share + self.surcharge
     }
 }
 

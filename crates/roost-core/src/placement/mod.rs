@@ -7,10 +7,14 @@
 //!   wait. A rush need not wait. The object then forgets its earlier demand.
 //! - It **settles** in the cheapest site for all the demand that it remembers, once the saving is
 //!   beyond doubt. Amid scattered demand it does so seldom, and so cannot bounce.
+//!
+//! A node's `load` is part of the cost, so objects keep off a neighbour that is filling, and leave
+//! their own node when it is.
 
 mod challenge;
 mod cost;
 mod hysteresis;
+mod load;
 mod settling;
 mod tally;
 
@@ -20,6 +24,7 @@ use challenge::Challenge;
 pub use cost::write_time;
 pub use hysteresis::Hysteresis;
 use hysteresis::Wait;
+pub use load::{Load, LoadReport, Loads};
 use serde::{Deserialize, Serialize};
 pub use tally::Tally;
 
@@ -51,6 +56,8 @@ pub struct Situation<'a> {
     pub hysteresis: Hysteresis,
     /// Whether the object may go to a site.
     pub allows: &'a dyn Fn(SiteId) -> bool,
+    /// What load would add to each request in another site, in milliseconds. See [`Loads`].
+    pub surcharge: &'a dyn Fn(SiteId) -> f32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -198,7 +205,7 @@ impl Demand {
     }
 
     fn follow(&mut self, situation: Situation<'_>, now: Timestamp) -> Option<Advice> {
-        let Situation { map, site, allows, .. } = situation;
+        let Situation { map, allows, .. } = situation;
         let challenge = self.challenge.as_ref().filter(|it| it.is_convincing(now))?;
         let (wait, tally) = (self.wait(situation), &challenge.tally);
         let has_lasted = now.since(tally.began()) >= wait.at(now);
@@ -206,8 +213,8 @@ impl Demand {
         if !has_won || !is_due(&mut self.until_following, tally) {
             return None;
         }
-        let rival = tally.candidates(map).find(|&rival| allows(rival));
-        let saving = |rival| tally.saving(map, site, rival).mean;
+        let rival = tally.candidates(situation).find(|&rival| allows(rival));
+        let saving = |rival| tally.saving(situation, rival).mean;
         let Some(rival) = rival.filter(|&rival| saving(rival) >= MIN_SAVING_MS) else {
             self.challenge = None;
             return Some(Advice::Stay);

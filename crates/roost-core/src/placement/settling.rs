@@ -19,11 +19,11 @@ pub(super) fn advise(
     wait: Duration,
     span: Duration,
 ) -> Option<Advice> {
-    let Situation { map, site, hysteresis, allows } = situation;
-    let cheaper = history.candidates(map).take_while(|&rival| rival != site);
+    let Situation { map, site, hysteresis, allows, .. } = situation;
+    let cheaper = history.candidates(situation).take_while(|&rival| rival != site);
     let mut most_ms = None;
     for rival in cheaper.filter(|&rival| allows(rival)) {
-        let saving = history.saving(map, site, rival);
+        let saving = history.saving(situation, rival);
         if saving.mean < *most_ms.get_or_insert(saving.mean) / 2.0 {
             break; // A sure but small gain would only be the first of two moves.
         }

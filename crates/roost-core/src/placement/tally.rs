@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::Situation;
 use super::cost::Costs;
 use crate::cluster::{ClusterMap, MEMBERS};
 use crate::ids::SiteId;
@@ -89,13 +90,14 @@ impl Tally {
     }
 
     /// A few requests say little of the mix, so one write and one read are added to them.
-    fn costs<'a>(&self, map: &'a ClusterMap, owner: SiteId) -> Costs<'a> {
-        Costs::new(map, owner, (self.writes + 1.0) / (self.requests + 2.0))
+    fn costs<'a>(&self, situation: Situation<'a>, owner: SiteId) -> Costs<'a> {
+        Costs::new(situation, owner, (self.writes + 1.0) / (self.requests + 2.0))
     }
 
-    /// The object had a reason to be in `site`, which counts as one request from there.
-    pub(super) fn saving(&self, map: &ClusterMap, site: SiteId, rival: SiteId) -> Saving {
-        let (here, there) = (self.costs(map, site), self.costs(map, rival));
+    /// The object had a reason to be where it is, which counts as one request from there.
+    pub(super) fn saving(&self, situation: Situation<'_>, rival: SiteId) -> Saving {
+        let site = situation.site;
+        let (here, there) = (self.costs(situation, site), self.costs(situation, rival));
         let (mut sum, mut stakes, mut squares) = (0.0, 0.0, 0.0);
         for (source, count) in self.sources().chain([(site, 1.0)]) {
             let saved = here.of_request_from(source) - there.of_request_from(source);
@@ -108,8 +110,8 @@ impl Tally {
     }
 
     /// The sites that might serve these requests best, cheapest first.
-    pub(super) fn candidates(&self, map: &ClusterMap) -> impl Iterator<Item = SiteId> {
-        let mut busiest = self.sources.clone();
+    pub(super) fn candidates(&self, situation: Situation<'_>) -> impl Iterator<Item = SiteId> {
+        let (map, mut busiest) = (situation.map, self.sources.clone());
         busiest.sort_by(|a, b| b.1.total_cmp(&a.1));
         busiest.truncate(BUSIEST);
         // The centre of a crowd may itself have sent nothing.
@@ -120,7 +122,7 @@ impl Tally {
         sites.sort_unstable();
         sites.dedup();
         let priced = |owner| {
-            let costs = self.costs(map, owner);
+            let costs = self.costs(situation, owner);
             let each = self.sources().map(|(source, count)| count * costs.of_request_from(source));
             (each.sum::<f32>(), owner)
         };

@@ -15,7 +15,8 @@ fn world() -> ClusterMap {
 fn writes_to_move(mut demand: Demand, hysteresis: Hysteresis, from: &str) -> Option<u64> {
     let map = &world();
     let from = map.site_named(from).unwrap();
-    let situation = Situation { map, site: SiteId(0), hysteresis, allows: &|_| true };
+    let situation =
+        Situation { map, site: SiteId(0), hysteresis, allows: &|_| true, surcharge: &|_| 0.0 };
     (1..100).find(|second| {
         let now = NOW + Duration::from_secs(*second);
         matches!(demand.on_request(situation, from, true, now), Advice::Move(..))

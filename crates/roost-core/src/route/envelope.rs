@@ -79,7 +79,7 @@ impl Envelope {
         match &self.content {
             Content::Letter(Letter::Snapshot(letter)) => letter.is_expendable(),
             Content::Letter(Letter::CommitNews(news)) => !news.is_awaited(),
-            Content::Letter(letter) => matches!(letter, Letter::Residents(_)),
+            Content::Letter(letter) => matches!(letter, Letter::Residents(_) | Letter::Load(_)),
             Content::Note(note) => matches!(note, Note::WhereIs { .. } | Note::Sighted { .. }),
         }
     }

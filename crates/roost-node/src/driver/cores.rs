@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use roost_core::placement;
 use roost_core::time::Instant;
 use rustix::thread::gettid;
 
@@ -40,18 +41,20 @@ impl Cores {
         self.rounds += 1;
     }
 
-    /// Called on the driver's thread, as often as it likes.
-    pub fn review(&mut self, now: Instant, node: &Shared) {
+    /// Called on the driver's thread, as often as it likes. Returns any new measure of its load.
+    pub fn review(&mut self, now: Instant, node: &Shared) -> Option<placement::Load> {
         let span = now - self.reviewed;
-        if span >= if self.rounds < FEW_ROUNDS { REVIEW_AT_LEAST_EVERY } else { REVIEW_EVERY } {
-            self.reviewed = now;
-            if let Err(why) = self.adjust(span, node) {
-                tracing::debug!(%why, "cannot fit the threads to the load");
-            }
+        if span < if self.rounds < FEW_ROUNDS { REVIEW_AT_LEAST_EVERY } else { REVIEW_EVERY } {
+            return None;
         }
+        self.reviewed = now;
+        let Load { rate, driver, round, .. } = (self.adjust(span, node))
+            .inspect_err(|why| tracing::debug!(%why, "cannot fit the threads to the load"))
+            .ok()?;
+        Some(placement::Load { busy: driver as f32, round, calls_per_second: rate as f32 })
     }
 
-    fn adjust(&mut self, span: Duration, node: &Shared) -> Result<()> {
+    fn adjust(&mut self, span: Duration, node: &Shared) -> Result<Load> {
         let rounds = std::mem::take(&mut self.rounds).max(1);
         let calls = self.calls - std::mem::replace(&mut self.calls_reviewed, self.calls);
         let driver = self.driver.advance(gettid(), span)?;
@@ -67,6 +70,7 @@ impl Cores {
             work: work.sum::<Result<_>>()?,
         };
         workers.resize(self.scaling.workers_for(load))?;
-        self.affinity.review(span, driver)
+        self.affinity.review(span, driver)?;
+        Ok(load)
     }
 }

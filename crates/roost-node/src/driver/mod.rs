@@ -98,7 +98,8 @@ impl Driver {
             self.end_round(&mut core);
         }
         let links_due = self.links.transmit();
-        self.cores.review(clock::instant(), self.node.shared());
+        let load = self.cores.review(clock::instant(), self.node.shared());
+        self.inputs.extend(load.map(Input::Load));
         // Entering the runtime after turns swallows the wake-ups that came during them.
         if self.node.shared().inbox.poll_events(cx).is_ready() || self.links.has_news() {
             cx.waker().wake_by_ref();

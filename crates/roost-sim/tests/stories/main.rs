@@ -11,6 +11,7 @@ mod errands;
 mod failed_work;
 mod failover;
 mod full_networks;
+mod full_nodes;
 mod holds;
 mod large_values;
 mod leases;
