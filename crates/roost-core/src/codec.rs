@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 
 pub const WIRE_VERSION: u16 = 3;
 /// Format 2 only adds to format 1, so one reader serves both.
-pub const DISK_FORMAT: u16 = 2;
+pub const DISK_FORMAT: u16 = 3;
 pub const OLDEST_DISK_FORMAT: u16 = 1;
 
 /// The largest encoded message that a link carries. Whatever must arrive has to fit.

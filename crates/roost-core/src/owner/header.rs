@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::agenda::TaskId;
 use super::convergence::Convergence;
+use super::keys::Generations;
 use super::layout::{DATA_PREFIX, HEADER_ROW, Typed};
 use crate::ids::{MoveNumber, SiteId, Version};
 use crate::placement::Hysteresis;
@@ -69,8 +70,8 @@ pub struct Header {
     /// Messages that wait behind others, and receivers that have yet to acknowledge some.
     pub(super) unsent: u32,
     pub(super) awaited: u32,
-    /// When to look for expired idempotency keys. `None` if there are no keys.
-    pub(super) sweep_at: Option<Timestamp>,
+    /// Every idempotency key of the object is in one of these.
+    pub(super) keys: Generations,
     /// The object's row among the shard's alarms. Never later than its next work. Unlike the
     /// times of tasks, it is in the cluster's time.
     pub(super) alarm: Option<Timestamp>,

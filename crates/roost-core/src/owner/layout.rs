@@ -28,8 +28,10 @@ pub(super) const TIMER: &[u8] = b"t";
 pub(super) const EFFECT: &[u8] = b"e";
 /// The last few effects that failed for good.
 pub(super) const FAILED_EFFECTS_ROW: &[u8] = b"f";
-/// Caller and text: the answer under an idempotency key.
+/// Caller and text: the answer under an idempotency key, in a backup or from disk format 1 or 2.
 pub(super) const KEY: &[u8] = b"k";
+/// Generation, caller and text: the answer under an idempotency key.
+pub(super) const KEY_GENERATION: &[u8] = b"l";
 /// Receiver, a zero and a number: a message that waits its turn.
 pub(super) const UNSENT: &[u8] = b"m";
 /// Receiver: messages to it are under way.

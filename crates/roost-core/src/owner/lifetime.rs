@@ -30,17 +30,21 @@ impl Object {
         Some(self.header.convergence.cluster_time(self.header.time + idle))
     }
 
+    fn keys_expire_at(&self) -> Option<Timestamp> {
+        self.header.keys.first_to_expire().map(|(_, at)| at)
+    }
+
     fn retires_at(&self) -> Option<Timestamp> {
-        let Header { schema, next_task, awaited, sweep_at, time, .. } = self.header;
+        let Header { schema, next_task, awaited, time, .. } = self.header;
         let is_spent =
-            schema.is_none() && next_task.is_none() && awaited == 0 && sweep_at.is_none();
+            schema.is_none() && next_task.is_none() && awaited == 0 && self.header.keys.is_empty();
         let idle = self.reservation.map_or(RETIRE_AFTER, |_| RESERVATION_LIFETIME);
         (is_spent && !self.is_kept()).then(|| self.header.convergence.cluster_time(time + idle))
     }
 
     /// In the cluster's time.
     pub fn next_chore(&self) -> Option<Timestamp> {
-        [self.header.sweep_at, self.expires_at(), self.retires_at()].into_iter().flatten().min()
+        [self.keys_expire_at(), self.expires_at(), self.retires_at()].into_iter().flatten().min()
     }
 }
 
@@ -61,8 +65,8 @@ impl Owner<'_> {
                 object.time(wall),
                 None,
             );
-        } else if is_due(object.header.sweep_at) {
-            self.sweep_keys(object);
+        } else if is_due(object.keys_expire_at()) {
+            self.expire_keys(object);
         }
         self.save(object, Patch::default());
     }

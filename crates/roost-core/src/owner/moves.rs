@@ -10,7 +10,6 @@ use super::cargo::Cargo;
 use super::directory::Floor;
 use super::failed::FailedCounts;
 use super::header::{Header, HeaderRow};
-use super::keys::MIN_LIFETIME;
 use super::layout::{Edit, HEADER_ROW, JOURNEY_ROW, Typed};
 use super::letters::Record;
 use super::object::{Life, Object};
@@ -228,8 +227,7 @@ impl Owner<'_> {
         self.unload(&key, cargo);
         self.tenure.attempts.raise_horizon(horizon);
         let now = self.cx.now.wall;
-        // This node's clock may be ahead of the one that stamped the keys.
-        header.sweep_at = header.sweep_at.map(|at| at.max(now + MIN_LIFETIME));
+        header.keys.on_arrival(now);
         header.hysteresis = match reason {
             Reason::Demand(grounds) => header.hysteresis.after(grounds, now),
             Reason::Order => Hysteresis::after_order(now),

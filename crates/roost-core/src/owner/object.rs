@@ -51,8 +51,8 @@ pub(super) struct Object {
     ready: bool,
     pub demand: Demand,
     pub rate: Rate,
-    /// How far the sweep of expired keys has come, and the earliest expiry that it has kept.
-    pub sweep: Option<(Bytes, Option<Timestamp>)>,
+    /// While the keys of an older disk format are being read: all up to this row have expired.
+    pub legacy_keys_read: Option<Bytes>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -171,7 +171,7 @@ impl Owner<'_> {
             ready: false,
             demand: Demand::default(),
             rate: Rate::default(),
-            sweep: None,
+            legacy_keys_read: None,
         })
     }
 

@@ -92,8 +92,8 @@ impl Owner<'_> {
         }
         if !is_order && object.has_chores(wall) {
             self.do_chores(object);
-            // A sweep of many keys takes many steps, and requests pass between them.
-            if object.life != Life::Here || object.sweep.is_none() {
+            // Reading many legacy keys takes many steps, and requests pass between them.
+            if object.life != Life::Here || object.legacy_keys_read.is_none() {
                 return None;
             }
         }
@@ -102,13 +102,13 @@ impl Owner<'_> {
         self.start_request(object, Serving { delivery, key, arrived, began: self.cx.now.instant })
     }
 
-    fn start_request(&mut self, object: &mut Object, serving: Serving) -> Option<Turn> {
-        let request = &serving.delivery.request;
+    fn start_request(&mut self, object: &mut Object, mut serving: Serving) -> Option<Turn> {
         self.lift_if_empty(object);
-        if let Some(verdict) = self.verdict_on_repeat(object, &serving) {
+        if let Some(verdict) = self.verdict_on_repeat(object, &mut serving) {
             self.reply(object, &serving, verdict, false);
             return None;
         }
+        let request = &serving.delivery.request;
         match &request.operation {
             Operation::Inspect => self.conclude(object, serving, Ok(self.inspect(object)), None),
             Operation::Import(page, number, file) => {
@@ -140,9 +140,9 @@ impl Owner<'_> {
     }
 
     /// What to say, without running it, to a write that may have been here before.
-    fn verdict_on_repeat(&self, object: &Object, serving: &Serving) -> Option<Verdict> {
+    fn verdict_on_repeat(&self, object: &Object, serving: &mut Serving) -> Option<Verdict> {
         let request = &serving.delivery.request;
-        let earlier = match (&serving.key, serving.delivery.attempt) {
+        let earlier = match (&mut serving.key, serving.delivery.attempt) {
             _ if !request.operation.writes() => return None,
             (Some(_), _) if Bug::ForgottenKeys.is_planted() => return None,
             (None, _) if Bug::ForgottenAttempts.is_planted() => return None,

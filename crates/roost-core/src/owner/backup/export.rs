@@ -17,6 +17,7 @@ use crate::codec;
 use crate::copier::row_cost;
 use crate::ids::{ChannelSeq, ObjectKey, ShardId, SiteId, Version};
 use crate::owner::header::Header;
+use crate::owner::keys;
 use crate::owner::layout::row;
 use crate::owner::mail::{Contents, Item, Parcel, unsent_prefix};
 use crate::owner::moves::Arrival;
@@ -209,7 +210,7 @@ impl Export {
         }
         let begins = !std::mem::replace(&mut self.progress(shard).is_in_object, !are_last);
         let &Header { version, schema, time, serial, pinned, .. } = header;
-        let pages = paginate(rows);
+        let pages = paginate(rows.into_iter().map(|row| keys::exported(&header.keys, row)));
         let count = pages.len();
         let export = |(position, rows)| {
             let (first, last) = (begins && position == 0, are_last && position + 1 == count);
@@ -232,7 +233,7 @@ fn unsent_again(to: &ObjectKey, items: Vec<Item>, version: Version) -> Rows {
 }
 
 /// At least one page. Each stops with the row that fills it.
-fn paginate(rows: Rows) -> Vec<Rows> {
+fn paginate(rows: impl Iterator<Item = (Bytes, Bytes)>) -> Vec<Rows> {
     let (mut pages, mut page, mut bytes) = (Vec::new(), Vec::new(), 0);
     for (row, value) in rows {
         if bytes >= PAGE_BYTES {

@@ -16,7 +16,7 @@ use crate::owner::agenda::{Task, TaskId};
 use crate::owner::effects::EffectRecord;
 use crate::owner::failed;
 use crate::owner::header::Header;
-use crate::owner::keys::{KeyRecord, MIN_LIFETIME};
+use crate::owner::keys::KeyRecord;
 use crate::owner::layout::{
     AWAITED, DATA_PREFIX, EFFECT, Edit, FAILED, FAILED_EFFECTS_ROW, IMPORT_ROW, KEY, RECEIPTS,
     TASK, TIMER, Typed, UNSENT, decode,
@@ -105,11 +105,16 @@ impl Owner<'_> {
 
     fn take_page(&mut self, object: &mut Object, page: &Page, file: FileId) {
         object.header.importing = !page.last;
-        let rows = page.rows.iter().filter_map(|(row, value)| {
+        let mut patch = Patch::default();
+        for (row, value) in &page.rows {
             let lineage = || Lineage::from_name(&(file, &object.key, row));
-            Some((row.clone(), restored(row, value, lineage)?))
-        });
-        self.write(object, Patch::of_rows(rows.collect()));
+            if row.starts_with(KEY) {
+                patch = self.import_key(object, row, value, patch);
+            } else if let Some(value) = restored(row, value, lineage) {
+                patch = patch.put(row.clone(), value);
+            }
+        }
+        self.write(object, patch);
         count_imported_rows(&mut object.header, page, self.cx.now.wall);
         // A page at a time, since an object may await any number. None runs before the last page.
         for (row, _) in page.rows.iter().filter(|(row, _)| row.starts_with(AWAITED)) {
@@ -129,11 +134,7 @@ impl Owner<'_> {
     /// Drops what an unfinished import brought, but for idempotency records, which do no harm.
     pub(in crate::owner) fn discard_import(&mut self, object: &mut Object) {
         if std::mem::take(&mut object.header.importing) {
-            let cleared = PORTABLE
-                .into_iter()
-                .filter(|&prefix| prefix != KEY)
-                .map(Bytes::from_static)
-                .collect();
+            let cleared = PORTABLE.into_iter().map(Bytes::from_static).collect();
             self.write(object, Patch { cleared, ..Patch::default() }.remove(IMPORT_ROW));
             (object.header.unsent, object.header.awaited, object.header.next_task) = (0, 0, None);
         }
@@ -184,7 +185,7 @@ fn is_well_formed(row: &[u8], value: &[u8]) -> bool {
         EFFECT => holds::<EffectRecord>(value),
         FAILED_EFFECTS_ROW => holds::<Vec<EffectRecord>>(value),
         FAILED => failed::is_well_formed(row, value),
-        KEY => holds::<KeyRecord>(value),
+        KEY => holds::<KeyRecord<Timestamp>>(value),
         UNSENT => holds::<Item>(value),
         AWAITED => value.is_empty(),
         _ => false,
@@ -197,7 +198,4 @@ fn count_imported_rows(header: &mut Header, page: &Page, wall: Timestamp) {
     header.awaited += count(AWAITED);
     header.time = header.time.max(page.time).max(wall);
     header.serial = header.serial.max(page.serial);
-    if count(KEY) > 0 {
-        header.sweep_at = Some(wall + MIN_LIFETIME);
-    }
 }

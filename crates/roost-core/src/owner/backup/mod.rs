@@ -26,21 +26,22 @@ pub use self::orders::{Order, Status};
 pub use self::reading::{Answer, Filter, Query};
 pub use self::receipts::FileId;
 use super::layout::{
-    AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, KEY, TASK, TIMER, UNSENT,
+    AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, KEY, KEY_GENERATION, TASK, TIMER,
+    UNSENT,
 };
 use crate::copier::row_cost;
 use crate::ids::Version;
 use crate::time::Timestamp;
 
-/// The rows that mean the same in another cluster.
-const PORTABLE: [&[u8]; 9] =
-    [DATA_PREFIX, TASK, TIMER, EFFECT, FAILED_EFFECTS_ROW, KEY, UNSENT, AWAITED, FAILED];
+/// The rows that mean the same in another cluster, apart from idempotency keys.
+const PORTABLE: [&[u8]; 8] =
+    [DATA_PREFIX, TASK, TIMER, EFFECT, FAILED_EFFECTS_ROW, UNSENT, AWAITED, FAILED];
 
 /// A page stops with the row that reaches this.
 const PAGE_BYTES: usize = 256 << 10;
 
 fn is_portable(row: &[u8]) -> bool {
-    PORTABLE.iter().any(|prefix| row.starts_with(prefix))
+    PORTABLE.iter().chain(&[KEY, KEY_GENERATION]).any(|prefix| row.starts_with(prefix))
 }
 
 /// Whether the row makes its object act without being called.

@@ -1,5 +1,7 @@
 //! What is left of an object or a key, and for how long.
 
+mod keys;
+
 use std::time::Duration;
 
 use roost_core::request::Operation;

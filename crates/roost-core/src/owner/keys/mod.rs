@@ -1,0 +1,201 @@
+//! Clients' idempotency keys. Each is a row of its object, so it travels, and costs no memory.
+//!
+//! A key is in one of its object's [`Generations`], and is kept until all of that has expired.
+//! Dropping a generation is one edit, however many keys it has.
+
+mod generations;
+
+use std::cmp::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_sdk::runtime::Rows;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use self::generations::GenerationId;
+pub(super) use self::generations::Generations;
+use super::fingerprint::{fingerprint, rounded_fingerprint};
+use super::layout::{Edit, KEY, Typed, decode};
+use super::object::Object;
+use super::tenure::Owner;
+use crate::codec;
+use crate::request::{Answer, Operation, Problem, Request};
+use crate::storage::Patch;
+use crate::time::Timestamp;
+
+/// Whatever a method says and whatever the wall clocks do, a key is kept at least this long.
+const MIN_LIFETIME: Duration = Duration::from_secs(15 * 60);
+
+/// Covers the difference between two owners' clocks.
+const MARGIN: Duration = Duration::from_secs(60);
+
+const LEGACY_KEYS_PER_STEP: usize = 32;
+
+/// In a generation it has no expiry of its own. A legacy key has one, and so has an exported one.
+#[derive(Serialize, Deserialize)]
+pub(super) struct KeyRecord<Expiry = ()> {
+    /// First, so that a session's next write need decode no more.
+    sequence: u64,
+    fingerprint: u64,
+    expires: Expiry,
+    answer: Answer,
+}
+
+impl<Expiry> KeyRecord<Expiry> {
+    fn expiring<E>(self, expires: E) -> KeyRecord<E> {
+        let Self { sequence, fingerprint, answer, .. } = self;
+        KeyRecord { sequence, fingerprint, expires, answer }
+    }
+}
+
+/// Where a write's answer is kept.
+pub(super) struct KeyRow {
+    name: Bytes,
+    /// The name that release 0.1.0 gave it, if the key came in quotes.
+    quoted_name: Option<Bytes>,
+    sequence: u64,
+    /// The row of the session's write before this one, once it has been looked for.
+    earlier: Option<Bytes>,
+}
+
+impl KeyRow {
+    /// A key belongs to its caller, so nobody can guess their way to another's answer.
+    pub fn of(request: &Request) -> Option<Self> {
+        let key = request.key.as_ref()?;
+        let name_of = |text: &str| codec::encode(&(&request.caller, text));
+        let text = key.name();
+        let quoted_name = (text != key.text).then(|| name_of(&key.text));
+        Some(Self { name: name_of(&text), quoted_name, sequence: key.sequence, earlier: None })
+    }
+}
+
+fn fingerprint_of(request: &Request) -> u64 {
+    match &request.operation {
+        Operation::Place(placement) => xxh3_64(&codec::encode(placement)),
+        operation => operation.call().map_or(0, fingerprint),
+    }
+}
+
+/// The answer in a key's record, or `None` if the record is of an earlier write.
+fn recall(
+    id: GenerationId,
+    stored: &[u8],
+    request: &Request,
+    sequence: u64,
+) -> Result<Option<Answer>, Problem> {
+    match decode::<u64>(stored).cmp(&sequence) {
+        Ordering::Less => Ok(None),
+        Ordering::Greater => Err(Problem::KeySuperseded),
+        Ordering::Equal => {
+            let KeyRecord { fingerprint, answer, .. } = match id {
+                GenerationId::LEGACY => decode::<KeyRecord<Timestamp>>(stored).expiring(()),
+                _ => decode(stored),
+            };
+            let is_repeat = fingerprint == fingerprint_of(request)
+                || Some(fingerprint) == request.operation.call().map(rounded_fingerprint);
+            is_repeat.then_some(Some(answer)).ok_or(Problem::KeyReused)
+        }
+    }
+}
+
+/// A backup knows nothing of generations: it has each key with an expiry. Other rows are unchanged.
+pub(super) fn exported(generations: &Generations, (row, value): (Bytes, Bytes)) -> (Bytes, Bytes) {
+    let Some((id, name)) = GenerationId::of_row(&row) else { return (row, value) };
+    let expires = generations.expiry_of(id).expect("a generation's rows go when it does");
+    let record = decode::<KeyRecord>(&value).expiring(expires);
+    (GenerationId::LEGACY.row(name), codec::encode(&record))
+}
+
+impl Generations {
+    /// For keys that another node has stamped, by a clock that may be behind this one's.
+    pub fn on_arrival(&mut self, now: Timestamp) {
+        self.postpone(now + MIN_LIFETIME, |_| true);
+    }
+}
+
+impl Owner<'_> {
+    /// The first answer under this key, or `None` if the write is new.
+    pub fn recall_key(
+        &self,
+        object: &Object,
+        request: &Request,
+        key: &mut KeyRow,
+    ) -> Result<Option<Answer>, Problem> {
+        if let Some(quoted) = &key.quoted_name
+            && let Some((id, stored)) = self.find_key(object, quoted)
+            && let Some(answer) = recall(id, &stored, request, key.sequence)?
+        {
+            return Ok(Some(answer));
+        }
+        let Some((id, stored)) = self.find_key(object, &key.name) else { return Ok(None) };
+        key.earlier = Some(id.row(&key.name));
+        recall(id, &stored, request, key.sequence)
+    }
+
+    fn find_key(&self, object: &Object, name: &[u8]) -> Option<(GenerationId, Bytes)> {
+        let generations = &object.header.keys;
+        let rows = (!generations.is_empty()).then(|| self.log.space(&object.space))?;
+        generations.ids().find_map(|id| Some((id, rows.get(&id.row(name))?)))
+    }
+
+    pub fn record_key(
+        &self,
+        object: &mut Object,
+        request: &Request,
+        key: KeyRow,
+        answer: &Answer,
+        patch: Patch,
+    ) -> Patch {
+        let class = self.cx.classes.class(object.key.class());
+        let method = class
+            .zip(request.operation.call())
+            .and_then(|(class, call)| class.method(&call.method));
+        let lifetime = method.map_or(MIN_LIFETIME, |method| method.key_lifetime.max(MIN_LIFETIME));
+        let id = object.header.keys.admit(object.header.time, lifetime + MARGIN);
+        let (sequence, fingerprint) = (key.sequence, fingerprint_of(request));
+        let record = KeyRecord { sequence, fingerprint, expires: (), answer: answer.clone() };
+        key.earlier.into_iter().fold(patch, Patch::remove).with(id.row(&key.name), &record)
+    }
+
+    /// Takes in a row that [`exported`] made. It replaces any key of that name.
+    pub fn import_key(&self, object: &mut Object, row: &[u8], value: &[u8], patch: Patch) -> Patch {
+        let (name, now) = (&row[KEY.len()..], self.cx.now.wall);
+        let record: KeyRecord<Timestamp> = decode(value);
+        let earlier = self.find_key(object, name).map(|(id, _)| id.row(name));
+        let id = object.header.keys.admit(now, record.expires.since(now).max(MIN_LIFETIME));
+        earlier.into_iter().fold(patch, Patch::remove).with(id.row(name), &record.expiring(()))
+    }
+
+    /// Drops the generation that has expired, or takes a step towards that.
+    pub fn expire_keys(&mut self, object: &mut Object) {
+        let now = self.cx.now;
+        // A new leader's clock, or one that was just set, may be far ahead of the one that
+        // stamped the keys. Only time that this leader has seen pass is sure.
+        let unsure = MIN_LIFETIME.saturating_sub(now.instant - self.tenure.clock_steady_since);
+        if !unsure.is_zero() {
+            object.legacy_keys_read = None;
+            return object.header.keys.postpone(now.wall + unsure + MARGIN, |_| true);
+        }
+        let (id, expires) = object.header.keys.first_to_expire().expect("it has keys");
+        assert!(expires <= now.wall, "the keys of {:?} were to be dropped early", object.key);
+        if id != GenerationId::LEGACY || self.have_legacy_keys_expired(object) {
+            object.header.keys.remove(id);
+            self.write(object, Patch::default().clear(id.row(b"")));
+        }
+    }
+
+    /// Reads a few more of them. If one is still needed, they are all read again when it is not.
+    fn have_legacy_keys_expired(&self, object: &mut Object) -> bool {
+        let (now, after) = (self.cx.now.wall, object.legacy_keys_read.take());
+        let rows = self.log.space(&object.space).under(KEY, after.as_deref(), LEGACY_KEYS_PER_STEP);
+        let expiries = rows.iter().map(|(_, it)| decode::<KeyRecord<Timestamp>>(it).expires);
+        if let Some(latest) = expiries.max().filter(|&latest| latest > now) {
+            let again = latest.max(now + MIN_LIFETIME / 2);
+            object.header.keys.postpone(again, |id| id == GenerationId::LEGACY);
+            return false;
+        }
+        object.legacy_keys_read = rows.get(LEGACY_KEYS_PER_STEP - 1).map(|(row, _)| row.clone());
+        object.legacy_keys_read.is_none()
+    }
+}
