@@ -117,7 +117,7 @@ impl Leadership {
     ) -> SmallVec<[(Duration, NodeId); MEMBERS]> {
         let (now, voters) = (cx.now.instant, &log.membership().voters);
         let counts =
-            |it: &&Progress| voters.contains(&it.node) && it.is_fit(now, log) && !it.draining;
+            |it: &&Progress| voters.contains(&it.node) && it.keeps_up(now, log) && !it.draining;
         let timed = |it: &Progress| (peers.latency(cx, it.node).max(it.waited(now)), it.node);
         let mut ranked: SmallVec<_> = self.followers.iter().filter(counts).map(timed).collect();
         ranked.sort_unstable();

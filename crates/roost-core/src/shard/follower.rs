@@ -76,6 +76,7 @@ impl Replica {
             Task::Notice => {}
             Task::Append { prev, entries } => self.on_append(host, from, prev, entries),
             Task::Copy(pass, piece) => self.on_piece(host, pass, *piece),
+            Task::StandIn(base) => self.on_stand_in(host, base),
         }
 
         let Role::Following(following) = &mut self.role else { return };
@@ -84,18 +85,19 @@ impl Replica {
             (following.is_served, following.is_heard) = (lead.serves, lead.hears);
         }
         following.commit = following.commit.max(lead.commit);
-        if self.ledger.is_whole() {
+        if self.ledger.is_whole() || (self.ledger.takes_entries() && !lead.copies) {
             if following.verified >= following.commit {
                 following.caught_up_at = Some(cx.now.instant);
             }
             let commit = following.commit.min(following.verified);
             self.commit_through(cx, host, commit);
         }
+        self.ledger.advance_backed(lead.backed);
         self.ledger.trim(lead.floor, lead.needed, cx.pacer.limits.backlog_bytes, KEPT_SHARE);
     }
 
     fn on_append(&mut self, host: &mut Host, from: Sender, prev: Position, entries: Vec<Entry>) {
-        if !self.ledger.is_whole() {
+        if !self.ledger.takes_entries() {
             return self.owe_ack();
         }
         if !self.ledger.log().contains(prev) {
@@ -131,7 +133,7 @@ impl Replica {
     /// Tells the gateways that wait for it what an ack would tell the leader, if that would count.
     pub fn flush_reports(&mut self, cx: &mut Context) {
         let Role::Following(following) = &mut self.role else { return };
-        if self.ledger.is_whole() && (self.confirmed || Bug::UnconfirmedReport.is_planted()) {
+        if self.ledger.takes_entries() && (self.confirmed || Bug::UnconfirmedReport.is_planted()) {
             let index = match Bug::ReportBeforeSync.is_planted() {
                 true => following.verified,
                 false => following.verified.min(self.ledger.durable()),
@@ -144,11 +146,11 @@ impl Replica {
     /// Sends one ack for the whole batch, if it has anything to say.
     pub fn flush_ack(&mut self, host: &mut Host) {
         let Role::Following(following) = &mut self.role else { return };
-        let has = match self.ledger.cursor() {
-            Some(cursor) => Has::Part(Box::new(cursor.clone())),
-            None if self.ledger.is_whole() => {
-                Has::Log(following.verified.min(self.ledger.durable()))
-            }
+        let synced = following.verified.min(self.ledger.durable());
+        let has = match self.ledger.cursor().cloned().map(Box::new) {
+            Some(cursor) if self.ledger.takes_entries() => Has::LogAndPart(synced, cursor),
+            Some(cursor) => Has::Part(cursor),
+            None if self.ledger.is_whole() => Has::Log(synced),
             None => Has::Nothing,
         };
         let report = (has, following.missed.filter(|_| !host.storage.is_behind()));

@@ -36,6 +36,8 @@ pub enum Fault {
     Checkpoint,
     #[error("it has been declared lost or removed, and is fenced for good")]
     Fenced,
+    #[error("it is stopping")]
+    Stopping,
 }
 
 #[derive(Default)]
@@ -50,6 +52,9 @@ pub struct Health {
 impl Health {
     /// Brings `fault` up to date.
     pub fn has_just_failed(&mut self, cx: &Context, storage: &Storage) -> bool {
+        if self.fault == Some(Fault::Stopping) {
+            return false;
+        }
         let now = cx.now.instant;
         self.behind_since = storage.is_behind().then(|| self.behind_since.unwrap_or(now));
         let has_lasted = |since: Option<Instant>, span| since.is_some_and(|it| now - it >= span);
@@ -118,8 +123,9 @@ impl Shards {
     }
 
     /// The node's shards, but for those that wait for another node to join: one that is added and
-    /// never started must not make its neighbours look ill.
+    /// never started must not make its neighbours look ill. Nor must standing in for a sibling, whose
+    /// clients have nowhere else to go in the site.
     fn begun(&self, cx: &Context) -> impl Iterator<Item = &Replica> {
-        self.members().filter(|replica| !replica.awaits_its_anchor(cx))
+        self.members().filter(|replica| !replica.awaits_its_anchor(cx) && !replica.stands_in())
     }
 }

@@ -11,7 +11,7 @@ use super::host::Host;
 use super::ledger::{Ledger, Record};
 use super::log::{Entry, Payload};
 use super::membership::{Membership, QUORUM};
-use super::message::{Ack, Body, Has, Sender};
+use super::message::{Ack, Body, Sender};
 use super::progress::Progress;
 use super::replica::{Replica, Role};
 use super::rest::Rest;
@@ -156,7 +156,7 @@ impl Replica {
             *follower = Progress::new(from.node, self.ledger.log().last_index(), now);
         }
         let is_news = follower.latest.is_none() || follower.confirmed != ack.confirmed;
-        if let Has::Part(cursor) = &ack.has
+        if let Some(cursor) = ack.has.cursor()
             && self.ledger.log().contains(cursor.applied)
         {
             // An earlier leader committed it, and the rows that go on from it must be no older.
@@ -183,6 +183,13 @@ impl Replica {
             }
             leadership.needs_review |= has_members;
             leadership.needs_roll_call |= has_members;
+        }
+        if let Role::Leading(leadership) = &mut self.role
+            && self.ledger.backed() < self.ledger.commit()
+        {
+            let backed = leadership.backed_index(cx.me, self.confirmed, &self.ledger);
+            self.ledger.advance_backed(backed);
+            leadership.needs_review |= self.ledger.log().membership().is_joint();
         }
         self.renew_lease(cx, host);
     }

@@ -7,8 +7,10 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use super::log::{Base, Entry, Log, Payload, Position};
+use super::clean_stop::Receipts;
+use super::log::{Base, Entry, Log, Payload};
 use super::piece::{Cursor, Place};
+use super::witness::WitnessedStops;
 use crate::bugs::Bug;
 use crate::ids::{LogIndex, NodeId, ShardId, Term};
 use crate::storage::{RecordSeq, Storage, WriteSet};
@@ -31,6 +33,8 @@ pub enum Holding {
     /// Nothing, since it was removed. It too votes as if its log ended at the base, which is
     /// after its removal, and so it vetoes any recovery of the membership that it left.
     Tombstone,
+    /// The log, as a whole member has it, but at most part of the rows: it is a stand-in.
+    LogOnly,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,13 +57,17 @@ pub enum Record {
         rows: WriteSet,
         is_last: bool,
     },
-    /// Committed entries that follow the log, and rows as of the last. They complete the copy up
+    /// Entries that follow the commit and join it, and rows as of the last. They complete the copy up
     /// to `next`, or else all of it.
     Piece {
         entries: Vec<Entry>,
         rows: WriteSet,
         next: Option<Place>,
     },
+    /// A member with part of a copy becomes a stand-in.
+    TakeLog,
+    /// Follows all that an incarnation logged, if it stopped cleanly.
+    Stopped(Receipts),
 }
 
 /// What the shards put in the write-ahead log.
@@ -88,6 +96,7 @@ enum SavedHolding {
     Whole,
     Tombstone,
     PartialUpTo(Cursor),
+    LogOnly(Cursor),
 }
 
 pub struct Ledger {
@@ -95,15 +104,21 @@ pub struct Ledger {
     /// Votes are not kept: a member that has restarted takes this term's vote as spent.
     term: Term,
     holding: Holding,
-    /// Only while the holding is partial. It has applied the whole log.
+    /// Only while rows are missing. It stands at `commit`.
     cursor: Option<Cursor>,
     log: Log,
     /// Also the last entry applied. Between the log's base and its end.
     commit: LogIndex,
+    /// Between the log's base and `commit`.
+    backed: LogIndex,
     /// The log is synced through here.
     durable: LogIndex,
     /// What `durable` becomes as each record is synced. Both parts rise.
     syncing: VecDeque<(RecordSeq, LogIndex)>,
+    /// Of this disk's last clean stop. Empty once the rows have been dropped.
+    receipts: Receipts,
+    /// Not kept across restarts. It sees every membership that the log takes, or else is emptied.
+    pub witnessed: WitnessedStops,
 }
 
 impl Ledger {
@@ -115,8 +130,11 @@ impl Ledger {
             cursor: None,
             log: Log::default(),
             commit: LogIndex::default(),
+            backed: LogIndex::default(),
             durable: LogIndex::default(),
             syncing: VecDeque::new(),
+            receipts: Receipts::new(),
+            witnessed: WitnessedStops::default(),
         }
     }
 
@@ -128,20 +146,23 @@ impl Ledger {
             SavedHolding::Blank => (Holding::Blank, None),
             SavedHolding::Partial => (Holding::Partial, None),
             SavedHolding::PartialUpTo(cursor) => (Holding::Partial, Some(cursor)),
+            SavedHolding::LogOnly(cursor) => (Holding::LogOnly, Some(cursor)),
             SavedHolding::Whole => (Holding::Whole, None),
             SavedHolding::Tombstone => (Holding::Tombstone, None),
         };
-        Self { term, holding, cursor, commit, durable: log.last_index(), log, ..Self::blank(shard) }
+        let (backed, durable) = (log.base_index(), log.last_index());
+        Self { term, holding, cursor, commit, backed, durable, log, ..Self::blank(shard) }
     }
 
     pub fn save(&self) -> SavedLedger {
-        let from = self.log.index_within(SAVED_TAIL_BYTES, self.commit);
+        let from = self.log.index_within(SAVED_TAIL_BYTES, self.commit).min(self.backed);
         SavedLedger {
             term: self.term,
             holding: match (self.holding, self.cursor.clone()) {
                 (Holding::Blank, _) => SavedHolding::Blank,
                 (Holding::Partial, None) => SavedHolding::Partial,
                 (Holding::Partial, Some(cursor)) => SavedHolding::PartialUpTo(cursor),
+                (Holding::LogOnly, it) => SavedHolding::LogOnly(it.expect("it lacks rows")),
                 (Holding::Whole, _) => SavedHolding::Whole,
                 (Holding::Tombstone, _) => SavedHolding::Tombstone,
             },
@@ -165,6 +186,29 @@ impl Ledger {
 
     pub fn is_whole(&self) -> bool {
         self.holding == Holding::Whole
+    }
+
+    /// Whether it takes a leader's entries before they are committed.
+    pub fn takes_entries(&self) -> bool {
+        matches!(self.holding, Holding::Whole | Holding::LogOnly)
+    }
+
+    pub fn receipts(&self) -> &Receipts {
+        &self.receipts
+    }
+
+    /// A committed entry that three whole members have synced. It is the commit, unless a stand-in
+    /// has helped with that. No member drops the log after it, and no copy starts later.
+    pub fn backed(&self) -> LogIndex {
+        self.backed
+    }
+
+    pub fn advance_backed(&mut self, index: LogIndex) {
+        self.backed = self.backed.max(index.min(self.commit));
+    }
+
+    pub fn backed_base(&self) -> Base {
+        self.log.base_at(self.backed)
     }
 
     pub fn log(&self) -> &Log {
@@ -215,9 +259,10 @@ impl Ledger {
         wanted: Instant,
     ) -> RecordSeq {
         let seq = storage.log_by(&Logged::Shard(self.shard, &record), wanted);
-        let extends_log = matches!(record, Record::Entries { .. } | Record::Piece { .. });
+        let extends_log =
+            matches!(record, Record::Entries { .. } | Record::Piece { .. } | Record::TakeLog);
         self.carry_out(storage, record);
-        if extends_log && self.is_whole() {
+        if extends_log && self.takes_entries() {
             self.syncing.push_back((seq, self.log.last_index()));
         }
         seq
@@ -236,14 +281,9 @@ impl Ledger {
 
     /// Adds a leader's entries, which follow `prev`, in place of any that differ from them.
     pub fn merge(&mut self, storage: &mut Storage, prev: LogIndex, mut entries: Vec<Entry>) {
-        let positions = (prev.0 + 1..).zip(&entries);
-        let known = positions
-            .map(|(index, entry)| Position { term: entry.term, index: LogIndex(index) })
-            .take_while(|&position| self.log.contains(position))
-            .count();
-        entries.drain(..known);
+        let after = self.log.agrees_through(prev, &entries);
+        entries.drain(..(after.0 - prev.0) as usize);
         if !entries.is_empty() {
-            let after = LogIndex(prev.0 + known as u64);
             self.record(storage, Record::Entries { after, entries, commit: self.commit });
         }
     }
@@ -259,7 +299,7 @@ impl Ledger {
     }
 
     /// Forgets applied entries through `floor`, and those beyond a `share` of the backlog. Entries
-    /// after `needed` stay until they are a whole backlog old.
+    /// after `needed` stay until they are a whole backlog old, and those that are not backed stay.
     pub fn trim(
         &mut self,
         floor: LogIndex,
@@ -269,7 +309,7 @@ impl Ledger {
     ) {
         let within = |bytes| self.log.index_within(bytes as u64, self.commit);
         let spared = needed.map_or(self.commit, |needed| needed.max(within(backlog)));
-        self.log.trim(floor.max(within(backlog / share)).min(spared).min(self.commit));
+        self.log.trim(floor.max(within(backlog / share)).min(spared).min(self.backed));
     }
 
     fn carry_out(&mut self, storage: &mut Storage, record: Record) {
@@ -277,7 +317,7 @@ impl Ledger {
             Record::Term(term) => self.term = term,
             Record::Entries { after, entries, commit } => {
                 self.truncate(after);
-                entries.into_iter().for_each(|entry| self.log.push(entry));
+                self.extend(entries);
                 self.apply_through(storage, commit);
             }
             Record::Commit(index) => drop(self.apply_through(storage, index)),
@@ -286,6 +326,7 @@ impl Ledger {
                 let cursor = (holding == Holding::Partial).then(|| Cursor::start(base.position));
                 let (term, commit, log) = (self.term, base.position.index, Log::after(base));
                 *self = Self { term, holding, cursor, commit, log, ..Self::blank(self.shard) };
+                self.backed = commit;
             }
             Record::Chunk { rows, is_last } => {
                 self.cursor = None;
@@ -293,21 +334,38 @@ impl Ledger {
             }
             Record::Piece { entries, rows, next } => {
                 let cursor = self.cursor.take().expect("a piece continues a copy");
-                entries.into_iter().for_each(|entry| self.log.push(entry));
-                self.apply_through(storage, self.log.last_index());
+                let last = LogIndex(self.commit.0 + entries.len() as u64);
+                self.extend(entries);
+                self.apply_through(storage, last);
                 self.install(storage, &rows, next.is_none());
-                let (since, applied) = (cursor.since, self.log.last());
+                let (since, applied) = (cursor.since, self.committed_base().position);
                 self.cursor =
                     next.map(|next| Cursor { since, applied, next: next.max(cursor.next) });
             }
+            Record::TakeLog => {
+                assert!(self.cursor.is_some(), "only a member that lacks rows stands in");
+                self.holding = Holding::LogOnly;
+            }
+            Record::Stopped(receipts) => self.receipts = receipts,
+        }
+    }
+
+    fn extend(&mut self, entries: Vec<Entry>) {
+        for entry in entries {
+            if let Payload::Members(membership) = &entry.payload {
+                self.witnessed.observe(membership);
+            }
+            self.log.push(entry);
         }
     }
 
     fn install(&mut self, storage: &mut Storage, rows: &WriteSet, is_last: bool) {
-        assert_eq!(self.holding, Holding::Partial);
+        assert!(matches!(self.holding, Holding::Partial | Holding::LogOnly));
         storage.install(self.shard, self.commit, rows);
         if is_last {
-            self.holding = Holding::Whole;
+            // It acknowledges nothing as a whole member before these rows are synced.
+            (self.holding, self.durable) = (Holding::Whole, LogIndex::default());
+            self.syncing.clear();
         }
     }
 
@@ -328,6 +386,9 @@ impl Ledger {
                 Payload::Writes(writes) => storage.apply(self.shard, self.commit, writes),
                 Payload::Members(_) => has_members = true,
             }
+        }
+        if let Some(cursor) = &mut self.cursor {
+            cursor.applied = self.log.position(self.commit).expect("the commit is in the log");
         }
         has_members
     }

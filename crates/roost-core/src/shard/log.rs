@@ -101,9 +101,8 @@ impl Log {
 
     /// The entries that follow `index`, up to the first that reaches `max_bytes`.
     pub fn entries_after(&self, index: LogIndex, max_bytes: u64) -> Vec<Entry> {
-        let end = self.bytes_through(index).saturating_add(max_bytes);
-        let count = self.entries.partition_point(|&(_, through)| through < end) + 1;
-        let range = self.count_through(index)..count.min(self.entries.len());
+        let last = self.index_reaching(index, max_bytes);
+        let range = self.count_through(index)..self.count_through(last);
         self.entries.range(range).map(|(entry, _)| entry.clone()).collect()
     }
 
@@ -120,6 +119,22 @@ impl Log {
         }
         let count = self.entries.partition_point(|&(_, through)| through < start) + 1;
         LogIndex(self.base_index().0 + count as u64)
+    }
+
+    /// The first entry at which the log after `from` reaches `bytes`, or else the last.
+    pub fn index_reaching(&self, from: LogIndex, bytes: u64) -> LogIndex {
+        let end = self.bytes_through(from).saturating_add(bytes);
+        let count = self.entries.partition_point(|&(_, through)| through < end) + 1;
+        LogIndex(self.base_index().0 + count.min(self.entries.len()) as u64)
+    }
+
+    /// How far the log already has these entries, which follow `prev`.
+    pub fn agrees_through(&self, prev: LogIndex, entries: &[Entry]) -> LogIndex {
+        let positions = (prev.0 + 1..).zip(entries);
+        let known = positions
+            .map(|(index, entry)| Position { term: entry.term, index: LogIndex(index) })
+            .take_while(|&position| self.contains(position));
+        LogIndex(prev.0 + known.count() as u64)
     }
 
     /// The last index before any entry of the term.

@@ -16,7 +16,8 @@ pub struct Membership {
     pub voters: Vec<NodeId>,
     /// While a voter is being replaced: the five from before, whose quorum is needed too.
     pub former_voters: Vec<NodeId>,
-    /// Gets the log, and will replace a voter once it has caught up.
+    /// Gets the log, and will replace a voter once it has caught up. It may be the voter that has
+    /// just made way for a stand-in.
     pub learner: Option<NodeId>,
     /// A member is confirmed once it has synced a committed entry that names its incarnation.
     pub incarnations: BTreeMap<NodeId, Incarnation>,
@@ -39,11 +40,16 @@ impl Membership {
     /// Every member, once.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
         let leaving = self.former_voters.iter().filter(|node| !self.voters.contains(node));
-        self.voters.iter().chain(leaving).chain(&self.learner).copied()
+        let learner = self.learner.filter(|node| !self.former_voters.contains(node));
+        self.voters.iter().chain(leaving).copied().chain(learner)
     }
 
     pub fn contains(&self, node: NodeId) -> bool {
         self.nodes().any(|member| member == node)
+    }
+
+    pub fn is_voter(&self, node: NodeId) -> bool {
+        self.sides().any(|side| side.contains(&node))
     }
 
     /// The highest value that `count` voters of each side have reached.

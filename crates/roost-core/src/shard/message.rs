@@ -2,8 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::clean_stop::StopMessage;
+use super::ledger::Holding;
 use super::log::{Base, Entry, Position};
 use super::piece::{Cursor, Piece};
+use super::tail::Tail;
 use crate::copier::Pass;
 use crate::ids::{Incarnation, LogIndex, NodeId, ShardId, Term};
 use crate::io::Priority;
@@ -108,15 +111,16 @@ pub enum Body {
     Enquiry,
     /// Tells a node with no leader who the members are as of this committed entry.
     Members(Base),
+    Tail(Tail),
+    Stop(StopMessage),
 }
 
 impl Body {
     /// The size of the entries or rows that it carries.
     pub fn load_bytes(&self) -> u64 {
         match self {
-            Self::Lead(Lead { task: Task::Append { entries, .. }, .. }) => {
-                entries.iter().map(Entry::bytes).sum()
-            }
+            Self::Lead(Lead { task: Task::Append { entries, .. }, .. })
+            | Self::Tail(Tail { entries, .. }) => entries.iter().map(Entry::bytes).sum(),
             Self::Lead(Lead { task: Task::Copy(_, piece), .. }) => {
                 piece.entries.iter().map(Entry::bytes).sum::<u64>() + piece.rows.len() as u64
             }
@@ -126,9 +130,9 @@ impl Body {
 
     pub fn priority(&self) -> Priority {
         match self {
-            Self::Lead(Lead { task: Task::Append { .. }, .. }) | Self::Report { .. } => {
-                Priority::Request
-            }
+            Self::Lead(Lead { task: Task::Append { .. }, .. })
+            | Self::Report { .. }
+            | Self::Tail(_) => Priority::Request,
             Self::Lead(Lead { task: Task::Copy(..), .. }) => Priority::Bulk,
             _ => Priority::Lease,
         }
@@ -139,6 +143,8 @@ impl Body {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lead {
     pub commit: LogIndex,
+    /// Three whole members have synced the log through here.
+    pub backed: LogIndex,
     /// Every member has the log through here, so nobody need keep it in memory.
     pub floor: LogIndex,
     /// A member that is catching up needs the log after here, from whoever leads next too.
@@ -147,6 +153,9 @@ pub struct Lead {
     pub serves: bool,
     /// Whether the leader has lately heard this follower, which cannot tell by itself.
     pub hears: bool,
+    /// Whether the follower is being sent a copy. A stand-in then applies entries only as pieces
+    /// bring them, or its rows would be newer than their pages.
+    pub copies: bool,
     pub task: Task,
 }
 
@@ -162,6 +171,8 @@ pub enum Task {
         entries: Vec<Entry>,
     },
     Copy(Pass, Box<Piece>),
+    /// Has a member that lacks this backed entry, or the rows, take the log from there.
+    StandIn(Base),
 }
 
 /// A follower's whole state, so only the latest matters.
@@ -181,7 +192,28 @@ pub enum Has {
     /// The leader's log, synced through here.
     Log(LogIndex),
     Part(Box<Cursor>),
+    /// Both, as a stand-in has.
+    LogAndPart(LogIndex, Box<Cursor>),
     Nothing,
+}
+
+impl Has {
+    pub fn holding(&self) -> Holding {
+        match self {
+            Self::Log(_) => Holding::Whole,
+            Self::Part(_) => Holding::Partial,
+            Self::LogAndPart(..) => Holding::LogOnly,
+            Self::Nothing => Holding::Blank,
+        }
+    }
+
+    pub fn cursor(&self) -> Option<&Cursor> {
+        if let Self::Part(cursor) | Self::LogAndPart(_, cursor) = self {
+            Some(cursor)
+        } else {
+            None
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,13 +8,16 @@
 //! The protocol is Raft, with these additions:
 //!
 //! - A restarted member counts only once it is *confirmed* (`replica`).
+//! - Members that stayed up can confirm one that stopped cleanly (`clean_stop`, `witness`).
 //! - When too few are confirmed, all five *recover* in two rounds (`election`, `leadership`).
 //! - Followers *promise* not to vote for a while, which makes the lease (`follower`, `timing`).
 //! - Entries go first to the fastest two followers (`fanout`, `replication`).
 //! - Followers tell a nearby gateway what they have synced, which saves it a hop (`shortcut`).
 //! - A shard picks its own leader (`handover`) and members (`repair`, `catch_up`, `removal`).
+//! - A silent voter's sibling may *stand in* for it with only the log (`stand_in`, `tail`).
 
 mod catch_up;
+mod clean_stop;
 mod election;
 mod fanout;
 mod follower;
@@ -41,15 +44,19 @@ mod replication;
 mod rest;
 mod roster;
 mod shortcut;
+mod stand_in;
 mod status;
+mod tail;
 #[cfg(test)]
 mod tests;
 mod timing;
+mod witness;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::clean_stop::Stop;
 use self::health::Health;
 pub use self::health::Unhealthy;
 use self::host::Host;
@@ -94,6 +101,7 @@ pub struct Shards {
     /// The last pause of the monotonic clock that has been acted on.
     paused_at: Option<Instant>,
     health: Health,
+    stop: Option<Stop>,
 }
 
 impl Shards {
@@ -110,6 +118,7 @@ impl Shards {
             beats: 0,
             paused_at: None,
             health: Health::default(),
+            stop: None,
         };
         for (shard, ledger) in restored.ledgers {
             if !cx.map.has_shard(shard) {
@@ -122,6 +131,9 @@ impl Shards {
     }
 
     pub fn on_message(&mut self, cx: &mut Context, from: NodeId, message: ShardMessage) {
+        if let Some(stop) = &mut self.stop {
+            return message.notes.into_iter().for_each(|note| stop.on_note(cx, from, note));
+        }
         if self.health.fault.is_some() || from == cx.me || !roster::is_present(&cx.map, from) {
             return;
         }
@@ -181,13 +193,18 @@ impl Shards {
     pub fn tick(&mut self, cx: &mut Context) {
         self.heed_pause(cx);
         if self.health.has_just_failed(cx, &self.host.storage) {
-            for replica in self.replicas.values_mut() {
-                replica.step_down(cx, &mut self.host, None, "the node has failed");
-                replica.role = Role::Waiting { heir: None };
-            }
+            self.stand_aside(cx, "the node has failed");
         }
+        self.advance_stop(cx);
         if self.health.fault.is_none() {
             self.replicas.values_mut().for_each(|replica| replica.tick(cx, &mut self.host));
+        }
+    }
+
+    fn stand_aside(&mut self, cx: &Context, why: &str) {
+        for replica in self.replicas.values_mut() {
+            replica.step_down(cx, &mut self.host, None, why);
+            replica.role = Role::Waiting { heir: None };
         }
     }
 
@@ -226,8 +243,9 @@ impl Shards {
         if host.storage.wants_checkpoint(now) {
             let ledgers = self.replicas.values().map(|replica| &replica.ledger);
             host.storage.checkpoint(cx, persist::preamble(self.known_shards, ledgers));
+            self.carry_receipts_over();
         }
-        host.storage.flush(cx);
+        self.host.storage.flush(cx);
         if beat {
             self.sample_health(cx);
         }
@@ -240,7 +258,8 @@ impl Shards {
         let replicas = self.replicas.values().filter(|_| self.health.fault.is_none());
         let storage = &self.host.storage;
         let timers = [self.host.lazy_at, storage.sync_due_at(), storage.checkpoint_due_at()];
-        let timers = timers.into_iter().flatten().fold(self.beat_at, Instant::min);
+        let stop = self.stop.as_ref().and_then(Stop::wake_at);
+        let timers = timers.into_iter().flatten().chain(stop).fold(self.beat_at, Instant::min);
         replicas.map(Replica::wake_at).fold(timers, Instant::min)
     }
 

@@ -112,6 +112,15 @@ impl Peers {
         usual + (usual / 4 + jitter * 4).clamp(MIN_SLACK, MAX_SLACK)
     }
 
+    /// Whether the node has answered a recent ping. Unlike [`Self::reach`], it asks for no probation.
+    pub fn answers(&mut self, now: Instant, outbox: &mut Outbox, node: NodeId) -> bool {
+        self.reach(now, outbox, node);
+        let Peer { answering, pinged, .. } = self.0[&node];
+        answering.zip(pinged).is_some_and(|(answering, pinged)| {
+            answering.last >= pinged.first && now - answering.last < 2 * PING_INTERVAL
+        })
+    }
+
     /// Whether the node hears and answers. It is pinged for as long as somebody keeps asking.
     pub fn reach(&mut self, now: Instant, outbox: &mut Outbox, node: NodeId) -> Reach {
         let peer = self.0.entry(node).or_default();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::catch_up::Transfer;
-use super::ledger::Ledger;
+use super::ledger::{Holding, Ledger};
 use super::log::Log;
 use super::message::{Ack, Has, Sender};
 use super::timing::{REPAIR_GRACE, SILENCE};
@@ -35,6 +35,16 @@ pub struct Progress {
     pub draining: bool,
     /// Synced by the follower. Never falls.
     pub matched: LogIndex,
+    /// The part of that which it has acknowledged while whole and confirmed.
+    pub matched_whole: LogIndex,
+    /// As of the last ack.
+    pub holding: Holding,
+    /// It is to take the log without waiting for the rows.
+    pub is_wanted_as_stand_in: bool,
+    /// It is to be told from where.
+    pub needs_base: bool,
+    /// It holds only the log, and is now to be copied the rows.
+    pub needs_rows: bool,
     /// The next append follows this index. At least `matched`.
     pub sent: LogIndex,
     /// Where and when sending last began again. Gaps found by earlier appends are old news.
@@ -64,6 +74,11 @@ impl Progress {
             confirmed: false,
             draining: false,
             matched: LogIndex::default(),
+            matched_whole: LogIndex::default(),
+            holding: Holding::Blank,
+            is_wanted_as_stand_in: false,
+            needs_base: false,
+            needs_rows: false,
             sent,
             resumed: (sent, Instant::default()),
             timed: None,
@@ -98,7 +113,11 @@ impl Progress {
         (self.confirmed, self.draining) = (ack.confirmed, ack.draining);
         self.promised = self.promised.max(Some(ack.promised));
 
-        let Has::Log(index) = ack.has else { return None };
+        self.holding = ack.has.holding();
+        let (Has::Log(index) | Has::LogAndPart(index, _)) = ack.has else { return None };
+        if self.confirmed && self.holding == Holding::Whole {
+            self.matched_whole = self.matched_whole.max(index);
+        }
         if index > self.matched {
             (self.matched, self.sent) = (index, self.sent.max(index));
             self.retry = (now + FIRST_RETRY, FIRST_RETRY);
@@ -118,9 +137,15 @@ impl Progress {
         ack: &Ack,
     ) {
         let (now, log) = (cx.now.instant, ledger.log());
-        let cursor = if let Has::Part(cursor) = &ack.has { Some(&**cursor) } else { None };
+        let cursor = ack.has.cursor();
+        self.needs_base |=
+            self.is_wanted_as_stand_in && matches!(ack.has, Has::Part(_) | Has::Nothing);
         let taken = match (&ack.has, &mut self.transfer) {
             (&Has::Log(index), None) => log.bytes_between(self.matched, index) as usize,
+            (&Has::LogAndPart(index, _), None) if !self.needs_rows => {
+                log.bytes_between(self.matched, index) as usize
+            }
+            (Has::Part(_) | Has::Nothing, None) if self.is_wanted_as_stand_in => 0,
             (&Has::Log(index), Some(_)) if index >= log.base_index() => {
                 (self.transfer, self.matched) = (None, self.matched.max(index));
                 self.resume_after(now, index);
@@ -137,7 +162,7 @@ impl Progress {
 
     /// The log has grown by an entry of this size.
     pub fn on_written(&mut self, now: Instant, limits: Limits, log: &Log, bytes: usize) {
-        if self.is_fit(now, log) {
+        if self.keeps_up(now, log) && self.transfer.is_none() {
             self.backpressure = Backpressure::default();
         } else if self.is_silent(now) || self.latest.is_none() {
             self.backpressure.waive(limits);
@@ -179,7 +204,7 @@ impl Progress {
 
     /// When to ask whether what was sent has arrived.
     pub fn retry_at(&self) -> Option<Instant> {
-        (self.matched < self.sent && self.transfer.is_none()).then_some(self.retry.0)
+        (self.matched < self.sent && self.takes_entries()).then_some(self.retry.0)
     }
 
     pub fn on_retry(&mut self, now: Instant) {
@@ -196,10 +221,15 @@ impl Progress {
         now - self.heard >= SILENCE
     }
 
+    /// Whether it is sent appends. A copy brings its own entries, except to a stand-in.
+    pub fn takes_entries(&self) -> bool {
+        self.transfer.is_none() || self.holding == Holding::LogOnly
+    }
+
     /// Whether more entries may be sent now.
     pub fn is_open(&self, now: Instant, log: &Log) -> bool {
         let in_flight = log.bytes_between(self.matched.max(self.resumed.0), self.sent);
-        self.transfer.is_none() && !self.is_silent(now) && in_flight < WINDOW_BYTES
+        self.takes_entries() && !self.is_silent(now) && in_flight < WINDOW_BYTES
     }
 
     /// The entry after which the log should be kept for it. A copy is dear, so the log is kept for
@@ -210,9 +240,14 @@ impl Progress {
     }
 
     /// Whether its ack of a new entry would count, and come soon.
-    pub fn is_fit(&self, now: Instant, log: &Log) -> bool {
+    pub fn keeps_up(&self, now: Instant, log: &Log) -> bool {
         let is_near = self.matched >= log.base_index()
             && log.bytes_between(self.matched, log.last_index()) < CAUGHT_UP_BYTES;
-        self.confirmed && is_near && self.transfer.is_none() && !self.is_silent(now)
+        self.confirmed && is_near && self.takes_entries() && !self.is_silent(now)
+    }
+
+    /// Whether it keeps up and is whole, so that it holds a current copy and could lead.
+    pub fn is_fit(&self, now: Instant, log: &Log) -> bool {
+        self.holding == Holding::Whole && self.keeps_up(now, log)
     }
 }

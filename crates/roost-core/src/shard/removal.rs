@@ -33,7 +33,9 @@ impl Replica {
         let base = self.ledger.committed_base();
         let is_news = match self.ledger.holding() {
             Holding::Blank => false,
-            Holding::Partial | Holding::Whole => !is_settled || !base.membership.contains(node),
+            Holding::Partial | Holding::LogOnly | Holding::Whole => {
+                !is_settled || !base.membership.contains(node)
+            }
             Holding::Tombstone => true,
         };
         if is_news {

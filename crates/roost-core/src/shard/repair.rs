@@ -2,7 +2,8 @@
 //!
 //! One rule covers a dead member, a node that returns and a changed map. The shard should have a
 //! working node in each of the five sites nearest its anchor, and moves towards that one member at
-//! a time: a learner, then a joint membership, then the new one.
+//! a time: a learner, then a joint membership, then the new one. A [stand-in](super::stand_in) goes
+//! the same way, and goes first.
 
 use super::host::Host;
 use super::leadership::Leadership;
@@ -10,7 +11,9 @@ use super::membership::Membership;
 use super::peers::Reach;
 use super::replica::Replica;
 use super::roster;
+use super::stand_in::Substitution;
 use super::timing::REPAIR_GRACE;
+use crate::bugs::Bug;
 use crate::cluster::{ClusterMap, MEMBERS};
 use crate::context::Context;
 use crate::ids::{NodeId, SiteId};
@@ -28,13 +31,15 @@ enum Plan {
 impl Replica {
     pub fn review_members(&mut self, cx: &Context, host: &mut Host) {
         let Some(leadership) = self.leadership() else { return };
-        if leadership.pledges.is_some() {
-            return;
-        }
-        let next = self.confirmation(leadership).or_else(|| self.replacement(cx, host, leadership));
-        if let Some(membership) = next {
+        let overdue = overdue(cx, host, leadership);
+        let wanted = leadership.wanted_substitution(cx, host, &self.ledger);
+        if leadership.pledges.is_none()
+            && let Some(membership) = (self.confirmation(leadership))
+                .or_else(|| self.replacement(cx, host, leadership, wanted, &overdue))
+        {
             self.append_members(cx, host, membership);
         }
+        self.direct_stand_ins(cx, wanted.map(|it| it.stand_in), &overdue);
     }
 
     /// The membership that names the incarnations that are waiting for it, if any are.
@@ -57,6 +62,8 @@ impl Replica {
         cx: &Context,
         host: &mut Host,
         leadership: &Leadership,
+        wanted: Option<Substitution>,
+        overdue: &[NodeId],
     ) -> Option<Membership> {
         let log = self.ledger.log();
         let current = log.membership();
@@ -65,16 +72,38 @@ impl Replica {
             return None;
         }
         if current.is_joint() {
-            return Some(current.leaving_joint());
+            // The outgoing voter drops its rows, on which a stand-in's log may rest until then.
+            let is_backed = self.ledger.backed() >= log.membership_index();
+            return (is_backed || Bug::EarlyEndOfJoint.is_planted())
+                .then(|| current.leaving_joint());
         }
-        match self.plan(cx, host, leadership) {
+        if let Some(wanted) = wanted {
+            return leadership.substitute(cx, &self.ledger, wanted);
+        }
+        let is_fit =
+            |node| leadership.follower(node).is_some_and(|it| it.is_fit(cx.now.instant, log));
+        let plan = match (
+            leadership.substitution(cx, current),
+            self.plan(cx, host, leadership, overdue),
+        ) {
+            (Some(Substitution { stand_in, missed }), _) if is_fit(missed) => {
+                Plan::Swap { incoming: missed, outgoing: stand_in }
+            }
+            // Only the loss of a copy is worth dropping a member that may return without needing one.
+            (Some(_), Plan::Swap { outgoing, .. }) if !has_failed(&cx.map, overdue, outgoing) => {
+                Plan::Wait
+            }
+            (Some(_), Plan::Keep) => Plan::Wait,
+            (_, plan) => plan,
+        };
+        match plan {
             Plan::Wait => None,
             Plan::Keep => current.learner.map(|_| current.with_learner(None)),
             Plan::Swap { incoming, .. } if current.learner != Some(incoming) => {
                 Some(current.with_learner(Some(incoming)))
             }
+            Plan::Swap { incoming, .. } if !is_fit(incoming) => None,
             Plan::Swap { incoming, outgoing } => {
-                leadership.follower(incoming).filter(|it| it.is_fit(cx.now.instant, log))?;
                 let (new, old) = (roster::name(&cx.map, incoming), roster::name(&cx.map, outgoing));
                 tracing::info!(shard = %self.ledger.shard, new, old, "replacing a member");
                 Some(current.promoting_learner(outgoing))
@@ -82,19 +111,19 @@ impl Replica {
         }
     }
 
-    fn plan(&self, cx: &Context, host: &mut Host, leadership: &Leadership) -> Plan {
+    fn plan(
+        &self,
+        cx: &Context,
+        host: &mut Host,
+        leadership: &Leadership,
+        overdue: &[NodeId],
+    ) -> Plan {
         let (map, now) = (&*cx.map, cx.now.instant);
         let voters = &self.ledger.log().membership().voters;
         if voters.iter().any(|&voter| roster::site(map, voter).is_none()) {
             return Plan::Wait; // Our map is older than the log.
         }
-        // Counted across terms, or a shard whose leaders kept changing would never be repaired.
-        let silent = leadership.followers.iter().filter(|follower| follower.is_silent(now));
-        let overdue: Vec<_> = silent
-            .filter(|follower| now - host.peers.miss(follower.node, follower.heard) >= REPAIR_GRACE)
-            .map(|follower| follower.node)
-            .collect();
-        let has_failed = |voter| !roster::is_active(map, voter) || overdue.contains(&voter);
+        let has_failed = |voter| has_failed(map, overdue, voter);
         let mut reach = |node| {
             let site = map.node(node).site;
             let is_allowed = leadership.confined_to.as_ref().is_none_or(|it| it.contains(&site));
@@ -140,6 +169,21 @@ impl Replica {
             None => Plan::Keep,
         }
     }
+}
+
+/// The members that have been silent for too long. That is counted across terms, or a shard whose
+/// leaders kept changing would never be repaired.
+fn overdue(cx: &Context, host: &mut Host, leadership: &Leadership) -> Vec<NodeId> {
+    let now = cx.now.instant;
+    let silent = leadership.followers.iter().filter(|follower| follower.is_silent(now));
+    silent
+        .filter(|follower| now - host.peers.miss(follower.node, follower.heard) >= REPAIR_GRACE)
+        .map(|follower| follower.node)
+        .collect()
+}
+
+fn has_failed(map: &ClusterMap, overdue: &[NodeId], voter: NodeId) -> bool {
+    !roster::is_active(map, voter) || overdue.contains(&voter)
 }
 
 /// The anchor's counterpart in the site, or else the voter that is there, or else any sibling.

@@ -24,6 +24,8 @@ pub struct Replica {
     pub confirmed: bool,
     /// The entry that named this incarnation is committed, and lies at or before this index.
     named_by: Option<LogIndex>,
+    /// The witnesses of the last clean stop that have vouched for this incarnation.
+    pub vouchers: Vec<NodeId>,
     /// This term's vote is spent, or may have been.
     pub has_voted: bool,
     /// The current term is durable once this record is.
@@ -64,6 +66,7 @@ impl Replica {
             role: Role::Waiting { heir: None },
             confirmed: Bug::UnconfirmedVote.is_planted(),
             named_by: None,
+            vouchers: Vec::new(),
             has_voted: true,
             term_record: RecordSeq::default(),
             promise: Promise::default(),
@@ -95,7 +98,12 @@ impl Replica {
             Body::Release { term, successor } => {
                 self.on_release(cx, host, from.node, term, successor);
             }
-            Body::Canvass(canvass) => self.on_canvass(cx, host, from, is_current, canvass),
+            Body::Canvass(canvass) => {
+                self.offer_tail(host, from.node, canvass.last);
+                self.on_canvass(cx, host, from, is_current, canvass);
+            }
+            Body::Tail(tail) => self.on_tail(cx, host, tail),
+            Body::Stop(message) => self.on_stop_message(cx, host, from, message),
             Body::Ballot(ballot) => self.on_ballot(cx, host, from, is_current, ballot),
             Body::Report { index, gateway } => {
                 if let Role::Following(following) = &mut self.role
@@ -149,7 +157,10 @@ impl Replica {
                 self.role = Role::Waiting { heir: None };
                 self.await_turn(cx, cx.now.instant, Some(leader));
             }
-            Role::Waiting { .. } | Role::Campaigning(_) => self.on_timeout(cx, host),
+            Role::Waiting { .. } | Role::Campaigning(_) => {
+                self.ask_for_vouchers(cx, host);
+                self.on_timeout(cx, host);
+            }
         }
     }
 
@@ -177,8 +188,17 @@ impl Replica {
         }
     }
 
+    pub fn is_following(&self) -> bool {
+        matches!(self.role, Role::Following(_))
+    }
+
     pub fn is_member(&self) -> bool {
-        self.ledger.holding() != Holding::Tombstone || matches!(self.role, Role::Following(_))
+        self.ledger.holding() != Holding::Tombstone || self.is_following()
+    }
+
+    /// Whether it counts as a member, but lacks rows.
+    pub fn stands_in(&self) -> bool {
+        self.confirmed && self.ledger.holding() == Holding::LogOnly
     }
 
     pub fn is_readable(&self) -> bool {
@@ -227,8 +247,12 @@ impl Replica {
             return;
         }
         let commit = self.ledger.commit();
-        let named = self.ledger.log().membership_at(commit).incarnations.get(&cx.me);
-        let is_named = self.ledger.is_whole() && named == Some(&cx.incarnation);
+        let membership = self.ledger.log().membership_at(commit);
+        // A stand-in may rest on the rows that a voter had, so a voter must have them again.
+        let needs_rows = membership.is_voter(cx.me) && !Bug::ConfirmedWithoutRows.is_planted();
+        let has_enough =
+            if needs_rows { self.ledger.is_whole() } else { self.ledger.takes_entries() };
+        let is_named = has_enough && membership.incarnations.get(&cx.me) == Some(&cx.incarnation);
         self.named_by = is_named.then(|| self.named_by.unwrap_or(commit));
         if self.named_by.is_some_and(|index| index <= self.ledger.durable()) {
             tracing::debug!(shard = %self.ledger.shard, "confirmed");

@@ -4,7 +4,7 @@ use super::catch_up::Transfer;
 use super::fanout::{self, Audience};
 use super::host::Host;
 use super::leadership::Leadership;
-use super::ledger::Ledger;
+use super::ledger::{Holding, Ledger};
 use super::log::Payload;
 use super::message::{Body, Lead, Note, Sender, Task};
 use super::progress::Progress;
@@ -15,7 +15,7 @@ use crate::ids::LogIndex;
 use crate::time::Instant;
 
 /// An append ends with the entry that reaches this size. A backlog this large is never held back.
-const APPEND_BYTES: u64 = 128 << 10;
+pub const APPEND_BYTES: u64 = 128 << 10;
 
 /// A leader keeps this part of [a backlog](crate::copier::Limits::backlog_bytes) of applied log for
 /// a follower that has long been silent. Beyond it that needs a copy.
@@ -43,18 +43,26 @@ impl Courier<'_> {
         let Self { ledger, floor, needed, serves, .. } = *self;
         follower.told = (ledger.commit(), self.now);
         let (commit, hears) = (ledger.commit(), !follower.is_silent(self.now));
-        let body = Body::Lead(Lead { commit, floor, needed, serves, hears, task });
+        let (backed, copies) = (ledger.backed(), follower.transfer.is_some());
+        let body = Body::Lead(Lead { commit, backed, floor, needed, serves, hears, copies, task });
         host.outbox.send(follower.node, Note { shard: ledger.shard, term: ledger.term(), body });
     }
 
-    /// Sends as much of the log as the follower's window allows.
-    fn send_entries(&self, host: &mut Host, follower: &mut Progress) {
+    /// Sends as much of the log as the follower's window allows. No append begins after `limit`.
+    fn send_entries(&self, host: &mut Host, follower: &mut Progress, limit: LogIndex) {
         let log = self.ledger.log();
-        while follower.sent < log.last_index() && follower.is_open(self.now, log) {
+        while follower.sent < limit && follower.is_open(self.now, log) {
             let entries = log.entries_after(follower.sent, APPEND_BYTES);
             let prev = log.position(follower.sent).expect("sending resumes within the log");
             follower.on_sent(self.now, LogIndex(prev.index.0 + entries.len() as u64));
             self.send(host, follower, Task::Append { prev, entries });
+        }
+    }
+
+    fn send_base(&self, host: &mut Host, follower: &mut Progress) {
+        if std::mem::take(&mut follower.needs_base) {
+            follower.resume_after(self.now, self.ledger.backed());
+            self.send(host, follower, Task::StandIn(self.ledger.backed_base()));
         }
     }
 
@@ -134,11 +142,14 @@ impl Replica {
         let Role::Leading(leadership) = &mut self.role else { return };
         let Some(follower) = leadership.follower_mut(from.node) else { return };
         let is_stale = follower.has_resumed_since(sent) || prev <= follower.matched;
-        if is_stale || follower.transfer.is_some() {
+        if is_stale || !follower.takes_entries() {
             return;
         }
         let base = self.ledger.log().base_index();
-        if prev <= base {
+        if prev <= base && (follower.is_wanted_as_stand_in || follower.holding == Holding::LogOnly)
+        {
+            follower.needs_base = true;
+        } else if prev <= base {
             follower.transfer = Some(Transfer::new(cx, &self.ledger, &host.storage, None));
         } else {
             follower.resume_after(cx.now.instant, hint.clamp(base, LogIndex(prev.0 - 1)));
@@ -158,21 +169,26 @@ impl Leadership {
         };
         let courier = Courier { ledger, now, floor, needed, serves: self.can_commit(now, ledger) };
         let log = ledger.log();
+        let is_log_only = |it: &Progress| it.holding == Holding::LogOnly;
+        let has_stand_in = self.followers.iter().any(is_log_only);
+        let stand_in_limit = has_stand_in.then(|| self.stand_in_limit(cx, ledger));
         for follower in &mut self.followers {
+            courier.send_base(host, follower);
             courier.send_pieces(cx, host, follower);
-            if follower.sent < log.base_index() && follower.transfer.is_none() {
+            if follower.sent < log.base_index() && follower.takes_entries() {
                 // It may have more than we know. If not, it reports a gap and gets a copy.
                 follower.resume_after(now, log.base_index());
             }
             let is_eager = eager.includes(follower) || !follower.confirmed;
             let backlog = log.bytes_between(follower.sent, log.last_index());
             if is_eager || due.lazy || backlog >= APPEND_BYTES {
-                courier.send_entries(host, follower);
+                let limit = stand_in_limit.filter(|_| is_log_only(follower));
+                courier.send_entries(host, follower, limit.unwrap_or(log.last_index()));
             }
             courier.retry_if_due(host, follower);
 
             let lacks_news = |follower: &Progress| follower.told.0 < ledger.commit();
-            let is_listening = !follower.is_silent(now) && follower.transfer.is_none();
+            let is_listening = !follower.is_silent(now) && follower.takes_entries();
             // While entries flow, the next one brings the news.
             let is_idle = now - follower.told.1 >= LAZY_DELAY / 2;
             if renewers.includes(follower) || (due.beat && fanout::is_overdue(cx, follower)) {

@@ -41,6 +41,9 @@ pub struct ShardStatus {
     #[serde(default)]
     pub awaits_anchor: bool,
     pub holding: Holding,
+    /// The log holds the entries after this one.
+    #[serde(default)]
+    pub base: LogIndex,
     pub commit: LogIndex,
     pub last: LogIndex,
     /// Voters, and any learner or outgoing voter.
@@ -53,6 +56,9 @@ pub struct ShardStatus {
     /// The members that answer but hold no current copy. Only a leader knows.
     #[serde(default)]
     pub lagging: Vec<NodeId>,
+    /// Those of them that hold the log, and so may help to commit, but lack the rows.
+    #[serde(default)]
+    pub stand_ins: Vec<NodeId>,
     /// What is wrong and what to do about it, if anything is.
     pub advice: Option<String>,
 }
@@ -102,12 +108,14 @@ impl Replica {
             catching_up: !self.is_caught_up(now),
             awaits_anchor: self.awaits_its_anchor(cx),
             holding: self.ledger.holding(),
+            base: self.ledger.log().base_index(),
             commit: self.ledger.commit(),
             last: self.ledger.log().last_index(),
             members: membership.nodes().collect(),
             voters: membership.sides().map(<[_]>::to_vec).collect(),
             waits_for: self.missing_members(cx, host),
             lagging: self.lagging_members(now),
+            stand_ins: self.stand_ins(now),
             advice: None,
         };
         status.advice = self.advice(cx, &status);
@@ -125,6 +133,12 @@ impl Replica {
         let lagging =
             followers.filter(|it| !it.is_silent(now) && !it.is_fit(now, self.ledger.log()));
         lagging.map(|follower| follower.node).collect()
+    }
+
+    fn stand_ins(&self, now: Instant) -> Vec<NodeId> {
+        let followers = self.leadership().into_iter().flat_map(|it| &it.followers);
+        let log_only = followers.filter(|it| it.holding == Holding::LogOnly && !it.is_silent(now));
+        log_only.map(|follower| follower.node).collect()
     }
 
     fn missing_members(&self, cx: &Context, host: &Host) -> Vec<NodeId> {
@@ -155,6 +169,9 @@ impl Replica {
         let is_gone = |node| self.blank_members.contains(&node) || roster::is_lost(&cx.map, node);
         let absent = names(missing);
         Some(match role {
+            ShardRole::Follower if self.stands_in() => {
+                "stands in for a silent sibling, with the log but not all the rows".into()
+            }
             ShardRole::Follower if status.catching_up => "catching up with the leader".into(),
             ShardRole::Follower => return None,
             ShardRole::Leader if !status.is_quorum(&status.copies()) => format!(
@@ -163,6 +180,10 @@ impl Replica {
             ),
             ShardRole::Leader if !status.serving => "has a leader, but does not commit".into(),
             ShardRole::Leader if missing.is_empty() && lagging.is_empty() => return None,
+            ShardRole::Leader if !missing.is_empty() && !status.stand_ins.is_empty() => format!(
+                "serves without {absent}, while {} stands in with the log but not all the rows",
+                names(&status.stand_ins)
+            ),
             ShardRole::Leader if missing.is_empty() => {
                 format!("serves while it brings {} up to date", names(lagging))
             }

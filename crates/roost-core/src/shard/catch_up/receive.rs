@@ -11,12 +11,13 @@ use crate::storage::Storage;
 impl Replica {
     pub fn on_piece(&mut self, host: &mut Host, pass: Pass, mut piece: Piece) {
         self.owe_ack();
+        if let Some(base) = piece.base.take() {
+            self.start_from(host, base);
+        }
         let Role::Following(following) = &mut self.role else { return };
         let (ledger, last) = (&mut self.ledger, piece.last());
-        if let Some(base) = piece.base.take().filter(|base| must_start_from(ledger, base)) {
-            // The base was committed without this member, so three others hold all that it drops.
-            following.verified = base.position.index;
-            ledger.record(&mut host.storage, Record::Reset { base, holding: Holding::Partial });
+        if ledger.holding() == Holding::LogOnly && ledger.log().contains(piece.prev) {
+            ledger.commit_through(&mut host.storage, piece.prev.index);
         }
         match ledger.cursor() {
             None if ledger.is_whole() && ledger.log().contains(last) => {}
@@ -28,6 +29,24 @@ impl Replica {
             _ => return following.missed = Some(pass),
         }
         (following.verified, following.missed) = (following.verified.max(last.index), None);
+    }
+
+    pub fn on_stand_in(&mut self, host: &mut Host, base: Base) {
+        self.start_from(host, base);
+        if self.ledger.holding() == Holding::Partial {
+            self.ledger.record(&mut host.storage, Record::TakeLog);
+        }
+    }
+
+    /// Drops all that the member has, unless it can go on from that.
+    fn start_from(&mut self, host: &mut Host, base: Base) {
+        let Role::Following(following) = &mut self.role else { return };
+        if must_start_from(&self.ledger, &base) {
+            // The base is backed and this member lacks it, so three whole ones hold all it drops.
+            following.verified = base.position.index;
+            let holding = Holding::Partial;
+            self.ledger.record(&mut host.storage, Record::Reset { base, holding });
+        }
     }
 }
 
@@ -42,7 +61,14 @@ fn must_start_from(ledger: &Ledger, base: &Base) -> bool {
 }
 
 fn take(ledger: &mut Ledger, storage: &mut Storage, piece: Piece) {
+    let last = piece.last().index;
     let Piece { prev, mut entries, rows, to, .. } = piece;
-    entries.drain(..(ledger.commit().0 - prev.index.0) as usize);
+    if ledger.takes_entries() {
+        // Its log may be ahead of the piece, or differ from it.
+        ledger.merge(storage, prev.index, std::mem::take(&mut entries));
+        ledger.record(storage, Record::Commit(last));
+    } else {
+        entries.drain(..(ledger.commit().0 - prev.index.0) as usize);
+    }
     ledger.record(storage, Record::Piece { entries, rows, next: to });
 }

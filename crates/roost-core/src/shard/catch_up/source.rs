@@ -28,8 +28,8 @@ impl Source {
     /// Goes on from `cursor`, whose entry must be committed and in the log, or else starts afresh.
     pub fn new(ledger: &Ledger, storage: &Storage, cursor: Option<&Cursor>) -> Self {
         Self {
-            base: cursor.is_none().then(|| ledger.committed_base()),
-            read: cursor.map_or(ledger.commit(), |cursor| cursor.applied.index),
+            base: cursor.is_none().then(|| ledger.backed_base()),
+            read: cursor.map_or(ledger.backed(), |cursor| cursor.applied.index),
             next: Some(cursor.map_or_else(Place::default, |cursor| cursor.next.clone())),
             outline: storage.shard_view(ledger.shard),
             outline_index: ledger.commit(),
