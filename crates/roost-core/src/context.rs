@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use roost_sdk::runtime::Classes;
 
-use crate::cluster::ClusterMap;
-use crate::collections::Map;
+use crate::cluster::{ClusterMap, Distances};
 use crate::copier::Pacer;
 use crate::counters::Counters;
 use crate::departure::Departure;
@@ -17,8 +16,6 @@ use crate::request::{ReplyTo, Verdict};
 use crate::time::{ClusterClock, Instant, Now};
 
 const SPARE_NETWORK_FOR: Duration = Duration::from_secs(5);
-/// Longer than a member's link goes without a heartbeat.
-const MEASURED_FOR: Duration = Duration::from_secs(1);
 
 pub struct Context {
     pub me: NodeId,
@@ -34,8 +31,7 @@ pub struct Context {
     pub departure: Departure,
     /// When this node's network was last found full.
     pub congested_at: Option<Instant>,
-    /// The sites that are further off than the map says, with their round trips and when those held.
-    lengthened: Map<SiteId, (Duration, Instant)>,
+    pub distances: Distances,
     /// For the driver.
     pub outputs: Vec<Output>,
     /// For the router.
@@ -62,7 +58,7 @@ impl Context {
             pacer: Pacer::default(),
             departure: Departure::default(),
             congested_at: None,
-            lengthened: Map::default(),
+            distances: Distances::default(),
             outputs: Vec::new(),
             letters: VecDeque::new(),
         }
@@ -83,19 +79,9 @@ impl Context {
         self.map.node(self.me).site
     }
 
-    /// The round trip to a site as it is now, round any slow link. With no recent traffic, the map's.
-    pub fn measured_rtt(&self, site: SiteId) -> Duration {
-        let recent =
-            self.lengthened.get(&site).filter(|(_, at)| self.now.instant - *at < MEASURED_FOR);
-        recent.map_or_else(|| self.map.rtt(self.site(), site), |&(rtt, _)| rtt)
-    }
-
-    /// With `None`, a link to the site is as quick as the map says.
-    pub(crate) fn note_lengthened(&mut self, site: SiteId, rtt: Option<Duration>) {
-        match rtt {
-            Some(rtt) => self.lengthened.insert(site, (rtt, self.now.instant)),
-            None => self.lengthened.remove(&site),
-        };
+    /// The round trip between two sites as it is now, round any slow link nearby.
+    pub fn measured_rtt(&self, a: SiteId, b: SiteId) -> Duration {
+        self.distances.rtt(&self.map, a, b)
     }
 
     /// Sends on the direct link.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use roost_sdk::runtime::{Call, Failure};
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::ClusterMap;
+use crate::cluster::{ClusterMap, LinkReport};
 use crate::ids::{NodeId, ObjectKey, ShardId};
 use crate::owner::{EffectTicket, ResidentsLetter, ShardLetter, backup};
 use crate::placement::{Load, LoadReport};
@@ -111,6 +111,7 @@ pub enum Letter {
     Located(ObjectKey, Location),
     Residents(ResidentsLetter),
     Load(LoadReport),
+    Link(LinkReport),
 }
 
 impl Letter {
@@ -122,6 +123,7 @@ impl Letter {
             | Self::CommitNews(_)
             | Self::Located(..)
             | Self::Load(_)
+            | Self::Link(_)
             | Self::Residents(_) => Priority::Request,
             Self::Shard(letter) => letter.priority(),
             Self::Snapshot(letter) => letter.priority(),

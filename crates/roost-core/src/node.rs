@@ -217,6 +217,9 @@ impl Node {
                 (_, Letter::Located(object, location)) => router.learn(cx, &object, Some(location)),
                 (_, Letter::Residents(letter)) => router.on_residents(cx, shards, letter),
                 (_, Letter::Load(report)) => owners.on_load_report(cx, report),
+                (_, Letter::Link(report)) => {
+                    cx.distances.on_report(&cx.map, cx.now.instant, report)
+                }
                 (to, Letter::Snapshot(letter)) => snapshots.on_letter(cx, shards, to, letter),
                 (Address::Node(_), Letter::Delivery(_) | Letter::Shard(_)) => {}
             }

@@ -1,5 +1,6 @@
 //! The sites, nodes and shards of a cluster, and what follows from them alone.
 
+mod distances;
 mod map;
 mod membership;
 mod noise;
@@ -9,6 +10,7 @@ mod slot;
 mod tests;
 mod topology;
 
+pub use distances::{Distances, LinkReport, REPORT_EVERY};
 pub use map::{ClusterMap, MEMBERS, NodeInfo, NodeState, ShardInfo, SiteInfo};
 pub use membership::{MapChange, MembershipError};
 pub use noise::Noise;

@@ -64,6 +64,10 @@ impl Envelope {
         matches!(self.content, Content::Letter(Letter::Delivery(_)))
     }
 
+    pub fn is_link_report(&self) -> bool {
+        matches!(self.content, Content::Letter(Letter::Link(_)))
+    }
+
     pub fn is_reply(&self) -> bool {
         matches!(self.content, Content::Letter(Letter::Reply(_) | Letter::Provisional(..)))
     }
@@ -78,8 +82,11 @@ impl Envelope {
     pub fn is_hearsay(&self) -> bool {
         match &self.content {
             Content::Letter(Letter::Snapshot(letter)) => letter.is_expendable(),
+            Content::Letter(Letter::Link(report)) => report.to != self.target,
             Content::Letter(Letter::CommitNews(news)) => !news.is_awaited(),
-            Content::Letter(letter) => matches!(letter, Letter::Residents(_) | Letter::Load(_)),
+            Content::Letter(letter) => {
+                matches!(letter, Letter::Residents(_) | Letter::Load(_))
+            }
             Content::Note(note) => matches!(note, Note::WhereIs { .. } | Note::Sighted { .. }),
         }
     }

@@ -121,7 +121,9 @@ struct Forecast<'a> {
 
 impl Forecast<'_> {
     fn one_way(&self, from: NodeId, to: NodeId) -> Duration {
-        roster::rtt(&self.cx.map, from, to) / 2
+        let map = &self.cx.map;
+        let sites = roster::site(map, from).zip(roster::site(map, to));
+        sites.map_or_else(|| roster::rtt(map, from, to), |(a, b)| self.cx.measured_rtt(a, b)) / 2
     }
 
     fn commit(&self, pair: Pair) -> Duration {

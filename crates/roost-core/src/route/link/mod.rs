@@ -13,6 +13,7 @@ mod pacer;
 mod packet;
 mod peer;
 mod receipts;
+mod reporter;
 mod rtt;
 mod selector;
 mod table;
@@ -36,10 +37,11 @@ use crate::shard::ShardMessage;
 use crate::time::Instant;
 use backlog::Backlog;
 use congestion::HARMLESS;
-use pacer::Pacer;
+use pacer::LinkPacer;
 pub use packet::RouteMessage;
 use packet::{Epoch, Intent, Path};
 use peer::Link;
+use reporter::Reporter;
 use selector::{PathSelector, Shared};
 use table::PathTable;
 
@@ -95,7 +97,8 @@ pub(super) struct Links {
     breaks: VecDeque<Break>,
     shared: Shared,
     backlog: Backlog,
-    pacer: Pacer,
+    pacer: LinkPacer,
+    reporter: Reporter,
     /// Empty between flushes, and kept for its capacity.
     outputs: Vec<Output>,
     intent: Intent,
@@ -123,7 +126,8 @@ impl Links {
             breaks: VecDeque::new(),
             shared: Shared::default(),
             backlog: Backlog::default(),
-            pacer: Pacer::default(),
+            pacer: LinkPacer::default(),
+            reporter: Reporter::default(),
             outputs: Vec::new(),
             intent: Intent::default(),
         }
@@ -220,6 +224,8 @@ impl Links {
             let in_doubt = link.tick(cx, &mut self.shared);
             self.note_break(peer, in_doubt);
         }
+        cx.distances.tick(cx.now.instant);
+        self.reporter.tick(cx, &mut self.shared.budget);
     }
 
     pub fn flush(&mut self, cx: &mut Context) {
@@ -245,7 +251,8 @@ impl Links {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.timers.first().map(|&(at, _)| at).into_iter().chain(self.pacer.wake_at()).min()
+        let timer = self.timers.first().map(|&(at, _)| at);
+        [timer, self.pacer.wake_at(), self.reporter.wake_at()].into_iter().flatten().min()
     }
 
     pub fn health(&self, cx: &Context) -> Vec<LinkHealth> {
@@ -332,9 +339,7 @@ impl Links {
     fn flush_link(&mut self, cx: &mut Context, peer: NodeId, is_network_full: bool) {
         let entry = self.links.get_mut(&peer).expect("only links are touched");
         let PathSelector { table, path, .. } = entry.link.selector;
-        let rtt = table.rtt(cx, path) + entry.link.rtt.path_delay();
-        let is_longer = !entry.link.is_silent && rtt > table.distance(cx) + table.tolerance(cx);
-        cx.note_lengthened(table.site, is_longer.then_some(rtt));
+        self.reporter.note(cx.now.instant, peer, entry.link.slow_rtt(cx), table.tolerance(cx));
         // A detour is late enough as it is.
         let is_paced = path == Path::Direct || !is_network_full && path == table.planned(cx);
         // A paused link's parcel stays open, so that round trips do not count the pause.

@@ -38,7 +38,7 @@ pub(super) const GAIN: u32 = 3;
 const LONGEST_IF_PRESSING: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
-pub(super) struct Pacer {
+pub(super) struct LinkPacer {
     links: Map<NodeId, Pace>,
     /// Exactly the peers for which something is held.
     waiting: Vec<NodeId>,
@@ -58,7 +58,7 @@ struct Pace {
     held: Vec<PeerMessage>,
 }
 
-impl Pacer {
+impl LinkPacer {
     /// When the link may send again, unless it may in this flush.
     pub fn pause_ends(&self, cx: &Context, peer: NodeId) -> Option<Instant> {
         self.long_pause_ends(cx, peer).max(cx.departure.awaited_by(cx.now.instant, peer))

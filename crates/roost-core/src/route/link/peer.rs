@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::backlog::Backlog;
 use super::budget::{HedgeBudget, RACE_COST};
+use super::congestion::HARMLESS;
 use super::packet::{Ack, Body, Epoch, Intent, Parcel, Path, RouteMessage, Urgency};
 use super::receipts::Receipts;
 use super::rtt::RttEstimator;
@@ -30,6 +31,7 @@ const SUSPICION: Duration = Duration::from_millis(15);
 /// Beyond any slow link, and well within an election.
 const SILENCE: Duration = Duration::from_millis(300);
 /// A peer that went while in use is probed this long, so its connection is open when it is needed.
+/// So is a slow link, since traffic keeps off it until it is seen to heal.
 const AWAITED: Duration = Duration::from_secs(30);
 
 pub(super) struct Link {
@@ -94,7 +96,10 @@ impl Link {
 
     pub fn send(&mut self, cx: &mut Context, envelope: Envelope, patience: Duration) {
         let now = cx.now.instant;
-        self.used_at = Some(now);
+        // Reports of slow links would otherwise keep themselves going.
+        if !envelope.is_link_report() {
+            self.used_at = Some(now);
+        }
         if envelope.is_bulk() {
             self.open_parcel(now + patience).is_watched = true;
             return self.emit(cx, self.selector.path, None, Body::Bulk(Box::new(envelope)));
@@ -175,6 +180,27 @@ impl Link {
         cx.map.is_nearby(cx.site(), self.selector.table.site)
             && !self.rtt.is_congested()
             && first.due.max(self.last_acked.1) + SUSPICION + network <= cx.now.instant
+    }
+
+    /// Its round trip, if it is a short link that is surely slower than the map says.
+    pub fn slow_rtt(&self, cx: &Context) -> Option<Duration> {
+        let PathSelector { table, path, is_planned_slow, .. } = self.selector;
+        let delay = self.rtt.path_delay();
+        let is_slow = is_planned_slow && path != table.planned(cx) || delay > HARMLESS;
+        (is_slow && self.is_worth_checking(cx)).then(|| table.rtt(cx, path) + delay)
+    }
+
+    /// Behind a full network every link looks slow.
+    fn is_worth_checking(&self, cx: &Context) -> bool {
+        self.selector.table.is_short(cx)
+            && self.peer_epoch.is_some()
+            && self.was_used_within(cx.now.instant, AWAITED)
+            && !(self.is_gone() || self.rtt.is_congested() || cx.must_spare_network())
+    }
+
+    /// A parcel that is waiting to leave will be the probe itself.
+    fn rematch_at(&self, cx: &Context) -> Option<Instant> {
+        self.selector.rematch_at(cx).filter(|_| self.outbox.is_none() && self.is_worth_checking(cx))
     }
 
     pub fn wants_ride(&self) -> bool {
@@ -273,6 +299,12 @@ impl Link {
                 self.nudge(now);
             }
         }
+        if is_due(self.rematch_at(cx)) {
+            match shared.budget.allows_probe(now) {
+                true => self.nudge(now),
+                false => self.selector.postpone_probe(now + RACE_COST),
+            }
+        }
         if is_due(self.search_at(cx)) {
             self.search(cx, shared);
         }
@@ -283,7 +315,11 @@ impl Link {
         let parcel_due = self.outbox.as_ref().map(|parcel| parcel.due);
         let watches =
             [self.hedge_at(cx), self.silent_at(cx), self.doubt_at(cx), self.search_at(cx)];
-        [parcel_due, self.receipts.due()].into_iter().chain(watches).flatten().min()
+        [parcel_due, self.receipts.due(), self.rematch_at(cx)]
+            .into_iter()
+            .chain(watches)
+            .flatten()
+            .min()
     }
 
     /// The round trip that the map promises, out by this end's path and back by the peer's.
@@ -351,7 +387,8 @@ impl Link {
     fn probe(&mut self, cx: &mut Context, shared: &mut Shared) -> Option<Path> {
         let is_able = self.peer_epoch.is_some() && !self.is_gone();
         let delay = if self.rtt.is_congested() { Duration::ZERO } else { self.rtt.path_delay() };
-        let rival = is_able.then(|| self.selector.probe(cx, delay, shared))??;
+        let rival =
+            is_able.then(|| self.selector.probe(cx, self.last_sent.0 + 1, delay, shared))??;
         cx.counters.probes += 1;
         Some(rival)
     }

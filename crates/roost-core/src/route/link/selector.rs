@@ -53,6 +53,10 @@ pub(super) struct PathSelector {
     /// Nothing is overdue by a path before it was taken, nor while the budget is spent.
     pub waits_from: Instant,
     probes: Probes,
+    /// The first parcel that raced the planned path since the link left it.
+    rematch: Option<u64>,
+    /// The planned path has lost again, so it was not left for one lost packet.
+    pub is_planned_slow: bool,
 }
 
 struct Hedge {
@@ -73,7 +77,8 @@ impl PathSelector {
     pub fn new(cx: &Context, peer: NodeId, shared: &Shared) -> Self {
         let (table, probes) = (PathTable::new(cx, peer), Probes::default());
         let path = Self::best(cx, table, shared);
-        Self { table, path, hedge: None, judged_from: 0, waits_from: cx.now.instant, probes }
+        let (hedge, waits_from, rematch, is_planned_slow) = (None, cx.now.instant, None, false);
+        Self { table, path, hedge, judged_from: 0, waits_from, probes, rematch, is_planned_slow }
     }
 
     /// The planned path, or if its relay is unfit the shortest other.
@@ -130,6 +135,8 @@ impl PathSelector {
         }
         let winner = winner.filter(|winner| (self.judged_from..=seq).contains(&winner.seq))?;
         self.judged_from = winner.seq;
+        let is_rematch = self.rematch.take_if(|seq| *seq <= winner.seq).is_some();
+        self.is_planned_slow |= is_rematch && winner.path == self.path;
         (winner.path != self.path).then_some(winner.path)
     }
 
@@ -137,7 +144,18 @@ impl PathSelector {
     pub fn take(&mut self, now: Instant, path: Path, seq: u64) {
         tracing::debug!(peer = %self.table.peer, ?path, "a link changes its path");
         (self.path, self.hedge, self.judged_from, self.waits_from) = (path, None, seq, now);
-        self.probes = Probes { last_at: now, ..Probes::default() };
+        (self.probes, self.rematch) = (Probes { last_at: now, ..Probes::default() }, None);
+    }
+
+    /// When a short link that has left its planned path should learn whether that is really slow.
+    pub fn rematch_at(&self, cx: &Context) -> Option<Instant> {
+        let is_open = self.probes.count == 0 && !self.is_planned_slow && self.hedge.is_none();
+        let has_left = || self.path != self.table.planned(cx) && self.table.is_short(cx);
+        (is_open && has_left()).then(|| self.probe_at())
+    }
+
+    pub fn postpone_probe(&mut self, until: Instant) {
+        self.probes.last_at = until;
     }
 
     pub fn probe_at(&self) -> Instant {
@@ -145,10 +163,19 @@ impl PathSelector {
         self.probes.last_at + gap.min(LAST_GAP)
     }
 
-    /// The rival for the parcel that is leaving, if it is to be a probe. The path takes `delay`
-    /// longer than the map says.
-    pub fn probe(&mut self, cx: &Context, delay: Duration, shared: &mut Shared) -> Option<Path> {
+    /// The rival for the parcel `seq`, which is leaving, if it is to be a probe. The path takes
+    /// `delay` longer than the map says.
+    pub fn probe(
+        &mut self,
+        cx: &Context,
+        seq: u64,
+        delay: Duration,
+        shared: &mut Shared,
+    ) -> Option<Path> {
         let (now, table, planned) = (cx.now.instant, self.table, self.table.planned(cx));
+        if self.path == planned {
+            self.is_planned_slow = false;
+        }
         if self.path == planned && delay <= table.tolerance(cx) {
             return None;
         }
@@ -162,6 +189,7 @@ impl PathSelector {
         shared.missed.extend(gone);
         let turn = self.count_probe(now) as usize;
         if home.is_some() && turn.is_multiple_of(2) {
+            self.rematch.get_or_insert(seq);
             return home;
         }
         let to_beat = (table.rtt(cx, self.path) + delay).saturating_sub(table.tolerance(cx));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::*;
 use crate::cluster::{ClusterMap, Topology};
 use crate::ids::{Incarnation, ShardId, SiteId};
-use crate::io::Address;
+use crate::io::{Address, Letter};
 use crate::route::envelope::{Content, Note};
 
 const A: NodeId = NodeId(0);
@@ -104,6 +104,12 @@ impl World {
     fn flush(&mut self, node: usize) {
         let (cx, links) = &mut self.nodes[node];
         links.tick(cx);
+        for (to, letter) in cx.letters.drain(..) {
+            let Letter::Link(report) = letter else { unreachable!() };
+            if to == Address::Node(cx.me) {
+                cx.distances.on_report(&cx.map, self.now, report);
+            }
+        }
         self.breaks.extend(std::iter::from_fn(|| links.next_break()).map(|it| (it.peer, self.now)));
         links.flush(cx);
         assert!(links.wake_at().is_none_or(|at| at >= self.now), "a timer was left overdue");
@@ -346,10 +352,22 @@ fn the_measured_distance_is_that_of_the_detour_while_it_lasts() {
     let (mapped, site) = (world.map.rtt(SiteId(0), SiteId(1)), SiteId(1));
     world.set_delay(A, B, Some(100 * MS));
     world.stream(50);
-    assert!((mapped + MS / 2..5 * MS).contains(&world.nodes[0].0.measured_rtt(site)));
+    assert!((mapped + MS / 2..5 * MS).contains(&world.nodes[0].0.measured_rtt(SiteId(0), site)));
     world.delays.clear();
     world.stream(50);
-    assert_eq!(world.nodes[0].0.measured_rtt(site), mapped);
+    assert_eq!(world.nodes[0].0.measured_rtt(SiteId(0), site), mapped);
+}
+
+#[test]
+fn a_link_that_is_late_once_is_not_reported() {
+    let mut world = World::new();
+    world.set_delay(A, B, Some(100 * MS));
+    world.stream(1);
+    world.run_for(5 * MS);
+    world.delays.clear();
+    world.run_for(300 * MS);
+    assert!(world.extra_packets() > 0);
+    assert_eq!((world.state(), world.nodes[0].0.distances.changes()), (LinkState::Healthy, 0));
 }
 
 #[test]

@@ -1,0 +1,134 @@
+//! The distances between nearby sites as they are now: the map's, but for links that are slow.
+//!
+//! A node that goes round one of its short links tells its neighbourhood, and says so again until
+//! the link has healed. So every node of a metro sees the same slow links, also those that are not
+//! its own. What is not repeated lapses. Only speed rests on any of it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::ClusterMap;
+use crate::ids::{NodeId, SiteId};
+use crate::time::Instant;
+
+/// A report is repeated this often, and outlives one lost repeat.
+pub const REPORT_EVERY: Duration = Duration::from_millis(400);
+const REPORT_LASTS: Duration = Duration::from_secs(1);
+/// A way round is looked for through this many of a site's nearest others.
+const RELAYS: usize = 12;
+
+/// What one end of a link says of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkReport {
+    pub from: NodeId,
+    pub to: NodeId,
+    /// By the best path that it has found. With `None` the link has healed.
+    pub rtt: Option<Duration>,
+}
+
+#[derive(Default)]
+pub struct Distances {
+    /// One at most for each end of each link. Nearly always empty.
+    slow: Vec<SlowLink>,
+    changes: u64,
+}
+
+struct SlowLink {
+    nodes: [NodeId; 2],
+    sites: [SiteId; 2],
+    rtt: Duration,
+    until: Instant,
+}
+
+impl Distances {
+    pub fn on_report(&mut self, map: &ClusterMap, now: Instant, report: LinkReport) {
+        let LinkReport { from, to, rtt } = report;
+        let Some((a, b)) = map.find_node(from).zip(map.find_node(to)) else { return };
+        let (nodes, sites, until) = ([from, to], [a.site, b.site], now + REPORT_LASTS);
+        let former = self.slow.extract_if(.., |link| link.nodes == nodes).next();
+        self.changes += u64::from(former.map(|link| link.rtt) != rtt);
+        self.slow.extend(rtt.map(|rtt| SlowLink { nodes, sites, rtt, until }));
+    }
+
+    /// Drops the reports that have lapsed. It needs no timer.
+    pub fn tick(&mut self, now: Instant) {
+        self.changes += self.slow.extract_if(.., |link| link.until <= now).count() as u64;
+    }
+
+    /// Whether all distances are the map's.
+    pub fn is_calm(&self) -> bool {
+        self.slow.is_empty()
+    }
+
+    /// Rises whenever a distance may have changed.
+    pub fn changes(&self) -> u64 {
+        self.changes
+    }
+
+    /// The round trip by the best path that is left. It is never less than the map's.
+    pub fn rtt(&self, map: &ClusterMap, a: SiteId, b: SiteId) -> Duration {
+        let mapped = map.rtt(a, b);
+        if self.is_calm() {
+            return mapped;
+        }
+        let is_slow = |end, relay| self.reported(end, relay).is_some();
+        let is_hit = map.relay(a, b).is_some_and(|relay| is_slow(a, relay) || is_slow(b, relay));
+        let hop = |a, b| map.direct_rtt(a, b).max(self.reported(a, b).unwrap_or_default());
+        let round = || {
+            let relays = map.site(a).nearest.iter().take(RELAYS);
+            relays.map(|&relay| hop(a, relay) + hop(relay, b)).fold(hop(a, b), Duration::min)
+        };
+        self.reported(a, b).or_else(|| is_hit.then(round)).map_or(mapped, |rtt| rtt.max(mapped))
+    }
+
+    fn reported(&self, a: SiteId, b: SiteId) -> Option<Duration> {
+        let links = self.slow.iter().filter(|link| link.sites == [a, b] || link.sites == [b, a]);
+        links.map(|link| link.rtt).max()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cluster::Topology;
+
+    const NOW: Instant = Instant(0);
+    const DETOUR: Duration = Duration::from_micros(10_200);
+
+    /// In it `iad2` is 1.6 ms from `iad3`, and reaches `iad1` through there.
+    fn world() -> ClusterMap {
+        let topology = Topology::parse(include_str!("../../../../topologies/rough-30.json"));
+        ClusterMap::found(&topology.unwrap(), 1)
+    }
+
+    fn report(map: &ClusterMap, distances: &mut Distances, rtt: Option<Duration>) {
+        let [from, to] = ["iad2", "iad3"].map(|it| map.site(map.site_named(it).unwrap()).nodes[0]);
+        distances.on_report(map, NOW, LinkReport { from, to, rtt });
+    }
+
+    #[test]
+    fn a_slow_link_lengthens_the_paths_that_cross_it_and_no_others() {
+        let (map, mut distances) = (&world(), Distances::default());
+        report(map, &mut distances, Some(DETOUR));
+        let micros = |[a, b]: [&str; 2]| {
+            distances.rtt(map, map.site_named(a).unwrap(), map.site_named(b).unwrap()).as_micros()
+        };
+        let pairs = [["iad3", "iad2"], ["iad1", "iad2"], ["iad1", "iad3"]];
+        assert_eq!(pairs.map(micros), [10_200, 9600, 2000]);
+    }
+
+    #[test]
+    fn a_report_ends_when_the_link_heals_or_its_end_falls_silent() {
+        let (map, mut distances) = (&world(), Distances::default());
+        for rtt in [Some(DETOUR), Some(DETOUR), None] {
+            report(map, &mut distances, rtt);
+        }
+        assert_eq!((distances.is_calm(), distances.changes()), (true, 2));
+        report(map, &mut distances, Some(DETOUR));
+        distances.tick(NOW + 2 * REPORT_EVERY);
+        assert!(!distances.is_calm());
+        distances.tick(NOW + REPORT_LASTS);
+        assert!(distances.is_calm());
+    }
+}

@@ -1,0 +1,63 @@
+//! Tells the neighbourhood which of this node's short links are slow, for its
+//! [`Distances`](crate::cluster::Distances).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::budget::{HedgeBudget, RACE_COST};
+use crate::cluster::{LinkReport, REPORT_EVERY};
+use crate::context::Context;
+use crate::ids::NodeId;
+use crate::io::{Address, Letter};
+use crate::time::Instant;
+
+#[derive(Default)]
+pub(super) struct Reporter {
+    /// The links that are slow, or whose healing is yet to be told.
+    links: BTreeMap<NodeId, Report>,
+}
+
+struct Report {
+    rtt: Option<Duration>,
+    due: Instant,
+}
+
+impl Reporter {
+    /// With `None`, the link is not slow. A round trip within `tolerance` of the last is no news.
+    pub fn note(&mut self, now: Instant, peer: NodeId, rtt: Option<Duration>, tolerance: Duration) {
+        let is_news = match (self.links.get(&peer).and_then(|report| report.rtt), rtt) {
+            (Some(told), Some(rtt)) => told.abs_diff(rtt) > tolerance,
+            (told, rtt) => told != rtt,
+        };
+        if is_news {
+            self.links.insert(peer, Report { rtt, due: now });
+        }
+    }
+
+    /// Posts the reports that are due. A link's own peer gets one too, and that is its next probe.
+    pub fn tick(&mut self, cx: &mut Context, budget: &mut HedgeBudget) {
+        let now = cx.now.instant;
+        self.links.retain(|&to, Report { rtt, due }| {
+            if now < *due {
+                return true;
+            }
+            // A queue that is just beginning looks like many slow links.
+            if !budget.allows_probe(now) {
+                *due = now + RACE_COST;
+                return true;
+            }
+            *due = now + REPORT_EVERY;
+            let report = LinkReport { from: cx.me, to, rtt: *rtt };
+            let sites = cx.map.neighbourhood(cx.site());
+            let others =
+                sites.filter_map(|it| cx.map.counterpart(cx.me, it)).filter(|&it| it != to);
+            let nodes: Vec<_> = others.chain([to]).collect();
+            nodes.into_iter().for_each(|node| cx.post(Address::Node(node), Letter::Link(report)));
+            rtt.is_some()
+        });
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.links.values().map(|report| report.due).min()
+    }
+}
