@@ -3,6 +3,8 @@
 //! A copy is *open* until a verdict says that it was not applied. The gateway says `NotApplied`,
 //! passes on an unrecorded answer to a write, or stamps a write anew, only while none is open.
 
+use std::time::Duration;
+
 use crate::ids::ShardId;
 use crate::io::ClientId;
 use crate::request::{
@@ -20,6 +22,8 @@ pub(super) struct Errand {
     pub stage: Stage,
     /// When the stage is given up and another copy is sent.
     pub due: Instant,
+    /// How much longer the last copy is waited for once it is due, and its leader in doubt.
+    pub grace: Option<Duration>,
     /// Where the last copy went, or where the next is to go.
     pub shard: ShardId,
     /// Copies that were turned away.
@@ -64,6 +68,7 @@ impl Errand {
             deadline,
             stage: Stage::BackingOff,
             due: deadline,
+            grace: None,
             shard: ShardId::default(),
             setbacks: 0,
             timeouts: 0,

@@ -24,6 +24,8 @@ use crate::time::{Era, Instant, Timestamp};
 const DEADLINE: Duration = Duration::from_millis(4400);
 /// How long a first copy may take beyond the network. Links notice most losses sooner.
 pub(super) const PATIENCE: Duration = Duration::from_millis(500);
+/// After this much of it the shard may have lost its leader. The next is not yet elected by then.
+const DOUBT: Duration = Duration::from_millis(150);
 /// Enough to follow a stale hint, a move and a change of leader without a pause.
 const PROMPT_RESENDS: u32 = 4;
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
@@ -167,6 +169,10 @@ impl Gateway {
             match errand.stage {
                 _ if errand.deadline <= now => self.fail(cx, errand, Problem::Unavailable),
                 Stage::Parked if post.is_lost(errand.shard) => self.park(cx, post, id, errand),
+                Stage::Awaiting if let Some(grace) = errand.grace.take() => {
+                    post.inquire(cx, shards, errand.shard);
+                    self.errands.wait(cx, id, errand, Stage::Awaiting, grace);
+                }
                 // The copy is most likely still in the object's queue, which a twin would lengthen.
                 Stage::Awaiting if self.throttles.is_overloaded(now, &errand.request.object) => {
                     self.errands.wait(cx, id, errand, Stage::Awaiting, PATIENCE);
@@ -244,7 +250,9 @@ impl Gateway {
         cx.post(Address::Shard(shard), Letter::Delivery(delivery));
         let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(shard));
         let patience = PATIENCE * (1 << errand.timeouts.min(2)) + 2 * round_trip;
-        self.errands.wait(cx, id, errand, Stage::Awaiting, patience);
+        let doubt = DOUBT + round_trip;
+        errand.grace = Some(patience - doubt);
+        self.errands.wait(cx, id, errand, Stage::Awaiting, doubt);
     }
 
     fn stamp(&mut self, cx: &Context, shard: ShardId) -> AttemptId {

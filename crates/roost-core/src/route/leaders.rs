@@ -2,6 +2,9 @@
 //!
 //! A search costs a few notes for each shard, however many requests wait for it. Those who are
 //! asked remember the question, so the winner of an election answers the moment that it leads.
+//!
+//! A leader that dies with its connections open is replaced before a link can tell it from a slow
+//! one. So a late answer starts an *inquiry*: the same question, for which no request waits.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,6 +23,8 @@ const FIRST_ASK_GAP: Duration = Duration::from_millis(400);
 /// How long a search outlives the last letter or request that needed it.
 const SEARCH_LINGERS: Duration = Duration::from_secs(2);
 const QUESTION_LASTS: Duration = Duration::from_secs(3);
+/// An inquiry is not repeated sooner. Its question then still outlasts a failover.
+const INQUIRY_GAP: Duration = Duration::from_secs(2);
 /// Repair picks members beyond the nearest, so each round of a search asks more, up to this many.
 const MAX_ASKED: usize = 16;
 /// Full rounds are rationed to five a second, after a burst that covers a few lost sites.
@@ -31,6 +36,10 @@ pub(super) struct Leaders {
     heard: Map<ShardId, NodeId>,
     searches: BTreeMap<ShardId, Search>,
     full_rounds: Ration,
+    /// When each was made, until another leader is heard of.
+    inquiries: Map<ShardId, Instant>,
+    /// Apart from the searches', which an overload's many late answers must not use up.
+    inquiry_rounds: Ration,
     /// Others' searches, for shards that this node may come to lead.
     questions: BTreeMap<ShardId, Question>,
 }
@@ -62,10 +71,26 @@ impl Leaders {
         heard.into_iter().chain(as_member).chain(anchor)
     }
 
-    /// Ends any search. If there was one, returns whether it found a leader other than the last.
+    /// Ends any search. If there was one, or if an inquiry has found a new leader, returns whether
+    /// the leader is other than the last.
     pub fn learn(&mut self, cx: &Context, shard: ShardId, leader: NodeId) -> Option<bool> {
         let last = self.heard.insert(shard, leader).unwrap_or(cx.map.shard(shard).anchor);
-        self.searches.remove(&shard).map(|_| leader != last)
+        let is_new = leader != last;
+        let inquired_at = is_new.then(|| self.inquiries.remove(&shard)).flatten();
+        let was_in_doubt = inquired_at.is_some_and(|at| cx.now.instant - at < QUESTION_LASTS);
+        (self.searches.remove(&shard).is_some() || was_in_doubt).then_some(is_new)
+    }
+
+    /// The shard's answer is late. Returns whom to ask who leads it, which may include this node.
+    pub fn inquire(&mut self, cx: &Context, shards: &Shards, shard: ShardId) -> BTreeSet<NodeId> {
+        let now = cx.now.instant;
+        let is_recent = self.inquiries.get(&shard).is_some_and(|&at| now - at < INQUIRY_GAP);
+        let is_needless = is_recent || self.is_lost(shard) || shards.leads(shard);
+        if is_needless || !self.inquiry_rounds.spend(now, ROUND_COST, ROUND_COST * BURST_ROUNDS) {
+            return BTreeSet::new();
+        }
+        self.inquiries.insert(shard, now);
+        asked(&cx.map, shard, 0).chain(shards.leader_hint(shard)).collect()
     }
 
     pub fn is_lost(&self, shard: ShardId) -> bool {

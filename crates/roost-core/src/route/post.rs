@@ -40,7 +40,7 @@ pub(super) enum Arrival {
         errand: u64,
         location: Location,
     },
-    /// A search has ended.
+    /// A search has ended, or an inquiry has found a new leader.
     LeaderFound {
         shard: ShardId,
         is_new: bool,
@@ -155,6 +155,15 @@ impl Post {
     pub fn search(&mut self, cx: &Context, shard: ShardId) {
         if cx.map.has_shard(shard) {
             self.leaders.search(cx.now.instant, shard);
+        }
+    }
+
+    /// Finds out whether a shard whose answer is late has another leader, now or soon.
+    pub fn inquire(&mut self, cx: &Context, shards: &Shards, shard: ShardId) {
+        if cx.map.has_shard(shard) {
+            for node in self.leaders.inquire(cx, shards, shard) {
+                self.send_note(cx, node, Note::WhoLeads { shard, asker: cx.me });
+            }
         }
     }
 
