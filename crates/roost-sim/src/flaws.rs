@@ -1,5 +1,7 @@
 //! Bad builds: a node lacks one method or effect, or panics in it, until it is started again.
 
+use std::time::Duration;
+
 use roost_core::ids::NodeId;
 use roost_sdk::runtime::{ClassInfo, Classes, Completion, Invocation};
 use roost_sdk::{Class, Effect, Failure};
@@ -48,6 +50,11 @@ impl Sim {
         let Some(process) = self.process(id) else { return };
         process.flaw = Some(flaw);
         self.fault(id, "fault: bad build");
+    }
+
+    /// From now on each turn of the method takes this long, in every class and on every node.
+    pub fn slow_down(&mut self, method: &str, turn: Duration) {
+        self.slow_methods.insert(method.to_owned(), turn);
     }
 
     /// Gives most nodes a build that fails one kind of the diarists' work.

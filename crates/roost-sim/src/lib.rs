@@ -100,6 +100,8 @@ pub struct Sim {
     machines: Vec<Machine>,
     network: network::Network,
     hazards: Hazards,
+    /// How long each turn of these methods takes, beside its node's thread.
+    slow_methods: BTreeMap<String, Duration>,
     cpu_costs: Option<CpuCosts>,
     /// Of all nodes, since it was last taken.
     work: Work,
@@ -173,6 +175,7 @@ impl Sim {
             map,
             network: Default::default(),
             hazards: Default::default(),
+            slow_methods: BTreeMap::new(),
             cpu_costs: None,
             work: Work::default(),
             wall_clocks: Default::default(),

@@ -300,13 +300,16 @@ impl Sim {
         while turns < limit
             && let Some(turn) = process.node.next_turn(now)
         {
+            let mut takes = self.slow_methods.get(&turn.call.method).copied();
             let turn = turn.run(&Build { classes: &*process.classes, flaw: process.flaw });
             turns += 1;
             if self.dice.chance(self.hazards.slow_turn) {
                 self.tally.note("fault: slow turn");
+                takes = Some(self.dice.span(us(100)..ms(2500)));
+            }
+            if let Some(span) = takes {
                 let arrival = Arrival::SlowTurn(Box::new(turn));
-                let end = self.now + self.dice.span(us(100)..ms(2500));
-                self.agenda.plan(end, Event::Arrive { to: id, life, arrival });
+                self.agenda.plan(self.now + span, Event::Arrive { to: id, life, arrival });
             } else {
                 process.node.finish_turn(now, turn);
             }

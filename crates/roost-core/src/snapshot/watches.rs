@@ -28,6 +28,10 @@ const POLL_UNBORN_EVERY: Duration = Duration::from_secs(5);
 /// While polls are failing, a watch that has waited this long for its own is stalled as well.
 const STALLED_AFTER: Duration = Duration::from_secs(5);
 
+/// An overloaded owner refuses some polls and answers others. A watch that has had only refusals
+/// for this long is as stale as a snapshot read may be.
+const REFUSED_FOR: Duration = Duration::from_secs(2);
+
 #[derive(Default)]
 pub struct Watches {
     watchers: Map<ClientId, Watcher>,
@@ -45,6 +49,8 @@ struct Watcher {
     is_due: bool,
     /// Since when it has been in `to_poll` or `polls`.
     polling_since: Option<Instant>,
+    /// Since when every poll has been refused for overload.
+    refused_since: Option<Instant>,
     is_stalled: bool,
     /// It was polled when the object was known to be unborn, so it has nothing to learn until then.
     quiet_until: Instant,
@@ -52,6 +58,7 @@ struct Watcher {
 
 impl Watcher {
     fn set_stalled(&mut self, cx: &mut Context, client: ClientId, is_stalled: bool) {
+        self.refused_since.take_if(|_| !is_stalled);
         if std::mem::replace(&mut self.is_stalled, is_stalled) != is_stalled {
             cx.outputs.push(Output::Stalled(client, is_stalled));
         }
@@ -68,6 +75,7 @@ impl Watches {
                 sent: None,
                 is_due: true,
                 polling_since: None,
+                refused_since: None,
                 is_stalled: false,
                 quiet_until,
             },
@@ -178,12 +186,17 @@ impl Watches {
                 self.watchers.entry(client).and_modify(|watcher| watcher.polling_since = None);
                 match response.answer {
                     Ok(answer) => self.on_answer(cx, client, &question, answer),
-                    Err((Problem::Unavailable | Problem::OldBuild, _)) => {
-                        self.on_failed_poll(cx, client)
-                    }
-                    Err(_) => {}
+                    Err((Problem::Overloaded, _)) => self.on_refused_poll(cx, client),
+                    Err(_) => self.on_failed_poll(cx, client),
                 }
             }
+        }
+    }
+
+    fn on_refused_poll(&mut self, cx: &mut Context, client: ClientId) {
+        let (Some(watcher), now) = (self.watchers.get_mut(&client), cx.now.instant) else { return };
+        if now - *watcher.refused_since.get_or_insert(now) >= REFUSED_FOR {
+            self.on_failed_poll(cx, client);
         }
     }
 

@@ -18,6 +18,7 @@ mod leases;
 mod lifetimes;
 mod membership;
 mod moves;
+mod overload;
 mod pacing;
 mod paths;
 mod placement;
