@@ -10,12 +10,12 @@ import type { Exchange, Failure, Success } from "./request.js";
 
 /** As long as `fetch` keeps an idle connection. Past that, a proxy may have dropped it unheard. */
 export const IDLE_MS = 4_000;
-/** What a node's `Retry-After` says. A frame has no headers. */
-const RETRY_AFTER_MS = 1_000;
 /** A call that gives up leaves its frame in the buffer, so a slow link could fill it without end. */
 const MAX_UNSENT_BYTES = 16 << 20;
 
-type Frame = { id: number | null } & (Answer | { error: Problem });
+type Frame = { id: number | null } & (Answer | { error: FrameProblem });
+/** A frame has no `Retry-After`, so this says the seconds if they are more than one. */
+type FrameProblem = Problem & { retry_after?: number };
 
 interface Waiter {
   resolve(reply: Success | Failure): void;
@@ -95,7 +95,10 @@ export class CallSocket {
       if (typeof frame.id !== "number") throw new Error("the gateway could not read a frame");
       const reply =
         "error" in frame
-          ? { error: new RoostError(frame.error), retryAfterMs: RETRY_AFTER_MS }
+          ? {
+              error: new RoostError(frame.error),
+              retryAfterMs: (frame.error.retry_after ?? 1) * 1000,
+            }
           : { body: frame, owner: frame.owner };
       this.#heardAt = Date.now();
       this.#hasAnswered = true;

@@ -113,10 +113,9 @@ impl Client {
     pub(crate) async fn call(&self, call: &Call<'_>) -> Result<RawReply, Error> {
         let attempt = |gateway| async move {
             let Gateway { allowance, .. }: &Gateway = gateway;
-            let sent = Instant::now().into_std();
-            allowance.take(sent)?;
+            allowance.take()?;
             let reply = self.call_at(gateway, call).await;
-            allowance.settle(sent, Instant::now().into_std(), reply.as_ref().err());
+            allowance.settle(reply.as_ref().err());
             reply
         };
         let lane = self.0.lanes.of(call.class, call.id);

@@ -26,8 +26,12 @@ pub struct Problem {
     pub outcome: Outcome,
     /// The version of the object that refused the call.
     pub version: Option<u64>,
-    #[serde(skip)]
+    #[serde(default, deserialize_with = "whole_seconds")]
     pub retry_after: Option<Duration>,
+}
+
+fn whole_seconds<'de, D: serde::Deserializer<'de>>(json: D) -> Result<Option<Duration>, D::Error> {
+    Ok(Option::<u32>::deserialize(json)?.map(|seconds| Duration::from_secs(seconds.into())))
 }
 
 impl Problem {

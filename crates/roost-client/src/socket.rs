@@ -241,7 +241,8 @@ fn deliver(waiters: &mut HashMap<u64, Waiter>, body: Bytes) -> Option<()> {
     // An answer that nobody awaits belongs to a request that was cancelled.
     if let Some(waiter) = waiters.get(&id) {
         let answer = error.map_or(Ok(RawReply { body, owner: None }), |problem| {
-            let retry_after = (problem.retryable && !waiter.is_watch).then_some(RETRY_AFTER);
+            let wait = problem.retry_after.unwrap_or(RETRY_AFTER);
+            let retry_after = (problem.retryable && !waiter.is_watch).then_some(wait);
             Err(Problem { retry_after, ..problem }.into())
         });
         waiter.answers.send_replace(Some(answer));

@@ -1,36 +1,20 @@
 //! Sheds at the gateway what an overloaded object would decline anyway.
-//!
-//! Once an object has declined a request, the gateway sends it only a little more than it has
-//! lately accepted. The surplus keeps its queue full and notices when it has room again.
 
-use std::time::Duration;
+use roost_load::AdaptiveLimit;
 
 use crate::collections::Map;
 use crate::ids::ObjectKey;
-use crate::ration::Ration;
 use crate::time::Instant;
 
-/// One request in this time is let through whatever the object does, and 1.2 for each it accepts.
-const REQUEST_COST: Duration = Duration::from_millis(5);
-const CREDIT_PER_ACCEPTED: Duration = Duration::from_millis(6);
-const MAX_CREDIT: Duration = REQUEST_COST.saturating_mul(1024);
-/// An object that has declined nothing for this long is well again.
-const LASTS: Duration = Duration::from_secs(1);
-const MAX_OBJECTS: usize = 4096;
+const MAX_LIMITS: usize = 4096;
 
+/// By the hash of the object. Empty unless something has lately been declined.
 #[derive(Default)]
-pub(super) struct Throttles {
-    objects: Map<u64, Throttle>,
-}
-
-struct Throttle {
-    ration: Ration,
-    until: Instant,
-}
+pub(super) struct Throttles(Map<u64, AdaptiveLimit<Instant>>);
 
 impl Throttles {
     pub fn admit(&mut self, now: Instant, object: &ObjectKey) -> bool {
-        self.get(now, object).is_none_or(|it| it.ration.spend(now, REQUEST_COST, MAX_CREDIT))
+        self.get(now, object).is_none_or(|limit| limit.admits(now))
     }
 
     pub fn is_overloaded(&mut self, now: Instant, object: &ObjectKey) -> bool {
@@ -38,28 +22,25 @@ impl Throttles {
     }
 
     pub fn on_accepted(&mut self, now: Instant, object: &ObjectKey) {
-        if let Some(throttle) = self.get(now, object) {
-            throttle.ration.credit(CREDIT_PER_ACCEPTED);
-        }
+        self.get(now, object).into_iter().for_each(AdaptiveLimit::on_accepted);
     }
 
     pub fn on_declined(&mut self, now: Instant, object: &ObjectKey) {
-        if self.objects.len() >= MAX_OBJECTS {
-            self.objects.clear();
+        if self.0.len() >= MAX_LIMITS {
+            self.0.clear();
         }
-        let new = Throttle { ration: Ration::empty(now, MAX_CREDIT), until: now };
-        self.objects.entry(object.stable_hash()).or_insert(new).until = now + LASTS;
+        self.0.entry(object.stable_hash()).or_default().on_refused(now);
     }
 
-    fn get(&mut self, now: Instant, object: &ObjectKey) -> Option<&mut Throttle> {
-        if self.objects.is_empty() {
+    fn get(&mut self, now: Instant, object: &ObjectKey) -> Option<&mut AdaptiveLimit<Instant>> {
+        if self.0.is_empty() {
             return None;
         }
         let hash = object.stable_hash();
-        if self.objects.get(&hash)?.until <= now {
-            self.objects.remove(&hash);
+        if !self.0.get(&hash)?.is_in_force(now) {
+            self.0.remove(&hash);
         }
-        self.objects.get_mut(&hash)
+        self.0.get_mut(&hash)
     }
 }
 
@@ -75,8 +56,8 @@ mod tests {
         (0..101).for_each(|_| throttles.on_accepted(now, &hot));
 
         let mut admitted = |now, object| (0..1000).filter(|_| throttles.admit(now, object)).count();
-        assert_eq!(admitted(now, &hot), 121);
+        assert_eq!(admitted(now, &hot), 111);
         assert_eq!(admitted(now, &neighbour), 1000);
-        assert_eq!(admitted(now + LASTS, &hot), 1000);
+        assert_eq!(admitted(now + std::time::Duration::from_secs(1), &hot), 1000);
     }
 }

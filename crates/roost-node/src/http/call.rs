@@ -9,8 +9,10 @@ use roost_core::request::{IdempotencyKey, Operation, Outcome, Request, Timing};
 use roost_sdk::limits::IDEMPOTENCY_KEY_BYTES;
 use roost_sdk::runtime::{Access, Call, Caller, Classes, Failure};
 
+use super::admission::RetryAfter;
 use super::budget::SMALL_BODY_BYTES;
 use super::connections::Place;
+use super::intake::PORTION_BYTES;
 use super::{Clients, Problem};
 use crate::metrics::Kind;
 use crate::{Handle, clock};
@@ -166,10 +168,14 @@ pub fn send(
         request.key = None;
     }
     let started = clock::instant();
-    let Clients { calls, strain, .. } = &shared.clients;
+    let Clients { calls, admission, .. } = &shared.clients;
     let beside_it = |sample| shared.workers.spawn(from.map_or(0, Place::number), sample);
-    let share = calls.take(1).filter(|_| strain.admits(started, beside_it));
-    let held = (share.ok_or_else(|| busy(node, &request))?, from.map(Place::busy));
+    // A large call keeps its own end waiting, and has cost most of its price by now.
+    let is_late =
+        from.is_some_and(Place::is_late) && request.operation.payload_bytes() <= PORTION_BYTES;
+    let admitted = admission.admit(started, is_late, beside_it);
+    let share = admitted.and_then(|()| calls.take(1).ok_or(RetryAfter(1)));
+    let held = (share.map_err(|wait| busy(node, &request, wait))?, from.map(Place::busy));
     let node = node.clone();
     Ok(node.request(request).map(move |response| {
         drop(held);
@@ -180,12 +186,13 @@ pub fn send(
     }))
 }
 
-fn busy(node: &Handle, request: &Request) -> Problem {
+fn busy(node: &Handle, request: &Request, RetryAfter(seconds): RetryAfter) -> Problem {
     node.shared().metrics.calls_refused.add(1);
     // The same key may have been sent before.
     let outcome = if request.key.is_some() { Outcome::Unknown } else { Outcome::NotApplied };
     Problem::new(429, "gateway_busy", "this node has more calls than it can take")
         .with_outcome(outcome)
+        .with_retry_after(seconds)
 }
 
 /// Appends `"result":…,"version":N`.

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -49,6 +49,8 @@ struct Activity {
     /// The [`Instant`] at which it is closed unless busy.
     expires: AtomicU64,
     closed: Notify,
+    /// Its intake has a standing queue, in which the calls now being parsed waited too long.
+    is_late: AtomicBool,
 }
 
 /// A connection's place among the open ones, which it keeps until the last clone is dropped.
@@ -99,6 +101,7 @@ impl Connections {
             streams: 0.into(),
             expires,
             closed: Notify::new(),
+            is_late: false.into(),
         });
         open.admitted += 1;
         let id = open.admitted;
@@ -163,6 +166,19 @@ impl Place {
     pub fn busy(&self) -> Busy {
         self.0.activity.busy.fetch_add(1, Relaxed);
         Busy(self.clone())
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.0.activity.is_late.load(Relaxed)
+    }
+
+    pub fn set_late(&self, is_late: bool) {
+        self.0.activity.is_late.store(is_late, Relaxed);
+    }
+
+    /// Ends the connection, whatever it is owed.
+    pub fn close(&self) {
+        self.0.open.lock().close([((), self.0.id)]);
     }
 
     /// Starts the wait for its next request afresh. A new client may still take its place.

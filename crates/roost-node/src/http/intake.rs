@@ -1,32 +1,80 @@
-//! Reads a client's socket no faster than the node finishes what it has read.
+//! Hands on what a client sends no faster than the node finishes it, and knows how long it waited.
 //!
 //! Left alone, a connection takes in all that has arrived before any of it is answered. Under
 //! overload each such gulp is larger than the last, until the node does little else. So after a
-//! portion it waits for every task that is ready, and the surplus stays with the client.
+//! portion it waits for every task that is ready.
+//!
+//! A flood would then wait unseen, in the socket and at its sender. So the surplus is read ahead,
+//! unparsed, with the time of its arrival. That is the connection's queue, and has a shedder.
 
+use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
+use bytes::{Buf, Bytes};
 use futures_util::FutureExt;
+use roost_load::Shedder;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::JoinHandle;
+use tokio::time::Instant;
+
+use super::budget::Budget;
+use super::connections::Place;
 
 /// About a hundred small calls.
-const PORTION_BYTES: usize = 16 << 10;
+pub const PORTION_BYTES: usize = 16 << 10;
+/// So many portions hold more calls than a node can refuse within the shedder's target.
+const MAX_PORTIONS_AHEAD: usize = 256;
 
 pub struct Intake<S> {
     socket: S,
+    /// Is told whether the calls that are handed on should be shed.
+    place: Place,
+    /// For what all connections have read ahead.
+    memory: Budget,
+    /// Oldest first, and none is empty. All of it comes before what is still in the socket.
+    ahead: VecDeque<(Instant, Bytes)>,
+    shedder: Shedder<Instant>,
     /// Since the last pause.
-    read_bytes: usize,
+    handed_bytes: usize,
     /// An empty task at the back of the run queue. Yielding would not do, since HTTP/2 reads again
     /// for each request that it hands on.
     pause: Option<JoinHandle<()>>,
 }
 
-impl<S> Intake<S> {
-    pub fn new(socket: S) -> Self {
-        Self { socket, read_bytes: 0, pause: None }
+impl<S: AsyncRead + Unpin> Intake<S> {
+    pub fn new(socket: S, place: Place, memory: Budget) -> Self {
+        let (ahead, shedder) = Default::default();
+        Self { socket, place, memory, ahead, shedder, handed_bytes: 0, pause: None }
+    }
+
+    fn read_ahead(&mut self, cx: &mut Context<'_>) -> io::Result<()> {
+        let mut space = [std::mem::MaybeUninit::uninit(); PORTION_BYTES];
+        while self.ahead.len() < MAX_PORTIONS_AHEAD
+            && let Some(share) = self.memory.take(PORTION_BYTES)
+        {
+            let mut portion = ReadBuf::uninit(&mut space);
+            let _ = Pin::new(&mut self.socket).poll_read(cx, &mut portion)?;
+            if !portion.filled().is_empty() {
+                self.ahead.push_back((Instant::now(), share.cover(portion.filled().to_vec())));
+            }
+            if portion.remaining() > 0 {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns false if nothing was read ahead.
+    fn hand_on_oldest(&mut self, buffer: &mut ReadBuf<'_>) -> bool {
+        let Some((arrived, bytes)) = self.ahead.front_mut() else { return false };
+        let (now, count) = (Instant::now(), bytes.len().min(buffer.remaining()));
+        self.place.set_late(self.shedder.sheds(now, now - *arrived));
+        buffer.put_slice(&bytes[..count]);
+        bytes.advance(count);
+        self.ahead.pop_front_if(|(_, bytes)| bytes.is_empty());
+        true
     }
 }
 
@@ -41,10 +89,16 @@ impl<S: AsyncRead + Unpin> AsyncRead for Intake<S> {
             self.pause = None;
         }
         let room = buffer.remaining();
-        ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
-        self.read_bytes += room - buffer.remaining();
-        if self.read_bytes >= PORTION_BYTES {
-            (self.read_bytes, self.pause) = (0, Some(tokio::spawn(async {})));
+        if !self.hand_on_oldest(buffer) {
+            self.shedder.on_empty();
+            self.place.set_late(false);
+            ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
+        }
+        self.handed_bytes += room - buffer.remaining();
+        if self.handed_bytes >= PORTION_BYTES {
+            (self.handed_bytes, self.pause) = (0, Some(tokio::spawn(async {})));
+            // An error has closed the socket, so it shows again as the end of the stream.
+            let _ = self.read_ahead(cx);
         }
         Poll::Ready(Ok(()))
     }
@@ -82,14 +136,21 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Intake<S> {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tokio::io::AsyncReadExt;
 
     use super::*;
+    use crate::http::connections::Connections;
+
+    fn intake_of(flood: &[u8], memory_bytes: usize) -> Intake<&[u8]> {
+        Intake::new(flood, Connections::new(1).admit().unwrap(), Budget::new(memory_bytes))
+    }
 
     #[tokio::test]
     async fn a_flood_is_read_a_portion_at_a_time_and_waiting_tasks_run_between() {
         let flood = vec![0; PORTION_BYTES + 100];
-        let (mut intake, mut buffer) = (Intake::new(&flood[..]), [0; 1024]);
+        let (mut intake, mut buffer) = (intake_of(&flood, 1 << 20), [0; 1024]);
         let waiting = tokio::spawn(async {});
 
         let at_once = std::iter::from_fn(|| intake.read(&mut buffer).now_or_never());
@@ -98,5 +159,41 @@ mod tests {
 
         assert_eq!(intake.read(&mut buffer).await.unwrap(), 100);
         assert!(waiting.is_finished());
+    }
+
+    #[tokio::test]
+    async fn bytes_keep_their_order_however_little_may_be_read_ahead() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let flood: Vec<u8> = std::iter::repeat_with(|| random.u8(..)).take(5 << 20).collect();
+        for memory_bytes in [0, 3 * PORTION_BYTES, 64 << 20] {
+            let (mut intake, mut read) = (intake_of(&flood, memory_bytes), Vec::new());
+            while read.len() < flood.len() {
+                let mut buffer = vec![0; random.usize(1..3 * PORTION_BYTES)];
+                let count = intake.read(&mut buffer).await.unwrap();
+                assert!(count > 0 && intake.memory.used() <= memory_bytes);
+                read.extend_from_slice(&buffer[..count]);
+            }
+            assert!(read == flood);
+        }
+    }
+
+    /// How many of 100 portions are to be shed, if the node takes this long over each that is not.
+    async fn portions_shed(each: Duration) -> usize {
+        let flood = vec![0; 100 * PORTION_BYTES];
+        let (mut intake, mut shed) = (intake_of(&flood, 64 << 20), 0);
+        while intake.read(&mut [0; PORTION_BYTES]).await.unwrap() > 0 {
+            match intake.place.is_late() {
+                true => shed += 1,
+                false => tokio::time::advance(each).await,
+            }
+        }
+        assert!(!intake.place.is_late());
+        shed
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_is_shed_once_it_stands_and_a_burst_is_not() {
+        assert_eq!(portions_shed(Duration::from_millis(5)).await, 0);
+        assert_eq!(portions_shed(Duration::from_millis(20)).await, 69);
     }
 }

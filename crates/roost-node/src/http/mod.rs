@@ -4,6 +4,7 @@
 //! node hold is bounded: connections, requests, bytes and watches.
 
 mod access;
+mod admission;
 mod budget;
 mod call;
 mod closing;
@@ -21,7 +22,6 @@ mod routes;
 mod server;
 mod signatures;
 mod socket;
-mod strain;
 mod token;
 mod upload;
 mod watching;
@@ -38,6 +38,7 @@ use crate::config::NodeFolder;
 
 const MAX_CALLS: usize = 50_000;
 const MAX_BYTES: usize = 256 << 20;
+const MAX_READ_AHEAD_BYTES: usize = 64 << 20;
 const MAX_HANDLERS: usize = 10_000;
 
 /// What the node keeps of all its clients together.
@@ -46,7 +47,9 @@ pub(crate) struct Clients {
     gate: access::Gate,
     /// Calls that wait for their answer.
     calls: budget::Budget,
-    strain: strain::Strain,
+    admission: admission::Admission,
+    /// Bytes that flooded connections have read and not yet parsed.
+    read_ahead: budget::Budget,
     /// Bytes of large bodies, on their way in or out.
     bytes: budget::Budget,
     /// Edge handlers that are running.
@@ -62,7 +65,8 @@ impl Clients {
             connections: connections::Connections::new(limits.connections),
             gate: access::Gate::default(),
             calls: budget::Budget::new(MAX_CALLS),
-            strain: strain::Strain::default(),
+            admission: admission::Admission::default(),
+            read_ahead: budget::Budget::new(MAX_READ_AHEAD_BYTES),
             bytes: budget::Budget::new(MAX_BYTES),
             handlers: budget::Budget::new(MAX_HANDLERS),
             stopping: Default::default(),

@@ -87,6 +87,9 @@ pub struct Problem {
     pub outcome: &'static str,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version: Option<Version>,
+    /// In seconds, if the client should wait for more than one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    retry_after: Option<u8>,
     /// A 405's `Allow`.
     #[serde(skip)]
     allowed: Option<Box<str>>,
@@ -102,6 +105,7 @@ impl Problem {
             retryable: matches!(status, 429 | 503),
             outcome: "not_applied",
             version: None,
+            retry_after: None,
             allowed: None,
         }
     }
@@ -130,6 +134,11 @@ impl Problem {
             self.outcome = "unknown";
         }
         self
+    }
+
+    #[must_use]
+    pub(super) fn with_retry_after(self, seconds: u8) -> Self {
+        Self { retry_after: Some(seconds).filter(|&seconds| seconds > 1), ..self }
     }
 
     /// An earlier send under the same key may have applied, and a refusal that depends on the
@@ -202,7 +211,8 @@ impl From<Problem> for Response {
         *response.status_mut() =
             StatusCode::from_u16(problem.status).expect("a three-digit status");
         if problem.retryable {
-            response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+            let seconds = u16::from(problem.retry_after.unwrap_or(1));
+            response.headers_mut().insert(RETRY_AFTER, seconds.into());
         }
         let advice = match problem.status {
             401 => Some((WWW_AUTHENTICATE, "Bearer")),

@@ -44,7 +44,7 @@ pub async fn serve(node: &Handle, listener: TcpListener, stop: impl Future<Outpu
                     let number = place.number();
                     let client = Client { node: node.clone(), place, stopping: graceful.watcher() };
                     // A client's broken connection is its own affair.
-                    if let Ok(socket) = prepare(socket) {
+                    if let Ok(socket) = prepare(socket, &client) {
                         node.shared().workers.spawn(number, client.serve(socket).boxed());
                     }
                 }
@@ -63,10 +63,11 @@ pub async fn serve(node: &Handle, listener: TcpListener, stop: impl Future<Outpu
     let _ = timeout(FINISH_WITHIN, finished).await;
 }
 
-fn prepare(socket: TcpStream) -> std::io::Result<Intake<Socket>> {
+fn prepare(socket: TcpStream, client: &Client) -> std::io::Result<Intake<Socket>> {
     socket.set_nodelay(true)?;
     set_tcp_user_timeout(&socket, STALL_TIMEOUT_MS)?;
-    Ok(Intake::new(Socket::new(socket)))
+    let memory = client.node.shared().clients.read_ahead.clone();
+    Ok(Intake::new(Socket::new(socket), client.place.clone(), memory))
 }
 
 fn protocols(streams: Streams) -> auto::Builder<Streams> {

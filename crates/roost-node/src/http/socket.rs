@@ -34,7 +34,6 @@ use super::{Problem, Response, access, events, objects, response};
 use crate::watch::News;
 use crate::{Handle, clock};
 
-const CALLS_AT_ONCE: usize = 16_384;
 /// How many frames are handled between two writes, at most.
 const FRAMES_PER_WRITE: usize = 128;
 
@@ -242,9 +241,6 @@ impl Session {
         let (object, call, read_only) = self.admit(&mut command)?;
         if command.read.is_some() && !read_only {
             return Err(Problem::not_read_only());
-        }
-        if self.calls.len() >= CALLS_AT_ONCE {
-            return Err(Problem::overloaded());
         }
         let snapshot =
             call::wants_snapshot(command.read.as_deref())?.then_some(command.min_version);
