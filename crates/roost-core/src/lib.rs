@@ -4,6 +4,7 @@
 //! on its [`io::Output`]s. From the bottom up:
 //!
 //! - [`storage`]: rows in layers, the write-ahead log and checkpoints.
+//! - [`background`]: one budget for all the work that no caller waits for.
 //! - [`copier`]: paced, resumable copies of rows that go on changing.
 //! - [`shard`]: one replicated log and one lease for each shard.
 //! - [`owner`]: what a shard's leader does with it: objects, the directory and moves.
@@ -11,6 +12,7 @@
 //! - [`snapshot`]: copies that answer reads away from the owner.
 //! - [`route`]: getting a request to its object and the answer back.
 
+pub mod background;
 pub mod bugs;
 pub mod cluster;
 pub mod codec;

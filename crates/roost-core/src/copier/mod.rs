@@ -7,11 +7,10 @@
 //! from wherever the receiver stands.
 //!
 //! - A [`Copier`] keeps a window of pieces in flight, and sends again only what is reported lost.
-//! - One [`Pacer`] spaces out all of a node's pages, since reading one holds its requests up.
+//! - The [`Scheduler`] spaces out all of a node's pages, since reading one holds its requests up.
 //! - A [`Backpressure`] slows writers that would leave a stream no room for its pages.
 
 mod backpressure;
-mod limits;
 mod pacer;
 mod page;
 #[cfg(test)]
@@ -23,10 +22,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::backpressure::Backpressure;
-pub use self::limits::Limits;
 use self::pacer::Booking;
-pub use self::pacer::{Pacer, RoundRobin};
+pub use self::pacer::RoundRobin;
 pub use self::page::{Page, row_cost};
+use crate::background::Scheduler;
+pub use crate::background::{Limits, Scheduler as Pacer};
 use crate::time::Instant;
 
 const LONGEST_PROBE_WAIT: Duration = Duration::from_secs(2);
@@ -88,25 +88,25 @@ impl<P: Clone> Copier<P> {
     pub fn poll(
         &mut self,
         now: Instant,
-        pacer: &mut Pacer,
+        scheduler: &mut Scheduler,
         read: Option<impl FnOnce(Limits) -> (P, Weight)>,
     ) -> Option<(Pass, P)> {
-        let read = read.filter(|_| self.unacked_bytes < pacer.limits.window_bytes);
+        let read = read.filter(|_| self.unacked_bytes < scheduler.limits.window_bytes);
         let has_unsent = self.sent < self.unacked.len();
         let must_probe = !self.is_idle() && self.probe_at <= now;
         if !has_unsent && !must_probe && read.is_none() {
             self.booking = Booking::default();
             return None;
         }
-        if !pacer.admits(now, &mut self.booking) {
+        if !self.booking.admits(now, scheduler) {
             return None;
         }
         if self.sent == 0 {
             self.probe_at = now + self.probe_wait;
         }
         if let Some(read) = read.filter(|_| !has_unsent) {
-            let (piece, weight) = read(pacer.limits);
-            pacer.charge(weight.page_cost);
+            let (piece, weight) = read(scheduler.limits);
+            self.booking.charge(scheduler, weight.page_cost);
             self.unacked_bytes += weight.total();
             self.unacked.push_back((piece.clone(), weight));
             self.sent += 1;
@@ -119,7 +119,7 @@ impl<P: Clone> Copier<P> {
             self.probe_at = now + self.probe_wait;
         }
         let (piece, weight) = &self.unacked[self.sent - 1];
-        pacer.charge(weight.total());
+        self.booking.charge(scheduler, weight.total());
         Some((self.pass, piece.clone()))
     }
 

@@ -1,51 +1,39 @@
-//! Shares one rate between all the copies that a node sends.
+//! Shares the background budget for copies between all the streams that a node sends.
 //!
 //! A stream books the time of its next page, behind those that have booked already. So streams
 //! take turns, whichever part of the node they belong to and whichever is polled first.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use super::Limits;
+use crate::background::{Job, Scheduler};
 use crate::time::Instant;
-
-/// A node that comes round late, as a busy one does, may make up this much.
-const BURST: Duration = Duration::from_millis(4);
-
-#[derive(Default)]
-pub struct Pacer {
-    pub limits: Limits,
-    /// When all that has been sent or booked will have had its time.
-    free_at: Instant,
-}
 
 /// A stream's place in line, if it has one.
 #[derive(Default)]
-pub(super) struct Booking(Option<Instant>);
+pub(super) struct Booking {
+    at: Option<Instant>,
+    /// When its last turn began.
+    admitted: Instant,
+}
 
 impl Booking {
     pub fn at(&self) -> Option<Instant> {
-        self.0
+        self.at
     }
-}
 
-impl Pacer {
     /// Whether the stream's turn has come. If so, it must [`charge`](Self::charge) what it sends.
-    pub(super) fn admits(&mut self, now: Instant, booking: &mut Booking) -> bool {
-        if booking.0.is_none() {
-            let at = self.free_at.max(now - BURST);
-            (booking.0, self.free_at) = (Some(at), at + self.time_for(self.limits.page_bytes));
-        }
-        booking.0.take_if(|at| *at <= now).is_some()
+    pub fn admits(&mut self, now: Instant, scheduler: &mut Scheduler) -> bool {
+        let page = scheduler.limits.time_for(scheduler.limits.page_bytes);
+        self.at.get_or_insert_with(|| scheduler.book(Job::Copies, now, page));
+        self.admitted = now;
+        self.at.take_if(|at| *at <= now).is_some()
     }
 
-    /// A turn was booked as one page, and has cost this much.
-    pub(super) fn charge(&mut self, bytes: usize) {
-        self.free_at = self.free_at + self.time_for(bytes) - self.time_for(self.limits.page_bytes);
-    }
-
-    fn time_for(&self, bytes: usize) -> Duration {
-        Duration::from_secs_f64(bytes as f64 / self.limits.bytes_per_second as f64)
+    /// The turn was booked as one page, and has cost this much.
+    pub fn charge(&self, scheduler: &mut Scheduler, bytes: usize) {
+        let [booked, needed] =
+            [scheduler.limits.page_bytes, bytes].map(|bytes| scheduler.limits.time_for(bytes));
+        scheduler.settle(Job::Copies, self.admitted, booked, needed);
     }
 }
 
@@ -69,13 +57,13 @@ impl<K: PartialEq + Clone> RoundRobin<K> {
     }
 
     /// The stream that may send a page now. The caller then calls [`Self::end_turn`].
-    pub fn begin_turn(&mut self, now: Instant, pacer: &mut Pacer) -> Option<K> {
-        self.waiting.pop_front_if(|_| pacer.admits(now, &mut self.booking))
+    pub fn begin_turn(&mut self, now: Instant, scheduler: &mut Scheduler) -> Option<K> {
+        self.waiting.pop_front_if(|_| self.booking.admits(now, scheduler))
     }
 
     /// `cost` is `None` if the stream had no page to send, and it then leaves the line.
-    pub fn end_turn(&mut self, pacer: &mut Pacer, key: K, cost: Option<usize>) {
-        pacer.charge(cost.unwrap_or(0));
+    pub fn end_turn(&mut self, scheduler: &mut Scheduler, key: K, cost: Option<usize>) {
+        self.booking.charge(scheduler, cost.unwrap_or(0));
         self.waiting.extend(cost.map(|_| key));
     }
 

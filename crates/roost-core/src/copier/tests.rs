@@ -22,18 +22,18 @@ impl Stream {
         Self { copier: Copier::new(at(0), ACK_WAIT), read: 0, length }
     }
 
-    fn poll(&mut self, now: Instant, pacer: &mut Pacer) -> Option<(Pass, u32)> {
+    fn poll(&mut self, now: Instant, scheduler: &mut Scheduler) -> Option<(Pass, u32)> {
         let read = (self.read < self.length).then_some(|limits: Limits| {
             self.read += 1;
             (self.read, Weight { change_bytes: 0, page_cost: limits.page_bytes })
         });
-        self.copier.poll(now, pacer, read)
+        self.copier.poll(now, scheduler, read)
     }
 
-    fn sent_during(&mut self, millis: std::ops::Range<u64>, pacer: &mut Pacer) -> Vec<u32> {
+    fn sent_during(&mut self, millis: std::ops::Range<u64>, scheduler: &mut Scheduler) -> Vec<u32> {
         let mut sent = Vec::new();
         for now in millis.map(at) {
-            sent.extend(std::iter::from_fn(|| self.poll(now, pacer)).map(|(_, piece)| piece));
+            sent.extend(std::iter::from_fn(|| self.poll(now, scheduler)).map(|(_, piece)| piece));
         }
         sent
     }
@@ -41,29 +41,29 @@ impl Stream {
 
 #[test]
 fn a_slow_receiver_gets_one_window_and_then_only_probes() {
-    let (mut stream, mut pacer) = (Stream::of(1000), Pacer::default());
-    let sent = stream.sent_during(0..4000, &mut pacer);
+    let (mut stream, mut scheduler) = (Stream::of(1000), Scheduler::default());
+    let sent = stream.sent_during(0..4000, &mut scheduler);
     assert!(sent.into_iter().eq((1..=128).chain([128; 3])));
 }
 
 #[test]
 fn the_many_reports_of_one_gap_send_the_stream_back_once() {
-    let (mut stream, mut pacer) = (Stream::of(5), Pacer::default());
-    stream.sent_during(0..10, &mut pacer);
+    let (mut stream, mut scheduler) = (Stream::of(5), Scheduler::default());
+    stream.sent_during(0..10, &mut scheduler);
     stream.copier.acknowledge(at(10), |&piece| piece <= 2);
     stream.copier.go_back(Pass::default());
-    assert_eq!(stream.sent_during(10..20, &mut pacer), [3, 4, 5]);
+    assert_eq!(stream.sent_during(10..20, &mut scheduler), [3, 4, 5]);
 
     stream.copier.go_back(Pass::default());
-    assert_eq!(stream.sent_during(20..30, &mut pacer), [0; 0]);
+    assert_eq!(stream.sent_during(20..30, &mut scheduler), [0; 0]);
 }
 
 #[test]
 fn streams_share_the_pace_evenly_whichever_is_polled_first() {
-    let (mut streams, mut pacer) = ([(); 4].map(|()| Stream::of(10_000)), Pacer::default());
+    let (mut streams, mut scheduler) = ([(); 4].map(|()| Stream::of(10_000)), Scheduler::default());
     for millis in 0..1000 {
         for stream in &mut streams {
-            stream.sent_during(millis..millis + 1, &mut pacer);
+            stream.sent_during(millis..millis + 1, &mut scheduler);
             stream.copier.acknowledge(at(millis), |_| true);
         }
     }

@@ -21,7 +21,8 @@ use crate::storage::Patch;
 use crate::time::{Timestamp, earliest};
 use crate::turn::Turn;
 
-const TIMERS_REMOVED_AT_ONCE: usize = 1024;
+/// A delete takes about a slice to remove these.
+const TIMERS_REMOVED_AT_ONCE: usize = 128;
 
 /// A task that runs this late may have been brought on by clocks that jumped.
 const SUSPICIOUSLY_LATE: Duration = Duration::from_secs(60);
@@ -127,7 +128,9 @@ impl Owner<'_> {
         task: &Task,
         lineage: Option<Lineage>,
     ) -> TaskId {
-        self.schedule_after(object, Duration::ZERO, task, lineage)
+        let id = self.schedule_after(object, Duration::ZERO, task, lineage);
+        object.awaited_task = Some(id);
+        id
     }
 
     /// Stores the object's time, so that the wait runs on even if the clocks are then put back.
@@ -179,6 +182,7 @@ impl Owner<'_> {
     /// For a task that will be put back.
     pub fn remove_task(&mut self, object: &mut Object, id: TaskId) {
         self.write(object, Patch::default().remove(id.row()));
+        object.awaited_task.take_if(|awaited| *awaited == id);
         if object.header.next_task == Some(id) {
             let next = self.log.space(&object.space).under(TASK, Some(&id.row()), 1);
             object.header.next_task = next.first().map(|(row, _)| TaskId::of_row(row));
@@ -230,6 +234,9 @@ impl Owner<'_> {
         {
             self.save(object, Patch::default());
             return None;
+        }
+        if matches!(task, Task::Own { timer: Some(_), .. }) {
+            object.on_timer(self.cx.now.instant);
         }
         let (call, caller) = match &task {
             Task::Own { call, .. } => (call.clone(), Caller::Itself),

@@ -9,11 +9,11 @@ use super::convergence::Convergence;
 use super::layout::{ALARMS, Typed, number, row};
 use super::object::Object;
 use super::tenure::Owner;
+use crate::background::{Job, OBJECT_COST};
 use crate::ids::ObjectKey;
 use crate::time::{Timestamp, earliest};
 
-/// Alarms ring only while fewer objects than this wait, so a backlog cannot delay requests much.
-const MAX_RINGING: usize = 64;
+const ALARMS_PER_STEP: usize = 16;
 
 pub(super) struct Alarms {
     /// Every alarm up to this row has rung in this tenure.
@@ -31,6 +31,10 @@ impl Default for Alarms {
 impl Alarms {
     pub fn next(&self) -> Option<Timestamp> {
         self.next
+    }
+
+    pub fn is_due(&self, wall: Timestamp) -> bool {
+        self.next.is_some_and(|next| next <= wall)
     }
 
     /// After the time of day went back, what has rung may be in the future again.
@@ -98,22 +102,23 @@ impl Owner<'_> {
 
     pub fn ring_alarms(&mut self) {
         let wall = self.cx.now.wall;
-        let room = MAX_RINGING.saturating_sub(self.tenure.objects.ready());
-        if room == 0 || self.tenure.alarms.next.is_none_or(|next| next > wall) {
+        if !self.tenure.alarms.is_due(wall) || !self.tenure.objects.queues.wants_alarms() {
             return;
         }
         let after = self.tenure.alarms.rung_through.clone();
-        let rows = self.log.space(&ALARMS).under(b"", after.as_deref(), room + 1);
+        let rows = self.log.space(&ALARMS).under(b"", after.as_deref(), ALARMS_PER_STEP + 1);
         self.tenure.alarms.next = None;
         for (position, (row, _)) in rows.into_iter().enumerate() {
             let at = Timestamp(number(&row));
-            if at > wall || position == room {
+            if at > wall || position == ALARMS_PER_STEP {
                 self.tenure.alarms.next = earliest(self.tenure.alarms.next, at);
                 break;
             }
             self.tenure.alarms.rung_through = Some(row.clone());
+            self.cx.pacer.charge(Job::Alarms, self.cx.now.instant, OBJECT_COST);
             self.ring(at, row);
         }
+        self.tenure.objects.queues.on_alarms_rung();
     }
 
     fn ring(&mut self, at: Timestamp, row: Bytes) {

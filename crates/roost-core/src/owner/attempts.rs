@@ -14,12 +14,13 @@ use serde::{Deserialize, Serialize};
 use super::layout::{ATTEMPTS, Edit, Typed, decode, number, row};
 use super::object::Object;
 use super::tenure::Owner;
+use crate::background::{Job, ROW_COST, Scheduler};
 use crate::codec;
 use crate::ids::ObjectKey;
 use crate::request::{Answer, AttemptId, Verdict};
 use crate::shard::Leader;
 use crate::storage::Patch;
-use crate::time::{Era, Timestamp};
+use crate::time::{Era, Now, Timestamp};
 
 /// A gateway's five seconds, and some for its clock to be behind.
 const RETENTION: Duration = Duration::from_secs(7);
@@ -155,7 +156,8 @@ impl Attempts {
     }
 
     /// Adds what has changed to the open entry, which holds the writes that it vouches for.
-    pub fn seal(&mut self, log: &mut Leader<'_>, wall: Timestamp) {
+    pub fn seal(&mut self, log: &mut Leader<'_>, now: Now, scheduler: &mut Scheduler) {
+        let wall = now.wall;
         self.leave_the_future(wall);
         let ends_ahead = self.sealed.back().is_some_and(|batch| batch.is_ahead(wall));
         if self.open.is_empty() && !self.horizon_unsaved && !ends_ahead {
@@ -170,7 +172,7 @@ impl Attempts {
             patch.rows.insert(row(&[&number.to_be_bytes()]), Some(encoded.clone()));
             self.push_batch(number, &open, encoded);
         }
-        while let Some(number) = self.forget_oldest(wall) {
+        while let Some(number) = self.forget_oldest(now, scheduler) {
             patch = patch.remove(row(&[&number.to_be_bytes()]));
         }
         self.leave_the_future(wall);
@@ -186,16 +188,19 @@ impl Attempts {
         self.sealed.push_back(Batch { number, newest, encoded });
     }
 
-    fn forget_oldest(&mut self, wall: Timestamp) -> Option<u64> {
+    /// What has merely had its time can wait for the budget, as all of a burst's attempts may have.
+    fn forget_oldest(&mut self, now: Now, scheduler: &mut Scheduler) -> Option<u64> {
+        let (wall, has_budget) = (now.wall, scheduler.allows(Job::Eviction, now.instant));
         let crowded = self.sealed_bytes > MAX_BYTES;
         let ends_ahead = self.sealed.back()?.is_ahead(wall);
         let is_spent = |batch: &mut Batch| {
-            Era::split(batch.newest).1 + RETENTION < wall || batch.is_ahead(wall)
+            has_budget && Era::split(batch.newest).1 + RETENTION < wall || batch.is_ahead(wall)
         };
         let batch = self.sealed.pop_front_if(|batch| crowded || ends_ahead || is_spent(batch))?;
         self.sealed_bytes -= batch.encoded.len();
         self.raise_horizon(batch.newest);
         for attempt in decode::<Vec<Attempt>>(&batch.encoded) {
+            scheduler.charge(Job::Eviction, now.instant, ROW_COST);
             self.answers.remove(&(attempt.object, attempt.id));
         }
         Some(batch.number)

@@ -2,7 +2,7 @@
 //!
 //! Such an object's alarm is far in the future, so nothing else would wake it. A shard notes the
 //! latest time at which it set an alarm. If that is in the future, or was never noted, its leader
-//! walks the alarms once, slowly. Otherwise this costs a row a second, and a failover nothing.
+//! walks the alarms once, in the background. Otherwise this costs a row a second, and a failover nothing.
 
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use super::alarms::object_of_alarm;
 use super::header::Presence;
 use super::layout::{ALARMS, LAST_ALARM_SET, Typed};
 use super::tenure::Owner;
+use crate::background::{Job, OBJECT_COST};
 use crate::shard::Leader;
 use crate::storage::Patch;
 use crate::time::{Instant, Timestamp};
@@ -20,7 +21,6 @@ use crate::time::{Instant, Timestamp};
 const PRECISION: Duration = Duration::from_secs(1);
 
 const ALARMS_PER_STEP: usize = 32;
-const STEP_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(super) struct ClockSurvey {
@@ -33,7 +33,6 @@ struct Walk {
     /// The cluster's time at the last step. If that goes back, the walk begins again.
     time: Timestamp,
     after: Option<Bytes>,
-    step_at: Instant,
 }
 
 impl ClockSurvey {
@@ -46,7 +45,7 @@ impl ClockSurvey {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.walk.as_ref().map(|walk| walk.step_at)
+        self.walk.as_ref().map(|_| Instant::default())
     }
 }
 
@@ -61,11 +60,15 @@ impl Owner<'_> {
         let (now, survey) = (self.cx.now, &mut self.tenure.survey);
         let is_ahead = |time| time > now.wall + PRECISION;
         if is_ahead(survey.walk.as_ref().map_or(survey.last_alarm_set, |walk| walk.time)) {
-            survey.walk = Some(Walk { time: now.wall, after: None, step_at: now.instant });
+            survey.walk = Some(Walk { time: now.wall, after: None });
         }
-        let Some(walk) = survey.walk.take_if(|walk| walk.step_at <= now.instant) else { return };
+        let Some(walk) = survey.walk.take_if(|_| self.cx.pacer.allows(Job::Reviews, now.instant))
+        else {
+            return;
+        };
         let alarms = self.log.space(&ALARMS).under(b"", walk.after.as_deref(), ALARMS_PER_STEP);
         for (row, _) in &alarms {
+            self.cx.pacer.charge(Job::Reviews, now.instant, OBJECT_COST);
             let key = object_of_alarm(row);
             if let Presence::Here(header) = Presence::of(&self.log.space(&(&key).into()))
                 && header.restarted_time(now.wall).is_some()
@@ -77,8 +80,7 @@ impl Owner<'_> {
         }
         match alarms.get(ALARMS_PER_STEP - 1) {
             Some((last, _)) => {
-                let (after, step_at) = (Some(last.clone()), now.instant + STEP_EVERY);
-                self.tenure.survey.walk = Some(Walk { time: now.wall, after, step_at });
+                self.tenure.survey.walk = Some(Walk { time: now.wall, after: Some(last.clone()) });
             }
             None => self.note_time(),
         }

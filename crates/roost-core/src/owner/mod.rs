@@ -40,6 +40,7 @@ mod precopy;
 mod rate;
 mod reservation;
 mod residents;
+mod run_queue;
 mod siblings;
 mod staging;
 mod tenure;
@@ -61,6 +62,7 @@ pub use layout::{DATA_PREFIX, HEADER_ROW};
 pub use letters::ShardLetter;
 pub use reservation::RESERVATION_LIFETIME;
 pub use residents::ResidentsLetter;
+use run_queue::Queue;
 use tenure::{Owner, Tenure};
 pub(crate) use turns::OwnerTicket;
 
@@ -73,13 +75,18 @@ use crate::shard::{ShardEvent, Shards};
 use crate::time::Instant;
 use crate::turn::Turn;
 
+/// While requests never pause, one turn in this many is offered to background work first.
+const BACKGROUND_FIRST_EVERY: u64 = 8;
+
 /// The shards that a node leads.
 #[derive(Default)]
 pub struct Owners {
     tenures: BTreeMap<ShardId, Tenure>,
     capacity: Capacity,
-    /// The shard that had the last turn. The next goes to the one after it.
-    last_served: ShardId,
+    /// For each queue, the shard that had its last turn. The next goes to the one after it.
+    last_served: [ShardId; Queue::ALL.len()],
+    /// How often a turn has been asked for.
+    offers: u64,
 }
 
 impl Owners {
@@ -165,12 +172,31 @@ impl Owners {
     }
 
     pub fn next_turn(&mut self, cx: &mut Context, shards: &mut Shards) -> Option<Turn> {
+        self.offers += 1;
+        let mut queues = Queue::ALL;
+        if self.offers.is_multiple_of(BACKGROUND_FIRST_EVERY) {
+            queues.reverse();
+        }
+        queues.into_iter().find_map(|queue| self.next_turn_from(queue, cx, shards))
+    }
+
+    fn next_turn_from(
+        &mut self,
+        queue: Queue,
+        cx: &mut Context,
+        shards: &mut Shards,
+    ) -> Option<Turn> {
         for _ in 0..self.tenures.len() {
-            let after = self.tenures.range((Bound::Excluded(self.last_served), Bound::Unbounded));
-            let (&shard, _) = after.chain(&self.tenures).find(|(_, tenure)| tenure.has_turns())?;
-            self.last_served = shard;
+            if queue.job().is_some_and(|job| !cx.pacer.allows(job, cx.now.instant)) {
+                break;
+            }
+            let last_served = &mut self.last_served[queue as usize];
+            let after = self.tenures.range((Bound::Excluded(*last_served), Bound::Unbounded));
+            let mut in_turn = after.chain(&self.tenures);
+            let (&shard, _) = in_turn.find(|(_, tenure)| tenure.has_turns(queue, cx.now))?;
+            *last_served = shard;
             if let Some(turn) =
-                self.owner(cx, shards, shard).and_then(|mut owner| owner.next_turn())
+                self.owner(cx, shards, shard).and_then(|mut owner| owner.next_turn(queue))
             {
                 return Some(turn);
             }
@@ -200,7 +226,7 @@ impl Owners {
     pub fn flush(&mut self, cx: &mut Context, shards: &mut Shards) {
         self.capacity.recount_transfers(&self.tenures);
         for (&shard, tenure) in &mut self.tenures {
-            if shards.leader(shard).is_some_and(|log| tenure.needs_flush(cx.now, &log))
+            if shards.leader(shard).is_some_and(|log| tenure.needs_flush(cx, &log))
                 && let Some(mut owner) = Owner::new(cx, shards, shard, tenure, &mut self.capacity)
             {
                 owner.flush();
@@ -213,13 +239,13 @@ impl Owners {
     pub fn seal(&mut self, cx: &mut Context, shards: &mut Shards) {
         for (&shard, tenure) in &mut self.tenures {
             if let Some(mut log) = shards.leader(shard).filter(|log| !log.keeps_entry_open()) {
-                tenure.attempts.seal(&mut log, cx.now.wall);
+                tenure.attempts.seal(&mut log, cx.now, &mut cx.pacer);
             }
         }
     }
 
     pub fn wake_at(&self, cx: &Context) -> Option<Instant> {
-        let tenures = self.tenures.values().filter_map(|tenure| tenure.wake_at(cx.now));
+        let tenures = self.tenures.values().filter_map(|tenure| tenure.wake_at(cx));
         tenures.chain(self.capacity.bulletins.wake_at()).min()
     }
 

@@ -8,16 +8,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use super::agenda::TaskId;
 use super::header::Header;
 use super::input_gate::Waiting;
 use super::layout::{Edit, HEADER_ROW};
 use super::rate::Rate;
 use super::reservation::Reservation;
+use super::run_queue::{Queue, RunQueues};
 use super::tenure::Owner;
+use crate::background::{Job, ROW_COST};
 use crate::collections::Map;
 use crate::ids::{LogIndex, ObjectKey, ShardId};
 use crate::placement::Demand;
-use crate::request::{Delivery, Location};
+use crate::request::{Delivery, Location, Operation};
 use crate::storage::{Patch, Space};
 use crate::time::{Instant, Timestamp};
 
@@ -28,8 +31,10 @@ const IDLE_WHILE_CHALLENGED: Duration = Duration::from_secs(600);
 
 /// For each shard. Beyond this, instances leave before they have been idle for long.
 const MAX_LIVE: usize = 32_768;
+const IDLE_WHILE_CROWDED: Duration = Duration::from_secs(2);
 
-const EVICTIONS_PER_FLUSH: usize = 128;
+/// The odd timer among an object's requests is part of its load. A run of this length is not.
+const LONG_RUN_OF_TIMERS: Duration = Duration::from_millis(2);
 
 pub(super) struct Object {
     pub key: ObjectKey,
@@ -47,8 +52,14 @@ pub(super) struct Object {
     pub waiting: VecDeque<Waiting>,
     /// A turn is out, so the input gate is shut.
     pub running: bool,
-    /// It is in the queue of ready objects.
-    ready: bool,
+    /// Where it waits for a turn.
+    queued: Option<Queue>,
+    /// The last of its tasks that somebody waits for: a message, an effect or its result.
+    pub awaited_task: Option<TaskId>,
+    /// Since when it has run timers and nothing for its callers.
+    pub timers_since: Option<Instant>,
+    /// The end of the last long run of timers. A wait for those is no sign of overload.
+    pub held_until: Instant,
     pub demand: Demand,
     pub rate: Rate,
     /// While the keys of an older disk format are being read: all up to this row have expired.
@@ -96,16 +107,33 @@ impl Object {
         self.alarm_has_rung(wall) || (self.can_run() && self.header.restarted_time(wall).is_some())
     }
 
-    fn has_work(&self, wall: Timestamp) -> bool {
-        !self.waiting.is_empty() || self.has_due_task(wall) || self.has_chores(wall)
+    pub fn on_timer(&mut self, now: Instant) {
+        if now - *self.timers_since.get_or_insert(now) >= LONG_RUN_OF_TIMERS {
+            self.held_until = now;
+        }
+    }
+
+    pub fn next_operation(&self) -> Option<&Operation> {
+        self.waiting.front().map(|waiting| &waiting.delivery.request.operation)
+    }
+
+    /// `None` if it has no work.
+    fn queue(&self, wall: Timestamp) -> Option<Queue> {
+        match self.next_operation() {
+            Some(Operation::Import(..)) if self.waiting.len() == 1 => Some(Queue::Imports),
+            Some(_) => Some(Queue::Foreground),
+            None if self.has_due_task(wall) && self.awaited_task.is_some() => {
+                Some(Queue::Foreground)
+            }
+            None => (self.has_due_task(wall) || self.has_chores(wall)).then_some(Queue::Alarms),
+        }
     }
 }
 
 #[derive(Default)]
 pub(super) struct Objects {
     live: Map<ObjectKey, Box<Object>>,
-    /// Objects with work, each served one turn at a time, so a hot one cannot starve the rest.
-    ready: VecDeque<ObjectKey>,
+    pub queues: RunQueues,
     /// Instances in the order of their last check for idleness, with the time of that check.
     checks: VecDeque<(Instant, ObjectKey, u64)>,
     instances: u64,
@@ -114,10 +142,6 @@ pub(super) struct Objects {
 impl Objects {
     pub fn len(&self) -> usize {
         self.live.len()
-    }
-
-    pub fn ready(&self) -> usize {
-        self.ready.len()
     }
 
     pub fn get(&self, key: &ObjectKey) -> Option<&Object> {
@@ -133,12 +157,15 @@ impl Objects {
         self.live.remove(key)
     }
 
-    pub fn take_ready(&mut self) -> Option<Box<Object>> {
+    pub fn take_ready(&mut self, queue: Queue) -> Option<Box<Object>> {
         loop {
-            let key = self.ready.pop_front()?;
-            if let Some(mut object) = self.take(&key) {
-                object.ready = false;
-                return Some(object);
+            let key = self.queues.pop(queue)?;
+            match self.take(&key) {
+                Some(mut object) if object.queued == Some(queue) => {
+                    object.queued = None;
+                    return Some(object);
+                }
+                moved_on => self.live.extend(moved_on.map(|object| (key, object))),
             }
         }
     }
@@ -168,7 +195,10 @@ impl Owner<'_> {
             expire_after: class.and_then(|class| class.expire_after),
             waiting: VecDeque::new(),
             running: false,
-            ready: false,
+            queued: None,
+            awaited_task: None,
+            timers_since: None,
+            held_until: Instant::default(),
             demand: Demand::default(),
             rate: Rate::default(),
             legacy_keys_read: None,
@@ -180,10 +210,11 @@ impl Owner<'_> {
         if let Life::Left(_) = object.life {
             return self.readmit(*object);
         }
-        let has_work = object.has_work(self.cx.now.wall);
-        if has_work && !object.running && !object.ready {
-            object.ready = true;
-            self.tenure.objects.ready.push_back(object.key.clone());
+        let queue = object.queue(self.cx.now.wall);
+        let has_work = queue.is_some();
+        if let Some(queue) = queue.filter(|_| !object.running && object.queued != queue) {
+            object.queued = Some(queue);
+            self.tenure.objects.queues.push(queue, object.key.clone());
         }
         if !has_work && !object.running {
             // Even an empty queue is larger than all the rest of the instance.
@@ -216,20 +247,22 @@ impl Owner<'_> {
     pub fn evict_idle_objects(&mut self) {
         let now = self.cx.now.instant;
         let objects = &mut self.tenure.objects;
-        for _ in 0..EVICTIONS_PER_FLUSH {
+        while self.cx.pacer.allows(Job::Eviction, now) {
             let crowded = objects.checks.len() > MAX_LIVE;
-            let due = |(checked, ..): &mut (Instant, _, _)| crowded || now - *checked >= IDLE;
+            let gap = if crowded { IDLE_WHILE_CROWDED } else { IDLE };
+            let due = |(checked, ..): &mut (Instant, _, _)| now - *checked >= gap;
             let Some((_, key, instance)) = objects.checks.pop_front_if(due) else { break };
+            self.cx.pacer.charge(Job::Eviction, now, ROW_COST);
             let Some(object) = objects.get(&key).filter(|object| object.instance == instance)
             else {
                 continue;
             };
             let allowed = match (crowded, object.demand.is_contested(self.cx.now.wall)) {
-                (true, _) => Duration::from_secs(2),
+                (true, _) => IDLE_WHILE_CROWDED,
                 (false, true) => IDLE_WHILE_CHALLENGED,
                 (false, false) => IDLE,
             };
-            if object.running || object.ready || object.rate.idle_for(now) < allowed {
+            if object.running || object.queued.is_some() || object.rate.idle_for(now) < allowed {
                 objects.checks.push_back((now, key, instance));
             } else {
                 objects.live.remove(&key);

@@ -14,6 +14,7 @@ use super::channel::Channels;
 use super::clock_survey::ClockSurvey;
 use super::directory::StraySlots;
 use super::failed::FailedIndex;
+use super::held_mail::MailReview;
 use super::input_gate::InputGate;
 use super::layout::{Edit, Typed};
 use super::mail::Whereabouts;
@@ -21,6 +22,8 @@ use super::moves::Chases;
 use super::object::Objects;
 use super::output_gate::{OutputGate, disown};
 use super::precopy::Transfer;
+use super::run_queue::Queue;
+use crate::background::Job;
 use crate::codec::MAX_FRAME_BYTES;
 use crate::context::Context;
 use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId, Term, Version};
@@ -52,8 +55,7 @@ pub(super) struct Tenure {
     pub transfers: BTreeMap<ObjectKey, Transfer>,
     pub whereabouts: Whereabouts,
     pub chases: Chases,
-    /// `None` if no mail is held.
-    pub review_mail_at: Option<Instant>,
+    pub held_mail: MailReview,
     pub failed: FailedIndex,
     pub stray_slots: StraySlots,
     pub cuts: Cuts,
@@ -100,7 +102,7 @@ impl Tenure {
             transfers: BTreeMap::new(),
             whereabouts: Whereabouts::default(),
             chases: Chases::default(),
-            review_mail_at: Some(now.instant),
+            held_mail: MailReview::due(now.instant),
             failed: FailedIndex::default(),
             stray_slots: StraySlots::default(),
             cuts: Cuts::default(),
@@ -113,30 +115,37 @@ impl Tenure {
         }
     }
 
-    pub fn has_turns(&self) -> bool {
-        !self.log_full && self.objects.ready() > 0
+    pub fn has_turns(&self, queue: Queue, now: Now) -> bool {
+        let would_ring = queue == Queue::Alarms && self.alarms.is_due(now.wall);
+        !self.log_full && (would_ring || !self.objects.queues.is_empty(queue))
     }
 
-    pub fn needs_flush(&self, now: Now, log: &Leader<'_>) -> bool {
+    pub fn needs_flush(&self, cx: &Context, log: &Leader<'_>) -> bool {
+        let now = cx.now;
         let Some((at, seen)) = self.flushed.filter(|_| !self.unflushed) else { return true };
         now.instant - at >= CHORES_EVERY
             || seen != LogState::of(log, now.instant)
-            || self.wake_at(now).is_some_and(|at| at <= now.instant)
+            || self.wake_at(cx).is_some_and(|at| at <= now.instant)
     }
 
-    pub fn wake_at(&self, now: Now) -> Option<Instant> {
-        if self.unflushed || self.has_turns() {
+    pub fn wake_at(&self, cx: &Context) -> Option<Instant> {
+        let now = cx.now;
+        if self.unflushed || self.has_turns(Queue::Foreground, now) {
             return Some(now.instant);
         }
         let alarm = self.alarms.next().map(|at| now.instant + at.since(now.wall));
+        let queued = |queue| self.has_turns(queue, now).then_some(now.instant);
+        let reviews = [self.survey.wake_at(), self.held_mail.wake_at(), self.failed.wake_at()];
+        let background = [
+            (Job::Alarms, queued(Queue::Alarms).or(alarm)),
+            (Job::Imports, queued(Queue::Imports)),
+            (Job::Reviews, reviews.into_iter().flatten().min()),
+        ];
+        let background =
+            background.into_iter().filter_map(|(job, at)| Some(at?.max(cx.pacer.ready_at(job))));
         let transfers = self.transfers.values().map(Transfer::wake_at);
         // While the log is full, the commit that makes room is itself an input.
-        let writes = transfers
-            .chain(alarm)
-            .chain(self.survey.wake_at())
-            .chain(self.review_mail_at)
-            .chain(self.failed.wake_at())
-            .filter(|_| !self.log_full);
+        let writes = transfers.chain(background).filter(|_| !self.log_full);
         writes.chain(self.channels.wake_at()).min()
     }
 
@@ -206,7 +215,6 @@ impl<'a> Owner<'a> {
         self.review_cuts();
         self.tenure.log_full = !self.log.has_room();
         if !self.tenure.log_full {
-            self.ring_alarms();
             self.survey_clocks();
             self.advance_transfers();
             self.send_stray_slot();

@@ -1,6 +1,7 @@
 //! Starts turns and makes their results final: all of a turn's changes join one log entry, or none.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use roost_sdk::runtime::{Call, Caller, Changes, Completion, Failure};
@@ -13,7 +14,9 @@ use super::layout::{DATA_PREFIX, row};
 use super::lineage::{Descendants, Lineage, Step};
 use super::object::{Life, Object};
 use super::output_gate::{Held, HeldReply};
+use super::run_queue::Queue;
 use super::tenure::Owner;
+use crate::background::{Job, OBJECT_COST, ROW_COST, SLICE};
 use crate::bugs::Bug;
 use crate::ids::{ObjectKey, ShardId, Term};
 use crate::request::{Answer, Delivery, Operation, Problem, Timing, Verdict};
@@ -23,6 +26,9 @@ use crate::turn::{Ticket, Turn};
 
 /// Steps that need no handler still take time, so the driver gets a look in after this many.
 const STEPS_PER_CALL: usize = 64;
+
+/// A driver gives slower handlers threads of their own, where they cost requests nothing.
+const SLOWEST_ON_THIS_THREAD: Duration = Duration::from_millis(10);
 
 pub(super) const NULL: Bytes = Bytes::from_static(b"null");
 
@@ -34,6 +40,8 @@ pub(crate) struct OwnerTicket {
     instance: u64,
     time: Timestamp,
     cause: Cause,
+    /// If it is background work: of which job, and when it began.
+    charged_to: Option<(Job, Instant)>,
 }
 
 pub(super) enum Cause {
@@ -63,17 +71,30 @@ impl OwnerTicket {
 }
 
 impl Owner<'_> {
-    pub fn next_turn(&mut self) -> Option<Turn> {
+    pub fn next_turn(&mut self, queue: Queue) -> Option<Turn> {
+        let (job, now) = (queue.job(), self.cx.now.instant);
         for _ in 0..STEPS_PER_CALL {
+            if job.is_some_and(|job| !self.cx.pacer.allows(job, now)) {
+                break;
+            }
             if !self.log.has_room() || self.is_entry_full() {
                 self.tenure.log_full = true;
                 break;
             }
-            let mut object = self.tenure.objects.take_ready()?;
+            if queue == Queue::Alarms {
+                self.ring_alarms();
+            }
+            let mut object = self.tenure.objects.take_ready(queue)?;
+            if let Some(job) = job {
+                self.cx.pacer.charge(job, now, cost_of_step(&object));
+            }
             let turn = if object.running { None } else { self.step(&mut object) };
             self.put_back(object);
-            if turn.is_some() {
-                return turn;
+            if let Some(mut turn) = turn {
+                if let Ticket::Owner(ticket) = &mut turn.ticket {
+                    ticket.charged_to = job.map(|job| (job, now));
+                }
+                return Some(turn);
             }
         }
         None
@@ -84,12 +105,11 @@ impl Owner<'_> {
         let wall = self.cx.now.wall;
         self.shed_stale_requests(object);
         // Due tasks come before any call, but a runaway timer must not lock operators out.
-        let next_request =
-            object.waiting.front().map(|waiting| &waiting.delivery.request.operation);
-        let is_order = next_request.is_some_and(|operation| operation.call().is_none());
+        let is_order = object.next_operation().is_some_and(|operation| operation.call().is_none());
         if !is_order && object.has_due_task(wall) {
             return self.start_task(object);
         }
+        object.timers_since = None;
         if !is_order && object.has_chores(wall) {
             self.do_chores(object);
             // Reading many legacy keys takes many steps, and requests pass between them.
@@ -178,6 +198,7 @@ impl Owner<'_> {
             instance: object.instance,
             time,
             cause,
+            charged_to: None,
         };
         Turn {
             object: object.key.clone(),
@@ -196,6 +217,11 @@ impl Owner<'_> {
         ticket: OwnerTicket,
         result: Option<Result<Completion, Failure>>,
     ) {
+        if let Some((job, began)) = ticket.charged_to {
+            let now = self.cx.now.instant;
+            let took = Some(now - began).filter(|&took| took < SLOWEST_ON_THIS_THREAD);
+            self.cx.pacer.charge(job, now, took.unwrap_or(SLICE));
+        }
         let same_instance = |object: &Object| object.instance == ticket.instance;
         let objects = &mut self.tenure.objects;
         if ticket.term != self.tenure.term
@@ -381,6 +407,14 @@ impl Owner<'_> {
         let mut patch = Patch::default();
         patch.rows.extend(rows.into_iter().map(|(key, value)| (row(&[DATA_PREFIX, &key]), value)));
         Some(Applied { patch, filled: fills && was_empty })
+    }
+}
+
+/// Apart from its handler, if it has one.
+fn cost_of_step(object: &Object) -> Duration {
+    match object.next_operation() {
+        Some(Operation::Import(page, ..)) => OBJECT_COST + ROW_COST * page.rows.len() as u32,
+        _ => OBJECT_COST,
     }
 }
 

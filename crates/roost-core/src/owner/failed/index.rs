@@ -2,14 +2,13 @@
 //!
 //! While a shard has none, which is nearly always, nothing looks for any.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use roost_sdk::failed::Cause;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::COUNTS_ROW;
+use crate::background::{Job, OBJECT_COST};
 use crate::ids::ObjectKey;
 use crate::owner::agenda::Task;
 use crate::owner::layout::{Edit, FAILING_OBJECTS, Typed};
@@ -18,9 +17,7 @@ use crate::owner::tenure::Owner;
 use crate::storage::{Patch, ShardView, Space};
 use crate::time::Instant;
 
-/// A new leader wakes this many objects in each gap, so that a failover costs requests nothing.
-const WOKEN_AT_ONCE: usize = 32;
-const WAKING_GAP: Duration = Duration::from_millis(20);
+const WOKEN_AT_ONCE: usize = 16;
 
 /// Pieces of failed work, by [`Cause`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,8 +52,8 @@ impl std::iter::Sum for FailedCounts {
 pub(in crate::owner) struct FailedIndex {
     /// The sum of the index's rows.
     total: FailedCounts,
-    /// While this leader has yet to try every object's work: when to go on, and after which.
-    waking: Option<(Instant, Option<ObjectKey>)>,
+    /// While this leader has yet to try every object's work: the last that it has woken.
+    waking: Option<Option<ObjectKey>>,
 }
 
 impl FailedIndex {
@@ -65,7 +62,7 @@ impl FailedIndex {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.waking.as_ref().map(|(at, _)| *at)
+        self.waking.as_ref().map(|_| Instant::default())
     }
 }
 
@@ -86,7 +83,7 @@ fn listed(index: &impl Typed, after: Option<&ObjectKey>, limit: usize) -> Vec<Ob
 impl Owner<'_> {
     pub fn load_failed_index(&mut self) {
         let total: FailedCounts = self.read(&FAILING_OBJECTS, b"").unwrap_or_default();
-        let waking = (total.total() > 0).then_some((self.cx.now.instant, None));
+        let waking = (total.total() > 0).then_some(None);
         self.tenure.failed = FailedIndex { total, waking };
     }
 
@@ -140,18 +137,19 @@ impl Owner<'_> {
     /// This leader's build may run what the last one's could not.
     pub fn wake_failing_objects(&mut self) {
         let now = self.cx.now.instant;
-        let Some((_, after)) = self.tenure.failed.waking.take_if(|(at, _)| *at <= now) else {
+        let has_budget = self.cx.pacer.allows(Job::Reviews, now);
+        let Some(after) = self.tenure.failed.waking.take_if(|_| has_budget) else {
             return;
         };
         let keys = listed(&self.log.space(&FAILING_OBJECTS), after.as_ref(), WOKEN_AT_ONCE);
         for key in &keys {
+            self.cx.pacer.charge(Job::Reviews, now, OBJECT_COST);
             let mut object = self.wake(key).expect("an object leaves the index with its shard");
             self.begin_review(&mut object);
             self.save(&mut object, Patch::default());
             self.put_back(object);
         }
-        self.tenure.failed.waking =
-            keys.get(WOKEN_AT_ONCE - 1).map(|last| (now + WAKING_GAP, Some(last.clone())));
+        self.tenure.failed.waking = keys.get(WOKEN_AT_ONCE - 1).map(|last| Some(last.clone()));
     }
 
     fn begin_review(&mut self, object: &mut Object) {

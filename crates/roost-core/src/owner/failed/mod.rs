@@ -10,8 +10,6 @@ mod index;
 mod orders;
 mod queue;
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use roost_sdk::failed::{History, Kind};
 use roost_sdk::runtime::Failure;
@@ -24,6 +22,7 @@ use super::agenda::{Task, TaskId};
 use super::layout::{Edit, Typed, decode, number, row};
 use super::object::Object;
 use super::tenure::Owner;
+use crate::background::{Job, OBJECT_COST, SLICE};
 use crate::codec;
 use crate::ids::ObjectKey;
 use crate::storage::Patch;
@@ -41,8 +40,7 @@ const BLOCKER: &[u8] = b"xb";
 const BEHIND: &[u8] = b"xq";
 
 /// A new owner tries this much of an object's work at once, so that its requests pass between.
-const REVIEWED_AT_ONCE: usize = 256;
-const REVIEW_GAP: Duration = Duration::from_millis(50);
+const REVIEWED_AT_ONCE: usize = 32;
 
 /// Its id is that of its effect, or else the serial of its task.
 #[derive(Serialize, Deserialize)]
@@ -126,6 +124,7 @@ impl Owner<'_> {
     pub fn review_failed(&mut self, object: &mut Object, after: u64) {
         let (records, mut last) = (self.failed_after(object, after, REVIEWED_AT_ONCE), after);
         let mut has_more = records.len() == REVIEWED_AT_ONCE;
+        self.cx.pacer.charge(Job::Alarms, self.cx.now.instant, OBJECT_COST * records.len() as u32);
         for (id, work) in records {
             // To hasten work is to write it again, with its arguments.
             if self.is_entry_full() {
@@ -138,7 +137,7 @@ impl Owner<'_> {
             last = id;
         }
         if has_more {
-            let due = object.time(self.cx.now.wall) + REVIEW_GAP;
+            let due = object.time(self.cx.now.wall) + 2 * SLICE;
             self.schedule(object, due, &Task::ReviewFailed { after: last }, None);
         }
     }

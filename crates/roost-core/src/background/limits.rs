@@ -1,8 +1,10 @@
 //! Every size and rate that bounds a copy.
 
+use std::time::Duration;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
-    /// For all the pages that one node sends.
+    /// For all the pages that one node sends, while it has no other background work.
     pub bytes_per_second: usize,
     /// Small enough that reading or storing a page holds no request up for long.
     pub page_bytes: usize,
@@ -37,6 +39,11 @@ impl Limits {
             backlog_bytes: self.backlog_bytes / divisor,
             least_bytes_per_second: self.least_bytes_per_second / divisor,
         }
+    }
+
+    /// How much of the budget it takes to send this much.
+    pub(crate) fn time_for(self, bytes: usize) -> Duration {
+        Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64)
     }
 
     /// A piece takes no more changes once it has this many bytes of them.
