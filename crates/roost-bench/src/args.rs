@@ -8,8 +8,8 @@ use roost_client::{Protocol, Target};
 
 use crate::plan::Workload;
 use crate::workloads::{
-    Aimed, Chaos, Demand, Drift, FarReads, HotObject, Idle, LargeObject, OnSale, Register,
-    SiteLoss, Surge, Watchers,
+    Aimed, Chaos, Demand, Drift, FarReads, HotObject, Idle, KeyExpiry, LargeObject, MassDelete,
+    MassLapse, OnSale, Register, SiteLoss, Surge, Watchers,
 };
 
 /// Load a cluster, check every answer and report the figures
@@ -46,6 +46,12 @@ enum Choice {
     Surge(With<Surge>),
     /// Watchers of one seat map, which by default changes twice a second
     Watchers(With<Watchers>),
+    /// A million holds that lapse together, on one hall or on many, beside other objects
+    MassLapse(With<MassLapse>),
+    /// A long log that is deleted while it takes, by default, 20,000 appends a second
+    MassDelete(With<MassDelete>),
+    /// Appends with fresh keys, 90,000 a second by default, and then the wait until those expire
+    KeyExpiry(With<KeyExpiry>),
     /// No load: what a node costs at rest
     Idle(With<Idle>),
 }
@@ -70,6 +76,9 @@ impl BenchArgs {
             Choice::FarReads(it) => it.named("far-reads"),
             Choice::Surge(it) => it.named("surge"),
             Choice::Watchers(it) => it.named("watchers"),
+            Choice::MassLapse(it) => it.named("mass-lapse"),
+            Choice::MassDelete(it) => it.named("mass-delete"),
+            Choice::KeyExpiry(it) => it.named("key-expiry"),
             Choice::Idle(it) => it.named("idle"),
         }
     }

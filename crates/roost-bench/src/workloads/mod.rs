@@ -2,6 +2,7 @@
 
 mod aimed;
 mod audience;
+mod background;
 mod chaos;
 mod demand;
 mod drift;
@@ -21,6 +22,7 @@ use roost_check::{Call, Class};
 
 pub use self::aimed::Aimed;
 pub use self::audience::Audience;
+pub use self::background::{KeyExpiry, MassDelete, MassLapse};
 pub use self::chaos::Chaos;
 pub use self::demand::Demand;
 pub use self::drift::Drift;
