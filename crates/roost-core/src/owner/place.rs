@@ -45,6 +45,8 @@ impl Owner<'_> {
         let is_set_up = header.set_up_from.is_some_and(|(office, until)| {
             office == origin && age(until, now + SET_UP_TIME) < SET_UP_TIME
         });
+        let writes = delivery.request.operation.writes();
+        self.log.count_request(self.cx, origin, writes);
         if object.life != Life::Here {
             return;
         }
@@ -66,7 +68,6 @@ impl Owner<'_> {
         let hysteresis = header.hysteresis;
         let situation =
             Situation { map, site: here, hysteresis, allows: &allows, surcharge: &surcharge };
-        let writes = delivery.request.operation.writes();
         match object.demand.on_request(situation, origin, writes, now) {
             Advice::Move(site, grounds) if self.may_move(object) => {
                 let shard = shard_for(site).expect("the site was allowed");

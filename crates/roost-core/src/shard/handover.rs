@@ -18,6 +18,9 @@ use crate::time::Instant;
 const FIRST_WAIT: Duration = Duration::from_millis(400);
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
+/// A flight from slow links waits this part as long, and only since the last handover.
+const FLIGHT_HASTE: u32 = 16;
+
 /// After this long, earlier handovers are not held against the next.
 const MEMORY: Duration = Duration::from_secs(60);
 
@@ -38,9 +41,17 @@ impl Backoff {
         if now - self.last_tried < MEMORY { self.tries } else { 0 }
     }
 
+    fn wait(&self, now: Instant) -> Duration {
+        FIRST_WAIT.saturating_mul(2u32.saturating_pow(self.recent_tries(now))).min(LONGEST_WAIT)
+    }
+
     fn allows(&self, now: Instant, fit_since: Instant) -> bool {
-        let wait = FIRST_WAIT.saturating_mul(2u32.saturating_pow(self.recent_tries(now)));
-        now - fit_since.max(self.last_tried) >= wait.min(LONGEST_WAIT)
+        now - fit_since.max(self.last_tried) >= self.wait(now)
+    }
+
+    /// Requests are late meanwhile, so this only keeps two members that disagree from taking turns.
+    fn allows_flight(&self, now: Instant) -> bool {
+        self.tries == 0 || now - self.last_tried >= self.wait(now) / FLIGHT_HASTE
     }
 
     fn on_try(&mut self, now: Instant) {
@@ -49,7 +60,8 @@ impl Backoff {
 }
 
 impl Replica {
-    /// Begins a handover if a fit member is ahead in the succession, or if this node must go.
+    /// Begins a handover if this node must go, if slow links make another member the better
+    /// leader, or else if a fit one is ahead in the succession.
     pub fn review_lead(&mut self, cx: &Context, host: &Host) {
         let (now, order) = (cx.now.instant, self.succession(cx));
         let deadline = now + self.exchange_time(cx) * 2;
@@ -70,6 +82,8 @@ impl Replica {
             let tries = self.handover_backoff.recent_tries(now) as usize;
             let heirs: Vec<_> = order.iter().filter_map(fit).collect();
             tries.checked_rem(heirs.len()).map(|position| heirs[position])
+        } else if let Some(refuge) = leadership.refuge(cx, &order) {
+            fit(&refuge).filter(|_| self.handover_backoff.allows_flight(now))
         } else {
             let best = order.iter().take_while(|&&node| node != cx.me).find_map(fit);
             best.filter(|&(_, fit_since)| self.handover_backoff.allows(now, fit_since))

@@ -63,6 +63,12 @@ impl Leader<'_> {
         self.leadership.try_shortcut(cx, self.peers, self.ledger, index, gateway)
     }
 
+    /// Counts a request that came in at `site`, for the choice of who should lead.
+    pub fn count_request(&mut self, cx: &Context, site: SiteId, writes: bool) {
+        let home = cx.map.shard_site(self.ledger.shard);
+        self.leadership.needs_review |= self.leadership.siting.on_request(cx, home, site, writes);
+    }
+
     /// `Some` if a reply that rests on the entry may go to the gateway now, as a provisional one.
     /// The gateway is then told when the entry commits.
     pub fn condition(&self, me: NodeId, index: LogIndex, gateway: NodeId) -> Option<Condition> {

@@ -16,6 +16,7 @@ use super::progress::Progress;
 use super::replica::{Replica, Role};
 use super::rest::Rest;
 use super::shortcut::Shortcuts;
+use super::siting::Siting;
 use super::timing::{BEAT, LEASE, SILENCE};
 use crate::bugs::Bug;
 use crate::context::Context;
@@ -43,6 +44,7 @@ pub struct Leadership {
     /// When to stop relying on the fastest followers alone.
     pub hedge_at: Option<Instant>,
     pub handover: Option<Handover>,
+    pub siting: Siting,
     /// Writers wait for a follower that is catching up, until this moment at the latest.
     pub slowed_until: Option<Instant>,
     /// They wait once the open entry is larger than this, so that those who have waited do not

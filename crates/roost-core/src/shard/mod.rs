@@ -13,7 +13,7 @@
 //! - Followers *promise* not to vote for a while, which makes the lease (`follower`, `timing`).
 //! - Entries go first to the fastest two followers (`fanout`, `replication`).
 //! - Followers tell a nearby gateway what they have synced, which saves it a hop (`shortcut`).
-//! - A shard picks its own leader (`handover`) and members (`repair`, `catch_up`, `removal`).
+//! - A shard picks its own leader (`handover`, `siting`) and members (`repair`, `catch_up`, `removal`).
 //! - A silent voter's sibling may *stand in* for it with only the log (`stand_in`, `tail`).
 
 mod catch_up;
@@ -44,6 +44,7 @@ mod replication;
 mod rest;
 mod roster;
 mod shortcut;
+mod siting;
 mod stand_in;
 mod status;
 mod tail;
