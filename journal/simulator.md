@@ -184,6 +184,11 @@ a minute late. A limit of 10 s and 150 s for each GiB passed that seed but faile
 limit. Our first guess, that pages were chasing the end of the list, was wrong. The limit is still 600 s, and now starts again, once, if an earlier order takes the log elsewhere first.
 That changes no seed's story.
 
-**Seed 780067769 at `6f7b53e` still fails, and is only partly traced.** It has the same message, but one move. That began at 461 s, so the log had been
-growing for almost eight minutes, and is probably far beyond the 4 GiB that the limit assumes. The move was not given up in the 295 s that we replayed. Why the
-shard took so long to be whole before it, and whether the move would end, are open. A replay takes about ten minutes.
+**Seed 780067769 at `6f7b53e`: a burst at a new leader.** It had the same message, but the limit was not at fault. At 217 s the shard was nearly whole, and its lead went
+back to the anchor. A new leader slowed no writer for a follower that it had not yet heard. The writers who had waited then put more than the whole backlog into the log within
+the 75 ms that two far members took to answer. Both needed a copy from the start, which took four minutes more and doubled the log. Such a follower now counts as behind until it
+answers or is silent. With only that changed, the same story passes in 290 s. Our first guess was that the heir, just filled, lacked old entries. Withholding the handover did
+make the seed pass, but no story for that guess would fail: a member keeps the entries of its copy.
+
+Two things seen there are left. Three copies share one pace evenly, so a shard that lacked three members did not commit for 95 s, where one copy at a time would have taken about a third of that. And since
+writers get half of a stream, each copy of a flooded log doubles it. The replay took ten minutes because each checkpoint of a simulated disk cloned its rows. With a persistent map it takes seconds.

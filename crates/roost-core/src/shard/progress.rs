@@ -160,11 +160,12 @@ impl Progress {
         self.backpressure.on_taken(now, taken);
     }
 
-    /// The log has grown by an entry of this size.
+    /// The log has grown by an entry of this size. A follower that has yet to answer a new leader
+    /// counts as behind, or writers who had waited could outrun the backlog within its round trip.
     pub fn on_written(&mut self, now: Instant, limits: Limits, log: &Log, bytes: usize) {
         if self.keeps_up(now, log) && self.transfer.is_none() {
             self.backpressure = Backpressure::default();
-        } else if self.is_silent(now) || self.latest.is_none() {
+        } else if self.is_silent(now) {
             self.backpressure.waive(limits);
         } else {
             self.backpressure.on_written(now, limits, bytes);

@@ -163,3 +163,16 @@ fn a_member_in_mid_copy_helps_to_commit_nothing() {
     load(&mut rig, 8, ms(500), |_| false);
     assert_eq!(rig.acknowledged.len(), before);
 }
+
+#[test]
+fn a_burst_at_a_new_leader_does_not_leave_behind_a_far_member_that_has_yet_to_answer() {
+    let mut rig = half_way_through_a_copy();
+    rig.slow.extend([0, 1, 2, 4].into_iter().flat_map(|node| [(node, 3), (3, node)]));
+    rig.crash(0);
+    rig.creep_until(ms(3000), Rig::has_leader);
+    // Writers who had waited offer more than the backlog within one of its round trips.
+    load(&mut rig, 1000, ms(400), |_| false);
+    rig.slow.clear();
+    rig.start(0);
+    assert_copy_goes_on(&mut rig);
+}
