@@ -41,6 +41,9 @@ pub enum Input {
     Drain,
     /// The node is not going to stop after all.
     Undrain,
+    /// The node is about to exit. It should run on until its shards have
+    /// [stopped](crate::shard::Shards::has_stopped).
+    Stop,
     /// Several times a second while the node has work. Without it the node counts as calm.
     Load(Load),
 }

@@ -97,6 +97,7 @@ impl Node {
                 shards.drain(cx);
                 router.drain();
             }
+            Input::Stop => shards.stop(cx),
             Input::Undrain => {
                 shards.undrain();
                 router.undrain();

@@ -3,6 +3,7 @@
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::panic::PanicHookInfo;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use roost_core::ids::Incarnation;
@@ -21,6 +22,9 @@ use crate::{Handle, admin, clock, http, link, net, renewal};
 
 /// How many client tasks run between two polls of the driver, at most.
 const TASKS_PER_ROUND: u32 = 256;
+
+const STOP_LIMIT: Duration = Duration::from_secs(1);
+const STOP_POLL: Duration = Duration::from_millis(5);
 
 /// Runs a node until SIGTERM or SIGINT, or until the cluster refuses its build. A panic in the core
 /// ends the process.
@@ -72,10 +76,25 @@ fn start(folder: NodeFolder, app: Arc<App>, build: Arc<Build>) -> anyhow::Result
             tracing::info!("stopping");
         };
         http::serve(&serving, clients, told_to_stop).await;
-        serving.shared().inbox.push(Event::Stop);
+        stop_cleanly(&serving).await;
     });
     admin::start(&node);
     Driver::new(node, disks)
+}
+
+/// Gives the core time to record its stop, so that its next start needs no quorum to confirm it.
+async fn stop_cleanly(node: &Handle) {
+    let shared = node.shared();
+    shared.inbox.push(Event::Input(Input::Stop));
+    let recorded = async {
+        while !shared.core.lock().shards().has_stopped() {
+            tokio::time::sleep(STOP_POLL).await;
+        }
+    };
+    if tokio::time::timeout(STOP_LIMIT, recorded).await.is_err() {
+        tracing::warn!("the disk did not record the stop in time, so it counts as a crash");
+    }
+    shared.inbox.push(Event::Stop);
 }
 
 /// A damaged disk is set aside, and the node starts empty and catches up from its peers.

@@ -181,7 +181,9 @@ impl Sim {
         let is_gone = self.map.node(id).state == NodeState::Gone;
         match self.process(id) {
             _ if is_gone => return self.crash(id),
-            Some(process) if process.flaw.is_some() => self.restart(id),
+            Some(process) if process.flaw.is_some() || process.node.shards().is_stopping() => {
+                self.restart(id)
+            }
             Some(process) => process.doomed_in = None,
             None => self.start(id),
         }

@@ -174,7 +174,7 @@ fn value(number: u64) -> String {
 
 impl Sim {
     /// Until each node's next start.
-    fn set_copy_limits(&mut self, limits: Limits) {
+    pub fn set_copy_limits(&mut self, limits: Limits) {
         let processes = self.machines.iter_mut().filter_map(|machine| machine.process.as_mut());
         processes.for_each(|process| process.node.set_copy_limits(limits));
     }

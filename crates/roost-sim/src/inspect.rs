@@ -116,7 +116,7 @@ impl Sim {
         status.map(|status| status.members).unwrap_or_default()
     }
 
-    pub(crate) fn holding_lease(&self, object: &ObjectKey) -> Option<(ShardId, NodeId)> {
+    pub fn holding_lease(&self, object: &ObjectKey) -> Option<(ShardId, NodeId)> {
         self.leases().find(|(shard, id)| self.header(*id, *shard, object).is_some())
     }
 
@@ -140,7 +140,7 @@ impl Sim {
         }
     }
 
-    pub(crate) fn statuses(&self, id: NodeId) -> Vec<ShardStatus> {
+    pub fn statuses(&self, id: NodeId) -> Vec<ShardStatus> {
         self.core(id).map(|node| node.shards().status(node.context()).shards).unwrap_or_default()
     }
 

@@ -50,6 +50,19 @@ impl Invariants {
         self.behind.insert(id);
     }
 
+    pub fn is_behind(&self, id: NodeId) -> bool {
+        self.behind.contains(&id)
+    }
+
+    pub fn bad_disks_left(&self) -> usize {
+        MAX_BAD_DISKS.saturating_sub(self.behind.len())
+    }
+
+    /// The last entry that a leaseholder has been seen to have committed.
+    pub fn known_commit(&self, shard: ShardId) -> Option<LogIndex> {
+        self.leaders.get(&shard)?.1
+    }
+
     pub fn doubts(&self, id: NodeId) -> bool {
         self.spoiled.contains(&id)
     }
@@ -59,6 +72,7 @@ impl Sim {
     pub(crate) fn assert_invariants(&mut self) {
         self.assert_gateways_answer_in_time();
         self.assert_logs_agree();
+        self.assert_stand_ins_are_backed();
         let leases: Vec<_> = self.leases().collect();
         (0..self.invariants.followed.len()).for_each(|at| self.assert_one_holder(at, &leases));
     }

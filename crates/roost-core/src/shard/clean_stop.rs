@@ -77,7 +77,7 @@ impl Shards {
     /// Ends the node's part in its shards for good. It should run on until it [has
     /// stopped](Self::has_stopped).
     pub fn stop(&mut self, cx: &Context) {
-        if self.stop.is_some() {
+        if self.is_stopping() {
             return;
         }
         let was_well = self.health.fault.replace(Fault::Stopping).is_none();
@@ -92,6 +92,10 @@ impl Shards {
             }
         }
         self.stop = Some(Stop::Gathering { until: cx.now.instant + RECEIPT_WAIT, receipts });
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stop.is_some()
     }
 
     pub fn has_stopped(&self) -> bool {
@@ -114,7 +118,7 @@ impl Shards {
 
     /// A checkpoint does not hold receipts, so those that may yet be shown follow it in the log.
     pub(super) fn carry_receipts_over(&mut self) {
-        let is_stopping = self.stop.is_some();
+        let is_stopping = self.is_stopping();
         for replica in self.replicas.values_mut().filter(|it| is_stopping || !it.confirmed) {
             let receipts = replica.ledger.receipts().clone();
             if !receipts.is_empty() {

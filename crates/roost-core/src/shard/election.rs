@@ -109,7 +109,8 @@ impl Replica {
     }
 
     pub fn can_stand(&self, cx: &Context) -> bool {
-        self.ledger.is_whole() && self.ledger.sides().any(|side| side.contains(&cx.me))
+        let has_rows = self.ledger.is_whole() || Bug::LeaderWithoutRows.is_planted();
+        has_rows && self.ledger.sides().any(|side| side.contains(&cx.me))
     }
 
     /// Whether a lease may rest on this member's not voting.

@@ -13,6 +13,7 @@
 
 use std::time::Duration;
 
+use super::Shards;
 use super::host::Host;
 use super::leadership::Leadership;
 use super::ledger::{Holding, Ledger};
@@ -22,7 +23,7 @@ use super::replica::{Replica, Role};
 use super::roster;
 use crate::bugs::Bug;
 use crate::context::Context;
-use crate::ids::{LogIndex, NodeId};
+use crate::ids::{LogIndex, NodeId, ShardId};
 use crate::time::Instant;
 
 /// A voter that has left an entry unanswered for this long is missed. A false alarm costs a few
@@ -156,6 +157,14 @@ impl Leadership {
         tracing::info!(shard = %ledger.shard, new, old, "standing in for a silent member");
         let next = current.promoting_learner(missed).with_learner(Some(missed));
         Some(if Bug::StandInWithoutJoint.is_planted() { next.leaving_joint() } else { next })
+    }
+}
+
+impl Shards {
+    /// The shards of which this node holds the log, but not all the rows.
+    pub fn log_only(&self) -> impl Iterator<Item = ShardId> {
+        let ledgers = self.replicas.values().map(|replica| &replica.ledger);
+        ledgers.filter(|it| it.holding() == Holding::LogOnly).map(|it| it.shard)
     }
 }
 

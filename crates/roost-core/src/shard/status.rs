@@ -44,6 +44,9 @@ pub struct ShardStatus {
     /// The log holds the entries after this one.
     #[serde(default)]
     pub base: LogIndex,
+    /// Three whole members hold the log through here.
+    #[serde(default)]
+    pub backed: LogIndex,
     pub commit: LogIndex,
     pub last: LogIndex,
     /// Voters, and any learner or outgoing voter.
@@ -109,6 +112,7 @@ impl Replica {
             awaits_anchor: self.awaits_its_anchor(cx),
             holding: self.ledger.holding(),
             base: self.ledger.log().base_index(),
+            backed: self.ledger.backed(),
             commit: self.ledger.commit(),
             last: self.ledger.log().last_index(),
             members: membership.nodes().collect(),
