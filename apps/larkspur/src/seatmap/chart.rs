@@ -1,5 +1,6 @@
 //! A letter for each seat, kept in pages so that drawing a hall reads few rows.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use roost_sdk::Table;
@@ -26,6 +27,15 @@ pub fn draw(pages: &Pages, seats: Range<u64>) -> String {
     let letters: String = numbers.map(|number| page(pages, number)).collect();
     let first = (seats.start % PAGE_SEATS) as usize;
     letters[first..][..(seats.end - seats.start) as usize].into()
+}
+
+/// The letters of the seats from `first` on, with every hold but those of `held` shown as free.
+pub fn with_holds(letters: &str, first: u64, held: &BTreeSet<u64>) -> String {
+    let letter = |column: usize| match &letters[column..=column] {
+        HELD if !held.contains(&(first + column as u64)) => FREE,
+        letter => letter,
+    };
+    (0..letters.len()).map(letter).collect()
 }
 
 fn page(pages: &Pages, number: u64) -> String {

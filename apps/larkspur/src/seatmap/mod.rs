@@ -4,27 +4,27 @@
 
 mod chart;
 mod claim;
+mod lapses;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use roost_sdk::{Caller, Cell, Class, Refusal, State, Table, Timestamp, Turn, class, data};
+use roost_sdk::{Caller, Cell, Refusal, State, Table, Timestamp, Turn, class, data};
 
 use self::claim::{Claim, held_by, locked_by};
+use self::lapses::Lapse;
 use crate::DEFAULT_PAGE;
 
 /// Servers choose freely, but a user must not keep a hall to themselves.
 const MAX_USER_HOLD: Duration = Duration::from_mins(10);
 const MAX_USER_SEATS: usize = 10;
-/// Keeps a turn short when a whole hall lapses at once.
-const LAPSES_PER_TURN: usize = 256;
 
 #[derive(State)]
 pub struct SeatMap {
     hall: Cell<Option<Hall>>,
     seats: Table<u64, Claim>,
     /// Every held seat, in the order in which the holds end.
-    lapses: Table<(Timestamp, u64), ()>,
+    lapses: Table<Lapse, ()>,
     /// The seats that each user had after their last hold. Some may have been given up since.
     user_seats: Table<String, Seats>,
     chart: chart::Pages,
@@ -36,8 +36,11 @@ struct Hall {
     seats: u64,
     held: u64,
     sold: u64,
-    /// When the timer is due. Never later than the first of `lapses`.
+    /// When the timer is due. Never later than the end of any hold that `held` counts.
     next_lapse: Option<Timestamp>,
+    /// The holds up to this one have lapsed and `held` leaves them out, but their rows remain.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    lapsed_through: Option<Lapse>,
 }
 
 /// Seat numbers. One that is named twice counts once.
@@ -140,12 +143,14 @@ impl SeatMap {
 
     /// One seat's state, and who has it.
     pub fn seat(&self, seat: u64) -> Result<Seat> {
-        self.hall_with(seat)?;
-        Ok(match self.seats.get(&seat) {
+        let (hall, claim) = (self.hall_with(seat)?, self.seats.get(&seat));
+        Ok(match hall.in_force(seat, claim.as_ref()) {
             None => Seat { state: SeatState::Free, buyer: None },
-            Some(Claim::Sold { buyer }) => Seat { state: SeatState::Sold, buyer: Some(buyer) },
+            Some(Claim::Sold { buyer }) => {
+                Seat { state: SeatState::Sold, buyer: Some(buyer.clone()) }
+            }
             Some(Claim::Held { buyer, .. } | Claim::Locked { buyer, .. }) => {
-                Seat { state: SeatState::Held, buyer: Some(buyer) }
+                Seat { state: SeatState::Held, buyer: Some(buyer.clone()) }
             }
         })
     }
@@ -156,8 +161,13 @@ impl SeatMap {
     pub fn chart(&self, from: Option<u64>, limit: Option<usize>) -> String {
         let from = from.unwrap_or(0);
         let limit = limit.unwrap_or(DEFAULT_PAGE).min(DEFAULT_PAGE) as u64;
-        let length = self.hall.get().map_or(0, |hall| hall.seats.saturating_sub(from).min(limit));
-        chart::draw(&self.chart, from..from + length)
+        let hall = self.hall.get().unwrap_or_default();
+        let seats = from..from + hall.seats.saturating_sub(from).min(limit);
+        let letters = chart::draw(&self.chart, seats.clone());
+        if hall.lapsed_through.is_none() {
+            return letters;
+        }
+        chart::with_holds(&letters, from, &self.held_among(&hall, seats))
     }
 
     /// The sold seats numbered `from` and up, in order: 10,000 unless `limit` says otherwise.
@@ -203,15 +213,14 @@ impl SeatMap {
     #[roost(internal)]
     fn lapse(&mut self, turn: &mut Turn<Self>) {
         let Some(mut hall) = self.hall.get() else { return };
-        let due = self.lapses.range(..=(turn.now(), u64::MAX)).take(LAPSES_PER_TURN);
-        for ((until, seat), ()) in due.collect::<Vec<_>>() {
-            self.end_hold(&mut hall, seat, until);
-            self.set_claim(seat, None);
-        }
-        hall.next_lapse = None;
-        if let Some(((until, _), ())) = self.lapses.iter().next() {
-            hall.wake_by(turn, until);
-        }
+        self.end_due_holds(turn, &mut hall);
+        self.hall.set(&Some(hall));
+    }
+
+    #[roost(internal)]
+    fn sweep(&mut self, turn: &mut Turn<Self>) {
+        let Some(mut hall) = self.hall.get() else { return };
+        self.remove_lapsed_holds(turn, &mut hall);
         self.hall.set(&Some(hall));
     }
 
@@ -219,7 +228,11 @@ impl SeatMap {
     /// for.
     fn ration(&mut self, user: &String, seats: &Seats) -> Result<()> {
         let mut all = self.user_seats.get(user).unwrap_or_default();
-        all.retain(|seat| self.seats.get(seat).is_some_and(|claim| claim.is_kept_for(user)));
+        let hall = self.hall.get().unwrap_or_default();
+        all.retain(|&seat| {
+            let claim = self.seats.get(&seat);
+            hall.in_force(seat, claim.as_ref()).is_some_and(|claim| claim.is_kept_for(user))
+        });
         all.extend(seats);
         if all.len() > MAX_USER_SEATS {
             return Err(SeatRefusal::TooManySeats);
@@ -241,14 +254,15 @@ impl SeatMap {
         let mut hall = self.hall_with(highest)?;
         for &seat in seats {
             let old = self.seats.get(&seat);
-            allow(seat, old.as_ref())?;
+            allow(seat, hall.in_force(seat, old.as_ref()))?;
             if let Some(until) = old.as_ref().and_then(Claim::until) {
-                self.end_hold(&mut hall, seat, until);
+                self.lapses.remove(&(until, seat));
+                hall.held -= u64::from(!hall.has_lapsed((until, seat)));
             }
             self.set_claim(seat, new.as_ref());
             if let Some(until) = new.as_ref().and_then(Claim::until) {
                 self.lapses.insert(&(until, seat), &());
-                hall.held += 1;
+                hall.held += u64::from(!hall.has_lapsed((until, seat)));
                 hall.wake_by(turn, until);
             } else if new.is_some() {
                 hall.sold += 1;
@@ -256,11 +270,6 @@ impl SeatMap {
         }
         self.hall.set(&Some(hall));
         Ok(())
-    }
-
-    fn end_hold(&mut self, hall: &mut Hall, seat: u64, until: Timestamp) {
-        self.lapses.remove(&(until, seat));
-        hall.held -= 1;
     }
 
     fn set_claim(&mut self, seat: u64, claim: Option<&Claim>) {
@@ -278,14 +287,5 @@ impl SeatMap {
 
     fn hall_with(&self, seat: u64) -> Result<Hall> {
         self.hall.get().filter(|hall| seat < hall.seats).ok_or(SeatRefusal::NoSuchSeat(seat))
-    }
-}
-
-impl Hall {
-    fn wake_by(&mut self, turn: &mut Turn<SeatMap>, deadline: Timestamp) {
-        if self.next_lapse.is_none_or(|next| deadline < next) {
-            self.next_lapse = Some(deadline);
-            turn.set_timer("lapse", deadline, SeatMap::CALL.lapse());
-        }
     }
 }

@@ -80,6 +80,37 @@ fn whole_hall_can_lapse_at_once() {
 }
 
 #[test]
+fn seats_that_lapse_together_are_free_to_every_call_while_their_rows_are_removed() {
+    const SEATS: u64 = 3_000;
+    let world = hall_of(SEATS);
+    let mut random = fastrand::Rng::with_seed(7);
+    // When each seat is free again.
+    let mut ends = vec![0; SEATS as usize];
+    for _ in 0..1_500 {
+        let (now, first) = (world.now().0, random.u64(..SEATS));
+        let length = if random.u8(..4) == 0 { random.u64(1..SEATS) } else { 1 };
+        let stretch = first..SEATS.min(first + length);
+        let is_free = |seat: &u64| ends[*seat as usize] <= now;
+        let (free, ttl_ms) = (Seats::from_iter(stretch.filter(is_free)), random.u64(..4) * 6);
+        if !is_free(&first) {
+            assert_refused(hold(&world, "bob", [first], 1), "taken");
+        }
+        hold(&world, "ann", free.clone(), ttl_ms).unwrap();
+        free.iter().for_each(|&seat| ends[seat as usize] = now + ttl_ms);
+        world.advance(Duration::from_millis(random.u64(..3)));
+
+        let is_held = |seat: u64| ends[seat as usize] > world.now().0;
+        let expected: String = (0..SEATS).map(|it| if is_held(it) { 'h' } else { '.' }).collect();
+        let held = expected.matches('h').count() as u64;
+        assert_eq!((counts(&world), chart(&world)), ((SEATS - held, held, 0), expected.clone()));
+        let part = world.call(HALL, SeatMap::CALL.chart(Some(first / 2), Some(20))).unwrap();
+        assert_eq!(part, expected[first as usize / 2..][..20]);
+        let seat = world.call(HALL, SeatMap::CALL.seat(first)).unwrap();
+        assert_eq!(seat.state == SeatState::Held, is_held(first));
+    }
+}
+
+#[test]
 fn extreme_sizes_and_times_do_not_overflow() {
     let world = hall_of(u64::MAX);
     hold(&world, "ann", [u64::MAX - 1], u64::MAX).unwrap();
