@@ -1,4 +1,4 @@
-//! Many watchers of one seat map, in every site, and how soon each sees each change.
+//! Many watchers of one object, how soon each sees each change, and what that costs its neighbours.
 
 use anyhow::{Result, ensure};
 use fastrand::Rng;
@@ -6,12 +6,15 @@ use foldhash::HashMap;
 use roost_check::{Call, Class, Mode};
 
 use super::Audience;
+use super::register::Registers;
 use crate::analysis::{History, Latencies};
 use crate::args::within;
 use crate::faults::{Losses, Move, Moves};
 use crate::job::{Job, Object, Sample};
 use crate::plan::{Brief, Evidence, Findings, Plan, Stream, Study, Workload};
+use crate::world::Site;
 
+const FAMILY: char = 'w';
 const CHANGE_RATE: f64 = 2.0;
 const SEATS: u32 = 100_000;
 const WATCHERS_PER_CLIENT: usize = 500;
@@ -24,6 +27,15 @@ const EVENT_COST: f64 = 0.4;
 pub struct Watchers {
     #[arg(long, default_value_t = 50_000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     watchers: u32,
+    /// Have them all watch through the object's own site, not through every site
+    #[arg(long)]
+    in_one_site: bool,
+    /// Watch a register with a value of this size, in place of the seat map
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=1 << 20))]
+    value_bytes: Option<u32>,
+    /// Requests a second to other objects in its site
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    neighbour_rate: Option<u32>,
     /// Move the seat map overseas at this second
     #[arg(long, value_name = "SECOND", value_parser = within(0.0..=86_400.0))]
     move_at: Option<f64>,
@@ -37,22 +49,34 @@ impl Workload for Watchers {
         ensure!(brief.warmup > 0.0, "the watchers arrive during the warm-up, so there must be one");
         let (world, map) = (brief.world, &brief.world.map);
         let home = map.homes(&mut brief.rng)[0];
-        let (hall, rate) =
-            (Object::new(Class::SeatMap, 'w', 0, home), brief.asked_rate.unwrap_or(CHANGE_RATE));
-        let (create, buyers_site) =
-            (Job::new(home, hall, Call::Create { seats: SEATS }), map.neighbours(home)[0]);
-        let holds = Audience::new([create], rate, move |at, buyer, _: &mut Rng| {
-            let hold = Call::Hold { buyer, seats: vec![buyer as u32 % SEATS], ttl_ms: 86_400_000 };
-            (at >= 0.0).then(|| Job::new(buyers_site, hall, hold))
-        });
-        let (sites, count) = (map.sites().len(), self.watchers as usize);
-        let arrivals =
-            Arrivals { hall, sites, left: count, rate: count as f64 / (brief.warmup * ARRIVING) };
-        let mut plan = Plan {
-            clients_per_site: count.div_ceil(sites * WATCHERS_PER_CLIENT),
-            hidden_rate: count as f64 * rate * EVENT_COST,
-            ..Plan::of(holds).with_stream(arrivals).with_script(Moves::pin_at_home([hall]))
+        let (class, read) = match self.value_bytes {
+            None => (Class::SeatMap, Call::Counts),
+            Some(_) => (Class::Register, Call::Get),
         };
+        let (hall, rate) =
+            (Object::new(class, FAMILY, 0, home), brief.asked_rate.unwrap_or(CHANGE_RATE));
+        let (value_bytes, buyers_site) = (self.value_bytes, map.neighbours(home)[0]);
+        let changes = Audience::new(
+            [write(home, hall, 0, value_bytes)],
+            rate,
+            move |at, nth, _: &mut Rng| {
+                (at >= 0.0).then(|| write(buyers_site, hall, nth, value_bytes))
+            },
+        );
+        let sites: Vec<_> = map.sites().filter(|&site| site == home || !self.in_one_site).collect();
+        let count = self.watchers as usize;
+        let clients_per_site = count.div_ceil(sites.len() * WATCHERS_PER_CLIENT);
+        let watch = Job { mode: Mode::Watch, ..Job::new(home, hall, read) };
+        let arrivals =
+            Arrivals { watch, sites, left: count, rate: count as f64 / (brief.warmup * ARRIVING) };
+        let mut plan = Plan {
+            clients_per_site,
+            hidden_rate: count as f64 * rate * EVENT_COST,
+            ..Plan::of(changes).with_stream(arrivals).with_script(Moves::pin_at_home([hall]))
+        };
+        if let Some(rate) = self.neighbour_rate {
+            plan = plan.with_stream(Registers::bystanders(&[home], rate.into()));
+        }
         if let Some(second) = self.move_at {
             let to = map.overseas(home)[0];
             plan = plan.with_script(Moves::Pinned(vec![Move { second, object: hall, to }]));
@@ -65,9 +89,21 @@ impl Workload for Watchers {
     }
 }
 
+/// The write that makes the object, if `nth` is 0, or else one that changes it.
+fn write(site: Site, hall: Object, nth: u64, value_bytes: Option<u32>) -> Job {
+    let call = match (value_bytes, nth) {
+        (Some(_), value) => Call::Put { value },
+        (None, 0) => Call::Create { seats: SEATS },
+        (None, buyer) => {
+            Call::Hold { buyer, seats: vec![buyer as u32 % SEATS], ttl_ms: 86_400_000 }
+        }
+    };
+    Job { value_bytes: value_bytes.unwrap_or(0), ..Job::new(site, hall, call) }
+}
+
 struct Arrivals {
-    hall: Object,
-    sites: usize,
+    watch: Job,
+    sites: Vec<Site>,
     left: usize,
     rate: f64,
 }
@@ -79,7 +115,7 @@ impl Stream for Arrivals {
 
     fn next(&mut self, _at: f64, _: &mut Rng) -> Option<Job> {
         self.left = self.left.checked_sub(1)?;
-        Some(Job { mode: Mode::Watch, ..Job::new(self.left % self.sites, self.hall, Call::Counts) })
+        Some(Job { site: self.sites[self.left % self.sites.len()], ..self.watch.clone() })
     }
 }
 
@@ -91,6 +127,9 @@ struct Delays {
 
 impl Study for Delays {
     fn observe(&mut self, history: &History<'_>) -> Option<String> {
+        if history.object().family != FAMILY {
+            return Some("neighbours".to_owned());
+        }
         let mut watchers = HashMap::<_, Vec<&Sample>>::default();
         for event in history.samples.iter().filter(|it| it.operation.mode == Mode::Watch) {
             watchers.entry(event.operation.session).or_default().push(event);

@@ -192,6 +192,12 @@ impl Place {
     }
 }
 
+impl Busy {
+    pub fn place(&self) -> &Place {
+        &self.0
+    }
+}
+
 impl Drop for Busy {
     fn drop(&mut self) {
         self.0.renew();

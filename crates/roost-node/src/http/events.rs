@@ -17,8 +17,8 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 use super::routes::Exchange;
 use super::token::Grant;
-use super::watching::{Update, Watching};
-use super::{Problem, Response, reply};
+use super::watching::Watching;
+use super::{Place, Problem, Response, reply};
 use crate::watch::News;
 use crate::{Handle, clock};
 
@@ -51,11 +51,12 @@ pub async fn watch(
     call: Call,
     after: Option<Version>,
 ) -> Result<Response, Problem> {
-    let (node, busy) = (exchange.node.clone(), exchange.place.busy());
-    let watching = Watching::start(&node, &grant, object, call, after).await?;
+    let (node, place, busy) =
+        (exchange.node.clone(), exchange.place.clone(), exchange.place.busy());
+    let watching = Watching::start(&node, &grant, &place, object, call, after).await?;
     let stopping = node.shared().clients.stopping.subscribe();
     let is_stalled = watching.began_stalled;
-    let events = Events { node, grant, watching, keepalives: keepalives(), stopping };
+    let events = Events { node, grant, place, watching, keepalives: keepalives(), stopping };
     let events =
         stream::iter(is_stalled.then_some(STALLED)).chain(stream::unfold(events, Events::next));
     let mut response = reply::keep_until_sent(reply::stream(CONTENT_TYPE, events.map(Ok)), busy);
@@ -77,6 +78,7 @@ pub fn keepalives() -> Interval {
 struct Events {
     node: Handle,
     grant: Grant,
+    place: Place,
     watching: Watching,
     keepalives: Interval,
     stopping: watch::Receiver<bool>,
@@ -88,7 +90,7 @@ impl Events {
             biased;
             _ = self.stopping.wait_for(|&stopping| stopping) => None,
             news = self.watching.next() => Some(match news {
-                News::Update(update) => update.event.get_or_init(|| encode(&update)).clone(),
+                News::Update(update) => update.event(&self.place),
                 News::Stalled => STALLED,
             }),
             _ = self.keepalives.tick() => Some(Bytes::from_static(b":\n\n")),
@@ -96,21 +98,4 @@ impl Events {
         self.grant.check(&self.node.folder().charter(), clock::wall()).ok()?;
         Some((chunk?, self))
     }
-}
-
-fn encode(update: &Update) -> Bytes {
-    let mut event = format!("id: {}\n", update.version).into_bytes();
-    match &update.members {
-        Ok(members) => {
-            // JSON may keep a client's line breaks between its tokens, and one would end the field.
-            let flat =
-                members.iter().map(|&byte| if matches!(byte, b'\r' | b'\n') { b' ' } else { byte });
-            event.extend(b"data: {".iter().copied().chain(flat).chain([b'}']));
-        }
-        Err(problem) => {
-            event.extend(format!("event: problem\ndata: {}", problem.to_json()).bytes())
-        }
-    }
-    event.extend(b"\n\n");
-    event.into()
 }

@@ -27,12 +27,14 @@ mod upload;
 mod watching;
 
 pub use access::Limits;
+pub(crate) use budget::{Budget, SMALL_BODY_BYTES, Share};
+pub(crate) use call::write_success;
+pub(crate) use connections::{Connections, Place};
 pub(crate) use methods::Methods;
 pub(crate) use objects::parse;
 pub use reply::{Problem, Response, json, response};
 pub(crate) use server::serve;
 pub(crate) use token::public_key;
-pub(crate) use watching::Update;
 
 use crate::config::NodeFolder;
 
@@ -43,17 +45,17 @@ const MAX_HANDLERS: usize = 10_000;
 
 /// What the node keeps of all its clients together.
 pub(crate) struct Clients {
-    pub connections: connections::Connections,
+    pub connections: Connections,
     gate: access::Gate,
     /// Calls that wait for their answer.
-    calls: budget::Budget,
+    calls: Budget,
     admission: admission::Admission,
     /// Bytes that flooded connections have read and not yet parsed.
-    read_ahead: budget::Budget,
+    read_ahead: Budget,
     /// Bytes of large bodies, on their way in or out.
-    bytes: budget::Budget,
+    bytes: Budget,
     /// Edge handlers that are running.
-    handlers: budget::Budget,
+    handlers: Budget,
     /// Turns true as the node stops, which ends every watch and WebSocket.
     stopping: tokio::sync::watch::Sender<bool>,
 }
@@ -62,13 +64,13 @@ impl Clients {
     pub fn new(folder: &NodeFolder) -> Self {
         let limits = &folder.settings.limits;
         Self {
-            connections: connections::Connections::new(limits.connections),
+            connections: Connections::new(limits.connections),
             gate: access::Gate::default(),
-            calls: budget::Budget::new(MAX_CALLS),
+            calls: Budget::new(MAX_CALLS),
             admission: admission::Admission::default(),
-            read_ahead: budget::Budget::new(MAX_READ_AHEAD_BYTES),
-            bytes: budget::Budget::new(MAX_BYTES),
-            handlers: budget::Budget::new(MAX_HANDLERS),
+            read_ahead: Budget::new(MAX_READ_AHEAD_BYTES),
+            bytes: Budget::new(MAX_BYTES),
+            handlers: Budget::new(MAX_HANDLERS),
             stopping: Default::default(),
         }
     }

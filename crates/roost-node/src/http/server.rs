@@ -72,7 +72,8 @@ fn prepare(socket: TcpStream, client: &Client) -> std::io::Result<Intake<Socket>
 
 fn protocols(streams: Streams) -> auto::Builder<Streams> {
     let mut protocols = auto::Builder::new(streams);
-    protocols.http1().max_buf_size(MAX_HEAD_BYTES).header_read_timeout(None).writev(false);
+    // Vectored writes send a large update from the one buffer that all its watchers share.
+    protocols.http1().max_buf_size(MAX_HEAD_BYTES).header_read_timeout(None).writev(true);
     protocols
         .http2()
         .max_concurrent_streams(STREAMS_PER_CONNECTION)

@@ -21,6 +21,8 @@ use serde_json::value::RawValue;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
+use tokio_tungstenite::tungstenite::protocol::frame::Frame;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
 use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 
 use super::call::{self, Ended};
@@ -36,6 +38,9 @@ use crate::{Handle, clock};
 
 /// How many frames are handled between two writes, at most.
 const FRAMES_PER_WRITE: usize = 128;
+/// Each frame is copied into its socket's buffer, which never shrinks. So a larger update, which is
+/// shared, is sent in fragments of this size.
+const FRAGMENT_BYTES: usize = 16 << 10;
 
 pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
     let grant = exchange.admit()?;
@@ -62,6 +67,7 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
             calls: FuturesUnordered::new(),
             updates: SelectAll::new(),
             watches: HashMap::default(),
+            unsent: Bytes::new(),
         };
         tokio::select! {
             biased;
@@ -111,10 +117,14 @@ struct Session {
     calls: FuturesUnordered<BoxFuture<'static, Bytes>>,
     updates: SelectAll<BoxStream<'static, WatchFrame>>,
     watches: HashMap<u64, AbortHandle>,
+    /// The rest of the update that is being sent. No other message may come between its fragments.
+    unsent: Bytes,
 }
 
 enum WatchFrame {
     Update(Bytes),
+    /// The watcher's own first fragment, and the shared rest.
+    LargeUpdate(Bytes, Bytes),
     /// The watch with this id could not start.
     Failed(u64, Problem),
 }
@@ -151,6 +161,12 @@ impl Session {
     ) -> Result<(), Ending> {
         for sent in 1.. {
             socket.feed(next?).await?;
+            while !self.unsent.is_empty() {
+                let rest = self.unsent.slice(self.unsent.len().min(FRAGMENT_BYTES)..);
+                let mut part = std::mem::replace(&mut self.unsent, rest);
+                part.truncate(FRAGMENT_BYTES);
+                socket.feed(fragment(part, Data::Continue, self.unsent.is_empty())).await?;
+            }
             let more = (sent < FRAMES_PER_WRITE).then(|| self.next_to_send(socket).now_or_never());
             let Some(more) = more.flatten() else { break };
             next = more;
@@ -175,6 +191,10 @@ impl Session {
                 },
                 Some(frame) = self.updates.next() => return match frame {
                     WatchFrame::Update(update) => self.while_authorized(text(update)),
+                    WatchFrame::LargeUpdate(first, rest) => {
+                        self.unsent = rest;
+                        self.while_authorized(fragment(first, Data::Text, false))
+                    }
                     WatchFrame::Failed(id, problem) => {
                         self.watches.remove(&id);
                         Ok(self.error(Some(id), &problem))
@@ -270,7 +290,9 @@ impl Session {
         }
         let Command { id, after, .. } = command;
         let (node, grant, busy) = (self.node.clone(), self.grant.clone(), self.place.busy());
-        let start = async move { Watching::start(&node, &grant, object, call, after).await };
+        let place = self.place.clone();
+        let start =
+            async move { Watching::start(&node, &grant, &place, object, call, after).await };
         let frames = start.map(move |started| match started {
             Ok(watching) if watching.began_stalled => {
                 stream::iter([WatchFrame::Failed(id, request::Problem::Unavailable.into())]).boxed()
@@ -278,7 +300,7 @@ impl Session {
             Ok(watching) => {
                 stream::unfold((watching, busy), move |(mut watching, busy)| async move {
                     let news = watching.next().await;
-                    Some((WatchFrame::Update(news_frame(id, &news)), (watching, busy)))
+                    Some((news_frame(id, &news, busy.place()), (watching, busy)))
                 })
                 .boxed()
             }
@@ -311,13 +333,19 @@ fn answer_frame(node: &Handle, id: u64, ended: Ended, wrote: bool) -> Result<Byt
     call::hold(node, frame, wrote)
 }
 
-fn news_frame(id: u64, news: &News) -> Bytes {
+fn fragment(part: Bytes, kind: Data, is_last: bool) -> Message {
+    Message::Frame(Frame::message(part, OpCode::Data(kind), is_last))
+}
+
+fn news_frame(id: u64, news: &News, to: &Place) -> WatchFrame {
     let News::Update(update) = news else {
-        return error_frame(Some(id), &request::Problem::Unavailable.into());
+        return WatchFrame::Update(error_frame(Some(id), &request::Problem::Unavailable.into()));
     };
-    match &update.members {
-        Ok(members) => [format!("{{\"id\":{id},").as_bytes(), members, b"}"].concat().into(),
-        Err(problem) => error_frame(Some(id), problem),
+    let first = format!("{{\"id\":{id},");
+    match update.rest_of_body(to) {
+        Ok(rest) if rest.len() > FRAGMENT_BYTES => WatchFrame::LargeUpdate(first.into(), rest),
+        Ok(rest) => WatchFrame::Update([first.as_bytes(), &rest].concat().into()),
+        Err(problem) => WatchFrame::Update(error_frame(Some(id), problem)),
     }
 }
 

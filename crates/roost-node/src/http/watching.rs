@@ -1,42 +1,18 @@
 //! One client's watch, whether it is sent as events or over a WebSocket.
 
-use std::sync::OnceLock;
 use std::time::Duration;
 
-use bytes::Bytes;
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::io::Watch;
-use roost_core::request::Answer;
 use roost_sdk::runtime::{Call, Caller};
 
 use super::access::WatchPermit;
 use super::token::Grant;
-use super::{Problem, call};
+use super::{Place, Problem};
 use crate::Handle;
 use crate::watch::{News, Watcher};
 
 const STARTS_WITHIN: Duration = Duration::from_millis(4500);
-
-/// What a watched method answered at one version, encoded once for all its watchers.
-pub struct Update {
-    pub version: Version,
-    /// The members of a success body, without its braces.
-    pub(super) members: Result<Vec<u8>, Problem>,
-    /// Made by the first watcher that needs it.
-    pub(super) event: OnceLock<Bytes>,
-}
-
-impl Update {
-    pub fn new(answer: Answer) -> Self {
-        let version = answer.version;
-        let members = Problem::check_answer(answer).map(|(result, version)| {
-            let mut members = Vec::with_capacity(result.len() + 48);
-            call::write_success(&mut members, &result, version);
-            members
-        });
-        Self { version, members, event: OnceLock::new() }
-    }
-}
 
 pub struct Watching {
     /// The object gave no first answer in time. It may yet.
@@ -53,6 +29,7 @@ impl Watching {
     pub async fn start(
         node: &Handle,
         grant: &Grant,
+        place: &Place,
         object: ObjectKey,
         call: Call,
         seen: Option<Version>,
@@ -60,13 +37,14 @@ impl Watching {
         let permit = WatchPermit::take(node, &grant.identity)?;
         // The caller has been authorised, and a read-only method never sees who it was.
         let caller = Caller::Server(String::new());
-        let mut watcher = Watcher::new(node, Watch { object, call, caller });
+        let mut watcher = Watcher::new(node, place.number(), Watch { object, call, caller });
         let first = tokio::time::timeout(STARTS_WITHIN, watcher.next(None)).await;
         let began_stalled = match first {
-            Ok(News::Update(update)) => match &update.members {
-                Err(problem) if problem.status != 409 => return Err(problem.clone()),
+            Ok(News::Update(update)) => match update.problem() {
+                Some(problem) if problem.status != 409 => return Err(problem.clone()),
                 _ => false,
             },
+            Ok(News::Stalled) if watcher.lacks_room() => return Err(Problem::overloaded()),
             Ok(News::Stalled) | Err(_) => true,
         };
         Ok(Self { began_stalled, watcher, seen, _permit: permit })

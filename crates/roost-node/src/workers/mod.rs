@@ -44,6 +44,7 @@ pub struct Workers {
     threads: Box<[OnceLock<Worker>]>,
     /// So many of the first `threads` have the connections. All of those have started.
     in_use: AtomicUsize,
+    at_least: AtomicUsize,
 }
 
 struct Worker {
@@ -60,7 +61,7 @@ impl Workers {
 
     fn new(limit: usize) -> Self {
         let threads = (0..limit).map(|_| OnceLock::new()).collect();
-        Self { home: runtime::Handle::current(), threads, in_use: 0.into() }
+        Self { home: runtime::Handle::current(), threads, in_use: 0.into(), at_least: 0.into() }
     }
 
     pub fn in_use(&self) -> usize {
@@ -88,7 +89,8 @@ impl Workers {
         });
     }
 
-    fn worker_for(&self, connection: u64) -> Option<usize> {
+    /// `None` is the driver's thread.
+    pub fn worker_for(&self, connection: u64) -> Option<usize> {
         (connection as usize).checked_rem(self.in_use())
     }
 
@@ -96,9 +98,14 @@ impl Workers {
         self.threads[worker].get().expect("a worker starts before it is used")
     }
 
+    /// Takes effect at the next [`resize`](Self::resize).
+    pub fn keep_at_least(&self, count: usize) {
+        self.at_least.store(count, Release);
+    }
+
     /// Uses `count` workers from now on, or as many as the machine has cores for.
     pub fn resize(&self, count: usize) -> io::Result<()> {
-        let count = count.min(self.threads.len());
+        let count = count.max(self.at_least.load(Acquire)).min(self.threads.len());
         for (worker, slot) in self.threads[..count].iter().enumerate() {
             if slot.get().is_none() {
                 let _ = slot.set(Worker::start(worker)?);

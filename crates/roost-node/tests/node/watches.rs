@@ -74,6 +74,53 @@ async fn a_watcher_that_does_not_read_skips_ahead_and_holds_nobody_up() {
 }
 
 #[tokio::test]
+async fn watchers_of_a_large_result_share_one_copy_of_it() {
+    const WATCHERS: usize = 100;
+    let cluster = Cluster::start().await;
+    let (client, note) = (cluster.client(0), "é".repeat(500_000));
+    let resident_mib = async || client.metric("process_resident_memory_bytes").await / 1048576.0;
+    let mut watchers = Vec::new();
+    for _ in 0..WATCHERS {
+        let (mut events, mut socket) =
+            (Events::open(&client, "c@a/note").await, Socket::open(&client, "").await);
+        socket.send(1, "watch", "note", Value::Null).await;
+        tokio::join!(events.next(), socket.next());
+        watchers.push((events, socket));
+    }
+    let before_mib = resident_mib().await;
+    client.call("c@a/write_note", json!({ "note": note }).to_string()).await.result();
+    for (events, socket) in &mut watchers {
+        socket.send(2, "call", "total", Value::Null).await;
+        assert!(events.next().await.unwrap()["result"] == note);
+        let mut frames = [socket.next().await, socket.next().await];
+        frames.sort_by_key(|frame| frame["id"].as_u64());
+        assert!(frames[0]["result"] == note && frames[1]["result"] == 0);
+    }
+    let grown_mib = resident_mib().await - before_mib;
+    assert!(grown_mib < 60.0, "{grown_mib} MiB, where a copy for each would take 190");
+}
+
+#[tokio::test]
+async fn a_watch_whose_result_finds_no_room_is_refused_or_stalled_until_there_is_some() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    let mut early = Socket::open(&client, "").await;
+    early.send(1, "watch", "note", Value::Null).await;
+    early.next().await;
+
+    let (mut hog, padding) = (Socket::open(&client, "").await, "x".repeat(1 << 20));
+    for id in 0..128 {
+        hog.send(id, "watch", "echo", json!({ "any": id, "text": padding })).await;
+        assert_eq!(hog.next().await["error"]["code"] == "overloaded", id == 127, "{id}");
+    }
+    client.call("c@a/write_note", json!({ "note": padding }).to_string()).await.result();
+    let mut next_of_early = async || timeout(AT_LAST, early.next()).await.unwrap();
+    assert_eq!(next_of_early().await["error"]["code"], "unavailable");
+    drop(hog);
+    assert!(next_of_early().await["result"] == padding);
+}
+
+#[tokio::test]
 async fn one_socket_carries_calls_watches_and_errors() {
     let cluster = Cluster::start().await;
     let client = cluster.client(1);

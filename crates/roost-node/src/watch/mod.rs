@@ -1,0 +1,216 @@
+//! One watch in the core, and one encoding of each update, for all who watch the same thing.
+//!
+//! A watcher is shown the latest update whenever it is ready for one. So a slow watcher gets
+//! merged updates, has no queue, and holds nobody up. While a watch is stalled its latest update
+//! may be old, and is shown to nobody.
+//!
+//! The driver's work for an update does not grow with its watchers: `fan_out` wakes them. What
+//! updates may take of the node's memory is in `memory`.
+
+mod fan_out;
+mod memory;
+mod update;
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use futures_util::FutureExt;
+use parking_lot::Mutex;
+use roost_core::ids::Version;
+use roost_core::io::{ClientId, Input, Watch};
+use roost_core::request::Answer;
+
+use self::fan_out::{FanOut, Parked, Seat};
+use self::memory::{Latest, UpdateMemory};
+pub use self::update::Update;
+use crate::Handle;
+
+/// Keeps the ids of watches apart from those of requests.
+const WATCH_IDS: u64 = 1 << 63;
+/// With this many watchers one change is milliseconds of work, so clients leave the driver's thread.
+const CROWD: usize = 256;
+/// An update that found no room is asked for again after one to two times this.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(3);
+
+pub enum News {
+    Update(Arc<Update>),
+    /// This node cannot reach the object, or has no room for its answer, and goes on trying.
+    Stalled,
+}
+
+#[derive(Default)]
+pub struct Watches {
+    state: Mutex<State>,
+    fan_out: FanOut,
+    memory: UpdateMemory,
+}
+
+/// Is locked before any feed's status, if both are.
+#[derive(Default)]
+struct State {
+    ids: HashMap<Arc<Watch>, ClientId>,
+    /// Each with the number of its watchers, which is never zero.
+    feeds: HashMap<ClientId, (Arc<Feed>, usize)>,
+    /// The sum of those numbers.
+    watchers: usize,
+    started: u64,
+}
+
+struct Feed {
+    node: Handle,
+    id: ClientId,
+    watch: Arc<Watch>,
+    status: Mutex<Status>,
+}
+
+#[derive(Default)]
+struct Status {
+    /// `None` while `lacks_room`.
+    latest: Option<Latest>,
+    is_unreachable: bool,
+    lacks_room: bool,
+    /// How many stalls have begun.
+    stalls: u64,
+    parked: Parked,
+}
+
+pub struct Watcher {
+    feed: Arc<Feed>,
+    seat: Seat,
+    stalls_told: u64,
+}
+
+impl Watches {
+    pub fn publish(&self, id: ClientId, answer: Answer) {
+        let Some(feed) = self.feed(id) else { return };
+        let update = Update::new(answer);
+        feed.change(|status| {
+            status.latest = self.memory.replace(status.latest.take(), update);
+            let lacked_room = std::mem::replace(&mut status.lacks_room, status.latest.is_none());
+            if status.lacks_room && !lacked_room {
+                feed.node.shared().workers.spawn(0, Arc::clone(&feed).ask_until_room().boxed());
+            }
+        });
+    }
+
+    pub fn set_stalled(&self, id: ClientId, is_stalled: bool) {
+        self.feed(id).inspect(|feed| feed.change(|status| status.is_unreachable = is_stalled));
+    }
+
+    /// How many things are watched, and by how many watchers.
+    pub fn count(&self) -> (usize, usize) {
+        let state = self.state.lock();
+        (state.feeds.len(), state.watchers)
+    }
+
+    fn feed(&self, id: ClientId) -> Option<Arc<Feed>> {
+        self.state.lock().feeds.get(&id).map(|(feed, _)| Arc::clone(feed))
+    }
+}
+
+impl Feed {
+    /// Has the watchers look again afterwards.
+    fn change(&self, change: impl FnOnce(&mut Status)) {
+        let status = &mut *self.status.lock();
+        let was_stalled = status.is_stalled();
+        change(status);
+        status.stalls += u64::from(status.is_stalled() && !was_stalled);
+        let bytes = status.latest.as_ref().map_or(0, |latest| latest.update.bytes());
+        let shared = self.node.shared();
+        shared.watches.fan_out.wake(&shared.workers, &mut status.parked, bytes);
+    }
+
+    /// The core sends each version once, so only a new watch brings one that was dropped.
+    async fn ask_until_room(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(ASK_AGAIN_AFTER.mul_f64(1.0 + fastrand::f64())).await;
+            let (state, status) = (self.node.shared().watches.state.lock(), self.status.lock());
+            if !state.feeds.contains_key(&self.id) || !status.lacks_room {
+                return;
+            }
+            // A new watch would not know that it has a stall to end.
+            if !status.is_unreachable {
+                self.node.input(Input::Unwatch(self.id));
+                self.node.input(Input::Watch(self.id, Watch::clone(&self.watch)));
+            }
+        }
+    }
+}
+
+impl Status {
+    fn is_stalled(&self) -> bool {
+        self.is_unreachable || self.lacks_room
+    }
+}
+
+impl Watcher {
+    /// `connection` is the number of its client's.
+    pub fn new(node: &Handle, connection: u64, watch: Watch) -> Self {
+        let state = &mut *node.shared().watches.state.lock();
+        state.started += 1;
+        let id = state.ids.get(&watch).copied().unwrap_or_else(|| {
+            let (id, shared) = (ClientId(WATCH_IDS | state.started), Arc::new(watch.clone()));
+            state.ids.insert(Arc::clone(&shared), id);
+            let feed = Feed { node: node.clone(), id, watch: shared, status: Mutex::default() };
+            state.feeds.insert(id, (Arc::new(feed), 0));
+            node.input(Input::Watch(id, watch));
+            id
+        });
+        let (feed, watchers) = state.feeds.get_mut(&id).expect("each id has a feed");
+        *watchers += 1;
+        state.watchers += 1;
+        if state.watchers >= CROWD {
+            node.shared().workers.keep_at_least(1);
+        }
+        Self { feed: Arc::clone(feed), seat: Seat::new(connection, state.started), stalls_told: 0 }
+    }
+
+    /// The latest update, once there is one with a version above `after`, or word of a new stall.
+    pub fn next(&mut self, after: Option<Version>) -> impl Future<Output = News> {
+        poll_fn(move |cx| self.poll_next(cx, after))
+    }
+
+    pub fn lacks_room(&self) -> bool {
+        self.feed.status.lock().lacks_room
+    }
+
+    fn poll_next(&mut self, cx: &Context<'_>, after: Option<Version>) -> Poll<News> {
+        let status = &mut *self.feed.status.lock();
+        match &status.latest {
+            _ if status.is_stalled() && status.stalls > self.stalls_told => {
+                self.stalls_told = status.stalls;
+                Poll::Ready(News::Stalled)
+            }
+            Some(Latest { update, .. }) if !status.is_stalled() && Some(update.version) > after => {
+                Poll::Ready(News::Update(Arc::clone(update)))
+            }
+            _ => {
+                status.parked.insert(&self.feed.node.shared().workers, &mut self.seat, cx.waker());
+                Poll::Pending
+            }
+        }
+    }
+}
+
+impl Drop for Watcher {
+    fn drop(&mut self) {
+        let Feed { node, id, watch, status } = &*self.feed;
+        status.lock().parked.remove(&self.seat);
+        let state = &mut *node.shared().watches.state.lock();
+        let (_, watchers) = state.feeds.get_mut(id).expect("a feed outlives its watchers");
+        *watchers -= 1;
+        state.watchers -= 1;
+        if *watchers == 0 {
+            state.ids.remove(watch);
+            state.feeds.remove(id);
+            node.shared().watches.memory.release(status.lock().latest.take());
+            node.input(Input::Unwatch(*id));
+        }
+        if state.watchers < CROWD / 2 {
+            node.shared().workers.keep_at_least(0);
+        }
+    }
+}
