@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use fastrand::Rng;
-use roost_node::disk::Store;
+use roost_node::disk::{Effort, Store};
 use roost_sdk::runtime::Direction;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -29,8 +29,8 @@ fn main() -> Result<()> {
     let log = File::create(folder.path().join("log"))?;
     let mut store = Store::open(&folder.path().join("store"), |error| panic!("{error}"))?;
     let mut write = |changes: Changes| {
-        store.write(changes.into_iter())?;
-        while store.merge()? {}
+        store.write([], changes)?;
+        while store.tidy(Effort::Usual)?.is_some() {}
         anyhow::Ok(())
     };
 

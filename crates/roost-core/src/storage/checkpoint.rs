@@ -4,12 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_sdk::runtime::Direction;
 use serde::{Deserialize, Serialize};
 
-use super::cursor::overlay;
 use super::generation::Generation;
-use super::layer::Layer;
 use super::span::Span;
 use super::store::{self, CHECKPOINT_KEY, StoreView};
 use super::wal::LogStart;
@@ -31,7 +28,7 @@ impl Summary {
     }
 }
 
-/// The driver writes all of [`changes`](Self::changes) durably, or none.
+/// The driver makes all of [`cleared`](Self::cleared) and [`changes`](Self::changes) durable, or none.
 pub struct Checkpoint {
     pub(super) shards: BTreeMap<ShardId, Arc<Generation>>,
     pub(super) summary: Summary,
@@ -47,42 +44,37 @@ impl Checkpoint {
         Self { shards: BTreeMap::new(), summary: Summary { log, preamble } }
     }
 
-    /// What to change in `store`, in rising order of keys and with no key twice.
-    pub fn changes<'a>(&'a self, store: &'a StoreView) -> impl Iterator<Item = Change> + 'a {
-        let rows = self.shards.iter().flat_map(move |(&shard, generation)| {
-            let changes = (generation.sorted_layers())
-                .flat_map(move |(space, layer)| space_changes(store, shard, space, layer));
-            let cleared = generation.hides_older.then(|| store::shard_prefix(shard));
-            overlay(changes, removals(store, cleared), Direction::Ascending)
+    /// The last record of the log that it sums up.
+    pub fn covers(&self) -> RecordSeq {
+        self.summary.log.after
+    }
+
+    /// The ranges of the store whose rows go before any change is made, in order and apart.
+    pub fn cleared(&self) -> impl Iterator<Item = Span> {
+        let mut prefixes = Vec::new();
+        for (&shard, generation) in &self.shards {
+            prefixes.extend(generation.hides_older.then(|| store::shard_prefix(shard)));
+            for (space, layer) in generation.layers() {
+                prefixes.extend(layer.cleared().into_iter().map(|it| stored_key(shard, space, it)));
+            }
+        }
+        prefixes.sort_unstable();
+        prefixes.dedup_by(|prefix, outer| prefix.starts_with(outer));
+        prefixes.into_iter().map(|prefix| Span::of_prefix(&prefix))
+    }
+
+    /// In rising order of keys and with no key twice. A removed row may never have been stored.
+    pub fn changes(&self) -> impl Iterator<Item = Change> {
+        let rows = self.shards.iter().flat_map(|(&shard, generation)| {
+            generation.sorted_layers().flat_map(move |(space, layer)| {
+                layer.rows().map(move |(key, value)| (stored_key(shard, space, key), value))
+            })
         });
         let summary = (Bytes::from_static(CHECKPOINT_KEY), Some(codec::encode(&self.summary)));
         rows.chain([summary])
     }
 }
 
-fn space_changes<'a>(
-    store: &'a StoreView,
-    shard: ShardId,
-    space: &'a [u8],
-    layer: &'a Layer,
-) -> Box<dyn Iterator<Item = Change> + 'a> {
-    let stored_key = move |key| Bytes::copy_from_slice(&store::row_key(shard, space, key));
-    let mut cleared: Vec<_> = layer.cleared().into_iter().map(stored_key).collect();
-    // A prefix that lies within the one before it would remove rows twice.
-    cleared.dedup_by(|prefix, outer| prefix.starts_with(outer));
-    let rows = layer.rows().map(move |(key, value)| (stored_key(key), value));
-    // Most removed rows came and went between two checkpoints, and need leave no mark.
-    let rows = rows.filter(|(key, value)| value.is_some() || store.get(key).is_some());
-    match cleared.is_empty() {
-        true => Box::new(rows),
-        false => Box::new(overlay(rows, removals(store, cleared), Direction::Ascending)),
-    }
-}
-
-fn removals(
-    store: &StoreView,
-    prefixes: impl IntoIterator<Item = Bytes>,
-) -> impl Iterator<Item = Change> {
-    let keys = |prefix| store::keys(&**store, Span::of_prefix(&prefix));
-    prefixes.into_iter().flat_map(keys).map(|key| (key, None))
+fn stored_key(shard: ShardId, space: &[u8], key: &[u8]) -> Bytes {
+    Bytes::copy_from_slice(&store::row_key(shard, space, key))
 }

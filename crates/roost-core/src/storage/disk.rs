@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{Checkpoint, StoreView};
+use super::{Checkpoint, RecordSeq, StoreView};
 
 /// What a node finds on its disk at start. All of it must be durable.
 pub struct Disk {
@@ -34,12 +34,14 @@ pub struct Append {
     pub segment: usize,
     pub offset: u64,
     pub bytes: Bytes,
+    /// The last record in the bytes.
+    pub last: RecordSeq,
 }
 
 /// The disk has finished some work, and what it wrote is durable.
 pub enum DiskEvent {
     Synced,
     Checkpointed(StoreView),
-    /// The same rows as in the last view, in a form that is faster to read. No task asks for this.
+    /// The same rows as in the last view, in a form that is smaller or faster to read. No task asks for this.
     Merged(StoreView),
 }

@@ -38,8 +38,12 @@ impl Generation {
         self.layers.get(&*space.0)
     }
 
+    pub fn layers(&self) -> impl Iterator<Item = (&[u8], &Layer)> {
+        self.layers.iter().map(|(name, layer)| (&**name, layer))
+    }
+
     pub fn sorted_layers(&self) -> impl Iterator<Item = (&[u8], &Layer)> {
-        let mut layers: Vec<_> = self.layers.iter().map(|(name, layer)| (&**name, layer)).collect();
+        let mut layers: Vec<_> = self.layers().collect();
         layers.sort_unstable_by_key(|&(name, _)| name);
         layers.into_iter()
     }

@@ -9,7 +9,7 @@ use roost_sdk::runtime::{Direction, KeyRange, Rows};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::span::Span;
-use super::{Append, Change, Checkpoint, Disk, DiskEvent, DiskTask, StoreView};
+use super::{Append, Change, Checkpoint, Disk, DiskEvent, DiskTask};
 
 /// Far smaller than a sector, so that even short frames tear.
 const TEAR_BYTES: usize = 32;
@@ -105,11 +105,11 @@ impl MemoryDisk {
     }
 
     fn write_checkpoint(&mut self, checkpoint: &Checkpoint) {
-        let before: StoreView = self.store.clone();
-        let changes: Vec<_> = checkpoint.changes(&before).collect();
+        let changes: Vec<_> = checkpoint.changes().collect();
         assert!(changes.is_sorted_by(|(one, _), (next, _)| one < next), "keys must rise");
-        drop(before);
-        Arc::make_mut(&mut self.store).apply(changes);
+        let store = Arc::make_mut(&mut self.store);
+        checkpoint.cleared().for_each(|span| store.clear(&span));
+        store.apply(changes);
     }
 }
 
@@ -118,6 +118,12 @@ impl MemoryDisk {
 pub struct MemoryStore(pub BTreeMap<Bytes, Bytes>);
 
 impl MemoryStore {
+    pub fn clear(&mut self, span: &Span) {
+        let rows = self.0.range::<[u8], _>(span.bounds());
+        let removals: Vec<_> = rows.map(|(key, _)| (key.clone(), None)).collect();
+        self.apply(removals);
+    }
+
     pub fn apply(&mut self, changes: impl IntoIterator<Item = Change>) {
         for (key, value) in changes {
             match value {

@@ -51,6 +51,7 @@ pub use self::patch::{Patch, Space};
 pub use self::pins::PINS;
 use self::pins::Pins;
 use self::schedule::Schedule;
+pub use self::span::Span;
 pub(crate) use self::span::{end_of, join, successor};
 use self::staging::Staging;
 pub use self::store::StoreView;
@@ -87,6 +88,8 @@ pub struct Storage {
     schedule: Schedule,
     /// The last record that the checkpoint in flight sums up, and when it began.
     checkpointing: Option<(RecordSeq, Instant)>,
+    /// Of shards that were cleared since the last flush, to be freed on another thread.
+    garbage: Vec<(Arc<Generation>, Pins)>,
 }
 
 struct ShardRows {
@@ -123,6 +126,7 @@ impl Storage {
             checkpoint_bytes,
             schedule,
             checkpointing: None,
+            garbage: Vec::new(),
         };
         Ok((storage, Replay { preamble: summary.map(|summary| summary.preamble), records }))
     }
@@ -157,6 +161,9 @@ impl Storage {
     /// Starts a group commit, if one is due.
     pub fn flush(&mut self, cx: &mut Context) {
         self.schedule.observe(cx.now.instant);
+        if !self.garbage.is_empty() {
+            discard(cx, std::mem::take(&mut self.garbage));
+        }
         if let Some(append) = self.wal.next_append(cx.now.instant) {
             cx.outputs.push(Output::Disk(DiskTask::Append(append)));
         }
@@ -263,8 +270,10 @@ impl Storage {
     pub fn clear_shard(&mut self, shard: ShardId) {
         self.discard_staged(shard);
         self.tracker.on_shard_cleared(shard);
-        self.rows(shard).pins = Pins::default();
-        self.rows(shard).committed.current = Arc::new(Generation::cleared());
+        let ShardRows { committed, pins, .. } = self.rows(shard);
+        let changes = std::mem::replace(&mut committed.current, Arc::new(Generation::cleared()));
+        let pins = std::mem::take(pins);
+        self.garbage.push((changes, pins));
         self.schedule.memory_bytes += size_of::<Generation>();
     }
 

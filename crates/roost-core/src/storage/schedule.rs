@@ -6,8 +6,9 @@ use fastrand::Rng;
 
 use crate::time::Instant;
 
-/// About how long a change stays in memory on a quiet node.
-const CHECKPOINT_AGE: Duration = Duration::from_secs(40);
+/// About how long a change stays in memory on a quiet node. The space of a removed row comes back
+/// only after a checkpoint, and is promised within a minute.
+const CHECKPOINT_AGE: Duration = Duration::from_secs(30);
 
 /// Leaders pause once this many checkpoints' worth of changes wait behind the one in flight.
 const MAX_BACKLOG: usize = 4;

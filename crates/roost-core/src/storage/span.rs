@@ -10,8 +10,8 @@ use smallvec::SmallVec;
 pub(crate) type ShortKey = SmallVec<[u8; 128]>;
 
 /// The keys from `start` up to but not including `end`.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Span {
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Span {
     pub start: Bytes,
     /// `None` is past every key.
     pub end: Option<Bytes>,

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Direction, Rows, Stride};
+use roost_sdk::runtime::{Direction, Rows};
 
 use super::Space;
 use super::span::{ShortKey, Span, join};
@@ -50,16 +50,4 @@ pub(super) fn scan(
         Some(page)
     });
     pages.flatten()
-}
-
-/// All keys of the span, in order. It goes by strides, which a store ends early among large rows.
-pub(super) fn keys(store: &dyn Rows, span: Span) -> impl Iterator<Item = Bytes> {
-    let mut rest = Some(span);
-    let strides = std::iter::from_fn(move || {
-        let span = rest.take()?;
-        let Stride { rows, more_after } = store.stride(span.bounds(), MAX_PAGE_ROWS);
-        rest = more_after.map(|last| span.above(&last));
-        Some(rows)
-    });
-    strides.flatten().map(|(key, _)| key)
 }

@@ -1,6 +1,7 @@
 //! A layer that can take any number of edits, each at a cost that hardly grows with its size.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use roost_sdk::runtime::Direction;
@@ -21,12 +22,19 @@ const REMOVED_MIDWAY: usize = 64;
 /// Each may hide a stored row with dozens of the store's marks after it.
 const REMOVED_PER_STRIDE: usize = 256;
 
+/// A cleared prefix with more rows than this is split off whole.
+const ROWS_CLEARED_SINGLY: usize = 256;
+
+type Rows = BTreeMap<Compact, (Option<Compact>, LogIndex)>;
+
 #[derive(Clone, Default)]
 pub(super) struct Tree {
     /// Prefixes that hide the rows beneath, each with the entry that cleared it.
     cleared: BTreeMap<Bytes, LogIndex>,
     /// `None` hides the row beneath.
-    rows: BTreeMap<Compact, (Option<Compact>, LogIndex)>,
+    rows: Rows,
+    /// Rows that were split off. They are freed with the tree, which is not on the core's thread.
+    garbage: Vec<Arc<Rows>>,
     empty_spans: EmptySpans,
 }
 
@@ -35,7 +43,7 @@ impl Tree {
         match edit {
             Edit::Clear(prefix) => {
                 let prefix = prefix.to_bytes();
-                remove_prefix(&mut self.rows, &prefix);
+                self.clear_rows(&prefix);
                 remove_prefix(&mut self.cleared, &prefix);
                 self.cleared.insert(prefix, index);
             }
@@ -48,8 +56,27 @@ impl Tree {
         }
     }
 
+    fn clear_rows(&mut self, prefix: &Bytes) {
+        let span = Span::of_prefix(prefix);
+        if self.rows.range::<[u8], _>(span.bounds()).nth(ROWS_CLEARED_SINGLY).is_none() {
+            return remove_prefix(&mut self.rows, prefix);
+        }
+        let mut cleared = self.rows.split_off(&span.start[..]);
+        let mut rest = span.end.map(|end| cleared.split_off(&end[..])).unwrap_or_default();
+        self.garbage.push(Arc::new(cleared));
+        if rest.len() > self.rows.len() {
+            std::mem::swap(&mut rest, &mut self.rows);
+        }
+        // Appending builds the map anew, at about a tenth of the cost of an insert for each row.
+        match 10 * rest.len() < self.rows.len() {
+            true => self.rows.extend(rest),
+            false => self.rows.append(&mut rest),
+        }
+    }
+
     /// Forgets the edits that are now beneath this layer too.
     pub fn retire(&mut self, applied: LogIndex) {
+        self.garbage.clear();
         self.cleared.retain(|_, index| *index > applied);
         self.rows.retain(|_, (_, index)| *index > applied);
     }

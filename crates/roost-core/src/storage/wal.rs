@@ -193,7 +193,7 @@ impl Wal {
         self.segment_ends[segment] = self.logged;
         self.submitted = self.logged;
         self.syncing_since = Some(now);
-        Some(Append { segment, offset: offset as u64, bytes })
+        Some(Append { segment, offset: offset as u64, bytes, last: self.logged })
     }
 
     /// Fills in the header of a frame that holds every record that follows `after`.

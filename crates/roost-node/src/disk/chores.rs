@@ -1,16 +1,29 @@
-//! The work of the store's thread: checkpoints first, and merges in the time between them.
+//! The work of the store's thread: checkpoints first, and merging and cleaning between them.
 //!
 //! Changes pile up in memory until their checkpoint is written, and a follower cannot refuse them.
-//! Runs that wait to be merged only slow reads down.
+//! Runs that wait to be merged only slow reads down, and dead rows only take room. So a checkpoint
+//! waits for those only when they have got out of hand, and then for a bounded amount of work.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
 
 use roost_core::storage::{Checkpoint, DiskEvent};
 
 use super::folder::Folder;
-use super::{Store, Worker};
+use super::segments::Trimmer;
+use super::store::{Effort, Store, Tidied};
+use super::worker::Job;
+
+/// How long what has died may wait for more to die beside it. With the longest time between
+/// checkpoints, this stays under a minute.
+const SWEEP_AFTER: Duration = Duration::from_secs(10);
+
+/// Nothing says when the last view of a table is dropped on another thread.
+const POLL_VIEWS_EVERY: Duration = Duration::from_secs(1);
+
+/// Enough to win back several times the space that a checkpoint takes.
+const MAX_STEPS_BEFORE_CHECKPOINT: usize = 128;
 
 pub(super) enum Chore {
     Checkpoint(Checkpoint),
@@ -18,42 +31,100 @@ pub(super) enum Chore {
 }
 
 pub(super) struct Chores {
-    worker: Worker<Chore>,
-    unfinished: Arc<AtomicUsize>,
+    folder: Arc<Folder>,
+    store: Store,
+    trimmer: Trimmer,
+    on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
+    /// With the number of steps that have gone ahead of it.
+    waiting: Option<(Checkpoint, usize)>,
+    /// When the store's tables are next swept, and the log's segments trimmed.
+    sweep_at: Option<Instant>,
+    trim_at: Option<Instant>,
 }
 
 impl Chores {
-    pub fn start(
+    pub fn new(
         folder: Arc<Folder>,
-        mut store: Store,
+        store: Store,
+        trimmer: Trimmer,
         on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
-    ) -> io::Result<Self> {
-        let unfinished = Arc::new(AtomicUsize::new(0));
-        let waiting = unfinished.clone();
-        let worker = Worker::spawn("roost-store", move |chore| {
-            match chore {
-                Chore::Checkpoint(checkpoint) => {
-                    let write = |()| store.write(checkpoint.changes(&store.view()));
-                    let written = folder.check_in_place().and_then(write);
-                    written.unwrap_or_else(|cause| folder.fail("write a checkpoint", cause));
-                    on_event(DiskEvent::Checkpointed(store.view()));
-                }
-                Chore::Discard(garbage) => drop(garbage),
-            }
-            waiting.fetch_sub(1, Ordering::Relaxed);
-            while waiting.load(Ordering::Relaxed) == 0 {
-                let merged = folder.check_in_place().and_then(|()| store.merge());
-                if !merged.unwrap_or_else(|cause| folder.fail("merge the store's tables", cause)) {
-                    break;
-                }
-                on_event(DiskEvent::Merged(store.view()));
-            }
-        })?;
-        Ok(Self { worker, unfinished })
+    ) -> Self {
+        // The last run of the process may have ended with space still to give back.
+        let sweep_at = Some(Instant::now() + SWEEP_AFTER);
+        Self { folder, store, trimmer, on_event, waiting: None, sweep_at, trim_at: None }
     }
 
-    pub fn send(&self, chore: Chore) {
-        self.unfinished.fetch_add(1, Ordering::Relaxed);
-        self.worker.send(chore);
+    fn checkpoint(&mut self, checkpoint: &Checkpoint) {
+        self.attempt("write a checkpoint", |this| {
+            this.store.write(checkpoint.cleared(), checkpoint.changes())
+        });
+        (self.on_event)(DiskEvent::Checkpointed(self.store.view()));
+        self.trimmer.on_checkpointed(checkpoint.covers());
+        let soon = Instant::now() + SWEEP_AFTER;
+        self.sweep_at.get_or_insert(soon);
+        self.trim_at.get_or_insert(soon);
+    }
+
+    /// Returns false if there was nothing to do.
+    fn tidy(&mut self, effort: Effort) -> bool {
+        let tidied = self.attempt("tidy the store", |this| this.store.tidy(effort));
+        if tidied == Some(Tidied::Rewrote) {
+            (self.on_event)(DiskEvent::Merged(self.store.view()));
+        }
+        tidied.is_some()
+    }
+
+    fn attempt<T>(&mut self, action: &str, work: impl FnOnce(&mut Self) -> io::Result<T>) -> T {
+        let done = self.folder.check_in_place().and_then(|()| work(self));
+        done.unwrap_or_else(|cause| self.folder.fail(action, cause))
+    }
+}
+
+impl Job for Chores {
+    type Task = Chore;
+
+    fn take(&mut self, chore: Chore) {
+        match chore {
+            Chore::Checkpoint(checkpoint) => {
+                let earlier = self.waiting.replace((checkpoint, 0));
+                assert!(earlier.is_none(), "only one checkpoint may be in flight");
+            }
+            Chore::Discard(garbage) => drop(garbage),
+        }
+    }
+
+    fn first_step_at(&self) -> Option<Instant> {
+        self.sweep_at
+    }
+
+    fn step(&mut self) -> Option<Instant> {
+        let now = Instant::now();
+        if let Some((checkpoint, steps)) = self.waiting.take() {
+            match steps < MAX_STEPS_BEFORE_CHECKPOINT && self.tidy(Effort::Urgent) {
+                true => self.waiting = Some((checkpoint, steps + 1)),
+                false => self.checkpoint(&checkpoint),
+            }
+            return Some(now);
+        }
+        if self.trim_at.is_some_and(|due| due <= now) {
+            let is_done = self.attempt("trim the log", |this| this.trimmer.trim());
+            self.trim_at = (!is_done).then_some(now + SWEEP_AFTER);
+        }
+        let is_sweep = self.sweep_at.is_some_and(|due| due <= now);
+        if self.tidy(if is_sweep { Effort::Sweep } else { Effort::Usual }) {
+            return Some(now);
+        }
+        let poll_at = self.store.has_retired_tables().then_some(now + POLL_VIEWS_EVERY);
+        if is_sweep {
+            // Retired tables may have left the sweep no room to finish.
+            self.sweep_at = poll_at.map(|_| now + SWEEP_AFTER);
+        }
+        [poll_at, self.sweep_at, self.trim_at].into_iter().flatten().min()
+    }
+
+    fn finish(&mut self) {
+        if let Some((checkpoint, _)) = self.waiting.take() {
+            self.checkpoint(&checkpoint);
+        }
     }
 }

@@ -19,6 +19,10 @@ const CONDEMNED: &str = "condemned";
 /// deletes any: if several disks fail together, it may hold the only copy of a write.
 pub(super) const SET_ASIDE: &str = "set-aside";
 
+/// Files are freed by this much at a time. A file system may discard a deleted file's blocks in one
+/// command, which the syncs of every log on the disk then wait for.
+pub(super) const SHRINK_BYTES: u64 = 2 << 20;
+
 /// `EX_IOERR` of sysexits.h.
 const FAILED_DISK_EXIT_CODE: i32 = 74;
 
@@ -150,15 +154,19 @@ impl Folder {
         self.write(CONDEMNED, reason)
     }
 
-    /// A crash leaves the old file or the new one, and never a part of either.
     fn write(&self, name: &str, line: &str) -> io::Result<()> {
-        let draft = self.path.join(name).with_extension("new");
-        let mut file = File::create(&draft)?;
-        writeln!(file, "{line}")?;
-        file.sync_all()?;
-        fs::rename(draft, self.path.join(name))?;
-        self.handle.sync_all()
+        replace_file(&self.path, name, format!("{line}\n").as_bytes())
     }
+}
+
+/// A crash leaves the old file or the new one, and never a part of either.
+pub fn replace_file(folder: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+    let draft = folder.join(name).with_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(draft, folder.join(name))?;
+    sync_folder(folder)
 }
 
 /// Whether the error casts doubt on the data, as a full disk or a missing permission does not.

@@ -13,15 +13,12 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod usage;
+mod worker;
 
 use std::io;
-use std::iter::{from_fn, once};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{self, Sender};
-use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
 use bytes::Bytes;
 use roost_core::codec::{DISK_FORMAT, OLDEST_DISK_FORMAT};
@@ -30,16 +27,20 @@ use roost_core::storage::{Append, Checkpoint, Disk, DiskEvent, DiskTask};
 use self::chores::{Chore, Chores};
 use self::folder::Folder;
 use self::segments::Segments;
-pub use self::store::Store;
+pub use self::store::{Effort, Store, Tidied};
 pub use self::usage::Usage;
 pub(crate) use self::usage::UsageMeter;
+use self::worker::{Job, Worker};
 
 pub(crate) const LOG_THREAD: &str = "roost-log";
 
 /// Bounds both the memory that changed rows take and the log that a restart replays.
-const CHECKPOINT_BYTES: usize = 32 << 20;
+const CHECKPOINT_BYTES: u64 = 32 << 20;
 
-const SPELL_ENDS_AFTER: Duration = Duration::from_secs(2);
+/// The log and a checkpoint together can take ten times that. On a small disk they must leave most
+/// of it to the rows.
+const MIN_CHECKPOINTS_PER_DISK: u64 = 64;
+const MIN_CHECKPOINT_BYTES: u64 = 1 << 20;
 
 /// Why a data folder cannot be used. It has not been changed.
 #[derive(Debug, thiserror::Error)]
@@ -68,7 +69,7 @@ pub fn found(path: &Path, preamble: Bytes) -> Result<(), DiskError> {
     let write = || {
         folder.prepare()?;
         let mut store = Store::open(&folder.store(), |_| {})?;
-        store.write(checkpoint.changes(&store.view()))
+        store.write(checkpoint.cleared(), checkpoint.changes())
     };
     write().map_err(|cause| folder.error(cause))
 }
@@ -98,14 +99,19 @@ fn load(folder: &Arc<Folder>) -> io::Result<(Segments, Store, Disk)> {
     let on_failure = folder.clone();
     let store =
         Store::open(&folder.store(), move |cause| on_failure.fail("read the store", cause))?;
-    let disk = Disk { store: store.view(), segments: contents, checkpoint_bytes: CHECKPOINT_BYTES };
+    let space = rustix::fs::statvfs(folder.store())?;
+    // A file system with no limit gives its size as zero.
+    let size = Some(space.f_blocks * space.f_frsize).filter(|&size| size > 0).unwrap_or(u64::MAX);
+    let checkpoint_bytes =
+        (size / MIN_CHECKPOINTS_PER_DISK).clamp(MIN_CHECKPOINT_BYTES, CHECKPOINT_BYTES) as usize;
+    let disk = Disk { store: store.view(), segments: contents, checkpoint_bytes };
     Ok((segments, store, disk))
 }
 
 /// The running disk. Dropping it waits for the tasks that were submitted.
 pub struct Disks {
     log: Worker<Append>,
-    background: Chores,
+    background: Worker<Chore>,
     fsyncs: Arc<AtomicU64>,
     folder: Arc<Folder>,
 }
@@ -113,20 +119,15 @@ pub struct Disks {
 impl Disks {
     fn start(
         folder: Arc<Folder>,
-        mut segments: Segments,
+        segments: Segments,
         store: Store,
         on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
     ) -> io::Result<Self> {
         let fsyncs = Arc::new(AtomicU64::new(0));
-        let log = Worker::spawn(LOG_THREAD, {
-            let (folder, on_event, fsyncs) = (folder.clone(), on_event.clone(), fsyncs.clone());
-            move |append| {
-                segments.write(&append).unwrap_or_else(|cause| folder.fail("sync the log", cause));
-                fsyncs.fetch_add(1, Ordering::Relaxed);
-                on_event(DiskEvent::Synced);
-            }
-        })?;
-        let background = Chores::start(folder.clone(), store, on_event)?;
+        let chores = Chores::new(folder.clone(), store, segments.trimmer(), on_event.clone());
+        let syncs = Syncs { folder: folder.clone(), segments, count: fsyncs.clone(), on_event };
+        let log = Worker::spawn(LOG_THREAD, syncs)?;
+        let background = Worker::spawn("roost-store", chores)?;
         Ok(Self { log, background, fsyncs, folder })
     }
 
@@ -150,36 +151,22 @@ impl Disks {
     }
 }
 
-/// A thread that does jobs in order. The core bounds how many can wait.
-struct Worker<T>(Option<(Sender<T>, JoinHandle<()>)>);
-
-impl<T: Send + 'static> Worker<T> {
-    fn spawn(name: &str, mut work: impl FnMut(T) + Send + 'static) -> io::Result<Self> {
-        let (jobs, mut queue) = mpsc::channel();
-        // The allocator keeps megabytes of what a thread has freed until that thread ends. So each
-        // spell of work gets a thread of its own, which ends when the jobs stop coming.
-        let spells = move || {
-            while let Ok(first) = queue.recv() {
-                let (queue, work) = (&mut queue, &mut work);
-                let rest = from_fn(move || queue.recv_timeout(SPELL_ENDS_AFTER).ok());
-                thread::scope(|scope| drop(scope.spawn(|| once(first).chain(rest).for_each(work))));
-            }
-        };
-        Ok(Self(Some((jobs, thread::Builder::new().name(name.into()).spawn(spells)?))))
-    }
-
-    fn send(&self, job: T) {
-        let sent = self.0.as_ref().is_some_and(|(jobs, _)| jobs.send(job).is_ok());
-        assert!(sent, "a disk thread has panicked");
-    }
+/// The work of the log's thread.
+struct Syncs {
+    folder: Arc<Folder>,
+    segments: Segments,
+    count: Arc<AtomicU64>,
+    on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
 }
 
-impl<T> Drop for Worker<T> {
-    fn drop(&mut self) {
-        if let Some((jobs, thread)) = self.0.take() {
-            drop(jobs);
-            // A panic of the thread has been printed already.
-            drop(thread.join());
-        }
+impl Job for Syncs {
+    type Task = Append;
+
+    fn take(&mut self, append: Append) {
+        self.segments
+            .write(&append)
+            .unwrap_or_else(|cause| self.folder.fail("sync the log", cause));
+        self.count.fetch_add(1, Ordering::Relaxed);
+        (self.on_event)(DiskEvent::Synced);
     }
 }

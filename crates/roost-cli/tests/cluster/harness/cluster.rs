@@ -169,7 +169,7 @@ impl Cluster {
     }
 
     pub fn last_checkpoint(&self, name: &str) -> Vec<u8> {
-        std::fs::read(self.data_dir(name).join("store/current")).unwrap()
+        std::fs::read(self.data_dir(name).join("store/manifest")).unwrap()
     }
 
     pub async fn until_checkpoint_after(&self, name: &str, earlier: &[u8]) {

@@ -1,14 +1,13 @@
 //! The memory that changes take, and how checkpoints give it back.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
+use roost_sdk::runtime::{Direction, Rows};
 
 use super::{EVERYTHING, Rig, SHARD, SPACE};
 use crate::storage::store::row_key;
-use crate::storage::{DiskEvent, DiskTask, MemoryStore, Patch, StoreView};
+use crate::storage::{DiskEvent, DiskTask, Patch, Span};
 use crate::time::Instant;
 
 #[test]
@@ -55,38 +54,49 @@ fn a_merge_that_ends_during_a_checkpoint_hides_none_of_its_rows() {
     assert_eq!(rig.storage.committed(SHARD, &SPACE).get(b"row"), Some("new".into()));
 }
 
-/// Ends each stride after two rows, and notes the most bytes that one read gave.
-struct Weighed(StoreView, AtomicUsize);
+#[test]
+fn a_checkpoint_names_a_cleared_range_once_and_none_of_its_rows() {
+    let mut rig = Rig::new();
+    rig.install(rows_under("d", 2000));
+    rig.storage.checkpoint(&mut rig.cx, Bytes::new());
+    rig.settle();
+    rig.install(Patch::default().clear("d").clear("d1").put("d5", "new"));
+    rig.storage.checkpoint(&mut rig.cx, Bytes::new());
+    let DiskTask::Checkpoint(checkpoint) = rig.take_task(0) else { panic!("no checkpoint") };
 
-impl Rows for Weighed {
-    fn get(&self, key: &[u8]) -> Option<Bytes> {
-        self.0.get(key)
-    }
+    let prefix = Bytes::copy_from_slice(&row_key(SHARD, &SPACE.0, b"d"));
+    assert!(checkpoint.cleared().eq([Span::of_prefix(&prefix)]));
+    assert_eq!(checkpoint.changes().count(), 2, "the new row and the summary");
+}
 
-    fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
-        let rows = self.0.scan(range, direction, limit);
-        self.1.fetch_max(rows.iter().map(|(_, value)| value.len()).sum(), Ordering::Relaxed);
-        rows
-    }
-
-    fn stride(&self, range: KeyRange<'_>, _: usize) -> Stride {
-        Stride::of(self.scan(range, Direction::Ascending, 2), 2)
+#[test]
+fn clearing_many_recent_rows_keeps_those_on_both_sides() {
+    for (before, after) in [(0, 0), (1, 900), (900, 1), (900, 900)] {
+        let mut rig = Rig::new();
+        for (prefix, count) in [("a", before), ("d", 2000), ("e", after)] {
+            rig.install(rows_under(prefix, count));
+        }
+        rig.install(Patch::default().clear("d"));
+        let view = rig.storage.committed(SHARD, &SPACE);
+        let rows = view.scan(EVERYTHING, Direction::Ascending, usize::MAX);
+        let kept =
+            rows_under("a", before).rows.into_keys().chain(rows_under("e", after).rows.into_keys());
+        assert!(rows.into_iter().map(|(key, _)| key).eq(kept));
     }
 }
 
 #[test]
-fn a_checkpoint_reads_the_large_rows_that_it_removes_a_few_at_a_time() {
+fn the_rows_of_a_cleared_shard_are_freed_on_another_thread() {
     let mut rig = Rig::new();
-    let megabyte = Bytes::from(vec![1; 1 << 20]);
-    let row =
-        |n: u16| (row_key(SHARD, &SPACE.0, &n.to_be_bytes()).to_vec().into(), megabyte.clone());
-    let rows = Arc::new(MemoryStore((0..2000).map(row).collect()));
-    let store = Arc::new(Weighed(rows, AtomicUsize::new(0)));
+    rig.install(rows_under("d", 2000));
+    let changes = Arc::downgrade(&rig.storage.shard_view(SHARD).current);
     rig.storage.clear_shard(SHARD);
-    rig.storage.checkpoint(&mut rig.cx, Bytes::new());
-    let DiskTask::Checkpoint(checkpoint) = rig.take_task(0) else { panic!("no checkpoint") };
+    rig.storage.flush(&mut rig.cx);
+    assert!(changes.upgrade().is_some());
+    rig.settle();
+    assert!(changes.upgrade().is_none());
+}
 
-    let view: StoreView = store.clone();
-    assert_eq!(checkpoint.changes(&view).filter(|(_, value)| value.is_none()).count(), 2000);
-    assert_eq!(store.1.load(Ordering::Relaxed), 2 << 20);
+fn rows_under(prefix: &str, count: u32) -> Patch {
+    (0..count).fold(Patch::default(), |patch, n| patch.put(format!("{prefix}{n}"), "a value"))
 }

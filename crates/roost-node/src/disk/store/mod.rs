@@ -1,62 +1,69 @@
-//! The store: a log-structured merge tree that checkpoints add whole sorted runs to.
+//! The store: sorted runs of tables, to which each checkpoint adds one.
 //!
-//! Every block is checked against its checksum when it is read from the disk.
+//! A crash at any point leaves the rows of one whole checkpoint. Clearing a range costs the same
+//! whatever it holds. Space comes back in small steps, each of which needs room for a table or so.
 
-mod gap_file;
-#[cfg(test)]
-mod gap_model_tests;
-#[cfg(test)]
-mod gap_tests;
-mod gaps;
-mod keeper;
+mod ingest;
+mod manifest;
+mod merge;
+mod policy;
 mod recent;
+mod run;
 mod runs;
-mod survey;
+mod table;
+#[cfg(test)]
+mod tests;
+mod upgrade;
 mod view;
-mod writeback;
 
 use std::fs;
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use lsm_tree::compaction::Leveled;
-use lsm_tree::config::{PinningPolicy, RestartIntervalPolicy};
-use lsm_tree::file::TABLES_FOLDER;
-use lsm_tree::{AbstractTree, AnyTree, Cache, Config, SeqNo, SequenceNumberCounter};
-use roost_core::storage::{Change, StoreView};
-use xxhash_rust::xxh3::xxh3_128;
+use super::folder::sync_folder;
+use fastrand::Rng;
+use roost_core::storage::{Change, Span, StoreView};
 
-use self::gap_file::GapFile;
-use self::keeper::Keepers;
-use self::runs::Runs;
-use self::view::View;
-use self::writeback::{Merges, Writeback};
-
-/// For reads that follow each other through a block. The kernel's page cache does the rest.
-const CACHE_BYTES: u64 = 1 << 20;
-
-/// A seek within a block decodes up to this many rows.
-const ROWS_PER_RESTART: u8 = 4;
-
-/// The first level holds four tables, and each further one ten times more.
-const TABLE_BYTES: u64 = 4 << 20;
-
-/// By level. A whole index stays in memory, so the levels that have no bound read theirs in pieces.
-const INDEX_IN_PIECES: [bool; 4] = [false, false, false, true];
-
-/// A scan seeks in every run. With more than these, a checkpoint waits for merges.
-const MAX_RUNS: usize = 32;
+use self::manifest::Manifest;
+use self::policy::{MAX_RUNS, Room};
+use self::run::Run;
+use self::table::Tables;
+use self::view::{Answers, View};
 
 type OnFailure = Arc<dyn Fn(io::Error) + Send + Sync>;
 
+/// How much [`Store::tidy`] may find to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effort {
+    /// Only what a checkpoint should wait for: the disk is tight, or scans are getting slow.
+    Urgent,
+    /// Also merges, and cleaning once much is dead.
+    Usual,
+    /// Also cleans every table that is worth it.
+    Sweep,
+}
+
+/// What [`Store::tidy`] did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Tidied {
+    Freed,
+    /// The rows are the same, but older views hold on to tables that could be freed.
+    Rewrote,
+}
+
+/// After an error, it must be opened again before it is changed.
 pub struct Store {
-    tree: AnyTree,
-    runs: Runs,
-    gap_file: GapFile,
-    keepers: Keepers,
-    writeback: Arc<Writeback>,
+    folder: PathBuf,
+    tables: Tables,
+    /// As the manifest lists them: newest first, none empty, and the last not draining.
+    runs: Arc<[Run]>,
+    answers: Arc<Answers>,
+    random: Rng,
     on_failure: OnFailure,
+    /// Stands in for a small disk.
+    #[cfg(test)]
+    capacity: Option<u64>,
 }
 
 impl Store {
@@ -65,23 +72,32 @@ impl Store {
         folder: &Path,
         on_failure: impl Fn(io::Error) + Send + Sync + 'static,
     ) -> io::Result<Self> {
-        check_table_list(folder)?;
-        let seqno = SequenceNumberCounter::default();
-        let writeback = Arc::new(Writeback::new(folder));
-        let config = Config::new(folder, seqno.clone(), SequenceNumberCounter::default())
-            .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
-            .data_block_restart_interval_policy(RestartIntervalPolicy::all(ROWS_PER_RESTART))
-            .filter_block_partitioning_policy(PinningPolicy::all(false))
-            .index_block_partitioning_policy(PinningPolicy::new(INDEX_IN_PIECES))
-            .filter_block_pinning_policy(PinningPolicy::all(true))
-            .index_block_pinning_policy(PinningPolicy::all(true))
-            .with_compaction_filter_factory(Some(Arc::new(Merges(writeback.clone()))));
-        let tree = config.open().map_err(into_io)?;
-        let mut keepers = Keepers::default();
-        let runs = Runs::default().update(&tree, &mut keepers).map_err(into_io)?;
-        seqno.set(runs.next_seqno());
-        let gap_file = GapFile::open(folder, &runs).map_err(into_io)?;
-        Ok(Self { tree, runs, gap_file, keepers, writeback, on_failure: Arc::new(on_failure) })
+        fs::create_dir_all(folder)?;
+        // A killed process may have left a manifest that can be read but is not yet durable, and
+        // nothing may be deleted on the strength of that.
+        sync_folder(folder)?;
+        let (manifest, is_new) = match Manifest::read(folder)? {
+            Some(manifest) => (manifest, false),
+            None => (upgrade::read_old_list(folder).map_err(into_io)?, true),
+        };
+        let tables = Tables::open(folder, &manifest.tables).map_err(into_io)?;
+        let mut store = Self {
+            folder: folder.to_owned(),
+            runs: manifest.into_runs(&tables)?.into(),
+            tables,
+            answers: Arc::default(),
+            random: Rng::with_seed(0),
+            on_failure: Arc::new(on_failure),
+            #[cfg(test)]
+            capacity: None,
+        };
+        if is_new {
+            let (mut runs, all) = (store.runs.to_vec(), store.runs.len());
+            ingest::cut_tombstones(&mut runs, all, &mut store.random).map_err(into_io)?;
+            store.commit(runs)?;
+        }
+        upgrade::delete_old_list(folder)?;
+        Ok(store)
     }
 
     #[cfg(test)]
@@ -89,67 +105,78 @@ impl Store {
         Self::open(folder, |error| panic!("{error}")).unwrap()
     }
 
+    #[cfg(test)]
+    pub(super) fn run_count(&self) -> usize {
+        self.runs.len()
+    }
+
     pub fn view(&self) -> StoreView {
-        Arc::new(View::new(self.runs.clone(), self.gap_file.gaps(), self.on_failure.clone()))
+        Arc::new(View::new(self.runs.clone(), self.answers.clone(), self.on_failure.clone()))
     }
 
-    /// Makes all of the changes durable in one step. Their keys must rise.
-    pub fn write(&mut self, changes: impl Iterator<Item = Change>) -> io::Result<()> {
-        self.add_run(changes).and_then(|()| self.follow_tree()).map_err(into_io)?;
-        self.gap_file.update(&self.runs).map_err(into_io)?;
-        while self.runs.count() > MAX_RUNS && self.merge()? {}
-        Ok(())
-    }
-
-    /// Takes one step towards fewer runs. Returns false if there was nothing to do.
-    pub fn merge(&mut self) -> io::Result<bool> {
-        let strategy = Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES));
-        let before = self.tree.current_version().id();
-        self.writeback.start_at(self.tree.next_table_id());
-        // Views keep their tables, so the tree need keep no older value of any row.
-        self.tree
-            .compact(strategy, SeqNo::MAX)
-            .and_then(|()| self.follow_tree())
+    /// Drops the rows in the `cleared` ranges and then makes the changes, all durably and in one
+    /// step. The ranges must rise and not overlap, and the keys must rise.
+    pub fn write(
+        &mut self,
+        cleared: impl IntoIterator<Item = Span>,
+        changes: impl IntoIterator<Item = Change>,
+    ) -> io::Result<()> {
+        let (mut runs, cleared, changes) =
+            (self.runs.to_vec(), cleared.into_iter(), changes.into_iter());
+        ingest::ingest(&mut runs, &mut self.tables, cleared, changes, &mut self.random)
             .map_err(into_io)?;
-        Ok(self.tree.current_version().id() != before)
+        self.answers = Arc::default();
+        self.commit(runs)
     }
 
-    fn follow_tree(&mut self) -> lsm_tree::Result<()> {
-        self.runs = self.runs.update(&self.tree, &mut self.keepers)?;
-        self.keepers.release_unread();
-        Ok(())
+    /// Frees, merges or cleans a table's worth. Returns `None` if there is nothing to do.
+    pub fn tidy(&mut self, effort: Effort) -> io::Result<Option<Tidied>> {
+        if effort != Effort::Urgent && self.tables.free_one()? {
+            return Ok(Some(Tidied::Freed));
+        }
+        let room = Room::new(&self.runs, self.tables.file_bytes(), self.free_bytes()?);
+        if effort == Effort::Urgent {
+            let is_urgent = room.is_tight() || self.runs.len() > MAX_RUNS;
+            return if is_urgent { self.tidy(Effort::Usual) } else { Ok(None) };
+        }
+        let mut runs = self.runs.to_vec();
+        let Some(step) = policy::next_step(&mut runs, room, effort == Effort::Sweep) else {
+            return Ok(None);
+        };
+        step.take(&mut runs, &mut self.tables).map_err(into_io)?;
+        self.commit(runs).map(|()| Some(Tidied::Rewrote))
     }
 
-    fn add_run(&self, changes: impl Iterator<Item = Change>) -> lsm_tree::Result<()> {
-        self.writeback.start_at(self.tree.next_table_id());
-        let mut run = self.tree.ingestion()?;
-        for (key, value) in changes {
-            self.writeback.add(key.len() + value.as_ref().map_or(0, |value| value.len()))?;
-            match value {
-                Some(value) => run.write(key, value)?,
-                None => run.write_tombstone(key)?,
+    /// Whether some tables wait only for views to be dropped.
+    pub fn has_retired_tables(&self) -> bool {
+        Room::new(&self.runs, self.tables.file_bytes(), 0).retired > 0
+    }
+
+    fn commit(&mut self, mut runs: Vec<Run>) -> io::Result<()> {
+        for position in (0..runs.len()).rev() {
+            if runs[position].extents().is_empty() {
+                // If this run was the target of a merge, the next newer one takes its place.
+                let was_draining = runs.remove(position).is_draining;
+                if let Some(newer) = position.checked_sub(1) {
+                    runs[newer].is_draining &= was_draining;
+                }
             }
         }
-        run.finish()
+        assert!(runs.last().is_none_or(|run| !run.is_draining), "a run drains into none");
+        Manifest::of(&runs).write(&self.folder)?;
+        self.runs = runs.into();
+        Ok(())
     }
-}
 
-/// The tree's `current` file names its list of tables and that list's checksum, but the tree
-/// itself never compares them. Without that file, it would begin anew among the old tables.
-fn check_table_list(folder: &Path) -> io::Result<()> {
-    let corrupt = || {
-        io::Error::new(ErrorKind::InvalidData, "the store's list of tables is missing or corrupt")
-    };
-    let current = match fs::read(folder.join("current")) {
-        Err(error) if error.kind() == ErrorKind::NotFound => {
-            let tables = fs::read_dir(folder.join(TABLES_FOLDER)).map_or(0, Iterator::count);
-            return if tables == 0 { Ok(()) } else { Err(corrupt()) };
+    fn free_bytes(&self) -> io::Result<u64> {
+        #[cfg(test)]
+        if let Some(capacity) = self.capacity {
+            return Ok(capacity.saturating_sub(self.tables.file_bytes()));
         }
-        current => current?,
-    };
-    let (version, rest) = current.split_first_chunk().ok_or_else(corrupt)?;
-    let list = fs::read(folder.join(format!("v{}", u64::from_le_bytes(*version))))?;
-    if rest.starts_with(&xxh3_128(&list).to_le_bytes()) { Ok(()) } else { Err(corrupt()) }
+        let space = rustix::fs::statvfs(&self.folder)?;
+        // A file system with no limit gives its size as zero.
+        Ok(if space.f_blocks == 0 { u64::MAX } else { space.f_bavail * space.f_frsize })
+    }
 }
 
 fn into_io(error: lsm_tree::Error) -> io::Error {

@@ -1,6 +1,6 @@
-//! Remembers what the latest reads of one store view found.
+//! Remembers what the latest reads of one checkpoint's rows found.
 //!
-//! A view never changes, so nothing here goes stale. Each read has one slot and takes it from
+//! Those never change, so nothing here goes stale. Each read has one slot and takes it from
 //! whatever was there, so there is no bookkeeping and no burst of evictions.
 
 use parking_lot::Mutex;

@@ -3,31 +3,35 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lsm_tree::InternalValue;
 use roost_core::codec;
 use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::gaps::Gaps;
 use super::recent::Recent;
-use super::runs::{self, Probe, Runs};
-use super::{OnFailure, into_io};
+use super::run::Run;
+use super::table::{Entry, Probe, key_of};
+use super::{OnFailure, into_io, runs};
 
 /// A stride ends with the row that reaches this size, or a thousand large ones would take gigabytes.
 const STRIDE_BYTES: usize = 1 << 20;
 
-/// Rows are copied out of their blocks, so that a kept row does not keep its block in memory.
-pub(super) struct View {
-    runs: Runs,
-    gaps: Arc<Gaps>,
+/// Of repeated reads. Merges change no row, so the views of one checkpoint share them.
+#[derive(Default)]
+pub(super) struct Answers {
     gets: Recent<Option<Bytes>>,
     scans: Recent<Vec<(Bytes, Bytes)>>,
+}
+
+/// Rows are copied out of their blocks, so that a kept row does not keep its block in memory.
+pub(super) struct View {
+    runs: Arc<[Run]>,
+    answers: Arc<Answers>,
     on_failure: OnFailure,
 }
 
 impl View {
-    pub fn new(runs: Runs, gaps: Arc<Gaps>, on_failure: OnFailure) -> Self {
-        Self { runs, gaps, gets: Recent::default(), scans: Recent::default(), on_failure }
+    pub fn new(runs: Arc<[Run]>, answers: Arc<Answers>, on_failure: OnFailure) -> Self {
+        Self { runs, answers, on_failure }
     }
 
     fn rows<'a>(
@@ -35,11 +39,11 @@ impl View {
         range: KeyRange<'a>,
         direction: Direction,
     ) -> impl Iterator<Item = lsm_tree::Result<(Bytes, Bytes)>> {
-        let copy = |row: InternalValue| {
-            (Bytes::copy_from_slice(&row.key.user_key), Bytes::copy_from_slice(&row.value))
-        };
-        let steps = self.gaps.walk(&self.runs, range, direction);
-        steps.filter_map(move |step| step.map(|step| step.into_row().map(copy)).transpose())
+        let copy = |row: Entry| (key_of(&row), Bytes::copy_from_slice(&row.value));
+        let entries = runs::entries(&self.runs, range, direction);
+        entries
+            .filter(|entry| !entry.as_ref().is_ok_and(Entry::is_tombstone))
+            .map(move |row| row.map(copy))
     }
 
     fn checked<T: Default>(&self, result: lsm_tree::Result<T>) -> T {
@@ -50,14 +54,16 @@ impl View {
 impl Rows for View {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
         let probe = Probe::new(key);
-        let mut suspects = self.runs.suspects(probe).peekable();
+        let mut suspects = runs::suspects(&self.runs, probe).peekable();
         // Most rows that are asked for do not exist, and would crowd out those that do.
         suspects.peek()?;
         let read = || {
-            let row = self.checked(runs::newest(suspects, probe))?;
+            let (row, _) = self.checked(runs::newest(suspects, probe))?;
             (!row.is_tombstone()).then(|| Bytes::copy_from_slice(&row.value))
         };
-        self.gets.recall(key, probe.hash, read, |value| value.as_ref().map_or(0, Bytes::len))
+        self.answers
+            .gets
+            .recall(key, probe.hash, read, |value| value.as_ref().map_or(0, Bytes::len))
     }
 
     fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
@@ -67,7 +73,7 @@ impl Rows for View {
                 + rows.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>()
         };
         let question = codec::encode(&(range, direction == Direction::Ascending, limit));
-        self.scans.recall(&question, xxh3_64(&question), read, size)
+        self.answers.scans.recall(&question, xxh3_64(&question), read, size)
     }
 
     fn stride(&self, range: KeyRange<'_>, limit: usize) -> Stride {

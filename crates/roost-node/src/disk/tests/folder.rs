@@ -3,11 +3,11 @@
 use std::fs;
 
 use bytes::Bytes;
-use roost_core::storage::{Append, Disk, DiskTask};
+use roost_core::storage::{Disk, DiskTask};
 use roost_sdk::runtime::Direction;
 use tempfile::tempdir;
 
-use super::{EVERYTHING, contents};
+use super::{EVERYTHING, append, contents};
 use crate::disk::{DiskError, found, open};
 
 fn is_founded(disk: &Disk) -> bool {
@@ -94,22 +94,22 @@ fn a_crash_while_data_is_set_aside_loses_none_of_it() {
     let path = |name| folder.path().join(name);
     found(folder.path(), Bytes::new()).unwrap();
     let (disks, _) = open(folder.path(), drop).unwrap();
-    disks.submit(DiskTask::Append(Append { segment: 0, offset: 0, bytes: "frame".into() }));
+    disks.submit(DiskTask::Append(append(0, 0, "frame", 1)));
     disks.condemn("a bit flipped");
     fs::create_dir(path("set-aside")).unwrap();
     fs::rename(path("log"), path("set-aside/log")).unwrap();
 
     drop(open(folder.path(), drop).unwrap());
-    assert!(path("set-aside/log/0").exists() && path("set-aside/store/current").exists());
+    assert!(path("set-aside/log/0").exists() && path("set-aside/store/manifest").exists());
 }
 
 #[test]
 fn a_disk_that_lacks_a_file_is_set_aside() {
-    for missing in ["format", "log/0", "store/current", "store/v1", "store/tables/0"] {
+    for missing in ["format", "log/0", "store/manifest", "store/tables/0"] {
         let folder = tempdir().unwrap();
         found(folder.path(), Bytes::new()).unwrap();
         let (disks, _) = open(folder.path(), drop).unwrap();
-        disks.submit(DiskTask::Append(Append { segment: 1, offset: 0, bytes: "frame".into() }));
+        disks.submit(DiskTask::Append(append(1, 0, "frame", 1)));
         drop(disks);
 
         fs::remove_file(folder.path().join(missing)).unwrap();

@@ -13,7 +13,7 @@ use roost_sdk::runtime::{Direction, Rows};
 use tempfile::tempdir;
 
 use super::{EVERYTHING, contents};
-use crate::disk::{Store, folder};
+use crate::disk::{Effort, Store, folder};
 
 fn random_changes(random: &mut Rng) -> BTreeMap<Bytes, Option<Bytes>> {
     let change = |_| {
@@ -28,9 +28,10 @@ fn runs_do_not_pile_up_although_there_is_never_time_to_merge() {
     let folder = tempdir().unwrap();
     let mut store = Store::open_intact(folder.path());
     for _ in 0..50 {
-        store.write([("row".into(), Some("value".into()))].into_iter()).unwrap();
+        store.write([], [("row".into(), Some("value".into()))]).unwrap();
+        while store.tidy(Effort::Urgent).unwrap().is_some() {}
     }
-    assert!(contents(&folder.path().join("tables")).len() <= 32);
+    assert!(store.run_count() <= 32);
 }
 
 #[test]
@@ -38,15 +39,15 @@ fn merged_tables_are_freed_by_the_store_and_never_by_a_view() {
     let folder = tempdir().unwrap();
     let mut store = Store::open_intact(folder.path());
     let mut random = Rng::with_seed(1);
-    (0..8).for_each(|_| store.write(random_changes(&mut random).into_iter()).unwrap());
+    (0..8).for_each(|_| store.write([], random_changes(&mut random)).unwrap());
     let view = store.view();
-    while store.merge().unwrap() {}
+    while store.tidy(Effort::Usual).unwrap().is_some() {}
     let tables = || contents(&folder.path().join("tables"));
     let before = tables();
 
     drop(view);
     assert!(tables() == before);
-    store.merge().unwrap();
+    store.tidy(Effort::Usual).unwrap();
     assert!(tables().len() < before.len());
 }
 
@@ -60,10 +61,10 @@ fn each_view_stays_as_it_was_through_compactions_and_the_last_through_restarts()
         let mut views = vec![(store.view(), model.clone())];
         for _ in 0..7 {
             let changes = random_changes(&mut random);
-            store.write(changes.clone().into_iter()).unwrap();
+            store.write([], changes.clone()).unwrap();
             model.apply(changes);
             views.push((store.view(), model.clone()));
-            while store.merge().unwrap() {
+            while store.tidy(Effort::Usual).unwrap().is_some() {
                 views.push((store.view(), model.clone()));
             }
         }
@@ -87,9 +88,9 @@ fn checkpoints_and_merges_of_many_slices_and_tables_keep_every_row() {
     let row = |n: u16| (Bytes::from(format!("{n:04}")), Bytes::from(n.to_le_bytes().repeat(2500)));
     for first in 0..5 {
         let rows = (first..2500).step_by(5).map(row);
-        store.write(rows.map(|(key, value)| (key, Some(value)))).unwrap();
+        store.write([], rows.map(|(key, value)| (key, Some(value)))).unwrap();
     }
-    while store.merge().unwrap() {}
+    while store.tidy(Effort::Usual).unwrap().is_some() {}
     let view = store.view();
     assert!((0..2500).map(row).all(|(key, value)| view.get(&key) == Some(value)));
     assert!(view.scan(EVERYTHING, Direction::Ascending, 9999).into_iter().eq((0..2500).map(row)));
@@ -100,7 +101,7 @@ fn a_stride_ends_early_among_large_rows() {
     let folder = tempdir().unwrap();
     let mut store = Store::open_intact(folder.path());
     let row = |key: u8| (Bytes::from(vec![key]), Some(vec![key; 600 << 10].into()));
-    store.write((1..=3).map(row)).unwrap();
+    store.write([], (1..=3).map(row)).unwrap();
     let stride = |after: u8, limit| {
         let stride = store.view().stride((Bound::Excluded(&[after]), Bound::Unbounded), limit);
         (stride.rows.len(), stride.more_after.map(|key| key[0]))
@@ -119,8 +120,8 @@ fn a_flipped_bit_in_the_store_never_changes_a_row_unnoticed() {
     let mut store = Store::open(folder.path(), drop).unwrap();
     for _ in 0..2 {
         let changes = random_changes(&mut random);
-        store.write(changes.clone().into_iter()).unwrap();
-        while store.merge().unwrap() {}
+        store.write([], changes.clone()).unwrap();
+        while store.tidy(Effort::Usual).unwrap().is_some() {}
         model.apply(changes);
     }
     drop(store);

@@ -3,12 +3,13 @@
 use std::sync::mpsc;
 use std::thread;
 
-use roost_core::storage::{Append, Checkpoint, DiskEvent, DiskTask};
+use roost_core::storage::{Checkpoint, DiskEvent, DiskTask};
 use roost_sdk::runtime::{Direction, Rows};
 use tempfile::tempdir;
 
-use super::EVERYTHING;
-use crate::disk::{SPELL_ENDS_AFTER, Worker, open};
+use super::{EVERYTHING, append};
+use crate::disk::open;
+use crate::disk::worker::{Job, SPELL_ENDS_AFTER, Worker};
 
 #[test]
 fn appends_are_there_after_a_restart() {
@@ -16,7 +17,7 @@ fn appends_are_there_after_a_restart() {
     let (events, synced) = mpsc::channel();
     let (disks, _) = open(folder.path(), move |event| events.send(event).unwrap()).unwrap();
     for (segment, offset, bytes) in [(0, 0, "old old"), (1, 0, "two"), (0, 0, "one"), (1, 3, "!")] {
-        disks.submit(DiskTask::Append(Append { segment, offset, bytes: bytes.into() }));
+        disks.submit(DiskTask::Append(append(segment, offset, bytes, 1)));
         assert!(matches!(synced.recv(), Ok(DiskEvent::Synced)));
     }
     drop(disks);
@@ -24,11 +25,20 @@ fn appends_are_there_after_a_restart() {
     assert!(disk.segments[0].starts_with(b"one old\0") && disk.segments[1].starts_with(b"two!\0"));
 }
 
+struct Reporter(mpsc::Sender<(u8, thread::ThreadId)>);
+
+impl Job for Reporter {
+    type Task = u8;
+
+    fn take(&mut self, task: u8) {
+        self.0.send((task, thread::current().id())).unwrap();
+    }
+}
+
 #[test]
 fn a_worker_takes_up_its_jobs_again_after_a_rest() {
     let (done, jobs) = mpsc::channel();
-    let work = move |job| done.send((job, thread::current().id())).unwrap();
-    let worker = Worker::spawn("worker", work).unwrap();
+    let worker = Worker::spawn("worker", Reporter(done)).unwrap();
     worker.send(1);
     let (first, first_thread) = jobs.recv().unwrap();
     thread::sleep(2 * SPELL_ENDS_AFTER);
@@ -43,12 +53,13 @@ fn checkpoints_are_reported_at_once_and_merged_afterwards() {
     let folder = tempdir().unwrap();
     let (events, heard) = mpsc::channel();
     let (disks, _) = open(folder.path(), move |event| events.send(event).unwrap()).unwrap();
-    disks.submit(DiskTask::Checkpoint(Checkpoint::founding("first".into(), 1)));
-    let (Ok(DiskEvent::Checkpointed(before)), Ok(DiskEvent::Merged(after))) =
-        (heard.recv(), heard.recv())
-    else {
-        panic!("the first run moves to the last level, after it was reported");
+    let mut checkpoint = |tag| {
+        disks.submit(DiskTask::Checkpoint(Checkpoint::founding("preamble".into(), tag)));
+        let Ok(DiskEvent::Checkpointed(view)) = heard.recv() else { panic!("a merge came first") };
+        view
     };
+    let before = (1..=4).map(&mut checkpoint).last().unwrap();
+    let Ok(DiskEvent::Merged(after)) = heard.recv() else { panic!("four runs are merged") };
     let rows = |view: &dyn Rows| view.scan(EVERYTHING, Direction::Ascending, 9);
     assert!(rows(&*before).len() == 1 && rows(&*before) == rows(&*after));
 }

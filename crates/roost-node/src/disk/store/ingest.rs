@@ -1,0 +1,172 @@
+//! Adds a checkpoint to the runs.
+//!
+//! The work follows the size of the checkpoint, not that of the store or of the ranges it clears.
+
+use std::ops::Bound::{Excluded, Included, Unbounded};
+
+use bytes::Bytes;
+use fastrand::Rng;
+use lsm_tree::{Result, ValueType};
+use roost_core::storage::{Change, Span};
+use roost_sdk::runtime::Direction::{self, Ascending, Descending};
+use roost_sdk::runtime::KeyRange;
+
+use super::policy::TABLE_BYTES;
+use super::run::{Extent, Run};
+use super::runs;
+use super::table::{Entry, Probe, TableWriter, Tables, bytes_of, key_of};
+
+/// A range with this many entries is cut out of the runs. Fewer get tombstones, since each cut
+/// lengthens the manifest, and a scan passes so few about as fast as it seeks.
+const ENTRIES_FOR_CUT: usize = 64;
+/// So is one with this many bytes, which then need not be read to be freed.
+const BYTES_FOR_CUT: u64 = 256 << 10;
+/// Bounds the memory that clearing many small ranges takes. Further ones are cut.
+const MAX_CLEARED_KEYS: usize = 1 << 18;
+
+/// Looking round a tombstone costs two seeks, so it is done for one in this many.
+const TOMBSTONES_PER_LOOK: u32 = 16;
+
+/// About one overwritten row is read for each so many bytes, to estimate what has died.
+const BYTES_PER_SAMPLE: u64 = 4 << 10;
+
+/// Clears the ranges, which come in order and do not overlap, and then makes the changes.
+pub(super) fn ingest(
+    runs: &mut Vec<Run>,
+    tables: &mut Tables,
+    cleared: impl Iterator<Item = Span>,
+    changes: impl Iterator<Item = Change>,
+    random: &mut Rng,
+) -> Result<()> {
+    let mut removed = clear(runs, cleared)?.into_iter().peekable();
+    let mut changes = changes.peekable();
+    let changes = std::iter::from_fn(|| {
+        let comes_first = |key: &Bytes| changes.peek().is_none_or(|(rival, _)| key < rival);
+        if let Some(key) = removed.next_if(comes_first) {
+            return Some((key, None));
+        }
+        changes.next().inspect(|(key, _)| drop(removed.next_if_eq(key)))
+    });
+    let run = write_run(runs, tables, changes, random)?;
+    runs.insert(0, run);
+    cut_tombstones(runs, 1, random)
+}
+
+/// Cuts the large ranges out, and returns the keys in the small ones.
+fn clear(runs: &mut [Run], cleared: impl Iterator<Item = Span>) -> Result<Vec<Bytes>> {
+    let (mut holes, mut keys) = (Vec::new(), Vec::new());
+    for span in cleared {
+        let (before, mut bytes) = (keys.len(), 0);
+        let is_large = |keys: &[Bytes], bytes| {
+            keys.len() >= MAX_CLEARED_KEYS.min(before + ENTRIES_FOR_CUT) || bytes >= BYTES_FOR_CUT
+        };
+        for entry in runs::entries(runs, span.bounds(), Ascending) {
+            let entry = entry?;
+            bytes += bytes_of(&entry);
+            keys.push(key_of(&entry));
+            if is_large(&keys, bytes) {
+                keys.truncate(before);
+                holes.push(span.clone());
+                break;
+            }
+        }
+    }
+    runs::cut(runs, &holes)?;
+    Ok(keys)
+}
+
+fn write_run(
+    older: &[Run],
+    tables: &mut Tables,
+    changes: impl Iterator<Item = Change>,
+    random: &mut Rng,
+) -> Result<Run> {
+    let (mut extents, mut open) = (Vec::new(), None::<TableWriter>);
+    for (key, value) in changes {
+        let entry = match value {
+            Some(value) => {
+                count_overwritten(older, Probe::new(&key), random)?;
+                Entry::from_components(key, value, 0, ValueType::Value)
+            }
+            None if count_removed(older, Probe::new(&key))? => Entry::new_tombstone(key, 0),
+            // Most removed rows came and went between two checkpoints, and need no tombstone.
+            None => continue,
+        };
+        let mut table = open.take().map_or_else(|| tables.create(false), Ok)?;
+        table.add(entry)?;
+        match table.bytes() < TABLE_BYTES {
+            true => open = Some(table),
+            false => extents.extend(tables.finish(table)?.map(Extent::whole)),
+        }
+    }
+    if let Some(table) = open {
+        extents.extend(tables.finish(table)?.map(Extent::whole));
+    }
+    Ok(Run::new(extents, false))
+}
+
+/// Reads one in several of a table's rows if they are all small, and counts it that many times.
+fn count_overwritten(older: &[Run], probe: Probe<'_>, random: &mut Rng) -> Result<()> {
+    for table in runs::suspects(older, probe) {
+        let one_in = (BYTES_PER_SAMPLE / table.info().largest_entry.max(1)).max(1);
+        if random.u64(..one_in) > 0 {
+            break;
+        }
+        if let Some(entry) = table.get(probe)? {
+            table.add_dead(bytes_of(&entry) * one_in);
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Returns whether there was a row to remove.
+fn count_removed(older: &[Run], probe: Probe<'_>) -> Result<bool> {
+    let found = runs::newest(runs::suspects(older, probe), probe)?;
+    let row = found.filter(|(entry, _)| !entry.is_tombstone());
+    Ok(row.inspect(|(entry, table)| table.add_dead(bytes_of(entry))).is_some())
+}
+
+/// Cuts out the long stretches with no row that the tombstones of the newest `count` runs lie in.
+///
+/// A consumed queue or a trimmed log leaves millions in a row. Passing them one by one would hold
+/// the node's thread up past its leases.
+pub(super) fn cut_tombstones(runs: &mut [Run], count: usize, random: &mut Rng) -> Result<()> {
+    let mut leads = Vec::new();
+    let extents = runs[..count].iter().flat_map(Run::extents);
+    for extent in extents.filter(|extent| extent.table.has_tombstones()) {
+        for entry in extent.entries(extent.range()) {
+            let entry = entry?;
+            let is_lead = entry.is_tombstone() && random.u32(..TOMBSTONES_PER_LOOK) == 0;
+            leads.extend(is_lead.then(|| key_of(&entry)));
+        }
+    }
+    leads.sort_unstable();
+    let (mut leads, mut holes) = (&leads[..], Vec::new());
+    while let Some(lead) = leads.first() {
+        let (after, below) = first_row(runs, (Unbounded, Excluded(lead)), Descending)?;
+        let (before, above) = first_row(runs, (Included(lead), Unbounded), Ascending)?;
+        // An old tombstone's key may have a row again, which then ends its own stretch.
+        leads = &leads[leads.partition_point(|it| before.as_ref().is_none_or(|end| it <= end))..];
+        let (after, before) = (after.as_deref(), before.as_deref());
+        let stretch = (after.map_or(Unbounded, Excluded), before.map_or(Unbounded, Excluded));
+        holes.extend((below + above >= ENTRIES_FOR_CUT).then(|| Span::of(stretch)));
+    }
+    runs::cut(runs, &holes)
+}
+
+/// Its key, and how many tombstones come before it.
+fn first_row(
+    runs: &[Run],
+    range: KeyRange<'_>,
+    direction: Direction,
+) -> Result<(Option<Bytes>, usize)> {
+    let mut tombstones = 0;
+    for entry in runs::entries(runs, range, direction) {
+        match entry? {
+            entry if entry.is_tombstone() => tombstones += 1,
+            row => return Ok((Some(key_of(&row)), tombstones)),
+        }
+    }
+    Ok((None, tombstones))
+}

@@ -1,0 +1,252 @@
+//! Tables: files of sorted entries that never change. An entry is a row or a tombstone.
+//!
+//! Their format is `lsm-tree`'s, which checks each block's checksum when it is read.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::ops::Bound;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use lsm_tree::table::filter::standard_bloom;
+use lsm_tree::{Cache, Checksum, DescriptorTable, InternalValue, Result, SeqNo, Slice, TableId};
+use serde::{Deserialize, Serialize};
+
+use crate::disk::folder::{SHRINK_BYTES, sync_folder};
+
+/// For reads that follow each other through a block. The kernel's page cache does the rest.
+const CACHE_BYTES: u64 = 1 << 20;
+const OPEN_FILES: usize = 256;
+
+/// A seek within a block decodes up to this many rows.
+const ROWS_PER_RESTART: u8 = 4;
+
+/// Takes a disk about as long as one sync of the log. If it got a whole table at once, the syncs
+/// of every log on it would queue behind that.
+const SYNC_BYTES: u64 = 256 << 10;
+
+/// The caches tell trees apart, and serve only one.
+const TREE: lsm_tree::TreeId = 0;
+
+pub(super) type Entry = InternalValue;
+
+pub(super) fn bytes_of(entry: &Entry) -> u64 {
+    (entry.key.user_key.len() + entry.value.len()) as u64
+}
+
+/// A copy, since the entry's own key may keep its whole block in memory.
+pub(super) fn key_of(entry: &Entry) -> Bytes {
+    Bytes::copy_from_slice(&entry.key.user_key)
+}
+
+/// A key with the hash that the filters know it by.
+#[derive(Clone, Copy)]
+pub(super) struct Probe<'a> {
+    pub key: &'a [u8],
+    pub hash: u64,
+}
+
+impl<'a> Probe<'a> {
+    pub fn new(key: &'a [u8]) -> Self {
+        Self { key, hash: standard_bloom::Builder::get_hash(key) }
+    }
+}
+
+/// What the manifest says of a table. Sizes are of keys and values.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct TableInfo {
+    pub id: TableId,
+    pub bytes: u64,
+    pub largest_entry: u64,
+    /// An estimate of what rewriting the table would leave out. Reads never depend on it.
+    pub dead_bytes: u64,
+}
+
+/// An open table, with its Bloom filter and its index in memory.
+pub(super) struct Table {
+    file: lsm_tree::Table,
+    info: TableInfo,
+    /// Supersedes the figure in `info`. Only the store's thread uses it.
+    dead_bytes: AtomicU64,
+}
+
+impl Table {
+    pub fn info(&self) -> TableInfo {
+        TableInfo { dead_bytes: self.dead_bytes.load(Relaxed).min(self.info.bytes), ..self.info }
+    }
+
+    pub fn add_dead(&self, bytes: u64) {
+        self.dead_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    pub fn dead_share(&self) -> f64 {
+        self.info().dead_bytes as f64 / self.info.bytes.max(1) as f64
+    }
+
+    /// Leaves out the filter and the index.
+    pub fn file_bytes(&self) -> u64 {
+        self.file.metadata.file_size
+    }
+
+    pub fn dead_file_bytes(&self) -> u64 {
+        (self.file_bytes() as f64 * self.dead_share()) as u64
+    }
+
+    pub fn has_tombstones(&self) -> bool {
+        self.file.tombstone_count() > 0
+    }
+
+    /// The first and the last.
+    pub fn keys(&self) -> (&[u8], &[u8]) {
+        let range = &self.file.metadata.key_range;
+        (range.min(), range.max())
+    }
+
+    /// Reads no block.
+    pub fn may_contain(&self, probe: Probe<'_>) -> bool {
+        let filter = self.file.pinned_filter_block.as_ref();
+        filter.is_none_or(|filter| filter.maybe_contains_hash(probe.hash).unwrap_or(true))
+    }
+
+    pub fn get(&self, probe: Probe<'_>) -> Result<Option<Entry>> {
+        self.file.get(probe.key, SeqNo::MAX, probe.hash)
+    }
+
+    pub fn entries(
+        &self,
+        bounds: (Bound<Slice>, Bound<Slice>),
+    ) -> impl DoubleEndedIterator<Item = Result<Entry>> {
+        self.file.range(bounds)
+    }
+}
+
+/// The folder of tables. It holds every table too, so that no view is ever the last to let go of
+/// one: views are dropped on the node's thread, which must not wait for the disk.
+pub(super) struct Tables {
+    folder: PathBuf,
+    cache: Arc<Cache>,
+    descriptors: Arc<DescriptorTable>,
+    open: BTreeMap<TableId, Arc<Table>>,
+    /// Above that of every file.
+    next_id: TableId,
+}
+
+impl Tables {
+    pub const FOLDER: &str = "tables";
+
+    /// Opens the tables that are `listed`. Any other is deleted, since it may be all that fills the disk.
+    pub fn open(store: &Path, listed: &[TableInfo]) -> Result<Self> {
+        let mut tables = Self {
+            folder: store.join(Self::FOLDER),
+            cache: Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)),
+            descriptors: Arc::new(DescriptorTable::new(OPEN_FILES)),
+            open: BTreeMap::new(),
+            next_id: 0,
+        };
+        fs::create_dir_all(&tables.folder)?;
+        listed.iter().try_for_each(|&info| tables.load(info).map(drop))?;
+        for file in fs::read_dir(&tables.folder)? {
+            let Ok(id) = file?.file_name().to_string_lossy().parse::<TableId>() else { continue };
+            if !tables.open.contains_key(&id) {
+                fs::remove_file(tables.path(id))?;
+            }
+            tables.next_id = tables.next_id.max(id + 1);
+        }
+        Ok(tables)
+    }
+
+    pub fn get(&self, id: TableId) -> Option<&Arc<Table>> {
+        self.open.get(&id)
+    }
+
+    /// Of every table that has not been freed.
+    pub fn file_bytes(&self) -> u64 {
+        self.open.values().map(|table| table.file_bytes()).sum()
+    }
+
+    /// An index `in_pieces` is read as it is needed. A whole one stays in memory.
+    pub fn create(&mut self, in_pieces: bool) -> Result<TableWriter> {
+        let id = self.next_id;
+        self.next_id += 1;
+        let writer = lsm_tree::table::Writer::new(self.path(id), id, 0)?
+            .use_data_block_restart_interval(ROWS_PER_RESTART);
+        Ok(TableWriter {
+            writer: if in_pieces { writer.use_partitioned_index() } else { writer },
+            file: File::open(self.path(id))?,
+            info: TableInfo { id, ..TableInfo::default() },
+            synced_bytes: 0,
+        })
+    }
+
+    /// Makes the table and its name durable. An empty one leaves no file.
+    pub fn finish(&mut self, table: TableWriter) -> Result<Option<Arc<Table>>> {
+        table.writer.finish()?.map(|_| self.load(table.info)).transpose()
+    }
+
+    /// Deletes one table that neither the store nor any view reads. Returns false if there is none.
+    pub fn free_one(&mut self) -> io::Result<bool> {
+        let unread = |(&id, table)| (Arc::strong_count(table) == 1).then_some(id);
+        let Some(id) = self.open.iter().find_map(unread) else {
+            return Ok(false);
+        };
+        self.open.remove(&id);
+        self.descriptors.remove_for_table(&(TREE, id).into());
+        let file = File::options().write(true).open(self.path(id))?;
+        let slices = file.metadata()?.len().div_ceil(SHRINK_BYTES);
+        (0..slices).rev().try_for_each(|rest| file.set_len(rest * SHRINK_BYTES))?;
+        fs::remove_file(self.path(id))?;
+        // Freed blocks are discarded when the file system next commits. That would be in a sync of
+        // the log, and for all the tables that were freed since the last.
+        sync_folder(&self.folder)?;
+        Ok(true)
+    }
+
+    fn load(&mut self, info: TableInfo) -> Result<Arc<Table>> {
+        let (cache, descriptors) = (self.cache.clone(), Some(self.descriptors.clone()));
+        // Nothing compares the checksum of a whole file, and the order of runs stands for sequence.
+        let (path, checksum, seqno, pin) = (self.path(info.id), Checksum::from_raw(0), 0, true);
+        let file =
+            lsm_tree::Table::recover(path, checksum, seqno, TREE, cache, descriptors, pin, pin)?;
+        if file.id() != info.id {
+            let why = format!("table {} is in the file of table {}", file.id(), info.id);
+            return Err(io::Error::new(ErrorKind::InvalidData, why).into());
+        }
+        let table = Arc::new(Table { file, info, dead_bytes: info.dead_bytes.into() });
+        self.open.insert(info.id, table.clone());
+        Ok(table)
+    }
+
+    fn path(&self, id: TableId) -> PathBuf {
+        self.folder.join(id.to_string())
+    }
+}
+
+pub(super) struct TableWriter {
+    writer: lsm_tree::table::Writer,
+    /// A second handle, since the writer itself syncs only at the end.
+    file: File,
+    info: TableInfo,
+    synced_bytes: u64,
+}
+
+impl TableWriter {
+    pub fn bytes(&self) -> u64 {
+        self.info.bytes
+    }
+
+    /// Keys must rise.
+    pub fn add(&mut self, mut entry: Entry) -> Result<()> {
+        if self.info.bytes - self.synced_bytes >= SYNC_BYTES {
+            self.synced_bytes = self.info.bytes;
+            self.file.sync_data()?;
+        }
+        self.info.bytes += bytes_of(&entry);
+        self.info.largest_entry = self.info.largest_entry.max(bytes_of(&entry));
+        entry.key.seqno = 0;
+        self.writer.write(entry)
+    }
+}

@@ -1,0 +1,74 @@
+//! How long the log's segments stay.
+
+use std::fs;
+use std::path::Path;
+
+use roost_core::storage::RecordSeq;
+use tempfile::{TempDir, tempdir};
+
+use super::append;
+use crate::disk::segments::Segments;
+
+const MIB: u64 = 1 << 20;
+const LEAST: u64 = 256 << 10;
+
+/// Segment 0 has records 1 to 5, and segment 1 has 6 to 10, each of a MiB.
+fn filled() -> (TempDir, Segments) {
+    let folder = tempdir().unwrap();
+    let (mut segments, _) = Segments::open(folder.path().to_owned()).unwrap();
+    for n in 0..10 {
+        let frame = append(n as usize / 5, n % 5 * MIB, vec![1; MIB as usize], n + 1);
+        segments.write(&frame).unwrap();
+    }
+    (folder, segments)
+}
+
+fn lengths(folder: &Path) -> [u64; 2] {
+    ["0", "1"].map(|name| fs::metadata(folder.join(name)).unwrap().len())
+}
+
+#[test]
+fn segments_keep_their_length_under_load_and_shrink_once_it_has_ended() {
+    let (folder, segments) = filled();
+    let mut trimmer = segments.trimmer();
+    trimmer.on_checkpointed(RecordSeq(10));
+    assert!(!trimmer.trim().unwrap());
+    assert_eq!(lengths(folder.path()), [5 * MIB; 2]);
+    assert!(trimmer.trim().unwrap());
+    assert_eq!(lengths(folder.path()), [LEAST; 2]);
+}
+
+#[test]
+fn a_segment_keeps_every_record_that_no_checkpoint_covers() {
+    let (folder, segments) = filled();
+    let mut trimmer = segments.trimmer();
+    trimmer.on_checkpointed(RecordSeq(9));
+    while !trimmer.trim().unwrap() {}
+    assert_eq!(lengths(folder.path()), [LEAST, 5 * MIB]);
+}
+
+#[test]
+fn a_reused_segment_loses_only_what_lies_beyond_its_new_records() {
+    let (folder, mut segments) = filled();
+    let mut trimmer = segments.trimmer();
+    trimmer.on_checkpointed(RecordSeq(10));
+    segments.write(&append(0, 0, vec![2; MIB as usize], 11)).unwrap();
+    segments.write(&append(0, MIB + 4096, "later", 12)).unwrap();
+    segments.write(&append(0, MIB, "in a spare sector", 13)).unwrap();
+    while !trimmer.trim().unwrap() {}
+    assert_eq!(lengths(folder.path()), [MIB + LEAST, LEAST]);
+}
+
+#[test]
+fn segments_that_a_start_found_stay_whole_until_its_first_checkpoint() {
+    let (folder, _) = filled();
+    let (mut segments, _) = Segments::open(folder.path().to_owned()).unwrap();
+    let mut trimmer = segments.trimmer();
+    trimmer.trim().unwrap();
+    assert_eq!(lengths(folder.path()), [5 * MIB; 2]);
+
+    trimmer.on_checkpointed(RecordSeq(10));
+    segments.write(&append(1, 5 * MIB, "more", 11)).unwrap();
+    while !trimmer.trim().unwrap() {}
+    assert_eq!(lengths(folder.path()), [LEAST, 5 * MIB + LEAST]);
+}
