@@ -81,6 +81,3 @@ These are from reading.
 
 - Work on an object whose schema is newer than its owner's build is not tried, so `roost failed` does not list it. To fail it instead
   would let calls overtake its timers after the fix. `roost_build_lacks` has an alert.
-- The number of a piece of failed work can be given again once its object has retired and been born anew.
-- If `roost drain` runs twice at once for one node and only one run fails, that run can undo the other's drain.
-- A key whose own text is in quotes, sent as `"\"k\""`, is stored where 0.1.0 kept `"k"`. A caller who uses both on one object gets one answer, or 422.

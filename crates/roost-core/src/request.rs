@@ -82,9 +82,12 @@ pub struct IdempotencyKey {
 
 impl IdempotencyKey {
     /// What tells it from other keys. The IETF's draft writes a key as a quoted string, and most
-    /// clients write it bare, so `"k1"` and `k1` have one name.
+    /// clients write it bare, so `"k1"` and `k1` have one name. A key that is quoted twice keeps
+    /// its quotes, since release 0.1.0 stored `k1` under the name `"k1"`.
     pub fn name(&self) -> Cow<'_, str> {
-        unquoted(&self.text).map_or(Cow::Borrowed(&self.text), Cow::Owned)
+        unquoted(&self.text)
+            .filter(|name| unquoted(name).is_none())
+            .map_or(Cow::Borrowed(&self.text), Cow::Owned)
     }
 }
 

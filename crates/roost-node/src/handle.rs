@@ -39,6 +39,7 @@ pub(crate) struct Shared {
     pub watches: Watches,
     pub faults: Mutex<FaultsInForce>,
     pub clients: Clients,
+    pub drains: crate::admin::Drains,
     pub workers: Arc<Workers>,
     pub tenant: Tenant,
     pub metrics: Metrics,
@@ -57,6 +58,7 @@ impl Handle {
         let is_open = folder.charter().mode.is_open();
         Self(Arc::new(Shared {
             clients: Clients::new(&folder),
+            drains: Default::default(),
             workers: Arc::new(Workers::for_this_machine()),
             folder,
             app,

@@ -28,15 +28,15 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let mut remote = Remote::connect(args.target).await?;
     let node = remote.node_named(&args.node)?;
-    let before = require_dispensable(&mut remote, node).await?;
+    require_dispensable(&mut remote, node).await?;
+    let run = fastrand::u64(..);
     let outcome = async {
-        hand_over(&remote, node).await?;
+        hand_over(&remote, node, run).await?;
         // Another node may have failed meanwhile. And of two drains at once, one now sees the other.
         require_dispensable(&mut remote, node).await
     };
     if let Err(why) = outcome.await {
-        // An earlier drain's operator was told that it may be stopped, so it must go on counting so.
-        if drained(&before).any(|it| it == node) || undrain(&remote, node).await.is_err() {
+        if undrain(&remote, node, run).await.is_err() {
             return Err(why.context(format!("{} may be drained, but do not stop it", args.node)));
         }
         return Err(why);
@@ -45,7 +45,7 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(())
 }
 
-async fn require_dispensable(remote: &mut Remote, node: NodeId) -> Result<Survey> {
+async fn require_dispensable(remote: &mut Remote, node: NodeId) -> Result<()> {
     let began = Instant::now();
     loop {
         let survey = Survey::take_afresh(remote).await;
@@ -53,7 +53,7 @@ async fn require_dispensable(remote: &mut Remote, node: NodeId) -> Result<Survey
         let is_under_way = drained(&survey).any(|it| it == node);
         let rivals = drained(&survey).filter(|&it| is_under_way && it > node).count() as u32;
         match objection(remote, &survey, node) {
-            None => return Ok(survey),
+            None => return Ok(()),
             Some(why) if began.elapsed() >= SETTLING * (1 + 2 * rivals) => bail!(why),
             Some(_) => tokio::time::sleep(SETTLING / 20).await,
         }
@@ -87,18 +87,19 @@ fn objection(remote: &Remote, survey: &Survey, node: NodeId) -> Option<String> {
     ))
 }
 
-async fn undrain(remote: &Remote, node: NodeId) -> Result<NodeReport> {
+/// The node stays drained if another run has asked for that too.
+async fn undrain(remote: &Remote, node: NodeId, run: u64) -> Result<NodeReport> {
     let client = remote.client_of(node).patience(REQUEST_PATIENCE).build()?;
-    Ok(client.request(Method::DELETE, "/v1/admin/drain", &()).await?)
+    Ok(client.request(Method::DELETE, "/v1/admin/drain", &run).await?)
 }
 
 /// Returns once the node leads nothing, and no request passes through it.
-pub async fn hand_over(remote: &Remote, node: NodeId) -> Result<()> {
+pub async fn hand_over(remote: &Remote, node: NodeId, run: u64) -> Result<()> {
     let name = remote.name(node);
     let client = remote.client_of(node).patience(REQUEST_PATIENCE).build()?;
     let began = Instant::now();
     loop {
-        let report = client.request::<NodeReport>(Method::PUT, "/v1/admin/drain", &()).await;
+        let report = client.request::<NodeReport>(Method::PUT, "/v1/admin/drain", &run).await;
         if report.with_context(|| format!("cannot drain {name}"))?.drained {
             return Ok(());
         }

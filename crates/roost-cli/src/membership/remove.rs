@@ -102,7 +102,7 @@ async fn until_replaced(remote: &Remote, nodes: &[NodeId]) {
 async fn stop(remote: &Remote, node: NodeId) -> Result<()> {
     const GRACE: Duration = Duration::from_secs(1);
 
-    super::drain::hand_over(remote, node).await?;
+    super::drain::hand_over(remote, node, fastrand::u64(..)).await?;
     let () = remote.call(node, Method::PUT, "/v1/admin/leave", &()).await?;
     tokio::time::sleep(GRACE).await;
     Ok(())

@@ -48,6 +48,25 @@ async fn of_two_drains_at_once_that_would_stop_a_shard_one_succeeds_and_one_leav
 }
 
 #[tokio::test]
+async fn a_run_of_drain_that_fails_takes_back_only_its_own_request() {
+    let cluster = Cluster::production().await;
+    let ask = async |method, run: u64| {
+        let client = cluster.client("nyc1-0");
+        client.request_bytes(method, "/v1/admin/drain", &run).await.unwrap();
+    };
+    let state = async || cluster.status().await["nodes"][0]["state"].clone();
+    ask(Method::PUT, 1).await;
+    until("it is drained", async || (state().await == "draining").then_some(())).await;
+    ask(Method::DELETE, 1).await;
+    until("nobody wants it drained", async || (state().await == "up").then_some(())).await;
+
+    ask(Method::PUT, 2).await;
+    cluster.roost(&["drain", "nyc1-0"]).await.ok();
+    ask(Method::DELETE, 2).await;
+    assert_eq!(state().await, "draining");
+}
+
+#[tokio::test]
 async fn short_and_stopped_shards_show_in_status_inspect_healthz_and_the_metrics() {
     const WITNESS: &str = "nyc1-0";
     let mut cluster = Cluster::production().await;

@@ -93,8 +93,10 @@ impl Header {
         self.convergence.restarted(self.time, now)
     }
 
+    /// It is above the version, which a later life of the id begins above every serial of this
+    /// one. So the number of a piece of failed work never comes to name another.
     pub(super) fn next_serial(&mut self) -> u64 {
-        self.serial += 1;
+        self.serial = self.serial.max(self.version.0) + 1;
         self.serial
     }
 }

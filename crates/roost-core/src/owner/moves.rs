@@ -16,7 +16,7 @@ use super::object::{Life, Object};
 use super::staging::TransferId;
 use super::tenure::Owner;
 use crate::cluster::Slot;
-use crate::ids::{ObjectKey, ShardId, SiteId};
+use crate::ids::{ObjectKey, ShardId, SiteId, Version};
 use crate::placement::{Grounds, Hysteresis};
 use crate::request::Delivery;
 use crate::request::Location;
@@ -185,7 +185,8 @@ impl Owner<'_> {
         self.disarm(object);
         let registrar = self.cx.map.registrar(Slot::of(&object.key));
         let move_number = object.header.move_number.next();
-        let floor = Floor { version: object.header.version, move_number };
+        let version = object.header.version.max(Version(object.header.serial));
+        let floor = Floor { version, move_number };
         let newest =
             self.tenure.attempts.of(&object.key, None).last().map(|attempt| attempt.id.stamp);
         let horizon = self.tenure.attempts.horizon().max(newest.unwrap_or_default());

@@ -8,6 +8,7 @@ pub mod backup;
 pub mod catalog;
 mod console;
 pub mod cuts;
+mod drains;
 pub mod failed;
 mod ledger;
 mod report;
@@ -19,13 +20,13 @@ use bytes::Bytes;
 use http::Method;
 use roost_core::cluster::NodeState;
 use roost_core::ids::ObjectKey;
-use roost_core::io::Input;
 use roost_core::request::{Operation, Request};
 use roost_sdk::App;
 use roost_sdk::runtime::Caller;
 use rustix::process::{Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::drains::Drains;
 pub use self::ledger::INVITATION_LIFE;
 pub use self::report::NodeReport;
 use crate::Handle;
@@ -108,8 +109,10 @@ pub(crate) async fn serve(
         "/v1/admin/news" if methods.take(Method::PUT) => {
             json(&folder.learn(body).map_err(unusable("bad_news"))?)
         }
-        "/v1/admin/drain" if methods.take(Method::PUT) => json(&tell(node, Input::Drain)),
-        "/v1/admin/drain" if methods.take(Method::DELETE) => json(&tell(node, Input::Undrain)),
+        "/v1/admin/drain" if methods.take(Method::PUT) => json(&drains::begin(node, parse(body)?)),
+        "/v1/admin/drain" if methods.take(Method::DELETE) => {
+            json(&drains::take_back(node, parse(body)?))
+        }
         "/v1/admin/leave" if methods.take(Method::PUT) => json(&leave(node)?),
         "/v1/admin/certificate" if methods.take(Method::GET) => json(&folder.certificate()),
         "/v1/admin/certificate" if methods.take(Method::PUT) => {
@@ -132,11 +135,6 @@ async fn propose(node: &Handle, Proposal { after, amendment }: Proposal) -> Resu
         public_key(key).map_err(|_| Problem::new(422, "bad_key", detail))?;
     }
     ledger::amend(node, after, amendment).await
-}
-
-fn tell(node: &Handle, input: Input) -> NodeReport {
-    node.input(input);
-    NodeReport::of(node)
 }
 
 /// Stops a node that has been replaced, as SIGTERM does, so its clients go elsewhere undelayed.

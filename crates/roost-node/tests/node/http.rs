@@ -174,6 +174,8 @@ async fn a_key_is_the_same_with_and_without_quotes() {
             assert_eq!(keyed(key).add("c@a", 1).await, total, "{key}");
         }
     }
+    assert_eq!(keyed(r#""\"k2\"""#).add("c@a", 1).await, 4);
+    assert_eq!(keyed(r#""k2""#).add("c@a", 1).await, 5, "a key that is quoted twice is another");
     assert_eq!(keyed(r#""""#).call("c@a/add", r#"{"amount":1}"#).await.refusal(), (400, "bad_key"));
 }
 

@@ -31,9 +31,6 @@ use crate::time::Timestamp;
 
 /// Above any that a turn can write, and far below what the store can hold.
 const MAX_ROW_KEY_BYTES: usize = 2 * limits::KEY_BYTES;
-/// Leaves an imported serial room to rise for ever.
-const MAX_SERIAL: u64 = u64::MAX / 2;
-
 /// A page's place among those that one run of an import sends to its object.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PageNumber {
@@ -164,7 +161,7 @@ fn restored(row: &[u8], value: &Bytes, lineage: impl FnOnce() -> Lineage) -> Opt
 fn check_page(page: &Page) -> Result<(), Failure> {
     if !page.rows.iter().all(|(row, value)| is_well_formed(row, value)) {
         Err(Failure::BadArguments("the page has a row that no export would".to_owned()))
-    } else if page.version > MAX_RESTORED_VERSION || page.serial > MAX_SERIAL {
+    } else if page.version.0.max(page.serial) > MAX_RESTORED_VERSION.0 {
         Err(Failure::BadArguments("the page's version or serial is too high".to_owned()))
     } else {
         Ok(())

@@ -3,7 +3,7 @@
 use roost_core::owner::FailedOrder::{Discard, Retry, Show};
 use roost_core::request::{Operation, Placement, Problem};
 use roost_sdk::failed::{Cause, Kind};
-use roost_sim::{Hazards, Sim, metros, object_key, plain_request, secs};
+use roost_sim::{Hazards, Seed, Sim, metros, object_key, plain_request, secs};
 use serde_json::json;
 
 use super::builds::{BookThatPanicsAtTwo, good, with_book, without_book};
@@ -59,6 +59,22 @@ fn a_failed_message_outlasts_a_move_a_failover_and_an_export() {
     deploy(&mut sim, good());
     assert_eq!(numbers(&mut sim), json!([1, 2, 3, 4, 5]));
     assert_eq!((heard(&mut sim), count_failed(&sim)), (json!(vec!["ok"; 5]), 0));
+}
+
+#[test]
+fn the_number_of_failed_work_is_not_given_again_in_a_later_life_of_its_object() {
+    let (mut sim, diarist) = (Sim::new(Seed(7)), object_key("diarist", "d@nyc1"));
+    let live_once = |sim: &mut Sim| {
+        tell(sim, &diarist, "stumble", json!({"until": u64::from(u32::MAX) << 20}));
+        let number = only_failed(sim, &diarist).number;
+        answer(sim, sim.node("nyc4"), plain_request(&diarist, Operation::Delete));
+        sim.eventually(secs(120), |sim| {
+            sim.owner(&diarist).map_or(Ok(()), |_| Err("not retired".into()))
+        });
+        number
+    };
+    sim.wait_until_healthy();
+    assert!(live_once(&mut sim) < live_once(&mut sim));
 }
 
 #[test]

@@ -1,0 +1,33 @@
+//! Keeps a node drained for as long as any run of `roost drain` relies on that.
+//!
+//! A run that fails takes back only its own request. The operator of another run may have been
+//! told that the node can be stopped, so it must go on counting as stopped.
+
+use std::collections::BTreeSet;
+
+use parking_lot::Mutex;
+use roost_core::io::Input;
+
+use super::NodeReport;
+use crate::Handle;
+
+/// The numbers that the runs drew for themselves.
+#[derive(Default)]
+pub(crate) struct Drains(Mutex<BTreeSet<u64>>);
+
+pub(super) fn begin(node: &Handle, run: u64) -> NodeReport {
+    update(node, |runs| runs.insert(run))
+}
+
+pub(super) fn take_back(node: &Handle, run: u64) -> NodeReport {
+    update(node, |runs| runs.remove(&run))
+}
+
+fn update(node: &Handle, change: impl FnOnce(&mut BTreeSet<u64>) -> bool) -> NodeReport {
+    let mut runs = node.shared().drains.0.lock();
+    change(&mut runs);
+    // Under the lock, so that the core hears of changes in their order.
+    node.input(if runs.is_empty() { Input::Undrain } else { Input::Drain });
+    drop(runs);
+    NodeReport::of(node)
+}
