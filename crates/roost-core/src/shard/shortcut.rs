@@ -173,15 +173,18 @@ impl Leadership {
             return true;
         }
 
-        let (pair, age) = match flight {
+        let (usual, age) = match flight {
             Some(flight) => (flight.pair, cx.now.instant - flight.sent_at),
             None => (self.fastest(cx, peers, log), Duration::ZERO),
         };
-        let Some(pair) = pair else { return false };
+        let Some(usual) = usual else { return false };
+        // The fastest followers may be far from the gateway, and an open entry can go to others.
+        let steered = || self.best_pair(cx, peers, log, &[gateway]);
+        let pair = flight.is_none().then(steered).flatten().unwrap_or(usual);
         // Followers that have had the entry for a while have synced it, but must still be asked.
         let (forecast, late_by) = (Forecast { cx, peers }, age.saturating_sub(TYPICAL_SYNC));
         let by_shortcut = forecast.by_shortcut(pair, gateway) + late_by;
-        if by_shortcut + LEAST_GAIN > forecast.by_leader(pair, gateway) {
+        if by_shortcut + LEAST_GAIN > forecast.by_leader(usual, gateway) {
             return false;
         }
         match flight {
@@ -198,6 +201,18 @@ impl Leadership {
             return None;
         }
         let gateways = std::mem::take(&mut self.shortcuts.for_open_entry);
+        let (pair, index) = (self.best_pair(cx, peers, log, &gateways)?, log.last_index().next());
+        gateways.into_iter().for_each(|gateway| self.shortcuts.add(index, gateway, pair));
+        Some(pair)
+    }
+
+    fn best_pair(
+        &self,
+        cx: &Context,
+        peers: &Peers,
+        log: &Log,
+        gateways: &[NodeId],
+    ) -> Option<Pair> {
         let (forecast, fastest) = (Forecast { cx, peers }, self.fastest(cx, peers, log)?);
         // One whose ack is overdue is passed over, whatever its usual latency.
         let is_prompt = |&(latency, node): &(Duration, NodeId)| latency <= peers.patience(cx, node);
@@ -205,10 +220,7 @@ impl Leadership {
             self.ranked(cx, peers, log).into_iter().filter(is_prompt).map(|it| it.1).collect();
         let pairs = (0..able.len()).flat_map(|b| (0..b).map(move |a| (a, b)));
         let pairs = [fastest].into_iter().chain(pairs.map(|(a, b)| [able[a], able[b]]));
-        let pair = pairs.min_by_key(|&pair| forecast.longest_wait(pair, &gateways))?;
-        let index = log.last_index().next();
-        gateways.into_iter().for_each(|gateway| self.shortcuts.add(index, gateway, pair));
-        Some(pair)
+        pairs.min_by_key(|&pair| forecast.longest_wait(pair, gateways))
     }
 
     /// What a reply that rests on the entry must wait for at the gateway, if it may be sent now.
