@@ -8,8 +8,8 @@ use roost_client::{Protocol, Target};
 
 use crate::plan::Workload;
 use crate::workloads::{
-    Aimed, Chaos, Demand, Drift, FarReads, HotObject, Idle, KeyExpiry, LargeObject, MassDelete,
-    MassLapse, OnSale, Register, SiteLoss, Surge, Watchers,
+    Aimed, Chaos, Demand, Drift, FarReads, HotObject, Idle, KeyExpiry, LargeObject, Limp,
+    MassDelete, MassLapse, OnSale, Register, SiteLoss, Surge, Watchers,
 };
 
 /// Load a cluster, check every answer and report the figures
@@ -32,6 +32,8 @@ enum Choice {
     Chaos(With<Chaos>),
     /// The on-sale while a site and one more machine are destroyed
     SiteLoss(With<SiteLoss>),
+    /// The on-sale while a site keeps pausing, restarting or losing its links
+    Limp(With<Limp>),
     /// Registers whose users shift, swing or spread, each at 100 requests/s by default
     Demand(With<Demand>),
     /// Many lukewarm registers whose users drift round the world
@@ -69,6 +71,7 @@ impl BenchArgs {
             Choice::HotObject(it) => it.named("hot-object"),
             Choice::Chaos(it) => it.named("chaos"),
             Choice::SiteLoss(it) => it.named("site-loss"),
+            Choice::Limp(it) => it.named("limp"),
             Choice::Demand(it) => it.named("demand"),
             Choice::Drift(it) => it.named("drift"),
             Choice::LargeObject(it) => it.named("large-object"),

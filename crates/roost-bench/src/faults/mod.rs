@@ -1,5 +1,6 @@
 //! The harm that a run can do to its cluster.
 
+mod ailments;
 mod chaos;
 mod losses;
 mod moves;
@@ -7,6 +8,7 @@ mod network;
 mod processes;
 mod slow_links;
 
+pub use ailments::{Ailing, Ailment};
 pub use chaos::{Chaos, Fault};
 pub use losses::Losses;
 pub use moves::{Move, Moves};
