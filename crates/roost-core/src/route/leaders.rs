@@ -36,6 +36,8 @@ pub(super) struct Leaders {
     heard: Map<ShardId, NodeId>,
     searches: BTreeMap<ShardId, Search>,
     full_rounds: Ration,
+    /// Of asking for every lost shard at once, when a cut may have healed.
+    rushes: Ration,
     /// When each was made, until another leader is heard of.
     inquiries: Map<ShardId, Instant>,
     /// Apart from the searches', which an overload's many late answers must not use up.
@@ -101,6 +103,27 @@ impl Leaders {
     pub fn search(&mut self, now: Instant, shard: ShardId) {
         let new = Search { rounds: 0, ask_at: now, wanted_until: now };
         self.searches.entry(shard).or_insert(new).wanted_until = now + SEARCH_LINGERS;
+    }
+
+    /// A silent peer answers again, so a cut may have healed. Returns whom to ask now about which
+    /// shard: the peer about those that it may lead, and now and then the others' last leaders.
+    pub fn on_return(&mut self, cx: &Context, peer: NodeId) -> Vec<(NodeId, ShardId)> {
+        let asks_all = self.rushes.spend(cx.now.instant, FIRST_ASK_GAP, FIRST_ASK_GAP);
+        let mut questions = Vec::new();
+        for &shard in self.searches.keys() {
+            let last = self.last_leader(cx, shard);
+            if last == peer || asked(&cx.map, shard, 0).any(|node| node == peer) {
+                questions.push((peer, shard));
+            }
+            if asks_all && last != peer && last != cx.me {
+                questions.push((last, shard));
+            }
+        }
+        questions
+    }
+
+    fn last_leader(&self, cx: &Context, shard: ShardId) -> NodeId {
+        self.heard.get(&shard).copied().unwrap_or(cx.map.shard(shard).anchor)
     }
 
     /// Keeps the question for [`Self::tick`], and returns whom to pass it on to: a leader that the

@@ -101,6 +101,11 @@ impl Post {
         while let Some(broken) = self.links.next_break() {
             self.on_break(cx, broken);
         }
+        while let Some(peer) = self.links.next_return() {
+            for (to, shard) in self.leaders.on_return(cx, peer) {
+                self.send_note(cx, to, Note::WhoLeads { shard, asker: cx.me });
+            }
+        }
         loop {
             if let Some(arrival) = self.arrivals.pop_front() {
                 return Some(arrival);

@@ -176,7 +176,7 @@ fn reload_from_folder(node: &Handle) {
 fn reload_from_neighbours(node: &Handle) {
     node.shared().faults.lock().told = false;
     for neighbour in node.map().candidates(node.me()).take(MEMBERS).skip(1) {
-        tokio::spawn(handshake::dial(node.clone(), neighbour));
+        tokio::spawn(handshake::dial(node.clone(), neighbour, false, Default::default()));
     }
 }
 

@@ -2,6 +2,7 @@
 //! this cluster and can work with this build.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -12,18 +13,18 @@ use rustix::net::sockopt::set_tcp_user_timeout;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::Connection;
+use super::connect::connect;
 use super::faults::FaultsInForce;
 use crate::config::Edition;
 use crate::driver::Event;
 use crate::{Handle, clock, net};
 
-/// Short, since the kernel would wait ever longer to resend a lost SYN.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A connection is dropped when sent bytes go unacknowledged for this long. Left alone, TCP backs
 /// off for as long as a partition lasts, and sleeps that long again after it has healed.
@@ -44,11 +45,12 @@ pub struct Hello {
     pub faults: FaultsInForce,
 }
 
-pub async fn dial(node: Handle, peer: NodeId) {
+/// `is_urgent` and `healed` are for [`connect`].
+pub async fn dial(node: Handle, peer: NodeId, is_urgent: bool, healed: Arc<Notify>) {
     let outcome = async {
         let charter = node.folder().charter();
         let address = &charter.addresses.get(peer.0 as usize).context("it has no address")?.peer;
-        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+        let socket = connect(|| TcpStream::connect(address), is_urgent, &healed).await?;
         socket.set_nodelay(true)?;
         let connector = TlsConnector::from(node.folder().tls().peer_client.clone());
         let handshake = async {

@@ -3,6 +3,7 @@
 //! A message is delivered at most once and may be lost: when its queue is full, when the
 //! connection breaks, or to an emulated partition. Every queue is bounded.
 
+mod connect;
 mod connection;
 mod faults;
 mod frame;
@@ -209,7 +210,14 @@ impl Links {
         if self.node.shared().faults.lock().hear(&connection.hello.faults) {
             self.on_faults();
         }
-        self.link(connection.peer, connection.opened).adopt(connection);
+        let (peer, now) = (connection.peer, connection.opened);
+        self.link(peer, now).adopt(connection);
+        if self.redials.on_connected(now, peer) {
+            for (&peer, link) in self.links.iter_mut().filter(|(_, link)| link.open().is_none()) {
+                link.dial_at = link.dial_at.map(|at| at.min(now));
+                self.touched.push(peer);
+            }
+        }
     }
 
     pub fn on_dialled(&mut self, peer: NodeId, outcome: anyhow::Result<Box<Connection>>) {
@@ -230,7 +238,8 @@ impl Links {
             tracing::info!(peer = name, %why, "a link is down");
         }
         link.connections.retain(|connection| !connection.is_open());
-        link.back_off(self.redials.next(clock::instant(), link.failures, link.keeps_leases, why));
+        let now = clock::instant();
+        link.back_off(self.redials.next(now, peer, link.failures, link.keeps_leases, why));
         // A real partition would hide this too.
         if !link.path.loses_received {
             self.down.push(peer);
@@ -290,7 +299,8 @@ impl Links {
             return;
         }
         if link.open().is_none() && link.dial_at.take_if(|at| *at <= now).is_some() {
-            tokio::spawn(handshake::dial(self.node.clone(), peer));
+            let healed = Arc::clone(&self.redials.healed);
+            tokio::spawn(handshake::dial(self.node.clone(), peer, link.keeps_leases, healed));
         }
         let due = if link.open().is_some() { link.due() } else { link.dial_at };
         self.timers.extend(due.map(|due| (due, peer)));

@@ -95,6 +95,8 @@ pub(super) struct Links {
     touched: Vec<NodeId>,
     timers: BTreeSet<(Instant, NodeId)>,
     breaks: VecDeque<Break>,
+    /// Silent peers that have been heard again.
+    returns: VecDeque<NodeId>,
     shared: Shared,
     backlog: Backlog,
     pacer: LinkPacer,
@@ -124,6 +126,7 @@ impl Links {
             touched: Vec::new(),
             timers: BTreeSet::new(),
             breaks: VecDeque::new(),
+            returns: VecDeque::new(),
             shared: Shared::default(),
             backlog: Backlog::default(),
             pacer: LinkPacer::default(),
@@ -214,6 +217,10 @@ impl Links {
         self.breaks.pop_front()
     }
 
+    pub fn next_return(&mut self) -> Option<NodeId> {
+        self.returns.pop_front()
+    }
+
     pub fn tick(&mut self, cx: &mut Context) {
         while let Some(&(at, peer)) = self.timers.first()
             && at <= cx.now.instant
@@ -277,8 +284,14 @@ impl Links {
         let peer = packet.from;
         self.touch(cx, peer);
         let link = &mut self.links.get_mut(&peer).expect("just touched").link;
+        let (was_silent, was_unheard) = (link.is_silent, link.is_unheard(cx.now.instant));
         let in_doubt = link.meet(cx.now.instant, packet.from_epoch, packet.path);
         let carried = link.receive(cx, packet, to, &mut self.backlog, &mut self.shared.budget);
+        if was_unheard && link.is_silent {
+            link.nudge(cx.now.instant); // Only an acknowledgement ends the silence.
+        } else if was_silent && !link.is_silent {
+            self.returns.push_back(peer);
+        }
         self.note_break(peer, in_doubt);
         carried
     }

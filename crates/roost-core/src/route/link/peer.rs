@@ -169,6 +169,12 @@ impl Link {
         self.used_at.is_some_and(|at| now < at + span)
     }
 
+    /// Whether a packet that came `now` would be the first since the peer was given up. One that is
+    /// heard all along, but hears nothing, is not back.
+    pub fn is_unheard(&self, now: Instant) -> bool {
+        self.is_silent && self.heard_at.is_none_or(|at| now - at >= SILENCE)
+    }
+
     pub fn is_gone(&self) -> bool {
         self.is_silent || self.peer_intent.is_leaving()
     }
