@@ -8,6 +8,7 @@ use fastrand::Rng;
 use roost_sdk::runtime::{Direction, KeyRange, Rows};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::cursor::directed;
 use super::span::Span;
 use super::{Append, Change, Checkpoint, Disk, DiskEvent, DiskTask};
 
@@ -20,7 +21,7 @@ const SECTOR_BYTES: usize = 4096;
 /// Holds only what is durable, so a clone is a backup. The default is an empty disk.
 #[derive(Clone, Default)]
 pub struct MemoryDisk {
-    store: Arc<MemoryStore>,
+    store: Arc<SharedRows>,
     segments: Vec<Vec<u8>>,
 }
 
@@ -107,9 +108,34 @@ impl MemoryDisk {
     fn write_checkpoint(&mut self, checkpoint: &Checkpoint) {
         let changes: Vec<_> = checkpoint.changes().collect();
         assert!(changes.is_sorted_by(|(one, _), (next, _)| one < next), "keys must rise");
-        let store = Arc::make_mut(&mut self.store);
-        checkpoint.cleared().for_each(|span| store.clear(&span));
-        store.apply(changes);
+        let SharedRows(rows) = Arc::make_mut(&mut self.store);
+        for span in checkpoint.cleared() {
+            for (key, _) in rows.clone().range::<_, [u8]>(span.bounds()) {
+                rows.remove(key);
+            }
+        }
+        for (key, value) in changes {
+            match value {
+                Some(value) => rows.insert(key, value),
+                None => rows.remove(&key),
+            };
+        }
+    }
+}
+
+/// A clone shares what has not changed, so a checkpoint does not copy the rows that views hold.
+#[derive(Clone, Default)]
+struct SharedRows(imbl::OrdMap<Bytes, Bytes>);
+
+impl Rows for SharedRows {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        self.0.get(key).cloned()
+    }
+
+    fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
+        let span = Span::of(range);
+        let rows = directed(self.0.range::<_, [u8]>(span.bounds()), direction).take(limit);
+        rows.map(|(key, value)| (key.clone(), value.clone())).collect()
     }
 }
 
