@@ -14,6 +14,7 @@
 
 pub mod background;
 pub mod bugs;
+pub mod cadence;
 pub mod cluster;
 pub mod codec;
 pub mod collections;

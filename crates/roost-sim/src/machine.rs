@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use roost_core::cadence::Cadence;
 use roost_core::cluster::ClusterMap;
 use roost_core::codec::MAX_FRAME_BYTES;
 use roost_core::ids::{Incarnation, NodeId};
@@ -64,8 +65,7 @@ pub struct Process {
     unsent: Vec<Output>,
     /// The earliest [`Event::Wake`] on the agenda.
     wake_planned: Duration,
-    /// It has left a batch open.
-    owes_flush: bool,
+    cadence: Cadence,
     idle_steps: u32,
     meter: Meter,
 }
@@ -176,7 +176,7 @@ impl Sim {
             busy_until: self.now,
             unsent: Vec::new(),
             wake_planned: Duration::MAX,
-            owes_flush: false,
+            cadence: Cadence::default(),
             idle_steps: 0,
             meter: Meter::default(),
         });
@@ -220,10 +220,11 @@ impl Sim {
     fn next_step(&self, id: NodeId) -> Option<Duration> {
         let machine = &self.machines[id.0 as usize];
         let process = machine.process.as_ref().filter(|process| !process.paused)?;
-        let is_idle = process.inbox.is_empty() && process.unsent.is_empty();
-        let wanted = match is_idle && !process.owes_flush {
-            true => machine.clock.time_of(process.node.wake_at()),
-            false => self.now,
+        let rested = machine.clock.time_of(process.cadence.rests_until());
+        let wanted = match (process.unsent.is_empty(), process.inbox.is_empty()) {
+            (false, _) => self.now,
+            (true, false) => rested,
+            (true, true) => machine.clock.time_of(process.node.wake_at()).max(rested),
         };
         Some(wanted.max(process.busy_until).max(self.now))
     }
@@ -251,16 +252,9 @@ impl Sim {
         let Some(process) = &mut self.machines[id.0 as usize].process else { return };
         let mut outputs = Vec::new();
         let is_held = self.dice.chance(self.hazards.held_batch);
-        process.owes_flush = is_held && self.dice.bool();
-        if process.owes_flush {
-            process.node.flush_answers(now, &mut outputs);
-        } else {
-            if is_held {
-                process.node.delay_departure(now.instant + us(self.dice.u64(10..2000)));
-            }
-            process.node.flush(now, &mut outputs);
-        }
-        let longest_us = if is_held { 1000 } else { 100 };
+        process.node.flush(now, &mut outputs);
+        process.cadence.on_batch(now.instant, &outputs);
+        let longest_us = if is_held { 2000 } else { 100 };
         work.writes = process.node.context().counters.writes - writes_before;
         work.count(&outputs);
         self.work += work;
@@ -270,8 +264,7 @@ impl Sim {
         let load = took.and_then(|took| process.meter.on_round(self.now, took, calls));
         process.inbox.extend(load.map(|load| Input::Load(load).into()));
         let idle = !worked && outputs.is_empty() && process.node.wake_at() <= now.instant;
-        let has_flushed = u32::from(!process.owes_flush);
-        process.idle_steps = if idle { process.idle_steps + has_flushed } else { 0 };
+        process.idle_steps = if idle { process.idle_steps + 1 } else { 0 };
         assert!(process.idle_steps < MAX_IDLE_STEPS, "node {id} spins");
         let is_doomed = process.doomed_in == Some(0);
         process.doomed_in = process.doomed_in.map(|steps| steps.saturating_sub(1));

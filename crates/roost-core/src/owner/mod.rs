@@ -238,7 +238,7 @@ impl Owners {
     /// Completes each entry that is about to be sealed. Nothing may run between this and that.
     pub fn seal(&mut self, cx: &mut Context, shards: &mut Shards) {
         for (&shard, tenure) in &mut self.tenures {
-            if let Some(mut log) = shards.leader(shard).filter(|log| !log.keeps_entry_open()) {
+            if let Some(mut log) = shards.leader(shard) {
                 tenure.attempts.seal(&mut log, cx.now, &mut cx.pacer);
             }
         }

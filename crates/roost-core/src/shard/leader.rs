@@ -4,7 +4,6 @@ use super::leadership::Leadership;
 use super::ledger::Ledger;
 use super::log::Payload;
 use super::peers::Peers;
-use super::rest::Rest;
 use super::roster;
 use super::shortcut::Condition;
 use crate::context::Context;
@@ -107,11 +106,6 @@ impl Leader<'_> {
             Payload::Members(_) => None,
         });
         Some(patches.collect())
-    }
-
-    /// Whether the flush that is [planned](super::Shards::plan_flush) leaves the open entry open.
-    pub fn keeps_entry_open(&self) -> bool {
-        matches!(self.leadership.rest, Rest::Open(_))
     }
 
     /// The size of what has been written to the open entry.

@@ -218,18 +218,18 @@ impl Shards {
         }
     }
 
-    /// Decides which entries the [flush](Self::flush) that must follow leaves open.
+    /// Decides which leaders the [flush](Self::flush) that must follow passes over.
     pub fn plan_flush(&mut self, cx: &Context) {
         let (now, host) = (cx.now.instant, &self.host);
         let is_due = self.beat_at <= now || host.lazy_at.is_some_and(|at| at <= now);
-        for Replica { ledger, role, .. } in self.replicas.values_mut() {
-            if let Role::Leading(leadership) = role {
-                leadership.plan_flush(cx, &host.peers, ledger, is_due);
+        for replica in self.replicas.values_mut() {
+            if let Role::Leading(leadership) = &mut replica.role {
+                leadership.plan_flush(now, is_due);
             }
         }
     }
 
-    /// Seals the entries that can leave, sends them, and starts the group commit. Nothing else
+    /// Seals the open entries, sends them, and starts the group commit. Nothing else
     /// seals, so all writes to a shard between two flushes are in one atomic entry.
     pub fn flush(&mut self, cx: &mut Context) {
         let (now, host) = (cx.now.instant, &mut self.host);

@@ -1,13 +1,10 @@
 //! Which leaders a flush passes over.
 //!
 //! One is passed over if nothing has happened to it since its last flush, and none of its timers is
-//! due. So is one whose entry could not leave before the next [departure](crate::departure). That
-//! entry stays open, and costs its five members one entry's work however many writes join it.
+//! due.
 
 use super::leadership::Leadership;
 use super::ledger::Ledger;
-use super::peers::Peers;
-use crate::context::Context;
 use crate::time::Instant;
 
 #[derive(Clone, Copy, Default)]
@@ -17,8 +14,6 @@ pub enum Rest {
     None,
     /// No flush finds any before then, unless the leader is [stirred](Leadership::stir).
     Idle(Instant),
-    /// Its entry stays open in this flush, and is to be sealed then.
-    Open(Instant),
 }
 
 impl Leadership {
@@ -28,19 +23,10 @@ impl Leadership {
     }
 
     /// Decides whether this flush passes it over. With `is_due`, one of the node's timers is.
-    pub fn plan_flush(&mut self, cx: &Context, peers: &Peers, ledger: &Ledger, is_due: bool) {
-        let now = cx.now.instant;
-        let is_plain = !is_due && self.is_plain();
-        self.rest = match self.rest {
-            _ if !is_plain => Rest::None,
-            Rest::Idle(until) if now < until => Rest::Idle(until),
-            _ if self.open_bytes.is_some() && now < cx.departure.at => {
-                let followers = self.fastest(cx, peers, ledger.log()).into_iter().flatten();
-                let waits = followers.filter_map(|node| cx.departure.awaited_by(now, node));
-                waits.max().map_or(Rest::None, Rest::Open)
-            }
-            _ => Rest::None,
-        };
+    pub fn plan_flush(&mut self, now: Instant, is_due: bool) {
+        if is_due || !self.is_plain() || matches!(self.rest, Rest::Idle(until) if until <= now) {
+            self.rest = Rest::None;
+        }
     }
 
     /// Follows a flush that did not pass it over.
@@ -52,7 +38,7 @@ impl Leadership {
 
     pub fn wake_at(&self, ledger: &Ledger) -> Instant {
         match self.rest {
-            Rest::Idle(until) | Rest::Open(until) if self.is_plain() => until,
+            Rest::Idle(until) if self.is_plain() => until,
             _ => self.next_timer(ledger),
         }
     }

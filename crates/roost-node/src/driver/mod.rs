@@ -5,10 +5,10 @@
 //! number of clients can keep a heartbeat waiting.
 
 mod affinity;
-mod batch;
 mod cores;
 mod in_cluster;
 mod inbox;
+mod rest;
 mod scaling;
 mod threads;
 mod turns;
@@ -17,11 +17,12 @@ mod usage;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use batch::Batch;
 use cores::Cores;
 use foldhash::HashMap;
 pub use inbox::{Event, Inbox};
+use rest::Rest;
 use roost_core::Node;
+use roost_core::cadence::Cadence;
 use roost_core::io::{ClientId, Input, Output};
 use roost_core::request::Response;
 use roost_core::time::{Instant, Now};
@@ -50,9 +51,10 @@ pub struct Driver {
     cores: Cores,
     clients: HashMap<ClientId, oneshot::Sender<Response>>,
     next_client: u64,
-    batch: Batch,
-    /// The round has left the runtime to run turns, and is yet to end.
-    is_mid_round: bool,
+    cadence: Cadence,
+    rest: Rest,
+    /// When the round began that has left the runtime to run turns, and is yet to end.
+    mid_round: Option<Instant>,
     /// The core has nothing to do before this, unless it is told something.
     core_due: Instant,
     events: Vec<Event>,
@@ -77,8 +79,9 @@ impl Driver {
             cores: Cores::default(),
             clients: HashMap::default(),
             next_client: 0,
-            batch: Batch::default(),
-            is_mid_round: false,
+            cadence: Cadence::default(),
+            rest: Rest::default(),
+            mid_round: None,
             core_due: Instant::default(),
             events: Vec::new(),
             inputs: Vec::new(),
@@ -88,20 +91,29 @@ impl Driver {
 
     /// Runs one round. If it has turns, this returns for them and ends the round when next polled.
     fn poll(&mut self, cx: &mut Context<'_>) -> Poll<Pause> {
-        let is_mid_round = std::mem::take(&mut self.is_mid_round);
-        if is_mid_round || self.gather(cx) {
-            let node = self.node.clone();
+        if self.rest.goes_on(&mut self.links) {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
+        let mid_round = self.mid_round.take();
+        if mid_round.is_some() || self.gather(cx) {
+            let (node, began) = (self.node.clone(), mid_round.unwrap_or_else(clock::instant));
             let mut core = node.shared().core.lock();
-            if !is_mid_round && let Some(pause) = self.begin_round(&mut core) {
+            if mid_round.is_none()
+                && let Some(pause) = self.begin_round(&mut core)
+            {
+                self.mid_round = Some(began);
                 return Poll::Ready(pause);
             }
-            self.end_round(&mut core);
+            self.end_round(&mut core, began);
         }
-        let links_due = self.links.transmit();
-        let load = self.cores.review(clock::instant(), self.node.shared());
-        self.inputs.extend(load.map(Input::Load));
-        // Entering the runtime after turns swallows the wake-ups that came during them.
-        if self.node.shared().inbox.poll_events(cx).is_ready() || self.links.has_news() {
+        let (links_due, now) = (self.links.transmit(), clock::instant());
+        self.inputs.extend(self.cores.review(now, self.node.shared()).map(Input::Load));
+        if now < self.cadence.rests_until() {
+            self.rest = Rest::Due { until: self.cadence.rests_until(), since: now };
+            cx.waker().wake_by_ref();
+        } else if self.node.shared().inbox.poll_events(cx).is_ready() || self.links.has_news() {
+            // Entering the runtime after turns swallows the wake-ups that came during them.
             cx.waker().wake_by_ref();
         } else {
             self.alarm.wake_by(cx, self.core_due.min(links_due));
@@ -128,16 +140,13 @@ impl Driver {
             self.on_event(now, core, event);
         }
         self.events = events;
-        let turn = core.next_turn(now)?;
-        self.is_mid_round = true;
-        Some(Pause::Turn(turn))
+        core.next_turn(now).map(Pause::Turn)
     }
 
     fn on_event(&mut self, now: Now, core: &mut Node, event: Event) {
         match event {
             Event::Input(input) => core.handle(now, input),
             Event::Request(request, client) => {
-                self.batch.on_request(now.instant);
                 self.next_client += 1;
                 self.clients.insert(ClientId(self.next_client), client);
                 core.handle(now, Input::Request(ClientId(self.next_client), request));
@@ -151,17 +160,13 @@ impl Driver {
         }
     }
 
-    fn end_round(&mut self, core: &mut Node) {
+    fn end_round(&mut self, core: &mut Node, began: Instant) {
         self.cores.count_round(self.next_client + core.context().counters.turns);
         let now = clock::now();
-        self.core_due = if self.batch.stays_open(now.instant) {
-            core.flush_answers(now, &mut self.outputs);
-            now.instant
-        } else {
-            self.node.shared().metrics.batches.add(1);
-            core.flush(now, &mut self.outputs);
-            core.wake_at()
-        };
+        self.node.shared().metrics.batches.add(1);
+        core.flush(now, &mut self.outputs);
+        self.core_due = core.wake_at();
+        self.cadence.on_batch(began, &self.outputs);
         clock::follow(core.context().now);
         for output in self.outputs.drain(..) {
             match output {

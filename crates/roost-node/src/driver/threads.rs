@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Runtime;
 use tokio::task::coop::unconstrained;
 
-use super::{Driver, Pause, run_turns};
+use super::{Driver, Pause, rest, run_turns};
 use crate::Handle;
 
 /// How long a stopping node waits for its disk, which may have hung.
@@ -56,6 +56,7 @@ impl Engine {
     }
 
     fn run(&self) {
+        rest::sleep_precisely();
         let mut backlog = None;
         loop {
             let batches = poll_fn(|cx| match self.driver.lock().as_mut() {

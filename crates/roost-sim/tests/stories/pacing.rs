@@ -1,4 +1,4 @@
-//! A busy link's packets carry more, and so do a busy shard's entries.
+//! A busy node's packets carry more, and so do a busy shard's entries.
 
 use std::time::Duration;
 

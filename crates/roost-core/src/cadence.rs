@@ -1,0 +1,106 @@
+//! Spaces a busy node's batches, so that each carries more. A quiet node never waits.
+//!
+//! Most of what a batch costs does not depend on what it holds: a packet to each peer, a write to
+//! each client, a sync, and the wake-ups around those. Left alone, a node makes batches as fast as
+//! it can and fills its thread at a third of the load that it could serve. So packets are rationed,
+//! and a node that has overspent rests before it takes in anything more. Nothing is dropped.
+//!
+//! Packets are the measure because they are what other nodes and the network pay for. Reads that a
+//! node answers by itself send none, so a client that makes them one after another is never slowed.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+
+use crate::ids::NodeId;
+use crate::io::Output;
+use crate::time::Instant;
+
+/// The time that each packet takes to earn, so a node sends 6,250 a second, unless to many peers.
+const SPACING: Duration = Duration::from_micros(160);
+/// From the start of one batch to that of the next. A write passes through four or five.
+const LONGEST: Duration = Duration::from_micros(640);
+/// What a quiet node saves up, so that a burst is not slowed.
+const SAVINGS: Duration = Duration::from_millis(10);
+
+/// Kept by a driver, real or simulated.
+#[derive(Default)]
+pub struct Cadence {
+    /// When all packets so far will have been earned. At most [`LONGEST`] after the last batch began.
+    earned_at: Instant,
+}
+
+impl Cadence {
+    /// Charges for the outputs of a batch, whose inputs were taken in when it `began`.
+    pub fn on_batch(&mut self, began: Instant, outputs: &[Output]) {
+        self.spend(began, addressees(outputs).len() as u32);
+    }
+
+    /// The next batch should not begin before this, whatever arrives or falls due.
+    pub fn rests_until(&self) -> Instant {
+        self.earned_at
+    }
+
+    fn spend(&mut self, began: Instant, packets: u32) {
+        let earned_at = self.earned_at.max(began - SAVINGS) + SPACING * packets;
+        self.earned_at = earned_at.min(began + LONGEST);
+    }
+}
+
+/// The peers that get a packet, each once.
+pub fn addressees(outputs: &[Output]) -> SmallVec<[NodeId; 16]> {
+    let sends = outputs.iter().filter_map(|output| match *output {
+        Output::Send(peer, _) => Some(peer),
+        _ => None,
+    });
+    let mut peers: SmallVec<_> = sends.collect();
+    peers.sort_unstable();
+    peers.dedup();
+    peers
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Node {
+        cadence: Cadence,
+        now: Instant,
+    }
+
+    impl Node {
+        fn new() -> Self {
+            Self { cadence: Cadence::default(), now: Instant::default() + Duration::from_secs(1) }
+        }
+
+        /// Makes batches of so many packets, each `micros` after the last unless it must rest.
+        /// Returns the time between the last two.
+        fn run(&mut self, batches: u32, packets: u32, micros: u64) -> u64 {
+            (0..batches).fold(0, |_, _| {
+                let next = self.cadence.rests_until().max(self.now + Duration::from_micros(micros));
+                let gap = next - std::mem::replace(&mut self.now, next);
+                self.cadence.spend(next, packets);
+                gap.as_micros() as u64
+            })
+        }
+    }
+
+    #[test]
+    fn a_light_load_a_burst_and_local_reads_never_wait() {
+        assert_eq!(Node::new().run(1000, 2, 500), 500);
+        assert_eq!(Node::new().run(12, 4, 10), 10);
+        assert_eq!(Node::new().run(1000, 0, 10), 10);
+    }
+
+    #[test]
+    fn a_busy_node_rests_for_its_packets_but_never_for_long() {
+        assert_eq!([1, 3, 30].map(|packets| Node::new().run(1000, packets, 10)), [160, 480, 640]);
+    }
+
+    #[test]
+    fn a_rush_leaves_no_debt() {
+        let mut node = Node::new();
+        node.run(1000, 30, 10);
+        assert_eq!(node.run(2, 0, 10), 10);
+    }
+}
