@@ -1,4 +1,5 @@
 //! Times the store on the rows of many small objects, and the log's syncs beside its checkpoints.
+//! Then it adds a large object and deletes it.
 //!
 //! `cargo run --release -p roost-node --example store -- OBJECTS`
 
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use fastrand::Rng;
+use roost_core::storage::Span;
 use roost_node::disk::{Effort, Store};
 use roost_sdk::runtime::Direction;
 use rustix::time::{ClockId, clock_gettime};
@@ -20,6 +22,7 @@ const CHECKPOINTS: usize = 24;
 const WRITES_PER_CHECKPOINT: usize = 30_000;
 const READS: u32 = 100_000;
 const ITEMS: u8 = 4;
+const LARGE_OBJECT_ROWS: u32 = 10_000_000;
 
 type Changes = BTreeMap<Bytes, Option<Bytes>>;
 
@@ -75,6 +78,28 @@ fn main() -> Result<()> {
         let range = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
         view.scan(range, Direction::Ascending, 100).len() == usize::from(ITEMS)
     });
+    drop(view);
+    delete_large_object(&mut store, &log)
+}
+
+fn delete_large_object(store: &mut Store, log: &File) -> Result<()> {
+    let prefix = key(u32::MAX, "d");
+    let row = |n: u32| ([&prefix, &n.to_be_bytes()[..]].concat().into(), Some(vec![1; 60].into()));
+    let written = bytes_written()?;
+    for first in (0..LARGE_OBJECT_ROWS).step_by(200_000) {
+        store.write([], (first..first + 200_000).map(row))?;
+        while store.tidy(Effort::Usual)?.is_some() {}
+    }
+    println!("a large object: {} MiB written", (bytes_written()? - written) >> 20);
+    let syncs = time_syncs(log, || {
+        let (start, written) = (Instant::now(), bytes_written()?);
+        store.write([Span::of_prefix(&prefix)], [])?;
+        let (checkpoint, kib) = (start.elapsed(), (bytes_written()? - written) >> 10);
+        while store.tidy(Effort::Sweep)?.is_some() {}
+        println!("its deletion: {checkpoint:.1?} and {kib} KiB, freed in {:.1?}", start.elapsed());
+        Ok(())
+    })?;
+    println!("log syncs meanwhile: {syncs:.1?}");
     Ok(())
 }
 
