@@ -6,6 +6,7 @@ use roost_core::ids::NodeId;
 use roost_core::owner::RESERVATION_LIFETIME;
 
 use crate::dice::{Dice, ms, secs, us};
+use crate::thin_quorums::{SMALL_METROS, clean_stops, stand_ins};
 use crate::{Cue, Flood, Nemesis, Seed, Sim, Tally, Traffic, metros};
 
 /// The sites in each metro, and the nodes in each site. Small worlds meet the most faults for the
@@ -44,6 +45,10 @@ pub fn run_seed(seed: Seed) -> Tally {
         (flood, world)
     } else if dice.chance(0.06) {
         (browse, dice.pick(&FAR_WORLDS))
+    } else if dice.chance(0.05) {
+        (|sim, traffic| storm_after(stand_ins, sim, traffic), dice.pick(&SMALL_METROS))
+    } else if dice.chance(0.05) {
+        (|sim, traffic| storm_after(clean_stops, sim, traffic), world)
     } else {
         (|sim, mut traffic| storm(sim, &mut traffic), world)
     };
@@ -80,6 +85,12 @@ fn storm(sim: &mut Sim, traffic: &mut Traffic) {
     sim.run_for(secs(3)); // For slow turns to end.
     sim.demand_answers_but_from(&[]);
     traffic.run_for(sim, ms(500));
+}
+
+fn storm_after(story: fn(&mut Sim, &mut Traffic), sim: &mut Sim, mut traffic: Traffic) {
+    story(sim, &mut traffic);
+    sim.heal();
+    storm(sim, &mut traffic);
 }
 
 /// Most calls only look, so ids are reserved and follow their callers. A second storm comes as the

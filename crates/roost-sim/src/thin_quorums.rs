@@ -38,8 +38,8 @@ pub fn stand_ins(sim: &mut Sim, traffic: &mut Traffic) {
     traffic.mix.bulky = 0.0;
     traffic.run_for(sim, ms(500));
     let old_disks = copy_disks(sim);
-    let limits = Limits::default().scaled_down(sim.dice.pick(&[1, 512]));
-    let limits = Limits { bytes_per_second: sim.dice.pick(&[2 << 10, 1 << 20]), ..limits };
+    let bytes_per_second = sim.dice.pick(&[2 << 10, 64 << 10]);
+    let limits = Limits { bytes_per_second, ..Limits::default().scaled_down(512) };
     let mut nemesis = Nemesis::random(sim);
 
     let sites = [0, 1].map(|_| sim.dice.usize(..3)).map(|site| sim.map.sites[site].nodes.clone());

@@ -86,7 +86,9 @@ impl Replica {
             leadership.substitution(cx, current),
             self.plan(cx, host, leadership, overdue),
         ) {
-            (Some(Substitution { stand_in, missed }), _) if is_fit(missed) => {
+            (Some(Substitution { stand_in, missed }), _)
+                if leadership.has_returned(missed, cx.now.instant, log) =>
+            {
                 Plan::Swap { incoming: missed, outgoing: stand_in }
             }
             // Only the loss of a copy is worth dropping a member that may return without needing one.
@@ -124,12 +126,19 @@ impl Replica {
             return Plan::Wait; // Our map is older than the log.
         }
         let has_failed = |voter| has_failed(map, overdue, voter);
+        // It returns by another rule, and must not keep other repairs undecided meanwhile.
+        let missed =
+            leadership.substitution(cx, self.ledger.log().membership()).map(|it| it.missed);
         let mut reach = |node| {
             let site = map.node(node).site;
             let is_allowed = leadership.confined_to.as_ref().is_none_or(|it| it.contains(&site));
             if voters.contains(&node) {
                 if has_failed(node) { Reach::Down } else { Reach::Up }
-            } else if node == cx.me || !is_allowed || !roster::is_active(map, node) {
+            } else if node == cx.me
+                || missed == Some(node)
+                || !is_allowed
+                || !roster::is_active(map, node)
+            {
                 Reach::Down
             } else {
                 host.peers.reach(now, &mut host.outbox, node)

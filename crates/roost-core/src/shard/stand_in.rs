@@ -17,6 +17,7 @@ use super::Shards;
 use super::host::Host;
 use super::leadership::Leadership;
 use super::ledger::{Holding, Ledger};
+use super::log::Log;
 use super::membership::{Membership, QUORUM};
 use super::progress::Progress;
 use super::replica::{Replica, Role};
@@ -141,6 +142,11 @@ impl Leadership {
         choices.into_iter().min_by_key(|it| (is_new(it.stand_in), commit_rtt(Some(it.missed))))
     }
 
+    /// Whether the member that made way for a stand-in could take its place again.
+    pub fn has_returned(&self, missed: NodeId, now: Instant, log: &Log) -> bool {
+        self.follower(missed).is_some_and(|it| it.is_fit(now, log) && !is_missed(it, now))
+    }
+
     /// The next step towards a substitution, if it is ready for one.
     pub fn substitute(
         &self,
@@ -178,14 +184,19 @@ impl Replica {
             !it.is_silent(now) && (it.latest.is_none() || it.holding == Holding::Whole)
         };
         let has_copies = leadership.has_whole_quorum(ledger, may_be_whole);
-        let substitution = leadership.substitution(cx, ledger.log().membership());
+        let membership = ledger.log().membership();
+        let substitution = leadership.substitution(cx, membership);
         let brief = substitution.filter(|it| has_copies && !failed.contains(&it.missed));
         for follower in &mut leadership.followers {
             follower.is_wanted_as_stand_in = wanted == Some(follower.node);
             // One that has restarted is confirmed only once it is whole.
             let is_brief =
                 follower.confirmed && brief.is_some_and(|it| it.stand_in == follower.node);
+            // A learner that is no longer wanted is dropped as soon as the membership is settled.
+            let stays = membership.voters.contains(&follower.node)
+                || (ledger.is_settled() && membership.learner == Some(follower.node));
             follower.needs_rows = follower.holding == Holding::LogOnly
+                && stays
                 && !follower.is_wanted_as_stand_in
                 && !is_brief;
         }

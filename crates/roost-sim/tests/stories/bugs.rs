@@ -4,13 +4,15 @@
 
 use roost_core::bugs::Bug;
 use roost_core::ids::NodeId;
-use roost_sim::{Ask, Call, Class, Cue, Object, Sim, ms, run_restore, run_seed, run_seeds, secs};
+use roost_sim::{
+    Ask, Call, Class, Cue, Object, Sim, Tally, ms, run_restore, run_seed, run_seeds, secs,
+};
 
 use crate::{cluster_with_register, get, put};
 
 /// The story gets a cluster, a register that holds 1, and the register's owner.
 #[track_caller]
-fn catches(bug: Bug, complaint: &str, story: fn(&mut Sim, &Object, NodeId)) {
+pub fn catches(bug: Bug, complaint: &str, story: fn(&mut Sim, &Object, NodeId)) {
     let failures_with = |bug: Option<Bug>| {
         let tell = |_| {
             let (mut sim, register, owner) = cluster_with_register();
@@ -22,6 +24,18 @@ fn catches(bug: Bug, complaint: &str, story: fn(&mut Sim, &Object, NodeId)) {
     };
     assert_eq!(failures_with(None), []);
     let failures = failures_with(Some(bug));
+    assert!(failures.iter().any(|(_, why)| why.contains(complaint)), "{failures:?}");
+}
+
+/// For a story that makes its own cluster.
+#[track_caller]
+pub fn assert_caught(bug: Bug, complaint: &str, story: fn()) {
+    let tell = |_| {
+        bug.plant();
+        story();
+        Tally::default()
+    };
+    let failures = run_seeds(0..1, 1, 1, tell).failures;
     assert!(failures.iter().any(|(_, why)| why.contains(complaint)), "{failures:?}");
 }
 

@@ -3,6 +3,7 @@
 mod backups;
 mod bad_disks;
 mod bugs;
+mod clean_stops;
 mod cold_objects;
 mod decoders;
 mod demand;
@@ -30,6 +31,7 @@ mod routing;
 mod seeds;
 mod shortcuts;
 mod snapshots;
+mod stand_ins;
 mod stopped_clocks;
 mod upgrades;
 mod watches;
