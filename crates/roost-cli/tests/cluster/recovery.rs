@@ -102,6 +102,18 @@ async fn with_the_owner_down_an_old_and_an_empty_disk_give_no_old_answer() {
 }
 
 #[tokio::test]
+async fn a_dead_site_and_two_clean_restarts_need_no_operator() {
+    let mut cluster = Cluster::dev().await;
+    pin_register(&cluster).await;
+    cluster.kill(&NYC[4..]).await;
+    put(&cluster.client("nyc1-0"), ID, 2).await;
+    cluster.end(&NYC[..2], Signal::TERM).await;
+    cluster.start(&NYC[..2]);
+    assert_eq!(get(&cluster.client("nyc3-0")).await.unwrap(), 2);
+    cluster.until_healthy(&NYC[..4]).await;
+}
+
+#[tokio::test]
 async fn status_names_the_command_that_ends_the_wait_for_nodes_that_never_return() {
     let mut cluster = Cluster::dev().await;
     pin_register(&cluster).await;
