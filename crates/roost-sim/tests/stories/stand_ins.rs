@@ -193,15 +193,15 @@ fn a_stand_in_is_not_counted_as_a_copy_and_its_node_stays_healthy() {
 fn the_next_two_losses() {
     let mut metro = Metro::thinned();
     let [anchor, _, third, fourth, far] = metro.members;
-    metro.sim.isolate(&[far]);
+    metro.sim.crash(far);
     assert!(metro.put() < NEAR);
     metro.sim.run_for(ms(200));
     for lost in [third, fourth] {
         metro.sim.destroy(lost);
         metro.sim.declare_lost(lost);
     }
-    metro.sim.mend_links();
-    metro.sim.start(anchor);
+    metro.sim.run_for(secs(3)); // Relays still carry what the leader sent.
+    [anchor, far].into_iter().for_each(|id| metro.sim.start(id));
     metro.sim.run_for(secs(10));
     assert_eq!(get(&mut metro.sim, far, &metro.register), holds(metro.value), "it is lost");
     metro.finish();
