@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use roost_node::config::NodeFolder;
+use roost_node::log_queue;
 use roost_sdk::App;
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use tracing_subscriber::filter::LevelFilter;
@@ -40,12 +41,13 @@ pub fn run(args: Args, app: App) -> Result<()> {
         set_parent_process_death_signal(Some(Signal::KILL))?;
         ensure!(getppid() == Pid::from_raw(parent), "the parent process has already ended");
     }
-    // A log that nobody reads any more must not stop the node.
-    let log = tracing_subscriber::fmt().with_writer(std::io::stderr).log_internal_errors(false);
+    let log = tracing_subscriber::fmt().with_writer(log_queue::writer).log_internal_errors(false);
     let log = log.with_max_level(args.log_level);
     match args.log_format {
         LogFormat::Text => log.init(),
         LogFormat::Json => log.json().flatten_event(true).init(),
     }
-    roost_node::run(NodeFolder::open(&args.dir)?, app)
+    let ran = NodeFolder::open(&args.dir).and_then(|folder| roost_node::run(folder, app));
+    log_queue::flush();
+    ran
 }

@@ -2,7 +2,8 @@
 //!
 //! One thread, the driver, runs the core and its links in batches. It serves clients too while it
 //! has the time, and workers do when it has not. Other threads only sync the disk, write
-//! checkpoints, run the tenant's async code, and watch for a handler that hangs.
+//! checkpoints, read and write other files and standard error, run the tenant's async code,
+//! and watch for a handler that hangs.
 
 pub mod admin;
 mod build;
@@ -10,9 +11,11 @@ mod clock;
 pub mod config;
 pub mod disk;
 mod driver;
+mod file_work;
 mod handle;
 mod http;
 mod link;
+pub mod log_queue;
 mod metrics;
 mod net;
 mod renewal;

@@ -5,7 +5,6 @@
 use std::time::Duration;
 
 use tokio::signal::unix::Signal;
-use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
 use crate::Handle;
@@ -17,10 +16,7 @@ pub async fn follow_https_files(node: Handle, mut hangups: Signal) {
     let mut last_trouble = None;
     while node.folder().settings.https.is_some() {
         let _ = timeout(READ_EVERY, hangups.recv()).await;
-        let node = node.clone();
-        let Ok(reloaded) = spawn_blocking(move || node.folder().reload_https()).await else {
-            return; // The node is stopping.
-        };
+        let reloaded = node.with_files(|node| node.folder().reload_https()).await;
         let trouble = reloaded.err().map(|error| format!("{error:#}"));
         if let Some(why) = trouble.as_ref().filter(|_| trouble != last_trouble) {
             tracing::warn!(why, "keeping the HTTPS certificate, since its files are unusable");

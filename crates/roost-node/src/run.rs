@@ -26,6 +26,10 @@ const TASKS_PER_ROUND: u32 = 256;
 const STOP_LIMIT: Duration = Duration::from_secs(1);
 const STOP_POLL: Duration = Duration::from_millis(5);
 
+/// For names to resolve, files and exports. They are started as needed, and there are enough that
+/// a few lookups which hang leave the rest theirs.
+const BLOCKING_THREADS: usize = 16;
+
 /// Runs a node until SIGTERM or SIGINT, or until the cluster refuses its build. A panic in the core
 /// ends the process.
 pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
@@ -33,7 +37,7 @@ pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .event_interval(TASKS_PER_ROUND)
-        .max_blocking_threads(2)
+        .max_blocking_threads(BLOCKING_THREADS)
         .build()?;
     let build = Arc::new(Build::open(&folder, &app)?);
     let driver = {

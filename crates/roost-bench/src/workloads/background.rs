@@ -27,8 +27,8 @@ pub struct MassLapse {
     /// The halls that they are spread over, all in one site
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     halls: u32,
-    /// When they all lapse. They are made before that, at an even pace
-    #[arg(long, value_name = "SECOND", default_value_t = 10)]
+    /// When they all lapse. They are made before that, at an even pace. Give `--seconds 80`
+    #[arg(long, value_name = "SECOND", default_value_t = 40)]
     at: u32,
 }
 

@@ -33,17 +33,17 @@ pub enum Job {
     Alarms,
     /// Forgetting old attempts and idle instances.
     Eviction,
-    /// A leader's walks: for wrong clocks, failed work and held mail.
+    /// A leader's walks: for wrong clocks, failed work, held mail and slots that belong elsewhere.
     Reviews,
-    /// Pages of a backup that is being restored.
-    Imports,
+    /// Pages of an export or an import.
+    Backups,
     /// Pages for repair, moves and read replicas. They are charged by [`Limits::bytes_per_second`].
     Copies,
 }
 
 impl Job {
     const ALL: [Self; 5] =
-        [Self::Alarms, Self::Eviction, Self::Reviews, Self::Imports, Self::Copies];
+        [Self::Alarms, Self::Eviction, Self::Reviews, Self::Backups, Self::Copies];
 
     /// How much unused budget it keeps. A page is charged for the network too, which takes several
     /// times as long as reading it.
@@ -133,7 +133,7 @@ mod tests {
     #[test]
     fn one_jobs_debt_keeps_no_other_waiting() {
         let mut scheduler = Scheduler::default();
-        scheduler.charge(Job::Imports, START, Duration::from_secs(1));
-        assert!(!scheduler.allows(Job::Imports, START) && scheduler.allows(Job::Alarms, START));
+        scheduler.charge(Job::Backups, START, Duration::from_secs(1));
+        assert!(!scheduler.allows(Job::Backups, START) && scheduler.allows(Job::Alarms, START));
     }
 }

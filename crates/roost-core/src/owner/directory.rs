@@ -15,6 +15,7 @@ use super::layout::{Edit, HEADER_ROW, SLOT_TRAFFIC, Typed, VERSION_FLOOR, slot_s
 use super::letters::Record;
 use super::object::{Life, Object};
 use super::tenure::Owner;
+use crate::background::{Job, ROW_COST};
 use crate::cluster::{ClusterMap, Slot};
 use crate::ids::{ChannelSeq, LogIndex, MoveNumber, ObjectKey, ShardId, Version};
 use crate::request::{Location, Via};
@@ -294,7 +295,7 @@ impl Owner<'_> {
 
     pub fn send_stray_slot(&mut self) {
         let now = self.cx.now.instant;
-        if now < self.tenure.stray_slots.next_at {
+        if now < self.tenure.stray_slots.next_at || !self.cx.pacer.allows(Job::Reviews, now) {
             return;
         }
         let Some((slot, probe)) = self.tenure.stray_slots.queue.pop_first() else { return };
@@ -317,6 +318,8 @@ impl Owner<'_> {
     fn send_slot(&mut self, slot: Slot, space: &Space, target: ShardId) {
         let Ok(floor) = self.floor(slot) else { return };
         let entries = self.log.space(space).under(b"", Some(HEADER_ROW), MAX_ENTRIES_MOVED + 1);
+        let passed = entries.len() + self.tenure.objects.len();
+        self.cx.pacer.charge(Job::Reviews, self.cx.now.instant, ROW_COST * passed as u32);
         // An unborn instance rests on this shard's right to bear it.
         let is_unborn_here =
             |object: &Object| object.life == Life::Unborn && Slot::of(&object.key) == slot;

@@ -25,7 +25,7 @@ impl Queue {
         match self {
             Self::Foreground => None,
             Self::Alarms => Some(Job::Alarms),
-            Self::Imports => Some(Job::Imports),
+            Self::Imports => Some(Job::Backups),
         }
     }
 }

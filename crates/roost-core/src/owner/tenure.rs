@@ -138,7 +138,7 @@ impl Tenure {
         let reviews = [self.survey.wake_at(), self.held_mail.wake_at(), self.failed.wake_at()];
         let background = [
             (Job::Alarms, queued(Queue::Alarms).or(alarm)),
-            (Job::Imports, queued(Queue::Imports)),
+            (Job::Backups, queued(Queue::Imports)),
             (Job::Reviews, reviews.into_iter().flatten().min()),
         ];
         let background =

@@ -102,11 +102,14 @@ pub(super) async fn list(node: &Handle, query: ListQuery) -> Result<Listing, Pro
         view.ok_or_else(|| Problem::new(503, "not_leader", "another node leads the shard"))?;
     let (after, limit) = (after.as_ref().map(Name::key).transpose()?, limit.min(MAX_LISTED));
     let names = if failing { objects_with_failed_work } else { registered };
-    let keys = names(&view, after.as_ref(), limit);
+    // The rows may be on disk, and the node's own thread has requests to serve.
+    let read = move || (names(&view, after.as_ref(), limit), SlotTraffic::of(&view));
+    let read = tokio::task::spawn_blocking(read).await;
+    let (keys, traffic) = read.map_err(|why| Problem::new(500, "bad_listing", why))?;
     Ok(Listing {
         objects: keys.iter().filter(|key| key.tenant() != SYSTEM_TENANT).map(Name::from).collect(),
         next: keys.last().filter(|_| keys.len() == limit).map(Name::from),
-        traffic: SlotTraffic::of(&view),
+        traffic,
     })
 }
 

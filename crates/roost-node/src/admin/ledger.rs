@@ -84,7 +84,8 @@ pub async fn refresh(node: &Handle) -> Result<(), Problem> {
     let texts: Vec<String> = call(node, Operation::Read, "since", json!({"after": after})).await?;
     let amendments = texts.iter().map(|text| serde_json::from_str(text)).collect::<Result<_, _>>();
     let amendments = amendments.map_err(|error| Problem::new(500, "newer_release", error))?;
-    let revised = node.folder().revise(|charter| charter.extend(after, amendments));
+    let revised =
+        node.with_files(move |node| node.folder().revise(|it| it.extend(after, amendments))).await;
     revised.map_err(|error| Problem::new(500, "charter_unchanged", format!("{error:#}")))
 }
 

@@ -107,16 +107,20 @@ pub(crate) async fn serve(
             json(&propose(node, parse(body)?).await?)
         }
         "/v1/admin/news" if methods.take(Method::PUT) => {
-            json(&folder.learn(body).map_err(unusable("bad_news"))?)
+            let news = body.clone();
+            let learned = node.with_files(move |node| node.folder().learn(&news)).await;
+            json(&learned.map_err(unusable("bad_news"))?)
         }
         "/v1/admin/drain" if methods.take(Method::PUT) => json(&drains::begin(node, parse(body)?)),
         "/v1/admin/drain" if methods.take(Method::DELETE) => {
             json(&drains::take_back(node, parse(body)?))
         }
-        "/v1/admin/leave" if methods.take(Method::PUT) => json(&leave(node)?),
+        "/v1/admin/leave" if methods.take(Method::PUT) => json(&node.with_files(leave).await?),
         "/v1/admin/certificate" if methods.take(Method::GET) => json(&folder.certificate()),
         "/v1/admin/certificate" if methods.take(Method::PUT) => {
-            json(&folder.replace_certificate(parse(body)?).map_err(unusable("bad_certificate"))?)
+            let pem = parse(body)?;
+            let replaced = node.with_files(|node| node.folder().replace_certificate(pem)).await;
+            json(&replaced.map_err(unusable("bad_certificate"))?)
         }
         "/v1/admin/invitations" if methods.take(Method::PUT) => {
             let Invitation { id, sealed } = parse(body)?;

@@ -48,7 +48,7 @@ pub async fn enlist(node: Handle) {
 
 async fn submit_build(node: &Handle) -> Result<(), Misfit> {
     let (build, mut charters) = (&node.shared().build, node.folder().charters());
-    while !build.review(node.folder()) {
+    while !node.with_files(|node| node.shared().build.review(node.folder())).await {
         let attempt = async {
             if !propose(node, Amendment::RecordBuild(build.manifest.clone())).await {
                 sleep(Duration::from_millis(fastrand::u64(50..500))).await;

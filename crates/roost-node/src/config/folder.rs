@@ -21,8 +21,10 @@ pub struct NodeFolder {
     pub me: NodeId,
     path: PathBuf,
     charter: watch::Sender<Arc<Charter>>,
-    /// Also held while the charter changes, so that changes take turns.
+    /// Never held while a file is read or written, since every new connection needs it.
     credentials: Mutex<Credentials>,
+    /// Held while the charter or the credentials change, so that changes take turns.
+    changing: Mutex<()>,
     _lock: File,
 }
 
@@ -56,6 +58,7 @@ impl NodeFolder {
             path,
             charter: watch::Sender::new(charter.into()),
             credentials: credentials.into(),
+            changing: Mutex::default(),
             _lock: lock,
         })
     }
@@ -93,6 +96,7 @@ impl NodeFolder {
     /// Takes up the files of `[https]` if they have changed. On any error the old ones stay in use.
     pub fn reload_https(&self) -> Result<()> {
         let public = self.settings.https.as_ref().map(read_public).transpose()?;
+        let _turn = self.changing.lock();
         let mut credentials = self.credentials.lock();
         if public != credentials.public {
             let Credentials { identity, .. } = &*credentials;
@@ -118,7 +122,7 @@ impl NodeFolder {
 
     /// Changes the charter, or on any error leaves it as it was.
     pub fn revise(&self, change: impl FnOnce(&mut Charter) -> Result<()>) -> Result<()> {
-        let mut credentials = self.credentials.lock();
+        let _turn = self.changing.lock();
         let old = self.charter();
         let mut new = Charter::clone(&old);
         change(&mut new)?;
@@ -127,6 +131,7 @@ impl NodeFolder {
         }
         new.save(&self.path.join(CHARTER_FILE))?;
         if new.authorities != old.authorities {
+            let mut credentials = self.credentials.lock();
             let Credentials { identity, public, .. } = &*credentials;
             credentials.tls = configure(identity, public.as_ref(), &new, self.me)?;
         }
@@ -138,7 +143,7 @@ impl NodeFolder {
     /// Keeps the node from ever starting again. The running node is not told, so it can still
     /// finish its requests.
     pub fn close_for_good(&self) -> Result<()> {
-        let _turn = self.credentials.lock();
+        let _turn = self.changing.lock();
         let mut last = Charter::clone(&self.charter());
         last.declare_lost(self.me)?;
         last.save(&self.path.join(CHARTER_FILE))
@@ -146,12 +151,15 @@ impl NodeFolder {
 
     /// Takes a new certificate for the same key, if peers would accept it.
     pub fn replace_certificate(&self, certificate: String) -> Result<()> {
-        let mut credentials = self.credentials.lock();
-        let identity = Identity { certificate, key: credentials.identity.key.clone() };
-        let renewed =
-            Credentials::new(identity, credentials.public.clone(), &self.charter(), self.me)?;
+        let _turn = self.changing.lock();
+        let (key, public) = {
+            let credentials = self.credentials.lock();
+            (credentials.identity.key.clone(), credentials.public.clone())
+        };
+        let identity = Identity { certificate, key };
+        let renewed = Credentials::new(identity, public, &self.charter(), self.me)?;
         renewed.identity.save(&self.path, Self::IDENTITY)?;
-        *credentials = renewed;
+        *self.credentials.lock() = renewed;
         Ok(())
     }
 }

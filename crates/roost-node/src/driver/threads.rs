@@ -51,6 +51,7 @@ impl Engine {
     /// A core that has panicked may be in any state, so it must not answer or vote again.
     fn run_or_exit(&self) {
         if catch_unwind(AssertUnwindSafe(|| self.run())).is_err() {
+            crate::log_queue::flush();
             process::exit(PANICKED);
         }
     }

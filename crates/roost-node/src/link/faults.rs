@@ -158,7 +158,11 @@ pub async fn reload_faults_after_pauses(node: Handle) -> io::Result<()> {
     let mut resumed = signal(SignalKind::from_raw(Signal::CONT.as_raw()))?;
     let is_dev = node.folder().charter().mode == Mode::Dev;
     while resumed.recv().await.is_some() {
-        if is_dev { reload_from_folder(&node) } else { reload_from_neighbours(&node) }
+        if is_dev {
+            node.with_files(reload_from_folder).await
+        } else {
+            reload_from_neighbours(&node)
+        }
     }
     Ok(())
 }

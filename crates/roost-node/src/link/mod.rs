@@ -155,13 +155,7 @@ impl Links {
                     inputs.push(Input::Peer(peer, message));
                 }
             }
-            Frame::News(news) => {
-                if let Err(why) = self.node.folder().learn(&news) {
-                    tracing::warn!(%peer, %why, "cannot take up a peer's charter");
-                    tokio::spawn(learn_later(self.node.clone(), news));
-                }
-                self.follow_charter(inputs);
-            }
+            Frame::News(news) => drop(tokio::spawn(learn(self.node.clone(), peer, news))),
             Frame::Ping(sent) => link.send_control(&Frame::Pong(sent)),
             Frame::Pong(sent) => link.on_pong(clock::instant() - sent),
         }
@@ -323,15 +317,19 @@ impl Links {
 }
 
 /// A peer tells each piece of news once, so one that cannot be saved now must be kept.
-async fn learn_later(node: Handle, news: Bytes) {
+async fn learn(node: Handle, peer: NodeId, news: Bytes) {
     const FIRST_WAIT: Duration = Duration::from_millis(100);
     const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
     for wait in std::iter::successors(Some(FIRST_WAIT), |&wait| Some(LONGEST_WAIT.min(2 * wait))) {
-        tokio::time::sleep(wait).await;
-        if node.folder().learn(&news).is_ok() {
+        let news = news.clone();
+        let Err(why) = node.with_files(move |node| node.folder().learn(&news)).await else {
             return;
+        };
+        if wait == FIRST_WAIT {
+            tracing::warn!(%peer, %why, "cannot take up a peer's charter");
         }
+        tokio::time::sleep(wait).await;
     }
 }
 

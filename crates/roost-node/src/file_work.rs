@@ -1,0 +1,24 @@
+//! Keeps the node's own files, such as its charter, off the threads that serve.
+
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
+
+use crate::Handle;
+
+/// Callers take turns in order, so a disk that hangs keeps one thread and no more.
+static TURN: Mutex<()> = Mutex::const_new(());
+
+impl Handle {
+    /// Runs `work`, which may read, write and sync files, on a thread that serves nobody.
+    pub(crate) async fn with_files<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let (turn, node) = (TURN.lock().await, self.clone());
+        match spawn_blocking(move || (work(&node), turn).0).await {
+            Ok(result) => result,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Err(_) => std::future::pending().await, // The node is stopping.
+        }
+    }
+}
