@@ -12,10 +12,13 @@ use crate::world::Site;
 
 /// A link that turns slow this soon before a request, or after it, catches it unawares.
 const ONSET_SECONDS: f64 = 0.03;
+/// A request that is quicker than this, from a site with a slow link nearby, is blamed on that link
+/// before anything that could have sent it much further.
+const LONGEST_DETOUR_MS: f64 = 40.0;
 /// A move is blamed for requests that are answered this soon after it.
 const SETTLING: Micros = 20_000;
 
-/// Each is named only if none before it fits.
+/// Each is named only if none before it fits, but for [`LONGEST_DETOUR_MS`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
@@ -79,11 +82,21 @@ impl<'a> Causes<'a> {
             let mut ends = followers().filter(|_| sample.is_write()).chain([client]);
             ends.any(|end| slow_links.is_slow(second, end, owner))
         };
+        // Its shard may have been led from further off, or have changed its leader, for that reason.
+        let is_detoured = |second| {
+            let mut nearest = map.neighbours(client).iter().take(MEMBERS - 1).chain([&owner]);
+            sample.latency_ms() < LONGEST_DETOUR_MS
+                && nearest.any(|&other| slow_links.is_slow(second, client, other))
+        };
         let meanwhile = sample.due.saturating_sub(SETTLING)..=sample.operation.ended;
         let known = self.answered.get(&client).filter(|(since, _)| *since <= sample.due);
         match () {
             () if sample.version().is_none() => Cause::Unanswered,
             () if sample.latency_ms() - sample.send_delay_ms() < GOAL_MS => Cause::GeneratorLate,
+            () if is_detoured(second + ONSET_SECONDS) && !is_detoured(second - ONSET_SECONDS) => {
+                Cause::SlowLinkOnset
+            }
+            () if is_detoured(second) => Cause::SlowLink,
             () if sample.due < self.born => Cause::Unborn,
             () if handovers.iter().any(|it| meanwhile.contains(&it.seen)) => Cause::Move,
             () if path(&|end| map.relayed_ms(end, owner)) > HIGHEST_FAIR_FLOOR_MS => {

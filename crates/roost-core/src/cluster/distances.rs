@@ -23,7 +23,7 @@ const RELAYS: usize = 12;
 pub struct LinkReport {
     pub from: NodeId,
     pub to: NodeId,
-    /// By the best path that it has found. With `None` the link has healed.
+    /// By the best detour that it has found. With `None` the link has healed.
     pub rtt: Option<Duration>,
 }
 
@@ -74,12 +74,27 @@ impl Distances {
         }
         let is_slow = |end, relay| self.reported(end, relay).is_some();
         let is_hit = map.relay(a, b).is_some_and(|relay| is_slow(a, relay) || is_slow(b, relay));
-        let hop = |a, b| map.direct_rtt(a, b).max(self.reported(a, b).unwrap_or_default());
-        let round = || {
-            let relays = map.site(a).nearest.iter().take(RELAYS);
-            relays.map(|&relay| hop(a, relay) + hop(relay, b)).fold(hop(a, b), Duration::min)
-        };
-        self.reported(a, b).or_else(|| is_hit.then(round)).map_or(mapped, |rtt| rtt.max(mapped))
+        let reported = self.reported(a, b);
+        if reported.is_none() && !is_hit {
+            return mapped;
+        }
+        let relays = map.site(a).nearest.iter().take(RELAYS).filter(|&&relay| relay != b);
+        let ways = relays.map(|&relay| self.through(map, [a, b], relay));
+        let shortest = ways.chain(reported.is_none().then(|| map.direct_rtt(a, b))).min();
+        shortest.max(reported).map_or(mapped, |rtt| rtt.max(mapped))
+    }
+
+    /// Whether a slow link is gone round by a much longer way than this site seems to offer. Then one
+    /// of the site's own links is most likely slow too, and is yet to be reported.
+    pub fn doubts(&self, map: &ClusterMap, site: SiteId) -> bool {
+        let mut others = self.slow.iter().filter(|link| !link.sites.contains(&site));
+        others.any(|link| self.through(map, link.sites, site) * 2 < link.rtt)
+    }
+
+    fn through(&self, map: &ClusterMap, ends: [SiteId; 2], relay: SiteId) -> Duration {
+        let hop =
+            |end| map.direct_rtt(end, relay).max(self.reported(end, relay).unwrap_or_default());
+        ends.into_iter().map(hop).sum()
     }
 
     fn reported(&self, a: SiteId, b: SiteId) -> Option<Duration> {

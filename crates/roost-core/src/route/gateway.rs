@@ -246,7 +246,7 @@ impl Gateway {
         delivery.is_delayed = location.is_none() && post.is_delayed(cx, shard);
         let own_shards = &cx.map.site(cx.site()).shards;
         delivery.site_commits = cx.map.shard_site(shard) != cx.site()
-            && own_shards.iter().any(|&own| shards.holds_lease(own, cx.now.instant));
+            && own_shards.iter().any(|&own| shards.is_served(own, cx.now.instant));
         cx.post(Address::Shard(shard), Letter::Delivery(delivery));
         let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(shard));
         let patience = PATIENCE * (1 << errand.timeouts.min(2)) + 2 * round_trip;

@@ -336,8 +336,12 @@ impl Shards {
     /// Whether every shard that is anchored here can commit.
     pub fn anchored_serve(&self, cx: &Context) -> bool {
         let mut anchored = cx.map.shard_ids().filter(|&shard| cx.map.shard(shard).anchor == cx.me);
-        anchored
-            .all(|shard| self.replicas.get(&shard).is_some_and(|it| it.is_served(cx.now.instant)))
+        anchored.all(|shard| self.is_served(shard, cx.now.instant))
+    }
+
+    /// Whether this node is a member of the shard, and its leader, here or elsewhere, can commit.
+    pub fn is_served(&self, shard: ShardId, now: Instant) -> bool {
+        self.replicas.get(&shard).is_some_and(|replica| replica.is_served(now))
     }
 
     /// Whether the node leads no shard, and is not about to.

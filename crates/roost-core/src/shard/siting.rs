@@ -101,7 +101,8 @@ impl Siting {
             return Some(here);
         }
         let cost = |site| late(site) + if site == here { 0.0 } else { MARGIN };
-        let costs = members.iter().map(|&site| (cost(site), site));
+        let trusted = members.iter().filter(|&&it| it == here || !cx.distances.doubts(&cx.map, it));
+        let costs = trusted.map(|&site| (cost(site), site));
         costs.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, site)| site)
     }
 

@@ -352,7 +352,7 @@ impl Links {
     fn flush_link(&mut self, cx: &mut Context, peer: NodeId, is_network_full: bool) {
         let entry = self.links.get_mut(&peer).expect("only links are touched");
         let PathSelector { table, path, .. } = entry.link.selector;
-        self.reporter.note(cx.now.instant, peer, entry.link.slow_rtt(cx), table.tolerance(cx));
+        self.reporter.note(cx.now.instant, peer, entry.link.slow_rtt(cx));
         // A detour is late enough as it is.
         let is_paced = path == Path::Direct || !is_network_full && path == table.planned(cx);
         // A paused link's parcel stays open, so that round trips do not count the pause.

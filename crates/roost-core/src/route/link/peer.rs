@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use super::backlog::Backlog;
 use super::budget::{HedgeBudget, RACE_COST};
-use super::congestion::HARMLESS;
 use super::packet::{Ack, Body, Epoch, Intent, Parcel, Path, RouteMessage, Urgency};
 use super::receipts::Receipts;
 use super::rtt::RttEstimator;
@@ -188,12 +187,12 @@ impl Link {
             && first.due.max(self.last_acked.1) + SUSPICION + network <= cx.now.instant
     }
 
-    /// Its round trip, if it is a short link that is surely slower than the map says.
+    /// The round trip of its detour, if it is a short link whose planned path is surely slow. It is
+    /// the map's, since what is measured has queues in it that no other leader would be spared.
     pub fn slow_rtt(&self, cx: &Context) -> Option<Duration> {
         let PathSelector { table, path, is_planned_slow, .. } = self.selector;
-        let delay = self.rtt.path_delay();
-        let is_slow = is_planned_slow && path != table.planned(cx) || delay > HARMLESS;
-        (is_slow && self.is_worth_checking(cx)).then(|| table.rtt(cx, path) + delay)
+        let is_slow = is_planned_slow && path != table.planned(cx);
+        (is_slow && self.is_worth_checking(cx)).then(|| table.rtt(cx, path))
     }
 
     /// Behind a full network every link looks slow.
@@ -306,7 +305,7 @@ impl Link {
             }
         }
         if is_due(self.rematch_at(cx)) {
-            match shared.budget.allows_probe(now) {
+            match shared.budget.allows_hedge(now) {
                 true => self.nudge(now),
                 false => self.selector.postpone_probe(now + RACE_COST),
             }

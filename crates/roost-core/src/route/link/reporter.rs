@@ -23,18 +23,15 @@ struct Report {
 }
 
 impl Reporter {
-    /// With `None`, the link is not slow. A round trip within `tolerance` of the last is no news.
-    pub fn note(&mut self, now: Instant, peer: NodeId, rtt: Option<Duration>, tolerance: Duration) {
-        let is_news = match (self.links.get(&peer).and_then(|report| report.rtt), rtt) {
-            (Some(told), Some(rtt)) => told.abs_diff(rtt) > tolerance,
-            (told, rtt) => told != rtt,
-        };
-        if is_news {
+    /// With `None`, the link is not slow.
+    pub fn note(&mut self, now: Instant, peer: NodeId, rtt: Option<Duration>) {
+        if self.links.get(&peer).and_then(|report| report.rtt) != rtt {
             self.links.insert(peer, Report { rtt, due: now });
         }
     }
 
-    /// Posts the reports that are due. A link's own peer gets one too, and that is its next probe.
+    /// Posts the reports that are due. Each tests the link that it takes, since a site's links
+    /// are often slow together. The one for the slow link's own peer is that link's next probe.
     pub fn tick(&mut self, cx: &mut Context, budget: &mut HedgeBudget) {
         let now = cx.now.instant;
         self.links.retain(|&to, Report { rtt, due }| {
@@ -42,7 +39,7 @@ impl Reporter {
                 return true;
             }
             // A queue that is just beginning looks like many slow links.
-            if !budget.allows_probe(now) {
+            if !budget.allows_hedge(now) {
                 *due = now + RACE_COST;
                 return true;
             }
