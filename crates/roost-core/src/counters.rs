@@ -69,6 +69,8 @@ counters! {
     pub relayed: u64,
     /// Snapshot reads that this node answered itself.
     pub snapshot_reads_local: u64,
+    /// Snapshot reads that another node of the region answered for this one.
+    pub snapshot_reads_regional: u64,
     /// Snapshot reads that this node sent on to the owner.
     pub snapshot_reads_forwarded: u64,
 }

@@ -205,6 +205,7 @@ impl Node {
         while let Some((to, letter)) = router.next_local_letter(cx, shards) {
             match (to, letter) {
                 (Address::Shard(shard), Letter::Delivery(delivery)) => {
+                    snapshots.on_delivery(cx, shards, shard, &delivery);
                     owners.on_delivery(cx, shards, shard, delivery);
                 }
                 (Address::Shard(shard), Letter::Shard(letter)) => {
@@ -221,7 +222,9 @@ impl Node {
                 (_, Letter::Link(report)) => {
                     cx.distances.on_report(&cx.map, cx.now.instant, report)
                 }
-                (to, Letter::Snapshot(letter)) => snapshots.on_letter(cx, shards, to, letter),
+                (to, Letter::Snapshot(letter)) => {
+                    snapshots.on_letter(cx, shards, router, to, letter)
+                }
                 (Address::Node(_), Letter::Delivery(_) | Letter::Shard(_)) => {}
             }
         }

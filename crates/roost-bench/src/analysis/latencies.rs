@@ -15,6 +15,7 @@ pub struct Summary {
     pub count: u64,
     pub mean_ms: f64,
     pub p50_ms: f64,
+    pub p90_ms: f64,
     pub p99_ms: f64,
     pub p999_ms: f64,
     pub max_ms: f64,
@@ -61,6 +62,7 @@ impl Latencies {
                 self.micros.mean().round() / 1e3
             },
             p50_ms: self.quantile_ms(0.5),
+            p90_ms: self.quantile_ms(0.9),
             p99_ms: self.quantile_ms(0.99),
             p999_ms: self.quantile_ms(0.999),
             max_ms: self.quantile_ms(1.0),

@@ -20,8 +20,8 @@ impl Figures {
         let Figures { latency, near_writes_by_class, groups, .. } = self;
         writeln!(
             f,
-            "\n{:36}{:>10}{:>9}{:>9}{:>9}{:>9}",
-            "ms", "count", "p50", "p99", "p99.9", "max"
+            "\n{:36}{:>10}{:>9}{:>9}{:>9}{:>9}{:>9}",
+            "ms", "count", "p50", "p90", "p99", "p99.9", "max"
         )?;
         for (kind, summary) in latency {
             row(f, &words(kind)?, summary)?;
@@ -83,8 +83,11 @@ fn words(variant: &impl Serialize) -> Result<String, fmt::Error> {
 fn row(f: &mut Formatter<'_>, name: &str, summary: &Summary) -> fmt::Result {
     match summary {
         Summary { count: 0, .. } => Ok(()),
-        Summary { count, p50_ms, p99_ms, p999_ms, max_ms, .. } => {
-            writeln!(f, "{name:36}{count:10}{p50_ms:9.2}{p99_ms:9.2}{p999_ms:9.2}{max_ms:9.2}")
+        Summary { count, p50_ms, p90_ms, p99_ms, p999_ms, max_ms, .. } => {
+            writeln!(
+                f,
+                "{name:36}{count:10}{p50_ms:9.2}{p90_ms:9.2}{p99_ms:9.2}{p999_ms:9.2}{max_ms:9.2}"
+            )
         }
     }
 }

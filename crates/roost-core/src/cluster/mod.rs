@@ -5,6 +5,7 @@ mod map;
 mod membership;
 mod noise;
 mod paths;
+mod regions;
 mod slot;
 #[cfg(test)]
 mod tests;
@@ -14,5 +15,6 @@ pub use distances::{Distances, LinkReport, REPORT_EVERY};
 pub use map::{ClusterMap, MEMBERS, NodeInfo, NodeState, ShardInfo, SiteInfo};
 pub use membership::{MapChange, MembershipError};
 pub use noise::Noise;
+pub use regions::Regions;
 pub use slot::Slot;
 pub use topology::{Topology, TopologyError, TopologySite};

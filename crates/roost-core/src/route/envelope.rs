@@ -76,6 +76,7 @@ impl Envelope {
     pub fn is_question(&self) -> bool {
         matches!(self.to, Address::Shard(_))
             || matches!(self.content, Content::Note(Note::WhoLeads { .. }))
+            || matches!(&self.content, Content::Letter(Letter::Snapshot(it)) if it.is_question())
     }
 
     /// Whether it is only a shortcut, which is not worth an acknowledgement.

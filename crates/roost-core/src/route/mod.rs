@@ -185,6 +185,11 @@ impl Router {
         self.post.leading_site(cx, shards, shard)
     }
 
+    /// Whether the node is fit to be chosen where others would do as well.
+    pub fn is_responsive(&mut self, cx: &Context, node: NodeId) -> bool {
+        self.post.is_responsive(cx, node)
+    }
+
     /// The links that have lately carried letters, by peer.
     pub fn link_health(&self, cx: &Context) -> Vec<LinkHealth> {
         self.post.link_health(cx)

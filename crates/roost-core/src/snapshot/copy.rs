@@ -3,6 +3,7 @@
 //! A copy fills page by page while steps keep it current, so every row that it holds is as of its
 //! version, and the object is never held still for it.
 
+use std::collections::VecDeque;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -10,6 +11,7 @@ use bytes::Bytes;
 
 use super::freshness::is_fresh;
 use super::letter::{Head, Position, Step, Update};
+use super::outline::{self, Chunk};
 use crate::context::Context;
 use crate::copier::Page;
 use crate::storage::MemoryStore;
@@ -17,13 +19,15 @@ use crate::time::Instant;
 
 /// Roughly what a row takes in memory, beyond its bytes.
 const ROW_OVERHEAD_BYTES: usize = 120;
+/// And what a copy does, with its subscription.
+const COPY_OVERHEAD_BYTES: usize = 1500;
 
 pub struct LocalCopy {
     pub head: Head,
     pub rows: Arc<MemoryStore>,
     /// Of the keys and values in `rows`.
     pub bytes: usize,
-    /// Rows from this key on may be missing.
+    /// Rows from this key on may be missing, or of an earlier version.
     unread: Option<Bytes>,
     pub fresh_until: Instant,
 }
@@ -34,8 +38,13 @@ impl LocalCopy {
         Self { head, rows, bytes, unread: Some(Bytes::new()), fresh_until }
     }
 
+    /// Starts to fill again at `head`. The rows stay, since pages may say that they are still right.
+    pub fn restart(&mut self, head: Head) {
+        (self.head, self.unread) = (head, Some(Bytes::new()));
+    }
+
     pub fn memory_bytes(&self) -> usize {
-        self.bytes + self.rows.0.len() * ROW_OVERHEAD_BYTES
+        self.bytes + self.rows.0.len() * ROW_OVERHEAD_BYTES + COPY_OVERHEAD_BYTES
     }
 
     pub fn is_whole(&self) -> bool {
@@ -46,8 +55,11 @@ impl LocalCopy {
         self.is_whole() && is_fresh(cx, self.fresh_until)
     }
 
-    pub fn position(&self) -> Position {
-        Position { version: self.head.version, unread: self.unread.clone(), held_bytes: self.bytes }
+    pub fn position(&self, with_outline: bool) -> Position {
+        let outline =
+            if with_outline { outline::of(&self.rows, self.bytes) } else { VecDeque::new() };
+        let (version, unread) = (self.head.version, self.unread.clone());
+        Position { version, unread, held_bytes: self.bytes, outline }
     }
 
     /// Returns whether the step was the next one.
@@ -68,26 +80,37 @@ impl LocalCopy {
 
     /// Takes the rest of an update, after its steps. Returns false if an earlier one went missing.
     pub fn catch_up(&mut self, cx: &Context, update: Update) -> bool {
-        let Update { head, unread, page, stamp, fresh_for, .. } = update;
+        let Update { head, unread, page, kept, proof, .. } = update;
         if self.head.version < head.version {
             return false;
         }
-        self.fresh_until = self.fresh_until.max(stamp.proves_until(cx, fresh_for));
+        self.fresh_until = self.fresh_until.max(proof.until(cx));
         let is_current = self.head.version == head.version;
         if is_current {
             self.head = head;
         }
         let Some(own) = &self.unread else { return true };
-        if unread.is_none_or(|expected| *own < expected) {
-            return false;
-        }
-        page.filter(|_| is_current).inspect(|page| self.take_page(page));
-        is_current
+        let Some(start) = unread.filter(|start| start <= own) else { return false };
+        is_current && page.is_none_or(|page| self.take_page(&start, &page, &kept))
     }
 
-    fn take_page(&mut self, page: &Page) {
+    /// Makes the page's span hold its rows, the kept chunks and nothing else. Returns false if a
+    /// chunk is not as the sender thought.
+    fn take_page(&mut self, start: &Bytes, page: &Page, kept: &[Chunk]) -> bool {
+        let from = |start: &Bytes| self.rows.0.range(start.clone()..);
+        let is_right = |chunk: &Chunk| {
+            chunk.matches(from(&chunk.start).take_while(|(key, _)| chunk.contains(key)))
+        };
+        if !kept.iter().all(is_right) {
+            return false;
+        }
+        let keys = from(start).map(|(key, _)| key);
+        let span = keys.take_while(|&key| page.next.as_ref().is_none_or(|next| key < next));
+        let doomed = span.filter(|key| !kept.iter().any(|chunk| chunk.contains(key)));
+        doomed.cloned().collect::<Vec<_>>().iter().for_each(|key| self.set(key, None));
         page.rows.iter().for_each(|(key, value)| self.set(key, Some(value)));
         self.unread = page.next.clone().and_then(|next| self.unread.take().max(Some(next)));
+        true
     }
 
     /// Copies the bytes, since a slice would keep its whole packet or log entry in memory.

@@ -6,23 +6,37 @@ use crate::collections::Map;
 use crate::ids::ObjectKey;
 use crate::time::Instant;
 
-/// This many forwarded reads within one window begin a subscription.
+/// After this many reads within one window, a node asks for the object by name.
 const READS_TO_SUBSCRIBE: u8 = 6;
 const WINDOW: Duration = Duration::from_secs(2);
 
 /// Rates are averaged over about this long.
 const SMOOTHING: Duration = Duration::from_secs(3);
-/// A subscription ends below this many reads a second.
+/// It stops asking below this many reads a second.
 const MIN_READ_RATE: f64 = 0.5;
 
 /// What each read a second pays for, and what being watched does.
 const BYTES_PER_READ_RATE: f64 = 256.0 * 1024.0;
 const BYTES_FOR_WATCHES: usize = 16 << 20;
 
+/// A shared object is copied up to this size, however little it is read.
+pub const SHARED_BYTES: usize = 1 << 20;
+
+/// The least time between two pushes of a busy object.
+pub const PUSH_EVERY: Duration = Duration::from_millis(50);
+/// A copy that is asked for by name gets a push for about this many reads.
+const READS_PER_PUSH: f64 = 2.0;
+
+/// How long after one push of a copy with this budget the next may come.
+pub fn push_interval(budget_bytes: usize) -> Duration {
+    let reads_per_second = (budget_bytes as f64 / BYTES_PER_READ_RATE).max(MIN_READ_RATE);
+    Duration::from_secs_f64(READS_PER_PUSH / reads_per_second).max(PUSH_EVERY)
+}
+
 /// A stream of changes costs as much as holding this many seconds of it.
 const CHANGE_SECONDS: f64 = 16.0;
 
-/// Counts the reads of objects that have no subscription.
+/// Counts the reads of objects that the node does not ask for by name.
 #[derive(Default)]
 pub struct Candidates {
     reads: Map<u64, u8>,

@@ -1,31 +1,22 @@
-//! The sending side of subscriptions to one object, at its shard's leader and at a relay alike.
-//!
-//! Updates are pushed, and nothing acknowledges them. A subscriber that misses one says so when it
-//! renews, and the feed goes back to where that subscriber stands.
+//! A holder's feed of one object to the nodes of its region that keep copies of their own.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use roost_sdk::runtime::Rows;
 
-use super::freshness::FRESH_FOR;
-use super::letter::{
-    Head, News, Position, Rank, SnapshotLetter, Stamp, Step, Subscribe, Update, may_hold,
-};
+use super::cursor::{Cursor, History};
+use super::freshness::Echo;
+use super::letter::{Head, News, SnapshotLetter, Step, Subscribe, may_hold};
 use crate::context::Context;
 use crate::copier::{Page, RoundRobin};
-use crate::ids::{NodeId, ObjectKey, SiteId, Version};
+use crate::ids::{NodeId, ObjectKey, SiteId};
 use crate::io::{Address, Letter};
 use crate::time::Instant;
 
 /// A subscription outlasts two lost renewals.
-pub const SUBSCRIPTION: Duration = Duration::from_millis(1500);
-
-/// A subscriber that is further behind than this starts afresh.
-const HISTORY_AGE: Duration = Duration::from_secs(3);
-const HISTORY_BYTES: usize = 4 << 20;
+const SUBSCRIPTION: Duration = Duration::from_millis(1500);
 
 /// What a feed has to give at the moment.
 pub enum Offer {
@@ -36,114 +27,67 @@ pub enum Offer {
 #[derive(Default)]
 pub struct Feed {
     subscribers: VecDeque<Subscriber>,
-    /// Without gaps, and ending at the version on offer.
-    history: VecDeque<(Instant, Arc<Step>)>,
-    history_bytes: usize,
+    /// Kept only while there are subscribers.
+    history: History,
 }
 
 struct Subscriber {
     node: NodeId,
     site: SiteId,
-    rank: Rank,
-    stamp: Stamp,
-    /// When `stamp` arrived.
-    heard_at: Instant,
-    budget_bytes: usize,
-    /// What it has if every update so far arrives.
-    position: Option<Position>,
+    echo: Echo,
+    cursor: Cursor,
 }
 
 impl Feed {
-    pub fn len(&self) -> usize {
-        self.subscribers.len()
-    }
-
     pub fn is_empty(&self) -> bool {
         self.subscribers.is_empty()
     }
 
-    pub fn feeds(&self, node: NodeId) -> bool {
-        self.subscribers.iter().any(|subscriber| subscriber.node == node)
-    }
-
-    /// The rank that its subscribers give this node.
-    pub fn rank(&self) -> Rank {
-        match self.subscribers.iter().map(|subscriber| subscriber.rank).max() {
-            None => Rank::Leaf,
-            Some(Rank::Leaf) => Rank::Relay,
-            Some(Rank::Relay | Rank::Hub) => Rank::Hub,
-        }
-    }
-
     pub fn budget_bytes(&self) -> usize {
-        self.subscribers.iter().map(|each| each.budget_bytes).fold(0, usize::saturating_add)
+        self.subscribers.iter().map(|it| it.cursor.budget_bytes).fold(0, usize::saturating_add)
     }
 
     pub fn expire(&mut self, now: Instant) {
-        self.subscribers.retain(|subscriber| now - subscriber.heard_at < SUBSCRIPTION);
-        self.trim_history(now);
+        self.subscribers.retain(|subscriber| now - subscriber.echo.heard_at < SUBSCRIPTION);
+        self.history.trim(now);
     }
 
-    pub fn record(&mut self, now: Instant, step: Arc<Step>) {
-        self.trim_history(now);
-        self.history_bytes += step.bytes;
-        self.history.push_back((now, step));
+    pub fn record(&mut self, now: Instant, step: &Arc<Step>) {
+        if self.is_empty() {
+            self.forget_history();
+        } else {
+            self.history.record(now, step.clone());
+        }
     }
 
     /// For when the version on offer changes other than by a step.
     pub fn forget_history(&mut self) {
-        (self.history, self.history_bytes) = Default::default();
-    }
-
-    fn trim_history(&mut self, now: Instant) {
-        while let Some((at, step)) = self.history.front()
-            && (now - *at > HISTORY_AGE || self.history_bytes > HISTORY_BYTES)
-        {
-            self.history_bytes -= step.bytes;
-            self.history.pop_front();
-        }
+        self.history = History::default();
     }
 
     /// Begins or renews a subscription, and answers it.
     pub fn subscribe(&mut self, cx: &mut Context, request: Subscribe, offer: &Offer) {
-        let Subscribe { object, from: node, rank, stamp, position, is_lost, budget_bytes, .. } =
-            request;
+        let Subscribe { from: node, stamp, item, .. } = request;
         let Some(site) = cx.map.find_node(node).map(|node| node.site) else { return };
         let known = self.subscribers.iter().position(|subscriber| subscriber.node == node);
         let known = known.and_then(|known| self.subscribers.remove(known));
-        let sent = known.filter(|known| !is_lost && known.stamp.start == stamp.start);
-        let position = sent.and_then(|known| known.position).or(position);
-        let heard_at = cx.now.instant;
-        self.subscribers.push_back(Subscriber {
-            node,
-            site,
-            rank,
-            stamp,
-            heard_at,
-            budget_bytes,
-            position,
-        });
-        self.send(cx, &object, offer, None, |subscriber| subscriber.node == node);
+        let sent = known.filter(|known| !item.is_lost && known.echo.stamp.start == stamp.start);
+        let position = sent.and_then(|known| known.cursor.position).or(item.position);
+        let cursor = Cursor { position, budget_bytes: item.budget_bytes.unwrap_or(0) };
+        let echo = Echo { stamp, heard_at: cx.now.instant };
+        self.subscribers.push_back(Subscriber { node, site, echo, cursor });
+        self.send(cx, &item.object, offer, None, |subscriber| subscriber.node == node);
     }
 
-    /// Tells of the offer, except to those who have its version.
+    /// Tells every subscriber of the offer.
     pub fn push(&mut self, cx: &mut Context, object: &ObjectKey, offer: &Offer) {
-        self.send(cx, object, offer, None, |subscriber| match (offer, &subscriber.position) {
-            (Offer::Rows { head, .. }, Some(position)) => position.version < head.version,
-            _ => true,
-        });
+        self.send(cx, object, offer, None, |_| true);
     }
 
-    /// Ends every subscription with this news.
-    pub fn dismiss(&mut self, cx: &mut Context, object: &ObjectKey, news: News) {
-        self.push(cx, object, &Offer::Only(news));
-        self.subscribers.clear();
-    }
-
-    /// Gets in line under `key`, if it has pages to send.
-    pub fn enlist<K: PartialEq + Clone>(&self, line: &mut RoundRobin<K>, key: &K) {
-        if self.subscribers.iter().any(|subscriber| subscriber.wanted_page().is_some()) {
-            line.enlist(key);
+    /// Gets in line, if it has pages to send.
+    pub fn enlist(&self, line: &mut RoundRobin<ObjectKey>, object: &ObjectKey) {
+        if self.subscribers.iter().any(|subscriber| subscriber.cursor.wanted_page().is_some()) {
+            line.enlist(object);
         }
     }
 
@@ -156,86 +100,41 @@ impl Feed {
         offer: &Offer,
     ) -> Option<usize> {
         let Offer::Rows { rows, .. } = offer else { return None };
-        self.push(cx, object, offer);
-        let mut wanted = self.subscribers.iter().map(Subscriber::wanted_page).enumerate();
+        let mut wanted = self.subscribers.iter().map(|it| it.cursor.wanted_page()).enumerate();
         let (turn, start) = wanted.find_map(|(turn, start)| Some((turn, start?.clone())))?;
         self.subscribers.rotate_left(turn + 1);
-        let wants_it = |subscriber: &Subscriber| subscriber.wanted_page() == Some(&start);
+        let wants_it = |subscriber: &Subscriber| subscriber.cursor.wanted_page() == Some(&start);
         let page = Arc::new(Page::read(&**rows, &start, cx.pacer.limits.page_bytes));
         let receivers = self.subscribers.iter().filter(|each| wants_it(each)).count();
-        self.send(cx, object, offer, Some(&page), wants_it);
+        self.send(cx, object, offer, Some((&start, &page)), wants_it);
         Some(page.cost + page.bytes * (receivers - 1))
     }
 
+    /// A page comes with the key at which it begins.
     fn send(
         &mut self,
         cx: &mut Context,
         object: &ObjectKey,
         offer: &Offer,
-        page: Option<&Arc<Page>>,
+        page: Option<(&[u8], &Arc<Page>)>,
         chosen: impl Fn(&Subscriber) -> bool,
     ) {
         for subscriber in self.subscribers.iter_mut().filter(|subscriber| chosen(subscriber)) {
+            let Subscriber { node, site, echo, cursor } = subscriber;
             let news = match offer {
                 Offer::Only(news) => news.clone(),
-                Offer::Rows { head, .. } if !may_hold(&head.confined_to, subscriber.site) => {
-                    subscriber.position = None;
+                Offer::Rows { head, .. } if !may_hold(&head.confined_to, *site) => {
+                    cursor.position = None;
                     News::Confined(head.confined_to.clone())
                 }
                 Offer::Rows { head, fresh_until, .. } => {
-                    let update = subscriber.advance(&self.history, head, *fresh_until, page);
-                    News::Rows(Box::new(update))
+                    cursor.advance(&self.history, head, echo.proof(*fresh_until), |wanted| {
+                        page.filter(|(start, _)| wanted == start).map(|(_, page)| page.clone())
+                    })
                 }
             };
-            tell(cx, subscriber.node, object, news);
+            let letter = SnapshotLetter::News { object: object.clone(), news };
+            cx.post(Address::Node(*node), Letter::Snapshot(letter));
         }
     }
-}
-
-pub fn tell(cx: &mut Context, node: NodeId, object: &ObjectKey, news: News) {
-    let letter = SnapshotLetter::News { object: object.clone(), from: cx.me, news };
-    cx.post(Address::Node(node), Letter::Snapshot(letter));
-}
-
-impl Subscriber {
-    fn wanted_page(&self) -> Option<&Bytes> {
-        let position = self.position.as_ref()?;
-        position.unread.as_ref().filter(|_| position.held_bytes < self.budget_bytes)
-    }
-
-    /// The update that brings it to `head`.
-    fn advance(
-        &mut self,
-        history: &VecDeque<(Instant, Arc<Step>)>,
-        head: &Head,
-        fresh_until: Instant,
-        page: Option<&Arc<Page>>,
-    ) -> Update {
-        let oldest = history.front().map_or(head.version, |(_, step)| step.from);
-        let afresh =
-            || Position { version: head.version, unread: Some(Bytes::new()), held_bytes: 0 };
-        self.position.take_if(|position| position.version < oldest);
-        let position = self.position.get_or_insert_with(afresh);
-        let steps = steps_after(history, position.version);
-        position.version = position.version.max(head.version);
-        let unread = position.unread.clone();
-        if let Some(page) = page {
-            position.unread = page.next.clone();
-            position.held_bytes = position.held_bytes.saturating_add(page.bytes);
-        }
-        let fresh_for = (fresh_until - self.heard_at).min(FRESH_FOR);
-        Update {
-            head: head.clone(),
-            steps,
-            unread,
-            page: page.cloned(),
-            stamp: self.stamp,
-            fresh_for,
-        }
-    }
-}
-
-fn steps_after(history: &VecDeque<(Instant, Arc<Step>)>, version: Version) -> Vec<Arc<Step>> {
-    let first = history.partition_point(|(_, step)| step.to <= version);
-    history.range(first..).map(|(_, step)| step.clone()).collect()
 }

@@ -4,11 +4,12 @@
 //! answers knows the newest committed state, so that state was the newest at some moment after the
 //! stamp. If a gateway may have seen a commit first, the proof is shorter by as long as that can
 //! have been so.
-//! A relay passes on only as much time as its own proof had left when the question came.
+//! An answer may come long after the question, and then counts the time between, less what two
+//! clocks may differ by. A holder passes on no more time than its own proof has.
 
 use std::time::Duration;
 
-use super::letter::Stamp;
+use super::letter::{Proof, Stamp};
 use crate::bugs::Bug;
 use crate::context::Context;
 use crate::ids::ShardId;
@@ -18,7 +19,7 @@ use crate::time::Instant;
 /// How long a proof lasts. On clocks that run 10% slow, that is still under two seconds.
 pub const FRESH_FOR: Duration = Duration::from_millis(1750);
 
-/// A proof must outlast three renewals, the leaf's, the relay's and the hub's, and their round trips.
+/// Of a follower's proof, and of a subscription to one object.
 const RENEW_EVERY: Duration = Duration::from_millis(400);
 
 /// How many moments of each period a node renews at.
@@ -28,10 +29,34 @@ impl Stamp {
     pub(super) fn now(cx: &Context) -> Self {
         Self { start: start(cx), at: cx.now.instant }
     }
+}
 
-    /// When a proof that echoes this stamp ends.
-    pub(super) fn proves_until(self, cx: &Context, fresh_for: Duration) -> Instant {
-        if self.start == start(cx) { self.at + fresh_for } else { Instant::default() }
+/// A stamp at the node that answers it.
+#[derive(Clone, Copy)]
+pub struct Echo {
+    pub stamp: Stamp,
+    pub heard_at: Instant,
+}
+
+impl Echo {
+    /// For a state that this node may serve until `fresh_until`.
+    pub fn proof(self, fresh_until: Instant) -> Proof {
+        let span = fresh_until - self.heard_at;
+        // The asker's clock may have counted a tenth less since the stamp.
+        let fresh_for = span - span.saturating_sub(FRESH_FOR) / 10;
+        Proof { stamp: self.stamp, fresh_for }
+    }
+}
+
+impl Proof {
+    /// When it ends, on the clock of the node whose stamp it echoes.
+    pub(super) fn until(self, cx: &Context) -> Instant {
+        let Stamp { start: stamped_by, at } = self.stamp;
+        let is_timed = cx.clock.paused_at().is_none_or(|paused| at > paused);
+        if stamped_by != start(cx) || !is_timed {
+            return Instant::default();
+        }
+        (at + self.fresh_for).min(cx.now.instant + FRESH_FOR)
     }
 }
 
@@ -53,10 +78,16 @@ pub fn unless_paused(cx: &Context, until: Instant) -> Instant {
 
 /// All that a node renews with one owner falls on one beat, and shares packets.
 pub fn next_renewal(cx: &Context, shard: ShardId, is_urgent: bool) -> Instant {
-    let beat = RENEW_EVERY.as_nanos() as u64 / if is_urgent { 2 } else { 1 };
-    // Nodes that started together must not all renew together, nor one node with all owners.
-    let owner = u64::from(cx.map.shard(shard).anchor.0);
-    let phase = (start(cx) % beat + owner * beat / PHASES) % beat;
+    let period = RENEW_EVERY / if is_urgent { 2 } else { 1 };
+    next_beat(cx, period, cx.map.shard(shard).anchor.0.into())
+}
+
+/// The next of this node's beats with that period. They fall in a few phases, and `peer` picks one,
+/// so that the work for one peer shares a packet and the work for all does not come at once.
+pub fn next_beat(cx: &Context, period: Duration, peer: u64) -> Instant {
+    let beat = period.as_nanos() as u64;
+    // Nodes that started together must not all act together.
+    let phase = (start(cx) % beat + peer % PHASES * beat / PHASES) % beat;
     Instant(((cx.now.instant.0 + phase) / beat + 1) * beat - phase)
 }
 

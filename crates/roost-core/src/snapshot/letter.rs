@@ -3,16 +3,21 @@
 //! A version names one committed state of an object, wherever the object is and whoever leads its
 //! shard. So rows are true whoever sends them and however late, and only proofs can grow old.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use roost_sdk::runtime::{Call, Caller};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::outline::Chunk;
+use super::sharing::ClassHash;
 use crate::copier::Page;
 use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId, Version};
-use crate::io::Priority;
-use crate::request::Location;
+use crate::io::{Address, Priority};
+use crate::request::{Answer, Location};
 use crate::storage::Patch;
 use crate::time::Instant;
 
@@ -21,39 +26,202 @@ const SMALL_UPDATE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SnapshotLetter {
-    /// To the object's shard, or to a relay or hub.
+    /// Between a leader and a holder, or either and their distributor.
+    Bundle(Bundle),
+    /// From a node that wants a copy of its own, to a holder.
     Subscribe(Box<Subscribe>),
+    /// From a holder to such a node.
     News {
         object: ObjectKey,
-        from: NodeId,
         news: News,
     },
-    /// From a member of the shard to its leader.
+    /// From a gateway to its region's holder.
+    Read(Box<RegionalRead>),
+    Answer {
+        id: u64,
+        answer: RegionalAnswer,
+    },
+    /// From a member of the shard to its leader, with objects that it has been asked for.
     AskCommitted {
         from: NodeId,
         stamp: Stamp,
+        read: Vec<ObjectKey>,
     },
-    /// The rows as of `index`, or any later ones, may be served for `fresh_for` after the stamp.
+    /// The proof is of the rows as of `index`.
     Committed {
         shard: ShardId,
-        stamp: Stamp,
         index: LogIndex,
-        fresh_for: Duration,
+        proof: Proof,
     },
 }
 
 impl SnapshotLetter {
     pub fn priority(&self) -> Priority {
+        let is_bulk = match self {
+            Self::News { news, .. } => news.is_bulk(),
+            Self::Bundle(bundle) => bundle.letters.iter().any(StreamLetter::is_bulk),
+            _ => false,
+        };
+        if is_bulk { Priority::Bulk } else { Priority::Request }
+    }
+
+    /// Whether its receiver notices its loss, so that it needs no acknowledgement.
+    pub fn is_expendable(&self) -> bool {
         match self {
-            Self::News { news: News::Rows(update), .. } if update.is_bulk() => Priority::Bulk,
-            _ => Priority::Request,
+            Self::News { .. } | Self::Committed { .. } | Self::Answer { .. } => true,
+            Self::Bundle(bundle) => {
+                bundle.letters.iter().all(|letter| matches!(letter, StreamLetter::Batch(_)))
+            }
+            Self::Subscribe(_) | Self::Read(_) | Self::AskCommitted { .. } => false,
         }
     }
 
-    /// Whether the next renewal makes up for its loss, so that it needs no acknowledgement.
-    pub fn is_expendable(&self) -> bool {
-        matches!(self, Self::News { .. } | Self::Committed { .. })
+    /// Whether it is always answered.
+    pub fn is_question(&self) -> bool {
+        matches!(self, Self::Subscribe(_) | Self::Read(_))
     }
+}
+
+/// Letters that share one hop of their way.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Bundle {
+    pub letters: Vec<StreamLetter>,
+}
+
+/// What a shard's leader and a holder say to each other.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StreamLetter {
+    Renewal(Renewal),
+    Batch(Batch),
+}
+
+impl StreamLetter {
+    pub fn destination(&self) -> Address {
+        match self {
+            Self::Renewal(renewal) => Address::Shard(renewal.shard),
+            Self::Batch(batch) => Address::Node(batch.holder),
+        }
+    }
+
+    /// Whether somebody is waiting for it, so that a distributor must not hold it back.
+    pub fn is_urgent(&self) -> bool {
+        match self {
+            Self::Renewal(renewal) => renewal.is_urgent,
+            Self::Batch(batch) => batch.is_urgent,
+        }
+    }
+
+    fn is_bulk(&self) -> bool {
+        matches!(self, Self::Batch(batch) if batch.entries.iter().any(|it| it.news.is_bulk()))
+    }
+}
+
+/// Begins or renews a holder's stream from one shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Renewal {
+    pub shard: ShardId,
+    pub holder: NodeId,
+    /// The way back. The holder names itself to do without one.
+    pub distributor: NodeId,
+    pub stamp: Stamp,
+    /// The holder is to get the shared objects of these classes. Sorted.
+    pub classes: Vec<ClassHash>,
+    /// For more copies of shared objects.
+    pub has_room: bool,
+    /// Every object that the holder has asked for by name, has refused, or has lost track of.
+    pub items: Vec<Item>,
+    /// The items are all that the holder has from this shard.
+    pub is_inventory: bool,
+    pub is_urgent: bool,
+}
+
+/// What a subscriber has of one object, and wants.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Item {
+    pub object: ObjectKey,
+    /// Set if it asks for the object by name, for a copy of up to this size. Zero refuses one.
+    pub budget_bytes: Option<usize>,
+    /// A leader has told it so. That is how a new leader learns of it.
+    pub is_shared: bool,
+    pub position: Option<Position>,
+    /// An update went missing, so the next must go on from `position`.
+    pub is_lost: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    pub shard: ShardId,
+    pub holder: NodeId,
+    pub entries: Vec<Entry>,
+    pub seal: Seal,
+    pub is_urgent: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub object: ObjectKey,
+    pub news: News,
+    /// If not, the holder keeps it only for as long as it asks for it by name.
+    pub is_shared: bool,
+}
+
+/// What a batch says of the objects that it does not name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Seal {
+    Nothing,
+    /// The proof is of all the holder's whole copies from the shard, if they have this digest.
+    Proved {
+        digest: Digest,
+        proof: Proof,
+        next_in: Duration,
+    },
+    /// The sender does not know what the holder has, or no longer leads.
+    SendInventory,
+}
+
+/// Of a set of objects and their versions, in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest(u64);
+
+impl Digest {
+    /// The stamp's random `start` keeps anyone from choosing ids whose hashes cancel.
+    pub fn add(&mut self, stamp: Stamp, object: &ObjectKey, version: Version) {
+        let of_object = xxh3_64_with_seed(object.as_bytes(), stamp.start);
+        self.0 = self.0.wrapping_add(xxh3_64_with_seed(&version.0.to_le_bytes(), of_object));
+    }
+}
+
+/// A snapshot read that its gateway could not answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RegionalRead {
+    pub gateway: NodeId,
+    pub id: u64,
+    pub object: ObjectKey,
+    pub call: Call,
+    pub caller: Caller,
+    pub min_version: Version,
+    pub follows_owner: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RegionalAnswer {
+    Answered(Answer, Origin),
+    /// With where the holder's copy says that it is.
+    AskOwner(Option<Location>),
+}
+
+/// Where an answer's object lives, as far as the node that answered knows.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Origin {
+    pub owner: Option<SiteId>,
+    pub location: Location,
+}
+
+/// Some state, or any later one, may be served for `fresh_for` after `stamp`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Proof {
+    pub stamp: Stamp,
+    pub fresh_for: Duration,
 }
 
 /// A moment on the asker's own clock, which the answer echoes.
@@ -64,29 +232,14 @@ pub struct Stamp {
     pub at: Instant,
 }
 
-/// Begins or renews a subscription, and is always answered.
+/// Begins or renews a subscription to one object, and is always answered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Subscribe {
-    pub object: ObjectKey,
     pub from: NodeId,
-    pub rank: Rank,
     pub stamp: Stamp,
-    pub position: Option<Position>,
-    /// An update went missing, so the next must go on from `position`.
-    pub is_lost: bool,
-    /// A copy is sent no more pages than this.
-    pub budget_bytes: usize,
-    /// Spares a relay the search for the object.
+    pub item: Item,
+    /// Spares the holder the search for the object.
     pub location: Option<Location>,
-}
-
-/// A subscriber's place in the tree. Whoever feeds it ranks above it, so no circle can last.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Rank {
-    Leaf,
-    Relay,
-    /// Asks only the owner, who never refers it.
-    Hub,
 }
 
 /// How much of an object a copy has.
@@ -96,6 +249,8 @@ pub struct Position {
     /// The key at which the next page begins. `None` once the copy is whole.
     pub unread: Option<Bytes>,
     pub held_bytes: usize,
+    /// Unless empty, it lets pages leave out the rows that the copy has already.
+    pub outline: VecDeque<Chunk>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -103,13 +258,13 @@ pub enum News {
     Rows(Box<Update>),
     /// The next shard to ask.
     Elsewhere(Location),
-    /// The owner feeds enough nodes already, and the subscriber is to ask a relay or the hub.
-    Crowded,
+    /// The sender lacks the changes since the copy's version, and wants its outline.
+    SendOutline,
     /// The object's registrar has no such object, and will speak up if it is born.
     Unborn,
     /// The shard knows nothing of the object, and will speak up if it arrives.
     Unknown,
-    /// Only these sites may hold a copy, and the subscriber's or its relay's is not among them.
+    /// Only these sites may hold a copy, and the subscriber's or its holder's is not among them.
     Confined(Vec<SiteId>),
     /// The sender has no whole state to give, for now.
     Waiting,
@@ -124,22 +279,24 @@ pub struct Update {
     pub unread: Option<Bytes>,
     /// Rows from `unread` on, as of `head`.
     pub page: Option<Arc<Page>>,
-    /// `head`, or any later version, may be served for `fresh_for` after `stamp`.
-    pub stamp: Stamp,
-    pub fresh_for: Duration,
+    /// Parts of the page's span that it leaves out, since the copy has them.
+    pub kept: Vec<Chunk>,
+    /// Of `head`.
+    pub proof: Proof,
 }
 
-impl Update {
+impl News {
     /// Steps that lie between pages must not overtake them.
     fn is_bulk(&self) -> bool {
-        let steps = self.steps.iter().map(|step| step.bytes);
-        let bytes: usize = steps.chain(self.page.as_ref().map(|page| page.bytes)).sum();
-        bytes > SMALL_UPDATE_BYTES || self.unread.as_ref().is_some_and(|key| !key.is_empty())
+        let Self::Rows(update) = self else { return false };
+        let steps = update.steps.iter().map(|step| step.bytes);
+        let bytes: usize = steps.chain(update.page.as_ref().map(|page| page.bytes)).sum();
+        bytes > SMALL_UPDATE_BYTES || update.unread.as_ref().is_some_and(|key| !key.is_empty())
     }
 }
 
 /// A committed version of an object, and what goes with it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
     pub version: Version,
     pub schema: Option<u32>,

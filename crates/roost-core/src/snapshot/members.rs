@@ -3,17 +3,19 @@
 //! One proof covers a whole shard. A follower asks for the next only while it is being read, so an
 //! idle shard costs nothing.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::freshness::{is_fresh, next_renewal, own_proof};
-use super::letter::{SnapshotLetter, Stamp};
+use super::freshness::{Echo, is_fresh, next_renewal, own_proof};
+use super::letter::{Origin, SnapshotLetter, Stamp};
 use super::turns::State;
 use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId};
 use crate::io::{Address, Letter};
 use crate::owner::{Presence, TenantRows, predates_restore};
+use crate::request::Location;
 use crate::route::Router;
 use crate::shard::Shards;
 use crate::storage::Space;
@@ -21,6 +23,9 @@ use crate::time::Instant;
 
 /// Proofs are renewed for this long after a read.
 const KEEP_WARM: Duration = Duration::from_secs(5);
+
+/// With each renewal, the leader is told of this many objects that were read here.
+const MAX_REPORTED: usize = 128;
 
 #[derive(Default)]
 pub struct Members {
@@ -31,6 +36,8 @@ pub struct Members {
 struct Warm {
     read_at: Instant,
     renew_at: Instant,
+    /// Since the last renewal. The leader sees no other sign that these are used here.
+    read: BTreeSet<ObjectKey>,
     /// A member that has applied the index may answer until the instant. The older proofs serve
     /// while it has yet to apply the newest.
     proofs: Vec<(LogIndex, Instant)>,
@@ -52,6 +59,9 @@ impl Members {
         } else {
             let warm = self.warm.entry(shard).or_default();
             warm.read_at = cx.now.instant;
+            if warm.read.len() < MAX_REPORTED {
+                warm.read.insert(object.clone());
+            }
             warm.proofs.iter().any(|&(index, until)| index <= applied && is_fresh(cx, until))
         };
         let committed = |space: &Space| shards.storage().committed(shard, space);
@@ -60,7 +70,10 @@ impl Members {
         (!header.importing && !predates_restore(&header, committed)).then(|| State {
             version: header.version,
             schema: header.schema,
-            owner: router.leading_site(cx, shards, shard),
+            origin: Origin {
+                owner: router.leading_site(cx, shards, shard),
+                location: Location { shard, move_number: header.move_number, via: None },
+            },
             rows: Arc::new(TenantRows(rows)),
         })
     }
@@ -72,10 +85,9 @@ impl Members {
         from: NodeId,
         stamp: Stamp,
     ) {
-        let fresh_for = own_proof(cx, shards, shard) - cx.now.instant;
-        if let Some(leader) = shards.leader(shard).filter(|_| !fresh_for.is_zero()) {
-            let letter =
-                SnapshotLetter::Committed { shard, stamp, index: leader.committed(), fresh_for };
+        let proof = Echo { stamp, heard_at: cx.now.instant }.proof(own_proof(cx, shards, shard));
+        if let Some(leader) = shards.leader(shard).filter(|_| !proof.fresh_for.is_zero()) {
+            let letter = SnapshotLetter::Committed { shard, index: leader.committed(), proof };
             cx.post(Address::Node(from), Letter::Snapshot(letter));
         }
     }
@@ -93,7 +105,9 @@ impl Members {
             let is_warm = now - warm.read_at < KEEP_WARM;
             if is_warm && warm.renew_at <= now {
                 warm.renew_at = next_renewal(cx, shard, false);
-                let letter = SnapshotLetter::AskCommitted { from: cx.me, stamp: Stamp::now(cx) };
+                let (stamp, read) =
+                    (Stamp::now(cx), Vec::from_iter(std::mem::take(&mut warm.read)));
+                let letter = SnapshotLetter::AskCommitted { from: cx.me, stamp, read };
                 cx.post(Address::Shard(shard), Letter::Snapshot(letter));
             }
             is_warm

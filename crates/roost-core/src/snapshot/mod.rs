@@ -2,44 +2,61 @@
 //!
 //! A snapshot read gets a committed version that was the newest less than two seconds before, and
 //! none older than it asked for. It is answered on the node that got it if that node has a copy of
-//! the object, or is a member of its shard, and can prove itself fresh. Otherwise the
-//! router takes it to the owner, so nothing here has to work for a read to succeed.
+//! the object or is a member of its shard, and otherwise by the node that holds the object for the
+//! region. If neither can prove itself fresh the router takes it to the owner, so nothing here has
+//! to work for a read to succeed.
 //!
-//! Changes flow from the shard's leader (`source`) down a tree of `relays` to each node that has a
-//! `subscription`.
+//! A leader's `publisher` sends each holder one stream for each shard, from an `outflow` to an
+//! `inflow`, in `bundles` that a region shares. A holder's `feed` passes single objects on to the
+//! nodes that watch them or read them often.
 
+mod answering;
+mod bundles;
 mod copy;
+mod cursor;
 mod demand;
 mod feed;
 mod freshness;
+mod inflow;
 mod letter;
 mod members;
+mod outflow;
+mod outline;
+mod publisher;
 mod reads;
-mod relays;
+mod sharing;
 mod source;
 mod subscription;
 mod subscriptions;
 mod turns;
 mod watches;
 
-use roost_sdk::runtime::{Completion, Failure};
+use std::time::Duration;
 
+use self::answering::{decline, leave_to_owner};
+use self::bundles::Bundles;
 pub use self::letter::SnapshotLetter;
+use self::letter::{Bundle, StreamLetter};
 use self::members::Members;
-use self::reads::{Read, Reads};
-use self::source::Sources;
-use self::subscriptions::Subscriptions;
+use self::publisher::Publisher;
+use self::reads::{Read, Reader, Reads};
+use self::sharing::LastSeen;
+use self::subscriptions::{Subscriptions, Ways};
 pub(crate) use self::turns::SnapshotTicket;
-use self::turns::{Asker, State, Turns, can_run};
+use self::turns::Turns;
 use self::watches::Watches;
+use crate::cluster::Regions;
 use crate::context::Context;
-use crate::ids::{ObjectKey, SiteId, Version};
-use crate::io::{Address, ClientId, Output, Watch};
-use crate::request::{Answer, Operation, Outcome, Problem, Request, Response, Timing};
+use crate::ids::{ObjectKey, ShardId, Version};
+use crate::io::{Address, ClientId, Watch};
+use crate::request::{Delivery, Operation, Request};
 use crate::route::Router;
 use crate::shard::Shards;
 use crate::time::Instant;
 use crate::turn::Turn;
+
+/// A request that went to the owner this lately may be what put a session ahead of a copy.
+const JUST_ASKED: Duration = Duration::from_millis(600);
 
 #[derive(Default)]
 pub struct Snapshots {
@@ -49,8 +66,14 @@ pub struct Snapshots {
     watches_go_first: bool,
     turns: Turns,
     members: Members,
+    regions: Regions,
     subscriptions: Subscriptions,
-    sources: Sources,
+    publisher: Publisher,
+    bundles: Bundles,
+    /// When this gateway last took a request that only the object's owner may answer.
+    asked_owner_at: LastSeen<Instant, { 1 << 12 }>,
+    /// Snapshot reads of the shards that this node leads, which the publisher has yet to count.
+    own_reads: Vec<(ShardId, ObjectKey)>,
 }
 
 /// What a node holds for snapshot reads, beyond the shards that it is a member of.
@@ -59,7 +82,7 @@ pub struct Census {
     pub whole_copies: usize,
     /// The memory of all copies, with those that are still filling.
     pub bytes: usize,
-    /// To the objects that the node owns.
+    /// The nodes that it feeds as a leader.
     pub subscribers: usize,
 }
 
@@ -67,10 +90,11 @@ impl Snapshots {
     /// Takes a snapshot read, and hands back any other request.
     pub fn on_request(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
         client: ClientId,
         request: Request,
     ) -> Option<Request> {
+        let now = cx.now.instant;
         let Request {
             object,
             operation: Operation::SnapshotRead { call, min_version },
@@ -78,16 +102,29 @@ impl Snapshots {
             ..
         } = request
         else {
+            self.asked_owner_at.replace(&request.object, now);
             return Some(request);
         };
-        if self.reads.is_full() {
-            cx.counters.shed += 1;
-            decline(cx, client, Problem::Overloaded);
-        } else {
-            let question = Watch { object, call, caller };
-            self.reads.push(Read { client, question, min_version, arrived: cx.now.instant });
-        }
+        let follows_owner =
+            self.asked_owner_at.get(&object).is_some_and(|at| now - at < JUST_ASKED);
+        let (reader, question) = (Reader::Client(client), Watch { object, call, caller });
+        self.reads.push(Read { reader, question, min_version, follows_owner, wait_until: None });
         None
+    }
+
+    /// Sees a request on its way in to a shard that this node leads.
+    pub fn on_delivery(
+        &mut self,
+        cx: &Context,
+        shards: &mut Shards,
+        shard: ShardId,
+        delivery: &Delivery,
+    ) {
+        let Some(gateway) = cx.map.find_node(delivery.reply_to.gateway) else { return };
+        let object = (shard, &delivery.request.object);
+        self.regions.follow(&cx.map);
+        self.publisher.on_use(cx, shards, &self.regions, object, gateway.site);
+        self.publisher.on_request(cx, &self.regions, object, gateway.site);
     }
 
     pub fn on_watch(
@@ -114,26 +151,50 @@ impl Snapshots {
         &mut self,
         cx: &mut Context,
         shards: &mut Shards,
+        router: &mut Router,
         to: Address,
         letter: SnapshotLetter,
     ) {
+        self.regions.follow(&cx.map);
         match (to, letter) {
-            (Address::Shard(shard), SnapshotLetter::Subscribe(request)) => {
-                self.sources.on_subscribe(cx, shards, shard, *request);
+            (_, SnapshotLetter::Bundle(bundle)) => self.on_bundle(cx, shards, to, bundle),
+            (_, SnapshotLetter::Subscribe(request)) => {
+                self.subscriptions.on_subscribe(cx, *request)
             }
-            (Address::Node(_), SnapshotLetter::Subscribe(request)) => {
-                self.subscriptions.on_subscribe(cx, shards, *request);
-            }
-            (_, SnapshotLetter::News { object, from, news }) => {
-                self.subscriptions.on_news(cx, shards, &mut self.watches, &object, from, news);
+            (_, SnapshotLetter::News { object, news }) => {
+                self.subscriptions.on_news(cx, &mut self.watches, &object, news);
                 self.reads.release(&object);
             }
-            (Address::Shard(shard), SnapshotLetter::AskCommitted { from, stamp }) => {
+            (_, SnapshotLetter::Read(read)) => self.on_regional_read(*read),
+            (_, SnapshotLetter::Answer { id, answer }) => {
+                self.on_holders_answer(cx, (shards, router), id, answer);
+            }
+            (Address::Shard(shard), SnapshotLetter::AskCommitted { from, stamp, read }) => {
                 Members::on_question(cx, shards, shard, from, stamp);
+                let Some(site) = cx.map.find_node(from).map(|node| node.site) else { return };
+                for object in &read {
+                    self.publisher.on_use(cx, shards, &self.regions, (shard, object), site);
+                }
             }
             (Address::Node(_), SnapshotLetter::AskCommitted { .. }) => {}
-            (_, SnapshotLetter::Committed { shard, stamp, index, fresh_for }) => {
-                self.members.on_answer(cx, shard, index, stamp.proves_until(cx, fresh_for));
+            (_, SnapshotLetter::Committed { shard, index, proof }) => {
+                self.members.on_answer(cx, shard, index, proof.until(cx));
+            }
+        }
+    }
+
+    fn on_bundle(&mut self, cx: &mut Context, shards: &mut Shards, to: Address, bundle: Bundle) {
+        for letter in bundle.letters {
+            match letter {
+                _ if letter.destination() != to => self.bundles.distribute(cx, letter),
+                StreamLetter::Renewal(renewal) => {
+                    let ways = (&self.regions, &mut self.bundles);
+                    self.publisher.on_renewal(cx, shards, ways, renewal);
+                }
+                StreamLetter::Batch(batch) => {
+                    batch.entries.iter().for_each(|entry| self.reads.release(&entry.object));
+                    self.subscriptions.on_batch(cx, &mut self.watches, batch);
+                }
             }
         }
     }
@@ -144,6 +205,7 @@ impl Snapshots {
         shards: &Shards,
         router: &mut Router,
     ) -> Option<Turn> {
+        self.regions.follow(&cx.map);
         self.watches_go_first = !self.watches_go_first;
         if self.watches_go_first {
             self.next_watch_turn(cx).or_else(|| self.next_read_turn(cx, shards, router))
@@ -156,120 +218,31 @@ impl Snapshots {
         self.watches.next_turn(cx, &mut self.subscriptions, &mut self.turns)
     }
 
-    /// On its way it deals with the reads that need no turn here.
-    fn next_read_turn(
-        &mut self,
-        cx: &mut Context,
-        shards: &Shards,
-        router: &mut Router,
-    ) -> Option<Turn> {
-        while let Some(read) = self.reads.pop() {
-            let object = &read.question.object;
-            let state = self.fresh_state(cx, shards, router, object);
-            let may_run = |state: &State| {
-                can_run(cx, &read.question, state.schema) && !self.turns.is_running(object)
-            };
-            let unanswered = match state.filter(may_run) {
-                Some(state) if state.version >= read.min_version => {
-                    cx.counters.snapshot_reads_local += 1;
-                    let Some(answer) = self.turns.remembered(&read.question, state.version) else {
-                        return Some(self.turns.start(
-                            cx,
-                            Asker::Reader(read.client),
-                            read.question,
-                            state,
-                        ));
-                    };
-                    respond(cx, read.client, answer, state.owner, Timing::default());
-                    None
-                }
-                Some(State { owner: Some(owner), .. }) if self.has_live_copy(cx, object) => {
-                    self.reads.hold(cx, read, owner)
-                }
-                _ => Some(read),
-            };
-            if let Some(Read { client, question, min_version, .. }) = unanswered {
-                cx.counters.snapshot_reads_forwarded += 1;
-                router.on_request(cx, shards, client, question.into_read(min_version));
-            }
-        }
-        None
-    }
-
-    fn has_live_copy(&mut self, cx: &Context, object: &ObjectKey) -> bool {
-        self.subscriptions
-            .get(object)
-            .is_some_and(|subscription| subscription.live_copy(cx).is_some())
-    }
-
-    /// Also counts the read as demand for a copy, unless the node's own shards can answer it.
-    fn fresh_state(
-        &mut self,
-        cx: &Context,
-        shards: &Shards,
-        router: &mut Router,
-        object: &ObjectKey,
-    ) -> Option<State> {
-        if let Some(subscription) = self.subscriptions.get(object)
-            && let Some(state) = subscription.usable_copy(cx).map(State::from)
-        {
-            subscription.demand.reads.add(1);
-            return Some(state);
-        }
-        let location = router.locate(cx, shards, object);
-        match location.filter(|location| shards.applied(location.shard).is_some()) {
-            Some(location) => self.members.state(cx, shards, router, location.shard, object),
-            None => {
-                self.subscriptions.on_miss(cx.now.instant, object, location);
-                None
-            }
-        }
-    }
-
-    pub(crate) fn finish_turn(
-        &mut self,
-        cx: &mut Context,
-        ticket: SnapshotTicket,
-        result: Option<Result<Completion, Failure>>,
-    ) {
-        let turn = self.turns.finish(ticket);
-        let Some(result) = result else {
-            // A watcher is still owed this version, so its next check runs the turn again.
-            if let Some(Asker::Reader(client)) = turn.asker {
-                decline(cx, client, Problem::Unavailable);
-            }
-            return;
-        };
-        let result = result.map(|completion| completion.result);
-        let answer = Answer { result, version: turn.version };
-        match turn.asker {
-            Some(Asker::Reader(client)) => {
-                self.turns.remember(turn.question, &answer);
-                let timing = Timing { turn: cx.now.instant - turn.since, ..Timing::default() };
-                respond(cx, client, answer, turn.owner, timing);
-            }
-            Some(Asker::Watcher(client)) => {
-                self.watches.on_answer(cx, client, &turn.question, answer)
-            }
-            None => {}
-        }
-    }
-
     /// Does whatever is due.
     pub fn flush(&mut self, cx: &mut Context, shards: &mut Shards, router: &mut Router) {
-        while let Some(client) = self.turns.give_up(cx.now.instant) {
-            decline(cx, client, Problem::Unavailable);
+        let now = cx.now.instant;
+        self.regions.follow(&cx.map);
+        while let Some(reader) = self.turns.give_up(now) {
+            decline(cx, reader);
         }
-        self.reads.release_overdue(cx.now.instant);
+        self.reads.release_overdue(now);
+        while let Some(read) = self.reads.take_unanswered(now) {
+            leave_to_owner(cx, shards, router, read, None);
+        }
         self.members.flush(cx);
-        self.sources.flush(cx, shards);
-        self.subscriptions.flush(cx, shards, &mut self.watches);
+        for (shard, object) in self.own_reads.drain(..) {
+            self.publisher.on_use(cx, shards, &self.regions, (shard, &object), cx.site());
+        }
+        self.publisher.flush(cx, shards, &mut self.bundles);
+        let mut ways = Ways { shards, router, regions: &self.regions, bundles: &mut self.bundles };
+        self.subscriptions.flush(cx, &mut ways, &mut self.watches);
+        self.bundles.flush(cx);
         self.watches.start_polls(cx, shards, router);
     }
 
     /// Called after all else in a batch, since anything before may commit or respond.
     pub fn end_batch(&mut self, cx: &mut Context, shards: &mut Shards) {
-        self.sources.note_changes(shards);
+        self.publisher.note_changes(shards);
         self.watches.collect_polls(cx);
     }
 
@@ -281,7 +254,8 @@ impl Snapshots {
             self.reads.wake_at(),
             self.turns.wake_at(),
             self.members.wake_at(),
-            self.sources.wake_at(),
+            self.publisher.wake_at(),
+            self.bundles.wake_at(),
             self.subscriptions.wake_at(),
         ];
         timers.into_iter().flatten().min()
@@ -289,7 +263,7 @@ impl Snapshots {
 
     pub fn census(&self) -> Census {
         let (whole_copies, bytes) = self.subscriptions.census();
-        Census { whole_copies, bytes, subscribers: self.sources.subscribers() }
+        Census { whole_copies, bytes, subscribers: self.publisher.holders() }
     }
 }
 
@@ -299,18 +273,4 @@ impl Watch {
         let operation = Operation::SnapshotRead { call, min_version };
         Request { object, operation, caller, key: None, birth_site: None }
     }
-}
-
-fn respond(
-    cx: &mut Context,
-    client: ClientId,
-    answer: Answer,
-    owner: Option<SiteId>,
-    timing: Timing,
-) {
-    cx.outputs.push(Output::Respond(client, Response { answer: Ok(answer), owner, timing }));
-}
-
-fn decline(cx: &mut Context, client: ClientId, problem: Problem) {
-    cx.outputs.push(Output::Respond(client, Response::failed(problem, Outcome::NotApplied)));
 }

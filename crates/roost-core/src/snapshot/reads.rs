@@ -1,48 +1,56 @@
-//! Snapshot reads that wait for their turn, or for a copy to reach the version that they need.
+//! Snapshot reads that wait: for their turn, for a copy to reach the version that they need, or for
+//! their region's holder.
 //!
-//! A read that is ahead of a far copy waits for it. Were it forwarded, the owner's answer would put
-//! its session ahead of the copy again, and a busy object would never be read locally.
+//! A read that is ahead of a copy waits for it only if the update should come before the owner's
+//! answer could.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::source::PUSH_EVERY;
+use super::letter::{RegionalRead, SnapshotLetter};
 use crate::collections::Map;
 use crate::context::Context;
-use crate::ids::{ObjectKey, SiteId, Version};
-use crate::io::{ClientId, Watch};
+use crate::ids::{NodeId, ObjectKey, SiteId, Version};
+use crate::io::{Address, ClientId, Letter, Watch};
 use crate::time::{Instant, pop_due};
 
-/// Beyond this a node is overloaded by reads, and sheds them.
-const MAX_READS: usize = 8192;
+/// How long after an owner's answer its prompt push may come, by way of a distributor and a holder.
+pub const PROMPT_DELAY: Duration = Duration::from_millis(30);
 
-/// An owner this near answers sooner than its next push would.
-const NEAR_OWNER: Duration = Duration::from_millis(15);
+/// No read waits longer for a copy, so a gateway can tell when its holder has failed it.
+const LONGEST_WAIT: Duration = Duration::from_millis(100);
+/// How much longer than that and the round trip it gives a holder.
+const HOLDER_PATIENCE: Duration = Duration::from_millis(20);
 
-/// Allows for the way through the relay.
-const RELAY_DELAY: Duration = Duration::from_millis(25);
+#[derive(Clone, Copy)]
+pub enum Reader {
+    Client(ClientId),
+    /// Another node of the region, and its name for the read.
+    Gateway(NodeId, u64),
+}
 
 pub struct Read {
-    pub client: ClientId,
+    pub reader: Reader,
     pub question: Watch,
     pub min_version: Version,
-    pub arrived: Instant,
+    /// Its gateway has just dealt with the object's owner, whose prompt push is on its way.
+    pub follows_owner: bool,
+    /// Set once it has been ahead of a copy: until when it waits for that.
+    pub wait_until: Option<Instant>,
 }
 
 #[derive(Default)]
 pub struct Reads {
     ready: VecDeque<Read>,
     held: Map<ObjectKey, Vec<Read>>,
-    held_count: usize,
-    /// At least one for each object in `held`, and no later than its first read may wait.
+    /// At least one for each held read.
     deadlines: BTreeSet<(Instant, ObjectKey)>,
+    /// Those that are at a holder, by id, each with its place in `ask_deadlines`.
+    asked: Map<u64, (Instant, Read)>,
+    ask_deadlines: BTreeSet<(Instant, u64)>,
 }
 
 impl Reads {
-    pub fn is_full(&self) -> bool {
-        self.ready.len() + self.held_count >= MAX_READS
-    }
-
     pub fn push(&mut self, read: Read) {
         self.ready.push_back(read);
     }
@@ -52,27 +60,35 @@ impl Reads {
     }
 
     /// Keeps a read until its copy next changes. Hands it back if it should go to the owner.
-    pub fn hold(&mut self, cx: &Context, read: Read, owner: SiteId) -> Option<Read> {
-        let is_known = cx.map.has_site(owner);
-        let round_trip = if is_known { cx.map.rtt(cx.site(), owner) } else { Duration::ZERO };
-        // News of the version has already made the journey that the push makes.
-        let deadline = read.arrived + PUSH_EVERY + RELAY_DELAY;
-        if round_trip <= NEAR_OWNER || deadline <= cx.now.instant {
+    ///
+    /// No read waits for a stream's beat, since the batch on its way may be older than its version.
+    pub fn hold(
+        &mut self,
+        cx: &Context,
+        mut read: Read,
+        owner: SiteId,
+        push_interval: Option<Duration>,
+    ) -> Option<Read> {
+        let now = cx.now.instant;
+        let until = *read.wait_until.get_or_insert_with(|| {
+            let is_known = cx.map.has_site(owner);
+            let round_trip = if is_known { cx.map.rtt(cx.site(), owner) } else { Duration::ZERO };
+            let is_quicker = |&wait: &Duration| wait < round_trip && wait <= LONGEST_WAIT;
+            // News of the version has already made the journey that the update makes.
+            let waits = push_interval.map(|interval| interval + PROMPT_DELAY).into_iter();
+            let waits = waits.chain(read.follows_owner.then_some(PROMPT_DELAY));
+            now + waits.filter(is_quicker).max().unwrap_or_default()
+        });
+        if until <= now {
             return Some(read);
         }
-        let object = &read.question.object;
-        let held = self.held.entry(object.clone()).or_default();
-        if held.is_empty() {
-            self.deadlines.insert((deadline, object.clone()));
-        }
-        held.push(read);
-        self.held_count += 1;
+        self.deadlines.insert((until, read.question.object.clone()));
+        self.held.entry(read.question.object.clone()).or_default().push(read);
         None
     }
 
     pub fn release(&mut self, object: &ObjectKey) {
         let held = self.held.remove(object).unwrap_or_default();
-        self.held_count -= held.len();
         held.into_iter().rev().for_each(|read| self.ready.push_front(read));
     }
 
@@ -82,8 +98,35 @@ impl Reads {
         }
     }
 
+    pub fn ask_holder(&mut self, cx: &mut Context, holder: NodeId, read: Read) {
+        // Random, so that an answer to an earlier start of this node fits no read.
+        let id = cx.random.u64(..);
+        let Read { question, min_version, follows_owner, .. } = &read;
+        let Watch { object, call, caller } = question.clone();
+        let (min_version, follows_owner) = (*min_version, *follows_owner);
+        let ask =
+            RegionalRead { gateway: cx.me, id, object, call, caller, min_version, follows_owner };
+        cx.post(Address::Node(holder), Letter::Snapshot(SnapshotLetter::Read(Box::new(ask))));
+        let round_trip = cx.map.rtt(cx.site(), cx.map.node(holder).site);
+        let deadline = cx.now.instant + round_trip + LONGEST_WAIT + HOLDER_PATIENCE;
+        self.ask_deadlines.insert((deadline, id));
+        self.asked.insert(id, (deadline, read));
+    }
+
+    /// The read that a holder has answered, unless it was given up.
+    pub fn take_asked(&mut self, id: u64) -> Option<Read> {
+        let (deadline, read) = self.asked.remove(&id)?;
+        self.ask_deadlines.remove(&(deadline, id));
+        Some(read)
+    }
+
+    pub fn take_unanswered(&mut self, now: Instant) -> Option<Read> {
+        pop_due(&mut self.ask_deadlines, now).and_then(|id| self.take_asked(id))
+    }
+
     pub fn wake_at(&self) -> Option<Instant> {
-        let next = self.ready.front().map(|read| read.arrived);
-        next.or(self.deadlines.first().map(|&(at, _)| at))
+        let ready = self.ready.front().map(|_| Instant::default());
+        let held = self.deadlines.first().map(|&(at, _)| at);
+        [ready, held, self.ask_deadlines.first().map(|&(at, _)| at)].into_iter().flatten().min()
     }
 }

@@ -1,182 +1,175 @@
-//! A leader's feeds. They give only committed rows, and proofs only under the lease.
-//!
-//! However often an object is written and however many read it, its feed costs the leader at most
-//! one update in each [`PUSH_EVERY`] for each of [`MAX_DIRECT`] nodes and its hub.
+//! What a leader knows of the objects that it feeds to holders. It gives only committed state.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::feed::{Feed, Offer, SUBSCRIPTION, tell};
-use super::freshness::own_proof;
-use super::letter::{Head, News, Rank, Step, Subscribe};
+use super::cursor::History;
+use super::letter::{Head, News, Step};
 use crate::collections::Map;
 use crate::context::Context;
-use crate::copier::RoundRobin;
-use crate::ids::{MoveNumber, ObjectKey, ShardId, Version};
-use crate::owner::{DATA_PREFIX, Header, Standing, TenantRows, predates_restore};
+use crate::ids::{MoveNumber, NodeId, ObjectKey, ShardId, Version};
+use crate::owner::{DATA_PREFIX, Header, Standing, predates_restore};
 use crate::request::Location;
 use crate::shard::Shards;
 use crate::storage::Space;
-use crate::time::{Instant, pop_due};
+use crate::time::Instant;
 
-/// A change on a quiet node goes out at once. Those that follow, to any of its objects, are merged
-/// for this long and share packets.
-pub const PUSH_EVERY: Duration = Duration::from_millis(50);
+/// An object stays shared for this long after it was last used from two sites in turn.
+const SHARED_FOR: Duration = Duration::from_secs(300);
 
-/// With this many subscribers, a feed refers any more to its hub.
-const MAX_DIRECT: usize = 2;
+/// Every stream looks at all its objects on each beat, so by now none has this one.
+const UNUSED_FOR: Duration = Duration::from_secs(3);
 
-type Key = (ShardId, ObjectKey);
-
-#[derive(Default)]
+/// Those of one shard.
 pub struct Sources {
-    sources: Map<Key, Source>,
-    changed: BTreeSet<Key>,
-    next_push_at: Instant,
-    /// One for each source.
-    expiries: BTreeSet<(Instant, Key)>,
-    pages: RoundRobin<Key>,
+    pub shard: ShardId,
+    by_object: Map<ObjectKey, Source>,
+    last_revision: u64,
 }
 
-#[derive(Default)]
-struct Source {
-    feed: Feed,
+pub struct Source {
+    /// The committed version, or else what there is to say of the object.
+    pub head: Result<Head, News>,
+    /// Changes whenever holders need to hear of `head`. Never zero.
+    pub revision: u64,
+    pub history: History,
+    pub shared_until: Instant,
+    /// Includes every holder that asks for the object by name.
+    pub wanted_by: BTreeSet<NodeId>,
     /// Where the tracked changes begin. `None` while the object is not here.
     tracked_from: Option<(Version, MoveNumber)>,
+    /// A row of the object has changed since `head` was read.
+    is_stale: bool,
+    /// When a stream last looked at it.
+    pub used_at: Instant,
 }
 
 impl Sources {
-    pub fn on_subscribe(
+    pub fn new(shard: ShardId) -> Self {
+        Self { shard, by_object: Map::default(), last_revision: 0 }
+    }
+
+    /// As it was last read.
+    pub fn get(&mut self, object: &ObjectKey) -> Option<&mut Source> {
+        self.by_object.get_mut(object)
+    }
+
+    /// As of the committed rows, provided that every change has been [noted](Self::on_touched).
+    pub fn current(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
         shards: &mut Shards,
-        shard: ShardId,
-        request: Subscribe,
-    ) {
-        let key = (shard, request.object.clone());
-        let source = self.sources.entry(key.clone()).or_insert_with(|| {
-            shards.storage_mut().tracker().track(shard, Space::from(&key.1), DATA_PREFIX);
-            self.expiries.insert((cx.now.instant + SUBSCRIPTION, key.clone()));
-            Source::default()
+        object: &ObjectKey,
+    ) -> &mut Source {
+        let shard = self.shard;
+        let source = self.by_object.entry(object.clone()).or_insert_with(|| {
+            shards.storage_mut().tracker().track(shard, Space::from(object), DATA_PREFIX);
+            Source::unread(cx.now.instant)
         });
-        let Some(offer) = source.offer(cx, shards, &key) else { return };
-        if source.has_room_for(&request) {
-            source.feed.subscribe(cx, request, &offer);
-            source.feed.enlist(&mut self.pages, &key);
-        } else {
-            // A pointer is as short an answer, and spares the subscriber the wrong hub.
-            let news = match offer {
-                Offer::Only(pointer @ News::Elsewhere(_)) => pointer,
-                _ => News::Crowded,
-            };
-            tell(cx, request.from, &key.1, news);
+        // What is said of an absent or empty object also depends on rows that are not tracked.
+        let is_settled = source.head.as_ref().is_ok_and(|head| head.schema.is_some());
+        if (source.is_stale || !is_settled) && source.read(cx, shards, shard, object) {
+            self.last_revision += 1;
+            source.revision = self.last_revision;
         }
+        source
     }
 
-    /// Plans a push for each object that has changed.
-    pub fn note_changes(&mut self, shards: &mut Shards) {
-        for (shard, space) in shards.storage_mut().tracker().take_touched() {
-            let Ok(object) = ObjectKey::try_from(space.0) else { continue };
-            let key = (shard, object);
-            if self.sources.contains_key(&key) {
-                self.changed.insert(key);
+    pub fn on_touched(&mut self, object: &ObjectKey) -> Option<&Source> {
+        let source = self.by_object.get_mut(object)?;
+        source.is_stale = true;
+        Some(source)
+    }
+
+    pub fn shared(&self, now: Instant) -> impl Iterator<Item = &ObjectKey> {
+        let shared = self.by_object.iter().filter(move |(_, source)| now < source.shared_until);
+        shared.map(|(object, _)| object)
+    }
+
+    /// Forgets the objects that no stream has. With no `now`, that is all of them.
+    pub fn sweep(&mut self, now: Option<Instant>, shards: &mut Shards) {
+        self.by_object.retain(|object, source| {
+            let used = now.filter(|&now| now - source.used_at < UNUSED_FOR);
+            match used {
+                Some(now) => source.history.trim(now),
+                None => shards.storage_mut().tracker().untrack(self.shard, &Space::from(object)),
             }
-        }
-    }
-
-    pub fn flush(&mut self, cx: &mut Context, shards: &mut Shards) {
-        let now = cx.now.instant;
-        while let Some(key) = pop_due(&mut self.expiries, now) {
-            let source = self.sources.get_mut(&key).expect("a source has one expiry");
-            source.feed.expire(now);
-            if source.feed.is_empty() {
-                self.sources.remove(&key);
-                shards.storage_mut().tracker().untrack(key.0, &Space::from(&key.1));
-            } else {
-                self.expiries.insert((now + SUBSCRIPTION, key));
-            }
-        }
-        if self.push_at().is_some_and(|at| at <= now) {
-            self.push(cx, shards);
-        }
-        while let Some(key) = self.pages.begin_turn(now, &mut cx.pacer) {
-            let cost = self.sources.get_mut(&key).and_then(|source| {
-                let offer = source.offer(cx, shards, &key)?;
-                source.feed.send_page(cx, &key.1, &offer)
-            });
-            self.pages.end_turn(&mut cx.pacer, key, cost);
-        }
-    }
-
-    fn push_at(&self) -> Option<Instant> {
-        (!self.changed.is_empty()).then_some(self.next_push_at)
-    }
-
-    fn push(&mut self, cx: &mut Context, shards: &mut Shards) {
-        self.next_push_at = cx.now.instant + PUSH_EVERY;
-        for key in std::mem::take(&mut self.changed) {
-            if let Some(source) = self.sources.get_mut(&key)
-                && let Some(offer) = source.offer(cx, shards, &key)
-            {
-                source.feed.push(cx, &key.1, &offer);
-                source.feed.enlist(&mut self.pages, &key);
-            }
-        }
-    }
-
-    pub fn subscribers(&self) -> usize {
-        self.sources.values().map(|source| source.feed.len()).sum()
-    }
-
-    pub fn wake_at(&self) -> Option<Instant> {
-        let expiry = self.expiries.first().map(|&(at, _)| at);
-        [self.push_at(), expiry, self.pages.wake_at()].into_iter().flatten().min()
+            used.is_some()
+        });
     }
 }
 
 impl Source {
-    fn has_room_for(&self, request: &Subscribe) -> bool {
-        request.rank == Rank::Hub || self.feed.len() < MAX_DIRECT || self.feed.feeds(request.from)
+    fn unread(now: Instant) -> Self {
+        Self {
+            head: Err(News::Waiting),
+            revision: 0,
+            history: History::default(),
+            shared_until: Instant::default(),
+            wanted_by: BTreeSet::new(),
+            tracked_from: None,
+            is_stale: true,
+            used_at: now,
+        }
     }
 
-    /// Brings the feed's history up to the committed state, and offers that. `None` if this node no
-    /// longer leads.
-    fn offer(&mut self, cx: &Context, shards: &mut Shards, (shard, object): &Key) -> Option<Offer> {
-        let (shard, now, space) = (*shard, cx.now.instant, Space::from(object));
-        if !shards.leads(shard) {
-            return None;
-        }
-        let changes = shards.storage_mut().tracker().take_changes(shard, &space);
-        let committed = |space: &Space| shards.storage().committed(shard, space);
-        let header = match Standing::of(object, shard, &cx.map, committed) {
-            Standing::Here(header) if header.importing => return self.without_rows(News::Waiting),
-            Standing::Here(header) if predates_restore(&header, committed) => {
-                return self.without_rows(News::Unborn);
-            }
-            Standing::Here(header) => header,
-            Standing::Absent(_) => return self.without_rows(News::Unborn),
-            Standing::Elsewhere(location) => return self.without_rows(News::Elsewhere(location)),
-            Standing::Unknown => return self.without_rows(News::Unknown),
-        };
-        let Header { version, move_number, schema, confined_to, .. } = header;
-        match self.tracked_from.replace((version, move_number)) {
-            Some(same) if same == (version, move_number) => {}
-            Some((from, stay)) if stay == move_number => {
-                let step = Step { from, to: version, bytes: changes.size(), changes };
-                self.feed.record(now, Arc::new(step));
+    /// Returns whether it was private until now.
+    pub fn share(&mut self, now: Instant) -> bool {
+        std::mem::replace(&mut self.shared_until, now + SHARED_FOR) <= now
+    }
+
+    /// Brings `head` and the history up to the committed rows. Returns whether that is news.
+    fn read(
+        &mut self,
+        cx: &Context,
+        shards: &mut Shards,
+        shard: ShardId,
+        object: &ObjectKey,
+    ) -> bool {
+        self.is_stale = false;
+        let changes = shards.storage_mut().tracker().take_changes(shard, &Space::from(object));
+        let head = committed_head(cx, shards, shard, object);
+        let at = head.as_ref().ok().map(|head| (head.version, head.location.move_number));
+        match (std::mem::replace(&mut self.tracked_from, at), at) {
+            (before, now) if before == now => {}
+            (Some((from, stay)), Some((to, same_stay))) if stay == same_stay => {
+                let step = Step { from, to, bytes: changes.size(), changes };
+                self.history.record(cx.now.instant, Arc::new(step));
             }
             // It has been away, and what was written to it there is unknown here.
-            _ => self.feed.forget_history(),
+            _ => self.history = History::default(),
         }
-        let location = Location { shard, move_number, via: None };
-        let head = Head { version, schema, confined_to, location, owner: cx.site() };
-        let fresh_until = own_proof(cx, shards, shard);
-        Some(Offer::Rows { head, rows: Arc::new(TenantRows(committed(&space))), fresh_until })
+        if matches!(head, Err(News::Elsewhere(_))) {
+            self.shared_until = Instant::default();
+        }
+        let is_same = match (&self.head, &head) {
+            (Ok(old), Ok(new)) => old == new,
+            (Err(News::Elsewhere(old)), Err(News::Elsewhere(new))) => old == new,
+            (Err(old), Err(new)) => std::mem::discriminant(old) == std::mem::discriminant(new),
+            _ => false,
+        };
+        self.head = head;
+        !is_same || self.revision == 0
     }
+}
 
-    fn without_rows(&mut self, news: News) -> Option<Offer> {
-        self.tracked_from = None;
-        Some(Offer::Only(news))
+fn committed_head(
+    cx: &Context,
+    shards: &Shards,
+    shard: ShardId,
+    object: &ObjectKey,
+) -> Result<Head, News> {
+    let committed = |space: &Space| shards.storage().committed(shard, space);
+    match Standing::of(object, shard, &cx.map, committed) {
+        Standing::Here(header) if header.importing => Err(News::Waiting),
+        Standing::Here(header) if predates_restore(&header, committed) => Err(News::Unborn),
+        Standing::Here(Header { version, move_number, schema, confined_to, .. }) => {
+            let location = Location { shard, move_number, via: None };
+            Ok(Head { version, schema, confined_to, location, owner: cx.site() })
+        }
+        Standing::Absent(_) => Err(News::Unborn),
+        Standing::Elsewhere(location) => Err(News::Elsewhere(location)),
+        Standing::Unknown => Err(News::Unknown),
     }
 }

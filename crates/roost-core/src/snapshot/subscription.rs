@@ -4,22 +4,18 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::copy::LocalCopy;
-use super::demand::Demand;
+use super::demand::{Demand, SHARED_BYTES, push_interval};
 use super::feed::{Feed, Offer};
 use super::freshness::unless_paused;
-use super::letter::{News, Rank, SnapshotLetter, Stamp, Subscribe, Update, may_hold};
-use super::relays::{Need, Relays};
+use super::letter::{Item, News, Update, may_hold};
+use super::outline::SMALL_COPY_BYTES;
 use crate::cluster::Slot;
 use crate::context::Context;
-use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
-use crate::io::{Address, ClientId, Letter, Output};
+use crate::ids::{ObjectKey, ShardId, SiteId, Version};
+use crate::io::{ClientId, Output};
 use crate::request::Location;
-use crate::shard::Shards;
 use crate::storage::DiskTask;
 use crate::time::Instant;
-
-/// A relay or hub answers every renewal at once. This allows for an ocean and a slow link.
-const RELAY_SILENCE: Duration = Duration::from_millis(550);
 
 /// A stale copy is kept this long, so that it can go on from its version after a failover.
 const KEEP_STALE: Duration = Duration::from_secs(10);
@@ -31,7 +27,7 @@ const MISSES_TO_GIVE_UP: u8 = 2;
 const MAX_HOPS: u8 = 4;
 
 /// A copy that was too costly may have been so only in a burst of changes, so each review forgets
-/// this part of what it needed. Half is gone after two minutes.
+/// this part of what it needed. Half is gone after 280 reviews.
 const NEEDS_FADE: usize = 400;
 
 /// Freeing more than this is left to another thread.
@@ -42,15 +38,17 @@ pub struct Subscription {
     pub copy: Option<LocalCopy>,
     pub demand: Demand,
     pub watchers: BTreeSet<ClientId>,
-    /// Those for whom this node is the relay or the hub.
+    /// Those for whom this node is the holder.
     pub feed: Feed,
+    /// The shard whose stream feeds it. With `None`, a holder does.
+    pub stream: Option<ShardId>,
+    /// The node asks for it by name, since it is watched, or read often here or by subscribers.
+    pub is_named: bool,
+    /// Its leader sends it unasked.
+    pub is_shared: bool,
     /// With `None`, the registrar is asked.
-    location: Option<Location>,
-    confined_to: Vec<SiteId>,
-    /// The shard that had no room for this node.
-    referred_by: Option<ShardId>,
-    /// The relay or hub, and since when it has owed an answer.
-    unanswered: Option<(NodeId, Instant)>,
+    pub location: Option<Location>,
+    pub confined_to: Vec<SiteId>,
     /// How many of the latest answers were [`News::Unknown`].
     misses: u8,
     /// Since the last review.
@@ -58,9 +56,13 @@ pub struct Subscription {
     /// The object's registrar has promised to say when it is born.
     pub awaits_birth: bool,
     /// The copy is not getting the object's changes.
-    is_lost: bool,
+    pub is_lost: bool,
+    /// Whoever feeds it next may lack the changes that it has missed.
+    owes_outline: bool,
     /// A copy proved too costly for its readers, and is not tried again with a smaller budget.
     needs_bytes: usize,
+    /// The budget of the last [`Self::item`].
+    asked_bytes: Option<usize>,
 }
 
 impl Subscription {
@@ -71,20 +73,32 @@ impl Subscription {
             demand: Demand::new(now),
             watchers: BTreeSet::new(),
             feed: Feed::default(),
+            stream: None,
+            is_named: false,
+            is_shared: false,
             location,
             confined_to: Vec::new(),
-            referred_by: None,
-            unanswered: None,
             misses: 0,
             hops: 0,
             awaits_birth: false,
             is_lost: true,
+            owes_outline: false,
             needs_bytes: 0,
+            asked_bytes: None,
         }
     }
 
     pub fn is_wanted(&self) -> bool {
         self.demand.is_read() || !self.watchers.is_empty() || !self.feed.is_empty()
+    }
+
+    /// One that refuses a shared object stays, to go on refusing it.
+    pub fn is_needed(&self) -> bool {
+        self.is_named || (self.is_shared && (self.copy.is_some() || self.is_refusing()))
+    }
+
+    pub fn is_refusing(&self) -> bool {
+        self.copy.is_none() && self.budget_bytes() < self.needs_bytes
     }
 
     pub fn held_bytes(&self) -> usize {
@@ -100,8 +114,14 @@ impl Subscription {
         self.usable_copy(cx).filter(|_| !self.is_lost)
     }
 
+    /// The version of a whole copy that is getting the changes.
+    pub fn current_version(&self) -> Option<Version> {
+        let current = self.copy.as_ref().filter(|copy| copy.is_whole() && !self.is_lost);
+        current.map(|copy| copy.head.version)
+    }
+
     pub fn offer(&self, cx: &Context) -> Offer {
-        match self.copy.as_ref().filter(|copy| copy.is_whole()) {
+        match self.copy.as_ref().filter(|_| self.current_version().is_some()) {
             _ if self.awaits_birth => Offer::Only(News::Unborn),
             _ if !may_hold(&self.confined_to, cx.site()) => {
                 Offer::Only(News::Confined(self.confined_to.clone()))
@@ -128,34 +148,9 @@ impl Subscription {
         if cost >= limit || copy.memory_bytes() > room_bytes {
             self.needs_bytes = cost.saturating_mul(2);
             self.drop_copy(cx);
-        } else if copy.is_whole() && now - copy.fresh_until > KEEP_STALE {
+        } else if (copy.is_whole() || self.is_lost) && now - copy.fresh_until > KEEP_STALE {
             self.drop_copy(cx);
         }
-    }
-
-    pub fn renew(
-        &mut self,
-        cx: &mut Context,
-        shards: &Shards,
-        relays: &mut Relays,
-        room_bytes: usize,
-    ) {
-        let budget_bytes = self.budget_bytes().min(room_bytes);
-        if self.copy.is_none() && budget_bytes < self.needs_bytes {
-            return;
-        }
-        let (upstream, rank) = self.upstream(cx, shards, relays);
-        let request = Subscribe {
-            object: self.object.clone(),
-            from: cx.me,
-            rank,
-            stamp: Stamp::now(cx),
-            position: self.copy.as_ref().map(LocalCopy::position),
-            is_lost: self.is_lost,
-            budget_bytes,
-            location: self.location,
-        };
-        cx.post(upstream, Letter::Snapshot(SnapshotLetter::Subscribe(Box::new(request))));
     }
 
     /// Where the object is thought to be.
@@ -164,49 +159,53 @@ impl Subscription {
         known.unwrap_or_else(|| cx.map.registrar(Slot::of(&self.object)))
     }
 
-    fn upstream(&mut self, cx: &Context, shards: &Shards, relays: &mut Relays) -> (Address, Rank) {
-        let now = cx.now.instant;
-        if let Some((relay, _)) = self.unanswered.take_if(|(_, since)| now - *since > RELAY_SILENCE)
-        {
-            relays.shun(now, relay);
+    /// What to tell whoever feeds it.
+    pub fn item(&mut self, room_bytes: usize) -> Item {
+        self.asked_bytes = self.ask(room_bytes);
+        let owes_outline = std::mem::take(&mut self.owes_outline);
+        let position =
+            self.copy.as_ref().map(|it| it.position(owes_outline && it.bytes > SMALL_COPY_BYTES));
+        Item {
+            object: self.object.clone(),
+            budget_bytes: self.asked_bytes,
+            is_shared: self.is_shared,
+            position,
+            is_lost: self.is_lost && self.asked_bytes != Some(0),
         }
-        let shard = self.shard(cx);
-        let need = Need {
-            object: &self.object,
-            owner: cx.map.shard_site(shard),
-            confined_to: &self.confined_to,
-            rank: if shards.leads(shard) { Rank::Hub } else { self.feed.rank() },
-            is_referred: self.referred_by == Some(shard),
-        };
-        let (relay, rank) = relays.choose(cx, &need);
-        let waiting = self.unanswered.filter(|&(node, _)| Some(node) == relay);
-        self.unanswered = waiting.or(relay.map(|relay| (relay, now)));
-        (relay.map_or(Address::Shard(shard), Address::Node), rank)
+    }
+
+    fn ask(&self, room_bytes: usize) -> Option<usize> {
+        let named = self.is_named.then(|| self.demanded_bytes().min(room_bytes).max(1));
+        if self.is_refusing() { Some(0) } else { named }
+    }
+
+    /// Whether its leader should hear from it before the stream's next renewal.
+    pub fn has_news_for_leader(&self, cx: &Context, room_bytes: usize) -> bool {
+        let is_waiting = self.awaits_birth || !may_hold(&self.confined_to, cx.site());
+        match (self.asked_bytes, self.ask(room_bytes)) {
+            (told, Some(0)) => told != Some(0),
+            _ if self.is_lost && !is_waiting => true,
+            (Some(told), Some(now)) => now / 2 > told,
+            (told, now) => told.is_some() != now.is_some(),
+        }
     }
 
     /// Returns whether to renew at once.
-    pub fn on_news(&mut self, cx: &mut Context, from: NodeId, news: News) -> bool {
-        self.unanswered.take_if(|(relay, _)| *relay == from);
-        let served = self.served();
+    pub fn on_news(&mut self, cx: &mut Context, news: News) -> bool {
         self.misses = if matches!(news, News::Unknown) { self.misses.saturating_add(1) } else { 0 };
         self.awaits_birth = matches!(news, News::Unborn);
         let was_lost = std::mem::replace(&mut self.is_lost, true);
-        let is_urgent = match news {
+        match news {
             News::Rows(update) => {
                 self.is_lost = !self.take_update(cx, *update);
                 self.is_lost && !was_lost
             }
             News::Elsewhere(location) => {
-                self.location = Some(location);
-                // Another owner has other relays and another hub.
-                self.feed.dismiss(cx, &self.object, news);
+                (self.location, self.owes_outline) = (Some(location), true);
                 self.hops = self.hops.saturating_add(1);
                 self.hops <= MAX_HOPS
             }
-            News::Crowded => {
-                let shard = Some(self.shard(cx));
-                std::mem::replace(&mut self.referred_by, shard) != shard
-            }
+            News::SendOutline => !std::mem::replace(&mut self.owes_outline, true),
             News::Unknown => self.misses >= MISSES_TO_GIVE_UP && self.location.take().is_some(),
             News::Confined(sites) => {
                 self.confined_to = sites;
@@ -214,47 +213,52 @@ impl Subscription {
                 false
             }
             News::Unborn | News::Waiting => false,
-        };
-        // Two nodes may feed each other until a subscription lapses. If `Unborn` were pushed as well
-        // as `Waiting`, each would undo the other for ever, so it is only ever an answer.
-        if self.served() != served && !self.awaits_birth {
-            let offer = self.offer(cx);
-            self.feed.push(cx, &self.object, &offer);
         }
-        is_urgent
     }
 
     /// Changes whenever subscribers or watchers need to hear of it.
     pub fn served(&self) -> impl PartialEq + use<> {
-        let whole = self.copy.as_ref().filter(|copy| copy.is_whole());
-        (whole.map(|copy| copy.head.version), self.awaits_birth, self.is_lost)
+        (self.current_version(), self.awaits_birth)
     }
 
     /// Returns false if an earlier update went missing.
     fn take_update(&mut self, cx: &mut Context, update: Update) -> bool {
-        // A relay's copy may be from before a move that this node has heard of.
+        // A holder's copy may be from before a move that this node has heard of.
         let at = update.head.location;
-        self.location =
-            self.location.filter(|known| known.move_number > at.move_number).or(Some(at));
+        let is_older = self.stream.is_none();
+        self.location = self
+            .location
+            .filter(|known| is_older && known.move_number > at.move_number)
+            .or(Some(at));
         self.confined_to.clone_from(&update.head.confined_to);
-        if let Some(copy) = &mut self.copy {
-            for step in update.steps.iter().filter(|step| copy.take_step(step)) {
-                self.demand.changed_bytes.add(step.bytes);
-                self.feed.record(cx.now.instant, step.clone());
-            }
-        }
         let starts_afresh = update.unread.as_ref().is_some_and(|key| key.is_empty());
-        if starts_afresh
-            && self.copy.as_ref().is_none_or(|copy| copy.head.version < update.head.version)
-        {
-            self.drop_copy(cx);
+        if starts_afresh && self.copy.is_none() && !self.is_refusing() {
             self.copy = Some(LocalCopy::empty(update.head.clone()));
         }
-        self.copy.as_mut().is_some_and(|copy| copy.catch_up(cx, update))
+        let Some(copy) = &mut self.copy else { return false };
+        for step in update.steps.iter().filter(|step| copy.take_step(step)) {
+            self.demand.changed_bytes.add(step.bytes);
+            self.feed.record(cx.now.instant, step);
+        }
+        if starts_afresh && copy.head.version < update.head.version {
+            copy.restart(update.head.clone());
+            self.feed.forget_history();
+        }
+        copy.catch_up(cx, update)
+    }
+
+    /// How long a change waits to be pushed. `None` if it waits for the stream's beat.
+    pub fn push_interval(&self) -> Option<Duration> {
+        self.is_named.then(|| push_interval(self.demanded_bytes()))
+    }
+
+    /// What its readers, watchers and subscribers pay for.
+    fn demanded_bytes(&self) -> usize {
+        self.demand.budget_bytes(!self.watchers.is_empty()).saturating_add(self.feed.budget_bytes())
     }
 
     fn budget_bytes(&self) -> usize {
-        self.demand.budget_bytes(!self.watchers.is_empty()).saturating_add(self.feed.budget_bytes())
+        self.demanded_bytes().saturating_add(if self.is_shared { SHARED_BYTES } else { 0 })
     }
 
     pub fn drop_copy(&mut self, cx: &mut Context) {

@@ -1,34 +1,59 @@
-//! All of a node's subscriptions: when they begin, renew and end, and the memory that they share.
+//! All of a node's subscriptions: where each is fed from, when it ends, and the memory they share.
+//!
+//! A node that holds an object for its region is fed by the leader's stream. Any other that reads
+//! or watches it enough subscribes to that holder. A node with subscribers always turns to the
+//! leader, so no two can feed each other.
 
 use std::collections::BTreeSet;
 
+use super::bundles::Bundles;
 use super::demand::Candidates;
 use super::freshness::next_renewal;
-use super::letter::{News, Subscribe};
-use super::relays::Relays;
+use super::inflow::{Due, Inflows};
+use super::letter::{
+    Batch, Digest, Entry, News, Proof, Renewal, Seal, SnapshotLetter, Stamp, StreamLetter,
+    Subscribe, may_hold,
+};
+use super::sharing::{ClassHash, Interest};
 use super::subscription::Subscription;
 use super::watches::Watches;
+use crate::cluster::Regions;
 use crate::collections::Map;
 use crate::context::Context;
 use crate::copier::RoundRobin;
-use crate::ids::{NodeId, ObjectKey};
+use crate::ids::{NodeId, ObjectKey, ShardId};
+use crate::io::{Address, Letter};
 use crate::request::Location;
+use crate::route::Router;
 use crate::shard::Shards;
 use crate::time::{Instant, pop_due};
 
 /// For all copies together.
 const MAX_HELD_BYTES: usize = 256 << 20;
+/// Beyond this a node takes no more shared objects, and keeps the rest for those in demand.
+const ROOM_FOR_SHARED_BYTES: usize = 192 << 20;
 
 #[derive(Default)]
 pub struct Subscriptions {
     by_object: Map<ObjectKey, Subscription>,
-    /// One for each subscription.
-    renewals: BTreeSet<(Instant, ObjectKey)>,
+    /// One for each subscription that `is_named`. The others are reviewed with their stream.
+    reviews: BTreeSet<(Instant, ObjectKey)>,
+    /// To renew in this batch.
+    urgent: BTreeSet<ObjectKey>,
     candidates: Candidates,
-    relays: Relays,
+    interest: Interest,
+    inflows: Inflows,
     pages: RoundRobin<ObjectKey>,
     /// The sum over `by_object`.
     held_bytes: usize,
+}
+
+/// What it takes to choose whom to ask, and to reach them.
+pub struct Ways<'a> {
+    pub shards: &'a Shards,
+    pub router: &'a mut Router,
+    pub regions: &'a Regions,
+    pub bundles: &'a mut Bundles,
 }
 
 impl Subscriptions {
@@ -36,85 +61,205 @@ impl Subscriptions {
         self.by_object.get_mut(object)
     }
 
-    /// A new subscription is sent at the end of the batch, and ends there unless it is wanted.
+    /// Asks for the object by name at the end of the batch, if it is wanted by then.
     pub fn open(
         &mut self,
         now: Instant,
         object: &ObjectKey,
         location: Option<Location>,
     ) -> &mut Subscription {
-        self.by_object.entry(object.clone()).or_insert_with(|| {
-            self.renewals.insert((now, object.clone()));
-            Subscription::new(now, object.clone(), location)
-        })
+        let new = || Subscription::new(now, object.clone(), location);
+        let subscription = self.by_object.entry(object.clone()).or_insert_with(new);
+        if !std::mem::replace(&mut subscription.is_named, true) {
+            self.reviews.insert((now, object.clone()));
+        }
+        subscription
     }
 
-    /// Counts a read that nothing on this node could answer.
-    pub fn on_miss(&mut self, now: Instant, object: &ObjectKey, location: Option<Location>) {
-        if let Some(subscription) = self.get(object) {
-            subscription.demand.reads.add(1);
+    /// Counts a read as demand for a copy on this node.
+    pub fn on_read(&mut self, now: Instant, object: &ObjectKey, location: Option<Location>) {
+        if let Some(named) = self.get(object).filter(|subscription| subscription.is_named) {
+            named.demand.reads.add(1);
         } else if self.candidates.count(now, object) {
             self.open(now, object, location).demand.credit_first_reads();
         }
     }
 
-    /// Takes on a subscriber as its relay or hub.
-    pub fn on_subscribe(&mut self, cx: &mut Context, shards: &Shards, request: Subscribe) {
-        let object = request.object.clone();
-        let rank = self.get(&object).map(|subscription| subscription.feed.rank());
+    /// Counts a read that came to this node as its region's holder.
+    pub fn on_regional_read(&mut self, cx: &Context, object: &ObjectKey) {
+        let is_new = self.interest.note(cx.now.instant, ClassHash::of(object));
+        if is_new || !self.inflows.covers_the_map(cx) {
+            self.inflows.widen(cx);
+        }
+    }
+
+    /// Takes on a subscriber as its holder.
+    pub fn on_subscribe(&mut self, cx: &mut Context, request: Subscribe) {
+        let object = request.item.object.clone();
         let subscription = self.open(cx.now.instant, &object, request.location);
         let offer = subscription.offer(cx);
         subscription.feed.subscribe(cx, request, &offer);
-        let subscription = self.by_object.get_mut(&object).expect("it was just opened");
-        // Its upstream may be the very node that it now feeds.
-        if rank.is_some_and(|rank| rank < subscription.feed.rank()) {
-            let others_bytes = self.held_bytes - subscription.held_bytes();
-            subscription.renew(cx, shards, &mut self.relays, room_beside(others_bytes));
-        }
+        let subscription = &self.by_object[&object];
         subscription.feed.enlist(&mut self.pages, &object);
+        if subscription.stream.is_none() {
+            self.urgent.insert(object);
+        }
     }
 
+    /// From a holder.
     pub fn on_news(
         &mut self,
         cx: &mut Context,
-        shards: &Shards,
         watches: &mut Watches,
         object: &ObjectKey,
-        from: NodeId,
         news: News,
     ) {
-        self.relays.forgive(from);
-        let Some(subscription) = self.by_object.get_mut(object) else { return };
-        let others_bytes = self.held_bytes - subscription.held_bytes();
-        let served = subscription.served();
-        if subscription.on_news(cx, from, news) {
-            subscription.renew(cx, shards, &mut self.relays, room_beside(others_bytes));
+        if self.get(object).is_some_and(|subscription| subscription.stream.is_none()) {
+            self.take_news(cx, watches, object, news);
         }
-        if subscription.served() != served {
-            watches.recheck(&subscription.watchers);
-            subscription.feed.enlist(&mut self.pages, object);
-        }
-        self.held_bytes = others_bytes + subscription.held_bytes();
     }
 
-    pub fn flush(&mut self, cx: &mut Context, shards: &Shards, watches: &mut Watches) {
-        let now = cx.now.instant;
-        while let Some(object) = pop_due(&mut self.renewals, now) {
-            let subscription = self.by_object.get_mut(&object).expect("each has one renewal");
-            self.held_bytes -= subscription.held_bytes();
-            subscription.review(cx, room_beside(self.held_bytes));
-            if !subscription.is_wanted() {
-                subscription.drop_copy(cx);
-                self.by_object.remove(&object);
-                continue;
+    pub fn on_batch(&mut self, cx: &mut Context, watches: &mut Watches, batch: Batch) {
+        let (Batch { shard, entries, seal, .. }, now) = (batch, cx.now.instant);
+        if self.inflows.get(shard).is_none() {
+            return;
+        }
+        entries.into_iter().for_each(|entry| self.on_entry(cx, watches, shard, entry));
+        match seal {
+            Seal::Nothing => {}
+            Seal::SendInventory => self.inflows.update(shard, |it| it.send_inventory(now)),
+            Seal::Proved { digest, proof, next_in } => match self.prove(cx, shard, digest, proof) {
+                true => self.inflows.update(shard, |it| it.on_proved(now, next_in)),
+                false => self.inflows.update(shard, |it| it.on_mismatch(now, proof.stamp)),
+            },
+        }
+    }
+
+    fn on_entry(&mut self, cx: &mut Context, watches: &mut Watches, shard: ShardId, entry: Entry) {
+        let (Entry { object, news, is_shared }, now) = (entry, cx.now.instant);
+        let known = self.by_object.get(&object);
+        if known.is_none_or(|subscription| subscription.stream != Some(shard)) {
+            // Only a shard that has the object may draw it into its stream, and not by old rows.
+            let News::Rows(update) = &news else { return };
+            let copy = known.and_then(|subscription| subscription.copy.as_ref());
+            if !is_shared || copy.is_some_and(|copy| copy.head.version > update.head.version) {
+                return;
             }
-            subscription.renew(cx, shards, &mut self.relays, room_beside(self.held_bytes));
-            self.held_bytes += subscription.held_bytes();
-            let must_poll = !subscription.watchers.is_empty()
-                && !subscription.awaits_birth
-                && subscription.live_copy(cx).is_none();
+            let new = || Subscription::new(now, object.clone(), None);
+            self.by_object.entry(object.clone()).or_insert_with(new);
+            self.attach(now, &object, Some(shard));
+        }
+        self.get(&object).expect("it is in the stream").is_shared = is_shared;
+        self.take_news(cx, watches, &object, news);
+    }
+
+    /// Gives the proof to all the stream's current copies, if they are just those that it is of.
+    fn prove(&mut self, cx: &Context, shard: ShardId, digest: Digest, proof: Proof) -> bool {
+        let Some(inflow) = self.inflows.get(shard) else { return false };
+        let mut own = Digest::default();
+        for object in &inflow.members {
+            if let Some(version) = self.by_object[object].current_version() {
+                own.add(proof.stamp, object, version);
+            }
+        }
+        if own != digest {
+            return false;
+        }
+        let until = proof.until(cx);
+        for object in &inflow.members {
+            let subscription = self.by_object.get_mut(object).expect("members are subscribed");
+            let is_current = subscription.current_version().is_some();
+            if let Some(copy) = subscription.copy.as_mut().filter(|_| is_current) {
+                copy.fresh_until = copy.fresh_until.max(until);
+            }
+        }
+        true
+    }
+
+    fn take_news(
+        &mut self,
+        cx: &mut Context,
+        watches: &mut Watches,
+        object: &ObjectKey,
+        news: News,
+    ) {
+        let is_urgent = self.change(cx, watches, object, |cx, subscription, room_bytes| {
+            let is_urgent = subscription.on_news(cx, news);
+            if subscription.held_bytes() > room_bytes {
+                subscription.review(cx, room_bytes);
+            }
+            is_urgent
+        });
+        if is_urgent {
+            self.urgent.insert(object.clone());
+        }
+    }
+
+    /// Changes a subscription, given the room for its copy. Tells those whom that concerns, and
+    /// ends the subscription if it is no longer needed.
+    fn change<T>(
+        &mut self,
+        cx: &mut Context,
+        watches: &mut Watches,
+        object: &ObjectKey,
+        change: impl FnOnce(&mut Context, &mut Subscription, usize) -> T,
+    ) -> T {
+        let subscription = self.by_object.get_mut(object).expect("only a subscription is changed");
+        let others_bytes = self.held_bytes - subscription.held_bytes();
+        let served = subscription.served();
+        let result = change(cx, subscription, MAX_HELD_BYTES.saturating_sub(others_bytes));
+        if subscription.served() != served {
             watches.recheck(&subscription.watchers);
-            self.renewals.insert((next_renewal(cx, subscription.shard(cx), must_poll), object));
+            if !subscription.feed.is_empty() {
+                let offer = subscription.offer(cx);
+                subscription.feed.push(cx, object, &offer);
+                subscription.feed.enlist(&mut self.pages, object);
+            }
+        }
+        let is_needed = subscription.is_needed();
+        if !is_needed {
+            subscription.drop_copy(cx);
+        }
+        self.held_bytes = others_bytes + subscription.held_bytes();
+        if !is_needed {
+            self.attach(cx.now.instant, object, None);
+            self.by_object.remove(object);
+        }
+        result
+    }
+
+    /// Moves a subscription to a shard's stream, or out of any.
+    fn attach(&mut self, now: Instant, object: &ObjectKey, stream: Option<ShardId>) {
+        let subscription = self.by_object.get_mut(object).expect("only a subscription is attached");
+        let old = std::mem::replace(&mut subscription.stream, stream);
+        if old == stream {
+            return;
+        }
+        // Its leader would go on counting a copy that it was asked for by name.
+        let was_counted = !std::mem::replace(&mut subscription.is_lost, true);
+        if let Some(old) = old {
+            self.inflows.update(old, |inflow| {
+                inflow.members.remove(object);
+                if was_counted {
+                    inflow.hurry(now);
+                }
+            });
+        }
+        if let Some(new) = stream {
+            self.inflows.update(new, |inflow| inflow.admit(now, object.clone()));
+        }
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, ways: &mut Ways, watches: &mut Watches) {
+        let now = cx.now.instant;
+        while let Some(object) = pop_due(&mut self.reviews, now) {
+            self.review_named(cx, watches, object);
+        }
+        while let Some(object) = self.urgent.pop_first() {
+            self.renew(cx, ways, &object);
+        }
+        while let Some(due) = self.inflows.pop_due(now) {
+            self.renew_stream(cx, ways, watches, &due);
         }
         while let Some(object) = self.pages.begin_turn(now, &mut cx.pacer) {
             let cost = self.by_object.get_mut(&object).and_then(|subscription| {
@@ -125,8 +270,99 @@ impl Subscriptions {
         }
     }
 
+    fn review_named(&mut self, cx: &mut Context, watches: &mut Watches, object: ObjectKey) {
+        let stream = self.by_object[&object].stream;
+        self.change(cx, watches, &object, |cx, subscription, room_bytes| {
+            subscription.review(cx, room_bytes);
+            subscription.is_named = subscription.is_wanted();
+        });
+        let Some(named) = self.by_object.get(&object).filter(|it| it.is_named) else {
+            stream.inspect(|&shard| self.inflows.update(shard, |it| it.hurry(cx.now.instant)));
+            return;
+        };
+        let must_poll =
+            !named.watchers.is_empty() && !named.awaits_birth && named.live_copy(cx).is_none();
+        watches.recheck(&named.watchers);
+        self.reviews.insert((next_renewal(cx, named.shard(cx), must_poll), object.clone()));
+        self.urgent.insert(object);
+    }
+
+    /// Chooses who feeds the subscription, and lets them know whatever they need to.
+    fn renew(&mut self, cx: &mut Context, ways: &mut Ways, object: &ObjectKey) {
+        let Some(subscription) = self.by_object.get(object) else { return };
+        let (now, shard) = (cx.now.instant, subscription.shard(cx));
+        let room_bytes = self.room_beside(subscription);
+        let holder = choose_holder(cx, ways, subscription);
+        self.attach(now, object, holder.is_none().then_some(shard));
+        let subscription = self.by_object.get_mut(object).expect("it was just attached");
+        match holder {
+            Some(_) if subscription.is_refusing() => {}
+            Some(holder) => {
+                let (item, location) = (subscription.item(room_bytes), subscription.location);
+                let request = Subscribe { from: cx.me, stamp: Stamp::now(cx), item, location };
+                let letter = SnapshotLetter::Subscribe(Box::new(request));
+                cx.post(Address::Node(holder), Letter::Snapshot(letter));
+            }
+            None if subscription.has_news_for_leader(cx, room_bytes) => {
+                self.inflows.update(shard, |inflow| inflow.hurry_unless_silent(now));
+            }
+            None => {}
+        }
+    }
+
+    fn renew_stream(
+        &mut self,
+        cx: &mut Context,
+        ways: &mut Ways,
+        watches: &mut Watches,
+        due: &Due,
+    ) {
+        let &Due { shard, is_inventory, is_urgent, is_overdue } = due;
+        let members = self.inflows.get(shard).map(|inflow| inflow.members.clone());
+        let mut items = Vec::new();
+        for object in members.unwrap_or_default() {
+            self.change(cx, watches, &object, |cx, subscription, room_bytes| {
+                subscription.is_lost |= is_overdue;
+                if !subscription.is_named && (is_overdue || !is_urgent) {
+                    subscription.review(cx, room_bytes);
+                }
+                let item = subscription.is_needed().then(|| subscription.item(room_bytes));
+                items.extend(
+                    item.filter(|it| is_inventory || it.is_lost || it.budget_bytes.is_some()),
+                );
+            });
+            if self.by_object.get(&object).is_some_and(|it| it.shard(cx) != shard) {
+                self.urgent.insert(object);
+            }
+        }
+        let anchor = cx.map.shard(shard).anchor;
+        let distributors: Vec<_> = ways.regions.distributors(&cx.map, cx.site(), anchor).collect();
+        let is_fit = |&node: &NodeId| node == cx.me || ways.router.is_responsive(cx, node);
+        let distributor = distributors.into_iter().find(is_fit).filter(|_| !is_overdue);
+        let (holder, classes) = (cx.me, self.interest.classes(cx.now.instant));
+        self.inflows.on_renewed(cx, due, !classes.is_empty());
+        let renewal = Renewal {
+            shard,
+            holder,
+            distributor: distributor.unwrap_or(holder),
+            stamp: Stamp::now(cx),
+            classes,
+            has_room: self.held_bytes < ROOM_FOR_SHARED_BYTES,
+            items,
+            is_inventory,
+            is_urgent,
+        };
+        ways.bundles.send(cx, renewal.distributor, StreamLetter::Renewal(renewal));
+    }
+
+    fn room_beside(&self, subscription: &Subscription) -> usize {
+        MAX_HELD_BYTES.saturating_sub(self.held_bytes - subscription.held_bytes())
+    }
+
     pub fn wake_at(&self) -> Option<Instant> {
-        self.renewals.first().map(|&(at, _)| at).into_iter().chain(self.pages.wake_at()).min()
+        let review = self.reviews.first().map(|&(at, _)| at);
+        let urgent = self.urgent.first().map(|_| Instant::default());
+        [review, urgent, self.inflows.wake_at(), self.pages.wake_at()].into_iter().flatten().min()
     }
 
     /// How many whole copies there are, and the bytes of all copies.
@@ -136,6 +372,19 @@ impl Subscriptions {
     }
 }
 
-fn room_beside(others_bytes: usize) -> usize {
-    MAX_HELD_BYTES.saturating_sub(others_bytes)
+/// The node to subscribe to, or `None` to be fed by the leader. The owner's own site is spared
+/// feeding a region.
+fn choose_holder(cx: &Context, ways: &mut Ways, subscription: &Subscription) -> Option<NodeId> {
+    let shard = subscription.shard(cx);
+    if subscription.is_shared || !subscription.feed.is_empty() || ways.shards.leads(shard) {
+        return None;
+    }
+    let will_do = |node| {
+        let site = cx.map.node(node).site;
+        site != cx.map.shard_site(shard)
+            && may_hold(&subscription.confined_to, site)
+            && (node == cx.me || ways.router.is_responsive(cx, node))
+    };
+    let holder = ways.regions.holder_among(&cx.map, cx.site(), &subscription.object, will_do);
+    holder.filter(|&node| node != cx.me)
 }

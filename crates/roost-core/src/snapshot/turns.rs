@@ -8,9 +8,11 @@ use std::time::Duration;
 use roost_sdk::runtime::Rows;
 
 use super::copy::LocalCopy;
+use super::letter::Origin;
+use super::reads::Reader;
 use crate::collections::Map;
 use crate::context::Context;
-use crate::ids::{ObjectKey, SiteId, Version};
+use crate::ids::{ObjectKey, Version};
 use crate::io::{ClientId, Watch};
 use crate::request::Answer;
 use crate::time::Instant;
@@ -27,7 +29,7 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 pub struct State {
     pub version: Version,
     pub schema: Option<u32>,
-    pub owner: Option<SiteId>,
+    pub origin: Origin,
     pub rows: Arc<dyn Rows>,
 }
 
@@ -36,7 +38,7 @@ impl From<&LocalCopy> for State {
         Self {
             version: head.version,
             schema: head.schema,
-            owner: Some(head.owner),
+            origin: Origin { owner: Some(head.owner), location: head.location },
             rows: rows.clone(),
         }
     }
@@ -44,7 +46,7 @@ impl From<&LocalCopy> for State {
 
 #[derive(Clone, Copy)]
 pub enum Asker {
-    Reader(ClientId),
+    Reader(Reader),
     Watcher(ClientId),
 }
 
@@ -54,7 +56,7 @@ pub struct Running {
     pub asker: Option<Asker>,
     pub question: Watch,
     pub version: Version,
-    pub owner: Option<SiteId>,
+    pub origin: Origin,
     pub since: Instant,
 }
 
@@ -81,10 +83,10 @@ impl Turns {
 
     pub fn start(&mut self, cx: &Context, asker: Asker, question: Watch, state: State) -> Turn {
         let Watch { object, call, caller } = question.clone();
-        let State { version, schema, owner, rows } = state;
+        let State { version, schema, origin, rows } = state;
         self.started += 1;
         let (ticket, asker, since) = (self.started, Some(asker), cx.now.instant);
-        self.running.push(Running { ticket, asker, question, version, owner, since });
+        self.running.push(Running { ticket, asker, question, version, origin, since });
         let ticket = Ticket::Snapshot(SnapshotTicket(ticket));
         Turn { object, call, caller, time: cx.now.wall, version, schema, rows, ticket }
     }
@@ -106,11 +108,11 @@ impl Turns {
     }
 
     /// A reader who has waited too long for a handler, and is now the caller's to answer.
-    pub fn give_up(&mut self, now: Instant) -> Option<ClientId> {
+    pub fn give_up(&mut self, now: Instant) -> Option<Reader> {
         self.running.iter_mut().find_map(|running| match running.asker {
-            Some(Asker::Reader(client)) if now - running.since >= GIVE_UP_AFTER => {
+            Some(Asker::Reader(reader)) if now - running.since >= GIVE_UP_AFTER => {
                 running.asker = None;
-                Some(client)
+                Some(reader)
             }
             _ => None,
         })

@@ -10,6 +10,7 @@ use roost_sim::{
 };
 
 use crate::raw::confine_to_nyc;
+use crate::relays::holder;
 use crate::{cluster_with_register, holds, put};
 
 pub fn census(sim: &Sim, node: NodeId) -> Census {
@@ -46,7 +47,11 @@ fn a_copy_appears_where_an_object_is_read_and_goes_when_reads_stop() {
     assert_eq!(sim.owner(&register.key), Some(owner));
 
     sim.run_for(secs(20));
-    assert!(sim.nodes().all(|node| census(&sim, node) == Census::default()));
+    let holder = holder(&sim, far, &register);
+    let keeps_nothing = |sim: &Sim, node| census(sim, node) == Census::default();
+    assert!(sim.others(&[holder, owner]).into_iter().all(|node| keeps_nothing(&sim, node)));
+    sim.run_for(secs(50));
+    assert!(sim.nodes().all(|node| keeps_nothing(&sim, node)));
     sim.finish();
 }
 
@@ -120,21 +125,23 @@ fn a_deposed_owner_proves_nothing_to_the_copies_on_its_side() {
 }
 
 #[test]
-fn copies_stay_warm_through_a_move_and_the_loss_of_their_relay() {
+fn copies_stay_warm_through_a_move_and_the_loss_of_their_holder() {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5, 5]), 1);
     let (register, owner) = (Object::new(Class::Register, "price@nyc1"), sim.node("nyc1"));
     put(&mut sim, owner, &register, 1);
-    let reader = sim.node("sin3");
+    let holder = holder(&sim, sim.node("sin1"), &register);
+    let reader = ["sin3", "sin4"].map(|site| sim.node(site)).into_iter().find(|&it| it != holder);
+    let reader = reader.expect("they are two");
     warm(&mut sim, &[reader], &register);
-    let mut relays = sim.others(&[reader]);
-    relays.retain(|&node| census(&sim, node).whole_copies == 1);
-    assert_eq!(relays.len(), 1);
+    let mut holders = sim.others(&[reader]);
+    holders.retain(|&node| census(&sim, node).whole_copies == 1);
+    assert_eq!(holders, [holder]);
 
     let forwarded = sim.total(|counters| counters.snapshot_reads_forwarded);
     sim.begin_move(owner, &register.key, sim.site("lon1"));
     warm(&mut sim, &[reader], &register);
     assert_eq!(sim.total(|counters| counters.snapshot_reads_forwarded), forwarded);
-    sim.crash(relays[0]);
+    sim.crash(holder);
     put(&mut sim, owner, &register, 2);
     warm(&mut sim, &[reader], &register);
     assert_eq!(read(&mut sim, reader, &register, Call::Get), (holds(2), true));

@@ -1,0 +1,90 @@
+//! Which node of a region holds a key, for whatever a region keeps about the rest of the world.
+//!
+//! It follows from the map alone, so a gateway and a far leader pick the same node without asking
+//! anybody, and an object keeps its holder wherever it moves. Two maps that differ cost a miss.
+
+use std::time::Duration;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::ClusterMap;
+use crate::ids::{NodeId, ObjectKey, SiteId};
+
+/// A region's holders all send to each other, so their number is bounded. Those nearest to the rest
+/// of the region are chosen, which also shortens the way to them.
+const MAX_HOLDING_SITES: usize = 8;
+
+/// The regions of one version of the map. A region is named by its centre, as in
+/// [`SiteInfo::region`](super::SiteInfo::region).
+#[derive(Default)]
+pub struct Regions {
+    map_version: Option<u64>,
+    /// By a region's centre. Each has nodes in service.
+    holding_sites: Vec<Vec<SiteId>>,
+}
+
+impl Regions {
+    /// Cheap unless the map has changed. The other methods must be given this same map.
+    pub fn follow(&mut self, map: &ClusterMap) {
+        if self.map_version.replace(map.version) == Some(map.version) {
+            return;
+        }
+        self.holding_sites = vec![Vec::new(); map.sites.len()];
+        for site in map.site_ids().filter(|&site| !map.site(site).nodes.is_empty()) {
+            self.holding_sites[usize::from(map.site(site).region.0)].push(site);
+        }
+        for sites in &mut self.holding_sites {
+            let all = sites.clone();
+            sites.sort_by_cached_key(|&site| {
+                all.iter().map(|&other| map.rtt(site, other)).sum::<Duration>()
+            });
+            sites.truncate(MAX_HOLDING_SITES);
+        }
+    }
+
+    /// The sites whose nodes hold keys for the region of `site`. Empty if none is in service.
+    pub fn holding_sites(&self, map: &ClusterMap, site: SiteId) -> &[SiteId] {
+        assert_eq!(self.map_version, Some(map.version), "regions must follow the map");
+        &self.holding_sites[usize::from(map.site(site).region.0)]
+    }
+
+    /// The node that holds the object for the region of `site`.
+    pub fn holder(&self, map: &ClusterMap, site: SiteId, object: &ObjectKey) -> Option<NodeId> {
+        self.holder_among(map, site, object, |_| true)
+    }
+
+    /// Its holder in each region.
+    pub fn holders(&self, map: &ClusterMap, object: &ObjectKey) -> impl Iterator<Item = NodeId> {
+        let centres = map.site_ids().filter(|&site| map.site(site).region == site);
+        centres.filter_map(|centre| self.holder(map, centre, object))
+    }
+
+    /// The best holder of those that `will_do`. A site that comes or goes takes only its own keys.
+    pub fn holder_among(
+        &self,
+        map: &ClusterMap,
+        site: SiteId,
+        object: &ObjectKey,
+        mut will_do: impl FnMut(NodeId) -> bool,
+    ) -> Option<NodeId> {
+        let hash = object.stable_hash().to_le_bytes();
+        (self.holding_sites(map, site).iter())
+            .filter_map(|&site| Some((site, map.lane_node(site, object)?)))
+            .filter(|&(_, node)| will_do(node))
+            .max_by_key(|(site, _)| xxh3_64_with_seed(&hash, site.0.into()))
+            .map(|(_, node)| node)
+    }
+
+    /// The nodes through which the region of `site` may deal with `leader`, best first.
+    pub fn distributors<'a>(
+        &'a self,
+        map: &'a ClusterMap,
+        site: SiteId,
+        leader: NodeId,
+    ) -> impl Iterator<Item = NodeId> + 'a {
+        let sites = self.holding_sites(map, site);
+        let first = usize::from(map.node(leader).site.0).checked_rem(sites.len()).unwrap_or(0);
+        let (earlier, later) = sites.split_at(first);
+        later.iter().chain(earlier).filter_map(move |&site| map.counterpart(leader, site))
+    }
+}

@@ -1,0 +1,235 @@
+//! Where a snapshot read is answered: here, at the region's holder, or at the owner.
+
+use std::time::Duration;
+
+use roost_sdk::runtime::{Completion, Failure};
+
+use super::Snapshots;
+use super::letter::{Origin, RegionalAnswer, RegionalRead, SnapshotLetter};
+use super::reads::{Read, Reader};
+use super::turns::{Asker, SnapshotTicket, State, can_run};
+use crate::cluster::Slot;
+use crate::context::Context;
+use crate::ids::{NodeId, ObjectKey};
+use crate::io::{Address, Letter, Output, Watch};
+use crate::request::{Answer, Location, Outcome, Problem, Response, Timing};
+use crate::route::Router;
+use crate::shard::Shards;
+use crate::turn::Turn;
+
+/// A holder may have no copy, so it is asked only if it is this much nearer than the owner.
+const HOLDER_ADVANTAGE: Duration = Duration::from_millis(4);
+
+impl Snapshots {
+    /// On its way it deals with the reads that need no turn here.
+    pub(super) fn next_read_turn(
+        &mut self,
+        cx: &mut Context,
+        shards: &Shards,
+        router: &mut Router,
+    ) -> Option<Turn> {
+        while let Some(read) = self.reads.pop() {
+            let object = &read.question.object;
+            let may_run = |state: &State| can_run(cx, &read.question, state.schema);
+            let (state, holder) = self.find(cx, shards, router, &read);
+            let location = state.as_ref().map(|state| state.origin.location);
+            let unanswered = match state.filter(may_run) {
+                _ if self.turns.is_running(object) => Some(read),
+                Some(state) if state.version >= read.min_version => {
+                    let Some(answer) = self.turns.remembered(&read.question, state.version) else {
+                        let asker = Asker::Reader(read.reader);
+                        return Some(self.turns.start(cx, asker, read.question, state));
+                    };
+                    respond(cx, read.reader, answer, state.origin, Timing::default());
+                    None
+                }
+                Some(State { origin, .. }) => {
+                    let live =
+                        self.subscriptions.get(object).filter(|it| it.live_copy(cx).is_some());
+                    match origin.owner.zip(live) {
+                        Some((owner, live)) => {
+                            self.reads.hold(cx, read, owner, live.push_interval())
+                        }
+                        None => Some(read),
+                    }
+                }
+                None => match holder {
+                    Some(holder) => {
+                        self.reads.ask_holder(cx, holder, read);
+                        None
+                    }
+                    None => Some(read),
+                },
+            };
+            if let Some(read) = unanswered {
+                leave_to_owner(cx, shards, router, read, location);
+            }
+        }
+        None
+    }
+
+    /// The state that this node may serve, or else the holder to ask. Counts the read as demand for
+    /// a copy, unless the node's own shards can answer it.
+    fn find(
+        &mut self,
+        cx: &Context,
+        shards: &Shards,
+        router: &mut Router,
+        read: &Read,
+    ) -> (Option<State>, Option<NodeId>) {
+        let object = &read.question.object;
+        let subscription = self.subscriptions.get(object);
+        let is_holder = subscription.as_ref().is_some_and(|it| it.is_shared);
+        let copy = subscription.and_then(|it| it.usable_copy(cx).map(State::from));
+        let location = match &copy {
+            Some(state) => Some(state.origin.location),
+            None => router.locate(cx, shards, object),
+        };
+        let member_of = location.map(|at| at.shard).filter(|&it| shards.applied(it).is_some());
+        if let Some(shard) = member_of {
+            if shards.leads(shard) {
+                self.own_reads.push((shard, object.clone()));
+            }
+            return (self.members.state(cx, shards, router, shard, object).or(copy), None);
+        }
+        let holder = match read.reader {
+            Reader::Gateway(..) => Some(cx.me),
+            Reader::Client(_) if copy.is_some() => is_holder.then_some(cx.me),
+            Reader::Client(_) => self.nearer_holder(cx, router, object, location),
+        };
+        if read.wait_until.is_none() {
+            self.subscriptions.on_read(cx.now.instant, object, location);
+            if holder == Some(cx.me) {
+                self.subscriptions.on_regional_read(cx, object);
+            }
+        }
+        (copy, holder.filter(|&holder| holder != cx.me))
+    }
+
+    /// The object's holder, unless the owner is known to be about as near.
+    fn nearer_holder(
+        &self,
+        cx: &Context,
+        router: &mut Router,
+        object: &ObjectKey,
+        location: Option<Location>,
+    ) -> Option<NodeId> {
+        let holder = self.regions.holder(&cx.map, cx.site(), object)?;
+        let to_holder = cx.map.rtt(cx.site(), cx.map.node(holder).site);
+        // An id that names a site is most likely there.
+        let named = Some(Slot::of(object)).filter(|slot| !slot.is_plain());
+        let shard = location.map(|at| at.shard).or(named.map(|slot| cx.map.registrar(slot)));
+        let to_owner = shard.map(|shard| cx.map.rtt(cx.site(), cx.map.shard_site(shard)));
+        let is_nearer = to_owner.is_none_or(|to_owner| to_holder + HOLDER_ADVANTAGE < to_owner);
+        (is_nearer && (holder == cx.me || router.is_responsive(cx, holder))).then_some(holder)
+    }
+
+    pub(super) fn on_regional_read(&mut self, read: RegionalRead) {
+        let RegionalRead { gateway, id, object, call, caller, min_version, follows_owner } = read;
+        let (reader, question) = (Reader::Gateway(gateway, id), Watch { object, call, caller });
+        self.reads.push(Read { reader, question, min_version, follows_owner, wait_until: None });
+    }
+
+    pub(super) fn on_holders_answer(
+        &mut self,
+        cx: &mut Context,
+        (shards, router): (&Shards, &mut Router),
+        id: u64,
+        answer: RegionalAnswer,
+    ) {
+        let Some(read) = self.reads.take_asked(id) else { return };
+        match (answer, read.reader) {
+            (RegionalAnswer::Answered(answer, origin), Reader::Client(client)) => {
+                cx.counters.snapshot_reads_regional += 1;
+                router.learn(cx, &read.question.object, Some(origin.location));
+                let owner = origin.owner.filter(|&site| cx.map.has_site(site));
+                let response = Response { answer: Ok(answer), owner, timing: Timing::default() };
+                cx.outputs.push(Output::Respond(client, response));
+            }
+            (RegionalAnswer::Answered(..), Reader::Gateway(..)) => {
+                unreachable!("only gateways ask")
+            }
+            (RegionalAnswer::AskOwner(at), _) => leave_to_owner(cx, shards, router, read, at),
+        }
+    }
+
+    pub(crate) fn finish_turn(
+        &mut self,
+        cx: &mut Context,
+        ticket: SnapshotTicket,
+        result: Option<Result<Completion, Failure>>,
+    ) {
+        let turn = self.turns.finish(ticket);
+        let Some(result) = result else {
+            // A watcher is still owed this version, so its next check runs the turn again.
+            if let Some(Asker::Reader(reader)) = turn.asker {
+                decline(cx, reader);
+            }
+            return;
+        };
+        let result = result.map(|completion| completion.result);
+        let answer = Answer { result, version: turn.version };
+        match turn.asker {
+            Some(Asker::Reader(reader)) => {
+                self.turns.remember(turn.question, &answer);
+                let timing = Timing { turn: cx.now.instant - turn.since, ..Timing::default() };
+                respond(cx, reader, answer, turn.origin, timing);
+            }
+            Some(Asker::Watcher(client)) => {
+                self.watches.on_answer(cx, client, &turn.question, answer)
+            }
+            None => {}
+        }
+    }
+}
+
+pub fn leave_to_owner(
+    cx: &mut Context,
+    shards: &Shards,
+    router: &mut Router,
+    read: Read,
+    location: Option<Location>,
+) {
+    match read.reader {
+        Reader::Client(client) => {
+            cx.counters.snapshot_reads_forwarded += 1;
+            if location.is_some() {
+                router.learn(cx, &read.question.object, location);
+            }
+            router.on_request(cx, shards, client, read.question.into_read(read.min_version));
+        }
+        Reader::Gateway(gateway, id) => {
+            tell_gateway(cx, gateway, id, RegionalAnswer::AskOwner(location))
+        }
+    }
+}
+
+fn respond(cx: &mut Context, reader: Reader, answer: Answer, origin: Origin, timing: Timing) {
+    match reader {
+        Reader::Client(client) => {
+            cx.counters.snapshot_reads_local += 1;
+            let response = Response { answer: Ok(answer), owner: origin.owner, timing };
+            cx.outputs.push(Output::Respond(client, response));
+        }
+        Reader::Gateway(gateway, id) => {
+            tell_gateway(cx, gateway, id, RegionalAnswer::Answered(answer, origin))
+        }
+    }
+}
+
+/// For a read whose handler did not finish.
+pub fn decline(cx: &mut Context, reader: Reader) {
+    match reader {
+        Reader::Client(client) => {
+            let response = Response::failed(Problem::Unavailable, Outcome::NotApplied);
+            cx.outputs.push(Output::Respond(client, response));
+        }
+        Reader::Gateway(gateway, id) => {
+            tell_gateway(cx, gateway, id, RegionalAnswer::AskOwner(None))
+        }
+    }
+}
+
+fn tell_gateway(cx: &mut Context, gateway: NodeId, id: u64, answer: RegionalAnswer) {
+    cx.post(Address::Node(gateway), Letter::Snapshot(SnapshotLetter::Answer { id, answer }));
+}

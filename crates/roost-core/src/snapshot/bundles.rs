@@ -1,0 +1,89 @@
+//! Carries the streams between leaders and holders in few packets.
+//!
+//! All that a leading node and a region say to each other passes through one node of that region,
+//! its *distributor*. So the leader sends one packet to the region, however many holders it has.
+//! A distributor gathers what many leaders have for one holder, and what its holders have for one
+//! leader. It keeps nothing else and vouches for nothing, so any node can take its place.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::freshness::next_beat;
+use super::letter::{Bundle, SnapshotLetter, StreamLetter};
+use crate::context::Context;
+use crate::ids::NodeId;
+use crate::io::{Address, Letter};
+use crate::time::{Instant, earliest};
+
+/// How often a distributor sends to each holder.
+pub const DISTRIBUTE_EVERY: Duration = Duration::from_millis(200);
+
+/// A region's holders renew a stream at the same time of day, so this is enough to gather them.
+const GATHER_RENEWALS: Duration = Duration::from_millis(25);
+
+/// A bundle with this many letters waits no longer.
+const MAX_LETTERS: usize = 256;
+
+#[derive(Default)]
+pub struct Bundles {
+    /// By the order of their addresses.
+    waiting: BTreeMap<(bool, u32), Waiting>,
+    /// No later than any of them is due.
+    wake_at: Option<Instant>,
+}
+
+struct Waiting {
+    to: Address,
+    due: Instant,
+    bundle: Bundle,
+}
+
+impl Bundles {
+    /// Sends a letter of this node's own.
+    pub fn send(&mut self, cx: &Context, distributor: NodeId, letter: StreamLetter) {
+        if distributor == cx.me {
+            self.distribute(cx, letter);
+        } else {
+            self.add(Address::Node(distributor), cx.now.instant, letter);
+        }
+    }
+
+    /// Passes on, as a distributor, a letter that is for another.
+    pub fn distribute(&mut self, cx: &Context, letter: StreamLetter) {
+        let to = letter.destination();
+        let due = match to {
+            _ if letter.is_urgent() => cx.now.instant,
+            Address::Node(_) => next_beat(cx, DISTRIBUTE_EVERY, 0),
+            Address::Shard(_) => cx.now.instant + GATHER_RENEWALS,
+        };
+        self.add(to, due, letter);
+    }
+
+    fn add(&mut self, to: Address, due: Instant, letter: StreamLetter) {
+        let order = match to {
+            Address::Node(node) => (false, node.0),
+            Address::Shard(shard) => (true, shard.0),
+        };
+        let new = || Waiting { to, due, bundle: Bundle::default() };
+        let waiting = self.waiting.entry(order).or_insert_with(new);
+        waiting.bundle.letters.push(letter);
+        let is_full = waiting.bundle.letters.len() >= MAX_LETTERS;
+        waiting.due = if is_full { Instant::default() } else { waiting.due.min(due) };
+        self.wake_at = earliest(self.wake_at, waiting.due);
+    }
+
+    pub fn flush(&mut self, cx: &mut Context) {
+        let now = cx.now.instant;
+        if self.wake_at.is_none_or(|at| now < at) {
+            return;
+        }
+        for (_, Waiting { to, bundle, .. }) in self.waiting.extract_if(.., |_, it| it.due <= now) {
+            cx.post(to, Letter::Snapshot(SnapshotLetter::Bundle(bundle)));
+        }
+        self.wake_at = self.waiting.values().map(|waiting| waiting.due).min();
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.wake_at
+    }
+}

@@ -1,0 +1,111 @@
+//! Bringing one subscriber's copy of one object up to date, at a leader and at a holder alike.
+//!
+//! Updates are pushed, and nothing acknowledges them. A subscriber that misses one says where it
+//! stands, and its cursor goes back there.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::letter::{Head, News, Position, Proof, Step, Update};
+use super::outline::{self, SMALL_COPY_BYTES};
+use crate::copier::Page;
+use crate::ids::Version;
+use crate::time::Instant;
+
+/// A subscriber that is further behind than this is mended from its outline.
+const HISTORY_AGE: Duration = Duration::from_secs(3);
+const HISTORY_BYTES: usize = 4 << 20;
+
+/// An object's latest steps: without gaps, and ending at the version on offer.
+#[derive(Default)]
+pub struct History {
+    steps: VecDeque<(Instant, Arc<Step>)>,
+    bytes: usize,
+}
+
+impl History {
+    pub fn record(&mut self, now: Instant, step: Arc<Step>) {
+        self.trim(now);
+        self.bytes += step.bytes;
+        self.steps.push_back((now, step));
+    }
+
+    pub fn trim(&mut self, now: Instant) {
+        while let Some((at, step)) = self.steps.front()
+            && (now - *at > HISTORY_AGE || self.bytes > HISTORY_BYTES)
+        {
+            self.bytes -= step.bytes;
+            self.steps.pop_front();
+        }
+    }
+
+    fn steps_after(&self, version: Version) -> Vec<Arc<Step>> {
+        let first = self.steps.partition_point(|(_, step)| step.to <= version);
+        self.steps.range(first..).map(|(_, step)| step.clone()).collect()
+    }
+}
+
+#[derive(Default)]
+pub struct Cursor {
+    /// What the subscriber has if every update so far arrives.
+    pub position: Option<Position>,
+    /// It is sent no more pages than this.
+    pub budget_bytes: usize,
+}
+
+impl Cursor {
+    pub fn wanted_page(&self) -> Option<&Bytes> {
+        let position = self.position.as_ref()?;
+        position.unread.as_ref().filter(|_| position.held_bytes < self.budget_bytes)
+    }
+
+    pub fn is_whole_at(&self, version: Version) -> bool {
+        self.position.as_ref().is_some_and(|it| it.unread.is_none() && it.version == version)
+    }
+
+    /// The news that brings the subscriber to `head`. If it wants a page, `read_page` may give the
+    /// one that begins at a key, as of `head`.
+    pub fn advance(
+        &mut self,
+        history: &History,
+        head: &Head,
+        proof: Proof,
+        read_page: impl FnOnce(&Bytes) -> Option<Arc<Page>>,
+    ) -> News {
+        let oldest = history.steps.front().map_or(head.version, |(_, step)| step.from);
+        let mut position = match self.position.take() {
+            Some(position) if position.version >= oldest => position,
+            Some(large) if large.held_bytes > SMALL_COPY_BYTES && large.outline.is_empty() => {
+                // It is held still, so that no page is sent before the outline comes.
+                self.position = Some(Position { unread: None, ..large });
+                return News::SendOutline;
+            }
+            behind => Position {
+                version: head.version,
+                unread: Some(Bytes::new()),
+                held_bytes: 0,
+                outline: behind.map(|it| it.outline).unwrap_or_default(),
+            },
+        };
+        let steps = history.steps_after(position.version);
+        position.version = position.version.max(head.version);
+        let unread = position.unread.clone();
+        let wanted = unread.as_ref().filter(|_| position.held_bytes < self.budget_bytes);
+        let thinned = wanted
+            .and_then(|start| Some(outline::thin(read_page(start)?, start, &mut position.outline)));
+        let (page, kept) = thinned.unzip();
+        if let Some(page) = &page {
+            position.unread = page.next.clone();
+            position.held_bytes = position.held_bytes.saturating_add(page.bytes);
+        }
+        if position.unread.is_none() {
+            position.outline = VecDeque::new();
+        }
+        self.position = Some(position);
+        let kept = kept.unwrap_or_default();
+        News::Rows(Box::new(Update { head: head.clone(), steps, unread, page, kept, proof }))
+    }
+}

@@ -1,0 +1,185 @@
+//! A holder's end of its streams: which objects come from each shard, and when to renew.
+//!
+//! A stream whose proofs stop, or do not match, is mended by an *inventory* of what the holder has.
+//! That is the one answer to a lost batch, a lost distributor, a new leader and a leader's restart.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::bundles::DISTRIBUTE_EVERY;
+use super::letter::Stamp;
+use crate::context::Context;
+use crate::ids::{ObjectKey, ShardId};
+use crate::time::{Instant, pop_due};
+
+/// A proof loses a tenth of its stamp's age.
+const RENEW_EVERY: Duration = Duration::from_secs(3);
+/// A holder renews with all leaders, and so does it in this many parts.
+const PHASES: u32 = 15;
+/// A new class is asked of all leaders within this long.
+const WIDEN_WITHIN: Duration = Duration::from_millis(300);
+
+/// The least time between two renewals, and between two inventories.
+const RENEWAL_GAP: Duration = Duration::from_millis(10);
+const INVENTORY_GAP: Duration = Duration::from_millis(200);
+
+/// How late a proof may be. It doubles with each inventory that goes unanswered.
+const PATIENCE: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub struct Inflows {
+    by_shard: BTreeMap<ShardId, Inflow>,
+    /// Exactly the `wake_at` of each.
+    timers: BTreeSet<(Instant, ShardId)>,
+}
+
+#[derive(Default)]
+pub struct Inflow {
+    /// Exactly the subscriptions that name this shard as their stream.
+    pub members: BTreeSet<ObjectKey>,
+    renew_at: Instant,
+    renewed_at: Instant,
+    is_urgent: bool,
+    /// The leader has been sent an inventory since the last sign that it needs one.
+    is_known: bool,
+    inventory_at: Instant,
+    /// When the leader was last told of a change in the members. Until it has heard, its digests
+    /// are bound to differ.
+    told_at: Instant,
+    /// When a proof will be overdue.
+    proof_by: Option<Instant>,
+    /// Inventories since the last good proof that were sent because none came.
+    silences: u32,
+}
+
+/// The renewal that is due.
+pub struct Due {
+    pub shard: ShardId,
+    pub is_inventory: bool,
+    pub is_urgent: bool,
+    /// Nothing has been proved for too long. The distributor may be at fault.
+    pub is_overdue: bool,
+}
+
+impl Inflow {
+    fn wake_at(&self) -> Instant {
+        let overdue = self.proof_by.filter(|_| !self.members.is_empty());
+        overdue.map_or(self.renew_at, |at| at.min(self.renew_at))
+    }
+
+    /// Renews as soon as it may.
+    pub fn hurry(&mut self, now: Instant) {
+        self.is_urgent = true;
+        self.renew_at = self.renew_at.min(now.max(self.renewed_at + RENEWAL_GAP));
+    }
+
+    /// A leader that does not answer is asked less and less often, whoever is waiting.
+    pub fn hurry_unless_silent(&mut self, now: Instant) {
+        if self.silences == 0 {
+            self.hurry(now);
+        }
+    }
+
+    pub fn send_inventory(&mut self, now: Instant) {
+        (self.is_known, self.is_urgent) = (false, true);
+        self.renew_at = self.renew_at.min(now.max(self.inventory_at + INVENTORY_GAP));
+    }
+
+    pub fn on_proved(&mut self, now: Instant, next_in: Duration) {
+        (self.proof_by, self.silences) = (Some(now + next_in + DISTRIBUTE_EVERY + PATIENCE), 0);
+    }
+
+    pub fn on_mismatch(&mut self, now: Instant, stamp: Stamp) {
+        if stamp.at >= self.told_at && !self.is_urgent {
+            self.send_inventory(now);
+        }
+    }
+
+    /// A stream that gets its first member has no proof on its way yet.
+    pub fn admit(&mut self, now: Instant, object: ObjectKey) {
+        if self.members.is_empty() {
+            self.proof_by = Some(now + RENEW_EVERY / 2);
+        }
+        self.members.insert(object);
+    }
+}
+
+impl Inflows {
+    pub fn get(&self, shard: ShardId) -> Option<&Inflow> {
+        self.by_shard.get(&shard)
+    }
+
+    /// Changes the shard's stream. One that is new renews at once.
+    pub fn update<T>(&mut self, shard: ShardId, change: impl FnOnce(&mut Inflow) -> T) -> T {
+        let inflow = self.by_shard.entry(shard).or_default();
+        self.timers.remove(&(inflow.wake_at(), shard));
+        let result = change(inflow);
+        self.timers.insert((inflow.wake_at(), shard));
+        result
+    }
+
+    /// Renews with every shard soon, to ask for a new class.
+    pub fn widen(&mut self, cx: &Context) {
+        for shard in cx.map.shard_ids() {
+            let at = cx.now.instant + WIDEN_WITHIN * phase(cx, shard) / PHASES;
+            let is_new = !self.by_shard.contains_key(&shard);
+            self.update(shard, |it| it.renew_at = if is_new { at } else { it.renew_at.min(at) });
+        }
+    }
+
+    pub fn covers_the_map(&self, cx: &Context) -> bool {
+        self.by_shard.len() == cx.map.shards.len()
+    }
+
+    /// The caller sends the renewal, and then calls [`Self::on_renewed`].
+    pub fn pop_due(&mut self, now: Instant) -> Option<Due> {
+        let shard = pop_due(&mut self.timers, now)?;
+        let inflow = &self.by_shard[&shard];
+        let is_overdue = !inflow.members.is_empty() && inflow.proof_by.is_some_and(|at| at <= now);
+        let (is_inventory, is_urgent) =
+            (is_overdue || !inflow.is_known, is_overdue || inflow.is_urgent);
+        Some(Due { shard, is_inventory, is_urgent, is_overdue })
+    }
+
+    /// The stream ends here unless it `has_classes` or members.
+    pub fn on_renewed(&mut self, cx: &Context, due: &Due, has_classes: bool) {
+        let (now, shard) = (cx.now.instant, due.shard);
+        if !has_classes && self.by_shard[&shard].members.is_empty() {
+            let ended = self.by_shard.remove(&shard).expect("it was due");
+            self.timers.remove(&(ended.wake_at(), shard));
+            return;
+        }
+        self.update(shard, |inflow| {
+            (inflow.renew_at, inflow.renewed_at) = (next_renewal(cx, shard), now);
+            (inflow.is_known, inflow.is_urgent) = (true, false);
+            if due.is_urgent {
+                inflow.told_at = now;
+            }
+            if due.is_inventory {
+                let patience = (PATIENCE * (1 << inflow.silences.min(4))).min(RENEW_EVERY);
+                let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(shard));
+                inflow.silences += u32::from(due.is_overdue);
+                (inflow.inventory_at, inflow.proof_by) = (now, Some(now + round_trip + patience));
+            }
+        });
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.timers.first().map(|&(at, _)| at)
+    }
+}
+
+fn phase(cx: &Context, shard: ShardId) -> u32 {
+    cx.map.shard(shard).anchor.0 % PHASES
+}
+
+/// It goes by the time of day, so that a region's renewals with one leader share a packet. A wrong
+/// clock only costs that packet.
+fn next_renewal(cx: &Context, shard: ShardId) -> Instant {
+    let period_ms = RENEW_EVERY.as_millis() as u64;
+    let offset_ms = period_ms * u64::from(phase(cx, shard)) / u64::from(PHASES);
+    let wait =
+        Duration::from_millis(period_ms - (cx.now.wall.0 % period_ms + offset_ms) % period_ms);
+    // A clock that runs a little fast wakes just before the moment, which must not count twice.
+    cx.now.instant + if wait < INVENTORY_GAP { wait + RENEW_EVERY } else { wait }
+}

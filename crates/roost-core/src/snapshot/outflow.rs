@@ -1,0 +1,370 @@
+//! A leader's end of one stream: what one holder has of one shard, and the batches that it is sent.
+//!
+//! A batch on each beat has all that has changed, and one proof for all the holder's copies. The
+//! proof names them by a digest, so it is worth nothing to a holder that has missed a batch.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::cursor::Cursor;
+use super::demand::{SHARED_BYTES, push_interval};
+use super::freshness::{Echo, next_beat, own_proof};
+use super::letter::{Batch, Digest, Entry, Item, News, Proof, Renewal, Seal, may_hold};
+use super::sharing::ClassHash;
+use super::source::{Source, Sources};
+use crate::context::Context;
+use crate::copier::Page;
+use crate::ids::{NodeId, ObjectKey, SiteId};
+use crate::owner::TenantRows;
+use crate::shard::Shards;
+use crate::storage::Space;
+use crate::time::Instant;
+
+/// A proof must last until the next arrives. Of its 1,750 ms, up to 400 go on the round trip, 300
+/// on the age of the stamp and 200 at the distributor.
+const BEAT: Duration = Duration::from_millis(700);
+/// For a holder that asks for objects by name, since it may pass its proofs on.
+const QUICK_BEAT: Duration = Duration::from_millis(350);
+
+/// Pages up to this size go with a batch that is sent anyway. The rest are paced.
+const INLINE_PAGE_BYTES: usize = 4 << 10;
+
+pub struct Outflow {
+    holder: NodeId,
+    site: SiteId,
+    pub distributor: NodeId,
+    pub echo: Echo,
+    /// Empty until an inventory has come, lest the holder be sent what it has.
+    pub classes: Vec<ClassHash>,
+    has_inventory: bool,
+    has_room: bool,
+    taps: BTreeMap<ObjectKey, Tap>,
+    pub beat_at: Instant,
+    /// The pages of shared objects that it may be sent until the next beat.
+    credit_bytes: usize,
+}
+
+/// One object of a stream.
+#[derive(Default)]
+struct Tap {
+    cursor: Cursor,
+    /// As in [`Item::budget_bytes`].
+    asked_bytes: Option<usize>,
+    is_shared: bool,
+    /// The source's, when the holder was last told of it. Zero if it is to be told anyway.
+    revision: u64,
+    pushed_at: Instant,
+}
+
+impl Tap {
+    fn is_wanted(&self) -> bool {
+        self.asked_bytes.is_some_and(|bytes| bytes > 0)
+    }
+
+    fn is_refused(&self) -> bool {
+        self.asked_bytes == Some(0)
+    }
+
+    /// Whether the holder has yet to hear of the object, and is not waiting to.
+    fn is_unopened(&self) -> bool {
+        self.is_shared && self.asked_bytes.is_none() && self.cursor.position.is_none()
+    }
+
+    fn update_budget(&mut self) {
+        let shared_bytes = if self.is_shared && !self.is_refused() { SHARED_BYTES } else { 0 };
+        self.cursor.budget_bytes = self.asked_bytes.unwrap_or(0).saturating_add(shared_bytes);
+    }
+}
+
+/// What a renewal calls for.
+pub struct Renewed {
+    pub needs_answer: bool,
+    /// It may now take shared objects that it lacks.
+    pub takes_more: bool,
+}
+
+/// A batch in the making.
+struct Draft {
+    entries: Vec<Entry>,
+    proof: Proof,
+    /// For pages.
+    spare_bytes: usize,
+    is_urgent: bool,
+}
+
+impl Outflow {
+    pub fn new(cx: &Context, renewal: &Renewal) -> Self {
+        Self {
+            holder: renewal.holder,
+            site: cx.map.node(renewal.holder).site,
+            distributor: renewal.distributor,
+            echo: Echo { stamp: renewal.stamp, heard_at: cx.now.instant },
+            classes: Vec::new(),
+            has_inventory: false,
+            has_room: false,
+            taps: BTreeMap::new(),
+            beat_at: cx.now.instant,
+            credit_bytes: 0,
+        }
+    }
+
+    pub fn renew(
+        &mut self,
+        cx: &Context,
+        shards: &mut Shards,
+        sources: &mut Sources,
+        renewal: Renewal,
+    ) -> Renewed {
+        let Renewal { distributor, stamp, classes, has_room, items, is_inventory, .. } = renewal;
+        (self.distributor, self.has_room) = (distributor, has_room);
+        self.echo = Echo { stamp, heard_at: cx.now.instant };
+        if is_inventory {
+            self.has_inventory = true;
+            self.taps.clear();
+        }
+        let takes_more = is_inventory || (self.has_inventory && self.classes != classes);
+        if self.has_inventory {
+            self.classes = classes;
+        }
+        let needs_answer =
+            !self.has_inventory || items.iter().any(|item| item.is_lost || is_inventory);
+        self.taps.values_mut().for_each(|tap| tap.asked_bytes = None);
+        for item in items {
+            self.take_item(cx, sources.current(cx, shards, &item.object), item);
+        }
+        self.taps.retain(|_, tap| {
+            tap.update_budget();
+            tap.is_shared || tap.asked_bytes.is_some() || tap.revision == 0
+        });
+        Renewed { needs_answer, takes_more }
+    }
+
+    fn take_item(&mut self, cx: &Context, source: &mut Source, item: Item) {
+        let is_new = !self.taps.contains_key(&item.object);
+        let tap = self.taps.entry(item.object).or_default();
+        tap.asked_bytes = item.budget_bytes;
+        if is_new || item.is_lost {
+            (tap.cursor.position, tap.revision) = (item.position, 0);
+            tap.is_shared |= item.is_shared;
+        }
+        if tap.is_refused() {
+            tap.cursor.position = None;
+        }
+        if is_new && item.is_shared && source.shared_until == Instant::default() {
+            source.share(cx.now.instant);
+        }
+        if tap.is_wanted() {
+            source.wanted_by.insert(self.holder);
+        }
+    }
+
+    /// Adds a shared object that is this holder's to hold, if its region reads the class.
+    pub fn enrol(&mut self, object: &ObjectKey) {
+        if self.classes.binary_search(&ClassHash::of(object)).is_ok() {
+            let tap = self.taps.entry(object.clone()).or_default();
+            if !std::mem::replace(&mut tap.is_shared, true) {
+                tap.revision = 0;
+                tap.update_budget();
+            }
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.taps.is_empty()
+    }
+
+    pub fn has(&self, object: &ObjectKey) -> bool {
+        self.taps.contains_key(object)
+    }
+
+    /// When a change may next be pushed, if the holder asks for the object by name.
+    pub fn next_push(&self, object: &ObjectKey) -> Option<Instant> {
+        let tap = self.taps.get(object).filter(|tap| tap.is_wanted())?;
+        Some(tap.pushed_at + push_interval(tap.asked_bytes?))
+    }
+
+    pub fn wants_pages(&self) -> bool {
+        self.taps.values().any(|tap| self.may_page(tap))
+    }
+
+    pub fn wants_page(&self, object: &ObjectKey) -> bool {
+        self.taps.get(object).is_some_and(|tap| self.may_page(tap))
+    }
+
+    fn may_page(&self, tap: &Tap) -> bool {
+        let wants_one = tap.cursor.wanted_page().is_some() || (tap.is_unopened() && self.has_room);
+        wants_one && (tap.is_wanted() || self.credit_bytes > 0)
+    }
+
+    /// Sets the next beat, and gives the holder its share of pages until then. Every shard may be
+    /// filling it at once, as after its restart, and together they keep to half of one node's pace.
+    pub fn begin_beat(&mut self, cx: &Context) {
+        let period = self.period();
+        let region = cx.map.site(self.site).region;
+        self.beat_at = next_beat(cx, period, region.0.into());
+        let bytes_per_second = cx.pacer.limits.bytes_per_second / 2 / cx.map.shards.len();
+        self.credit_bytes = ((bytes_per_second as f64 * period.as_secs_f64()) as usize).max(1);
+    }
+
+    fn period(&self) -> Duration {
+        if self.taps.values().any(Tap::is_wanted) { QUICK_BEAT } else { BEAT }
+    }
+
+    /// All the news, with a proof.
+    pub fn sealed_batch(
+        &mut self,
+        cx: &Context,
+        shards: &mut Shards,
+        sources: &mut Sources,
+        is_urgent: bool,
+    ) -> Batch {
+        let mut draft = self.draft(cx, shards, sources, INLINE_PAGE_BYTES, is_urgent);
+        let (mut digest, mut taps) = (Digest::default(), std::mem::take(&mut self.taps));
+        taps.retain(|object, tap| {
+            let stays = self.add_news(cx, shards, sources, &mut draft, object, tap);
+            let head = sources.get(object).and_then(|source| source.head.as_ref().ok());
+            if let Some(head) = head.filter(|head| stays && tap.cursor.is_whole_at(head.version)) {
+                digest.add(self.echo.stamp, object, head.version);
+            }
+            stays
+        });
+        self.taps = taps;
+        let seal = match self.has_inventory {
+            true => Seal::Proved { digest, proof: draft.proof, next_in: self.period() },
+            false => Seal::SendInventory,
+        };
+        self.batch(sources, draft.entries, seal, draft.is_urgent)
+    }
+
+    /// The news of a few objects, if there is any.
+    pub fn push(
+        &mut self,
+        cx: &Context,
+        shards: &mut Shards,
+        sources: &mut Sources,
+        objects: &[ObjectKey],
+    ) -> Option<Batch> {
+        self.partial_batch(cx, shards, sources, objects, 0).map(|(batch, _)| batch)
+    }
+
+    /// About one page's worth of rows, and their cost.
+    pub fn pages(
+        &mut self,
+        cx: &Context,
+        shards: &mut Shards,
+        sources: &mut Sources,
+    ) -> Option<(Batch, usize)> {
+        let mut filling: Vec<_> = self.taps.iter().filter(|(_, tap)| self.may_page(tap)).collect();
+        filling.sort_by_key(|(_, tap)| (!tap.is_wanted(), tap.cursor.position.is_none()));
+        let objects: Vec<_> = filling.into_iter().map(|(object, _)| object.clone()).collect();
+        self.partial_batch(cx, shards, sources, &objects, cx.pacer.limits.page_bytes)
+    }
+
+    fn partial_batch(
+        &mut self,
+        cx: &Context,
+        shards: &mut Shards,
+        sources: &mut Sources,
+        objects: &[ObjectKey],
+        page_bytes: usize,
+    ) -> Option<(Batch, usize)> {
+        let mut draft = self.draft(cx, shards, sources, page_bytes, true);
+        for object in objects {
+            if let Some(mut tap) = self.taps.remove(object)
+                && self.add_news(cx, shards, sources, &mut draft, object, &mut tap)
+            {
+                self.taps.insert(object.clone(), tap);
+            }
+        }
+        let cost = page_bytes - draft.spare_bytes;
+        (!draft.entries.is_empty())
+            .then(|| (self.batch(sources, draft.entries, Seal::Nothing, true), cost))
+    }
+
+    pub fn batch(
+        &self,
+        sources: &Sources,
+        entries: Vec<Entry>,
+        seal: Seal,
+        is_urgent: bool,
+    ) -> Batch {
+        Batch { shard: sources.shard, holder: self.holder, entries, seal, is_urgent }
+    }
+
+    fn draft(
+        &self,
+        cx: &Context,
+        shards: &Shards,
+        sources: &Sources,
+        page_bytes: usize,
+        is_urgent: bool,
+    ) -> Draft {
+        let proof = self.echo.proof(own_proof(cx, shards, sources.shard));
+        let spare_bytes = page_bytes.min(cx.pacer.limits.page_bytes);
+        Draft { entries: Vec::new(), proof, spare_bytes, is_urgent }
+    }
+
+    /// Adds whatever the holder has yet to hear of the object. Returns whether the tap stays.
+    fn add_news(
+        &mut self,
+        cx: &Context,
+        shards: &mut Shards,
+        sources: &mut Sources,
+        draft: &mut Draft,
+        object: &ObjectKey,
+        tap: &mut Tap,
+    ) -> bool {
+        let (shard, now) = (sources.shard, cx.now.instant);
+        let source = sources.current(cx, shards, object);
+        source.used_at = now;
+        let is_unopened = tap.is_unopened();
+        if tap.is_shared && source.head.is_ok() && !self.still_shares(now, source, object) {
+            (tap.is_shared, tap.revision) = (false, 0);
+        }
+        let may_page = draft.spare_bytes > 0 && self.may_page(tap);
+        let is_fed = tap.is_shared || tap.is_wanted();
+        let has_news = tap.revision != source.revision || (may_page && source.head.is_ok());
+        if !has_news || (is_fed && tap.is_refused() && source.head.is_ok()) {
+            return true;
+        }
+        let news = match &source.head {
+            Err(_) if is_unopened => return false,
+            Err(news) => news.clone(),
+            Ok(head) if !may_hold(&head.confined_to, self.site) => {
+                tap.cursor.position = None;
+                News::Confined(head.confined_to.clone())
+            }
+            Ok(_) if !is_fed => News::Waiting,
+            Ok(_) if is_unopened && !may_page => return true,
+            Ok(head) => {
+                // A distributor may be outside the confinement, so it must not keep these rows.
+                draft.is_urgent |= !head.confined_to.is_empty();
+                let is_paced = !tap.is_wanted();
+                tap.cursor.advance(&source.history, head, draft.proof, |start| {
+                    let limit = if is_paced { self.credit_bytes } else { usize::MAX };
+                    let page = may_page.then(|| {
+                        let rows = shards.storage().committed(shard, &Space::from(object));
+                        Page::read(&TenantRows(rows), start, draft.spare_bytes.min(limit))
+                    })?;
+                    draft.spare_bytes = draft.spare_bytes.saturating_sub(page.cost);
+                    self.credit_bytes = self.credit_bytes.saturating_sub(page.cost);
+                    Some(Arc::new(page))
+                })
+            }
+        };
+        let stays = match news {
+            News::Elsewhere(_) => false,
+            News::Confined(_) => tap.is_wanted(),
+            _ => is_fed,
+        };
+        (tap.revision, tap.pushed_at) = (source.revision, now);
+        draft.entries.push(Entry { object: object.clone(), news, is_shared: tap.is_shared });
+        stays
+    }
+
+    fn still_shares(&self, now: Instant, source: &Source, object: &ObjectKey) -> bool {
+        let is_read = || self.classes.binary_search(&ClassHash::of(object)).is_ok();
+        now < source.shared_until && (!self.has_inventory || is_read())
+    }
+}

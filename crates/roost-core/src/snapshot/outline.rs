@@ -1,0 +1,87 @@
+//! Mending a copy whose missed changes nobody knows, as after a move or a failover.
+//!
+//! The copy sends a hash for each chunk of its rows, and pages leave out the chunks that are still
+//! right. The copy checks each of those again as the page arrives, so an outline that has gone out
+//! of date costs a page and never a wrong row.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::copier::Page;
+use crate::storage::MemoryStore;
+
+/// A copy up to this size is simply sent again.
+pub const SMALL_COPY_BYTES: usize = 4 << 10;
+
+const MIN_CHUNK_BYTES: usize = 512;
+const MAX_CHUNKS: usize = 4096;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    pub start: Bytes,
+    /// Where the next begins, unless this is the last.
+    end: Option<Bytes>,
+    hash: u64,
+}
+
+impl Chunk {
+    pub fn contains(&self, key: &Bytes) -> bool {
+        self.start <= *key && self.end.as_ref().is_none_or(|end| key < end)
+    }
+
+    pub fn matches<'a>(&self, rows: impl Iterator<Item = (&'a Bytes, &'a Bytes)>) -> bool {
+        rows.fold(0, |hash, (key, value)| with_row(hash, key, value)) == self.hash
+    }
+}
+
+fn with_row(hash: u64, key: &[u8], value: &[u8]) -> u64 {
+    xxh3_64_with_seed(value, xxh3_64_with_seed(key, hash))
+}
+
+/// Chunks that cover every key, in order. `bytes` is the size of the rows.
+pub fn of(rows: &MemoryStore, bytes: usize) -> VecDeque<Chunk> {
+    let chunk_bytes = (bytes / MAX_CHUNKS).max(MIN_CHUNK_BYTES);
+    let starting = |start| Chunk { start, end: None, hash: 0 };
+    let (mut chunks, mut open, mut open_bytes) = (VecDeque::new(), starting(Bytes::new()), 0);
+    for (key, value) in &rows.0 {
+        if open_bytes >= chunk_bytes {
+            open.end = Some(key.clone());
+            chunks.push_back(std::mem::replace(&mut open, starting(key.clone())));
+            open_bytes = 0;
+        }
+        open.hash = with_row(open.hash, key, value);
+        open_bytes += key.len() + value.len();
+    }
+    chunks.push_back(open);
+    chunks
+}
+
+/// The page that begins at `start`, without the chunks that match, and those chunks. The outline
+/// loses all that the page has passed.
+pub fn thin(
+    page: Arc<Page>,
+    start: &Bytes,
+    outline: &mut VecDeque<Chunk>,
+) -> (Arc<Page>, Vec<Chunk>) {
+    let ends_within = |chunk: &mut Chunk| match (&chunk.end, &page.next) {
+        (_, None) => true,
+        (end, Some(next)) => end.as_ref().is_some_and(|end| end <= next),
+    };
+    let is_right = |chunk: &Chunk| {
+        let first = page.rows.partition_point(|(key, _)| *key < chunk.start);
+        let rows = page.rows[first..].iter().map(|(key, value)| (key, value));
+        chunk.start >= *start && chunk.matches(rows.take_while(|(key, _)| chunk.contains(key)))
+    };
+    let kept: Vec<_> =
+        std::iter::from_fn(|| outline.pop_front_if(ends_within)).filter(is_right).collect();
+    if kept.is_empty() {
+        return (page, kept);
+    }
+    let differs = |(key, _): &&(Bytes, Bytes)| !kept.iter().any(|chunk| chunk.contains(key));
+    let rows = page.rows.iter().filter(differs).cloned().collect();
+    (Arc::new(Page { rows, next: page.next.clone(), ..*page }), kept)
+}

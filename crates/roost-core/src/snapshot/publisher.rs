@@ -1,0 +1,341 @@
+//! A leader's streams, and when each is sent a batch.
+//!
+//! Changes wait for the stream's beat, unless somebody is waiting for them:
+//!
+//! - An object that is asked for by name is pushed as often as its reads or watches pay for.
+//! - An answer to a far gateway puts that session ahead of its region's copy, so the version is
+//!   pushed there at once, and arrives about when the answer does.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use super::bundles::Bundles;
+use super::demand::PUSH_EVERY;
+use super::letter::{Batch, News, Renewal, Seal, StreamLetter};
+use super::outflow::Outflow;
+use super::reads::PROMPT_DELAY;
+use super::sharing::{ClassHash, LastSeen};
+use super::source::Sources;
+use crate::cluster::Regions;
+use crate::context::Context;
+use crate::copier::RoundRobin;
+use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId};
+use crate::shard::Shards;
+use crate::storage::Space;
+use crate::time::{Instant, earliest};
+
+/// A stream outlasts one lost renewal.
+const STREAM: Duration = Duration::from_secs(7);
+
+/// The wait between pushes grows by this for each region that gets one, which bounds the packets
+/// that a widely watched object costs its owner. The limit leaves a watch its promised 250 ms.
+const PUSH_WAIT_PER_REGION: Duration = Duration::from_millis(6);
+const LONGEST_PUSH_WAIT: Duration = Duration::from_millis(180);
+
+/// Prompt pushes are gathered for this long after the last.
+const PROMPT_EVERY: Duration = Duration::from_millis(5);
+const MAX_PROMPTS: usize = 1024;
+
+const SWEEP_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Publisher {
+    shards: BTreeMap<ShardId, Published>,
+    last_user: LastSeen<SiteId, { 1 << 16 }>,
+    /// No later than any stream's beat.
+    beat_at: Option<Instant>,
+    /// Set while an object that is asked for by name has changes to push.
+    push_due: bool,
+    next_push_at: Instant,
+    prompts: Vec<Prompt>,
+    next_prompt_at: Instant,
+    /// A prompt is waiting only for `next_prompt_at`.
+    prompt_due: bool,
+    sweep_at: Instant,
+    pages: RoundRobin<(ShardId, NodeId)>,
+}
+
+/// One shard that this node leads.
+struct Published {
+    sources: Sources,
+    outflows: BTreeMap<NodeId, Outflow>,
+    /// Since the last push.
+    changed: BTreeSet<ObjectKey>,
+}
+
+struct Prompt {
+    shard: ShardId,
+    holder: NodeId,
+    object: ObjectKey,
+    /// The last entry that the request can have seen. Known once its turn has run.
+    awaits: Option<LogIndex>,
+}
+
+impl Publisher {
+    pub fn on_renewal(
+        &mut self,
+        cx: &Context,
+        shards: &mut Shards,
+        (regions, bundles): (&Regions, &mut Bundles),
+        renewal: Renewal,
+    ) {
+        let Renewal { shard, holder, distributor, stamp, .. } = renewal;
+        if !cx.map.has_node(holder) || !cx.map.has_node(distributor) {
+            return;
+        }
+        self.note_changes(shards);
+        let Published { sources, outflows, .. } =
+            self.shards.entry(shard).or_insert_with(|| Published {
+                sources: Sources::new(shard),
+                outflows: BTreeMap::new(),
+                changed: BTreeSet::new(),
+            });
+        let outflow = outflows.entry(holder).or_insert_with(|| Outflow::new(cx, &renewal));
+        if outflow.echo.stamp.start != stamp.start {
+            *outflow = Outflow::new(cx, &renewal);
+        } else if stamp.at < outflow.echo.stamp.at {
+            return;
+        }
+        let renewed = outflow.renew(cx, shards, sources, renewal);
+        if renewed.takes_more && holder != cx.me {
+            let site = cx.map.node(holder).site;
+            let is_its_own = |it: &&ObjectKey| regions.holder(&cx.map, site, it) == Some(holder);
+            sources.shared(cx.now.instant).filter(is_its_own).for_each(|it| outflow.enrol(it));
+        }
+        if renewed.needs_answer || outflow.beat_at <= cx.now.instant {
+            outflow.begin_beat(cx);
+        }
+        if renewed.needs_answer {
+            let batch = outflow.sealed_batch(cx, shards, sources, true);
+            send(cx, bundles, outflow, batch);
+        }
+        if outflow.wants_pages() {
+            self.pages.enlist(&(shard, holder));
+        }
+        self.beat_at = earliest(self.beat_at, outflow.beat_at);
+    }
+
+    /// Notes that a site uses the object. If another did last, the object is shared.
+    pub fn on_use(
+        &mut self,
+        cx: &Context,
+        shards: &mut Shards,
+        regions: &Regions,
+        (shard, object): (ShardId, &ObjectKey),
+        site: SiteId,
+    ) {
+        if self.last_user.replace(object, site).is_none_or(|last| last == site) {
+            return;
+        }
+        let Some(Published { sources, outflows, .. }) = self.shards.get_mut(&shard) else { return };
+        let now = cx.now.instant;
+        if let Some(shared) = sources.get(object).filter(|source| now < source.shared_until) {
+            shared.share(now);
+            return;
+        }
+        let class = ClassHash::of(object);
+        if !outflows.values().any(|outflow| outflow.classes.contains(&class)) {
+            return;
+        }
+        let source = sources.current(cx, shards, object);
+        if source.head.is_ok() {
+            source.share(now);
+            for holder in regions.holders(&cx.map, object).filter(|&holder| holder != cx.me) {
+                outflows.entry(holder).and_modify(|outflow| outflow.enrol(object));
+            }
+        }
+    }
+
+    /// Plans a prompt push for the region of a gateway that is about to be answered.
+    pub fn on_request(
+        &mut self,
+        cx: &Context,
+        regions: &Regions,
+        (shard, object): (ShardId, &ObjectKey),
+        site: SiteId,
+    ) {
+        if cx.map.rtt(cx.site(), site) > PROMPT_DELAY
+            && self.prompts.len() < MAX_PROMPTS
+            && let Some(published) = self.shards.get(&shard)
+            && let Some(holder) = regions.holder(&cx.map, site, object)
+            && published.outflows.get(&holder).is_some_and(|outflow| outflow.has(object))
+        {
+            self.prompts.push(Prompt { shard, holder, object: object.clone(), awaits: None });
+        }
+    }
+
+    /// Must come between any commit and the next batch, whose proof covers that commit.
+    pub fn note_changes(&mut self, shards: &mut Shards) {
+        for (shard, space) in shards.storage_mut().tracker().take_touched() {
+            if let Some(published) = self.shards.get_mut(&shard)
+                && let Ok(object) = ObjectKey::try_from(space.0)
+                && let Some(source) = published.sources.on_touched(&object)
+            {
+                self.push_due |= !source.wanted_by.is_empty();
+                published.changed.insert(object);
+            }
+        }
+    }
+
+    pub fn flush(&mut self, cx: &mut Context, shards: &mut Shards, bundles: &mut Bundles) {
+        if self.shards.is_empty() {
+            return;
+        }
+        let now = cx.now.instant;
+        self.note_changes(shards);
+        self.sweep(cx, shards, bundles);
+        if self.next_push_at <= now {
+            self.push(cx, shards, bundles);
+        }
+        self.prompt(cx, shards, bundles);
+        if self.beat_at.is_some_and(|at| at <= now) {
+            self.beat(cx, shards, bundles);
+        }
+        while let Some(key @ (shard, holder)) = self.pages.begin_turn(now, &mut cx.pacer) {
+            let cost = self.shards.get_mut(&shard).and_then(|published| {
+                let outflow = published.outflows.get_mut(&holder)?;
+                let (batch, cost) = outflow.pages(cx, shards, &mut published.sources)?;
+                send(cx, bundles, outflow, batch);
+                Some(cost)
+            });
+            self.pages.end_turn(&mut cx.pacer, key, cost);
+        }
+    }
+
+    /// Ends the streams that have lapsed, and those of shards that this node no longer leads.
+    fn sweep(&mut self, cx: &Context, shards: &mut Shards, bundles: &mut Bundles) {
+        let now = cx.now.instant;
+        let is_due = self.sweep_at <= now;
+        if is_due {
+            self.sweep_at = now + SWEEP_EVERY;
+        }
+        self.shards.retain(|&shard, Published { sources, outflows, .. }| {
+            if !shards.leads(shard) {
+                for outflow in std::mem::take(outflows).values().filter(|it| !it.is_empty()) {
+                    let batch = outflow.batch(sources, Vec::new(), Seal::SendInventory, true);
+                    send(cx, bundles, outflow, batch);
+                }
+            } else if is_due {
+                outflows.retain(|_, outflow| now - outflow.echo.heard_at < STREAM);
+            }
+            if is_due || outflows.is_empty() {
+                sources.sweep((!outflows.is_empty()).then_some(now), shards);
+            }
+            !outflows.is_empty()
+        });
+        if self.shards.is_empty() {
+            *self = Self { last_user: std::mem::take(&mut self.last_user), ..Self::default() };
+        }
+    }
+
+    fn beat(&mut self, cx: &Context, shards: &mut Shards, bundles: &mut Bundles) {
+        self.beat_at = None;
+        for (&shard, Published { sources, outflows, .. }) in &mut self.shards {
+            for (&holder, outflow) in outflows {
+                if outflow.beat_at <= cx.now.instant {
+                    outflow.begin_beat(cx);
+                    if !outflow.is_empty() {
+                        let batch = outflow.sealed_batch(cx, shards, sources, false);
+                        send(cx, bundles, outflow, batch);
+                    }
+                    if outflow.wants_pages() {
+                        self.pages.enlist(&(shard, holder));
+                    }
+                }
+                self.beat_at = earliest(self.beat_at, outflow.beat_at);
+            }
+        }
+    }
+
+    /// A change on a quiet node goes out at once. Those that follow are merged, and share packets.
+    fn push(&mut self, cx: &Context, shards: &mut Shards, bundles: &mut Bundles) {
+        let (mut distributors, mut has_changes) = (BTreeSet::new(), false);
+        self.push_due = false;
+        for (&shard, published) in &mut self.shards {
+            has_changes |= !published.changed.is_empty();
+            for (holder, objects) in published.take_due(cx, shards) {
+                let outflow = published.outflows.get_mut(&holder).expect("it is due");
+                if let Some(batch) = outflow.push(cx, shards, &mut published.sources, &objects) {
+                    distributors.insert(outflow.distributor);
+                    send(cx, bundles, outflow, batch);
+                    if objects.iter().any(|object| outflow.wants_page(object)) {
+                        self.pages.enlist(&(shard, holder));
+                    }
+                }
+            }
+            self.push_due |= !published.changed.is_empty();
+        }
+        if has_changes {
+            let wait = PUSH_WAIT_PER_REGION * distributors.len() as u32;
+            self.next_push_at = cx.now.instant + wait.clamp(PUSH_EVERY, LONGEST_PUSH_WAIT);
+        }
+    }
+
+    fn prompt(&mut self, cx: &Context, shards: &mut Shards, bundles: &mut Bundles) {
+        let is_committed = |prompt: &mut Prompt| {
+            let staged = shards.storage().staged_index(prompt.shard, &Space::from(&prompt.object));
+            prompt.awaits = prompt.awaits.or(staged);
+            staged.is_none() || prompt.awaits <= shards.applied(prompt.shard)
+        };
+        if cx.now.instant < self.next_prompt_at {
+            self.prompt_due = self.prompts.iter_mut().map(is_committed).fold(false, |a, b| a | b);
+            return;
+        }
+        self.prompt_due = false;
+        let ready: Vec<_> = self.prompts.extract_if(.., is_committed).collect();
+        for Prompt { shard, holder, object, .. } in ready {
+            if let Some(Published { sources, outflows, .. }) = self.shards.get_mut(&shard)
+                && let Some(outflow) = outflows.get_mut(&holder)
+                && let Some(batch) = outflow.push(cx, shards, sources, &[object])
+            {
+                send(cx, bundles, outflow, batch);
+                self.next_prompt_at = cx.now.instant + PROMPT_EVERY;
+            }
+        }
+    }
+
+    /// The holders that this node feeds.
+    pub fn holders(&self) -> usize {
+        let outflows = self.shards.values().flat_map(|published| &published.outflows);
+        let fed = outflows.filter(|(_, outflow)| !outflow.is_empty());
+        fed.map(|(holder, _)| holder).collect::<BTreeSet<_>>().len()
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        let push = self.push_due.then_some(self.next_push_at);
+        let prompt = self.prompt_due.then_some(self.next_prompt_at);
+        [self.beat_at, push, prompt, self.pages.wake_at()].into_iter().flatten().min()
+    }
+}
+
+impl Published {
+    /// The changed objects that each holder is to be pushed now. Those that it is to be pushed
+    /// later stay changed.
+    fn take_due(&mut self, cx: &Context, shards: &mut Shards) -> BTreeMap<NodeId, Vec<ObjectKey>> {
+        let mut due = BTreeMap::<_, Vec<_>>::new();
+        for object in std::mem::take(&mut self.changed) {
+            let mut add = |holder| due.entry(holder).or_default().push(object.clone());
+            let source = self.sources.current(cx, shards, &object);
+            if matches!(source.head, Err(News::Elsewhere(_))) {
+                // Holders must turn to the new owner while their proofs last.
+                let told = self.outflows.iter().filter(|(_, outflow)| outflow.has(&object));
+                told.for_each(|(&holder, _)| add(holder));
+                continue;
+            }
+            source.wanted_by.retain(|holder| {
+                let at = self.outflows.get(holder).and_then(|outflow| outflow.next_push(&object));
+                match at {
+                    Some(at) if at <= cx.now.instant => add(*holder),
+                    Some(_) => _ = self.changed.insert(object.clone()),
+                    None => {}
+                }
+                at.is_some()
+            });
+        }
+        due
+    }
+}
+
+fn send(cx: &Context, bundles: &mut Bundles, outflow: &Outflow, batch: Batch) {
+    bundles.send(cx, outflow.distributor, StreamLetter::Batch(batch));
+}
