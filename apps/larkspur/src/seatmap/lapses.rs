@@ -15,11 +15,12 @@ use roost_sdk::{Class, Timestamp, Turn};
 use super::claim::Claim;
 use super::{Hall, SeatMap};
 
-/// Each keeps a turn to about half a millisecond.
-const COUNTED_PER_TURN: usize = 2048;
-const REMOVED_PER_TURN: usize = 64;
+/// Each keeps a turn to a millisecond at most.
+const COUNTED_PER_TURN: usize = 1024;
+const REMOVED_PER_TURN: usize = 32;
 
-const SWEEP_EVERY: Duration = Duration::from_millis(2);
+/// Well above the length of a turn, or the timer would be due again before any call could pass.
+const SWEEP_EVERY: Duration = Duration::from_millis(3);
 
 /// When a hold ends, and its seat.
 pub type Lapse = (Timestamp, u64);
