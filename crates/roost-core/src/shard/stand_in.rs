@@ -49,23 +49,36 @@ fn is_missed(follower: &Progress, now: Instant) -> bool {
 }
 
 impl Leadership {
-    /// Whether three voters are whole, among the leader and the followers that pass the test.
-    fn has_whole_quorum(&self, ledger: &Ledger, counts: impl Fn(&Progress) -> bool) -> bool {
-        ledger.log().membership().has_quorum(|node| self.follower(node).is_none_or(&counts))
+    /// Whether three whole members pass the test, the leader among them. They are of the latest
+    /// five voters, or the one that made way for a stand-in if that has caught up.
+    fn has_three_copies(
+        &self,
+        cx: &Context,
+        ledger: &Ledger,
+        counts: impl Fn(&Progress) -> bool,
+    ) -> bool {
+        let membership = ledger.log().membership();
+        let is_current =
+            |node| self.follower(node).is_some_and(|it| it.matched_whole >= ledger.backed());
+        let returned =
+            self.substitution(cx, membership).map(|it| it.missed).filter(|&it| is_current(it));
+        let members = membership.voters.iter().copied().chain(returned);
+        members.filter(|&node| self.follower(node).is_none_or(&counts)).count() >= QUORUM
     }
 
     /// The last entry that may be sent to a member that holds only the log. What it is not sent it
     /// cannot help to commit, whether by an ack or by a report to a gateway.
     pub fn stand_in_limit(&self, cx: &Context, ledger: &Ledger) -> LogIndex {
         let answers = |it: &Progress| it.holding == Holding::Whole && !it.is_silent(cx.now.instant);
-        if !self.has_whole_quorum(ledger, answers) && !Bug::StandInWithoutCopies.is_planted() {
+        if !self.has_three_copies(cx, ledger, answers) && !Bug::StandInWithoutCopies.is_planted() {
             return LogIndex::default();
         }
         let most_bytes = (cx.pacer.limits.backlog_bytes / UNBACKED_SHARE) as u64;
         ledger.log().index_reaching(ledger.backed(), most_bytes)
     }
 
-    /// The last committed entry that three whole voters have synced, on each side of a change.
+    /// The last committed entry that three whole voters have synced. While a change of voters may
+    /// still be undone, that holds for both sides.
     pub fn backed_index(&self, me: NodeId, is_confirmed: bool, ledger: &Ledger) -> LogIndex {
         // Members in a recovery are unconfirmed. With no stand-in, no log rests on another's rows.
         let is_plain = |it: &Progress| it.latest.is_some() && it.holding != Holding::LogOnly;
@@ -80,7 +93,14 @@ impl Leadership {
             None if node == me && is_confirmed => ledger.durable(),
             None => LogIndex::default(),
         };
-        ledger.log().membership().reached_by(QUORUM, synced).min(ledger.commit())
+        let (log, commit) = (ledger.log(), ledger.commit());
+        let backed = match log.membership() {
+            joint if joint.is_joint() && log.membership_at(commit).is_joint() => {
+                Membership::of(&joint.voters).reached_by(QUORUM, synced)
+            }
+            membership => membership.reached_by(QUORUM, synced),
+        };
+        backed.min(commit)
     }
 
     /// The voter that holds only the log, and the member that it stands in for if that is still
@@ -112,7 +132,7 @@ impl Leadership {
         let is_whole = |it: &Progress| it.holding == Holding::Whole && !is_missed(it, now);
         if missed.is_empty()
             || self.log_only_voter(membership).is_some()
-            || !self.has_whole_quorum(ledger, is_whole)
+            || !self.has_three_copies(cx, ledger, is_whole)
         {
             return None;
         }
@@ -183,7 +203,7 @@ impl Replica {
         let may_be_whole = |it: &Progress| {
             !it.is_silent(now) && (it.latest.is_none() || it.holding == Holding::Whole)
         };
-        let has_copies = leadership.has_whole_quorum(ledger, may_be_whole);
+        let has_copies = leadership.has_three_copies(cx, ledger, may_be_whole);
         let membership = ledger.log().membership();
         let substitution = leadership.substitution(cx, membership);
         let brief = substitution.filter(|it| has_copies && !failed.contains(&it.missed));
@@ -194,6 +214,7 @@ impl Replica {
                 follower.confirmed && brief.is_some_and(|it| it.stand_in == follower.node);
             // A learner that is no longer wanted is dropped as soon as the membership is settled.
             let stays = membership.voters.contains(&follower.node)
+                || (!has_copies && membership.is_voter(follower.node))
                 || (ledger.is_settled() && membership.learner == Some(follower.node));
             follower.needs_rows = follower.holding == Holding::LogOnly
                 && stays

@@ -153,6 +153,21 @@ fn a_member_that_restarts_takes_its_place_again_and_no_row_is_copied() {
 }
 
 #[test]
+fn a_member_that_returns_serves_in_place_of_a_third_whole_one_without_waiting_for_a_copy() {
+    let mut metro = Metro::new(4);
+    metro.sim.crash_site(metro.sim.site("nyc1"));
+    metro.sim.pause(metro.members[1]);
+    metro.put_for(secs(3));
+    metro.sim.crash(metro.members[4]);
+    metro.sim.run_for(secs(2));
+    metro.sim.resume(metro.members[1]);
+    metro.put();
+    metro.put_for(secs(2));
+    assert!(!metro.status().members.contains(&metro.sibling));
+    metro.finish();
+}
+
+#[test]
 fn nobody_stands_in_while_the_quorum_is_near_anyway() {
     let mut metro = Metro::new(4);
     metro.sim.crash(metro.members[1]);
