@@ -19,8 +19,10 @@ use serde::{Deserialize, Serialize};
 use super::Shards;
 use super::health::Fault;
 use super::host::Host;
+use super::leadership::Leadership;
 use super::ledger::{Ledger, Record};
 use super::message::{Body, Note, Sender};
+use super::progress::Progress;
 use super::replica::Replica;
 use super::timing::PROMISE;
 use super::witness::{Receipt, vouchers_needed};
@@ -30,7 +32,10 @@ use crate::ids::{Incarnation, NodeId, ShardId};
 use crate::storage::RecordSeq;
 use crate::time::Instant;
 
-/// How long a stop waits for the voters that have yet to answer.
+/// How long a stop waits for changes of voters to end, since nobody can witness it during one.
+const CHANGE_WAIT: Duration = Duration::from_millis(400);
+
+/// How long it then waits for the voters that have yet to answer.
 const RECEIPT_WAIT: Duration = Duration::from_millis(300);
 
 /// By witness.
@@ -49,6 +54,10 @@ pub enum StopMessage {
 
 /// How far a node's stop has come.
 pub enum Stop {
+    /// The node still takes part.
+    AwaitingChanges {
+        until: Instant,
+    },
     Gathering {
         until: Instant,
         receipts: BTreeMap<ShardId, Receipts>,
@@ -59,7 +68,14 @@ pub enum Stop {
 
 impl Stop {
     pub fn wake_at(&self) -> Option<Instant> {
-        if let Self::Gathering { until, .. } = self { Some(*until) } else { None }
+        match *self {
+            Self::AwaitingChanges { until } | Self::Gathering { until, .. } => Some(until),
+            Self::Logged(_) => None,
+        }
+    }
+
+    pub fn is_silent(&self) -> bool {
+        !matches!(self, Self::AwaitingChanges { .. })
     }
 
     pub fn on_note(&mut self, cx: &Context, from: NodeId, note: Note) {
@@ -77,9 +93,21 @@ impl Shards {
     /// Ends the node's part in its shards for good. It should run on until it [has
     /// stopped](Self::has_stopped).
     pub fn stop(&mut self, cx: &Context) {
-        if self.is_stopping() {
-            return;
+        self.stop.get_or_insert(Stop::AwaitingChanges { until: cx.now.instant + CHANGE_WAIT });
+        self.advance_stop(cx);
+    }
+
+    pub(super) fn advance_stop(&mut self, cx: &Context) {
+        if let Some(Stop::AwaitingChanges { until }) = self.stop {
+            let is_changing = |it: &Replica| it.is_readable() && it.ledger.sides().count() > 1;
+            if cx.now.instant >= until || !self.replicas.values().any(is_changing) {
+                self.ask_for_receipts(cx);
+            }
         }
+        self.log_receipts(cx);
+    }
+
+    fn ask_for_receipts(&mut self, cx: &Context) {
         let was_well = self.health.fault.replace(Fault::Stopping).is_none();
         self.stand_aside(cx, "the node is stopping");
         let mut receipts = BTreeMap::new();
@@ -103,7 +131,7 @@ impl Shards {
     }
 
     /// Logs the receipts once all have come, or the wait is over.
-    pub(super) fn advance_stop(&mut self, cx: &Context) {
+    fn log_receipts(&mut self, cx: &Context) {
         let Some(Stop::Gathering { until, receipts }) = &mut self.stop else { return };
         if cx.now.instant < *until && receipts.values().any(|it| it.len() < MEMBERS - 1) {
             return;
@@ -118,7 +146,7 @@ impl Shards {
 
     /// A checkpoint does not hold receipts, so those that may yet be shown follow it in the log.
     pub(super) fn carry_receipts_over(&mut self) {
-        let is_stopping = self.is_stopping();
+        let is_stopping = matches!(self.stop, Some(Stop::Logged(_)));
         for replica in self.replicas.values_mut().filter(|it| is_stopping || !it.confirmed) {
             let receipts = replica.ledger.receipts().clone();
             if !receipts.is_empty() {
@@ -138,6 +166,15 @@ fn steady_voters(ledger: &Ledger, member: NodeId) -> Option<&[NodeId]> {
 }
 
 impl Replica {
+    /// Whether a change of voters could commit without the members that are known to have stopped.
+    /// One that could not would only make the witnesses forget them.
+    pub fn may_change_voters(&self, leadership: &Leadership, now: Instant) -> bool {
+        let runs = |it: &Progress| {
+            !it.is_silent(now) && !self.ledger.witnessed.has_stopped(it.node, it.incarnation())
+        };
+        self.ledger.log().membership().has_quorum(|node| leadership.follower(node).is_none_or(runs))
+    }
+
     /// Called while it knows no leader. It first waits out what the stopped incarnation promised.
     pub fn ask_for_vouchers(&self, cx: &Context, host: &mut Host) {
         if !self.confirmed && cx.now.instant >= host.started + PROMISE {

@@ -132,7 +132,7 @@ impl Shards {
     }
 
     pub fn on_message(&mut self, cx: &mut Context, from: NodeId, message: ShardMessage) {
-        if let Some(stop) = &mut self.stop {
+        if let Some(stop) = self.stop.as_mut().filter(|stop| stop.is_silent()) {
             return message.notes.into_iter().for_each(|note| stop.on_note(cx, from, note));
         }
         if self.health.fault.is_some() || from == cx.me || !roster::is_present(&cx.map, from) {

@@ -77,6 +77,9 @@ impl Replica {
             return (is_backed || Bug::EarlyEndOfJoint.is_planted())
                 .then(|| current.leaving_joint());
         }
+        if !self.may_change_voters(leadership, cx.now.instant) {
+            return None;
+        }
         if let Some(wanted) = wanted {
             return leadership.substitute(cx, &self.ledger, wanted);
         }

@@ -26,8 +26,9 @@ struct WitnessedStop {
     node: NodeId,
     receipt: Receipt,
     voters: Vec<NodeId>,
-    /// The incarnation that stopped, and the one that the log named then, if that is another.
-    ended: [Option<Incarnation>; 2],
+    stopped: Incarnation,
+    /// The incarnation that the log named then. It is an earlier one, if that one was vouched for.
+    named: Option<Incarnation>,
     /// The only incarnation that may be vouched for: the first to ask, or to be named in the log.
     successor: Option<Incarnation>,
 }
@@ -42,15 +43,15 @@ impl WitnessedStops {
     pub fn add(
         &mut self,
         node: NodeId,
-        incarnation: Incarnation,
+        stopped: Incarnation,
         receipt: Receipt,
         membership: &Membership,
     ) {
         assert!(!membership.is_joint() && membership.voters.contains(&node));
         self.0.retain(|stop| stop.node != node);
-        let ended = [Some(incarnation), membership.incarnations.get(&node).copied()];
+        let named = membership.incarnations.get(&node).copied();
         let voters = membership.voters.clone();
-        self.0.push(WitnessedStop { node, receipt, voters, ended, successor: None });
+        self.0.push(WitnessedStop { node, receipt, voters, stopped, named, successor: None });
     }
 
     /// The log takes a membership. If that names a new incarnation, it may confirm it without any
@@ -61,9 +62,13 @@ impl WitnessedStops {
         }
         self.0.retain_mut(|stop| {
             let named = membership.incarnations.get(&stop.node).copied();
-            let new = named.filter(|_| !stop.ended.contains(&named));
+            let new = named.filter(|&it| it != stop.stopped && named != stop.named);
             stop.voters == membership.voters && new.is_none_or(|new| stop.admits(new))
         });
+    }
+
+    pub fn has_stopped(&self, node: NodeId, incarnation: Option<Incarnation>) -> bool {
+        self.0.iter().any(|stop| stop.node == node && Some(stop.stopped) == incarnation)
     }
 
     /// Whether this incarnation is the first, as far as this witness knows, to follow the stop.

@@ -167,6 +167,23 @@ fn a_member_that_returns_serves_in_place_of_a_third_whole_one_without_waiting_fo
     metro.finish();
 }
 
+/// The first stop brings a stand-in, whose entry must not cost the second its witnesses.
+#[test]
+fn two_clean_restarts_beside_a_dead_site_need_no_operator_however_they_are_timed() {
+    for gap in (400..1300).step_by(50) {
+        let mut metro = Metro::new(4);
+        let [_, second, _, fourth, _] = metro.members;
+        metro.sim.crash_site(metro.sim.site("nyc1"));
+        metro.put_for(secs(2));
+        metro.sim.stop_cleanly(&[second]);
+        metro.put_for(ms(gap));
+        metro.sim.stop_cleanly(&[fourth]);
+        [second, fourth].into_iter().for_each(|id| metro.sim.start(id));
+        assert!(metro.try_put(), "with {gap} ms between the stops");
+        metro.finish();
+    }
+}
+
 #[test]
 fn nobody_stands_in_while_the_quorum_is_near_anyway() {
     let mut metro = Metro::new(4);
