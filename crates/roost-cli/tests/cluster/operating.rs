@@ -5,8 +5,9 @@ use std::fs;
 use futures_util::future::join_all;
 use roost_client::Method;
 use rustix::process::Signal;
+use serde_json::json;
 
-use crate::harness::{Cluster, NYC, ROOST, put, until};
+use crate::harness::{Cluster, NYC, ROOST, call, put, until};
 
 async fn healthz_code(cluster: &Cluster, node: &str) -> Option<String> {
     let answer = cluster.strict_client(node).request_bytes(Method::GET, "/healthz", &()).await;
@@ -50,8 +51,9 @@ async fn of_two_drains_at_once_that_would_stop_a_shard_one_succeeds_and_one_leav
 #[tokio::test]
 async fn a_run_of_drain_that_fails_takes_back_only_its_own_request() {
     let cluster = Cluster::production().await;
+    let admin = cluster.token(&["admin", "on-call"]).await;
+    let client = cluster.builder("nyc1-0").token(admin).build().unwrap();
     let ask = async |method, run: u64| {
-        let client = cluster.client("nyc1-0");
         client.request_bytes(method, "/v1/admin/drain", &run).await.unwrap();
     };
     let state = async || cluster.status().await["nodes"][0]["state"].clone();
@@ -64,6 +66,20 @@ async fn a_run_of_drain_that_fails_takes_back_only_its_own_request() {
     cluster.roost(&["drain", "nyc1-0"]).await.ok();
     ask(Method::DELETE, 2).await;
     assert_eq!(state().await, "draining");
+}
+
+#[tokio::test]
+async fn a_move_that_takes_seconds_reports_its_progress() {
+    let cluster = Cluster::production().await;
+    let client = cluster.client("nyc1-0");
+    let pin = async |site| cluster.roost(&["move", "log", "large", site, "--pin"]).await;
+    pin("nyc1").await.ok();
+    // The copier's pace makes 100 MiB take over 3 s.
+    for _ in 0..400 {
+        call(&client, "log", "large", "append", json!({"value": "x".repeat(256 << 10)})).await;
+    }
+    let remarks = pin("nyc2").await.remarks();
+    assert!(remarks.contains("to nyc2: ") && remarks.contains("MiB copied"), "{remarks}");
 }
 
 #[tokio::test]
