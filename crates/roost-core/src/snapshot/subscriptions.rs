@@ -14,7 +14,7 @@ use super::letter::{
     Batch, Digest, Entry, News, Proof, Renewal, Seal, SnapshotLetter, Stamp, StreamLetter,
     Subscribe, may_hold,
 };
-use super::sharing::{ClassHash, Interest};
+use super::sharing::{ClassHash, Interest, POLICY, Policy};
 use super::subscription::Subscription;
 use super::watches::Watches;
 use crate::cluster::Regions;
@@ -88,7 +88,7 @@ impl Subscriptions {
     /// Counts a read that came to this node as its region's holder.
     pub fn on_regional_read(&mut self, cx: &Context, object: &ObjectKey) {
         let is_new = self.interest.note(cx.now.instant, ClassHash::of(object));
-        if is_new || !self.inflows.covers_the_map(cx) {
+        if is_new || (POLICY != Policy::PooledDemand && !self.inflows.covers_the_map(cx)) {
             self.inflows.widen(cx);
         }
     }
