@@ -23,6 +23,8 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [layered-rows](layered-rows.md) | Only changes live in memory |
 | [store](store.md) | A merge tree, measured against a B-tree |
 | [copier](copier.md) | A copy streams the log beside its rows, resumes under any leader, and slows writers before it gives up |
+| [stand-ins](stand-ins.md) | A sibling with only the log restores a near quorum, and why a write still survives two more losses |
+| [clean-stops](clean-stops.md) | Members that stayed up vouch for one that stopped cleanly: the argument, and a model that needs each rule |
 | **Routing** | |
 | [finding-leaders](finding-leaders.md) | Objects and leaders are found without a flood |
 | [slow-links](slow-links.md) | A hedge first, then a detour, round a slow link, and what the slowest requests wait for |
