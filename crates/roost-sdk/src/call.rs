@@ -1,6 +1,7 @@
 //! Calls as values, checked by the compiler against the method that they name.
 
 use std::cell::RefCell;
+use std::io;
 use std::marker::PhantomData;
 
 use bytes::Bytes;
@@ -90,6 +91,34 @@ pub(crate) fn to_json(value: &(impl Serialize + ?Sized)) -> Bytes {
     lasting(|json| serde_json::to_writer(json, value).expect("the value has no JSON form"))
 }
 
+/// Stops as soon as the text is longer than `limit` bytes, so a longer one is not whole.
+pub(crate) fn to_json_within(value: &(impl Serialize + ?Sized), limit: usize) -> Bytes {
+    struct Bounded<'a>(&'a mut Vec<u8>, usize);
+
+    impl io::Write for Bounded<'_> {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            self.write_all(bytes).map(|()| bytes.len())
+        }
+
+        #[inline]
+        fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+            self.0.extend_from_slice(bytes);
+            if self.0.len() > self.1 { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    lasting(|json| {
+        let written = serde_json::to_writer(Bounded(json, limit), value);
+        if json.len() <= limit {
+            written.expect("the value has no JSON form");
+        }
+    })
+}
+
 /// What `write` appends, sized exactly because the host may keep it for long. Small texts are
 /// written in a buffer that is used again, so that each takes one allocation.
 pub(crate) fn lasting(write: impl FnOnce(&mut Vec<u8>)) -> Bytes {
@@ -116,4 +145,16 @@ pub(crate) fn with_scratch<R>(work: impl FnOnce(&mut Vec<u8>) -> R) -> R {
         // A type of the tenant's may build a call while it is being written.
         Err(_) => work(&mut Vec::new()),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn encoding_stops_at_its_limit() {
+        let numbers = vec![1; 1_000_000];
+        assert_eq!(to_json_within(&numbers, 100).len(), 101);
+        assert_eq!(to_json_within(&numbers[..2], 5), "[1,1]");
+    }
 }

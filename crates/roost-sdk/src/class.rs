@@ -180,7 +180,7 @@ pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Failure> {
 }
 
 pub fn encode_result(result: &impl Serialize) -> Result<Bytes, Failure> {
-    let json = crate::call::to_json(result);
+    let json = crate::call::to_json_within(result, limits::RESULT_BYTES);
     limits::enforce(json.len(), limits::RESULT_BYTES, "a turn may return");
     Ok(json)
 }

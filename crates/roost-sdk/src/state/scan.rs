@@ -11,6 +11,8 @@ use crate::runtime::{Direction, KeyRange};
 
 const FIRST_BATCH_ROWS: usize = 4;
 const MAX_BATCH_ROWS: usize = 256;
+/// Rows count against a turn's limit only as they are used, so few large ones are fetched at once.
+const MAX_BATCH_BYTES: usize = 1 << 20;
 
 pub struct Scan<'a> {
     draft: &'a Draft,
@@ -71,7 +73,10 @@ fn refill<'b>(
     let batch = batch.get_or_insert_with(empty);
     if let Some(size) = batch.next_size.filter(|_| batch.rows.len() == 0) {
         batch.rows = draft.scan(range, direction, size).into_iter();
-        batch.next_size = (batch.rows.len() == size).then(|| MAX_BATCH_ROWS.min(size * 4));
+        batch.next_size = (batch.rows.len() == size).then(|| {
+            let bytes: usize = batch.rows.as_slice().iter().map(|(_, value)| value.len()).sum();
+            (size * MAX_BATCH_BYTES / bytes.max(1)).clamp(1, MAX_BATCH_ROWS.min(size * 4))
+        });
     }
     &mut batch.rows
 }
@@ -97,5 +102,41 @@ impl Iterator for Scan<'_> {
 impl DoubleEndedIterator for Scan<'_> {
     fn next_back(&mut self) -> Option<Self::Item> {
         self.step(Direction::Descending)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::sync::Arc;
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use super::*;
+    use crate::runtime::Rows;
+
+    struct Counted(BTreeMap<Bytes, Bytes>, AtomicUsize);
+
+    impl Rows for Counted {
+        fn get(&self, key: &[u8]) -> Option<Bytes> {
+            self.0.get(key).cloned()
+        }
+
+        fn scan(&self, range: KeyRange<'_>, from: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
+            let rows = self.0.scan(range, from, limit);
+            self.1.fetch_add(rows.len(), Relaxed);
+            rows
+        }
+    }
+
+    #[test]
+    fn a_scan_of_large_rows_fetches_no_more_than_the_turn_may_read() {
+        let value = Bytes::from(vec![0; 1 << 20]);
+        let rows = (0..=255).map(|key| (vec![key].into(), value.clone())).collect();
+        let rows = Arc::new(Counted(rows, 0.into()));
+        let draft = Draft::new(rows.clone());
+        assert_eq!(Scan::new(&draft, Unbounded, Unbounded).take(32).count(), 32);
+        assert_eq!(rows.1.load(Relaxed), 32);
+        assert_eq!(Scan::new(&draft, Unbounded, Unbounded).count(), 256);
     }
 }
