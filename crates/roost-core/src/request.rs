@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_sdk::runtime::{Call, Caller, Failure};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::ids::{ChannelSeq, MoveNumber, NodeId, ObjectKey, ShardId, SiteId, Version};
 use crate::owner::FailedOrder;
@@ -21,6 +22,30 @@ pub struct Request {
     /// Where to put the object if this request creates it. The default is the caller's site.
     pub birth_site: Option<SiteId>,
 }
+
+impl Request {
+    /// With nothing that is optional.
+    pub fn new(object: ObjectKey, operation: Operation, caller: Caller) -> Self {
+        Self { object, operation, caller, key: None, birth_site: None }
+    }
+
+    pub(crate) fn flow(&self) -> Flow {
+        Flow(match &self.caller {
+            Caller::User(name) => xxh3_64(name.as_bytes()),
+            Caller::Server(name) => {
+                let read = self.operation.call().filter(|_| !self.operation.writes());
+                let seed = read.map_or(1, |call| xxh3_64(call.method.as_bytes()));
+                xxh3_64_with_seed(name.as_bytes(), seed)
+            }
+            Caller::Object(_) | Caller::Itself => 0,
+        })
+    }
+}
+
+/// Requests that get one share of a busy object's time: those of one user. A server speaks for many
+/// users, so it has a flow for each method that it reads, and one for all its writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Flow(u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
@@ -180,6 +205,22 @@ pub struct Delivery {
     pub is_delayed: bool,
 }
 
+impl Delivery {
+    /// The only copy of its request, before anything is known of its way.
+    pub(crate) fn first(request: Request, reply_to: ReplyTo) -> Self {
+        Self {
+            request,
+            reply_to,
+            attempt: None,
+            has_twin: false,
+            via: None,
+            forwards: 0,
+            site_commits: false,
+            is_delayed: false,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplyTo {
     pub gateway: NodeId,
@@ -223,6 +264,8 @@ pub enum Verdict {
     BadStamp { shard_time: Timestamp },
     /// This copy was not applied.
     Declined(Problem),
+    /// This copy was not applied, since its flow wants more than its share of the object's time.
+    OverShare,
     /// The leader lost its place before this copy's turn was committed. It may yet be.
     Unknown { shard: ShardId },
 }

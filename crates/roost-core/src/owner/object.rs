@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::agenda::TaskId;
 use super::header::Header;
-use super::input_gate::Waiting;
+use super::input_gate::FairQueue;
 use super::layout::{Edit, HEADER_ROW};
 use super::rate::Rate;
 use super::reservation::Reservation;
@@ -49,8 +49,8 @@ pub(super) struct Object {
     /// Of its class in this build, which may lack the class.
     pub class_schema: Option<u32>,
     pub expire_after: Option<Duration>,
-    pub waiting: VecDeque<Waiting>,
-    /// A turn is out, so the input gate is shut.
+    pub waiting: FairQueue,
+    /// A turn that may write is out, so the input gate is shut.
     pub running: bool,
     /// Where it waits for a turn.
     queued: Option<Queue>,
@@ -171,7 +171,7 @@ impl Objects {
     }
 
     pub fn into_waiting(self) -> impl Iterator<Item = Delivery> {
-        self.live.into_values().flat_map(|object| object.waiting).map(|waiting| waiting.delivery)
+        self.live.into_values().flat_map(|it| it.waiting.into_iter()).map(|it| it.delivery)
     }
 }
 
@@ -193,7 +193,7 @@ impl Owner<'_> {
             instance: objects.instances,
             class_schema: class.map(|class| class.schema),
             expire_after: class.and_then(|class| class.expire_after),
-            waiting: VecDeque::new(),
+            waiting: FairQueue::default(),
             running: false,
             queued: None,
             awaited_task: None,
@@ -262,7 +262,11 @@ impl Owner<'_> {
                 (false, true) => IDLE_WHILE_CHALLENGED,
                 (false, false) => IDLE,
             };
-            if object.running || object.queued.is_some() || object.rate.idle_for(now) < allowed {
+            if object.running
+                || object.waiting.has_reads_out()
+                || object.queued.is_some()
+                || object.rate.idle_for(now) < allowed
+            {
                 objects.checks.push_back((now, key, instance));
             } else {
                 objects.live.remove(&key);

@@ -9,6 +9,7 @@ use roost_sdk::runtime::{Call, Caller, Changes, Completion, Failure};
 use super::agenda::{Task, TaskId};
 use super::birth::Touch;
 use super::header::TenantRows;
+use super::input_gate::Excess;
 use super::keys::KeyRow;
 use super::layout::{DATA_PREFIX, row};
 use super::lineage::{Descendants, Lineage, Step};
@@ -18,7 +19,7 @@ use super::run_queue::Queue;
 use super::tenure::Owner;
 use crate::background::{Job, OBJECT_COST, ROW_COST, SLICE};
 use crate::bugs::Bug;
-use crate::ids::{ObjectKey, ShardId, Term};
+use crate::ids::{ObjectKey, ShardId, Term, Version};
 use crate::request::{Answer, Delivery, Operation, Problem, Timing, Verdict};
 use crate::storage::Patch;
 use crate::time::{Instant, Timestamp};
@@ -55,6 +56,18 @@ pub(super) struct Serving {
     key: Option<KeyRow>,
     arrived: Instant,
     began: Instant,
+    /// The version that it sees, if it is a read that other turns may pass. It takes effect as it
+    /// begins, so its answer is of that version.
+    reads_version: Option<Version>,
+}
+
+impl Cause {
+    fn passable_read(&self) -> Option<&Serving> {
+        match self {
+            Self::Request(serving) if serving.reads_version.is_some() => Some(serving),
+            _ => None,
+        }
+    }
 }
 
 impl OwnerTicket {
@@ -103,7 +116,7 @@ impl Owner<'_> {
     /// Does the object's next piece of work, unless that takes a handler.
     fn step(&mut self, object: &mut Object) -> Option<Turn> {
         let wall = self.cx.now.wall;
-        self.shed_stale_requests(object);
+        self.shed_late_requests(object, None);
         // Due tasks come before any call, but a runaway timer must not lock operators out.
         let is_order = object.next_operation().is_some_and(|operation| operation.call().is_none());
         if !is_order && object.has_due_task(wall) {
@@ -119,7 +132,8 @@ impl Owner<'_> {
         }
         let (arrived, delivery) = self.next_request(object)?;
         let key = KeyRow::of(&delivery.request);
-        self.start_request(object, Serving { delivery, key, arrived, began: self.cx.now.instant })
+        let began = self.cx.now.instant;
+        self.start_request(object, Serving { delivery, key, arrived, began, reads_version: None })
     }
 
     fn start_request(&mut self, object: &mut Object, mut serving: Serving) -> Option<Turn> {
@@ -152,6 +166,11 @@ impl Owner<'_> {
             }
             operation => {
                 let (call, caller) = (operation.call()?.clone(), request.caller.clone());
+                // Even a read writes if it has rows to migrate.
+                let is_current =
+                    object.header.schema.is_some() && object.header.schema == object.class_schema;
+                serving.reads_version =
+                    (is_current && !operation.writes()).then_some(object.header.version);
                 let cause = Cause::Request(Box::new(serving));
                 return Some(self.start_turn(object, call, caller, cause));
             }
@@ -188,7 +207,10 @@ impl Owner<'_> {
         caller: Caller,
         cause: Cause,
     ) -> Turn {
-        object.running = true;
+        match cause.passable_read() {
+            Some(read) => object.waiting.on_read_begun(read.delivery.request.flow()),
+            None => object.running = true,
+        }
         object.rate.count(self.cx.now.instant);
         let time = object.time(self.cx.now.wall);
         let ticket = OwnerTicket {
@@ -231,7 +253,10 @@ impl Owner<'_> {
             return ticket.into_delivery().into_iter().for_each(|delivery| self.admit(delivery));
         }
         let mut object = objects.take(&ticket.object).expect("it was just found");
-        object.running = false;
+        object.running &= ticket.cause.passable_read().is_some();
+        if let Cause::Request(serving) = &ticket.cause {
+            object.waiting.on_turn_ended(&serving.delivery, self.cx.now.instant - serving.began);
+        }
         if self.is_entry_full() {
             // It runs again in a later entry.
             self.put_back(object);
@@ -277,8 +302,17 @@ impl Owner<'_> {
             Ok(Completion { result, changes }) => (Ok(result), changes),
             Err(failure) => (Err(failure), Changes::default()),
         };
+        if serving.reads_version.is_some() {
+            // Only a build in which the method writes gives changes, and later turns have not seen them.
+            return match changes == Changes::default() {
+                true => self.conclude(object, serving, result, None),
+                false => {
+                    self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild))
+                }
+            };
+        }
         if !self.has_room_for_request(object, &changes) {
-            return self.shed(serving.delivery.reply_to);
+            return self.shed(serving.delivery.reply_to, Excess::OfAll);
         }
         let applied = self.apply(object, changes, time, None);
         self.conclude(object, serving, result, applied);
@@ -294,7 +328,8 @@ impl Owner<'_> {
     ) {
         let delivery = &serving.delivery;
         let request = &delivery.request;
-        let answer = Answer { result, version: object.header.version };
+        let answer =
+            Answer { result, version: serving.reads_version.unwrap_or(object.header.version) };
         let may_repeat = request.key.is_some() || delivery.has_twin;
         let recorded = request.operation.writes() && (applied.is_some() || may_repeat);
         let logged = recorded || applied.is_some();

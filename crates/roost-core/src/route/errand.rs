@@ -90,15 +90,11 @@ impl Errand {
         if self.open == 0 && writes && self.request.key.is_none() {
             self.attempt = Some(fresh);
         }
+        let reply_to = ReplyTo { copy: first.copy + u64::from(self.copies), ..first };
         let delivery = Delivery {
-            request: self.request.clone(),
-            reply_to: ReplyTo { copy: first.copy + u64::from(self.copies), ..first },
             attempt: self.attempt,
             has_twin: self.open != 0,
-            via: None,
-            forwards: 0,
-            site_commits: false,
-            is_delayed: false,
+            ..Delivery::first(self.request.clone(), reply_to)
         };
         self.open |= 1 << self.copies;
         self.copies += 1;
@@ -123,11 +119,11 @@ impl Errand {
             Verdict::Declined(problem @ (Problem::KeyReused | Problem::KeySuperseded)) => {
                 Next::Fail(problem)
             }
-            Verdict::Declined(Problem::Overloaded) if self.open == 0 => {
+            Verdict::Declined(Problem::Overloaded) | Verdict::OverShare if self.open == 0 => {
                 Next::Fail(Problem::Overloaded)
             }
             // A twin may yet be answered, and more copies would fare no better than this one.
-            Verdict::Declined(Problem::Overloaded) => Next::Wait,
+            Verdict::Declined(Problem::Overloaded) | Verdict::OverShare => Next::Wait,
             Verdict::BadStamp { .. } if !is_settled => Next::Wait,
             _ if is_last => Next::Resend,
             _ => Next::Wait,
@@ -179,13 +175,8 @@ mod tests {
     const LEADERLESS: Verdict = Verdict::NotLeader { shard: ShardId(0), leader: None };
 
     fn write() -> Errand {
-        let request = Request {
-            object: ObjectKey::new("larkspur", "cart", "7").unwrap(),
-            operation: Operation::Delete,
-            caller: Caller::Itself,
-            key: None,
-            birth_site: None,
-        };
+        let object = ObjectKey::new("larkspur", "cart", "7").unwrap();
+        let request = Request::new(object, Operation::Delete, Caller::Itself);
         Errand::new(ClientId(1), request, Instant(0))
     }
 

@@ -73,7 +73,7 @@ impl Gateway {
         let now = cx.now.instant;
         let errand = Errand::new(client, request, now + DEADLINE);
         self.bytes += errand.bytes();
-        if self.bytes > MAX_BYTES || !self.throttles.admit(now, &errand.request.object) {
+        if self.bytes > MAX_BYTES || !self.throttles.admit(now, &errand.request) {
             cx.counters.shed += 1;
             return self.fail(cx, errand, Problem::Overloaded);
         }
@@ -174,7 +174,7 @@ impl Gateway {
                     self.errands.wait(cx, id, errand, Stage::Awaiting, grace);
                 }
                 // The copy is most likely still in the object's queue, which a twin would lengthen.
-                Stage::Awaiting if self.throttles.is_overloaded(now, &errand.request.object) => {
+                Stage::Awaiting if self.throttles.is_overloaded(now, &errand.request) => {
                     self.errands.wait(cx, id, errand, Stage::Awaiting, PATIENCE);
                 }
                 stage => {
@@ -195,7 +195,7 @@ impl Gateway {
         match *verdict {
             Verdict::Answered { location, .. } => {
                 self.locations.learn(cx, object, location);
-                self.throttles.on_accepted(now, object);
+                self.throttles.on_accepted(&errand.request);
             }
             Verdict::Elsewhere(location) => {
                 // The way to a slot has no move number, and would lose to the hint that led astray.
@@ -212,7 +212,8 @@ impl Gateway {
                 cx.clock.learn_era(era);
                 self.skews.insert(errand.shard, time.0.wrapping_sub(cx.now.wall.0) as i64);
             }
-            Verdict::Declined(Problem::Overloaded) => self.throttles.on_declined(now, object),
+            Verdict::Declined(Problem::Overloaded) => self.throttles.on_overloaded(now, object),
+            Verdict::OverShare => self.throttles.on_over_share(now, &errand.request),
             Verdict::Declined(_) | Verdict::Unknown { .. } => {}
         }
     }

@@ -3,43 +3,28 @@
 //! Every queue is bounded. Under pressure the longest queues lose their newest requests, so a hot
 //! object's overload spares its neighbours.
 
-use std::collections::VecDeque;
-use std::time::Duration;
+mod fair_queue;
 
+use std::collections::VecDeque;
+
+pub(super) use self::fair_queue::{Excess, FairQueue};
+use self::fair_queue::{LONGEST_WAIT, Waiting};
 use super::directory::Found;
 use super::object::Object;
 use super::output_gate::Held;
 use super::tenure::Owner;
-use crate::request::{Delivery, Location, Problem, ReplyTo, Verdict};
+use crate::request::{Delivery, Location, Operation, Problem, ReplyTo, Verdict};
 use crate::time::Instant;
 
-/// The most that may wait in one shard, by [`weight`]. One object may have half.
+/// The most that may wait in one shard, by [`weight`]. One flow may have half, and one object
+/// three quarters.
 const SHARD_QUEUE_BYTES: usize = 16 << 20;
 
 /// Queues shorter than this are not to blame for pressure.
 const SHORT_QUEUE: usize = 16;
 
-/// A request that has waited this long is declined, which is kinder than a very late answer.
-const LONGEST_WAIT: Duration = Duration::from_millis(1000);
-
-/// Behind a long queue, a wait of this much shows more demand than the object can ever catch up on.
-const LONGEST_WAIT_IN_A_CROWD: Duration = Duration::from_millis(100);
-const CROWD: usize = 256;
-
 /// After this many shards the gateway is told, so that it can learn and decide.
 const MAX_FORWARDS: u8 = 4;
-
-pub(super) struct Waiting {
-    pub delivery: Delivery,
-    pub since: Instant,
-}
-
-impl Waiting {
-    fn is_stale(&self, now: Instant, queue_length: usize) -> bool {
-        now - self.since
-            >= if queue_length > CROWD { LONGEST_WAIT_IN_A_CROWD } else { LONGEST_WAIT }
-    }
-}
 
 #[derive(Default)]
 pub(super) struct InputGate {
@@ -54,10 +39,14 @@ impl InputGate {
         self.early.into_iter().map(|waiting| waiting.delivery)
     }
 
-    fn has_room_behind(&self, queue_length: usize) -> bool {
-        let limit =
-            if queue_length < SHORT_QUEUE { SHARD_QUEUE_BYTES } else { SHARD_QUEUE_BYTES / 2 };
-        self.bytes < limit
+    /// Behind so many requests of its object, and of its own flow.
+    fn check_room(&self, of_object: usize, of_flow: usize) -> Result<(), Excess> {
+        let (quarters, excess) = match (of_object, of_flow) {
+            (..SHORT_QUEUE, _) => (4, Excess::OfAll),
+            (_, ..SHORT_QUEUE) => (3, Excess::OfAll),
+            _ => (2, Excess::OfFlow),
+        };
+        if self.bytes < SHARD_QUEUE_BYTES / 4 * quarters { Ok(()) } else { Err(excess) }
     }
 
     fn enter(&mut self, delivery: Delivery, since: Instant) -> Waiting {
@@ -81,15 +70,14 @@ impl Owner<'_> {
         match self.find(&delivery.request.object) {
             Found::Object(mut object) => {
                 // Behind a handler that hangs, nothing else would empty the queue.
-                self.shed_stale_requests(&mut object);
-                if self.tenure.input.has_room_behind(object.waiting.len())
-                    && !self.is_slowed_by_move(&delivery.request)
-                {
-                    object
-                        .waiting
-                        .push_back(self.tenure.input.enter(delivery, self.cx.now.instant));
-                } else {
-                    self.shed(delivery.reply_to);
+                self.shed_late_requests(&mut object, Some(&delivery));
+                let (input, queue) = (&self.tenure.input, &mut object.waiting);
+                match input.check_room(queue.len(), queue.len_ahead_of(&delivery)) {
+                    Err(excess) => self.shed(delivery.reply_to, excess),
+                    Ok(()) if self.is_slowed_by_move(&delivery.request) => {
+                        self.shed(delivery.reply_to, Excess::OfAll);
+                    }
+                    Ok(()) => queue.push(self.tenure.input.enter(delivery, self.cx.now.instant)),
                 }
                 self.put_back(object);
             }
@@ -101,25 +89,26 @@ impl Owner<'_> {
         }
     }
 
-    pub fn shed_stale_requests(&mut self, object: &mut Object) {
+    pub fn shed_late_requests(&mut self, object: &mut Object, arrival: Option<&Delivery>) {
         let now = self.cx.now.instant;
-        while object.waiting.front().is_some_and(|first| first.is_stale(now, object.waiting.len()))
-            && let Some(waiting) = object.waiting.pop_front()
-        {
-            let delivery = self.tenure.input.leave(waiting);
-            self.shed(delivery.reply_to);
+        if let (Some(Operation::Import(..)), 1) = (object.next_operation(), object.waiting.len()) {
+            object.held_until = now; // It waits for the budget of background work.
+        }
+        while let Some((late, excess)) = object.waiting.pop_late(now, object.held_until, arrival) {
+            let delivery = self.tenure.input.leave(late);
+            self.shed(delivery.reply_to, excess);
         }
     }
 
     /// The object's next request, and when it came.
     pub fn next_request(&mut self, object: &mut Object) -> Option<(Instant, Delivery)> {
-        let waiting = object.waiting.pop_front()?;
+        let waiting = object.waiting.pop()?;
         Some((waiting.since, self.tenure.input.leave(waiting)))
     }
 
     /// Finds a new way for each request of an instance that has ended.
     pub fn readmit(&mut self, object: Object) {
-        for waiting in object.waiting {
+        for waiting in object.waiting.into_iter() {
             let delivery = self.tenure.input.leave(waiting);
             self.admit(delivery);
         }
@@ -127,11 +116,11 @@ impl Owner<'_> {
 
     fn hold_early(&mut self, delivery: Delivery) {
         let input = &mut self.tenure.input;
-        if input.has_room_behind(input.early.len()) {
+        if input.check_room(input.early.len(), input.early.len()).is_ok() {
             let waiting = input.enter(delivery, self.cx.now.instant);
             input.early.push_back(waiting);
         } else {
-            self.shed(delivery.reply_to);
+            self.shed(delivery.reply_to, Excess::OfAll);
         }
     }
 
@@ -172,9 +161,13 @@ impl Owner<'_> {
         self.tenure.output.hold(index, held);
     }
 
-    pub fn shed(&mut self, reply_to: ReplyTo) {
+    pub fn shed(&mut self, reply_to: ReplyTo, excess: Excess) {
         self.cx.counters.shed += 1;
-        self.decline(reply_to, Verdict::Declined(Problem::Overloaded));
+        let verdict = match excess {
+            Excess::OfAll => Verdict::Declined(Problem::Overloaded),
+            Excess::OfFlow => Verdict::OverShare,
+        };
+        self.decline(reply_to, verdict);
     }
 
     /// Replies at once, so `verdict` must reveal nothing of the object's state.
