@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use roost_sdk::runtime::Classes;
 
+use crate::background::{Limits, Scheduler};
 use crate::cluster::ClusterMap;
 use crate::context::Context;
-use crate::copier::Limits;
 use crate::departure::Departure;
 use crate::ids::{Incarnation, NodeId};
 use crate::io::{Address, Input, Letter, Output, PeerMessage};
@@ -163,6 +163,11 @@ impl Node {
         let others =
             [self.owners.wake_at(&self.cx), self.snapshots.wake_at(), self.router.wake_at()];
         others.into_iter().flatten().fold(self.shards.wake_at(), Instant::min)
+    }
+
+    /// For background work that the driver does itself.
+    pub fn scheduler(&mut self) -> &mut Scheduler {
+        &mut self.cx.pacer
     }
 
     /// For the simulator, which scales them down.

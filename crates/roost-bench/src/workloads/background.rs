@@ -59,7 +59,9 @@ impl Workload for MassLapse {
         let count = u64::from(self.halls) * u64::from(seats.div_ceil(per_hold));
         let rate = count as f64 / holding_seconds;
         let holders = Holders { home, halls: self.halls, seats, per_hold, rate, made: 0, at };
-        beside_bystanders(brief, home, holders, at)
+        // So that a call which is refused as overload shows in the report.
+        let plan = beside_bystanders(brief, home, holders, at)?;
+        Ok(Plan { retries: false, holds_back: false, ..plan })
     }
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
+use roost_core::background::Job;
 use roost_core::codec;
 use roost_core::ids::ShardId;
 use roost_core::io::Input;
@@ -13,12 +14,17 @@ use roost_core::time::Timestamp;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::Handle;
 use crate::http::Problem;
+use crate::{Handle, clock};
 
 /// Longer than a commit takes anywhere.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(2);
 const ORDER_POLL: Duration = Duration::from_millis(5);
+/// A read that took longer was waiting for the disk, and not working.
+const LONGEST_CHARGE: Duration = Duration::from_millis(50);
+
+/// Reads take turns, so that each has been charged for before the next begins.
+static READING: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 #[derive(Serialize, Deserialize)]
 pub struct Obeyed {
@@ -79,8 +85,18 @@ pub(super) async fn read(
 ) -> Result<crate::http::Response, Problem> {
     let cut = node.with_node(|core| core.shards().storage().pinned(shard, &epoch.pin()));
     let cut = cut.ok_or_else(|| Problem::new(404, "no_cut", "this node does not keep that cut"))?;
-    // The rows may be on disk, and the node's own thread has requests to serve.
-    let answer =
-        tokio::task::spawn_blocking(move || crate::http::json(&Packed(query.0.answer(&cut))));
+    let _turn = READING.lock().await;
+    let ready_at = node.with_node(|core| core.scheduler().ready_at(Job::Backups));
+    tokio::time::sleep(ready_at - clock::instant()).await;
+    // The rows may be on disk, and the node's own thread has requests to serve. It may share its
+    // processor with this one, so the time counts all the same.
+    let node = node.clone();
+    let answer = tokio::task::spawn_blocking(move || {
+        let began = clock::instant();
+        let answer = crate::http::json(&Packed(query.0.answer(&cut)));
+        let took = (clock::instant() - began).min(LONGEST_CHARGE);
+        node.with_node(|core| core.scheduler().charge(Job::Backups, began, took));
+        answer
+    });
     answer.await.map_err(|why| Problem::new(500, "bad_export", why))
 }
