@@ -15,6 +15,7 @@ use crate::route::RouteMessage;
 use crate::shard::{CommitNews, Condition, ShardMessage};
 use crate::snapshot::SnapshotLetter;
 use crate::storage::{DiskEvent, DiskTask};
+use crate::trace::TraceId;
 use roost_sdk::runtime::Caller;
 
 /// The driver's name for a client's request or watch.
@@ -74,6 +75,7 @@ pub struct EffectRun {
     /// The same on every run of this effect, and on no other effect.
     pub key: String,
     pub args: Bytes,
+    pub trace: Option<Box<TraceId>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -34,6 +34,7 @@ pub mod shard;
 pub mod snapshot;
 pub mod storage;
 pub mod time;
+pub mod trace;
 pub mod turn;
 
 pub use context::Context;

@@ -12,6 +12,7 @@ use crate::ids::{ChannelSeq, MoveNumber, NodeId, ObjectKey, ShardId, SiteId, Ver
 use crate::owner::FailedOrder;
 use crate::owner::backup::{FileId, Page, PageNumber};
 use crate::time::Timestamp;
+use crate::trace::TraceId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
@@ -21,12 +22,14 @@ pub struct Request {
     pub key: Option<IdempotencyKey>,
     /// Where to put the object if this request creates it. The default is the caller's site.
     pub birth_site: Option<SiteId>,
+    /// Boxed, since most requests have none.
+    pub trace: Option<Box<TraceId>>,
 }
 
 impl Request {
     /// With nothing that is optional.
     pub fn new(object: ObjectKey, operation: Operation, caller: Caller) -> Self {
-        Self { object, operation, caller, key: None, birth_site: None }
+        Self { object, operation, caller, key: None, birth_site: None, trace: None }
     }
 
     pub(crate) fn flow(&self) -> Flow {

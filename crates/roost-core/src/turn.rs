@@ -11,6 +11,7 @@ use crate::ids::{ObjectKey, Version};
 use crate::owner::OwnerTicket;
 use crate::snapshot::SnapshotTicket;
 use crate::time::Timestamp;
+use crate::trace::TraceId;
 
 pub struct Turn {
     pub object: ObjectKey,
@@ -36,7 +37,16 @@ pub struct FinishedTurn {
 }
 
 impl Turn {
+    /// Of the request that caused it. A turn on a copy has none, since it may answer many.
+    pub fn trace(&self) -> Option<&TraceId> {
+        match &self.ticket {
+            Ticket::Owner(ticket) => ticket.trace(),
+            Ticket::Snapshot(_) => None,
+        }
+    }
+
     pub fn run(self, classes: &dyn Classes) -> FinishedTurn {
+        let _span = self.trace().map(|trace| trace.span().entered());
         let result = classes.invoke(Invocation {
             class: self.object.class(),
             id: self.object.id(),

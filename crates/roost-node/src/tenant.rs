@@ -9,6 +9,7 @@ use roost_sdk::Failure;
 use tokio::runtime;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
+use tracing::{Instrument, Span};
 
 use crate::{Handle, side_thread};
 
@@ -41,11 +42,14 @@ pub fn run_effect(node: &Handle, effect: EffectRun) {
     if !node.shared().build.is_admitted() {
         return; // The core hears nothing, so it counts no attempt and starts the effect again.
     }
-    let EffectRun { ticket, name, key, args } = effect;
+    let EffectRun { ticket, name, key, args, trace } = effect;
     let runtime = node.shared().tenant.runtime().clone();
     let node = node.clone();
     runtime.spawn(async move {
-        let attempt = node.app().run_effect(&name, key, args);
+        let attempt = node
+            .app()
+            .run_effect(&name, key, args)
+            .instrument(trace.map_or_else(Span::none, |trace| trace.span()));
         if let Some(result) = in_time(&node.shared().tenant.effects, attempt).await {
             node.input(Input::EffectDone(ticket, result));
         }

@@ -91,5 +91,5 @@ impl Ask {
 /// A request from no particular caller, without a key.
 pub fn plain_request(object: &ObjectKey, operation: Operation) -> Request {
     let caller = Caller::Server(String::new());
-    Request { object: object.clone(), operation, caller, key: None, birth_site: None }
+    Request::new(object.clone(), operation, caller)
 }

@@ -97,6 +97,7 @@ impl Cores {
             caller: Caller::Server(String::new()),
             key: Some(IdempotencyKey { text: key.to_owned(), sequence: 0 }),
             birth_site: None,
+            trace: None,
         };
         self.inputs.push((NodeId(0), Input::Request(ClientId(0), request)));
         loop {

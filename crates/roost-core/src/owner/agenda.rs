@@ -14,11 +14,11 @@ use super::layout::{Edit, TASK, TIMER, Typed, decode, number, row};
 use super::lineage::Lineage;
 use super::object::Object;
 use super::tenure::Owner;
-use super::turns::Cause;
-use crate::codec;
+use super::turns::{Cause, Origin};
 use crate::ids::ObjectKey;
 use crate::storage::Patch;
 use crate::time::{Timestamp, earliest};
+use crate::trace;
 use crate::turn::Turn;
 
 /// A delete takes about a slice to remove these.
@@ -113,7 +113,9 @@ impl Owner<'_> {
         task: &Task,
         lineage: Option<Lineage>,
     ) {
-        let mut patch = Patch::default().with(id.row(), &(task, lineage));
+        let row =
+            trace::encode_row(&(task, lineage), lineage.as_ref().and_then(|it| it.trace.as_ref()));
+        let mut patch = Patch::default().put(id.row(), row);
         if let Task::Own { timer: Some(name), .. } = task {
             patch = patch.with(timer_row(name), &id);
         }
@@ -273,8 +275,10 @@ impl Owner<'_> {
     pub fn task(&self, object: &Object, id: TaskId) -> Option<(Task, Lineage)> {
         let row = self.log.space(&object.space).get(&id.row())?;
         // In disk format 1 the row ends with the task, so its chain begins there.
-        let (task, lineage) = codec::decode(&row).unwrap_or_else(|_| (decode(&row), None));
-        Some((task, Option::unwrap_or_else(lineage, || Lineage::from_name(&(&object.key, id)))))
+        let ((task, lineage), trace) =
+            trace::decode_row(&row).unwrap_or_else(|_| ((decode(&row), None), None));
+        let lineage = Option::unwrap_or_else(lineage, || Lineage::from_name(&(&object.key, id)));
+        Some((task, lineage.traced(trace)))
     }
 
     pub fn finish_task(
@@ -287,12 +291,16 @@ impl Owner<'_> {
         result: Result<Completion, Failure>,
     ) {
         let result = result.and_then(|done| self.check_backlog(object, &task, done));
+        let _span = lineage.trace.filter(|_| result.is_err()).map(|it| it.span().entered());
         let mut patch = Patch::default();
         match result {
             Ok(Completion { result, changes }) => {
                 self.end_task(object, id, &task);
                 object.header.time = object.header.time.max(time);
-                patch = self.apply(object, changes, time, Some(lineage)).unwrap_or_default().patch;
+                patch = self
+                    .apply(object, changes, time, Origin::Task(lineage))
+                    .unwrap_or_default()
+                    .patch;
                 self.answer_task(object, task, lineage, &Ok(result));
             }
             // It is no write, so it does not put the object's expiry off.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_sdk::failed::{Cause, Kind, NEVER, backoff};
-use roost_sdk::runtime::{Effect, Failure};
+use roost_sdk::runtime::{Effect, Failure, Rows};
 use serde::{Deserialize, Serialize};
 
 use super::agenda::{Task, TaskId};
@@ -23,6 +23,7 @@ use crate::ids::{ObjectKey, ShardId};
 use crate::io::EffectRun;
 use crate::storage::Patch;
 use crate::time::Timestamp;
+use crate::trace::{self, TraceId};
 
 /// A run with no result after this long has failed. The driver should give up on it by then.
 pub const EFFECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -48,9 +49,16 @@ pub(super) struct EffectRecord {
     pub last_error: Option<String>,
     /// Its next run.
     task: TaskId,
+    /// It follows the record in its row.
+    #[serde(skip)]
+    trace: Option<TraceId>,
 }
 
 impl EffectRecord {
+    fn patch(&self, id: u64) -> Patch {
+        Patch::default().put(effect_row(id), trace::encode_row(self, self.trace.as_ref()))
+    }
+
     /// It has used up its attempts, and runs again only if an operator says so.
     pub fn is_exhausted(&self) -> bool {
         self.task.due == NEVER
@@ -65,18 +73,21 @@ impl Owner<'_> {
     pub fn record_effect(&mut self, object: &mut Object, lineage: Lineage, effect: Effect) {
         let (id, key) = (object.header.next_serial(), lineage.to_string());
         let task = self.schedule_now(object, &Task::Effect { id }, None);
-        let record = EffectRecord { effect, key, runs: 0, last_error: None, task };
-        self.write(object, Patch::default().with(effect_row(id), &record));
+        let record =
+            EffectRecord { effect, key, runs: 0, last_error: None, task, trace: lineage.trace };
+        self.write(object, record.patch(id));
     }
 
     pub fn effect(&self, object: &Object, id: u64) -> Option<EffectRecord> {
-        self.read(&object.space, &effect_row(id))
+        let row = self.log.space(&object.space).get(&effect_row(id))?;
+        let (record, trace) = trace::decode_row(&row).expect("a row holds what its key says");
+        Some(EffectRecord { trace, ..record })
     }
 
     pub fn set_next_run(&mut self, object: &Object, id: u64, task: TaskId) {
         if let Some(record) = self.effect(object, id) {
             let record = EffectRecord { task, ..record };
-            self.write(object, Patch::default().with(effect_row(id), &record));
+            self.write(object, record.patch(id));
         }
     }
 
@@ -95,8 +106,8 @@ impl Owner<'_> {
         if let Some(work) = failed {
             self.keep_failed(object, id, &FailedWork { task: record.task, ..work });
         }
-        let index = self.save(object, Patch::default().with(effect_row(id), &record));
-        let EffectRecord { effect: Effect { name, args, .. }, key, runs: run, .. } = record;
+        let index = self.save(object, record.patch(id));
+        let EffectRecord { effect: Effect { name, args, .. }, key, runs: run, trace, .. } = record;
         let ticket = EffectTicket {
             shard: self.shard,
             object: object.key.clone(),
@@ -104,7 +115,8 @@ impl Owner<'_> {
             id,
             run,
         };
-        self.tenure.output.hold(index, Held::Effect(EffectRun { ticket, name, key, args }));
+        let run = EffectRun { ticket, name, key, args, trace: trace.map(Box::new) };
+        self.tenure.output.hold(index, Held::Effect(run));
     }
 
     /// The result goes as mail, which finds the object even if it has moved meanwhile.
@@ -123,6 +135,7 @@ impl Owner<'_> {
     ) {
         let record = self.effect(object, ticket.id);
         let Some(record) = record.filter(|record| record.key == ticket.key) else { return };
+        let _span = record.trace.filter(|_| result.is_err()).map(|it| it.span().entered());
         match result {
             Ok(_) => self.end_effect(object, ticket.id, record, result),
             Err(_) if ticket.run != record.runs => {} // A later run has begun, and may yet succeed.
@@ -154,7 +167,7 @@ impl Owner<'_> {
         let (name, not_before, task) = (record.effect.name.clone(), Timestamp(0), record.task);
         let work = FailedWork { kind: Kind::Effect, name, from: None, not_before, task, history };
         self.keep_failed(object, id, &work);
-        self.save(object, Patch::default().with(effect_row(id), &record));
+        self.save(object, record.patch(id));
     }
 
     pub fn end_effect(
@@ -168,7 +181,8 @@ impl Owner<'_> {
         self.forget_failed(object, id);
         if let Some(callback) = &record.effect.then {
             let call = callback.call(result.as_deref());
-            self.schedule_now(object, &Task::callback(call), Some(Lineage::from_name(&record.key)));
+            let lineage = Lineage::from_name(&record.key).traced(record.trace);
+            self.schedule_now(object, &Task::callback(call), Some(lineage));
         }
         let mut patch = Patch::default().remove(effect_row(id));
         if let Err(failure) = result {

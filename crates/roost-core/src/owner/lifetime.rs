@@ -13,6 +13,7 @@ use super::layout::{DATA_PREFIX, Edit, FAILED_EFFECTS_ROW};
 use super::object::Object;
 use super::reservation::RESERVATION_LIFETIME;
 use super::tenure::Owner;
+use super::turns::Origin;
 use crate::storage::Patch;
 use crate::time::Timestamp;
 
@@ -63,7 +64,7 @@ impl Owner<'_> {
                 object,
                 Changes { delete: true, ..Changes::default() },
                 object.time(wall),
-                None,
+                Origin::New(None),
             );
         } else if is_due(object.keys_expire_at()) {
             self.expire_keys(object);

@@ -14,9 +14,15 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::codec;
 use crate::ids::{Incarnation, ObjectKey, Version};
+use crate::trace::TraceId;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Lineage([u8; 16]);
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Lineage {
+    name: [u8; 16],
+    /// Of the request that began the chain. It is no part of the name, and is stored beside it.
+    #[serde(skip)]
+    pub trace: Option<TraceId>,
+}
 
 /// One link of a chain. Keys are made from its encoding, so that is part of the disk format.
 #[derive(Serialize)]
@@ -58,19 +64,24 @@ impl Lineage {
 
     /// Begins a chain at something that is stored, and that nothing else shares `name` with.
     pub fn from_name(name: &impl Serialize) -> Self {
-        Self(xxh3_128(&codec::encode(name)).to_be_bytes())
+        Self { name: xxh3_128(&codec::encode(name)).to_be_bytes(), trace: None }
     }
 
     #[must_use]
     pub fn then(self, step: Step<'_>) -> Self {
-        Self::from_name(&(self, step))
+        Self::from_name(&(self, step)).traced(self.trace)
+    }
+
+    #[must_use]
+    pub fn traced(self, trace: Option<TraceId>) -> Self {
+        Self { trace, ..self }
     }
 }
 
 /// As an effect's key.
 impl fmt::Display for Lineage {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:032x}", u128::from_be_bytes(self.0))
+        write!(f, "{:032x}", u128::from_be_bytes(self.name))
     }
 }
 
@@ -78,7 +89,7 @@ impl fmt::Display for Lineage {
 /// after a restore, and starts more or less, gives the rest the names that they had.
 pub(super) struct Descendants {
     parent: Lineage,
-    taken: BTreeMap<Lineage, u32>,
+    taken: BTreeMap<[u8; 16], u32>,
 }
 
 impl Descendants {
@@ -88,7 +99,7 @@ impl Descendants {
 
     pub fn next<'a>(&mut self, step: impl Into<Step<'a>>) -> Lineage {
         let first = self.parent.then(step.into());
-        match *self.taken.entry(first).and_modify(|repeats| *repeats += 1).or_default() {
+        match *self.taken.entry(first.name).and_modify(|repeats| *repeats += 1).or_default() {
             0 => first,
             repeats => first.then(Step::Repeat(repeats)),
         }
@@ -116,6 +127,13 @@ mod tests {
         let (alone, second) = (keys_of_charges(&["5"]), keys_of_charges(&["7", "5"]));
         assert_eq!(alone[0], second[1]);
         assert_ne!(alone[0], second[0]);
+    }
+
+    #[test]
+    fn a_trace_follows_the_chain_and_changes_no_key() {
+        let (plain, trace) = (Lineage::from_name(&"order"), Some(TraceId::new(b"r1")));
+        let traced = plain.traced(trace).then(Step::Reply);
+        assert_eq!((traced.trace, traced.name), (trace, plain.then(Step::Reply).name));
     }
 
     #[test]

@@ -21,6 +21,7 @@ use crate::cluster::Slot;
 use crate::collections::Map;
 use crate::ids::{ObjectKey, ShardId};
 use crate::storage::Patch;
+use crate::trace::TraceId;
 
 const BATCH_BYTES: usize = 64 << 10;
 
@@ -56,6 +57,24 @@ pub(super) enum Item {
     PlainReply(Call),
     Message(Message, Lineage),
     Reply(Call, Lineage),
+    TracedMessage(Message, Lineage, TraceId),
+    TracedReply(Call, Lineage, TraceId),
+}
+
+impl Item {
+    fn message(message: Message, lineage: Lineage) -> Self {
+        match lineage.trace {
+            None => Self::Message(message, lineage),
+            Some(trace) => Self::TracedMessage(message, lineage, trace),
+        }
+    }
+
+    fn reply(call: Call, lineage: Lineage) -> Self {
+        match lineage.trace {
+            None => Self::Reply(call, lineage),
+            Some(trace) => Self::TracedReply(call, lineage, trace),
+        }
+    }
 }
 
 /// Where correspondents last wrote from, which saves mail the way by their registrars.
@@ -87,9 +106,10 @@ impl Owner<'_> {
 
     pub fn send_message(&mut self, object: &mut Object, lineage: Lineage, message: Message) {
         match ObjectKey::new(object.key.tenant(), &message.to.class, &message.to.id) {
-            Ok(to) => self.send_item(object, &to, Item::Message(message, lineage)),
+            Ok(to) => self.send_item(object, &to, Item::message(message, lineage)),
             Err(invalid) => {
                 let failure = Failure::BadArguments(invalid.to_string());
+                let _span = lineage.trace.map(|it| it.span().entered());
                 tracing::warn!(object = ?object.key, ?failure, "a message had no valid receiver");
                 if let Some(callback) = message.reply {
                     let task = Task::callback(callback.call(Err(&failure)));
@@ -107,7 +127,7 @@ impl Owner<'_> {
         call: Call,
         lineage: Lineage,
     ) {
-        self.send_item(object, to, Item::Reply(call, lineage.then(Step::Reply)));
+        self.send_item(object, to, Item::reply(call, lineage.then(Step::Reply)));
     }
 
     fn send_item(&mut self, object: &mut Object, to: &ObjectKey, item: Item) {
@@ -208,6 +228,12 @@ impl Owner<'_> {
                 Item::PlainReply(call) => (Task::callback(call), None),
                 Item::Message(message, lineage) => (received(message), Some(lineage)),
                 Item::Reply(call, lineage) => (Task::callback(call), Some(lineage)),
+                Item::TracedMessage(message, lineage, trace) => {
+                    (received(message), Some(lineage.traced(Some(trace))))
+                }
+                Item::TracedReply(call, lineage, trace) => {
+                    (Task::callback(call), Some(lineage.traced(Some(trace))))
+                }
             };
             self.schedule_now(object, &task, lineage);
         }

@@ -23,6 +23,7 @@ use crate::ids::{ObjectKey, ShardId, Term, Version};
 use crate::request::{Answer, Delivery, Operation, Problem, Timing, Verdict};
 use crate::storage::Patch;
 use crate::time::{Instant, Timestamp};
+use crate::trace::TraceId;
 use crate::turn::{Ticket, Turn};
 
 /// Steps that need no handler still take time, so the driver gets a look in after this many.
@@ -70,7 +71,21 @@ impl Cause {
     }
 }
 
+/// What a turn's timers, messages and effects descend from.
+pub(super) enum Origin<'a> {
+    /// A request, or the object's expiry.
+    New(Option<&'a TraceId>),
+    Task(Lineage),
+}
+
 impl OwnerTicket {
+    pub(crate) fn trace(&self) -> Option<&TraceId> {
+        match &self.cause {
+            Cause::Request(serving) => serving.delivery.request.trace.as_deref(),
+            Cause::Task(.., lineage) => lineage.trace.as_ref(),
+        }
+    }
+
     pub(crate) fn is_for_message(&self) -> bool {
         matches!(&self.cause, Cause::Task(_, task, _) if matches!(**task, Task::Message { .. }))
     }
@@ -314,7 +329,12 @@ impl Owner<'_> {
         if !self.has_room_for_request(object, &changes) {
             return self.shed(serving.delivery.reply_to, Excess::OfAll);
         }
-        let applied = self.apply(object, changes, time, None);
+        let applied = self.apply(
+            object,
+            changes,
+            time,
+            Origin::New(serving.delivery.request.trace.as_deref()),
+        );
         self.conclude(object, serving, result, applied);
     }
 
@@ -397,13 +417,12 @@ impl Owner<'_> {
     }
 
     /// Puts a turn's changes into effect, but for the returned patch, which the caller saves.
-    /// `cause` is that of the turn's task, if it had one.
     pub fn apply(
         &mut self,
         object: &mut Object,
         changes: Changes,
         time: Timestamp,
-        cause: Option<Lineage>,
+        origin: Origin<'_>,
     ) -> Option<Applied> {
         let (fills, was_empty) = (changes.fills(), object.header.schema.is_none());
         let Changes { delete, rows, timers, messages, effects } = changes;
@@ -425,8 +444,12 @@ impl Owner<'_> {
         }
         if sends || !timers.is_empty() {
             let (node, version) = (self.cx.incarnation, object.header.version);
-            let cause = cause.filter(|_| !Bug::ForgottenLineage.is_planted());
-            let cause = cause.unwrap_or_else(|| Lineage::of_request(node, &object.key, version));
+            let new_chain = || Lineage::of_request(node, &object.key, version);
+            let cause = match origin {
+                Origin::New(trace) => new_chain().traced(trace.copied()),
+                Origin::Task(_) if Bug::ForgottenLineage.is_planted() => new_chain(),
+                Origin::Task(lineage) => lineage,
+            };
             let mut descendants = Descendants::of(cause);
             for (name, timer) in timers {
                 let timer = timer.map(|timer| (timer, descendants.next(Step::Timer(&name))));

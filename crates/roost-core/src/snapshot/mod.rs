@@ -271,6 +271,6 @@ impl Watch {
     fn into_read(self, min_version: Version) -> Request {
         let Self { object, call, caller } = self;
         let operation = Operation::SnapshotRead { call, min_version };
-        Request { object, operation, caller, key: None, birth_site: None }
+        Request::new(object, operation, caller)
     }
 }

@@ -164,7 +164,7 @@ async fn welcome(node: &Handle, id: String) -> Result<Welcome, Problem> {
 
 /// A request in Roost's own name.
 fn own_request(object: ObjectKey, operation: Operation) -> Request {
-    Request { object, operation, caller: Caller::Itself, key: None, birth_site: None }
+    Request::new(object, operation, Caller::Itself)
 }
 
 /// A 422 that gives the error's whole chain of causes.

@@ -12,6 +12,7 @@ use foldhash::HashMap;
 use parking_lot::{Condvar, Mutex};
 use roost_core::ids::ObjectKey;
 use roost_core::time::Instant;
+use roost_core::trace::TraceId;
 use roost_core::turn::{FinishedTurn, Turn};
 use roost_sdk::runtime::Classes;
 
@@ -30,6 +31,9 @@ const LOG_EVERY: Duration = Duration::from_secs(10);
 
 /// A class and one of its methods.
 pub type Method = (&'static str, &'static str);
+
+/// What the log says of a slow turn.
+type Subject = (ObjectKey, Option<TraceId>);
 
 #[expect(clippy::large_enum_variant, reason = "nearly every one is the large variant")]
 pub enum Ran {
@@ -50,9 +54,9 @@ pub struct Turns {
 struct State {
     /// How many turns drivers have begun. The last of them is `running`.
     begun: u64,
-    running: Option<(Method, ObjectKey)>,
+    running: Option<(Method, Subject)>,
     aside: HashMap<Method, Aside>,
-    /// The tenant's turns, until the node's build is admitted. One for each object at most.
+    /// The tenant's turns, until the node's build is admitted. A few for each object at most.
     held: Vec<(Method, Turn)>,
     slow: HashMap<Method, Slow>,
     /// The watchdog ticks only while turns run, so an idle node pays nothing for it.
@@ -62,7 +66,7 @@ struct State {
 
 struct Aside {
     threads: usize,
-    /// At most one for each object, since an object runs one turn at a time.
+    /// A few for each object at most: one that may write, and the reads that it has passed.
     waiting: VecDeque<Turn>,
     last_begun: Instant,
 }
@@ -96,7 +100,7 @@ impl Turns {
             return Ran::Aside;
         }
         state.begun += 1;
-        state.running = Some((method, turn.object.clone()));
+        state.running = Some((method, subject_of(&turn)));
         let mine = state.begun;
         drop(state);
 
@@ -105,9 +109,9 @@ impl Turns {
         let took = clock::instant() - now;
         let mut state = self.state.lock();
         let running = if state.begun == mine { state.running.take() } else { None };
-        if let Some((_, object)) = running {
+        if let Some((_, subject)) = running {
             if took >= SLOW {
-                state.note_slow(method, &object, took);
+                state.note_slow(method, subject, took);
             }
             return Ran::Here(finished);
         }
@@ -130,13 +134,13 @@ impl Turns {
     fn work_aside(&self, node: &Handle, method: Method) {
         let mut was_quick = false;
         while let Some(turn) = self.next_aside(method, was_quick) {
-            let (object, started) = (turn.object.clone(), clock::instant());
+            let (subject, started) = (subject_of(&turn), clock::instant());
             let finished = turn.run(&InCluster(node));
             let took = clock::instant() - started;
             node.shared().inbox.push(Event::Turn(finished));
             was_quick = took < SLOW;
             if !was_quick {
-                self.state.lock().note_slow(method, &object, took);
+                self.state.lock().note_slow(method, subject, took);
             }
         }
     }
@@ -166,8 +170,8 @@ impl Turns {
             if state.begun != begun || state.stopped {
                 continue;
             }
-            if let Some((method, object)) = state.running.take() {
-                state.note_slow(method, &object, WATCHDOG_TICK);
+            if let Some((method, subject)) = state.running.take() {
+                state.note_slow(method, subject, WATCHDOG_TICK);
                 let last_begun = clock::instant();
                 let aside = Aside { threads: 1, waiting: VecDeque::new(), last_begun };
                 state.aside.insert(method, aside);
@@ -195,11 +199,12 @@ impl Turns {
 }
 
 impl State {
-    fn note_slow(&mut self, (class, method): Method, object: &ObjectKey, at_least: Duration) {
+    fn note_slow(&mut self, (class, method): Method, (object, trace): Subject, at_least: Duration) {
         let (slow, now) = (self.slow.entry((class, method)).or_default(), clock::instant());
         slow.turns += 1;
         if now >= slow.next_log {
             slow.next_log = now + LOG_EVERY;
+            let _span = trace.map(|trace| trace.span().entered());
             tracing::warn!(class, method, ?object, ?at_least, "a handler is slow");
         }
     }
@@ -230,6 +235,10 @@ impl Aside {
             }
         }
     }
+}
+
+fn subject_of(turn: &Turn) -> Subject {
+    (turn.object.clone(), turn.trace().copied())
 }
 
 fn method_of(node: &Handle, turn: &Turn) -> Option<Method> {

@@ -11,6 +11,7 @@ use roost_sdk::runtime::{Access, Call, Caller, Classes, Failure};
 
 use super::admission::RetryAfter;
 use super::budget::SMALL_BODY_BYTES;
+use super::call_log::Traced;
 use super::connections::Place;
 use super::intake::PORTION_BYTES;
 use super::{Clients, Problem};
@@ -151,7 +152,7 @@ impl Ended {
 
 /// Sends the request, unless the node is too busy. `from` is its client's connection.
 ///
-/// The future keeps nothing of the request, since a node holds one for each call in flight.
+/// The future keeps nothing of an untraced request, since a node holds one for each call in flight.
 pub fn send(
     node: &Handle,
     from: Option<&Place>,
@@ -176,13 +177,16 @@ pub fn send(
     let admitted = admission.admit(started, is_late, beside_it);
     let share = admitted.and_then(|()| calls.take(1).ok_or(RetryAfter(1)));
     let held = (share.map_err(|wait| busy(node, &request, wait))?, from.map(Place::busy));
-    let node = node.clone();
+    let (node, traced) = (node.clone(), Traced::of(&request));
     Ok(node.request(request).map(move |response| {
         drop(held);
         let took = clock::instant() - started;
         kind.inspect(|&kind| node.shared().metrics.count_call(kind, took));
         let (owner, timing) = (response.owner, response.timing);
-        Ended { result: Problem::check(response), owner, timing, took }
+        let ended = Ended { result: Problem::check(response), owner, timing, took };
+        // An operator's order, such as a move, is slow by nature and reports for itself.
+        kind.inspect(|_| node.shared().clients.log.on_ended(traced.as_deref(), &ended));
+        ended
     }))
 }
 
@@ -190,9 +194,11 @@ fn busy(node: &Handle, request: &Request, RetryAfter(seconds): RetryAfter) -> Pr
     node.shared().metrics.calls_refused.add(1);
     // The same key may have been sent before.
     let outcome = if request.key.is_some() { Outcome::Unknown } else { Outcome::NotApplied };
-    Problem::new(429, "gateway_busy", "this node has more calls than it can take")
+    let problem = Problem::new(429, "gateway_busy", "this node has more calls than it can take")
         .with_outcome(outcome)
-        .with_retry_after(seconds)
+        .with_retry_after(seconds);
+    node.shared().clients.log.on_refused(request, &problem);
+    problem
 }
 
 /// Appends `"result":…,"version":N`.

@@ -9,12 +9,14 @@ use http::StatusCode;
 use http_body_util::{Either, Full};
 use roost_core::ids::Version;
 use roost_core::request::{Outcome, Request};
+use roost_core::trace::TraceId;
 use roost_sdk::edge::{self, ObjectCall, Objects};
 use tokio::time::timeout;
+use tracing::{Instrument, Span};
 
 use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
-use super::{Problem, Response, access, call};
+use super::{Problem, Response, access, call, call_log};
 use crate::Handle;
 use crate::config::DEFAULT_TENANT;
 
@@ -36,14 +38,16 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let _busy = exchange.place.busy();
     let share = node.shared().clients.handlers.take(1).ok_or_else(Problem::overloaded)?;
 
+    let trace = call_log::trace_in(&exchange.head.headers);
     let request = exchange.take_request(body);
     let tenant = identity.as_ref().map_or(DEFAULT_TENANT, |identity| &identity.tenant).into();
-    let objects = Arc::new(TenantObjects { node: node.clone(), tenant });
+    let objects = Arc::new(TenantObjects { node: node.clone(), tenant, trace });
     let handler = node.app().serve(request, identity.map(|it| it.caller.clone()), objects);
     // The inner timeout frees the handler's memory. The outer one answers even if it blocks.
     let handling = node.shared().tenant.runtime().spawn(async move {
         let _share = share;
-        timeout(ANSWERS_WITHIN, handler).await
+        timeout(ANSWERS_WITHIN, handler.instrument(trace.map_or_else(Span::none, |it| it.span())))
+            .await
     });
     let Ok(Ok(Ok(response))) = timeout(ANSWERS_WITHIN, handling).await else {
         let late = Problem::new(504, "handler_timeout", "the edge handler did not answer in time");
@@ -55,6 +59,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
 struct TenantObjects {
     node: Handle,
     tenant: String,
+    trace: Option<TraceId>,
 }
 
 impl TenantObjects {
@@ -65,7 +70,14 @@ impl TenantObjects {
         call::authorize(&self.node, &object, &call, &caller)?;
         let operation = call::operation(call, read_only, snapshot.then_some(Version(0)));
         let key = call::idempotency_key(idempotency_key, None)?;
-        Ok(Request { object, operation, caller, key, birth_site: None })
+        Ok(Request {
+            object,
+            operation,
+            caller,
+            key,
+            birth_site: None,
+            trace: self.trace.map(Box::new),
+        })
     }
 }
 

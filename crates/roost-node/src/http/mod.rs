@@ -7,6 +7,7 @@ mod access;
 mod admission;
 mod budget;
 mod call;
+mod call_log;
 mod closing;
 mod connections;
 mod cors;
@@ -50,6 +51,7 @@ pub(crate) struct Clients {
     /// Calls that wait for their answer.
     calls: Budget,
     admission: admission::Admission,
+    log: call_log::CallLog,
     /// Bytes that flooded connections have read and not yet parsed.
     read_ahead: Budget,
     /// Bytes of large bodies, on their way in or out.
@@ -68,6 +70,7 @@ impl Clients {
             gate: access::Gate::default(),
             calls: Budget::new(MAX_CALLS),
             admission: admission::Admission::default(),
+            log: call_log::CallLog::default(),
             read_ahead: Budget::new(MAX_READ_AHEAD_BYTES),
             bytes: Budget::new(MAX_BYTES),
             handlers: Budget::new(MAX_HANDLERS),

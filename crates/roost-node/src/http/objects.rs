@@ -17,7 +17,7 @@ use super::call::{self, Ended};
 use super::routes::Exchange;
 use super::token::Grant;
 use super::upload::MAX_BODY_BYTES;
-use super::{Problem, Response, access, events, response};
+use super::{Problem, Response, access, call_log, events, response};
 use crate::Handle;
 
 pub const CALLS: &str = "/v1/objects/";
@@ -185,8 +185,9 @@ fn send<'a>(
         text(&head.headers, &BIRTH_SITE)?.map(|name| birth_site(node, name)).transpose()?;
     let (caller, wrote) = (grant.identity.caller.clone(), operation.writes());
     let min_version = if wrote { Version(0) } else { min_version(&head.headers)? };
-    let sent =
-        call::send(node, Some(place), Request { object, operation, caller, key, birth_site })?;
+    let trace = call_log::trace_in(&head.headers).map(Box::new);
+    let request = Request { object, operation, caller, key, birth_site, trace };
+    let sent = call::send(node, Some(place), request)?;
     Ok(sent.map(move |ended| Ok(reply(node, ended.no_older_than(min_version), wrote))))
 }
 

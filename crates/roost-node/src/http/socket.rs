@@ -15,6 +15,7 @@ use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::request;
+use roost_core::trace::TraceId;
 use roost_sdk::runtime::Call;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -99,6 +100,7 @@ struct Command<'a> {
     #[serde(default)]
     min_version: Version,
     after: Option<Version>,
+    trace: Option<Box<TraceId>>,
 }
 
 #[derive(Deserialize)]
@@ -270,6 +272,7 @@ impl Session {
             caller: self.grant.identity.caller.clone(),
             key: call::idempotency_key(command.key, command.sequence)?,
             birth_site: None,
+            trace: command.trace,
         };
         let sent = call::send(&self.node, Some(&self.place), request)?;
         let (node, id) = (self.node.clone(), command.id);

@@ -11,6 +11,13 @@ pub fn app() -> App {
     App::new()
         .with_class::<Counter>()
         .with_effect(|_key, Double { number }| async move { Ok(2 * number) })
+        .with_effect(|_key, Fail {}| async move {
+            tracing::info!("the effect runs");
+            Err("out of order".into())
+        })
+        .with_route(Route::post("/relay/{id}"), |edge: Edge| async move {
+            Ok(edge::json(&edge.call(edge.parameter("id"), Counter::CALL.relay(2)).await?))
+        })
         .with_route(Route::post("/bump/{id}").users(), |edge: Edge| async move {
             let total = edge.call(edge.parameter("id"), Counter::CALL.add(1)).trusted().await?;
             Ok(edge::json(&total))
@@ -40,6 +47,15 @@ pub struct Double {
 impl Effect for Double {
     const NAME: &'static str = "double";
     type Output = u64;
+}
+
+#[data]
+pub struct Fail {}
+
+impl Effect for Fail {
+    const NAME: &'static str = "fail";
+    const MAX_ATTEMPTS: u32 = 2;
+    type Output = ();
 }
 
 #[derive(State)]
@@ -100,6 +116,22 @@ impl Counter {
 
     pub fn double(&mut self, turn: &mut Turn<Self>) {
         turn.run_then(Double { number: self.total.get() }, Self::CALL.on_doubled());
+    }
+
+    /// Passes two messages on, so that one waits for the other, and ends in an effect that fails.
+    pub fn relay(&mut self, turn: &mut Turn<Self>, hops: u64) {
+        self.total.set(&hops);
+        if hops == 0 {
+            return turn.run_then(Fail {}, Self::CALL.on_failed());
+        }
+        let next = format!("relay{hops}@e");
+        turn.send(&next, Self::CALL.add(1));
+        turn.send(&next, Self::CALL.relay(hops - 1));
+    }
+
+    #[roost(internal)]
+    fn on_failed(&mut self, outcome: Outcome<()>) {
+        outcome.unwrap();
     }
 
     #[roost(internal)]

@@ -12,6 +12,7 @@ mod slow_clients;
 mod streams;
 mod tenant_code;
 mod tokens;
+mod traces;
 mod watches;
 
 use std::io::Read;

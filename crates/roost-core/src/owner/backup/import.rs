@@ -152,7 +152,10 @@ fn restored(row: &[u8], value: &Bytes, lineage: impl FnOnce() -> Lineage) -> Opt
         UNSENT => Some(match decode(value) {
             Item::PlainMessage(message) => codec::encode(&Item::Message(message, lineage())),
             Item::PlainReply(call) => codec::encode(&Item::Reply(call, lineage())),
-            Item::Message(..) | Item::Reply(..) => value.clone(),
+            Item::Message(..)
+            | Item::Reply(..)
+            | Item::TracedMessage(..)
+            | Item::TracedReply(..) => value.clone(),
         }),
         _ => Some(value.clone()),
     }

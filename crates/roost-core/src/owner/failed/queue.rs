@@ -8,11 +8,12 @@ use bytes::Bytes;
 use super::{BEHIND, BLOCKER};
 use crate::ids::ObjectKey;
 use crate::owner::agenda::{Task, TaskId};
-use crate::owner::layout::{Edit, OWED, Typed, decode, row};
+use crate::owner::layout::{Edit, OWED, Typed, row};
 use crate::owner::lineage::Lineage;
 use crate::owner::object::Object;
 use crate::owner::tenure::Owner;
 use crate::storage::Patch;
+use crate::trace;
 
 pub(super) type Queued = (TaskId, Task, Lineage);
 
@@ -57,7 +58,8 @@ impl Owner<'_> {
         let patch = if let Task::Acknowledge { .. } = task {
             Patch::default().with(owed_row(sender), &())
         } else {
-            Patch::default().with(row(&[&behind_prefix(sender), &id.row()]), &(id, task, lineage))
+            let queued = trace::encode_row(&(id, task, lineage), lineage.trace.as_ref());
+            Patch::default().put(row(&[&behind_prefix(sender), &id.row()]), queued)
         };
         self.write(object, patch);
         true
@@ -68,8 +70,9 @@ impl Owner<'_> {
         let mut patch = Patch::default().remove(blocker_row(sender));
         let queued = self.log.space(&object.space).under(&behind_prefix(sender), None, usize::MAX);
         for (row, message) in queued {
-            let (id, task, lineage): Queued = decode(&message);
-            self.insert_task(object, id, &task, Some(lineage));
+            let ((id, task, lineage), trace) =
+                trace::decode_row::<Queued>(&message).expect("a row holds what its key says");
+            self.insert_task(object, id, &task, Some(lineage.traced(trace)));
             patch = patch.remove(row);
         }
         if self.read::<()>(&object.space, &owed_row(sender)).is_some() {

@@ -1,0 +1,133 @@
+//! Logs the calls that were slow or failed, at a bounded rate.
+//!
+//! A call that has a trace id is logged with it, its object and its method. Nothing is kept of any
+//! other, so its line says only what became of it.
+
+use std::time::Duration;
+
+use http::{HeaderMap, HeaderName};
+use parking_lot::Mutex;
+use roost_core::ids::ObjectKey;
+use roost_core::ration::Ration;
+use roost_core::request::{Request, Timing};
+use roost_core::time::Instant;
+use roost_core::trace::TraceId;
+
+use super::Problem;
+use super::call::Ended;
+use crate::clock;
+
+static TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");
+static REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
+
+/// Longer than the way to any object and back.
+const SLOW: Duration = Duration::from_millis(500);
+/// Ten lines a second, and fifty at once.
+const LINE_COST: Duration = Duration::from_millis(100);
+const BURST: Duration = Duration::from_secs(5);
+
+pub fn trace_in(headers: &HeaderMap) -> Option<TraceId> {
+    let value = headers.get(&TRACEPARENT).or_else(|| headers.get(&REQUEST_ID))?;
+    Some(TraceId::new(value.as_bytes()))
+}
+
+/// What is kept of a call that has a trace id.
+pub struct Traced {
+    trace: TraceId,
+    object: ObjectKey,
+    method: Option<String>,
+}
+
+impl Traced {
+    pub fn of(request: &Request) -> Option<Box<Self>> {
+        let trace = **request.trace.as_ref()?;
+        let method = request.operation.call().map(|call| call.method.clone());
+        Some(Box::new(Self { trace, object: request.object.clone(), method }))
+    }
+}
+
+/// Overload, calls with a trace id and the rest have a rate each, so that none hides another.
+#[derive(Default)]
+pub struct CallLog([Mutex<Lines>; 3]);
+
+#[derive(Default)]
+struct Lines {
+    ration: Ration,
+    /// Since the last line.
+    omitted: u64,
+}
+
+impl CallLog {
+    pub fn on_ended(&self, traced: Option<&Traced>, Ended { result, took, timing, .. }: &Ended) {
+        let problem = result.as_ref().err().filter(|it| is_failure(it));
+        if problem.is_some() || *took >= SLOW {
+            self.write(traced, problem, *took, *timing);
+        }
+    }
+
+    pub fn on_refused(&self, request: &Request, problem: &Problem) {
+        self.write(
+            Traced::of(request).as_deref(),
+            Some(problem),
+            Duration::ZERO,
+            Timing::default(),
+        );
+    }
+
+    fn write(
+        &self,
+        traced: Option<&Traced>,
+        problem: Option<&Problem>,
+        took: Duration,
+        Timing { queue, turn, commit }: Timing,
+    ) {
+        let lines = match (problem, traced) {
+            (Some(Problem { status: 429, .. }), _) => &self.0[0],
+            (_, Some(_)) => &self.0[1],
+            (_, None) => &self.0[2],
+        };
+        let Some(omitted) = lines.lock().take(clock::instant()) else { return };
+        let _span = traced.map(|it| it.trace.span().entered());
+        tracing::warn!(
+            object = traced.map(|it| tracing::field::debug(&it.object)),
+            method = traced.and_then(|it| it.method.as_deref()),
+            code = problem.map(|it| &*it.code),
+            outcome = problem.map(|it| it.outcome),
+            ?took,
+            ?queue,
+            ?turn,
+            ?commit,
+            omitted,
+            "a call {}",
+            if problem.is_some() { "failed" } else { "was slow" }
+        );
+    }
+}
+
+/// A refusal or a caller's mistake is an answer like any other. To pass a limit is not.
+fn is_failure(problem: &Problem) -> bool {
+    matches!(problem.status, 413 | 429 | 500..)
+}
+
+impl Lines {
+    /// If a line may be written: how many were omitted before it.
+    fn take(&mut self, now: Instant) -> Option<u64> {
+        if self.ration.spend(now, LINE_COST, BURST) {
+            return Some(std::mem::take(&mut self.omitted));
+        }
+        self.omitted += 1;
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_storm_of_failures_is_a_few_lines_that_count_the_rest() {
+        let mut lines = Lines::default();
+        assert_eq!((0..10_000).filter_map(|_| lines.take(Instant(0))).count(), 50);
+        assert_eq!(lines.take(Instant(0) + LINE_COST), Some(9950));
+    }
+}
