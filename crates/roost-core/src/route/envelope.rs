@@ -83,7 +83,6 @@ impl Envelope {
     pub fn is_hearsay(&self) -> bool {
         match &self.content {
             Content::Letter(Letter::Snapshot(letter)) => letter.is_expendable(),
-            Content::Letter(Letter::Link(report)) => report.to != self.target,
             Content::Letter(Letter::CommitNews(news)) => !news.is_awaited(),
             Content::Letter(letter) => {
                 matches!(letter, Letter::Residents(_) | Letter::Load(_))

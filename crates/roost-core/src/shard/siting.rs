@@ -89,7 +89,8 @@ impl Siting {
     /// slow links have harmed the first. It may be this node's own site.
     fn refuge(&self, cx: &Context, members: &[SiteId]) -> Option<SiteId> {
         let (&home, here) = (members.first()?, cx.site());
-        if cx.distances.is_calm() || members.len() < QUORUM {
+        // A queue that is still draining looks like slow links, and an election would add to it.
+        if cx.distances.is_calm() || cx.must_spare_network() || members.len() < QUORUM {
             return None;
         }
         let late = |leader| self.late_share(leader, members, |a, b| cx.measured_rtt(a, b));
