@@ -19,9 +19,9 @@ use crate::ids::NodeId;
 use crate::time::Instant;
 
 /// A shorter wait is that of any working node, and costs nothing.
-const CALM_MS: f32 = 0.5;
+const CALM_MS: f32 = 0.4;
 /// A longer one is a hiccup, or says no more than that the node is full.
-const FULL_MS: f32 = 8.0;
+const FULL_MS: f32 = 4.0;
 /// How often a write waits for its owner's thread.
 const WAITS: f32 = 6.0;
 
@@ -35,7 +35,7 @@ const IMBALANCE: f32 = 2.0;
 const LEAST_SHARE: f32 = 0.001;
 
 /// Half-lives: of what this node has measured, of a booking, and of a neighbour's report.
-const MEASURED: Duration = Duration::from_millis(200);
+const MEASURED: Duration = Duration::from_millis(500);
 const BOOKED: Duration = Duration::from_secs(1);
 const REPORTED: Duration = Duration::from_secs(4);
 

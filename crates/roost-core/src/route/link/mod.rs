@@ -19,6 +19,7 @@ mod selector;
 mod table;
 #[cfg(test)]
 mod tests;
+mod trial;
 mod unacked;
 mod window;
 

@@ -54,6 +54,8 @@ pub struct RouteMessage {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct Ack {
     pub seq: u64,
+    /// By how much that exceeds the highest to have come by the planned path.
+    pub planned_lag: u64,
     pub waited_micros: u32,
     /// Of the latest race.
     pub winner: Option<Winner>,

@@ -10,6 +10,7 @@ use super::packet::{Ack, Body, Epoch, Intent, Parcel, Path, RouteMessage, Urgenc
 use super::receipts::Receipts;
 use super::rtt::RttEstimator;
 use super::selector::{PathSelector, Shared};
+use super::trial::Trial;
 use super::unacked::{PEER_WATCHES_FOR, Sent, Unacked};
 use crate::codec;
 use crate::context::Context;
@@ -190,8 +191,8 @@ impl Link {
     /// The round trip of its detour, if it is a short link whose planned path is surely slow. It is
     /// the map's, since what is measured has queues in it that no other leader would be spared.
     pub fn slow_rtt(&self, cx: &Context) -> Option<Duration> {
-        let PathSelector { table, path, is_planned_slow, .. } = self.selector;
-        let is_slow = is_planned_slow && path != table.planned(cx);
+        let PathSelector { table, path, trial, .. } = self.selector;
+        let is_slow = trial == Trial::Slow && path != table.planned(cx);
         (is_slow && self.is_worth_checking(cx)).then(|| table.rtt(cx, path))
     }
 
@@ -203,9 +204,9 @@ impl Link {
             && !(self.is_gone() || self.rtt.is_congested() || cx.must_spare_network())
     }
 
-    /// A parcel that is waiting to leave will be the probe itself.
-    fn rematch_at(&self, cx: &Context) -> Option<Instant> {
-        self.selector.rematch_at(cx).filter(|_| self.outbox.is_none() && self.is_worth_checking(cx))
+    /// A parcel that is waiting to leave will do for it.
+    fn trial_at(&self, cx: &Context) -> Option<Instant> {
+        self.selector.trial_at(cx).filter(|_| self.outbox.is_none() && self.is_worth_checking(cx))
     }
 
     pub fn wants_ride(&self) -> bool {
@@ -304,10 +305,10 @@ impl Link {
                 self.nudge(now);
             }
         }
-        if is_due(self.rematch_at(cx)) {
+        if is_due(self.trial_at(cx)) {
             match shared.budget.allows_hedge(now) {
                 true => self.nudge(now),
-                false => self.selector.postpone_probe(now + RACE_COST),
+                false => self.selector.postpone_trial(now + RACE_COST),
             }
         }
         if is_due(self.search_at(cx)) {
@@ -320,7 +321,7 @@ impl Link {
         let parcel_due = self.outbox.as_ref().map(|parcel| parcel.due);
         let watches =
             [self.hedge_at(cx), self.silent_at(cx), self.doubt_at(cx), self.search_at(cx)];
-        [parcel_due, self.receipts.due(), self.rematch_at(cx)]
+        [parcel_due, self.receipts.due(), self.trial_at(cx)]
             .into_iter()
             .chain(watches)
             .flatten()
@@ -421,9 +422,13 @@ impl Link {
         budget: &mut HedgeBudget,
     ) {
         let (now, table) = (cx.now.instant, self.selector.table);
+        let is_planned = table.came_as_planned(cx, path);
+        if is_planned {
+            self.receipts.on_planned_path(seq);
+        }
         if is_raced {
             // A detour costs packets, so the planned path need only be nearly as quick.
-            let handicap = table.came_as_planned(cx, path).then(|| table.tolerance(cx));
+            let handicap = is_planned.then(|| table.tolerance(cx));
             self.receipts.judge(now, seq, path, handicap);
         }
         let was_acknowledged = self.receipts.due().is_none();
@@ -449,6 +454,7 @@ impl Link {
         let (now, Ack { seq, winner, .. }) = (cx.now.instant, ack);
         (self.last_acked, self.return_path, self.is_silent) = ((seq, now), path, false);
         self.measure(cx, ack, backlog);
+        self.selector.trial.on_ack(ack);
         let rival = self.selector.rival();
         if let Some(path) = self.selector.on_ack(seq, winner) {
             self.take(now, path);

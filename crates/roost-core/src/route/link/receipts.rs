@@ -10,6 +10,8 @@ use crate::time::Instant;
 pub(super) struct Receipts {
     arrived: Arrived,
     owed: Option<Owed>,
+    /// The highest parcel that has come by the planned path, as a repeat or not.
+    planned_seq: u64,
     /// Of the latest race, and when it came.
     winner: Option<(Winner, Instant)>,
 }
@@ -37,6 +39,10 @@ impl Receipts {
         true
     }
 
+    pub fn on_planned_path(&mut self, seq: u64) {
+        self.planned_seq = self.planned_seq.max(seq);
+    }
+
     /// One copy of a raced parcel has come. It wins if it is the first, or within its `handicap`.
     pub fn judge(&mut self, now: Instant, seq: u64, path: Path, handicap: Option<Duration>) {
         let wins = self.winner.is_none_or(|(winner, at)| {
@@ -55,11 +61,12 @@ impl Receipts {
     pub fn take_ack(&mut self, now: Instant) -> Option<Ack> {
         let Owed { seq, arrived, .. } = self.owed.take()?;
         let waited_micros = (now - arrived).as_micros().try_into().unwrap_or(u32::MAX);
-        Some(Ack { seq, waited_micros, winner: self.winner.map(|(winner, _)| winner) })
+        let planned_lag = seq.saturating_sub(self.planned_seq);
+        Some(Ack { seq, planned_lag, waited_micros, winner: self.winner.map(|(winner, _)| winner) })
     }
 
     /// The peer has restarted, or may have. What arrived is still remembered.
     pub fn owe_nothing(&mut self) {
-        (self.owed, self.winner) = (None, None);
+        (self.owed, self.winner, self.planned_seq) = (None, None, 0);
     }
 }

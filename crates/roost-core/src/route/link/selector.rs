@@ -11,6 +11,7 @@ use std::time::Duration;
 use super::budget::HedgeBudget;
 use super::packet::{Path, Winner};
 use super::table::PathTable;
+use super::trial::Trial;
 use crate::collections::Set;
 use crate::context::Context;
 use crate::ids::NodeId;
@@ -53,10 +54,7 @@ pub(super) struct PathSelector {
     /// Nothing is overdue by a path before it was taken, nor while the budget is spent.
     pub waits_from: Instant,
     probes: Probes,
-    /// The first parcel that raced the planned path since the link left it.
-    rematch: Option<u64>,
-    /// The planned path has lost again, so it was not left for one lost packet.
-    pub is_planned_slow: bool,
+    pub trial: Trial,
 }
 
 struct Hedge {
@@ -77,8 +75,8 @@ impl PathSelector {
     pub fn new(cx: &Context, peer: NodeId, shared: &Shared) -> Self {
         let (table, probes) = (PathTable::new(cx, peer), Probes::default());
         let path = Self::best(cx, table, shared);
-        let (hedge, waits_from, rematch, is_planned_slow) = (None, cx.now.instant, None, false);
-        Self { table, path, hedge, judged_from: 0, waits_from, probes, rematch, is_planned_slow }
+        let (waits_from, trial) = (cx.now.instant, Trial::Idle);
+        Self { table, path, hedge: None, judged_from: 0, waits_from, probes, trial }
     }
 
     /// The planned path, or if its relay is unfit the shortest other.
@@ -135,8 +133,6 @@ impl PathSelector {
         }
         let winner = winner.filter(|winner| (self.judged_from..=seq).contains(&winner.seq))?;
         self.judged_from = winner.seq;
-        let is_rematch = self.rematch.take_if(|seq| *seq <= winner.seq).is_some();
-        self.is_planned_slow |= is_rematch && winner.path == self.path;
         (winner.path != self.path).then_some(winner.path)
     }
 
@@ -144,18 +140,18 @@ impl PathSelector {
     pub fn take(&mut self, now: Instant, path: Path, seq: u64) {
         tracing::debug!(peer = %self.table.peer, ?path, "a link changes its path");
         (self.path, self.hedge, self.judged_from, self.waits_from) = (path, None, seq, now);
-        (self.probes, self.rematch) = (Probes { last_at: now, ..Probes::default() }, None);
+        self.probes = Probes { last_at: now, ..Probes::default() };
     }
 
-    /// When a short link that has left its planned path should learn whether that is really slow.
-    pub fn rematch_at(&self, cx: &Context) -> Option<Instant> {
-        let is_open = self.probes.count == 0 && !self.is_planned_slow && self.hedge.is_none();
-        let has_left = || self.path != self.table.planned(cx) && self.table.is_short(cx);
-        (is_open && has_left()).then(|| self.probe_at())
+    /// When a short link that has left its planned path needs a parcel for its [`Trial`].
+    pub fn trial_at(&self, cx: &Context) -> Option<Instant> {
+        let is_untried = self.probes.count == 0 && self.trial == Trial::Idle;
+        let at = self.trial.chase_at().or_else(|| is_untried.then(|| self.probe_at()))?;
+        (self.hedge.is_none() && self.path != self.table.planned(cx)).then_some(at)
     }
 
-    pub fn postpone_probe(&mut self, until: Instant) {
-        self.probes.last_at = until;
+    pub fn postpone_trial(&mut self, until: Instant) {
+        (self.trial, self.probes) = (Trial::Idle, Probes { last_at: until, ..Probes::default() });
     }
 
     pub fn probe_at(&self) -> Instant {
@@ -174,8 +170,9 @@ impl PathSelector {
     ) -> Option<Path> {
         let (now, table, planned) = (cx.now.instant, self.table, self.table.planned(cx));
         if self.path == planned {
-            self.is_planned_slow = false;
+            self.trial = Trial::Idle;
         }
+        self.trial.on_parcel(now, seq);
         if self.path == planned && delay <= table.tolerance(cx) {
             return None;
         }
@@ -189,7 +186,7 @@ impl PathSelector {
         shared.missed.extend(gone);
         let turn = self.count_probe(now) as usize;
         if home.is_some() && turn.is_multiple_of(2) {
-            self.rematch.get_or_insert(seq);
+            self.trial.on_probe(now, seq);
             return home;
         }
         let to_beat = (table.rtt(cx, self.path) + delay).saturating_sub(table.tolerance(cx));
