@@ -179,6 +179,13 @@ mod tests {
     }
 
     #[test]
+    fn a_full_node_gives_nothing_to_one_that_is_half_as_full() {
+        let (mut loads, _) = node(ME, 3000);
+        loads.on_report(at(0), node(OTHER, 1500).1.unwrap());
+        assert!([1, 100, 1000].iter().all(|&turns| loads.surcharge(at(0), OTHER, turns) >= 0.0));
+    }
+
+    #[test]
     fn a_neighbour_that_was_full_takes_nothing_for_some_seconds() {
         let (mut loads, _) = node(ME, 300);
         loads.on_report(at(0), node(OTHER, 3000).1.unwrap());

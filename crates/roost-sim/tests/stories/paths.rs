@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use roost_core::cluster::{Noise, Topology};
 use roost_core::ids::NodeId;
 use roost_core::request::Operation;
-use roost_sim::{Class, Object, Seed, Sim, metros, ms, plain_request, secs};
+use roost_sim::{Class, CpuCosts, Object, Seed, Sim, Weather, metros, ms, plain_request, secs};
 
 use crate::raw::pinned;
 use crate::{put, time_to_put};
@@ -111,4 +112,88 @@ fn a_site_behind_a_poor_link_is_a_member_if_its_best_path_is_short() {
     sim.run_for(secs(15));
     assert!(sim.members(&register.key).contains(&sim.node("nyc3")));
     sim.finish();
+}
+
+/// A register that is pinned in `home` of the rough world, and the gateways that use it.
+struct Sale {
+    sim: Sim,
+    register: Object,
+    gateways: Vec<NodeId>,
+}
+
+impl Sale {
+    fn new(seed: u64, home: &str, gateways: &[&str]) -> Self {
+        let world = Topology::parse(include_str!("../../../../topologies/rough-30.json"));
+        let mut sim = Sim::in_world(Seed(seed), &world.unwrap(), 1);
+        let register = Object::new(Class::Register, &format!("price@{home}"));
+        let owner = sim.node(home);
+        put(&mut sim, owner, &register, 1);
+        sim.request(owner, plain_request(&register.key, Operation::Place(pinned(true))));
+        let gateways = gateways.iter().map(|name| sim.node(name)).collect();
+        let mut sale = Self { sim, register, gateways };
+        sale.write(secs(1));
+        sale
+    }
+
+    /// Writes from each gateway in turn, and returns the longest wait and the elections.
+    fn write(&mut self, span: Duration) -> (Duration, u64) {
+        let Self { sim, register, gateways } = self;
+        let (end, before) = (sim.now() + span, sim.total(|counters| counters.elections));
+        let (mut longest, mut gateways) = (Duration::ZERO, gateways.iter().cycle());
+        while sim.now() < end {
+            longest = longest.max(time_to_put(sim, *gateways.next().unwrap(), register, 2));
+        }
+        (longest, sim.total(|counters| counters.elections) - before)
+    }
+
+    fn slow(&mut self, a: &str, b: &str) {
+        self.sim.slow_link(self.sim.node(a), self.sim.node(b), ms(200));
+    }
+
+    fn is_led_from(&self, name: &str) -> bool {
+        self.sim.owner(&self.register.key) == Some(self.sim.node(name))
+    }
+}
+
+#[test]
+fn a_shard_is_led_from_next_door_while_the_way_round_its_slow_link_leaves_the_metro() {
+    for seed in 0..3 {
+        let mut sale = Sale::new(seed, "osa1", &["osa1", "osa2"]);
+        sale.slow("osa1", "osa2");
+        sale.write(ms(300));
+        let (longest, elections) = sale.write(secs(5));
+        assert!(longest < ms(10) && elections == 0, "{longest:?} and {elections} elections");
+        assert!(sale.is_led_from("tyo1"));
+        sale.sim.mend_links();
+        sale.write(secs(3));
+        assert!(sale.is_led_from("osa1"));
+        assert_eq!(sale.sim.total(|counters| counters.moves), 0);
+        sale.sim.finish();
+    }
+}
+
+#[test]
+fn a_slow_link_that_is_gone_round_within_the_metro_changes_no_leader() {
+    let mut sale = Sale::new(7, "nyc3", &["nyc3", "nyc4", "nyc5"]);
+    sale.slow("nyc3", "nyc4");
+    assert_eq!(sale.write(secs(3)).1, 0);
+}
+
+#[test]
+fn jitter_loss_and_busy_nodes_change_no_leader() {
+    for seed in 0..3 {
+        let mut sale = Sale::new(seed, "osa1", &["osa1", "osa2"]);
+        let noise = Noise { jitter_ms: 2.0, loss: 0.01 };
+        sale.sim.set_weather(Weather { noise, ..Weather::default() });
+        sale.sim.charge_for_cpu(CpuCosts::MEASURED.scaled(10.0));
+        assert_eq!(sale.write(secs(20)).1, 0);
+    }
+}
+
+#[test]
+fn a_write_is_answered_by_the_followers_near_its_gateway_though_others_are_faster() {
+    // The fastest followers of iad3 are iad1 and iad2, but nyc3 and nyc4 itself are on the way.
+    let mut sale = Sale::new(7, "iad3", &["nyc4"]);
+    let (longest, _) = sale.write(secs(1));
+    assert!(longest < ms(8), "{longest:?}");
 }

@@ -147,7 +147,8 @@ impl PathSelector {
     pub fn trial_at(&self, cx: &Context) -> Option<Instant> {
         let is_untried = self.probes.count == 0 && self.trial == Trial::Idle;
         let at = self.trial.chase_at().or_else(|| is_untried.then(|| self.probe_at()))?;
-        (self.hedge.is_none() && self.path != self.table.planned(cx)).then_some(at)
+        (self.hedge.is_none() && self.path != self.table.planned(cx))
+            .then(|| at.max(cx.now.instant))
     }
 
     pub fn postpone_trial(&mut self, until: Instant) {
