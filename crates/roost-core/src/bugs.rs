@@ -12,6 +12,8 @@ pub enum Bug {
     UncheckedLease,
     /// A member votes while a lease that it granted may still run.
     VoteDuringLease,
+    /// A member lets a short promise replace a long one that it has given.
+    ShortenedPromise,
     UnconfirmedVote,
     /// Recovery ends with its election, without waiting for all five to sync its entry.
     OneRoundRecovery,

@@ -45,6 +45,8 @@ counters! {
     pub shed: u64,
     /// Elections. A calm cluster has none.
     pub elections: u64,
+    /// Votes called because a shard had no leader. Handovers are not among them.
+    pub failovers: u64,
     /// Log entries made as a leader.
     pub entries: u64,
     /// Commits that were late enough for all four followers to be asked.

@@ -3,9 +3,12 @@
 //! A candidate polls first and raises the term only if it would win. The same ballots serve both
 //! kinds of election; what differs is which of them are enough.
 
+mod early_polls;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+pub use self::early_polls::{EarlyPolls, POLL_AHEAD};
 use super::host::Host;
 use super::ledger::Holding;
 use super::membership::QUORUM;
@@ -80,9 +83,13 @@ impl Replica {
         }
         self.attempts += 1;
         self.timeout = self.retry_at(cx, host);
-        // A draining node stands only if nobody else seems able to win.
-        let holds_back = host.draining && self.attempts < 4;
-        if self.can_stand(cx) && !holds_back && !self.is_bound(cx, host) {
+        // Such a node stands only if nobody else seems able to win.
+        let holds_back = host.avoids_leading() && self.attempts < 4;
+        let is_soon_free = !self.is_bound_at(cx.now.instant + POLL_AHEAD, host);
+        if self.can_stand(cx) && !holds_back && is_soon_free {
+            if self.is_bound(cx, host) {
+                self.early_polls.due = Some(self.free_at(host));
+            }
             self.campaign(cx, host, Round::Poll);
         } else {
             self.role = Role::Waiting { heir: None };
@@ -114,12 +121,20 @@ impl Replica {
     }
 
     /// Whether a lease may rest on this member's not voting.
-    fn is_bound(&self, cx: &Context, host: &Host) -> bool {
-        let now = cx.now.instant;
-        let by_promise = now < self.promise.until && self.released < self.promise.term;
-        let by_earlier_incarnation = !self.confirmed && now < host.started + PROMISE;
-        let is_bound = by_promise || by_earlier_incarnation || self.leadership().is_some();
+    pub fn is_bound(&self, cx: &Context, host: &Host) -> bool {
+        self.is_bound_at(cx.now.instant, host)
+    }
+
+    fn is_bound_at(&self, at: Instant, host: &Host) -> bool {
+        let is_bound = at < self.free_at(host) || self.leadership().is_some();
         is_bound && !Bug::VoteDuringLease.is_planted()
+    }
+
+    /// When its promise ends, and any that an earlier incarnation may have given.
+    fn free_at(&self, host: &Host) -> Instant {
+        let own = (self.released < self.promise.term).then_some(self.promise.until);
+        let earlier = (!self.confirmed).then_some(host.started + PROMISE);
+        own.max(earlier).unwrap_or_default()
     }
 
     pub fn campaign(&mut self, cx: &mut Context, host: &mut Host, round: Round) {
@@ -157,13 +172,17 @@ impl Replica {
         }
         self.learn_of_release(canvass.released);
         let round = canvass.round;
-        let granted = !self.is_bound(cx, host)
+        let is_bound = self.is_bound(cx, host);
+        let granted = !is_bound
             && match round {
                 Round::Poll => self.weigh_poll(cx, host, from.node, &canvass),
                 Round::Vote => is_current && self.cast_vote(cx, from.node, &canvass),
             };
-        let ballot =
-            Ballot { round, candidate: from.incarnation, granted, standing: self.standing() };
+        if is_bound && round == Round::Poll && self.leadership().is_none() {
+            self.early_polls.keep(from, canvass, self.free_at(host));
+        }
+        let (candidate, standing) = (from.incarnation, self.standing());
+        let ballot = Ballot { round, candidate, granted, is_deferred: false, standing };
         host.outbox.send_once_synced(self.term_record, from.node, self.note(Body::Ballot(ballot)));
     }
 
@@ -173,14 +192,20 @@ impl Replica {
 
     /// Makes way for a candidate that is fit to lead, and hurries to stand in place of one that
     /// is not.
-    fn weigh_poll(&mut self, cx: &Context, host: &Host, candidate: NodeId, poll: &Canvass) -> bool {
+    pub fn weigh_poll(
+        &mut self,
+        cx: &Context,
+        host: &Host,
+        candidate: NodeId,
+        poll: &Canvass,
+    ) -> bool {
         let now = cx.now.instant;
         let last = self.ledger.log().last();
         let order = self.succession(cx);
         let is_ahead = order.iter().find(|&&it| it == cx.me || it == candidate) == Some(&cx.me);
         // A recovery needs every vote, so all must agree on one of two equal candidates.
         let is_recovery = !(self.confirmed && poll.confirmed);
-        let wins_tie = is_recovery && is_ahead && self.can_stand(cx) && !host.draining;
+        let wins_tie = is_recovery && is_ahead && self.can_stand(cx) && !host.avoids_leading();
         let granted = poll.last > last || (poll.last == last && !wins_tie);
         if granted && (poll.confirmed || !self.confirmed) {
             self.timeout = self.timeout.max(now + self.exchange_time(cx));
@@ -216,8 +241,12 @@ impl Replica {
         self.blank_members.extend((ballot.standing == Standing::Blank).then_some(from.node));
 
         let (now, standing) = (cx.now.instant, self.standing());
-        let is_late = from.sent_after.is_some_and(|asked| now - asked > self.vote_time(cx) * 3 / 2);
-        host.polls.on_ballot(now, from.node, is_late);
+        // A deferred ballot says nothing of the link, but the refusal before it did.
+        if !ballot.is_deferred {
+            let is_late = |asked| now - asked > self.vote_time(cx) * 3 / 2;
+            host.polls.on_ballot(now, from.node, from.sent_after.is_some_and(is_late));
+        }
+        let is_late = host.polls.is_late(now, from.node);
         let Role::Campaigning(Campaign { round, grants }) = &mut self.role else { return };
         let round = *round;
         let is_ours = ballot.round == round && ballot.candidate == cx.incarnation;
@@ -230,10 +259,20 @@ impl Replica {
         let grant = |incarnation, standing| Grant { incarnation, standing, at: now };
         grants.insert(from.node, grant(from.incarnation, ballot.standing));
         grants.insert(cx.me, grant(cx.incarnation, standing));
+        self.count_ballots(cx, host);
+    }
 
+    /// Goes on to the vote, or takes the lead, if the ballots so far are enough.
+    pub fn count_ballots(&mut self, cx: &mut Context, host: &mut Host) {
+        let Role::Campaigning(Campaign { round, .. }) = self.role else { return };
         match (self.mandate(cx), round) {
             (None, _) => {}
-            (Some(_), Round::Poll) => self.campaign(cx, host, Round::Vote),
+            // To stand is to vote for oneself, which has to wait for the promise to end.
+            (Some(_), Round::Poll) if self.is_bound(cx, host) => {}
+            (Some(_), Round::Poll) => {
+                cx.counters.failovers += 1;
+                self.campaign(cx, host, Round::Vote);
+            }
             (Some(mandate), Round::Vote) => self.take_lead(cx, host, mandate),
         }
     }

@@ -16,7 +16,7 @@ use super::log::Log;
 use super::membership::QUORUM;
 use super::peers::Peers;
 use super::progress::Progress;
-use super::timing::{BEAT, BEATS_PER_ROLL_CALL, LEASE};
+use super::timing::{BEAT, BEATS_PER_ROLL_CALL};
 use crate::cluster::MEMBERS;
 use crate::context::Context;
 use crate::ids::NodeId;
@@ -96,7 +96,8 @@ impl Leadership {
 
     /// Who gets a heartbeat that is not a roll call, besides any follower that [`is_overdue`].
     pub fn beat_audience(&self, cx: &Context, peers: &Peers, log: &Log) -> Audience {
-        let was_renewed = self.lease_until - cx.now.instant > LEASE - BEAT * 3 / 2;
+        let lease = self.renewals.length().lease();
+        let was_renewed = self.lease_until - cx.now.instant > lease.saturating_sub(BEAT * 3 / 2);
         let fastest = self.fastest(cx, peers, log).filter(|_| was_renewed);
         fastest.map_or(Audience::Everyone, Audience::Two)
     }

@@ -1,12 +1,13 @@
 //! Following a leader: taking its entries, promising not to replace it, and saying what is synced.
 
+use super::election::POLL_AHEAD;
 use super::host::Host;
 use super::ledger::Ledger;
 use super::log::{Entry, Position};
 use super::message::{Ack, Body, Has, Lead, Sender, Task};
-use super::replica::{Promise, Replica, Role};
+use super::replica::{Replica, Role};
 use super::shortcut::{EntryId, OwedReports};
-use super::timing::PROMISE;
+use super::timing::{Grant, PromiseLength};
 use crate::bugs::Bug;
 use crate::context::Context;
 use crate::copier::Pass;
@@ -19,8 +20,10 @@ const KEPT_SHARE: usize = 32;
 
 pub struct Following {
     pub leader: NodeId,
-    /// When the leader sent the latest note that has arrived, on its clock.
-    promised: Instant,
+    /// In answer to the latest of the leader's notes that has arrived.
+    grant: Grant,
+    /// Since then this node has been held up itself, and has given the leader more time for that.
+    pub has_overslept: bool,
     /// The log is known to be the leader's through here.
     pub verified: LogIndex,
     /// The highest that the leader has announced, which may be beyond `verified`.
@@ -43,7 +46,8 @@ impl Following {
         let last = ledger.log().last();
         Self {
             leader,
-            promised: Instant::default(),
+            grant: Grant { asked_at: Instant::default(), length: PromiseLength::SHORTEST },
+            has_overslept: false,
             verified: if last.term == ledger.term() { last.index } else { ledger.commit() },
             commit: LogIndex::default(),
             is_served: false,
@@ -68,8 +72,10 @@ impl Replica {
             self.role = Role::Following(Following::new(from.node, &self.ledger));
             (self.has_voted, self.attempts) = (true, 0);
         }
-        self.promise = Promise { term, until: cx.now.instant + PROMISE };
-        self.timeout = self.promise.until;
+        self.promise.renew(term, cx.now.instant, lead.promise);
+        self.timeout = self.promise.until - POLL_AHEAD;
+        self.early_polls.forget();
+        host.peers.on_verdict(cx.now.instant, from.node, lead.limps);
 
         match lead.task {
             Task::Heartbeat => self.owe_ack(),
@@ -80,8 +86,9 @@ impl Replica {
         }
 
         let Role::Following(following) = &mut self.role else { return };
-        if from.sent >= following.promised {
-            following.promised = from.sent;
+        following.has_overslept = false;
+        if from.sent >= following.grant.asked_at {
+            following.grant = Grant { asked_at: from.sent, length: lead.promise };
             (following.is_served, following.is_heard) = (lead.serves, lead.hears);
         }
         following.commit = following.commit.max(lead.commit);
@@ -156,9 +163,16 @@ impl Replica {
         let report = (has, following.missed.filter(|_| !host.storage.is_behind()));
         if following.reported.as_ref() != Some(&report) {
             let (has, missed) = following.reported.insert(report).clone();
-            let (leader, promised) = (following.leader, following.promised);
-            let ack =
-                Ack { promised, confirmed: self.confirmed, draining: host.draining, has, missed };
+            let (leader, grant) = (following.leader, following.grant);
+            let limping = host.peers.say_it_limps();
+            let ack = Ack {
+                grant,
+                limping,
+                confirmed: self.confirmed,
+                draining: host.draining,
+                has,
+                missed,
+            };
             self.send(host, leader, Body::Ack(ack));
         }
     }

@@ -1,4 +1,4 @@
-//! Passing the lead to a better-placed member, with a pause of a few round trips.
+//! Passing the lead to a member that is better placed or does not limp, with a pause of a few round trips.
 //!
 //! The leader stops taking turns and waits until everything is committed and its heir has it all.
 //! Only then does it step down, so no request's outcome is left in doubt, and a handover that
@@ -18,7 +18,7 @@ use crate::time::Instant;
 const FIRST_WAIT: Duration = Duration::from_millis(400);
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
-/// A flight from slow links waits this part as long, and only since the last handover.
+/// A flight from slow links or a limp waits this part as long, and only since the last handover.
 const FLIGHT_HASTE: u32 = 16;
 
 /// After this long, earlier handovers are not held against the next.
@@ -54,13 +54,20 @@ impl Backoff {
         self.tries == 0 || now - self.last_tried >= self.wait(now) / FLIGHT_HASTE
     }
 
+    /// Each try takes the next heir, in case the last is behind a slow link.
+    fn next_of<'a>(&self, now: Instant, heirs: impl Iterator<Item = &'a NodeId>) -> Option<NodeId> {
+        let heirs: Vec<_> = heirs.collect();
+        let position = (self.recent_tries(now) as usize).checked_rem(heirs.len())?;
+        Some(*heirs[position])
+    }
+
     fn on_try(&mut self, now: Instant) {
         *self = Self { last_tried: now, tries: self.recent_tries(now) + 1 };
     }
 }
 
 impl Replica {
-    /// Begins a handover if this node must go, if slow links make another member the better
+    /// Begins a handover if this node must go or limps, if slow links make another member the better
     /// leader, or else if a fit one is ahead in the succession.
     pub fn review_lead(&mut self, cx: &Context, host: &Host) {
         let (now, order) = (cx.now.instant, self.succession(cx));
@@ -68,27 +75,32 @@ impl Replica {
         let Role::Leading(leadership) = &mut self.role else { return };
         let log = self.ledger.log();
         for follower in &mut leadership.followers {
-            let is_fit = !follower.draining && follower.is_fit(now, log);
-            follower.fit_since = is_fit.then(|| follower.fit_since.unwrap_or(now));
+            let is_able = !follower.draining && follower.is_fit(now, log);
+            follower.able_since = is_able.then(|| follower.able_since.unwrap_or(now));
+            follower.fit_since = follower.able_since.filter(|_| !follower.limping);
         }
 
         if !leadership.is_serving || leadership.handover.is_some() || !self.ledger.is_settled() {
             return;
         }
 
+        let backoff = &self.handover_backoff;
         let fit = |&node: &NodeId| Some((node, leadership.follower(node)?.fit_since?));
+        let next_fit = || backoff.next_of(now, order.iter().filter(|node| fit(node).is_some()));
         let heir = if host.draining || !order.contains(&cx.me) {
-            // Each try takes the next heir, in case the last is behind a slow link.
-            let tries = self.handover_backoff.recent_tries(now) as usize;
-            let heirs: Vec<_> = order.iter().filter_map(fit).collect();
-            tries.checked_rem(heirs.len()).map(|position| heirs[position])
+            let able = order
+                .iter()
+                .filter(|&&it| leadership.follower(it).is_some_and(|it| it.able_since.is_some()));
+            next_fit().or_else(|| backoff.next_of(now, able))
+        } else if host.peers.say_it_limps() {
+            next_fit().filter(|_| backoff.allows_flight(now))
         } else if let Some(refuge) = leadership.refuge(cx, &order) {
-            fit(&refuge).filter(|_| self.handover_backoff.allows_flight(now))
+            fit(&refuge).filter(|_| backoff.allows_flight(now)).map(|(heir, _)| heir)
         } else {
             let best = order.iter().take_while(|&&node| node != cx.me).find_map(fit);
-            best.filter(|&(_, fit_since)| self.handover_backoff.allows(now, fit_since))
+            best.filter(|&(_, fit_since)| backoff.allows(now, fit_since)).map(|(heir, _)| heir)
         };
-        if let Some((heir, _)) = heir {
+        if let Some(heir) = heir {
             self.handover_backoff.on_try(now);
             leadership.handover = Some(Handover { heir, deadline });
         }

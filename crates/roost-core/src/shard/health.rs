@@ -99,12 +99,18 @@ impl Shards {
         }
     }
 
+    /// Whether most of the node's leaders find that it keeps them waiting again and again.
+    pub fn limps(&self) -> bool {
+        self.host.peers.say_it_limps()
+    }
+
     pub fn healthy(&self, cx: &Context) -> bool {
         self.check_health(cx).is_ok()
     }
 
     /// Called at each heartbeat.
     pub(super) fn sample_health(&mut self, cx: &Context) {
+        self.host.peers.review(cx.now.instant);
         if self.check_shards(cx).is_ok() {
             self.health.shards_well_at = Some(cx.now.instant);
         }

@@ -6,6 +6,7 @@ use super::ShardEvent;
 use super::outbox::Outbox;
 use super::peers::Peers;
 use super::polls::Polls;
+use super::timing::PromiseLength;
 use crate::ids::NodeId;
 use crate::storage::Storage;
 use crate::time::Instant;
@@ -23,6 +24,8 @@ pub struct Host {
     /// When the followers that were passed over get what they lack. One moment for all shards, so
     /// that they share the packets and the syncs.
     pub lazy_at: Option<Instant>,
+    /// Asked for whatever the demand. Only the simulator sets it.
+    pub forced_promise: Option<PromiseLength>,
 }
 
 impl Host {
@@ -37,6 +40,12 @@ impl Host {
             started,
             draining: false,
             lazy_at: None,
+            forced_promise: None,
         }
+    }
+
+    /// Whether the node should lead only where no other can.
+    pub fn avoids_leading(&self) -> bool {
+        self.draining || self.peers.say_it_limps()
     }
 }

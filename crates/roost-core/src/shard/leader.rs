@@ -62,8 +62,9 @@ impl Leader<'_> {
         self.leadership.try_shortcut(cx, self.peers, self.ledger, index, gateway)
     }
 
-    /// Counts a request that came in at `site`, for the choice of who should lead.
+    /// Counts a request that came in at `site`, for who should lead, and on how short a promise.
     pub fn count_request(&mut self, cx: &Context, site: SiteId, writes: bool) {
+        self.leadership.renewals.demand.on_request(cx.now.instant);
         let home = cx.map.shard_site(self.ledger.shard);
         self.leadership.needs_review |= self.leadership.siting.on_request(cx, home, site, writes);
     }

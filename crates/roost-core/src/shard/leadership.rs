@@ -1,8 +1,12 @@
 //! Leading for one term: what is committed, how long the lease runs, and when to give up.
 
+mod renewal;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use self::renewal::Renewals;
+pub use self::renewal::{RENEWAL_GAP, needs_renewal};
 use super::ShardEvent;
 use super::election::Mandate;
 use super::fanout::Flight;
@@ -17,7 +21,8 @@ use super::replica::{Replica, Role};
 use super::rest::Rest;
 use super::shortcut::Shortcuts;
 use super::siting::Siting;
-use super::timing::{BEAT, LEASE, SILENCE};
+use super::timing::PromiseLength;
+use super::timing::SILENCE;
 use crate::bugs::Bug;
 use crate::context::Context;
 use crate::ids::{Incarnation, LogIndex, NodeId, SiteId};
@@ -32,6 +37,7 @@ pub struct Leadership {
     pub followers: Vec<Progress>,
     /// No other leader can be elected before this moment.
     pub lease_until: Instant,
+    pub renewals: Renewals,
     /// The leader steps down at this moment, unless it hears from a quorum.
     deadline: Instant,
     /// Whether the owner has been told that it leads.
@@ -88,7 +94,9 @@ impl Leadership {
             None => follower.retry_at().filter(|_| is_waiting),
         });
         let handover = self.handover.as_ref().map(|handover| handover.deadline);
-        let timers = [self.hedge_at, handover, self.slowed_until].into_iter().flatten();
+        let timers = [self.hedge_at, self.renewals.due_at, handover, self.slowed_until]
+            .into_iter()
+            .flatten();
         followers.chain(timers).fold(self.deadline, Instant::min)
     }
 }
@@ -109,6 +117,7 @@ impl Replica {
         self.role = Role::Leading(Box::new(Leadership {
             first: self.ledger.log().last_index().next(),
             pledges,
+            renewals: Renewals::after(cx.now.instant, self.promise.last_length),
             deadline: cx.now.instant + SILENCE,
             ..Leadership::default()
         }));
@@ -168,6 +177,9 @@ impl Replica {
         if let Some(latency) = follower.on_ack(now, from, &ack) {
             host.peers.observe_latency(cx, from.node, latency);
         }
+        if ack.grant.lease_until(cx.clock.paused_at()) >= follower.lease_until(cx) {
+            follower.grant = Some(ack.grant);
+        }
         leadership.needs_review |= is_news;
         self.advance_commit(cx, host);
     }
@@ -219,13 +231,16 @@ impl Replica {
     fn renew_lease(&mut self, cx: &Context, host: &mut Host) {
         let now = cx.now.instant;
         let Role::Leading(leadership) = &mut self.role else { return };
-        let promised = |node| match leadership.follower(node) {
-            Some(follower) => follower.promised.filter(|_| follower.confirmed),
-            None => (node == cx.me && self.confirmed).then_some(now),
+        let membership = self.ledger.log().membership();
+        let reached = |of_follower: &dyn Fn(&Progress) -> Option<Instant>, own| {
+            membership.reached_by(QUORUM, |node| match leadership.follower(node) {
+                Some(follower) => of_follower(follower).filter(|_| follower.confirmed),
+                None => (node == cx.me && self.confirmed).then_some(own),
+            })
         };
-        let granted = self.ledger.log().membership().reached_by(QUORUM, promised);
-        let timed = granted.filter(|&at| Some(at) > cx.clock.paused_at());
-        leadership.lease_until = timed.map_or(Instant::default(), |at| at + LEASE);
+        let granted = reached(&|it| it.promised, now);
+        let leased = reached(&|it| Some(it.lease_until(cx)), now + PromiseLength::LONGEST.lease());
+        leadership.lease_until = leased.unwrap_or_default();
 
         // A recovery has no lease, and may have to wait for a copy. It lasts while all answer.
         let supported = match &leadership.pledges {
@@ -237,7 +252,7 @@ impl Replica {
             }
         };
         if let Some(at) = supported {
-            leadership.deadline = leadership.deadline.max(at + LEASE + BEAT);
+            leadership.deadline = leadership.deadline.max(at + SILENCE);
         }
 
         let is_current = self.ledger.commit() >= leadership.first;

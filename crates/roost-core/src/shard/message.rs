@@ -7,6 +7,7 @@ use super::ledger::Holding;
 use super::log::{Base, Entry, Position};
 use super::piece::{Cursor, Piece};
 use super::tail::Tail;
+use super::timing::{Grant, PromiseLength};
 use crate::copier::Pass;
 use crate::ids::{Incarnation, LogIndex, NodeId, ShardId, Term};
 use crate::io::Priority;
@@ -34,8 +35,9 @@ impl ShardMessage {
 
     /// Whether it will be answered, so that the link's acknowledgement needs no packet of its own.
     pub fn is_question(&self) -> bool {
-        let asks = |task: &Task| matches!(task, Task::Heartbeat | Task::Append { .. });
-        self.notes.iter().any(|note| matches!(&note.body, Body::Lead(lead) if asks(&lead.task)))
+        self.notes
+            .iter()
+            .any(|note| matches!(&note.body, Body::Lead(lead) if lead.task.is_question()))
     }
 
     /// The size of the entries or rows that it carries.
@@ -45,8 +47,8 @@ impl ShardMessage {
 
     /// If it answers a poll, which is done at once: when that was sent, by the `receiver`'s clock.
     pub fn polled_at(&self, receiver: Incarnation) -> Option<Instant> {
-        let answers =
-            |note: &Note| matches!(note.body, Body::Ballot(Ballot { round: Round::Poll, .. }));
+        let is_prompt = |ballot: &Ballot| ballot.round == Round::Poll && !ballot.is_deferred;
+        let answers = |note: &Note| matches!(&note.body, Body::Ballot(it) if is_prompt(it));
         let echo = self.echo.filter(|echo| echo.incarnation == receiver)?;
         self.notes.iter().any(answers).then_some(echo.at)
     }
@@ -142,6 +144,7 @@ impl Body {
 /// From a leader to a follower. Whatever its task, it asks for a new promise.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lead {
+    pub promise: PromiseLength,
     pub commit: LogIndex,
     /// Three whole members have synced the log through here.
     pub backed: LogIndex,
@@ -153,6 +156,8 @@ pub struct Lead {
     pub serves: bool,
     /// Whether the leader has lately heard this follower, which cannot tell by itself.
     pub hears: bool,
+    /// Whether the leader finds that this follower's node limps.
+    pub limps: bool,
     /// Whether the follower is being sent a copy. A stand-in then applies entries only as pieces
     /// bring them, or its rows would be newer than their pages.
     pub copies: bool,
@@ -175,13 +180,21 @@ pub enum Task {
     StandIn(Base),
 }
 
+impl Task {
+    /// Whether it is answered without delay.
+    pub fn is_question(&self) -> bool {
+        matches!(self, Self::Heartbeat | Self::Append { .. })
+    }
+}
+
 /// A follower's whole state, so only the latest matters.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Ack {
-    /// The follower made its promise after this moment on the leader's clock.
-    pub promised: Instant,
+    /// What it promised in answer to the leader's latest message.
+    pub grant: Grant,
     pub confirmed: bool,
     pub draining: bool,
+    pub limping: bool,
     pub has: Has,
     /// It has dropped a piece of this pass, and is ready for that to come again.
     pub missed: Option<Pass>,
@@ -240,6 +253,8 @@ pub struct Ballot {
     /// A candidate that came back with an old disk may stand again in the same term.
     pub candidate: Incarnation,
     pub granted: bool,
+    /// It was given when the voter's promise ended, and follows a refusal of the same poll.
+    pub is_deferred: bool,
     pub standing: Standing,
 }
 

@@ -6,6 +6,7 @@ use super::catch_up::Transfer;
 use super::ledger::{Holding, Ledger};
 use super::log::Log;
 use super::message::{Ack, Has, Sender};
+use super::timing::Grant;
 use super::timing::{REPAIR_GRACE, SILENCE};
 use crate::context::Context;
 use crate::copier::{Backpressure, Limits};
@@ -29,10 +30,13 @@ pub struct Progress {
     pub latest: Option<Sender>,
     /// When that came, or else when the leader began to wait.
     pub heard: Instant,
-    /// The follower made a promise after this moment.
+    /// The follower made its latest promise after this moment.
     pub promised: Option<Instant>,
+    /// Of all its promises, the one that lasts longest.
+    pub grant: Option<Grant>,
     pub confirmed: bool,
     pub draining: bool,
+    pub limping: bool,
     /// Synced by the follower. Never falls.
     pub matched: LogIndex,
     /// The part of that which it has acknowledged while whole and confirmed.
@@ -60,6 +64,8 @@ pub struct Progress {
     /// Holds the shard's writers back while the follower answers but cannot catch up.
     backpressure: Backpressure,
     /// Since when it could have taken over the lead.
+    pub able_since: Option<Instant>,
+    /// The same, unless it limps.
     pub fit_since: Option<Instant>,
 }
 
@@ -71,8 +77,10 @@ impl Progress {
             latest: None,
             heard: now,
             promised: None,
+            grant: None,
             confirmed: false,
             draining: false,
+            limping: false,
             matched: LogIndex::default(),
             matched_whole: LogIndex::default(),
             holding: Holding::Blank,
@@ -87,6 +95,7 @@ impl Progress {
             told: (LogIndex::default(), now),
             transfer: None,
             backpressure: Backpressure::default(),
+            able_since: None,
             fit_since: None,
         }
     }
@@ -100,7 +109,7 @@ impl Progress {
     pub fn is_stale(&self, from: Sender, ack: &Ack) -> bool {
         self.latest.is_some_and(|latest| match latest.incarnation == from.incarnation {
             true => from.sent < latest.sent,
-            false => Some(ack.promised) <= self.promised,
+            false => Some(ack.grant.asked_at) <= self.promised,
         })
     }
 
@@ -110,8 +119,8 @@ impl Progress {
             self.retry = (now, FIRST_RETRY);
         }
         (self.latest, self.heard) = (Some(from), now);
-        (self.confirmed, self.draining) = (ack.confirmed, ack.draining);
-        self.promised = self.promised.max(Some(ack.promised));
+        (self.confirmed, self.draining, self.limping) = (ack.confirmed, ack.draining, ack.limping);
+        self.promised = self.promised.max(Some(ack.grant.asked_at));
 
         self.holding = ack.has.holding();
         let (Has::Log(index) | Has::LogAndPart(index, _)) = ack.has else { return None };
@@ -216,6 +225,11 @@ impl Progress {
     /// How long the entry that is being timed has gone unacknowledged.
     pub fn waited(&self, now: Instant) -> Duration {
         self.timed.map_or(Duration::ZERO, |(_, sent_at)| now - sent_at)
+    }
+
+    /// How long a lease may rest on its promises.
+    pub fn lease_until(&self, cx: &Context) -> Instant {
+        self.grant.map_or(Instant::default(), |grant| grant.lease_until(cx.clock.paused_at()))
     }
 
     pub fn is_silent(&self, now: Instant) -> bool {

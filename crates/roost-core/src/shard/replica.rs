@@ -1,15 +1,18 @@
 //! One node's part in one shard: its state, and which role handles each note.
 
 use super::election::Campaign;
+use super::election::{EarlyPolls, POLL_AHEAD};
 use super::follower::Following;
 use super::handover::Backoff;
 use super::host::Host;
 use super::leadership::Leadership;
+use super::leadership::RENEWAL_GAP;
 use super::ledger::{Holding, Ledger, Record};
 use super::message::{Body, Note, Sender, Standing};
 use super::replication::Due;
 use super::rest::Rest;
 use super::timing::PROMISE;
+use super::timing::Promise;
 use crate::bugs::Bug;
 use crate::context::Context;
 use crate::ids::{LogIndex, NodeId, Term};
@@ -31,6 +34,7 @@ pub struct Replica {
     /// The current term is durable once this record is.
     pub term_record: RecordSeq,
     pub promise: Promise,
+    pub early_polls: EarlyPolls,
     /// No leader of this term or an earlier one has a lease.
     pub released: Term,
     /// When a replica that does not lead next acts by itself.
@@ -52,13 +56,6 @@ pub enum Role {
     Leading(Box<Leadership>),
 }
 
-/// Not to vote or stand before `until`, for the sake of the lease of the leader of `term`.
-#[derive(Clone, Copy, Default)]
-pub struct Promise {
-    pub term: Term,
-    pub until: Instant,
-}
-
 impl Replica {
     pub fn new(cx: &Context, host: &Host, ledger: Ledger) -> Self {
         let mut replica = Self {
@@ -69,7 +66,8 @@ impl Replica {
             vouchers: Vec::new(),
             has_voted: true,
             term_record: RecordSeq::default(),
-            promise: Promise::default(),
+            promise: Promise::none_since(host.started),
+            early_polls: EarlyPolls::default(),
             released: Term::default(),
             timeout: Instant::default(),
             attempts: 0,
@@ -146,28 +144,29 @@ impl Replica {
     }
 
     pub fn tick(&mut self, cx: &mut Context, host: &mut Host) {
-        match &self.role {
+        let now = cx.now.instant;
+        match &mut self.role {
             Role::Leading(_) => {
                 self.review_backpressure(cx);
                 self.check_quorum(cx, host);
             }
-            _ if cx.now.instant < self.timeout => {}
-            Role::Following(following) => {
-                let leader = following.leader;
-                self.role = Role::Waiting { heir: None };
-                self.await_turn(cx, cx.now.instant, Some(leader));
+            _ if now < self.timeout => {}
+            // Whatever held this node up may have held its leader up too.
+            Role::Following(it) if now - self.timeout > POLL_AHEAD && !it.has_overslept => {
+                (it.has_overslept, self.timeout) = (true, now + RENEWAL_GAP);
             }
-            Role::Waiting { .. } | Role::Campaigning(_) => {
+            _ => {
                 self.ask_for_vouchers(cx, host);
                 self.on_timeout(cx, host);
             }
         }
+        self.settle_early_polls(cx, host);
     }
 
     pub fn wake_at(&self) -> Instant {
         match &self.role {
             Role::Leading(leadership) => leadership.wake_at(&self.ledger),
-            _ => self.timeout,
+            _ => self.early_polls.due.map_or(self.timeout, |due| due.min(self.timeout)),
         }
     }
 
@@ -230,6 +229,7 @@ impl Replica {
         }
         self.term_record = self.ledger.record(&mut host.storage, Record::Term(term));
         self.has_voted = false;
+        self.early_polls.forget();
     }
 
     /// Applies the log through `index`. Returns whether a membership was among the entries.

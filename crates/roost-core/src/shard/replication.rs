@@ -3,12 +3,13 @@
 use super::catch_up::Transfer;
 use super::fanout::{self, Audience};
 use super::host::Host;
-use super::leadership::Leadership;
+use super::leadership::{Leadership, needs_renewal};
 use super::ledger::{Holding, Ledger};
 use super::log::Payload;
 use super::message::{Body, Lead, Note, Sender, Task};
 use super::progress::Progress;
 use super::replica::{Replica, Role};
+use super::timing::PromiseLength;
 use super::timing::{LAZY_DELAY, REPAIR_GRACE};
 use crate::context::Context;
 use crate::ids::LogIndex;
@@ -33,6 +34,7 @@ pub struct Due {
 pub struct Courier<'a> {
     pub ledger: &'a Ledger,
     pub now: Instant,
+    promise: PromiseLength,
     floor: LogIndex,
     needed: Option<LogIndex>,
     serves: bool,
@@ -40,11 +42,26 @@ pub struct Courier<'a> {
 
 impl Courier<'_> {
     pub fn send(&self, host: &mut Host, follower: &mut Progress, task: Task) {
-        let Self { ledger, floor, needed, serves, .. } = *self;
+        let Self { ledger, promise, floor, needed, serves, .. } = *self;
         follower.told = (ledger.commit(), self.now);
         let (commit, hears) = (ledger.commit(), !follower.is_silent(self.now));
         let (backed, copies) = (ledger.backed(), follower.transfer.is_some());
-        let body = Body::Lead(Lead { commit, backed, floor, needed, serves, hears, copies, task });
+        let limps = host.peers.limps(follower.node);
+        if task.is_question() {
+            host.peers.on_question(self.now, follower.node);
+        }
+        let body = Body::Lead(Lead {
+            promise,
+            limps,
+            commit,
+            backed,
+            floor,
+            needed,
+            serves,
+            hears,
+            copies,
+            task,
+        });
         host.outbox.send(follower.node, Note { shard: ledger.shard, term: ledger.term(), body });
     }
 
@@ -100,6 +117,7 @@ impl Replica {
         if leadership.open_bytes.take().is_some() {
             let writes = host.storage.seal(self.ledger.shard).unwrap_or_default();
             cx.counters.entries += 1;
+            leadership.renewals.demand.on_request(cx.now.instant);
             let payload = Payload::Writes(writes);
             for follower in &mut leadership.followers {
                 let bytes = payload.bytes() as usize;
@@ -162,12 +180,18 @@ impl Leadership {
         let now = cx.now.instant;
         let (floor, needed) = self.trim(cx, ledger);
         let eager = self.entry_audience(cx, &host.peers, ledger);
+        let is_renewal = self.renewals.due_at.take_if(|at| *at <= now).is_some();
+        if due.beat || is_renewal {
+            self.review_promises(cx, host, ledger.log());
+        }
+        let promise = self.renewals.length();
         let renewers = match due {
             Due { roll_call: true, .. } => Audience::Everyone,
             Due { beat: true, .. } => self.beat_audience(cx, &host.peers, ledger.log()),
             _ => Audience::Nobody,
         };
-        let courier = Courier { ledger, now, floor, needed, serves: self.can_commit(now, ledger) };
+        let courier =
+            Courier { ledger, now, promise, floor, needed, serves: self.can_commit(now, ledger) };
         let log = ledger.log();
         let is_log_only = |it: &Progress| it.holding == Holding::LogOnly;
         let has_stand_in = self.followers.iter().any(is_log_only);
@@ -191,7 +215,9 @@ impl Leadership {
             let is_listening = !follower.is_silent(now) && follower.takes_entries();
             // While entries flow, the next one brings the news.
             let is_idle = now - follower.told.1 >= LAZY_DELAY / 2;
-            if renewers.includes(follower) || (due.beat && fanout::is_overdue(cx, follower)) {
+            let is_overdue = due.beat && fanout::is_overdue(cx, follower);
+            let is_renewed = is_renewal && needs_renewal(cx, &host.peers, follower);
+            if renewers.includes(follower) || is_overdue || is_renewed {
                 courier.send(host, follower, Task::Heartbeat);
             } else if due.lazy && is_listening && is_idle && lacks_news(follower) {
                 courier.send(host, follower, Task::Notice);

@@ -1,9 +1,14 @@
 //! The timeouts of the protocol, and how they depend on each other.
 //!
-//! Only [`LEASE`] and [`PROMISE`] bear on safety. The rest trade the time that a fault costs
-//! against the work that a false alarm does.
+//! Only [`PROMISE`] bears on safety. The rest trade the time that a fault costs against the work
+//! that a false alarm does.
+
+mod promise;
 
 use std::time::Duration;
+
+pub use self::promise::{Demand, Grant, Promise, PromiseLength};
+use super::election::POLL_AHEAD;
 
 /// Between heartbeats, which are all that an idle node does.
 pub const BEAT: Duration = Duration::from_millis(200);
@@ -11,18 +16,15 @@ pub const BEAT: Duration = Duration::from_millis(200);
 /// Every third heartbeat goes to all followers, and the rest to the two that the lease needs.
 pub const BEATS_PER_ROLL_CALL: u32 = 3;
 
-/// How long a leader may answer alone, from the sending of a message that a quorum acknowledged.
-/// It covers two lost heartbeats and the round trip of the third.
-pub const LEASE: Duration = Duration::from_millis(800);
-
-/// How long a member neither votes nor stands after it hears a leader, and after it starts.
-pub const PROMISE: Duration = Duration::from_millis(900);
-
-// The promise outlasts the lease even if the leader's clock is 10% slower than the member's.
-const _: () = assert!(LEASE.as_millis() * 10 < PROMISE.as_millis() * 9);
+/// The longest for which a member neither votes nor stands after it hears a leader, and so how long
+/// it does neither after it starts.
+pub const PROMISE: Duration = PromiseLength::LONGEST.duration();
 
 // A follower that misses a roll call hears the next heartbeat before it gives its leader up.
-const _: () = assert!(BEAT.as_millis() * (BEATS_PER_ROLL_CALL as u128 + 1) < PROMISE.as_millis());
+const _: () = assert!(
+    BEAT.as_millis() * (BEATS_PER_ROLL_CALL as u128 + 1) + POLL_AHEAD.as_millis()
+        < PROMISE.as_millis()
+);
 
 /// A node that says nothing for this long is not counted on. A leader whose quorum is silent steps
 /// down.

@@ -3,6 +3,7 @@
 mod backups;
 mod bad_disks;
 mod bugs;
+mod busy_shards;
 mod clean_stops;
 mod cold_objects;
 mod decoders;
