@@ -1,7 +1,7 @@
 //! Keeps slow handlers out of the node's way.
 //!
 //! A method whose turn held up the driver is *set aside*: its turns go to a few threads of its own
-//! until one is quick again. So each method can stall the node once, for two ticks of the watchdog,
+//! until none has been slow for a second. So each method can stall the node once, for two ticks of the watchdog,
 //! and tie up [`THREADS_PER_METHOD`] threads at most, however many objects it hangs on.
 
 use std::collections::VecDeque;
@@ -26,6 +26,8 @@ const SLOW: Duration = Duration::from_millis(10);
 const THREADS_PER_METHOD: usize = 4;
 /// How long every thread of a method may stay in one turn before its waiting turns are skipped.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
+/// One quick turn is no sign that a method is well: the next caller's may be slow again.
+const WELL_AFTER: Duration = Duration::from_secs(1);
 const MAX_HELD: usize = 4096;
 const LOG_EVERY: Duration = Duration::from_secs(10);
 
@@ -74,6 +76,7 @@ struct Aside {
 #[derive(Default)]
 struct Slow {
     turns: u64,
+    last: Instant,
     next_log: Instant,
 }
 
@@ -147,13 +150,18 @@ impl Turns {
 
     fn next_aside(&self, method: Method, was_quick: bool) -> Option<Turn> {
         let mut state = self.state.lock();
+        let is_well = was_quick
+            && state
+                .slow
+                .get(&method)
+                .is_none_or(|slow| clock::instant() - slow.last >= WELL_AFTER);
         let aside = state.aside.get_mut(&method).expect("it stays while it has threads");
         if let Some(turn) = aside.waiting.pop_front() {
             aside.last_begun = clock::instant();
             return Some(turn);
         }
         aside.threads -= 1;
-        if aside.threads == 0 && was_quick {
+        if aside.threads == 0 && is_well {
             state.aside.remove(&method);
         }
         None
@@ -202,6 +210,7 @@ impl State {
     fn note_slow(&mut self, (class, method): Method, (object, trace): Subject, at_least: Duration) {
         let (slow, now) = (self.slow.entry((class, method)).or_default(), clock::instant());
         slow.turns += 1;
+        slow.last = now;
         if now >= slow.next_log {
             slow.next_log = now + LOG_EVERY;
             let _span = trace.map(|trace| trace.span().entered());
