@@ -14,6 +14,13 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} has not caught up, or its shards cannot commit; run `roost status`" }
 
+      # It may miss scrapes, or restart between two.
+      - alert: RoostNodeLimps
+        expr: avg_over_time(roost_limping[2m]) > 0.5
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} keeps pausing, restarting or losing its links; its own clients are slow" }
+
       - alert: RoostShardsStopped
         expr: roost_shards_stopped > 0
         for: 30s
@@ -79,10 +86,10 @@ groups:
         annotations: { summary: "{{ $labels.instance }} owns objects whose time is in the future" }
 
       - alert: RoostElectionsRepeat
-        expr: increase(roost_elections_total[5m]) > 10
+        expr: increase(roost_failovers_total[5m]) > 10
         for: 10m
         labels: { severity: ticket }
-        annotations: { summary: "Shards near {{ $labels.instance }} keep changing leader" }
+        annotations: { summary: "Shards near {{ $labels.instance }} keep losing their leader" }
 
       - alert: RoostHandlerHangs
         expr: roost_slow_threads > 0

@@ -1,6 +1,7 @@
 //! One node: its parts, and the order in which they are driven.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use roost_sdk::runtime::Classes;
 
@@ -179,6 +180,11 @@ impl Node {
     pub fn delay_departure(&mut self, at: Instant) {
         let busy_until = self.cx.map.node_ids().map(|peer| (peer, at)).collect();
         self.cx.departure = Departure { at, busy_until };
+    }
+
+    /// For the simulator, which mixes [their lengths](Shards::force_promises) at random.
+    pub fn force_promises(&mut self, length: Option<Duration>) {
+        self.shards.force_promises(length);
     }
 
     pub fn context(&self) -> &Context {

@@ -16,6 +16,8 @@ pub struct Hazards {
     pub slow_turn: f64,
     /// A node cuts its turns short, leaves its batch open, or acts as if its links were busy.
     pub held_batch: f64,
+    /// At a step, a node changes the length of the promises that it asks for, whatever its load.
+    pub fickle_promise: f64,
     /// A write takes up to 0.6 s to reach the disk.
     pub slow_write: f64,
     /// The outside world fails an effect, before or after acting on it.

@@ -251,6 +251,12 @@ impl Sim {
 
         let Some(process) = &mut self.machines[id.0 as usize].process else { return };
         let mut outputs = Vec::new();
+        if self.hazards.fickle_promise == 0.0 {
+            process.node.force_promises(None);
+        } else if self.dice.chance(self.hazards.fickle_promise) {
+            // Those beyond either end are the shortest and the longest.
+            process.node.force_promises(Some(ms(self.dice.u64(..1200))));
+        }
         let is_held = self.dice.chance(self.hazards.held_batch);
         process.node.flush(now, &mut outputs);
         process.cadence.on_batch(now.instant, &outputs);

@@ -114,6 +114,7 @@ impl Nemesis {
         let hazards = Hazards {
             slow_turn: rate(&[0.01, 0.1]),
             held_batch: rate(&[0.2, 0.6]),
+            fickle_promise: rate(&[0.01, 0.3]),
             slow_write: rate(&[0.01, 0.3]),
             failed_effect: rate(&[0.3, 0.8]),
         };

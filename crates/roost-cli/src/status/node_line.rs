@@ -13,6 +13,8 @@ use serde::Serialize;
 
 use crate::remote::Remote;
 
+const LIMP: &str = "it keeps pausing, restarting or losing its links: check its machine";
+
 #[derive(Serialize)]
 pub struct NodeLine {
     pub name: String,
@@ -39,6 +41,8 @@ pub enum State {
     Failed,
     Leaving,
     Draining,
+    /// It keeps others waiting again and again, and has handed over what it led.
+    Limping,
     #[serde(rename = "catching up")]
     CatchingUp,
     /// It is caught up, but a shard of its cannot commit.
@@ -65,7 +69,10 @@ impl NodeLine {
             certificate_days_left: expiry.map(|expiry| (expiry - now) / (24 * 60 * 60)),
             disk: report.and_then(|report| report.disk),
             detail: match answer {
-                Ok(report) => report.status.fault.clone(),
+                Ok(report) => {
+                    let limp = || report.status.limping.then(|| LIMP.to_owned());
+                    report.status.fault.clone().or_else(limp)
+                }
                 Err(Error::Unreachable { cause, .. }) => Some(cause.clone()),
                 Err(error) => Some(error.to_string()),
             },
@@ -89,6 +96,7 @@ impl State {
             Some(report) if report.status.fault.is_some() => Self::Failed,
             _ if map.node(node).state == NodeState::Leaving => Self::Leaving,
             Some(report) if report.status.draining => Self::Draining,
+            Some(report) if report.status.limping => Self::Limping,
             Some(report) if !report.healthy && waits_for_others(report) => Self::Waiting,
             Some(report) if !report.healthy => Self::CatchingUp,
             Some(_) => Self::Up,

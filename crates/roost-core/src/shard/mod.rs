@@ -10,10 +10,10 @@
 //! - A restarted member counts only once it is *confirmed* (`replica`).
 //! - Members that stayed up can confirm one that stopped cleanly (`clean_stop`, `witness`).
 //! - When too few are confirmed, all five *recover* in two rounds (`election`, `leadership`).
-//! - Followers *promise* not to vote for a while, which makes the lease (`follower`, `timing`).
+//! - Followers *promise* not to vote for a while, which makes the lease (`timing`, `leadership`).
 //! - Entries go first to the fastest two followers (`fanout`, `replication`).
 //! - Followers tell a nearby gateway what they have synced, which saves it a hop (`shortcut`).
-//! - A shard picks its own leader (`handover`, `siting`) and members (`repair`, `catch_up`, `removal`).
+//! - A shard picks its own leader (`handover`, `peers`, `siting`) and members (`repair`, `catch_up`, `removal`).
 //! - A silent voter's sibling may *stand in* for it with only the log (`stand_in`, `tail`).
 
 mod catch_up;
@@ -74,7 +74,7 @@ use self::replica::{Replica, Role};
 use self::replication::Due;
 pub use self::shortcut::{CommitNews, Condition, EntryId};
 pub use self::status::{ShardRole, ShardStatus, Status};
-use self::timing::{BEAT, BEATS_PER_ROLL_CALL, SILENCE};
+use self::timing::{BEAT, BEATS_PER_ROLL_CALL, PromiseLength, SILENCE};
 use crate::bugs::Bug;
 use crate::context::Context;
 use crate::ids::{LogIndex, NodeId, ShardId, Term};
@@ -188,6 +188,11 @@ impl Shards {
     pub fn undrain(&mut self) {
         self.host.draining = false;
         self.replicas.values_mut().for_each(Replica::owe_ack);
+    }
+
+    /// For the simulator: leaders ask for promises of about this length, whatever their demand.
+    pub fn force_promises(&mut self, length: Option<Duration>) {
+        self.host.forced_promise = length.map(PromiseLength::of);
     }
 
     /// Acts on timeouts. Called on every flush, so it is cheap when none is due.
@@ -353,6 +358,7 @@ impl Shards {
         Status {
             fault: self.health.fault.map(|fault| fault.to_string()),
             draining: self.host.draining,
+            limping: self.limps(),
             shards: self.members().map(|replica| replica.status(cx, &self.host)).collect(),
         }
     }

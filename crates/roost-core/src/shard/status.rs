@@ -22,6 +22,9 @@ pub struct Status {
     /// Why the node takes no part in any shard, if it does not.
     pub fault: Option<String>,
     pub draining: bool,
+    /// It keeps its shards' leaders waiting again and again, so it leads only where no other can.
+    #[serde(default)]
+    pub limping: bool,
     pub shards: Vec<ShardStatus>,
 }
 

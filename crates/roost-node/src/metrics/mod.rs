@@ -145,7 +145,10 @@ fn core(page: &mut Page, node: &Handle) {
 fn shards(page: &mut Page, node: &Handle) {
     let is_healthy = crate::http::health::check(node).is_ok();
     page.gauge("roost_healthy", "1 while /healthz is 200.", u32::from(is_healthy));
-    let mut shards = node.with_node(|core| core.shards().status(core.context()).shards);
+    let status = node.with_node(|core| core.shards().status(core.context()));
+    let help = "1 while this node keeps others waiting so often that it is not to lead.";
+    page.gauge("roost_limping", help, u32::from(status.limping));
+    let mut shards = status.shards;
     shards.retain(|shard| !shard.awaits_anchor);
     let stopped = shards.iter().filter(|shard| !shard.serving).count();
     page.gauge("roost_shards_stopped", "Shards of this member that cannot commit.", stopped);

@@ -83,6 +83,19 @@ fn a_vote_during_a_lease() {
     });
 }
 
+/// The owner is cut off just as its shard turns busy, while its lease rests on long promises.
+#[test]
+fn a_shortened_promise() {
+    catches(Bug::ShortenedPromise, "both hold the lease", |sim, register, owner| {
+        for value in 2..300 {
+            sim.begin(owner, Ask::new(register, Call::Put { value }));
+            sim.run_for(ms(1));
+        }
+        sim.isolate(&[owner]);
+        sim.run_for(secs(2));
+    });
+}
+
 #[test]
 fn a_vote_by_an_unconfirmed_member() {
     catches(Bug::UnconfirmedVote, "without its committed entries", |sim, register, owner| {
@@ -256,7 +269,9 @@ fn a_proof_that_overlooks_a_commit() {
 
 #[test]
 fn random_stories_find_bugs_unaided() {
-    for bug in [Bug::UncheckedLease, Bug::ForgottenAttempts, Bug::ForgottenKeys] {
+    for bug in
+        [Bug::UncheckedLease, Bug::ShortenedPromise, Bug::ForgottenAttempts, Bug::ForgottenKeys]
+    {
         let story = |seed| {
             bug.plant();
             run_seed(seed)
