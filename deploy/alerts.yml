@@ -62,6 +62,23 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Requests find no owner; run `roost status`" }
 
+      # No object is 500 ms away, so this holds wherever the callers are. A failover is over too soon to set it off.
+      - alert: RoostCallsAreSlow
+        expr: >-
+          1 - sum by (instance) (rate(roost_call_seconds_bucket{le="0.5"}[1m])) / sum by (instance) (rate(roost_call_seconds_count[1m])) > 0.01
+          and sum by (instance) (rate(roost_call_seconds_count[1m])) > 1
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Over 1% of the calls through {{ $labels.instance }} take over 500 ms; its log has examples" }
+
+      - alert: RoostCallsAreDelayed
+        expr: >-
+          1 - sum by (instance) (rate(roost_call_delay_seconds_bucket{le="0.01"}[1m])) / sum by (instance) (rate(roost_call_delay_seconds_count[1m])) > 0.05
+          and sum by (instance) (rate(roost_call_delay_seconds_count[1m])) > 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "Over 5% of the calls through {{ $labels.instance }} take 10 ms longer than the way to their owners; run `roost top`" }
+
       - alert: RoostRefusingLoad
         expr: rate(roost_responses_total{status="429"}[1m]) > 10
         for: 5m

@@ -22,6 +22,8 @@ const WATCHERS_PER_CLIENT: usize = 500;
 const ARRIVING: f64 = 0.5;
 /// An event costs a generator about this much of what a request does.
 const EVENT_COST: f64 = 0.4;
+/// To parse and check this much of a value costs it a request more.
+const BYTES_PER_REQUEST: f64 = 8_000.0;
 
 #[derive(Debug, clap::Args)]
 pub struct Watchers {
@@ -69,9 +71,10 @@ impl Workload for Watchers {
         let watch = Job { mode: Mode::Watch, ..Job::new(home, hall, read) };
         let arrivals =
             Arrivals { watch, sites, left: count, rate: count as f64 / (brief.warmup * ARRIVING) };
+        let event_cost = EVENT_COST + f64::from(value_bytes.unwrap_or(0)) / BYTES_PER_REQUEST;
         let mut plan = Plan {
             clients_per_site,
-            hidden_rate: count as f64 * rate * EVENT_COST,
+            hidden_rate: count as f64 * rate * event_cost,
             ..Plan::of(changes).with_stream(arrivals).with_script(Moves::pin_at_home([hall]))
         };
         if let Some(rate) = self.neighbour_rate {

@@ -183,11 +183,19 @@ pub fn send(
         let took = clock::instant() - started;
         kind.inspect(|&kind| node.shared().metrics.count_call(kind, took));
         let (owner, timing) = (response.owner, response.timing);
+        if let (Some(Kind::Read | Kind::Write), Some(owner)) = (kind, owner) {
+            node.shared().metrics.sample_delay(|| took.saturating_sub(round_trip(&node, owner)));
+        }
         let ended = Ended { result: Problem::check(response), owner, timing, took };
         // An operator's order, such as a move, is slow by nature and reports for itself.
         kind.inspect(|_| node.shared().clients.log.on_ended(traced.as_deref(), &ended));
         ended
     }))
+}
+
+fn round_trip(node: &Handle, to: SiteId) -> Duration {
+    let map = node.map();
+    if map.has_site(to) { map.rtt(map.node(node.me()).site, to) } else { Duration::ZERO }
 }
 
 fn busy(node: &Handle, request: &Request, RetryAfter(seconds): RetryAfter) -> Problem {

@@ -19,6 +19,7 @@ use crate::disk::{Usage, UsageMeter};
 
 const LATENCY_BUCKETS_SECONDS: [f64; 13] =
     [0.000_25, 0.000_5, 0.001, 0.002_5, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 5.0];
+const DELAYS_SAMPLED: u8 = 16;
 const STATUSES: [u16; 11] = [200, 400, 401, 403, 404, 409, 413, 422, 429, 500, 503];
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,6 +62,7 @@ pub struct Metrics {
     /// The last is any other status.
     responses: [Counter; STATUSES.len() + 1],
     latencies: [Latencies; KINDS.len()],
+    delays: Latencies,
 }
 
 struct Latencies(Histogram);
@@ -79,6 +81,13 @@ impl Metrics {
 
     pub fn count_call(&self, kind: Kind, took: Duration) {
         self.latencies[kind as usize].0.observe(took.as_secs_f64());
+    }
+
+    /// Takes one call in [`DELAYS_SAMPLED`], since finding `delay` is not free.
+    pub fn sample_delay(&self, delay: impl FnOnce() -> Duration) {
+        if fastrand::u8(..DELAYS_SAMPLED) == 0 {
+            self.delays.0.observe(delay().as_secs_f64());
+        }
     }
 }
 
@@ -198,6 +207,8 @@ fn clients(page: &mut Page, node: &Handle) {
     let latencies = KINDS.into_iter().zip(&metrics.latencies);
     let latencies = latencies.map(|(kind, took)| ([("kind", kind)], took.0.clone()));
     page.family("roost_call_seconds", "Calls through this gateway.", latencies);
+    let help = "What a sample of calls took beyond the round trip to their owners.";
+    page.add("roost_call_delay_seconds", help, metrics.delays.0.clone());
 }
 
 /// Classes and methods are identifiers in the tenant's code, so they need no escaping.
