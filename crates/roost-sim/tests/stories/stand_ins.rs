@@ -185,6 +185,29 @@ fn two_clean_restarts_beside_a_dead_site_need_no_operator_however_they_are_timed
 }
 
 #[test]
+fn a_deposed_leader_takes_a_stand_ins_log_in_place_of_its_own_last_entries() {
+    let mut metro = Metro::new(3);
+    let [deposed, second, third, far, further] = metro.members;
+    metro.sim.crash(second);
+    metro.put_for(secs(2));
+    metro.sim.isolate(&[deposed]);
+    metro.sim.begin(deposed, Ask::new(&metro.register, Call::Put { value: 0 }));
+    metro.sim.run_for(secs(3));
+    metro.put();
+    metro.sim.pause(further);
+    [third, far].into_iter().for_each(|id| metro.sim.crash(id));
+    metro.sim.run_for(secs(3));
+
+    metro.sim.mend_links();
+    metro.sim.run_for(secs(3));
+    let last = |id| status_at(&metro.sim, id, metro.shard).unwrap().last;
+    assert_eq!(last(deposed), last(metro.sibling));
+    metro.sim.heal();
+    assert_eq!(get(&mut metro.sim, deposed, &metro.register), holds(metro.value));
+    metro.finish();
+}
+
+#[test]
 fn nobody_stands_in_while_the_quorum_is_near_anyway() {
     let mut metro = Metro::new(4);
     metro.sim.crash(metro.members[1]);
@@ -245,6 +268,7 @@ fn the_loss_of_the_leader() {
     metro.sim.run_for(ms(200));
     let leader = metro.sim.owner(&metro.register.key).unwrap();
     metro.sim.crash(leader);
+    metro.sim.run_for(secs(3));
     metro.sim.set_copy_limits(Limits::default());
     assert_eq!(get(&mut metro.sim, metro.sibling, &metro.register), holds(metro.value));
     metro.finish();
@@ -350,7 +374,7 @@ stories! {
     a_stand_in_counts_only_while_three_whole_members_answer:
         the_loss_of_the_third_whole_member, StandInWithoutCopies, "would lose entry";
     a_stand_in_counts_only_after_a_joint_change:
-        a_partition_as_the_stand_in_enters, StandInWithoutJoint, "shard";
+        a_partition_as_the_stand_in_enters, StandInWithoutJoint, "both hold the lease";
     a_whole_member_leaves_only_once_three_others_have_all_that_it_has:
         a_replacement_beside_a_stand_in, EarlyEndOfJoint, "whole members";
     a_voter_with_an_old_disk_counts_only_once_it_is_whole:
