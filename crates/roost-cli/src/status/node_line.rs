@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use roost_client::Error;
 use roost_core::cluster::{ClusterMap, NodeState};
 use roost_core::ids::NodeId;
-use roost_core::shard::ShardRole;
+use roost_core::shard::{Holding, ShardRole, ShardStatus};
 use roost_node::admin::NodeReport;
 use roost_node::disk::Usage;
 use serde::Serialize;
@@ -105,7 +105,8 @@ impl State {
 }
 
 fn waits_for_others(report: &NodeReport) -> bool {
-    let mut shards = report.status.shards.iter().filter(|shard| !shard.awaits_anchor);
+    let stands_in = |shard: &ShardStatus| shard.confirmed && shard.holding == Holding::LogOnly;
+    let mut shards = report.status.shards.iter().filter(|it| !it.awaits_anchor && !stands_in(it));
     shards.clone().all(|shard| !shard.catching_up) && shards.any(|shard| !shard.serving)
 }
 
