@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use roost_core::ids::ObjectKey;
 use roost_sdk::{Cell, Class, State, Timestamp, Turn, class};
-use roost_sim::{Seed, Sim, metros, ms, object_key, secs};
+use roost_sim::{CpuCosts, Seed, Sim, metros, ms, object_key, secs};
 use serde_json::json;
 
 use crate::raw::{inspect, read, write};
@@ -114,4 +114,15 @@ fn timers_that_never_rest_keep_no_other_from_ringing() {
     sim.run_for(end + ms(200) - sim.now());
     // Unlike a call, this does not run the timers that are due.
     assert!(inspect(&mut sim, &modest).timers.is_empty());
+}
+
+#[test]
+fn a_call_waits_out_a_long_run_of_timers_and_is_not_refused_for_it() {
+    let (mut sim, countdown) = (one_metro(), object_key("countdown", "launch@nyc1"));
+    sim.charge_for_cpu(CpuCosts { write: Duration::from_micros(100), ..CpuCosts::MEASURED });
+    call(&mut sim, &countdown, "start", json!({"from": 20_000, "after_ms": 0}));
+    let (gateway, began) = (sim.node("nyc1"), sim.now());
+    assert_eq!(read(&mut sim, gateway, &countdown, "left", json!({})), 0);
+    assert!(sim.now() - began > secs(1));
+    assert_eq!(sim.total(|counters| counters.shed), 0);
 }

@@ -42,9 +42,9 @@ fn keys_expire_without_being_named_in_the_log() {
         sim.run_for(span);
         (sim.bytes_sent() - before, rows - rows_anywhere(&sim, &log))
     };
-    let (expiring, dropped) = bytes_in(minutes(2));
+    let (expiring, dropped) = bytes_in(minutes(10));
     assert_eq!(dropped, 5 * KEYS);
-    let (idle, _) = bytes_in(minutes(2));
+    let (idle, _) = bytes_in(minutes(10));
     assert!(expiring < idle + (KEYS * KEY_BYTES) as u64 / 4, "{expiring} bytes, {idle} idle");
 }
 
