@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use roost_core::background::Limits;
 use roost_core::ids::NodeId;
 use roost_core::owner::RESERVATION_LIFETIME;
 
@@ -28,6 +29,9 @@ const WIDE_WORLDS: [(&[usize], u16); 3] = [(&[5, 5, 5], 1), (&[5, 3], 2), (&[2, 
 /// Worlds where most registrars are far, and some neighbours have no replica.
 const FAR_WORLDS: [(&[usize], u16); 3] = [(&[3, 2, 1], 1), (&[6, 3], 1), (&[3, 2], 2)];
 
+/// Worlds with regions that have no replica of each other's shards.
+const READING_WORLDS: [(&[usize], u16); 3] = [(&[5, 5], 1), (&[6, 2, 1], 1), (&[5, 3], 2)];
+
 /// Long enough for idempotency keys to expire, and for deleted objects to be forgotten.
 const LULL: Duration = Duration::from_mins(35);
 
@@ -49,6 +53,8 @@ pub fn run_seed(seed: Seed) -> Tally {
         (|sim, traffic| storm_after(stand_ins, sim, traffic), dice.pick(&SMALL_METROS))
     } else if dice.chance(0.05) {
         (|sim, traffic| storm_after(clean_stops, sim, traffic), world)
+    } else if dice.chance(0.08) {
+        (far_readers, dice.pick(&READING_WORLDS))
     } else {
         (|sim, mut traffic| storm(sim, &mut traffic), world)
     };
@@ -106,6 +112,19 @@ fn browse(sim: &mut Sim, mut traffic: Traffic) {
         sim.run_for(RESERVATION_LIFETIME - span - secs(1));
     }
     storm(sim, &mut traffic);
+}
+
+/// Most reads are snapshot reads, and limits are so small that copies take many pages, are mended
+/// from their outlines and run out of room.
+fn far_readers(sim: &mut Sim, mut traffic: Traffic) {
+    sim.wait_until_healthy();
+    let snapshot_bytes = sim.dice.pick(&[6 << 10, 1 << 20]);
+    let page_bytes = sim.dice.pick(&[64, 256]);
+    sim.set_copy_limits(Limits { page_bytes, snapshot_bytes, ..Limits::default() });
+    (traffic.mix.snapshots, traffic.mix.bulky, traffic.max_gap) = (0.9, 0.0, ms(60));
+    traffic.run_for(sim, secs(3));
+    storm(sim, &mut traffic);
+    sim.nodes().filter_map(|id| sim.core(id)).for_each(|core| core.snapshots().validate());
 }
 
 /// Members fail and a log moves, while it is written faster than it can be copied or nearly so.

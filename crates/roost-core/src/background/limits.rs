@@ -14,6 +14,8 @@ pub struct Limits {
     pub backlog_bytes: usize,
     /// What writers may still write while they are slowed, however little the receiver takes.
     pub least_bytes_per_second: usize,
+    /// The memory of all the snapshot copies that one node holds.
+    pub snapshot_bytes: usize,
 }
 
 impl Default for Limits {
@@ -24,6 +26,7 @@ impl Default for Limits {
             window_bytes: 4 << 20,
             backlog_bytes: 64 << 20,
             least_bytes_per_second: 1 << 20,
+            snapshot_bytes: 256 << 20,
         }
     }
 }
@@ -38,12 +41,19 @@ impl Limits {
             window_bytes: self.window_bytes / divisor,
             backlog_bytes: self.backlog_bytes / divisor,
             least_bytes_per_second: self.least_bytes_per_second / divisor,
+            snapshot_bytes: self.snapshot_bytes / divisor,
         }
     }
 
     /// How much of the budget it takes to send this much.
     pub(crate) fn time_for(self, bytes: usize) -> Duration {
         Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64)
+    }
+
+    /// A snapshot copy up to this size is sent again rather than mended, and pages up to it ride on
+    /// a batch that is sent anyway.
+    pub fn small_copy_bytes(self) -> usize {
+        self.page_bytes / 8
     }
 
     /// A piece takes no more changes once it has this many bytes of them.

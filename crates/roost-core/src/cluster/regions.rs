@@ -88,3 +88,32 @@ impl Regions {
         later.iter().chain(earlier).filter_map(move |&site| map.counterpart(leader, site))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::cluster::Topology;
+
+    #[test]
+    fn a_regions_sites_agree_on_holders_that_are_among_them_and_evenly_loaded() {
+        let topology = Topology::parse(include_str!("../../../../topologies/world-240.json"));
+        let (map, mut regions) = (ClusterMap::found(&topology.unwrap(), 1), Regions::default());
+        regions.follow(&map);
+        let mut held = BTreeMap::<NodeId, usize>::new();
+        for number in 0..800 {
+            let object = ObjectKey::new("default", "seatmap", &number.to_string()).unwrap();
+            let holders: Vec<_> = regions.holders(&map, &object).collect();
+            holders.iter().for_each(|&holder| *held.entry(holder).or_default() += 1);
+            let site = SiteId(number % 240);
+            let holder = regions.holder(&map, site, &object).unwrap();
+            assert!(holders.contains(&holder));
+            assert_eq!(map.site_of(holder).region, map.site(site).region);
+        }
+        for (holder, count) in held {
+            let share = 800 / regions.holding_sites(&map, map.node(holder).site).len();
+            assert!(count.abs_diff(share) < share / 2, "{holder} holds {count} for {share}");
+        }
+    }
+}

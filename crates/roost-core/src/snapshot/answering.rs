@@ -100,7 +100,7 @@ impl Snapshots {
         if read.wait_until.is_none() {
             self.subscriptions.on_read(cx.now.instant, object, location);
             if holder == Some(cx.me) {
-                self.subscriptions.on_regional_read(cx, object);
+                self.subscriptions.on_regional_read(cx, &self.regions, object);
             }
         }
         (copy, holder.filter(|&holder| holder != cx.me))

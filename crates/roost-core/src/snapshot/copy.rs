@@ -55,9 +55,11 @@ impl LocalCopy {
         self.is_whole() && is_fresh(cx, self.fresh_until)
     }
 
-    pub fn position(&self, with_outline: bool) -> Position {
-        let outline =
-            if with_outline { outline::of(&self.rows, self.bytes) } else { VecDeque::new() };
+    pub fn outline(&self, page_bytes: usize) -> VecDeque<Chunk> {
+        outline::of(&self.rows, self.bytes, page_bytes)
+    }
+
+    pub fn position(&self, outline: VecDeque<Chunk>) -> Position {
         let (version, unread) = (self.head.version, self.unread.clone());
         Position { version, unread, held_bytes: self.bytes, outline }
     }

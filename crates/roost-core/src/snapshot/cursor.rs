@@ -10,8 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::letter::{Head, News, Position, Proof, Step, Update};
-use super::outline::{self, SMALL_COPY_BYTES};
-use crate::copier::Page;
+use super::outline;
+use crate::copier::{Limits, Page};
 use crate::ids::Version;
 use crate::time::Instant;
 
@@ -70,6 +70,7 @@ impl Cursor {
     /// one that begins at a key, as of `head`.
     pub fn advance(
         &mut self,
+        limits: Limits,
         history: &History,
         head: &Head,
         proof: Proof,
@@ -78,7 +79,9 @@ impl Cursor {
         let oldest = history.steps.front().map_or(head.version, |(_, step)| step.from);
         let mut position = match self.position.take() {
             Some(position) if position.version >= oldest => position,
-            Some(large) if large.held_bytes > SMALL_COPY_BYTES && large.outline.is_empty() => {
+            Some(large)
+                if large.held_bytes > limits.small_copy_bytes() && large.outline.is_empty() =>
+            {
                 // It is held still, so that no page is sent before the outline comes.
                 self.position = Some(Position { unread: None, ..large });
                 return News::SendOutline;

@@ -127,11 +127,15 @@ impl Feed {
                     cursor.position = None;
                     News::Confined(head.confined_to.clone())
                 }
-                Offer::Rows { head, fresh_until, .. } => {
-                    cursor.advance(&self.history, head, echo.proof(*fresh_until), |wanted| {
+                Offer::Rows { head, fresh_until, .. } => cursor.advance(
+                    cx.pacer.limits,
+                    &self.history,
+                    head,
+                    echo.proof(*fresh_until),
+                    |wanted| {
                         page.filter(|(start, _)| wanted == start).map(|(_, page)| page.clone())
-                    })
-                }
+                    },
+                ),
             };
             let letter = SnapshotLetter::News { object: object.clone(), news };
             cx.post(Address::Node(*node), Letter::Snapshot(letter));

@@ -94,3 +94,17 @@ pub fn next_beat(cx: &Context, period: Duration, peer: u64) -> Instant {
 fn start(cx: &Context) -> u64 {
     cx.incarnation.0 as u64
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_answer_proves_no_more_than_a_clock_that_is_a_tenth_slower_can_have_counted() {
+        let echo = Echo { stamp: Stamp { start: 1, at: Instant(0) }, heard_at: Instant(5) };
+        let proof_after = |wait| echo.proof(echo.heard_at + wait + FRESH_FOR).fresh_for;
+        assert_eq!(proof_after(Duration::ZERO), FRESH_FOR);
+        assert_eq!(proof_after(Duration::from_secs(3)), FRESH_FOR + Duration::from_millis(2700));
+        assert_eq!(echo.proof(Instant::default()).fresh_for, Duration::ZERO);
+    }
+}

@@ -8,14 +8,15 @@ use std::time::Duration;
 
 use super::bundles::DISTRIBUTE_EVERY;
 use super::letter::Stamp;
+use crate::cluster::Regions;
 use crate::context::Context;
 use crate::ids::{ObjectKey, ShardId};
 use crate::time::{Instant, pop_due};
 
 /// A proof loses a tenth of its stamp's age.
 const RENEW_EVERY: Duration = Duration::from_secs(3);
-/// A holder renews with all leaders, and so does it in this many parts.
-const PHASES: u32 = 15;
+/// A holder renews with every shard, about this many at a time.
+const SHARDS_PER_PHASE: usize = 64;
 /// A new class is asked of all leaders within this long.
 const WIDEN_WITHIN: Duration = Duration::from_millis(300);
 
@@ -119,9 +120,9 @@ impl Inflows {
     }
 
     /// Renews with every shard soon, to ask for a new class.
-    pub fn widen(&mut self, cx: &Context) {
+    pub fn widen(&mut self, cx: &Context, regions: &Regions) {
         for shard in cx.map.shard_ids() {
-            let at = cx.now.instant + WIDEN_WITHIN * phase(cx, shard) / PHASES;
+            let at = cx.now.instant + phase_of(WIDEN_WITHIN, cx, regions, shard);
             let is_new = !self.by_shard.contains_key(&shard);
             self.update(shard, |it| it.renew_at = if is_new { at } else { it.renew_at.min(at) });
         }
@@ -142,7 +143,7 @@ impl Inflows {
     }
 
     /// The stream ends here unless it `has_classes` or members.
-    pub fn on_renewed(&mut self, cx: &Context, due: &Due, has_classes: bool) {
+    pub fn on_renewed(&mut self, cx: &Context, due: &Due, regions: &Regions, has_classes: bool) {
         let (now, shard) = (cx.now.instant, due.shard);
         if !has_classes && self.by_shard[&shard].members.is_empty() {
             let ended = self.by_shard.remove(&shard).expect("it was due");
@@ -150,7 +151,7 @@ impl Inflows {
             return;
         }
         self.update(shard, |inflow| {
-            (inflow.renew_at, inflow.renewed_at) = (next_renewal(cx, shard), now);
+            (inflow.renew_at, inflow.renewed_at) = (next_renewal(cx, regions, shard), now);
             (inflow.is_known, inflow.is_urgent) = (true, false);
             if due.is_urgent {
                 inflow.told_at = now;
@@ -164,20 +165,30 @@ impl Inflows {
         });
     }
 
+    /// Returns how many members there are.
+    pub fn validate(&self) -> usize {
+        let timers = self.by_shard.iter().map(|(&shard, inflow)| (inflow.wake_at(), shard));
+        assert_eq!(self.timers, timers.collect());
+        self.by_shard.values().map(|inflow| inflow.members.len()).sum()
+    }
+
     pub fn wake_at(&self) -> Option<Instant> {
         self.timers.first().map(|&(at, _)| at)
     }
 }
 
-fn phase(cx: &Context, shard: ShardId) -> u32 {
-    cx.map.shard(shard).anchor.0 % PHASES
+/// The shard's place in a period. The shards of one phase have one distributor, and so one packet.
+fn phase_of(period: Duration, cx: &Context, regions: &Regions, shard: ShardId) -> Duration {
+    let distributors = regions.holding_sites(&cx.map, cx.site()).len().max(1);
+    let phases = cx.map.shards.len().div_ceil(SHARDS_PER_PHASE).next_multiple_of(distributors);
+    period * (u32::from(cx.map.shard_site(shard).0) % phases as u32) / phases as u32
 }
 
 /// It goes by the time of day, so that a region's renewals with one leader share a packet. A wrong
 /// clock only costs that packet.
-fn next_renewal(cx: &Context, shard: ShardId) -> Instant {
+fn next_renewal(cx: &Context, regions: &Regions, shard: ShardId) -> Instant {
     let period_ms = RENEW_EVERY.as_millis() as u64;
-    let offset_ms = period_ms * u64::from(phase(cx, shard)) / u64::from(PHASES);
+    let offset_ms = phase_of(RENEW_EVERY, cx, regions, shard).as_millis() as u64;
     let wait =
         Duration::from_millis(period_ms - (cx.now.wall.0 % period_ms + offset_ms) % period_ms);
     // A clock that runs a little fast wakes just before the moment, which must not count twice.

@@ -261,6 +261,13 @@ impl Snapshots {
         timers.into_iter().flatten().min()
     }
 
+    /// # Panics
+    ///
+    /// If its parts disagree.
+    pub fn validate(&self) {
+        self.subscriptions.validate();
+    }
+
     pub fn census(&self) -> Census {
         let (whole_copies, bytes) = self.subscriptions.census();
         Census { whole_copies, bytes, subscribers: self.publisher.holders() }

@@ -27,9 +27,6 @@ const BEAT: Duration = Duration::from_millis(700);
 /// For a holder that asks for objects by name, since it may pass its proofs on.
 const QUICK_BEAT: Duration = Duration::from_millis(350);
 
-/// Pages up to this size go with a batch that is sent anyway. The rest are paced.
-const INLINE_PAGE_BYTES: usize = 4 << 10;
-
 pub struct Outflow {
     holder: NodeId,
     site: SiteId,
@@ -219,7 +216,8 @@ impl Outflow {
         sources: &mut Sources,
         is_urgent: bool,
     ) -> Batch {
-        let mut draft = self.draft(cx, shards, sources, INLINE_PAGE_BYTES, is_urgent);
+        let mut draft =
+            self.draft(cx, shards, sources, cx.pacer.limits.small_copy_bytes(), is_urgent);
         let (mut digest, mut taps) = (Digest::default(), std::mem::take(&mut self.taps));
         taps.retain(|object, tap| {
             let stays = self.add_news(cx, shards, sources, &mut draft, object, tap);
@@ -301,8 +299,7 @@ impl Outflow {
         is_urgent: bool,
     ) -> Draft {
         let proof = self.echo.proof(own_proof(cx, shards, sources.shard));
-        let spare_bytes = page_bytes.min(cx.pacer.limits.page_bytes);
-        Draft { entries: Vec::new(), proof, spare_bytes, is_urgent }
+        Draft { entries: Vec::new(), proof, spare_bytes: page_bytes, is_urgent }
     }
 
     /// Adds whatever the holder has yet to hear of the object. Returns whether the tap stays.
@@ -341,7 +338,7 @@ impl Outflow {
                 // A distributor may be outside the confinement, so it must not keep these rows.
                 draft.is_urgent |= !head.confined_to.is_empty();
                 let is_paced = !tap.is_wanted();
-                tap.cursor.advance(&source.history, head, draft.proof, |start| {
+                tap.cursor.advance(cx.pacer.limits, &source.history, head, draft.proof, |start| {
                     let limit = if is_paced { self.credit_bytes } else { usize::MAX };
                     let page = may_page.then(|| {
                         let rows = shards.storage().committed(shard, &Space::from(object));

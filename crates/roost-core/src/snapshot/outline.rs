@@ -14,10 +14,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::copier::Page;
 use crate::storage::MemoryStore;
 
-/// A copy up to this size is simply sent again.
-pub const SMALL_COPY_BYTES: usize = 4 << 10;
-
-const MIN_CHUNK_BYTES: usize = 512;
+/// A chunk that lies across two pages is sent, so a page must have many.
+const CHUNKS_PER_PAGE: usize = 64;
 const MAX_CHUNKS: usize = 4096;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,8 +41,8 @@ fn with_row(hash: u64, key: &[u8], value: &[u8]) -> u64 {
 }
 
 /// Chunks that cover every key, in order. `bytes` is the size of the rows.
-pub fn of(rows: &MemoryStore, bytes: usize) -> VecDeque<Chunk> {
-    let chunk_bytes = (bytes / MAX_CHUNKS).max(MIN_CHUNK_BYTES);
+pub fn of(rows: &MemoryStore, bytes: usize, page_bytes: usize) -> VecDeque<Chunk> {
+    let chunk_bytes = (bytes / MAX_CHUNKS).max(page_bytes / CHUNKS_PER_PAGE).max(1);
     let starting = |start| Chunk { start, end: None, hash: 0 };
     let (mut chunks, mut open, mut open_bytes) = (VecDeque::new(), starting(Bytes::new()), 0);
     for (key, value) in &rows.0 {
@@ -84,4 +82,46 @@ pub fn thin(
     let differs = |(key, _): &&(Bytes, Bytes)| !kept.iter().any(|chunk| chunk.contains(key));
     let rows = page.rows.iter().filter(differs).cloned().collect();
     (Arc::new(Page { rows, next: page.next.clone(), ..*page }), kept)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PAGE_BYTES: usize = 32 << 10;
+
+    fn seats(sold: impl Fn(u32) -> bool) -> MemoryStore {
+        let row = |seat: u32| {
+            let value = if sold(seat) { "sold" } else { "free" };
+            (Bytes::copy_from_slice(&seat.to_be_bytes()), Bytes::from(value))
+        };
+        MemoryStore((0..20_000).map(row).collect())
+    }
+
+    /// The rows that pages of `new` carry to a copy of `old`.
+    fn rows_sent(old: &MemoryStore, new: &MemoryStore) -> Vec<(Bytes, Bytes)> {
+        let (mut outline, mut sent) = (of(old, 8 * old.0.len(), PAGE_BYTES), Vec::new());
+        let mut next = Some(Bytes::new());
+        while let Some(start) = next {
+            let (page, _) =
+                thin(Arc::new(Page::read(new, &start, PAGE_BYTES)), &start, &mut outline);
+            sent.extend(page.rows.iter().cloned());
+            next = page.next.clone();
+        }
+        sent
+    }
+
+    #[test]
+    fn every_changed_row_is_sent_and_few_others() {
+        let sent = rows_sent(&seats(|_| false), &seats(|seat| seat % 4000 == 7));
+        assert_eq!(sent.iter().filter(|(_, value)| value == "sold").count(), 5);
+        assert!(sent.len() < 2000, "{} of 20,000 rows", sent.len());
+    }
+
+    #[test]
+    fn a_chunk_that_lost_a_row_is_not_kept() {
+        let (old, mut new) = (seats(|_| false), seats(|_| false));
+        new.0.remove(&3_u32.to_be_bytes()[..]);
+        assert_eq!(rows_sent(&old, &new)[0].0, 0_u32.to_be_bytes()[..]);
+    }
 }

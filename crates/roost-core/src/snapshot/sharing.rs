@@ -17,29 +17,12 @@ const INTEREST: Duration = Duration::from_secs(60);
 /// Each renewal lists them.
 const MAX_CLASSES: usize = 64;
 
-/// Which objects a region is sent unasked.
-#[derive(Clone, Copy, PartialEq, Eq)]
-#[expect(dead_code, reason = "the alternatives are here to be measured")]
-pub enum Policy {
-    /// None. A holder asks by name for those that its region reads often enough.
-    PooledDemand,
-    /// The shared objects of the classes that it reads.
-    SharedByClass,
-    /// Every shared object, once it reads any.
-    EverythingShared,
-}
-
-pub const POLICY: Policy = Policy::SharedByClass;
-
 /// Of a tenant and one of its classes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ClassHash(u32);
 
 impl ClassHash {
     pub fn of(object: &ObjectKey) -> Self {
-        if POLICY == Policy::EverythingShared {
-            return Self(0);
-        }
         let key = object.as_bytes();
         Self(xxh3_64(&key[..key.len() - object.id().len()]) as u32)
     }
@@ -54,9 +37,6 @@ pub struct Interest {
 impl Interest {
     /// Returns whether the class is a new one.
     pub fn note(&mut self, now: Instant, class: ClassHash) -> bool {
-        if POLICY == Policy::PooledDemand {
-            return false;
-        }
         let fits = self.read_at.len() < MAX_CLASSES || self.read_at.contains_key(&class);
         fits && self.read_at.insert(class, now).is_none()
     }

@@ -8,7 +8,6 @@ use super::demand::{Demand, SHARED_BYTES, push_interval};
 use super::feed::{Feed, Offer};
 use super::freshness::unless_paused;
 use super::letter::{Item, News, Update, may_hold};
-use super::outline::SMALL_COPY_BYTES;
 use crate::cluster::Slot;
 use crate::context::Context;
 use crate::ids::{ObjectKey, ShardId, SiteId, Version};
@@ -160,11 +159,13 @@ impl Subscription {
     }
 
     /// What to tell whoever feeds it.
-    pub fn item(&mut self, room_bytes: usize) -> Item {
+    pub fn item(&mut self, cx: &Context, room_bytes: usize) -> Item {
         self.asked_bytes = self.ask(room_bytes);
         let owes_outline = std::mem::take(&mut self.owes_outline);
-        let position =
-            self.copy.as_ref().map(|it| it.position(owes_outline && it.bytes > SMALL_COPY_BYTES));
+        let position = self.copy.as_ref().map(|copy| {
+            let outline = owes_outline.then(|| copy.outline(cx.pacer.limits.page_bytes));
+            copy.position(outline.unwrap_or_default())
+        });
         Item {
             object: self.object.clone(),
             budget_bytes: self.asked_bytes,
@@ -201,7 +202,9 @@ impl Subscription {
                 self.is_lost && !was_lost
             }
             News::Elsewhere(location) => {
-                (self.location, self.owes_outline) = (Some(location), true);
+                let is_large = |it: &LocalCopy| it.bytes > cx.pacer.limits.small_copy_bytes();
+                self.location = Some(location);
+                self.owes_outline = self.copy.as_ref().is_some_and(is_large);
                 self.hops = self.hops.saturating_add(1);
                 self.hops <= MAX_HOPS
             }

@@ -14,7 +14,7 @@ use super::letter::{
     Batch, Digest, Entry, News, Proof, Renewal, Seal, SnapshotLetter, Stamp, StreamLetter,
     Subscribe, may_hold,
 };
-use super::sharing::{ClassHash, Interest, POLICY, Policy};
+use super::sharing::{ClassHash, Interest};
 use super::subscription::Subscription;
 use super::watches::Watches;
 use crate::cluster::Regions;
@@ -27,11 +27,6 @@ use crate::request::Location;
 use crate::route::Router;
 use crate::shard::Shards;
 use crate::time::{Instant, pop_due};
-
-/// For all copies together.
-const MAX_HELD_BYTES: usize = 256 << 20;
-/// Beyond this a node takes no more shared objects, and keeps the rest for those in demand.
-const ROOM_FOR_SHARED_BYTES: usize = 192 << 20;
 
 #[derive(Default)]
 pub struct Subscriptions {
@@ -86,10 +81,10 @@ impl Subscriptions {
     }
 
     /// Counts a read that came to this node as its region's holder.
-    pub fn on_regional_read(&mut self, cx: &Context, object: &ObjectKey) {
+    pub fn on_regional_read(&mut self, cx: &Context, regions: &Regions, object: &ObjectKey) {
         let is_new = self.interest.note(cx.now.instant, ClassHash::of(object));
-        if is_new || (POLICY != Policy::PooledDemand && !self.inflows.covers_the_map(cx)) {
-            self.inflows.widen(cx);
+        if is_new || !self.inflows.covers_the_map(cx) {
+            self.inflows.widen(cx, regions);
         }
     }
 
@@ -206,8 +201,9 @@ impl Subscriptions {
     ) -> T {
         let subscription = self.by_object.get_mut(object).expect("only a subscription is changed");
         let others_bytes = self.held_bytes - subscription.held_bytes();
+        let room_bytes = cx.pacer.limits.snapshot_bytes.saturating_sub(others_bytes);
         let served = subscription.served();
-        let result = change(cx, subscription, MAX_HELD_BYTES.saturating_sub(others_bytes));
+        let result = change(cx, subscription, room_bytes);
         if subscription.served() != served {
             watches.recheck(&subscription.watchers);
             if !subscription.feed.is_empty() {
@@ -291,14 +287,14 @@ impl Subscriptions {
     fn renew(&mut self, cx: &mut Context, ways: &mut Ways, object: &ObjectKey) {
         let Some(subscription) = self.by_object.get(object) else { return };
         let (now, shard) = (cx.now.instant, subscription.shard(cx));
-        let room_bytes = self.room_beside(subscription);
+        let room_bytes = self.room_beside(cx, subscription);
         let holder = choose_holder(cx, ways, subscription);
         self.attach(now, object, holder.is_none().then_some(shard));
         let subscription = self.by_object.get_mut(object).expect("it was just attached");
         match holder {
             Some(_) if subscription.is_refusing() => {}
             Some(holder) => {
-                let (item, location) = (subscription.item(room_bytes), subscription.location);
+                let (item, location) = (subscription.item(cx, room_bytes), subscription.location);
                 let request = Subscribe { from: cx.me, stamp: Stamp::now(cx), item, location };
                 let letter = SnapshotLetter::Subscribe(Box::new(request));
                 cx.post(Address::Node(holder), Letter::Snapshot(letter));
@@ -326,7 +322,7 @@ impl Subscriptions {
                 if !subscription.is_named && (is_overdue || !is_urgent) {
                     subscription.review(cx, room_bytes);
                 }
-                let item = subscription.is_needed().then(|| subscription.item(room_bytes));
+                let item = subscription.is_needed().then(|| subscription.item(cx, room_bytes));
                 items.extend(
                     item.filter(|it| is_inventory || it.is_lost || it.budget_bytes.is_some()),
                 );
@@ -340,14 +336,15 @@ impl Subscriptions {
         let is_fit = |&node: &NodeId| node == cx.me || ways.router.is_responsive(cx, node);
         let distributor = distributors.into_iter().find(is_fit).filter(|_| !is_overdue);
         let (holder, classes) = (cx.me, self.interest.classes(cx.now.instant));
-        self.inflows.on_renewed(cx, due, !classes.is_empty());
+        self.inflows.on_renewed(cx, due, ways.regions, !classes.is_empty());
         let renewal = Renewal {
             shard,
             holder,
             distributor: distributor.unwrap_or(holder),
             stamp: Stamp::now(cx),
             classes,
-            has_room: self.held_bytes < ROOM_FOR_SHARED_BYTES,
+            // The last quarter is kept for objects that are asked for by name, and for growth.
+            has_room: self.held_bytes < cx.pacer.limits.snapshot_bytes / 4 * 3,
             items,
             is_inventory,
             is_urgent,
@@ -355,14 +352,28 @@ impl Subscriptions {
         ways.bundles.send(cx, renewal.distributor, StreamLetter::Renewal(renewal));
     }
 
-    fn room_beside(&self, subscription: &Subscription) -> usize {
-        MAX_HELD_BYTES.saturating_sub(self.held_bytes - subscription.held_bytes())
+    fn room_beside(&self, cx: &Context, subscription: &Subscription) -> usize {
+        cx.pacer.limits.snapshot_bytes.saturating_sub(self.held_bytes - subscription.held_bytes())
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
         let review = self.reviews.first().map(|&(at, _)| at);
         let urgent = self.urgent.first().map(|_| Instant::default());
         [review, urgent, self.inflows.wake_at(), self.pages.wake_at()].into_iter().flatten().min()
+    }
+
+    pub fn validate(&self) {
+        let held_bytes: usize = self.by_object.values().map(Subscription::held_bytes).sum();
+        assert_eq!(self.held_bytes, held_bytes);
+        let named = self.by_object.values().filter(|it| it.is_named).count();
+        assert_eq!(self.reviews.len(), named, "each named subscription has one review");
+        for (object, subscription) in &self.by_object {
+            let inflow = subscription.stream.map(|shard| self.inflows.get(shard));
+            let is_listed = inflow.map(|it| it.is_some_and(|it| it.members.contains(object)));
+            assert!(is_listed.unwrap_or(subscription.is_named), "nothing reviews {object:?}");
+        }
+        let streamed = self.by_object.values().filter(|it| it.stream.is_some()).count();
+        assert_eq!(self.inflows.validate(), streamed, "each member has a subscription");
     }
 
     /// How many whole copies there are, and the bytes of all copies.

@@ -25,7 +25,7 @@ mod pacing;
 mod paths;
 mod placement;
 mod raw;
-mod relays;
+mod regions;
 mod removed_rows;
 mod reservations;
 mod routing;

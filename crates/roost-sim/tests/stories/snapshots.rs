@@ -10,7 +10,7 @@ use roost_sim::{
 };
 
 use crate::raw::confine_to_nyc;
-use crate::relays::holder;
+use crate::regions::holder;
 use crate::{cluster_with_register, holds, put};
 
 pub fn census(sim: &Sim, node: NodeId) -> Census {

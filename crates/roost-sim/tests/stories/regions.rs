@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use roost_core::background::Limits;
 use roost_core::cluster::Regions;
 use roost_core::ids::NodeId;
 use roost_core::request::Operation;
@@ -246,6 +247,21 @@ fn a_lost_node_costs_its_region_only_the_objects_that_it_held() {
         registers.into_iter().partition(|register| holder(&sim, london[0], register) == lost);
     assert_region_holds(&mut sim, &london, &kept, 2);
     gone.iter().for_each(|it| assert_eq!(read(&mut sim, london[0], it, Call::Get).0, holds(2)));
+    sim.finish();
+}
+
+#[test]
+fn a_region_with_too_little_memory_holds_what_fits_and_reads_the_rest_from_their_owners() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5]), 1);
+    let (london, snapshot_bytes) = (metro(&sim, "lon"), 8 << 10);
+    sim.set_copy_limits(Limits { snapshot_bytes, ..Limits::default() });
+    show_interest(&mut sim, &london);
+    let registers = shared_registers(&mut sim, "price", 100);
+    for (register, &reader) in registers.iter().zip(london.iter().cycle()) {
+        assert!(london.iter().all(|&node| census(&sim, node).bytes <= snapshot_bytes));
+        assert_eq!(read(&mut sim, reader, register, Call::Get).0, holds(1));
+    }
+    assert!(copies(&sim, &london) >= 15);
     sim.finish();
 }
 
