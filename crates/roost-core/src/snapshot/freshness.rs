@@ -22,8 +22,10 @@ pub const FRESH_FOR: Duration = Duration::from_millis(1750);
 /// Of a follower's proof, and of a subscription to one object.
 const RENEW_EVERY: Duration = Duration::from_millis(400);
 
-/// How many moments of each period a node renews at.
+/// A node's beats fall in this many phases, this far apart. They are the same for every period, so
+/// a beat shares its packets with one that is twice as quick.
 const PHASES: u64 = 5;
+const PHASE: Duration = Duration::from_millis(140);
 
 impl Stamp {
     pub(super) fn now(cx: &Context) -> Self {
@@ -82,12 +84,12 @@ pub fn next_renewal(cx: &Context, shard: ShardId, is_urgent: bool) -> Instant {
     next_beat(cx, period, cx.map.shard(shard).anchor.0.into())
 }
 
-/// The next of this node's beats with that period. They fall in a few phases, and `peer` picks one,
-/// so that the work for one peer shares a packet and the work for all does not come at once.
+/// The next of this node's beats with that period. `peer` picks the phase, so that the
+/// work for one peer shares a packet and the work for all does not come at once.
 pub fn next_beat(cx: &Context, period: Duration, peer: u64) -> Instant {
     let beat = period.as_nanos() as u64;
     // Nodes that started together must not all act together.
-    let phase = (start(cx) % beat + peer % PHASES * beat / PHASES) % beat;
+    let phase = (start(cx) % beat + peer % PHASES * PHASE.as_nanos() as u64) % beat;
     Instant(((cx.now.instant.0 + phase) / beat + 1) * beat - phase)
 }
 
