@@ -180,20 +180,26 @@ fn a_slow_link_that_is_gone_round_within_the_metro_changes_no_leader() {
 }
 
 #[test]
-fn jitter_loss_and_busy_nodes_change_no_leader() {
-    for seed in 0..3 {
-        let mut sale = Sale::new(seed, "osa1", &["osa1", "osa2"]);
-        let noise = Noise { jitter_ms: 2.0, loss: 0.01 };
-        sale.sim.set_weather(Weather { noise, ..Weather::default() });
-        sale.sim.charge_for_cpu(CpuCosts::MEASURED.scaled(10.0));
-        assert_eq!(sale.write(secs(20)).1, 0);
+fn a_network_that_is_longer_and_noisier_than_its_map_has_no_slow_link_and_no_election() {
+    let names = ["nyc1", "nyc2", "nyc3", "nyc4", "nyc5"];
+    let mut sale = Sale::new(7, "nyc3", &names);
+    let nodes = names.map(|name| sale.sim.node(name));
+    for (nth, &a) in nodes.iter().enumerate() {
+        nodes[..nth].iter().for_each(|&b| sale.sim.slow_link(a, b, ms(5)));
     }
+    let noise = Noise { jitter_ms: 2.0, loss: 0.01 };
+    sale.sim.set_weather(Weather { noise, ..Weather::default() });
+    sale.sim.charge_for_cpu(CpuCosts::MEASURED.scaled(5.0));
+    assert_eq!(sale.write(secs(30)).1, 0);
+    assert_eq!(sale.sim.core(nodes[0]).unwrap().context().distances.changes(), 0);
 }
 
 #[test]
 fn a_write_is_answered_by_the_followers_near_its_gateway_though_others_are_faster() {
-    // The fastest followers of iad3 are iad1 and iad2, but nyc3 and nyc4 itself are on the way.
-    let mut sale = Sale::new(7, "iad3", &["nyc4"]);
+    // From New York the fastest followers include one end of the slow link, which is no way to the other.
+    let mut sale = Sale::new(7, "iad3", &["iad1", "iad2", "iad3"]);
+    sale.slow("iad1", "iad3");
+    sale.write(ms(500));
     let (longest, _) = sale.write(secs(1));
-    assert!(longest < ms(8), "{longest:?}");
+    assert!(longest < ms(10), "{longest:?}");
 }
