@@ -28,6 +28,7 @@ Entries describe their own day. The present is in [docs/](../docs).
 | **Routing** | |
 | [finding-leaders](finding-leaders.md) | Objects and leaders are found without a flood |
 | [slow-links](slow-links.md) | A hedge first, then a detour, round a slow link, and what the slowest requests wait for |
+| [refuges](refuges.md) | A shard is led from the next metro while a slow link splits its own; and what no leader mends |
 | [paths](paths.md) | One notion of distance, and races that choose each link's next hop |
 | [funnels](funnels.md) | Far requests are gathered beside their owner, not in their own region. Since [deleted](threads.md) |
 | [introductions](introductions.md) | An object is introduced to the sites near it, so that their first request need not ask |

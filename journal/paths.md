@@ -78,7 +78,7 @@ At `6e9caf0`, 5,000 requests/s for 24 s, three seeds, the same four causes in % 
 
 So the aim of 0.15% in all is missed wherever slow links are aimed at a small metro. Those that I traced are steady, not onsets. When an owner's two nearest
 links are slow, the best way round can itself take 10 ms or more: from iad3 to iad2 on `rough-30.json` it is 10.2. No path mends that,
-only another owner. `Context::measured_rtt` tells placement what a link takes now.
+only [another leader](refuges.md).
 
 On the smooth `world-30.json` at 10,000 requests/s, with only the link exchanged, two seeds gave a p99 of 6.29 and 6.75 ms against 6.32 and 6.73,
 at 12.22 and 12.09 packets a write against 12.30 and 12.16.

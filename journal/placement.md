@@ -115,8 +115,23 @@ object when two followers are late. Near writes that missed avoidably on `rough-
 | Fleeing, and staying away for 7 s | 3.83 · 2.65 · 1.25 | 2.68 · 1.63 · 1.37 | 0.60 · 0.60 · 0.12 |
 
 From its refuge the object cannot see the slow links, so it came back within 100 ms. Kept away, it missed as often by
-distance. At a real peak a busy sale is also far too large to copy for a fault of seconds. Handing over the shard's lead
-would copy nothing, and is untried.
+distance. At a real peak a busy sale is also far too large to copy for a fault of seconds. [Handing over the shard's lead](refuges.md)
+copies nothing, and does pay.
+
+## Load
+
+Centring [filled the centre's node](threads.md#why-triple-got-worse). In the simulated `site-peak-thrice`, one node of five owned 44% of the requests that went to sales' owners.
+The simulator's measured costs could not show the harm: they charge a request to its gateway and next to nothing to its owner, and gave the same p99 with and without the fix.
+So `stories/full_nodes.rs` makes writes dear, with forty registers that five sites use evenly.
+
+| p99 of writes | Without load in the cost | With it |
+|---|---|---|
+| They start spread out, and the centre could take half of them | 99 ms | Under 25 ms |
+| They start on one node, which can take two thirds | 465 ms | Under 25 ms |
+
+The measure is how long an input waits for the thread: its busy share times the length of a round. At first any difference in it could move an object, and
+the forty went on moving, 23 times in 20 s. Now it takes twice a neighbour's wait to expel one, and the same run had 5 moves, and then one in the next 40 s.
+It has not been timed on real processes at 25,000 requests/s a node.
 
 ## What it misses
 

@@ -82,7 +82,6 @@ On this machine neither the release nor any arrangement kept up with 100,000 wri
 ## Why triple got worse
 
 Late in the work, 25,000 requests/s a node went from a p99 of about 25 ms to seconds. Two changes had met. One had deleted the driver's
-rule for a crowded node; with it back (`9778d8f`) one run on a busy machine gave 98 ms. The other is [placement](placement.md), which now takes
-sales to their metro's centre and knows nothing of load. In that run two nodes of five used 1.7 and 1.8 cores, and the others 1.0 to 1.1.
-We read that as the centre's driver being full, but did not run with centring off. Placement needs the target's load in its cost, and
-a full node needs to shed to its neighbours. Neither is built.
+rule for a crowded node; with it back (`9778d8f`) one run on a busy machine gave 98 ms. The other is [placement](placement.md), which took
+sales to their metro's centre and knew nothing of load. In that run two nodes of five used 1.7 and 1.8 cores, and the others 1.0 to 1.1.
+We read that as the centre's driver being full, but did not run with centring off. [Load is now part of placement's cost](placement.md#load).
