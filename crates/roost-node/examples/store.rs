@@ -1,7 +1,7 @@
 //! Times the store on the rows of many small objects, and the log's syncs beside its checkpoints.
 //! Then it adds a large object and deletes it.
 //!
-//! `cargo run --release -p roost-node --example store -- OBJECTS`
+//! `cargo run --release -p roost-node --example store -- OBJECTS [ROWS_OF_THE_LARGE_OBJECT]`
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -15,14 +15,13 @@ use bytes::Bytes;
 use fastrand::Rng;
 use roost_core::storage::Span;
 use roost_node::disk::{Effort, Store};
-use roost_sdk::runtime::Direction;
+use roost_sdk::runtime::{Direction, Rows};
 use rustix::time::{ClockId, clock_gettime};
 
 const CHECKPOINTS: usize = 24;
 const WRITES_PER_CHECKPOINT: usize = 30_000;
-const READS: u32 = 100_000;
+const READS: u32 = 5_000;
 const ITEMS: u8 = 4;
-const LARGE_OBJECT_ROWS: u32 = 10_000_000;
 
 type Changes = BTreeMap<Bytes, Option<Bytes>>;
 
@@ -31,7 +30,7 @@ fn main() -> Result<()> {
     let folder = tempfile::tempdir()?;
     let log = File::create(folder.path().join("log"))?;
     let mut store = Store::open(&folder.path().join("store"), |error| panic!("{error}"))?;
-    let mut write = |changes: Changes| {
+    let write = |store: &mut Store, changes: Changes| {
         store.write([], changes)?;
         while store.tidy(Effort::Usual)?.is_some() {}
         anyhow::Ok(())
@@ -41,12 +40,13 @@ fn main() -> Result<()> {
     for first in (0..objects).step_by(WRITES_PER_CHECKPOINT) {
         let born = first..objects.min(first + WRITES_PER_CHECKPOINT as u32);
         write(
+            &mut store,
             born.flat_map(|object| (0..ITEMS).flat_map(move |item| turn(object, item))).collect(),
         )?;
     }
     let turns = |random: &mut Rng| turn(skewed(random, objects), random.u8(..ITEMS));
-    let batch = |_| (0..WRITES_PER_CHECKPOINT).flat_map(|_| turns(&mut random)).collect();
-    let batches: Vec<Changes> = (0..CHECKPOINTS).map(batch).collect();
+    let batch = |random: &mut Rng| (0..WRITES_PER_CHECKPOINT).flat_map(|_| turns(random)).collect();
+    let batches: Vec<Changes> = (0..CHECKPOINTS).map(|_| batch(&mut random)).collect();
     let rows = batches.iter().flatten();
     let changed: usize =
         rows.map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len)).sum();
@@ -57,7 +57,7 @@ fn main() -> Result<()> {
     })?;
     let busy = time_syncs(&log, || {
         let (cpu, written) = (thread_cpu(), bytes_written()?);
-        batches.into_iter().try_for_each(write)?;
+        batches.into_iter().try_for_each(|changes| write(&mut store, changes))?;
         let cpu = (thread_cpu() - cpu) / (CHECKPOINTS * WRITES_PER_CHECKPOINT) as u32;
         let amplification = (bytes_written()? - written) as f64 / changed as f64;
         println!("checkpoints: {cpu:.1?} of CPU a write, write amplification {amplification:.1}");
@@ -65,29 +65,40 @@ fn main() -> Result<()> {
     })?;
     println!("log syncs, p50 p99 max: {calm:.1?} in calm, {busy:.1?} during checkpoints");
 
-    let view = store.view();
-    let mut time = |name: &str, read: &dyn Fn(u32) -> bool| {
-        let start = Instant::now();
-        assert!((0..READS).all(|_| read(skewed(&mut random, objects))), "a wrong {name}");
-        println!("{name}: {:.1?}", start.elapsed() / READS);
-    };
-    time("get", &|object| view.get(&key(object, "h")).is_some());
-    time("get of an absent row", &|object| view.get(&key(object, "k")).is_none());
-    time("scan of an object", &|object| {
+    // What a read costs depends on how many runs there are, which changes with each checkpoint.
+    let mut spent = [Duration::ZERO; 3];
+    for _ in 0..CHECKPOINTS {
+        write(&mut store, batch(&mut random))?;
+        let times = time_reads(&*store.view(), || skewed(&mut random, objects));
+        spent.iter_mut().zip(times).for_each(|(sum, time)| *sum += time / CHECKPOINTS as u32);
+    }
+    println!("a get, a get of an absent row, a scan of an object: {spent:.2?}");
+    let Some(rows) = std::env::args().nth(2) else { return Ok(()) };
+    delete_large_object(&mut store, &log, rows.parse()?)
+}
+
+/// The CPU time of each kind.
+fn time_reads(view: &dyn Rows, mut pick: impl FnMut() -> u32) -> [Duration; 3] {
+    let get = |object| view.get(&key(object, "h")).is_some();
+    let get_absent = |object| view.get(&key(object, "k")).is_none();
+    let scan = |object| {
         let (start, end) = (key(object, "d"), key(object, "e"));
         let range = (Bound::Included(&start[..]), Bound::Excluded(&end[..]));
         view.scan(range, Direction::Ascending, 100).len() == usize::from(ITEMS)
-    });
-    drop(view);
-    delete_large_object(&mut store, &log)
+    };
+    [&get as &dyn Fn(u32) -> bool, &get_absent, &scan].map(|read| {
+        let start = thread_cpu();
+        assert!((0..READS).all(|_| read(pick())), "a wrong read");
+        (thread_cpu() - start) / READS
+    })
 }
 
-fn delete_large_object(store: &mut Store, log: &File) -> Result<()> {
+fn delete_large_object(store: &mut Store, log: &File, rows: u32) -> Result<()> {
     let prefix = key(u32::MAX, "d");
     let row = |n: u32| ([&prefix, &n.to_be_bytes()[..]].concat().into(), Some(vec![1; 60].into()));
     let written = bytes_written()?;
-    for first in (0..LARGE_OBJECT_ROWS).step_by(200_000) {
-        store.write([], (first..first + 200_000).map(row))?;
+    for first in (0..rows).step_by(200_000) {
+        store.write([], (first..rows.min(first + 200_000)).map(row))?;
         while store.tidy(Effort::Usual)?.is_some() {}
     }
     println!("a large object: {} MiB written", (bytes_written()? - written) >> 20);

@@ -1,6 +1,7 @@
 //! A layer that can take any number of edits, each at a cost that hardly grows with its size.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -22,7 +23,7 @@ const REMOVED_MIDWAY: usize = 64;
 /// Each may hide a stored row with dozens of the store's marks after it.
 const REMOVED_PER_STRIDE: usize = 256;
 
-/// A cleared prefix with more rows than this is split off whole.
+/// So few rows are removed faster than the map is split.
 const ROWS_CLEARED_SINGLY: usize = 256;
 
 type Rows = BTreeMap<Compact, (Option<Compact>, LogIndex)>;
@@ -56,22 +57,29 @@ impl Tree {
         }
     }
 
+    /// Costs as much as the fewest of the rows before the prefix, under it and after it.
     fn clear_rows(&mut self, prefix: &Bytes) {
         let span = Span::of_prefix(prefix);
-        if self.rows.range::<[u8], _>(span.bounds()).nth(ROWS_CLEARED_SINGLY).is_none() {
-            return remove_prefix(&mut self.rows, prefix);
+        let rows = |start, end| self.rows.range::<[u8], _>((start, end));
+        let before = rows(Unbounded, Excluded(&span.start[..]));
+        let after = span.end.iter().flat_map(|end| rows(Included(&end[..]), Unbounded));
+        let under = self.rows.range::<[u8], _>(span.bounds());
+        let (mut sides, mut under) = (before.zip(after), under.skip(ROWS_CLEARED_SINGLY));
+        loop {
+            if under.next().is_none() {
+                return remove_prefix(&mut self.rows, prefix);
+            } else if sides.next().is_none() {
+                break;
+            }
         }
+        drop(sides);
         let mut cleared = self.rows.split_off(&span.start[..]);
         let mut rest = span.end.map(|end| cleared.split_off(&end[..])).unwrap_or_default();
         self.garbage.push(Arc::new(cleared));
         if rest.len() > self.rows.len() {
             std::mem::swap(&mut rest, &mut self.rows);
         }
-        // Appending builds the map anew, at about a tenth of the cost of an insert for each row.
-        match 10 * rest.len() < self.rows.len() {
-            true => self.rows.extend(rest),
-            false => self.rows.append(&mut rest),
-        }
+        self.rows.extend(rest);
     }
 
     /// Forgets the edits that are now beneath this layer too.

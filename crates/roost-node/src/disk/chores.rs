@@ -60,9 +60,9 @@ impl Chores {
         });
         (self.on_event)(DiskEvent::Checkpointed(self.store.view()));
         self.trimmer.on_checkpointed(checkpoint.covers());
-        let soon = Instant::now() + SWEEP_AFTER;
-        self.sweep_at.get_or_insert(soon);
-        self.trim_at.get_or_insert(soon);
+        self.sweep_at.get_or_insert(Instant::now() + SWEEP_AFTER);
+        // A trim goes by the load since the one before it, so it takes two to see that it has ended.
+        self.trim_at.get_or_insert_with(Instant::now);
     }
 
     /// Returns false if there was nothing to do.

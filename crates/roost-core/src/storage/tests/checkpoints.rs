@@ -71,7 +71,7 @@ fn a_checkpoint_names_a_cleared_range_once_and_none_of_its_rows() {
 
 #[test]
 fn clearing_many_recent_rows_keeps_those_on_both_sides() {
-    for (before, after) in [(0, 0), (1, 900), (900, 1), (900, 900)] {
+    for (before, after) in [(0, 0), (1, 900), (900, 1), (900, 900), (3000, 3000)] {
         let mut rig = Rig::new();
         for (prefix, count) in [("a", before), ("d", 2000), ("e", after)] {
             rig.install(rows_under(prefix, count));
