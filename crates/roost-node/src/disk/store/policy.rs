@@ -17,8 +17,9 @@ const SMALL_TABLE_BYTES: u64 = TABLE_BYTES / 4;
 /// and cleaning then writes at most four bytes for each that it frees.
 const WASTEFUL_SHARE: f64 = 0.2;
 
-/// Less than this in the whole store is not worth any work.
-const NEGLIGIBLE_BYTES: u64 = TABLE_BYTES / 4;
+/// Less than this in the whole store is not worth a sweep. A busy node overwrites about so much
+/// between checkpoints, which the next merge drops anyway.
+const NEGLIGIBLE_BYTES: u64 = TABLE_BYTES;
 
 /// Less than this is left for the next merge or sweep, which may find more in the same tables.
 const TOLERATED_BYTES: u64 = 8 * TABLE_BYTES;
@@ -69,9 +70,10 @@ pub(super) fn next_step(runs: &mut [Run], room: Room, is_sweep: bool) -> Option<
     if room.retired > room.free {
         return None;
     }
-    let tolerated = match is_sweep || room.is_tight() {
-        true => NEGLIGIBLE_BYTES,
-        false => TOLERATED_BYTES.max(room.listed / 3),
+    let tolerated = match (room.is_tight(), is_sweep) {
+        (true, _) => 0,
+        (false, true) => NEGLIGIBLE_BYTES,
+        (false, false) => TOLERATED_BYTES.max(room.listed / 3),
     };
     let clean = |runs: &[Run]| (room.dead > tolerated).then(|| clean(runs, room)).flatten();
     match room.is_tight() && runs.len() <= MAX_RUNS {
