@@ -90,21 +90,22 @@ impl Lapses {
     }
 
     /// Decides whether it limps. What this node's peers have `commonly` lost is this node's own
-    /// fault, or everybody's, and a change of leader would not help.
+    /// fault, or everybody's, and a change of leader would not help. The more that is,
+    /// the more they differ by chance, so the limits grow with it.
     pub fn judge(&mut self, commonly: Duration) {
-        self.lost = self.lost.min(commonly + MOST_REMEMBERED);
+        self.lost = self.lost.min(commonly + MOST_REMEMBERED.max(commonly * 3));
         let may_relapse = !self.limps && self.reviewed_at < self.on_probation_until;
         let limit = match (self.limps, may_relapse) {
-            (true, _) => WELL_BELOW,
-            (false, true) => RELAPSES_ABOVE,
-            (false, false) => LIMPS_ABOVE,
+            (true, _) => WELL_BELOW.max(commonly),
+            (false, true) => RELAPSES_ABOVE.max(commonly * 2),
+            (false, false) => LIMPS_ABOVE.max(commonly * 2),
         };
-        self.limps = self.lost > commonly + limit.max(commonly);
+        self.limps = self.lost > commonly + limit;
         if self.limps {
             self.on_probation_until = self.reviewed_at + RELAPSE_WITHIN;
         }
         if self.limps && may_relapse {
-            self.lost = commonly + MOST_REMEMBERED;
+            self.lost = self.lost.max(commonly + MOST_REMEMBERED);
         }
     }
 
