@@ -25,6 +25,8 @@ pub enum Bug {
     ForgottenKeys,
     /// A copy answers snapshot reads however old its proof is.
     UncheckedFreshness,
+    /// A holder takes a stream's proof for its copies, though it has missed a batch.
+    UncheckedDigest,
     /// A shard acts on a letter from after a cut without making the cut.
     UnheededEpoch,
     /// An export leaves out the messages that are in a channel.

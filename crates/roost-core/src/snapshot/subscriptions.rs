@@ -17,6 +17,7 @@ use super::letter::{
 use super::sharing::{ClassHash, Interest};
 use super::subscription::Subscription;
 use super::watches::Watches;
+use crate::bugs::Bug;
 use crate::cluster::Regions;
 use crate::collections::Map;
 use crate::context::Context;
@@ -157,7 +158,7 @@ impl Subscriptions {
                 own.add(proof.stamp, object, version);
             }
         }
-        if own != digest {
+        if own != digest && !Bug::UncheckedDigest.is_planted() {
             return false;
         }
         let until = proof.until(cx);

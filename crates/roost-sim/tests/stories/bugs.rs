@@ -186,6 +186,30 @@ fn a_snapshot_of_any_age() {
     });
 }
 
+/// The push of a far write is lost between two beats, whose proofs arrive.
+#[test]
+fn a_proof_for_a_copy_that_missed_a_batch() {
+    catches(Bug::UncheckedDigest, "Fresh broken", |sim, register, owner| {
+        let nodes: Vec<_> = sim.nodes().collect();
+        let (reader, read) = (sim.node("lon1"), Ask::new(register, Call::Get).snapshot());
+        sim.ask(reader, read.clone());
+        sim.run_for(secs(1));
+        put(sim, owner, register, 2);
+        sim.run_for(secs(2));
+        let (is_written, write) =
+            (Cue::Write.comes(sim), Ask::new(register, Call::Put { value: 3 }));
+        sim.begin(reader, write);
+        assert!(sim.run_until(secs(1), is_written));
+        sim.cut_one_way(&nodes[..5], &nodes[5..]);
+        sim.run_for(ms(50));
+        sim.mend_links();
+        for _ in 0..5 {
+            sim.run_for(secs(1));
+            sim.ask(reader, read.clone());
+        }
+    });
+}
+
 #[test]
 fn a_report_before_the_sync() {
     catches(Bug::ReportBeforeSync, "Durable broken", |sim, register, owner| {

@@ -47,7 +47,7 @@ fn a_watch_keeps_up_with_an_object_that_moves_while_it_is_written() {
 }
 
 #[test]
-fn watches_in_every_region_keep_up_while_a_move_changes_their_relays_and_hub() {
+fn watches_in_every_region_keep_up_through_moves_between_regions() {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5; 4]), 1);
     let register = Object::new(Class::Register, "price@nyc1");
     let mut owner = sim.node("nyc1");
@@ -95,20 +95,20 @@ fn a_watch_from_outside_an_objects_sites_works_without_a_copy() {
     sim.finish();
 }
 
-/// A relay that turns to another hub may still be feeding that very node.
+/// A node that turns to another holder may still be feeding that very node.
 #[test]
 fn nodes_that_feed_each_other_do_not_bounce_news_of_an_unborn_object() {
     let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
     let register = Object::new(Class::Register, "price@nyc4");
-    let [next_hub, hub, direct, owner, relay] =
+    let [passer_by, lost, first, owner, last] =
         ["nyc1", "nyc2", "nyc3", "nyc4", "nyc5"].map(|site| sim.node(site));
-    let lasting = [direct, owner, relay, hub].map(|gateway| {
+    let lasting = [first, owner, last, lost].map(|gateway| {
         sim.run_for(ms(100));
         sim.watch(gateway, &register, Call::Get)
     });
     sim.run_for(secs(1));
-    sim.crash(hub);
-    let passing = sim.watch(next_hub, &register, Call::Get);
+    sim.crash(lost);
+    let passing = sim.watch(passer_by, &register, Call::Get);
     sim.run_for(ms(100));
     sim.unwatch(passing);
 
