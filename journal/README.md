@@ -22,6 +22,7 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [torn-sectors](torn-sectors.md) | No write touches the only copy of a synced record, and a full disk keeps its data |
 | [layered-rows](layered-rows.md) | Only changes live in memory |
 | [store](store.md) | A merge tree, measured against a B-tree |
+| [giving-space-back](giving-space-back.md) | The store lists parts of tables, measured against RocksDB |
 | [copier](copier.md) | A copy streams the log beside its rows, resumes under any leader, and slows writers before it gives up |
 | [stand-ins](stand-ins.md) | A sibling with only the log restores a near quorum, and why a write still survives two more losses |
 | [clean-stops](clean-stops.md) | Members that stayed up vouch for one that stopped cleanly: the argument, and a model that needs each rule |

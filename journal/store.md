@@ -1,5 +1,7 @@
 # The store is a merge tree, not a B-tree
 
+The tree's own merging and the list of gaps have since been [replaced](giving-space-back.md).
+
 **Problem.** A checkpoint writes a row or two of each of thousands of small objects, scattered over
 the key space, and shares its disk with a log whose syncs are on the path of every write.
 
