@@ -52,7 +52,7 @@ pub use self::pins::PINS;
 use self::pins::Pins;
 use self::schedule::Schedule;
 pub use self::span::Span;
-pub(crate) use self::span::{end_of, join, successor};
+pub(crate) use self::span::{ShortKey, end_of, join, successor};
 use self::staging::Staging;
 pub use self::store::StoreView;
 pub use self::tracker::Tracker;

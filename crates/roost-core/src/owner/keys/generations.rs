@@ -9,7 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::owner::layout::{KEY, KEY_GENERATION, row};
+use crate::owner::layout::{KEY, KEY_GENERATION};
+use crate::storage::{ShortKey, join};
 use crate::time::Timestamp;
 
 /// A new key is looked for in each. Only wrong clocks, or leaders that keep changing, come to this.
@@ -24,9 +25,14 @@ impl GenerationId {
 
     /// With an empty name, the prefix of all its rows.
     pub fn row(self, name: &[u8]) -> Bytes {
+        Bytes::copy_from_slice(&self.row_to_read(name))
+    }
+
+    /// Takes no allocation.
+    pub fn row_to_read(self, name: &[u8]) -> ShortKey {
         match self {
-            Self::LEGACY => row(&[KEY, name]),
-            Self(id) => row(&[KEY_GENERATION, &[id], name]),
+            Self::LEGACY => join(&[KEY, name]),
+            Self(id) => join(&[KEY_GENERATION, &[id], name]),
         }
     }
 

@@ -30,6 +30,9 @@ const MIN_LIFETIME: Duration = Duration::from_secs(15 * 60);
 /// Covers the difference between two owners' clocks.
 const MARGIN: Duration = Duration::from_secs(60);
 
+/// Room for a caller and a UUID.
+const USUAL_NAME_BYTES: usize = 96;
+
 const LEGACY_KEYS_PER_STEP: usize = 32;
 
 /// In a generation it has no expiry of its own. A legacy key has one, and so has an exported one.
@@ -51,9 +54,9 @@ impl<Expiry> KeyRecord<Expiry> {
 
 /// Where a write's answer is kept.
 pub(super) struct KeyRow {
-    name: Bytes,
+    name: Vec<u8>,
     /// The name that release 0.1.0 gave it, if the key came in quotes.
-    quoted_name: Option<Bytes>,
+    quoted_name: Option<Vec<u8>>,
     sequence: u64,
     /// The row of the session's write before this one, once it has been looked for.
     earlier: Option<Bytes>,
@@ -63,7 +66,11 @@ impl KeyRow {
     /// A key belongs to its caller, so nobody can guess their way to another's answer.
     pub fn of(request: &Request) -> Option<Self> {
         let key = request.key.as_ref()?;
-        let name_of = |text: &str| codec::encode(&(&request.caller, text));
+        let name_of = |text: &str| {
+            let mut name = Vec::with_capacity(USUAL_NAME_BYTES);
+            codec::encode_into(&(&request.caller, text), &mut name);
+            name
+        };
         let text = key.name();
         let quoted_name = (text != key.text).then(|| name_of(&key.text));
         Some(Self { name: name_of(&text), quoted_name, sequence: key.sequence, earlier: None })
@@ -136,7 +143,7 @@ impl Owner<'_> {
     fn find_key(&self, object: &Object, name: &[u8]) -> Option<(GenerationId, Bytes)> {
         let generations = &object.header.keys;
         let rows = (!generations.is_empty()).then(|| self.log.space(&object.space))?;
-        generations.ids().find_map(|id| Some((id, rows.get(&id.row(name))?)))
+        generations.ids().find_map(|id| Some((id, rows.get(&id.row_to_read(name))?)))
     }
 
     pub fn record_key(
