@@ -61,6 +61,11 @@ member. The code forgets all the same, since the ledger is replaced.
 
 The simulator plants three of these as bugs, and each then loses a committed entry in a story. About one random seed in 25 stops nodes beside a dead site, and brings back disks that had stopped cleanly before.
 
+## Measured
+
+Ten real processes. One site is killed, and two members of its region get SIGTERM and start again. With `e6eafbd` their object had not answered
+after 30 s. Now it answers 0.94 to 1.02 s after the start, in three runs, of which 0.9 s is the old promise. The stop took 0.35 s, where it took 0.05.
+
 ## What went wrong
 
 The first stop brings a [stand-in](stand-ins.md). A second member that stopped during that change had no witnesses, and the shard waited for the dead

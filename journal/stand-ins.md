@@ -68,10 +68,19 @@ of sites against steps 2 and 3. About one random seed in 25 loses a site and a m
 `scripts/drills stand-in` runs twelve real processes: four sites around New York and two in London, with two nodes each. One client appends to a
 log while its owner's site and the next site's member are killed. A write takes about 5 ms with a near quorum, and 80 ms without. The machine's load average was 60 or more.
 
-| Seconds until writes are near again, to the next half | `e6eafbd` | With stand-ins |
+| Seconds until writes are near again, to the next half | `e6eafbd` | With stand-ins | And with short promises (`1e2ee1b`) |
+|---|---|---|---|
+| A log of 1 MiB | 14.0 | 1.5 | 1.0 · 1.0 · 1.0 |
+| A log of 400 MiB | 26.5 | 1.5 | 1.0 |
+
+`roost bench site-loss --rate 1000 --orphans 500 --slow-links 0` ran once on each, in two metros of four sites with two nodes each. The load average was over 100, so
+even a calm second's p99 was 7 to 23 ms, and this shows nothing about the 10 ms target. At 3,000 requests/s that noise hid the difference in the p99.
+
+| Near writes' p99 in each second, ms | `e6eafbd` | `1e2ee1b` |
 |---|---|---|
-| A log of 1 MiB | 14.0 | 1.5 |
-| A log of 400 MiB | 26.5 | 1.5 |
+| The neighbours' objects | 73 to 96 for 14 s | 79 for 1 s, then 10 to 18 |
+| Objects beside the lost machine | 74 or more for 14 s | 109 or more for 2 s, then 8 to 15 |
+| The lost site's objects | 72 or more for 17 s | 90 or more for 2 s, then 9 to 20, but for two seconds at 85 and 91 |
 
 ## What went wrong
 
