@@ -3,7 +3,7 @@
 //! Most of what a batch costs does not depend on what it holds: a packet to each peer, a write to
 //! each client, a sync, and the wake-ups around those. Left alone, a node makes batches as fast as
 //! it can and fills its thread at a third of the load that it could serve. So packets are rationed,
-//! and a node that has overspent rests before it takes in anything more. Nothing is dropped.
+//! and a busy node rests for those of each batch before it takes in more. Nothing is dropped.
 //!
 //! Packets are the measure because they are what other nodes and the network pay for. Reads that a
 //! node answers by itself send none, so a client that makes them one after another is never slowed.
@@ -16,18 +16,23 @@ use crate::ids::NodeId;
 use crate::io::Output;
 use crate::time::Instant;
 
-/// The time that each packet takes to earn, so a node sends 6,250 a second, unless to many peers.
+/// The time that each packet takes up, so a node sends 6,250 a second, unless to many peers.
 const SPACING: Duration = Duration::from_micros(160);
 /// From the start of one batch to that of the next. A write passes through four or five.
 const LONGEST: Duration = Duration::from_micros(640);
-/// What a quiet node saves up, so that a burst is not slowed.
-const SAVINGS: Duration = Duration::from_millis(10);
+/// A node is busy while its packets are closer than this on average. On any other, a rest would
+/// merge few.
+const BUSY_SPACING: Duration = Duration::from_micros(500);
+/// How far ahead of that pace a node must get, so that a burst is not slowed.
+const BURST: Duration = Duration::from_millis(20);
 
 /// Kept by a driver, real or simulated.
 #[derive(Default)]
 pub struct Cadence {
-    /// When all packets so far will have been earned. At most [`LONGEST`] after the last batch began.
-    earned_at: Instant,
+    /// When a node that is not busy could have sent all packets so far. At most two bursts ahead.
+    sent_by: Instant,
+    /// At most [`LONGEST`] after the last batch began.
+    rests_until: Instant,
 }
 
 impl Cadence {
@@ -38,12 +43,14 @@ impl Cadence {
 
     /// The next batch should not begin before this, whatever arrives or falls due.
     pub fn rests_until(&self) -> Instant {
-        self.earned_at
+        self.rests_until
     }
 
     fn spend(&mut self, began: Instant, packets: u32) {
-        let earned_at = self.earned_at.max(began - SAVINGS) + SPACING * packets;
-        self.earned_at = earned_at.min(began + LONGEST);
+        self.sent_by = (self.sent_by.max(began) + BUSY_SPACING * packets).min(began + 2 * BURST);
+        if self.sent_by > began + BURST {
+            self.rests_until = began + (SPACING * packets).min(LONGEST);
+        }
     }
 }
 
@@ -87,8 +94,8 @@ mod tests {
 
     #[test]
     fn a_light_load_a_burst_and_local_reads_never_wait() {
-        assert_eq!(Node::new().run(1000, 2, 500), 500);
-        assert_eq!(Node::new().run(12, 4, 10), 10);
+        assert_eq!(Node::new().run(1000, 2, 1000), 1000);
+        assert_eq!(Node::new().run(10, 4, 10), 10);
         assert_eq!(Node::new().run(1000, 0, 10), 10);
     }
 

@@ -10,9 +10,9 @@ use roost_core::time::Instant;
 use rustix::thread::gettid;
 
 use super::affinity::Affinity;
-use super::scaling::{Load, Scaling};
+use super::scaling::{self, Load, Scaling};
 use super::usage::Usage;
-use crate::handle::Shared;
+use crate::Handle;
 use crate::workers::MAX_WORKERS;
 
 /// A driver that has run fewer rounds than this is reviewed less often, so that idling stays cheap.
@@ -42,7 +42,7 @@ impl Cores {
     }
 
     /// Called on the driver's thread, as often as it likes. Returns any new measure of its load.
-    pub fn review(&mut self, now: Instant, node: &Shared) -> Option<placement::Load> {
+    pub fn review(&mut self, now: Instant, node: &Handle) -> Option<placement::Load> {
         let span = now - self.reviewed;
         if span < if self.rounds < FEW_ROUNDS { REVIEW_AT_LEAST_EVERY } else { REVIEW_EVERY } {
             return None;
@@ -54,7 +54,8 @@ impl Cores {
         Some(placement::Load { busy: driver as f32, round, calls_per_second: rate as f32 })
     }
 
-    fn adjust(&mut self, span: Duration, node: &Shared) -> Result<Load> {
+    fn adjust(&mut self, span: Duration, node: &Handle) -> Result<Load> {
+        let (long_round, node) = (scaling::long_round(&node.map(), node.me()), node.shared());
         let rounds = std::mem::take(&mut self.rounds).max(1);
         let calls = self.calls - std::mem::replace(&mut self.calls_reviewed, self.calls);
         let driver = self.driver.advance(gettid(), span)?;
@@ -66,6 +67,7 @@ impl Cores {
             rate: calls as f64 / span.as_secs_f64(),
             driver: driver.ran,
             round: ran / rounds,
+            long_round,
             workers: workers.in_use(),
             work: work.sum::<Result<_>>()?,
         };

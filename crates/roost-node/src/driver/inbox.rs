@@ -18,6 +18,8 @@ pub enum Event {
     Turn(FinishedTurn),
     Accepted(Box<Connection>),
     Dialled(NodeId, anyhow::Result<Box<Connection>>),
+    /// The links' thread has inputs.
+    Received,
     /// The faults in force have changed.
     Faults,
     CountLinks(oneshot::Sender<usize>),

@@ -1,13 +1,14 @@
 //! The event loop: feeds the core in batches and acts on what it decides.
 //!
 //! The driver is the runtime's main future, which tokio polls ahead of its tasks and again after
-//! every few of them. Links belong to the driver and clients to tasks, here or on a worker, so no
-//! number of clients can keep a heartbeat waiting.
+//! every few of them. Links belong to the driver or to a thread of their own, and clients to tasks,
+//! here or on a worker. So no number of clients can keep a heartbeat waiting.
 
 mod affinity;
 mod cores;
 mod in_cluster;
 mod inbox;
+mod link_thread;
 mod rest;
 mod scaling;
 mod threads;
@@ -20,6 +21,7 @@ use std::time::Duration;
 use cores::Cores;
 use foldhash::HashMap;
 pub use inbox::{Event, Inbox};
+use link_thread::{Command, LinkThread};
 use rest::Rest;
 use roost_core::Node;
 use roost_core::cadence::Cadence;
@@ -33,7 +35,6 @@ pub use turns::Turns;
 
 use crate::clock::{self, Alarm};
 use crate::disk::Disks;
-use crate::link::Links;
 use crate::{Handle, tenant};
 
 /// While turns wait, they get as long as the rest of the round took, within these bounds. With a
@@ -45,7 +46,7 @@ const MAX_TURNS: Duration = Duration::from_millis(20);
 
 pub struct Driver {
     node: Handle,
-    links: Links,
+    links: LinkThread,
     disks: Disks,
     alarm: Alarm,
     cores: Cores,
@@ -72,7 +73,7 @@ enum Pause {
 impl Driver {
     pub fn new(node: Handle, disks: Disks) -> anyhow::Result<Self> {
         Ok(Self {
-            links: Links::new(node.clone()),
+            links: LinkThread::new(node.clone()),
             node,
             disks,
             alarm: Alarm::new()?,
@@ -107,8 +108,8 @@ impl Driver {
             }
             self.end_round(&mut core, began);
         }
+        self.fit_threads();
         let (links_due, now) = (self.links.transmit(), clock::instant());
-        self.inputs.extend(self.cores.review(now, self.node.shared()).map(Input::Load));
         if now < self.cadence.rests_until() {
             self.rest = Rest::Due { until: self.cadence.rests_until(), since: now };
             cx.waker().wake_by_ref();
@@ -119,6 +120,16 @@ impl Driver {
             self.alarm.wake_by(cx, self.core_due.min(links_due));
         }
         Poll::Pending
+    }
+
+    fn fit_threads(&mut self) {
+        let Some(load) = self.cores.review(clock::instant(), &self.node) else { return };
+        self.inputs.push(Input::Load(load));
+        if !self.node.shared().workers.leave_links_a_core() {
+            self.links.take_back(&mut self.inputs);
+        } else if let Err(why) = self.links.hand_over() {
+            tracing::debug!(%why, "cannot start a thread for the links");
+        }
     }
 
     /// Returns whether the core has work. Often only a link has.
@@ -152,11 +163,12 @@ impl Driver {
                 core.handle(now, Input::Request(ClientId(self.next_client), request));
             }
             Event::Turn(turn) => core.finish_turn(now, turn),
-            Event::Accepted(connection) => self.links.on_connected(*connection),
-            Event::Dialled(peer, outcome) => self.links.on_dialled(peer, outcome),
-            Event::Faults => self.links.on_faults(),
-            Event::CountLinks(asker) => drop(asker.send(self.links.count_open())),
-            Event::Wake | Event::Stop => {}
+            Event::Accepted(connection) => self.links.command(Command::Accepted(connection)),
+            Event::Dialled(peer, outcome) => self.links.command(Command::Dialled(peer, outcome)),
+            Event::Faults => self.links.command(Command::Faults),
+            Event::CountLinks(asker) => self.links.command(Command::Count(asker)),
+            Event::Wake => self.links.on_charter(),
+            Event::Received | Event::Stop => {}
         }
     }
 
@@ -170,7 +182,9 @@ impl Driver {
         clock::follow(core.context().now);
         for output in self.outputs.drain(..) {
             match output {
-                Output::Send(peer, message) => self.links.send(now.instant, peer, &message),
+                Output::Send(peer, message) => {
+                    self.links.command(Command::Send(now.instant, peer, message))
+                }
                 Output::Disk(task) => self.disks.submit(task),
                 Output::Respond(client, response) => {
                     // The client may have gone.

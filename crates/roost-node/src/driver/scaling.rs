@@ -6,9 +6,15 @@
 
 use std::time::Duration;
 
-/// A write waits for about six rounds on its way, so these put it near 10 ms. With shorter ones a
-/// worker costs a third of what each core serves, and saves little time.
-const LONG_ROUND: Duration = Duration::from_micros(1500);
+use roost_core::cluster::ClusterMap;
+use roost_core::ids::NodeId;
+
+/// What a near write may spend on the network and on the rounds that it waits for.
+const WRITE_WITHIN: Duration = Duration::from_millis(9);
+const ROUNDS_PER_WRITE: u32 = 6;
+/// Shorter rounds are set by the [cadence](roost_core::cadence). More threads would then cost a
+/// quarter of what each core serves, and save no time.
+const SHORTEST_LONG_ROUND: Duration = Duration::from_micros(750);
 /// Shares of a thread's time.
 const FULL: f64 = 0.85;
 const EASY: f64 = 0.6;
@@ -27,9 +33,20 @@ pub struct Load {
     pub driver: f64,
     /// How long it ran for each round, with the clients' tasks that are on its thread.
     pub round: Duration,
+    /// By [`long_round`].
+    pub long_round: Duration,
     pub workers: usize,
     /// The sum of their shares of the time.
     pub work: f64,
+}
+
+/// The length of round at which near writes come late. The farther off its neighbours are, the less
+/// time a node has for itself: a write crosses to one of them and back about twice.
+pub fn long_round(map: &ClusterMap, me: NodeId) -> Duration {
+    let site = map.node(me).site;
+    let commit = map.site(site).nearest.get(1).map(|&second| map.rtt(site, second));
+    let left = WRITE_WITHIN.saturating_sub(2 * commit.unwrap_or_default());
+    (left / ROUNDS_PER_WRITE).max(SHORTEST_LONG_ROUND)
 }
 
 #[derive(Default)]
@@ -55,9 +72,9 @@ impl Scaling {
         wished
     }
 
-    fn wished_for(&self, Load { rate, driver, round, workers, work }: Load) -> usize {
+    fn wished_for(&self, Load { rate, driver, round, long_round, workers, work }: Load) -> usize {
         match workers {
-            0 => usize::from(driver >= FULL && round >= LONG_ROUND),
+            0 => usize::from(driver >= FULL && round >= long_round),
             _ if work >= FULL * workers as f64 => workers + 1,
             1 if driver + work < FULL || rate < EBBED * self.too_much => 0,
             2.. if work < EASY * (workers - 1) as f64 => workers - 1,
@@ -70,7 +87,15 @@ impl Scaling {
 mod tests {
     use super::*;
 
-    const RUSH: Load = Load { rate: 5e4, driver: 1.0, round: LONG_ROUND, workers: 0, work: 2.2 };
+    const LONG_ROUND: Duration = Duration::from_millis(1);
+    const RUSH: Load = Load {
+        rate: 5e4,
+        driver: 1.0,
+        round: LONG_ROUND,
+        long_round: LONG_ROUND,
+        workers: 0,
+        work: 2.2,
+    };
     const CALM: Load = Load { rate: 100.0, driver: 0.1, work: 0.1, ..RUSH };
 
     #[derive(Default)]

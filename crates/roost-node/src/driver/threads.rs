@@ -36,7 +36,9 @@ pub fn drive(runtime: Runtime, driver: Driver) -> io::Result<()> {
     let engine = Arc::new(Engine { runtime, node, driver: Mutex::new(Some(driver)) });
     loop {
         let driven = Arc::clone(&engine);
-        thread::Builder::new().name("driver".into()).spawn(move || driven.run_or_exit())?;
+        thread::Builder::new()
+            .name("driver".into())
+            .spawn(move || exit_on_panic(|| driven.run()))?;
         if !engine.node.shared().turns.wait_for_hang(&engine.node) {
             break;
         }
@@ -47,15 +49,15 @@ pub fn drive(runtime: Runtime, driver: Driver) -> io::Result<()> {
     Ok(())
 }
 
-impl Engine {
-    /// A core that has panicked may be in any state, so it must not answer or vote again.
-    fn run_or_exit(&self) {
-        if catch_unwind(AssertUnwindSafe(|| self.run())).is_err() {
-            crate::log_queue::flush();
-            process::exit(PANICKED);
-        }
-    }
+/// A core or its links may be in any state after a panic, so the node must not answer or vote again.
+pub fn exit_on_panic<T>(work: impl FnOnce() -> T) -> T {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| {
+        crate::log_queue::flush();
+        process::exit(PANICKED)
+    })
+}
 
+impl Engine {
     fn run(&self) {
         rest::sleep_precisely();
         let mut backlog = None;

@@ -17,6 +17,7 @@ use tokio_rustls::TlsStream;
 use super::frame::{Decoder, Frame};
 use super::handshake::Hello;
 use crate::clock;
+use crate::workers::Socket;
 
 const PEER_CLOSES_WITHIN: Duration = Duration::from_secs(5);
 
@@ -27,7 +28,7 @@ pub struct Connection {
     /// Its edition follows the news that we have sent since.
     pub hello: Hello,
     pub same_machine: bool,
-    socket: TcpStream,
+    socket: Socket,
     tls: rustls::Connection,
     decoder: Decoder,
     /// When we ended our half.
@@ -60,7 +61,7 @@ impl Connection {
             opened: clock::instant(),
             hello,
             same_machine: socket.local_addr()?.ip() == socket.peer_addr()?.ip(),
-            socket,
+            socket: Socket::new(socket),
             tls,
             decoder: Decoder::default(),
             closed: None,
@@ -126,7 +127,7 @@ impl Connection {
     pub fn flush(&mut self, cx: &mut Context<'_>) -> io::Result<u64> {
         let mut writes = 0;
         while self.tls.wants_write() {
-            match self.tls.write_tls(&mut Socket(&mut self.socket, cx)) {
+            match self.tls.write_tls(&mut Writer(&mut self.socket, cx)) {
                 Ok(_) => writes += 1,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error),
@@ -157,9 +158,9 @@ impl Connection {
 }
 
 /// The socket as the blocking writer that rustls expects.
-struct Socket<'a, 'b>(&'a mut TcpStream, &'a mut Context<'b>);
+struct Writer<'a, 'b>(&'a mut Socket, &'a mut Context<'b>);
 
-impl Write for Socket<'_, '_> {
+impl Write for Writer<'_, '_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.write_vectored(&[IoSlice::new(bytes)])
     }

@@ -68,6 +68,11 @@ impl Workers {
         self.in_use.load(Acquire)
     }
 
+    /// Whether the driver has given its clients up, and the machine has a core for the links too.
+    pub fn leave_links_a_core(&self) -> bool {
+        self.in_use() > 0 && self.threads.len() > 1
+    }
+
     /// Of those in use.
     pub fn threads(&self) -> impl Iterator<Item = Pid> {
         (0..self.in_use()).map(|worker| self.started(worker).thread)

@@ -1,4 +1,4 @@
-//! A client's socket, which follows its connection from thread to thread.
+//! A socket that follows its connection from thread to thread.
 //!
 //! Left with the runtime that accepted it, every packet would wake that thread first.
 
@@ -8,29 +8,33 @@ use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-
-use super::WORKER;
+use tokio::runtime;
 
 pub struct Socket {
     /// `None` if it was lost in a move, which ends its connection.
     stream: Option<TcpStream>,
-    /// Whose runtime watches it.
-    worker: Option<usize>,
+    /// The one that watches it.
+    runtime: runtime::Id,
 }
 
 impl Socket {
     /// Called on the thread that accepted it.
     pub fn new(stream: TcpStream) -> Self {
-        Self { stream: Some(stream), worker: WORKER.get() }
+        Self { stream: Some(stream), runtime: runtime::Handle::current().id() }
+    }
+
+    pub fn poll_read_ready(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.here()?.poll_read_ready(cx)
     }
 
     /// A move forgets who was waiting. That was the task that has moved, and it asks again.
     fn here(&mut self) -> io::Result<Pin<&mut TcpStream>> {
-        if self.worker != WORKER.get()
+        let here = runtime::Handle::current().id();
+        if self.runtime != here
             && let Some(stream) = self.stream.take()
         {
             self.stream = Some(TcpStream::from_std(stream.into_std()?)?);
-            self.worker = WORKER.get();
+            self.runtime = here;
         }
         self.stream.as_mut().map(Pin::new).ok_or_else(|| ErrorKind::NotConnected.into())
     }

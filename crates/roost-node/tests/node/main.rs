@@ -11,6 +11,7 @@ mod restarts;
 mod slow_clients;
 mod streams;
 mod tenant_code;
+mod threads;
 mod tokens;
 mod traces;
 mod watches;
