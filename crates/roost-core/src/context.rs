@@ -9,7 +9,6 @@ use roost_sdk::runtime::Classes;
 use crate::cluster::{ClusterMap, Distances};
 use crate::copier::Pacer;
 use crate::counters::Counters;
-use crate::departure::Departure;
 use crate::ids::{Incarnation, NodeId, SiteId};
 use crate::io::{Address, Letter, Output, PeerMessage};
 use crate::request::{ReplyTo, Verdict};
@@ -28,7 +27,6 @@ pub struct Context {
     pub random: fastrand::Rng,
     pub counters: Counters,
     pub pacer: Pacer,
-    pub departure: Departure,
     /// When this node's network was last found full.
     pub congested_at: Option<Instant>,
     pub distances: Distances,
@@ -56,7 +54,6 @@ impl Context {
             random: fastrand::Rng::with_seed(incarnation.0 as u64),
             counters: Counters::default(),
             pacer: Pacer::default(),
-            departure: Departure::default(),
             congested_at: None,
             distances: Distances::default(),
             outputs: Vec::new(),

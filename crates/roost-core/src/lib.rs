@@ -21,7 +21,6 @@ pub mod collections;
 mod context;
 pub mod copier;
 mod counters;
-pub mod departure;
 pub mod ids;
 pub mod io;
 mod node;

@@ -8,7 +8,6 @@ use roost_sdk::runtime::Classes;
 use crate::background::{Limits, Scheduler};
 use crate::cluster::ClusterMap;
 use crate::context::Context;
-use crate::departure::Departure;
 use crate::ids::{Incarnation, NodeId};
 use crate::io::{Address, Input, Letter, Output, PeerMessage};
 use crate::owner::Owners;
@@ -35,9 +34,9 @@ pub struct Start {
 /// 2. Run some turns, each between [`next_turn`](Self::next_turn) and
 ///    [`finish_turn`](Self::finish_turn).
 /// 3. [`flush`](Self::flush), and act on the outputs. All since the last flush is one batch: one
-///    log entry for each shard, one packet for each peer and one sync. What is for a busy link
-///    waits in the core for its [departure](crate::departure).
-/// 4. Wait for an input, or until [`wake_at`](Self::wake_at).
+///    log entry for each shard, one packet for each peer and one sync.
+/// 4. Rest for as long as the [cadence](crate::cadence) says. Then wait for an input, or until
+///    [`wake_at`](Self::wake_at).
 pub struct Node {
     cx: Context,
     shards: Shards,
@@ -141,14 +140,6 @@ impl Node {
         outputs.append(&mut self.cx.outputs);
     }
 
-    /// Gives the outputs that are ready, such as answers to reads, and leaves the batch open for
-    /// more writes and letters to join. The driver owes a [`flush`](Self::flush) before it waits.
-    pub fn flush_answers(&mut self, now: Now, outputs: &mut Vec<Output>) {
-        self.catch_up(now);
-        self.snapshots.end_batch(&mut self.cx, &mut self.shards);
-        outputs.append(&mut self.cx.outputs);
-    }
-
     fn catch_up(&mut self, now: Now) {
         self.cx.advance(now);
         self.shards.tick(&mut self.cx);
@@ -174,12 +165,6 @@ impl Node {
     /// For the simulator, which scales them down.
     pub fn set_copy_limits(&mut self, limits: Limits) {
         self.cx.pacer.limits = limits;
-    }
-
-    /// For the simulator, whose links are seldom busy: all are, and next send `at` that moment.
-    pub fn delay_departure(&mut self, at: Instant) {
-        let busy_until = self.cx.map.node_ids().map(|peer| (peer, at)).collect();
-        self.cx.departure = Departure { at, busy_until };
     }
 
     /// For the simulator, which mixes [their lengths](Shards::force_promises) at random.

@@ -10,8 +10,11 @@ use roost_core::cluster::ClusterMap;
 use roost_core::ids::NodeId;
 
 /// What a near write may spend on the network and on the rounds that it waits for.
-const WRITE_WITHIN: Duration = Duration::from_millis(9);
-const ROUNDS_PER_WRITE: u32 = 6;
+const WRITE_WITHIN: Duration = Duration::from_millis(10);
+/// At its gateway, its owner, a follower and its gateway again.
+const ROUNDS_PER_WRITE: u32 = 4;
+/// On idle nodes the slowest near writes take about this many round trips of a commit.
+const ROUND_TRIPS_PER_WRITE: u32 = 4;
 /// Shorter rounds are set by the [cadence](roost_core::cadence). More threads would then cost a
 /// quarter of what each core serves, and save no time.
 const SHORTEST_LONG_ROUND: Duration = Duration::from_micros(750);
@@ -41,11 +44,11 @@ pub struct Load {
 }
 
 /// The length of round at which near writes come late. The farther off its neighbours are, the less
-/// time a node has for itself: a write crosses to one of them and back about twice.
+/// time a node has for itself.
 pub fn long_round(map: &ClusterMap, me: NodeId) -> Duration {
     let site = map.node(me).site;
     let commit = map.site(site).nearest.get(1).map(|&second| map.rtt(site, second));
-    let left = WRITE_WITHIN.saturating_sub(2 * commit.unwrap_or_default());
+    let left = WRITE_WITHIN.saturating_sub(ROUND_TRIPS_PER_WRITE * commit.unwrap_or_default());
     (left / ROUNDS_PER_WRITE).max(SHORTEST_LONG_ROUND)
 }
 
