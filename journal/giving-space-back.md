@@ -47,6 +47,7 @@ a few large rows among many small ones. So each table knows its largest entry, a
 | Drill | e6eafbd, MiB after 60 s | Now, MiB | After, s |
 |---|---|---|---|
 | `delete`, 586 MiB three times | 999 | 0.6 | 40 |
+| The same at ed9ad05, which lets 4 MiB stay dead. The drill ends below 8 | | 7.8 | 40 |
 | `crash`, 100 MiB | 171 | 0.6 | 51 |
 | `crash`, 586 MiB, one node killed with 387 MiB left | | 0.6 | 53 |
 | `overwrite`, 100 MiB | 171 | 0.7 | 44 |
@@ -74,6 +75,7 @@ A read's cost follows the number of runs, so the example now averages over 24 ch
 
 So scans are cheaper, gets are up to 16% dearer, and a small store's own thread works harder. On the on-sale at 8,000 requests/s for
 90 s, that thread took 3.9 and 3.8 s of ten nodes' 104 and 117, against 2.3 and 1.8 of 101 and 107. The builds differed in much else.
+A profile of that thread is flat, and mostly the writing of checkpoints. Earlier checkpoints may explain it, which was not shown.
 
 Clearing 240,000 rows that are still in memory took the node's thread 70 ms, and 900,000 took 281. Splitting the map takes under 0.1 ms.
 With many recent rows on both sides of the range too, it costs as much as the fewest of the three, about 22 ms for 80,000 each.
