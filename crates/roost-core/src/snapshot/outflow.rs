@@ -36,6 +36,8 @@ pub struct Outflow {
     pub classes: Vec<ClassHash>,
     has_inventory: bool,
     has_room: bool,
+    /// As of the last renewal. The map decides which objects are this holder's.
+    map_version: u64,
     taps: BTreeMap<ObjectKey, Tap>,
     pub beat_at: Instant,
     /// The pages of shared objects that it may be sent until the next beat.
@@ -77,8 +79,10 @@ impl Tap {
 /// What a renewal calls for.
 pub struct Renewed {
     pub needs_answer: bool,
-    /// It may now take shared objects that it lacks.
-    pub takes_more: bool,
+    /// Its share of the shared objects may have changed.
+    pub needs_review: bool,
+    /// Objects that the holder knew to be shared, and this leader did not.
+    pub newly_shared: Vec<ObjectKey>,
 }
 
 /// A batch in the making.
@@ -100,6 +104,7 @@ impl Outflow {
             classes: Vec::new(),
             has_inventory: false,
             has_room: false,
+            map_version: cx.map.version,
             taps: BTreeMap::new(),
             beat_at: cx.now.instant,
             credit_bytes: 0,
@@ -120,24 +125,32 @@ impl Outflow {
             self.has_inventory = true;
             self.taps.clear();
         }
-        let takes_more = is_inventory || (self.has_inventory && self.classes != classes);
+        let has_new_map =
+            std::mem::replace(&mut self.map_version, cx.map.version) != cx.map.version;
+        let needs_review = is_inventory || has_new_map || self.classes != classes;
         if self.has_inventory {
             self.classes = classes;
         }
         let needs_answer =
             !self.has_inventory || items.iter().any(|item| item.is_lost || is_inventory);
         self.taps.values_mut().for_each(|tap| tap.asked_bytes = None);
+        let mut newly_shared = Vec::new();
         for item in items {
-            self.take_item(cx, sources.current(cx, shards, &item.object), item);
+            let source = sources.current(cx, shards, &item.object);
+            if item.is_shared && source.shared_until == Instant::default() {
+                source.share(cx.now.instant);
+                newly_shared.push(item.object.clone());
+            }
+            self.take_item(source, item);
         }
         self.taps.retain(|_, tap| {
             tap.update_budget();
             tap.is_shared || tap.asked_bytes.is_some() || tap.revision == 0
         });
-        Renewed { needs_answer, takes_more }
+        Renewed { needs_answer, needs_review, newly_shared }
     }
 
-    fn take_item(&mut self, cx: &Context, source: &mut Source, item: Item) {
+    fn take_item(&mut self, source: &mut Source, item: Item) {
         let is_new = !self.taps.contains_key(&item.object);
         let tap = self.taps.entry(item.object).or_default();
         tap.asked_bytes = item.budget_bytes;
@@ -147,9 +160,6 @@ impl Outflow {
         }
         if tap.is_refused() {
             tap.cursor.position = None;
-        }
-        if is_new && item.is_shared && source.shared_until == Instant::default() {
-            source.share(cx.now.instant);
         }
         if tap.is_wanted() {
             source.wanted_by.insert(self.holder);
@@ -165,6 +175,19 @@ impl Outflow {
                 tap.update_budget();
             }
         }
+    }
+
+    /// Gives it the shared objects that are its own to hold, and takes back any others.
+    pub fn review(
+        &mut self,
+        now: Instant,
+        sources: &Sources,
+        is_its_own: impl Fn(&ObjectKey) -> bool,
+    ) {
+        for (_, tap) in self.taps.iter_mut().filter(|(it, tap)| tap.is_shared && !is_its_own(it)) {
+            (tap.is_shared, tap.revision) = (false, 0);
+        }
+        sources.shared(now).filter(|it| is_its_own(it)).for_each(|it| self.enrol(it));
     }
 
     pub fn is_empty(&self) -> bool {

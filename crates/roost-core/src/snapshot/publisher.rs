@@ -97,10 +97,11 @@ impl Publisher {
             return;
         }
         let renewed = outflow.renew(cx, shards, sources, renewal);
-        if renewed.takes_more && holder != cx.me {
+        if renewed.needs_review {
             let site = cx.map.node(holder).site;
-            let is_its_own = |it: &&ObjectKey| regions.holder(&cx.map, site, it) == Some(holder);
-            sources.shared(cx.now.instant).filter(is_its_own).for_each(|it| outflow.enrol(it));
+            outflow.review(cx.now.instant, sources, |object| {
+                holder != cx.me && regions.holder(&cx.map, site, object) == Some(holder)
+            });
         }
         if renewed.needs_answer || outflow.beat_at <= cx.now.instant {
             outflow.begin_beat(cx);
@@ -113,6 +114,7 @@ impl Publisher {
             self.pages.enlist(&(shard, holder));
         }
         self.beat_at = earliest(self.beat_at, outflow.beat_at);
+        renewed.newly_shared.iter().for_each(|object| enrol(cx, regions, outflows, object));
     }
 
     /// Notes that a site uses the object. If another did last, the object is shared.
@@ -140,9 +142,7 @@ impl Publisher {
         let source = sources.current(cx, shards, object);
         if source.head.is_ok() {
             source.share(now);
-            for holder in regions.holders(&cx.map, object).filter(|&holder| holder != cx.me) {
-                outflows.entry(holder).and_modify(|outflow| outflow.enrol(object));
-            }
+            enrol(cx, regions, outflows, object);
         }
     }
 
@@ -333,6 +333,18 @@ impl Published {
             });
         }
         due
+    }
+}
+
+/// Adds a shared object to its holders' streams. The leader itself needs no copy.
+fn enrol(
+    cx: &Context,
+    regions: &Regions,
+    outflows: &mut BTreeMap<NodeId, Outflow>,
+    object: &ObjectKey,
+) {
+    for holder in regions.holders(&cx.map, object).filter(|&holder| holder != cx.me) {
+        outflows.entry(holder).and_modify(|outflow| outflow.enrol(object));
     }
 }
 

@@ -87,10 +87,11 @@ impl Sources {
         shared.map(|(object, _)| object)
     }
 
-    /// Forgets the objects that no stream has. With no `now`, that is all of them.
+    /// Forgets the objects that are neither shared nor in a stream, or with no `now` all of them.
     pub fn sweep(&mut self, now: Option<Instant>, shards: &mut Shards) {
         self.by_object.retain(|object, source| {
-            let used = now.filter(|&now| now - source.used_at < UNUSED_FOR);
+            let used =
+                now.filter(|&now| now < source.shared_until.max(source.used_at + UNUSED_FOR));
             match used {
                 Some(now) => source.history.trim(now),
                 None => shards.storage_mut().tracker().untrack(self.shard, &Space::from(object)),

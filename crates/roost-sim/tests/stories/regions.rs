@@ -266,6 +266,39 @@ fn a_region_with_too_little_memory_holds_what_fits_and_reads_the_rest_from_their
 }
 
 #[test]
+fn a_site_that_joins_a_region_takes_over_its_share_of_the_copies() {
+    let (mut sim, mut london, registers) = london_reads();
+    let site = sim.add_site("lon6", sim.site("lon3"));
+    let joining = sim.add_node(site);
+    sim.run_for(secs(5));
+    sim.enlist(joining);
+    sim.run_for(secs(5));
+    london.push(joining);
+    show_interest(&mut sim, &london);
+    sim.run_for(secs(2));
+    assert!(census(&sim, joining).whole_copies > 0);
+    assert_eq!(copies(&sim, &london), registers.len(), "the old holders have let go");
+    assert_region_holds(&mut sim, &london, &registers, 1);
+    sim.finish();
+}
+
+/// The new leader hears from Singapore's holder that it is shared. London's was its owner.
+#[test]
+fn a_shared_object_that_leaves_a_region_is_held_there() {
+    let (mut sim, london, registers) = london_reads();
+    let (register, singapore) = (&registers[0], metro(&sim, "sin"));
+    show_interest(&mut sim, &singapore);
+    let own_holder = holder(&sim, london[0], register);
+    for site in [sim.site_of(own_holder), sim.site("nyc1")] {
+        let order = sim.begin_move(own_holder, &register.key, site);
+        sim.wait_for(order);
+        sim.run_for(secs(4));
+    }
+    assert_eq!(copies(&sim, &london), registers.len());
+    sim.finish();
+}
+
+#[test]
 fn a_shared_object_that_is_confined_leaves_the_regions_outside() {
     let (mut sim, london, registers) = london_reads();
     confine_to_nyc(&mut sim, &registers[0].key);
