@@ -12,6 +12,7 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [once-only](once-only.md) | Stamps and one horizon make a write apply once; messages go a batch at a time |
 | [clocks](clocks.md) | Only a quorum of clocks sets the time; objects that are ahead run slow; leases on an unslewed clock |
 | [placement](placement.md) | Place by the whole cost, follow a rush at once, and sit out swings: the policies against hindsight |
+| [regional-copies](regional-copies.md) | Each region is sent the shared objects of the classes that it reads, with one proof for a shard |
 | [snapshot-feed](snapshot-feed.md) | Snapshot copies are pushed to, and a version is their only position |
 | **Replication and storage** | |
 | [consensus](consensus.md) | A Raft of our own, and what it costs beside the `raft` crate |

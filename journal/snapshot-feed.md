@@ -1,5 +1,7 @@
 # Copies follow versions, and are pushed to
 
+The relays and the hub that this describes have since given way to [regional copies](regional-copies.md).
+
 **Problem.** Any node must answer reads of a busy object in under a millisecond and at most 2 s stale,
 watchers must see a change within 250 ms beyond the path, and the owner must not pay for each site.
 

@@ -135,7 +135,7 @@ fn core(page: &mut Page, node: &Handle) {
     }
     page.gauge("roost_snapshot_copies", "Snapshot copies.", copies.whole_copies);
     page.gauge("roost_snapshot_bytes", "Memory that snapshot copies take.", copies.bytes);
-    page.gauge("roost_snapshot_subscribers", "Copies that this node feeds.", copies.subscribers);
+    page.gauge("roost_snapshot_subscribers", "Holders that this node feeds.", copies.subscribers);
     let failed = node.with_node(|core| core.owners().failed_work());
     let gauge = |cause| ConstGauge::new(failed.of(cause));
     let series = Cause::ALL.map(|cause| ([("cause", cause.to_string())], gauge(cause)));
