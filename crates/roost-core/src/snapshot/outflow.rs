@@ -208,10 +208,6 @@ impl Outflow {
         self.taps.values().any(|tap| self.may_page(tap))
     }
 
-    pub fn wants_page(&self, object: &ObjectKey) -> bool {
-        self.taps.get(object).is_some_and(|tap| self.may_page(tap))
-    }
-
     fn may_page(&self, tap: &Tap) -> bool {
         let wants_one = tap.cursor.wanted_page().is_some() || (tap.is_unopened() && self.has_room);
         wants_one && (tap.is_wanted() || self.credit_bytes > 0)
@@ -225,6 +221,18 @@ impl Outflow {
         self.beat_at = next_beat(cx, period, region.0.into());
         let bytes_per_second = cx.pacer.limits.bytes_per_second / 2 / cx.map.shards.len();
         self.credit_bytes = ((bytes_per_second as f64 * period.as_secs_f64()) as usize).max(1);
+    }
+
+    /// Brings a quick beat forward to now if it is due `within` that long, so that it saves a push
+    /// its packet. The beats after it keep their times. Returns whether it did.
+    pub fn begin_beat_early(&mut self, cx: &Context, within: Duration) -> bool {
+        let is_soon = self.beat_at > cx.now.instant && self.beat_at - cx.now.instant <= within;
+        let is_early = is_soon && self.period() == QUICK_BEAT;
+        if is_early {
+            self.begin_beat(cx);
+            self.beat_at = self.beat_at + QUICK_BEAT;
+        }
+        is_early
     }
 
     fn period(&self) -> Duration {
@@ -252,7 +260,9 @@ impl Outflow {
         });
         self.taps = taps;
         let seal = match self.has_inventory {
-            true => Seal::Proved { digest, proof: draft.proof, next_in: self.period() },
+            true => {
+                Seal::Proved { digest, proof: draft.proof, next_in: self.beat_at - cx.now.instant }
+            }
             false => Seal::SendInventory,
         };
         self.batch(sources, draft.entries, seal, draft.is_urgent)

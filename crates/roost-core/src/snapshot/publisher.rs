@@ -47,6 +47,8 @@ pub struct Publisher {
     /// Set while an object that is asked for by name has changes to push.
     push_due: bool,
     next_push_at: Instant,
+    /// From the last push until then.
+    push_wait: Duration,
     prompts: Vec<Prompt>,
     next_prompt_at: Instant,
     /// A prompt is waiting only for `next_prompt_at`.
@@ -255,10 +257,14 @@ impl Publisher {
             has_changes |= !published.changed.is_empty();
             for (holder, objects) in published.take_due(cx, shards) {
                 let outflow = published.outflows.get_mut(&holder).expect("it is due");
-                if let Some(batch) = outflow.push(cx, shards, &mut published.sources, &objects) {
+                let batch = match outflow.begin_beat_early(cx, self.push_wait) {
+                    true => Some(outflow.sealed_batch(cx, shards, &mut published.sources, true)),
+                    false => outflow.push(cx, shards, &mut published.sources, &objects),
+                };
+                if let Some(batch) = batch {
                     distributors.insert(outflow.distributor);
                     send(cx, bundles, outflow, batch);
-                    if objects.iter().any(|object| outflow.wants_page(object)) {
+                    if outflow.wants_pages() {
                         self.pages.enlist(&(shard, holder));
                     }
                 }
@@ -267,7 +273,8 @@ impl Publisher {
         }
         if has_changes {
             let wait = PUSH_WAIT_PER_REGION * distributors.len() as u32;
-            self.next_push_at = cx.now.instant + wait.clamp(PUSH_EVERY, LONGEST_PUSH_WAIT);
+            self.push_wait = wait.clamp(PUSH_EVERY, LONGEST_PUSH_WAIT);
+            self.next_push_at = cx.now.instant + self.push_wait;
         }
     }
 
