@@ -17,6 +17,8 @@ Entries describe their own day. The present is in [docs/](../docs).
 | **Replication and storage** | |
 | [consensus](consensus.md) | A Raft of our own, and what it costs beside the `raft` crate |
 | [leases-and-handover](leases-and-handover.md) | Lease lengths, the order of succession, and a handover that cannot abort |
+| [short-promises](short-promises.md) | Failover in a quarter of a second, and coming back after a cut |
+| [limping](limping.md) | Who judges a leader that limps, and by what |
 | [two-followers-first](two-followers-first.md) | Entries go to two followers first, not all four |
 | [three-hops](three-hops.md) | Followers tell the gateway of a commit: the rules, why they are safe, and what they cost |
 | [write-ahead-log](write-ahead-log.md) | The log goes by record numbers, so that files can be reused |

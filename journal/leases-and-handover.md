@@ -1,6 +1,7 @@
 # Lease lengths, succession and handover
 
 These were reasoned out and then checked in simulated time. Only the heartbeat's audience was compared.
+Busy shards have since been given [shorter promises](short-promises.md).
 
 ## Three numbers that pull apart
 
