@@ -37,6 +37,7 @@ impl Caller {
             let sent = self.run.clock.now();
             let answer = match job.mode {
                 Mode::Snapshot => object.snapshot(method, &args).await,
+                _ if job.call == Call::Delete => object.delete().await.map(deleted),
                 _ if job.call.is_read_only() => object.read(method, &args).await,
                 _ if self.fresh_keys => {
                     let key = format!("{:032x}", fastrand::u128(..));
@@ -119,12 +120,16 @@ impl Caller {
 }
 
 fn spell(job: &Job) -> (&'static str, Option<Box<RawValue>>) {
-    let method = job.call.method().expect("no workload deletes");
+    let method = job.call.method().unwrap_or_default();
     let args = match job.call {
         Call::Get | Call::Items | Call::Counts => None,
         _ => Some(padding::args(&job.call, job.value_bytes)),
     };
     (method, args.map(|args| RawValue::from_string(args).expect("arguments are JSON")))
+}
+
+fn deleted(version: u64) -> roost_client::Reply<Box<RawValue>> {
+    roost_client::Reply { result: RawValue::NULL.to_owned(), version, owner: None }
 }
 
 fn parse(job: &Job, reply: &roost_client::Reply<Box<RawValue>>) -> Result<Outcome, Error> {

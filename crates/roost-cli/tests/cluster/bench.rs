@@ -37,6 +37,18 @@ async fn the_on_sale_gives_no_wrong_answer_under_seeded_faults() {
 }
 
 #[tokio::test]
+async fn the_workloads_of_background_work_give_no_wrong_answer() {
+    let cluster = Cluster::dev().await;
+    let (lapse, delete, expiry) = tokio::join!(
+        bench(&cluster, "mass-lapse --holds 3000 --halls 2 --at 4 --seconds 5"),
+        bench(&cluster, "mass-delete --entries 500 --rate 100 --at 1 --seconds 2"),
+        bench(&cluster, "key-expiry --rate 100 --until 1 --seconds 5"),
+    );
+    assert!([&lapse, &delete, &expiry].iter().all(|report| report["passed"] == true));
+    assert_eq!(lapse["findings"]["counts that showed a lapsed hold"], 0.0);
+}
+
+#[tokio::test]
 async fn every_watcher_sees_every_change_through_a_move() {
     let cluster = Cluster::dev().await;
     let report = bench(&cluster, "watchers --watchers 40 --rate 5 --seconds 3 --move-at 1").await;
