@@ -48,9 +48,6 @@ struct Order {
     pay_within: Duration,
 }
 
-/// `None` in a callback that an earlier build recorded, which means the stored order.
-type Handed = Option<Order>;
-
 /// How far an order has got. `sold`, `failed` and `refunded` are final.
 #[data]
 #[serde(tag = "stage", rename_all = "snake_case")]
@@ -144,7 +141,7 @@ impl Checkout {
         self.order.set(&order.clone().without_card());
         self.stage.set(&Some(Stage::Reserving));
         let position = Queue::CALL.position(&order.buyer);
-        turn.ask(&order.sale, position, Self::CALL.on_place(order.handed_on()));
+        turn.ask(&order.sale, position, Self::CALL.on_place(order.clone()));
         Ok(())
     }
 
@@ -167,19 +164,17 @@ impl Checkout {
     }
 
     #[roost(internal)]
-    fn on_place(&mut self, turn: &mut Turn<Self>, order: Handed, outcome: Outcome<Option<Place>>) {
-        let order = self.receive(order);
+    fn on_place(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Option<Place>>) {
         let Ok(Some(Place { admitted: true, .. })) = outcome else {
             return self.give_up(turn, order, Reason::NotAdmitted);
         };
         let Order { reference, buyer, sale, seats, pay_within, .. } = &order;
         let lock = SeatMap::CALL.lock(reference, buyer, seats.clone(), *pay_within);
-        turn.ask(sale, lock, Self::CALL.on_locked(order.handed_on()));
+        turn.ask(sale, lock, Self::CALL.on_locked(order.clone()));
     }
 
     #[roost(internal)]
-    fn on_locked(&mut self, turn: &mut Turn<Self>, order: Handed, outcome: Outcome<()>) {
-        let order = self.receive(order);
+    fn on_locked(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<()>) {
         if outcome.is_err() {
             return self.give_up(turn, order, Reason::NotHeld);
         }
@@ -187,13 +182,13 @@ impl Checkout {
         let order = order.without_card();
         let amount_cents = SEAT_PRICE_CENTS * order.seats.len() as u64;
         let charge = Charge { reference: order.reference.clone(), card, amount_cents };
-        turn.run_then(charge, Self::CALL.on_charged(order.handed_on()));
+        turn.run_then(charge, Self::CALL.on_charged(order.clone()));
         self.enter(&order, Stage::Paying);
     }
 
     #[roost(internal)]
-    fn on_charged(&mut self, turn: &mut Turn<Self>, order: Handed, outcome: Outcome<Verdict>) {
-        let order = self.receive(order).without_card();
+    fn on_charged(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Verdict>) {
+        let order = order.without_card();
         match outcome {
             Ok(Verdict::Approved) => order.sell(turn),
             Ok(Verdict::Declined) => {
@@ -209,8 +204,8 @@ impl Checkout {
     }
 
     #[roost(internal)]
-    fn on_sold(&mut self, turn: &mut Turn<Self>, order: Handed, outcome: Outcome<()>) {
-        let order = self.receive(order).without_card();
+    fn on_sold(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<()>) {
+        let order = order.without_card();
         if outcome.is_err() {
             return match order.had_card {
                 true => self.refund(turn, &order, Reason::PaidTooLate),
@@ -227,20 +222,16 @@ impl Checkout {
     fn on_refunded(
         &mut self,
         turn: &mut Turn<Self>,
-        order: Handed,
+        order: Order,
         reason: Reason,
         outcome: Outcome<()>,
     ) {
-        let order = self.receive(order).without_card();
+        let order = order.without_card();
         match outcome {
             Ok(()) => self.enter(&order, Stage::Refunded { reason }),
             // The buyer is owed the money however long the payment server is down.
             Err(_) => self.refund(turn, &order, reason),
         }
-    }
-
-    fn receive(&self, order: Handed) -> Order {
-        order.unwrap_or_else(|| self.order.get())
     }
 
     /// Ends an order that has charged nothing here. But if it comes from a backup, the old cluster
@@ -256,7 +247,7 @@ impl Checkout {
 
     fn refund(&mut self, turn: &mut Turn<Self>, order: &Order, reason: Reason) {
         let refund = Refund { reference: order.reference.clone() };
-        turn.run_then(refund, Self::CALL.on_refunded(order.handed_on(), reason.clone()));
+        turn.run_then(refund, Self::CALL.on_refunded(order.clone(), reason.clone()));
         self.enter(order, Stage::Refunding { reason });
     }
 
@@ -274,13 +265,9 @@ impl Order {
         Self { had_card: self.had_card || self.card.is_some(), card: None, ..self }
     }
 
-    fn handed_on(&self) -> Handed {
-        Some(self.clone())
-    }
-
     fn sell(&self, turn: &mut Turn<Checkout>) {
         let sell = SeatMap::CALL.sell(&self.reference, &self.buyer, self.seats.clone());
-        turn.ask(&self.sale, sell, Checkout::CALL.on_sold(self.handed_on()));
+        turn.ask(&self.sale, sell, Checkout::CALL.on_sold(self.clone()));
     }
 
     fn unlock(&self, turn: &mut Turn<Checkout>) {

@@ -183,10 +183,16 @@ fn charge_of_a_deleted_order_does_not_pay_for_the_next_with_its_id() {
     assert_eq!((stage(&world, ORDER), chart(&world)), (Stage::Paying, "hh.".into()));
 }
 
-/// What a call changes in an order that release 0.1.0 stored, card and all.
+/// As release 0.1.0 stored it, card and all.
+const RELEASED_ORDER: &str = r#"{"reference":"ann~1/7","buyer":"ann","sale":"hall","seats":[0],
+    "cart":null,"card":"visa","pay_within":{"secs":120,"nanos":0}}"#;
+
+fn released_callback(method: &str) -> Callback {
+    Callback { method: method.into(), context: format!(r#"{{"order":{RELEASED_ORDER}}}"#).into() }
+}
+
 fn changes_to_released_order(stage: &str, call: &Call) -> Changes {
-    let order = r#"{"reference":"ann~1/7","buyer":"ann","sale":"hall","seats":[0],"cart":null,
-        "card":"visa","pay_within":{"secs":120,"nanos":0}}"#;
+    let order = RELEASED_ORDER;
     let rows = [("order\0", order.to_owned()), ("stage\0", format!(r#"{{"stage":"{stage}"}}"#))];
     let turn = Invocation {
         class: "checkout",
@@ -202,10 +208,9 @@ fn changes_to_released_order(stage: &str, call: &Call) -> Changes {
 }
 
 #[test]
-fn callback_that_an_earlier_build_recorded_acts_on_the_stored_order() {
+fn callback_that_the_release_recorded_refunds_its_card() {
     for method in ["on_charged", "on_sold"] {
-        let callback = Callback { method: method.into(), context: "{}".into() };
-        let call = callback.call(Err(&Failure::effect_failed("no answer")));
+        let call = released_callback(method).call(Err(&Failure::effect_failed("no answer")));
         let effects = changes_to_released_order("paying", &call).effects;
         assert_eq!(effects[0].args, r#"{"reference":"ann~1/7"}"#);
     }
@@ -213,7 +218,7 @@ fn callback_that_an_earlier_build_recorded_acts_on_the_stored_order() {
 
 #[test]
 fn card_that_an_earlier_build_stored_goes_as_its_order_ends_or_on_request() {
-    let sold = Callback { method: "on_sold".into(), context: "{}".into() }.call(Ok(b"null"));
+    let sold = released_callback("on_sold").call(Ok(b"null"));
     let forget = Call { method: "forget_card".into(), args: "{}".into() };
     for (stage, call) in [("paying", &sold), ("sold", &forget)] {
         let order = changes_to_released_order(stage, call).rows.remove(&b"order\0"[..]).flatten();
