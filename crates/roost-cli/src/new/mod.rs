@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 
 const MANIFEST: &str = include_str!("template/Cargo.toml.in");
 const FILES: [(&str, &str); 3] = [
-    (".gitignore", "/target/\n/.roost/\n"),
+    (".gitignore", "/target/\n/.roost/\n/roost\n"),
     ("src/main.rs", include_str!("template/main.rs")),
     ("src/counter.rs", include_str!("template/counter.rs")),
 ];
@@ -25,18 +25,15 @@ pub struct Args {
 pub fn run(Args { folder, checkout }: Args) -> Result<()> {
     let name = crate_name(&folder)?;
     let checkout = find_checkout(checkout)?;
-    // A JSON string is a valid TOML string, whatever the path holds.
-    let path_of = |member| serde_json::to_string(&checkout.join("crates").join(member));
-    let manifest = MANIFEST
-        .replace("$NAME", name)
-        .replace("$CLI", &path_of("roost-cli")?)
-        .replace("$SDK", &path_of("roost-sdk")?);
+    let manifest = MANIFEST.replace("$NAME", name);
 
     fs::create_dir(&folder).with_context(|| format!("cannot create {}", folder.display()))?;
     fs::create_dir(folder.join("src"))?;
     for (path, text) in FILES.into_iter().chain([("Cargo.toml", manifest.as_str())]) {
         fs::write(folder.join(path), text)?;
     }
+    // So that no file which is shared with colleagues holds a path of this machine.
+    std::os::unix::fs::symlink(&checkout, folder.join("roost"))?;
     // Starts from the versions that Roost was tested with.
     fs::copy(checkout.join("Cargo.lock"), folder.join("Cargo.lock"))?;
 
@@ -82,6 +79,16 @@ mod tests {
         fs::write(folder.join("src/main.rs"), "mine").unwrap();
         assert!(failure(folder.clone(), None).contains("exists"));
         assert_eq!(fs::read_to_string(folder.join("src/main.rs")).unwrap(), "mine");
+    }
+
+    #[test]
+    fn manifest_holds_no_path_of_this_machine() {
+        let parent = tempfile::tempdir().unwrap();
+        let folder = parent.path().join("shop");
+        run(Args { folder: folder.clone(), checkout: None }).unwrap();
+        let manifest = fs::read_to_string(folder.join("Cargo.toml")).unwrap();
+        assert!(!manifest.contains(find_checkout(None).unwrap().to_str().unwrap()));
+        assert!(folder.join("roost/crates/roost-sdk/Cargo.toml").is_file());
     }
 
     #[test]
