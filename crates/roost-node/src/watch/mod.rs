@@ -32,6 +32,8 @@ use crate::Handle;
 const WATCH_IDS: u64 = 1 << 63;
 /// With this many watchers one change is milliseconds of work, so clients leave the driver's thread.
 const CROWD: usize = 256;
+/// A worker is asked for ahead of need, since a thread that fills up makes updates late.
+const WATCHERS_PER_WORKER: usize = 4096;
 /// An update that found no room is asked for again after one to two times this.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(3);
 
@@ -56,6 +58,8 @@ struct State {
     feeds: HashMap<ClientId, (Arc<Feed>, usize)>,
     /// The sum of those numbers.
     watchers: usize,
+    /// Kept for them.
+    workers: usize,
     started: u64,
 }
 
@@ -111,6 +115,16 @@ impl Watches {
     }
 }
 
+impl State {
+    /// A worker goes only once half of its watchers have, since connections move with each change.
+    fn keep_workers(&mut self, node: &Handle) {
+        let needed =
+            |count: usize| if count < CROWD { 0 } else { count.div_ceil(WATCHERS_PER_WORKER) };
+        self.workers = self.workers.clamp(needed(self.watchers), needed(2 * self.watchers));
+        node.shared().workers.keep_at_least(self.workers);
+    }
+}
+
 impl Feed {
     /// Has the watchers look again afterwards.
     fn change(&self, change: impl FnOnce(&mut Status)) {
@@ -162,10 +176,9 @@ impl Watcher {
         let (feed, watchers) = state.feeds.get_mut(&id).expect("each id has a feed");
         *watchers += 1;
         state.watchers += 1;
-        if state.watchers >= CROWD {
-            node.shared().workers.keep_at_least(1);
-        }
-        Self { feed: Arc::clone(feed), seat: Seat::new(connection, state.started), stalls_told: 0 }
+        let feed = Arc::clone(feed);
+        state.keep_workers(node);
+        Self { feed, seat: Seat::new(connection, state.started), stalls_told: 0 }
     }
 
     /// The latest update, once there is one with a version above `after`, or word of a new stall.
@@ -209,8 +222,6 @@ impl Drop for Watcher {
             node.shared().watches.memory.release(status.lock().latest.take());
             node.input(Input::Unwatch(*id));
         }
-        if state.watchers < CROWD / 2 {
-            node.shared().workers.keep_at_least(0);
-        }
+        state.keep_workers(node);
     }
 }
