@@ -39,6 +39,9 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [neighbours](neighbours.md) | Nodes keep lists of the objects near them, which replaces witnesses and introductions |
 | [full-networks](full-networks.md) | A congested node spaces its packets, and sheds nothing |
 | [overload](overload.md) | Where to shed, and what one hot object can take |
+| [one-rule-for-load](one-rule-for-load.md) | One shedder and one adaptive limit; a surge of plain clients, a greedy caller, and what each cost |
+| [many-watchers](many-watchers.md) | Watchers are woken in slices, and share one copy of each update |
+| [trace-ids](trace-ids.md) | A client's id follows its request into the logs, and the alerts for latency |
 | **The node** | |
 | [links](links.md) | Links are served ahead of clients, on one connection for each pair |
 | [hung-handlers](hung-handlers.md) | A handler that hangs loses its thread, and costs no lease |

@@ -1,6 +1,7 @@
 # Overload and hot objects
 
 The target is 80% of the best useful throughput at three times the load, and normal latency 2 s after.
+The mechanisms here were since replaced by [one rule](one-rule-for-load.md).
 
 ## Refusing is not free
 
