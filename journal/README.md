@@ -10,6 +10,7 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [birth](birth.md) | The registrar runs an object's first write |
 | [reservations](reservations.md) | A first touch that writes nothing takes the id to its caller, as an empty object |
 | [once-only](once-only.md) | Stamps and one horizon make a write apply once; messages go a batch at a time |
+| [background](background.md) | One budget for background work; keys go by the generation; lapsed holds are counted first and removed later |
 | [clocks](clocks.md) | Only a quorum of clocks sets the time; objects that are ahead run slow; leases on an unslewed clock |
 | [placement](placement.md) | Place by the whole cost, follow a rush at once, and sit out swings: the policies against hindsight |
 | [regional-copies](regional-copies.md) | Each region is sent the shared objects of the classes that it reads, with one proof for a shard |
