@@ -28,9 +28,11 @@ figure is one run on the busiest of ten nodes. "Before" is e6eafbd; "after" has 
 No count showed a lapsed hold in any run.
 
 - **A million halls** gave no pair to compare. Before, the longest round was 25 ms, with 28 s in rounds over 5 ms. After,
-  it was 27 ms and 2.2 s, but the machine was so full that a fifth of the requests went unanswered.
+  it was 27 ms and 2.2 s, but the machine was so full that a fifth of the requests went unanswered, and there were
+  46 elections where the old build had none.
 - **The delete is not settled.** In the new build the delete itself showed in no round. Ten seconds later the driver got no
-  CPU for over a second, and long rounds followed; we do not know whether the machine or the checkpoint caused that. The old build
+  CPU for over a second, and long rounds followed, in a run with 35 elections against none. Both builds
+  were overloaded before the delete. We do not know whether the machine or the checkpoint caused the stall. The old build
   did not show its stall of 5 s at this size. Apart from that pair, a log of 9.5 million entries was deleted by hand under
   6,000 appends/s. The answer took 8.5 ms, no round in the next 45 s took over 1.6 ms, and the cluster's folder shrank
   from 1,520 to 293 MiB.
