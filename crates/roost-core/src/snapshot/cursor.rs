@@ -50,7 +50,7 @@ impl History {
 
 #[derive(Default)]
 pub struct Cursor {
-    /// What the subscriber has if every update so far arrives.
+    /// What the subscriber has if every update so far arrives. Its size is an upper bound.
     pub position: Option<Position>,
     /// It is sent no more pages than this.
     pub budget_bytes: usize,
@@ -95,6 +95,10 @@ impl Cursor {
         };
         let steps = history.steps_after(position.version);
         position.version = position.version.max(head.version);
+        if position.unread.is_none() {
+            let grown: usize = steps.iter().map(|step| step.bytes).sum();
+            position.held_bytes = position.held_bytes.saturating_add(grown);
+        }
         let unread = position.unread.clone();
         let wanted = unread.as_ref().filter(|_| position.held_bytes < self.budget_bytes);
         let thinned = wanted

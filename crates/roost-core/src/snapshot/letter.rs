@@ -28,6 +28,8 @@ const SMALL_UPDATE_BYTES: usize = 16 << 10;
 pub enum SnapshotLetter {
     /// Between a leader and a holder, or either and their distributor.
     Bundle(Bundle),
+    /// To the shard that a shared object has moved to.
+    Shared(ObjectKey),
     /// From a node that wants a copy of its own, to a holder.
     Subscribe(Box<Subscribe>),
     /// From a holder to such a node.
@@ -72,7 +74,9 @@ impl SnapshotLetter {
             Self::Bundle(bundle) => {
                 bundle.letters.iter().all(|letter| matches!(letter, StreamLetter::Batch(_)))
             }
-            Self::Subscribe(_) | Self::Read(_) | Self::AskCommitted { .. } => false,
+            Self::Shared(_) | Self::Subscribe(_) | Self::Read(_) | Self::AskCommitted { .. } => {
+                false
+            }
         }
     }
 

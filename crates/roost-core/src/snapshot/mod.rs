@@ -176,7 +176,11 @@ impl Snapshots {
                     self.publisher.on_use(cx, shards, &self.regions, (shard, object), site);
                 }
             }
-            (Address::Node(_), SnapshotLetter::AskCommitted { .. }) => {}
+            (Address::Shard(shard), SnapshotLetter::Shared(object)) => {
+                self.publisher.on_shared(cx, shards, &self.regions, (shard, &object));
+            }
+            (Address::Node(_), SnapshotLetter::AskCommitted { .. } | SnapshotLetter::Shared(_)) => {
+            }
             (_, SnapshotLetter::Committed { shard, index, proof }) => {
                 self.members.on_answer(cx, shard, index, proof.until(cx));
             }

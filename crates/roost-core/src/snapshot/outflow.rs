@@ -10,7 +10,7 @@ use std::time::Duration;
 use super::cursor::Cursor;
 use super::demand::{SHARED_BYTES, push_interval};
 use super::freshness::{Echo, next_beat, own_proof};
-use super::letter::{Batch, Digest, Entry, Item, News, Proof, Renewal, Seal, may_hold};
+use super::letter::{Batch, Digest, Entry, Item, News, Position, Proof, Renewal, Seal, may_hold};
 use super::sharing::ClassHash;
 use super::source::{Source, Sources};
 use crate::context::Context;
@@ -196,6 +196,14 @@ impl Outflow {
 
     pub fn has(&self, object: &ObjectKey) -> bool {
         self.taps.contains_key(object)
+    }
+
+    /// Whether the holder must itself turn to the object's next owner: because it asks for the
+    /// object by name, or has a copy that is worth mending. Any other is simply sent it again.
+    pub fn must_follow(&self, cx: &Context, object: &ObjectKey) -> bool {
+        let is_large = |it: &Position| it.held_bytes > cx.pacer.limits.small_copy_bytes();
+        let tap = self.taps.get(object);
+        tap.is_some_and(|tap| tap.is_wanted() || tap.cursor.position.as_ref().is_some_and(is_large))
     }
 
     /// When a change may next be pushed, if the holder asks for the object by name.

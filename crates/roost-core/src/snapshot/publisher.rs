@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use super::bundles::Bundles;
 use super::demand::PUSH_EVERY;
-use super::letter::{Batch, News, Renewal, Seal, StreamLetter};
+use super::letter::{Batch, News, Renewal, Seal, SnapshotLetter, StreamLetter};
 use super::outflow::Outflow;
 use super::reads::PROMPT_DELAY;
 use super::sharing::{ClassHash, LastSeen};
@@ -20,6 +20,7 @@ use crate::cluster::Regions;
 use crate::context::Context;
 use crate::copier::RoundRobin;
 use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId};
+use crate::io::{Address, Letter};
 use crate::shard::Shards;
 use crate::storage::Space;
 use crate::time::{Instant, earliest};
@@ -148,6 +149,20 @@ impl Publisher {
         }
     }
 
+    /// A shared object has come to the shard, or is about to.
+    pub fn on_shared(
+        &mut self,
+        cx: &Context,
+        shards: &mut Shards,
+        regions: &Regions,
+        (shard, object): (ShardId, &ObjectKey),
+    ) {
+        if let Some(Published { sources, outflows, .. }) = self.shards.get_mut(&shard) {
+            sources.current(cx, shards, object).share(cx.now.instant);
+            enrol(cx, regions, outflows, object);
+        }
+    }
+
     /// Plans a prompt push for the region of a gateway that is about to be answered.
     pub fn on_request(
         &mut self,
@@ -250,7 +265,7 @@ impl Publisher {
     }
 
     /// A change on a quiet node goes out at once. Those that follow are merged, and share packets.
-    fn push(&mut self, cx: &Context, shards: &mut Shards, bundles: &mut Bundles) {
+    fn push(&mut self, cx: &mut Context, shards: &mut Shards, bundles: &mut Bundles) {
         let (mut distributors, mut has_changes) = (BTreeSet::new(), false);
         self.push_due = false;
         for (&shard, published) in &mut self.shards {
@@ -318,14 +333,22 @@ impl Publisher {
 impl Published {
     /// The changed objects that each holder is to be pushed now. Those that it is to be pushed
     /// later stay changed.
-    fn take_due(&mut self, cx: &Context, shards: &mut Shards) -> BTreeMap<NodeId, Vec<ObjectKey>> {
+    fn take_due(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+    ) -> BTreeMap<NodeId, Vec<ObjectKey>> {
         let mut due = BTreeMap::<_, Vec<_>>::new();
         for object in std::mem::take(&mut self.changed) {
             let mut add = |holder| due.entry(holder).or_default().push(object.clone());
             let source = self.sources.current(cx, shards, &object);
-            if matches!(source.head, Err(News::Elsewhere(_))) {
-                // Holders must turn to the new owner while their proofs last.
-                let told = self.outflows.iter().filter(|(_, outflow)| outflow.has(&object));
+            if let Err(News::Elsewhere(next)) = source.head {
+                if std::mem::take(&mut source.left_shared) {
+                    let letter = SnapshotLetter::Shared(object.clone());
+                    cx.post(Address::Shard(next.shard), Letter::Snapshot(letter));
+                }
+                // These must turn to the new owner while their proofs last.
+                let told = self.outflows.iter().filter(|(_, it)| it.must_follow(cx, &object));
                 told.for_each(|(&holder, _)| add(holder));
                 continue;
             }

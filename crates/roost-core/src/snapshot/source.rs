@@ -35,6 +35,8 @@ pub struct Source {
     pub revision: u64,
     pub history: History,
     pub shared_until: Instant,
+    /// It was shared when it left, and its next shard has yet to be told.
+    pub left_shared: bool,
     /// Includes every holder that asks for the object by name.
     pub wanted_by: BTreeSet<NodeId>,
     /// Where the tracked changes begin. `None` while the object is not here.
@@ -108,6 +110,7 @@ impl Source {
             revision: 0,
             history: History::default(),
             shared_until: Instant::default(),
+            left_shared: false,
             wanted_by: BTreeSet::new(),
             tracked_from: None,
             is_stale: true,
@@ -141,8 +144,8 @@ impl Source {
             // It has been away, and what was written to it there is unknown here.
             _ => self.history = History::default(),
         }
-        if matches!(head, Err(News::Elsewhere(_))) {
-            self.shared_until = Instant::default();
+        if self.head.is_ok() && matches!(head, Err(News::Elsewhere(_))) {
+            self.left_shared = cx.now.instant < std::mem::take(&mut self.shared_until);
         }
         let is_same = match (&self.head, &head) {
             (Ok(old), Ok(new)) => old == new,

@@ -182,7 +182,9 @@ impl Subscription {
 
     /// Whether its leader should hear from it before the stream's next renewal.
     pub fn has_news_for_leader(&self, cx: &Context, room_bytes: usize) -> bool {
-        let is_waiting = self.awaits_birth || !may_hold(&self.confined_to, cx.site());
+        // The owner that a small shared object has moved to sends it unasked.
+        let is_coming = self.hops > 0 && !self.is_named && !self.owes_outline;
+        let is_waiting = is_coming || self.awaits_birth || !may_hold(&self.confined_to, cx.site());
         match (self.asked_bytes, self.ask(room_bytes)) {
             (told, Some(0)) => told != Some(0),
             _ if self.is_lost && !is_waiting => true,

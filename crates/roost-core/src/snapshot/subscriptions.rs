@@ -233,7 +233,8 @@ impl Subscriptions {
             return;
         }
         // Its leader would go on counting a copy that it was asked for by name.
-        let was_counted = !std::mem::replace(&mut subscription.is_lost, true);
+        let was_lost = std::mem::replace(&mut subscription.is_lost, true);
+        let was_counted = !was_lost && !subscription.is_shared;
         if let Some(old) = old {
             self.inflows.update(old, |inflow| {
                 inflow.members.remove(object);

@@ -282,7 +282,21 @@ fn a_site_that_joins_a_region_takes_over_its_share_of_the_copies() {
     sim.finish();
 }
 
-/// The new leader hears from Singapore's holder that it is shared. London's was its owner.
+#[test]
+fn a_small_shared_object_that_moves_is_read_in_the_region_all_the_while() {
+    let (mut sim, london, registers) = london_reads();
+    let (register, owner) = (&registers[0], sim.node("nyc1"));
+    for site in ["nyc4", "nyc2", "nyc5"] {
+        sim.begin_move(owner, &register.key, sim.site(site));
+        for &reader in &london {
+            sim.run_for(ms(450));
+            assert_answered_in_region(&mut sim, reader, Ask::new(register, Call::Get), 1);
+        }
+    }
+    sim.finish();
+}
+
+/// London's holder has no copy while it is the owner, and Singapore's keeps the object shared.
 #[test]
 fn a_shared_object_that_leaves_a_region_is_held_there() {
     let (mut sim, london, registers) = london_reads();
