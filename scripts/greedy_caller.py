@@ -40,7 +40,9 @@ def greedy_caller(cluster: LocalCluster) -> dict[str, Any]:
 
     chat, post = f"chat/lobby@{node.site}", {"user": "ann", "text": "x" * POST_BYTES}
     with ThreadPoolExecutor(32) as pool:
-        filled = sum(it[0] == OK for it in pool.map(lambda _: call(f"{chat}/post", post), range(POSTS)))
+        filled = sum(
+            it[0] == OK for it in pool.map(lambda _: call(f"{chat}/post", post), range(POSTS))
+        )
     streams = {
         "greedy": (50, f"{chat}/recent", {"limit": 10**9}),
         "posts": (200, f"{chat}/post", post),
