@@ -221,7 +221,10 @@ impl Node {
                 (to, Letter::Snapshot(letter)) => {
                     snapshots.on_letter(cx, shards, router, to, letter)
                 }
-                (Address::Node(_), Letter::Delivery(_) | Letter::Shard(_)) => {}
+                (Address::Node(_), Letter::Delivery(delivery)) => {
+                    router.on_cold_request(cx, shards, delivery);
+                }
+                (Address::Node(_), Letter::Shard(_)) => {}
             }
         }
     }

@@ -125,6 +125,7 @@ fn far_readers(sim: &mut Sim, mut traffic: Traffic) {
     traffic.run_for(sim, secs(3));
     storm(sim, &mut traffic);
     sim.nodes().filter_map(|id| sim.core(id)).for_each(|core| core.snapshots().validate());
+    sim.nodes().filter_map(|id| sim.core(id)).for_each(|core| core.router().validate());
 }
 
 /// Members fail and a log moves, while it is written faster than it can be copied or nearly so.

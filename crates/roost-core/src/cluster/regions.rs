@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::ClusterMap;
+use super::{ClusterMap, Slot};
 use crate::ids::{NodeId, ObjectKey, SiteId};
 
 /// A region's holders all send to each other, so their number is bounded. Those nearest to the rest
@@ -50,7 +50,12 @@ impl Regions {
 
     /// The node that holds the object for the region of `site`.
     pub fn holder(&self, map: &ClusterMap, site: SiteId, object: &ObjectKey) -> Option<NodeId> {
-        self.holder_among(map, site, object, |_| true)
+        self.holder_of_hash(map, site, object.stable_hash())
+    }
+
+    /// The same, by its [`ObjectKey::stable_hash`].
+    pub fn holder_of_hash(&self, map: &ClusterMap, site: SiteId, hash: u64) -> Option<NodeId> {
+        self.best_holder(map, site, hash, |_| true)
     }
 
     /// Its holder in each region.
@@ -65,13 +70,22 @@ impl Regions {
         map: &ClusterMap,
         site: SiteId,
         object: &ObjectKey,
+        will_do: impl FnMut(NodeId) -> bool,
+    ) -> Option<NodeId> {
+        self.best_holder(map, site, object.stable_hash(), will_do)
+    }
+
+    fn best_holder(
+        &self,
+        map: &ClusterMap,
+        site: SiteId,
+        hash: u64,
         mut will_do: impl FnMut(NodeId) -> bool,
     ) -> Option<NodeId> {
-        let hash = object.stable_hash().to_le_bytes();
         (self.holding_sites(map, site).iter())
-            .filter_map(|&site| Some((site, map.lane_node(site, object)?)))
+            .filter_map(|&site| Some((site, Slot::pick_by_hash(hash, &map.site(site).nodes)?)))
             .filter(|&(_, node)| will_do(node))
-            .max_by_key(|(site, _)| xxh3_64_with_seed(&hash, site.0.into()))
+            .max_by_key(|(site, _)| xxh3_64_with_seed(&hash.to_le_bytes(), site.0.into()))
             .map(|(_, node)| node)
     }
 

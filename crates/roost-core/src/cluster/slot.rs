@@ -27,6 +27,11 @@ impl Slot {
         Self { group, spread: (hash % SPREAD) as u8 }
     }
 
+    /// What the slot of the object with this hash [picks](Self::pick), whatever its group.
+    pub(super) fn pick_by_hash<T: Copy>(hash: u64, choices: &[T]) -> Option<T> {
+        Self { group: 0, spread: (hash % SPREAD) as u8 }.pick(choices)
+    }
+
     /// Whether its ids name no site.
     pub fn is_plain(self) -> bool {
         self.group < PLAIN_GROUPS

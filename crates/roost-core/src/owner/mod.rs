@@ -61,7 +61,7 @@ pub use inspect::{HotObject, Inspection};
 pub use layout::{DATA_PREFIX, HEADER_ROW};
 pub use letters::ShardLetter;
 pub use reservation::RESERVATION_LIFETIME;
-pub use residents::ResidentsLetter;
+pub use residents::{Change, ResidentsLetter};
 use run_queue::Queue;
 use tenure::{Owner, Tenure};
 pub(crate) use turns::OwnerTicket;

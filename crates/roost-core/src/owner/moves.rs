@@ -193,6 +193,7 @@ impl Owner<'_> {
         let receipts = self.receipts(object);
         let record = Record::Retire { object: object.key.clone(), floor, horizon, receipts };
         let via = self.send_record(registrar, &record);
+        self.announce_retirement(&object.key);
         self.vacate(object, Location { shard: registrar, move_number, via: Some(via) }, true);
     }
 
@@ -241,7 +242,8 @@ impl Owner<'_> {
         let mut object = self.instantiate(&key, header, Life::Here);
         self.set_confinement(&mut object, confined_to);
         self.adopt_failed_work(&mut object);
-        self.list_resident(&key, reason != Reason::Birth);
+        let is_newborn = reason == Reason::Birth && from == self.cx.map.registrar(Slot::of(&key));
+        self.list_resident(&object, !is_newborn);
         let mut patch = Patch::default();
         if reason != Reason::Birth {
             let mut journey: Vec<Leg> = self.read(&object.space, JOURNEY_ROW).unwrap_or_default();

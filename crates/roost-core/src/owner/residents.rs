@@ -1,21 +1,23 @@
-//! Lists a shard's objects for the nodes near it, so that they need not ask a distant registrar.
+//! Lists a shard's objects for its neighbours and for every region, so that they need not ask a
+//! distant registrar.
 //!
 //! The list is rows of the shard, so any member can read out a page, and a new leader has nothing
-//! to rebuild. Arrivals are also sent round as they happen. Departures are not: a node that still
-//! lists the object loses one short hop.
+//! to rebuild. Arrivals are also sent round as they happen. An object that stays at its registrar,
+//! as one with a minted id does in its own site, is in no list and costs nothing.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::layout::{RESIDENTS, Typed, number, row};
+use super::object::Object;
 use super::tenure::Owner;
 use crate::cluster::Slot;
 use crate::collections::Map;
 use crate::context::Context;
-use crate::ids::{NodeId, ObjectKey, ShardId};
+use crate::ids::{MoveNumber, NodeId, ObjectKey, ShardId, SiteId};
 use crate::io::{Address, Letter};
 use crate::shard::Shards;
 use crate::time::Instant;
@@ -36,6 +38,8 @@ pub enum ResidentsLetter {
         shard: ShardId,
         after: Option<u64>,
         asker: NodeId,
+        /// Leave out those that the asker does not hold for its region.
+        only_held: bool,
     },
     Page {
         shard: ShardId,
@@ -43,25 +47,54 @@ pub enum ResidentsLetter {
         objects: Vec<u64>,
         more_after: Option<u64>,
     },
-    Arrived {
-        shard: ShardId,
-        objects: Vec<u64>,
+    /// From a leader to a neighbour.
+    Bulletin(Vec<Change>),
+    /// From a leader to its own router: for every region, or only for the one with this centre.
+    Publish {
+        change: Change,
+        region: Option<SiteId>,
     },
+    /// From a leader to a region's distributor.
+    ToRegion(Vec<Change>),
+    /// From a distributor.
+    ToHolder(Vec<Change>),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Change {
+    pub object: u64,
+    pub shard: ShardId,
+    /// The move that brought it to the shard, or `None` if it has retired from there.
+    pub arrived_by: Option<MoveNumber>,
 }
 
 impl ResidentsLetter {
     /// The answer to an [`Ask`](Self::Ask). `None` unless this node's replica is likely current.
-    pub fn page(shards: &Shards, shard: ShardId, after: Option<u64>) -> Option<Self> {
+    pub fn page(
+        shards: &Shards,
+        shard: ShardId,
+        after: Option<u64>,
+        is_wanted: impl Fn(&u64) -> bool,
+    ) -> Option<Self> {
         shards.applied(shard).and(shards.leader_hint(shard))?;
         let rows = shards.storage().committed(shard, &RESIDENTS);
         let page = rows.page(b"", after.map(resident_row).as_deref(), PAGE_BYTES);
-        let objects = page.rows.iter().map(|(row, _)| number(row)).collect();
+        let objects = page.rows.iter().map(|(row, _)| number(row)).filter(is_wanted).collect();
         Some(Self::Page {
             shard,
             after,
             objects,
             more_after: page.more_after.map(|it| number(&it)),
         })
+    }
+
+    /// How long it may wait for a packet to ride on. Snapshot streams go the same ways this often.
+    pub fn patience(&self) -> Duration {
+        match self {
+            Self::ToRegion(_) => Duration::from_millis(750),
+            Self::ToHolder(_) => Duration::from_millis(250),
+            _ => Duration::ZERO,
+        }
     }
 }
 
@@ -72,19 +105,19 @@ fn resident_row(hash: u64) -> Bytes {
 /// The arrivals at all the shards that one node leads, which its neighbours have yet to hear of.
 #[derive(Default)]
 pub(super) struct Bulletins {
-    unsent: Map<NodeId, BTreeMap<ShardId, Vec<u64>>>,
+    unsent: Map<NodeId, Vec<Change>>,
     /// The keys of `unsent`, longest waiting first.
     turns: VecDeque<NodeId>,
     next_at: Instant,
 }
 
 impl Bulletins {
-    fn add(&mut self, to: NodeId, shard: ShardId, object: u64) {
+    fn add(&mut self, to: NodeId, change: Change) {
         let unsent = self.unsent.entry(to).or_insert_with(|| {
             self.turns.push_back(to);
-            BTreeMap::new()
+            Vec::new()
         });
-        unsent.entry(shard).or_default().push(object);
+        unsent.push(change);
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
@@ -96,31 +129,51 @@ impl Bulletins {
         let Some(to) = self.turns.pop_front_if(|_| self.next_at <= cx.now.instant) else { return };
         let pace = if cx.must_spare_network() { SPARING_PACE } else { BULLETIN_PACE };
         self.next_at = cx.now.instant + pace;
-        for (shard, objects) in self.unsent.remove(&to).expect("it has a turn") {
-            let letter = ResidentsLetter::Arrived { shard, objects };
-            cx.post(Address::Node(to), Letter::Residents(letter));
-        }
+        let changes = self.unsent.remove(&to).expect("it has a turn");
+        cx.post(Address::Node(to), Letter::Residents(ResidentsLetter::Bulletin(changes)));
     }
 }
 
 impl Owner<'_> {
-    /// Unless it is listed already, or is at its registrar, where a gateway would look anyway.
+    /// Lists an object that has come here, and tells the neighbours and every region.
     ///
-    /// Members find it in their replicas, so they are told only if it `has_moved`: their caches may
-    /// still point to where it was.
-    pub fn list_resident(&mut self, key: &ObjectKey, has_moved: bool) {
-        if self.cx.map.registrar(Slot::of(key)) == self.shard || self.is_listed(key) {
+    /// Members find it in their replicas, so they are told only if it `has_moved`: their hints may
+    /// still point to where it was. For that reason even a move to its registrar is news.
+    pub fn list_resident(&mut self, object: &Object, has_moved: bool) {
+        if !self.is_its_registrar(&object.key) {
+            self.put(&RESIDENTS, resident_row(object.key.stable_hash()), &());
+        } else if !has_moved {
             return;
         }
-        let hash = key.stable_hash();
-        self.put(&RESIDENTS, resident_row(hash), &());
+        let change = self.change(&object.key, Some(object.header.move_number));
         let (map, member_sites) = (&self.cx.map, self.log.member_sites(self.cx));
         for site in map.neighbourhood(self.site()) {
             let counterpart = map.counterpart(map.shard(self.shard).anchor, site);
             let member = counterpart.filter(|_| !has_moved && member_sites.contains(&site));
             for &node in map.site(site).nodes.iter().filter(|&&node| Some(node) != member) {
-                self.capacity.bulletins.add(node, self.shard, hash);
+                self.capacity.bulletins.add(node, change);
             }
+        }
+        self.publish(change, None);
+    }
+
+    /// Another shard has passed on a request from `origin`, whose region may lack the hint.
+    pub fn relist_resident(&mut self, object: &Object, origin: Option<SiteId>) {
+        if self.is_its_registrar(&object.key) {
+            return;
+        }
+        if !self.is_listed(&object.key) {
+            // It may be older than the list, or its slot may have left it since it came.
+            self.list_resident(object, false);
+        } else if let Some(region) = origin.map(|site| self.cx.map.site(site).region) {
+            self.publish(self.change(&object.key, Some(object.header.move_number)), Some(region));
+        }
+    }
+
+    /// Tells every region, whose hints would lead here from afar. A neighbour loses one short hop.
+    pub fn announce_retirement(&mut self, key: &ObjectKey) {
+        if self.is_listed(key) {
+            self.publish(self.change(key, None), None);
         }
     }
 
@@ -128,6 +181,19 @@ impl Owner<'_> {
         if self.is_listed(key) {
             self.remove(&RESIDENTS, resident_row(key.stable_hash()));
         }
+    }
+
+    fn change(&self, key: &ObjectKey, arrived_by: Option<MoveNumber>) -> Change {
+        Change { object: key.stable_hash(), shard: self.shard, arrived_by }
+    }
+
+    fn publish(&mut self, change: Change, region: Option<SiteId>) {
+        let letter = ResidentsLetter::Publish { change, region };
+        self.cx.post(Address::Node(self.cx.me), Letter::Residents(letter));
+    }
+
+    fn is_its_registrar(&self, key: &ObjectKey) -> bool {
+        self.cx.map.registrar(Slot::of(key)) == self.shard
     }
 
     fn is_listed(&self, key: &ObjectKey) -> bool {

@@ -392,8 +392,7 @@ impl Owner<'_> {
             self.return_to_lane(object);
         }
         if delivery.forwards > 0 && object.life == Life::Here {
-            // It may be older than the list, or its slot may have left it since it came.
-            self.list_resident(&object.key, false);
+            self.relist_resident(object, caller);
         }
         let verdict = Verdict::Answered { answer, recorded, location: object.location(self.shard) };
         self.reply(object, &serving, verdict, logged);

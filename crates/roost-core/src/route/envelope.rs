@@ -5,9 +5,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::ClusterMap;
-use crate::ids::{NodeId, ObjectKey, ShardId};
+use crate::ids::{NodeId, ShardId};
 use crate::io::{Address, Letter, Priority};
-use crate::request::{Location, Verdict};
+use crate::request::Verdict;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Envelope {
@@ -44,15 +44,6 @@ pub(super) enum Note {
     Stranded {
         shard: ShardId,
     },
-    /// Answered only by a node that has seen the object, in its replicas or its cache.
-    WhereIs {
-        object: ObjectKey,
-        errand: u64,
-    },
-    Sighted {
-        errand: u64,
-        location: Location,
-    },
 }
 
 impl Envelope {
@@ -87,7 +78,7 @@ impl Envelope {
             Content::Letter(letter) => {
                 matches!(letter, Letter::Residents(_) | Letter::Load(_))
             }
-            Content::Note(note) => matches!(note, Note::WhereIs { .. } | Note::Sighted { .. }),
+            Content::Note(_) => false,
         }
     }
 
@@ -99,8 +90,9 @@ impl Envelope {
 
     /// How long it may wait for a packet to ride on, wherever it is going.
     pub fn patience(&self) -> Duration {
-        match self.content {
+        match &self.content {
             Content::Letter(Letter::CommitNews(news)) => news.patience(),
+            Content::Letter(Letter::Residents(letter)) => letter.patience(),
             _ => Duration::ZERO,
         }
     }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::ids::ShardId;
+use crate::ids::{NodeId, ShardId};
 use crate::io::ClientId;
 use crate::request::{
     Answer, AttemptId, Delivery, Location, Operation, Outcome, Problem, ReplyTo, Request, Verdict,
@@ -26,6 +26,10 @@ pub(super) struct Errand {
     pub grace: Option<Duration>,
     /// Where the last copy went, or where the next is to go.
     pub shard: ShardId,
+    /// The holder that the last copy went by. Then `shard` is the registrar, and only a guess.
+    pub holder: Option<NodeId>,
+    /// A holder gets one copy at most, so a wrong hint there cannot mislead twice.
+    pub has_tried_holder: bool,
     /// Copies that were turned away.
     pub setbacks: u32,
     /// Copies in a row that got no verdict in time.
@@ -70,6 +74,8 @@ impl Errand {
             due: deadline,
             grace: None,
             shard: ShardId::default(),
+            holder: None,
+            has_tried_holder: false,
             setbacks: 0,
             timeouts: 0,
             misled_by: None,
@@ -167,7 +173,7 @@ mod tests {
     use roost_sdk::runtime::{Caller, Failure};
 
     use super::*;
-    use crate::ids::{NodeId, ObjectKey, Version};
+    use crate::ids::{ObjectKey, Version};
     use crate::request::IdempotencyKey;
     use crate::request::Operation;
     use crate::time::Timestamp;

@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
-use super::envelope::Note;
 use super::errand::{COPY_BITS, Errand, Next, Stage};
 use super::errands::Errands;
+use super::lanes::goes_by;
 use super::locations::Locations;
 use super::post::Post;
 use super::throttle::Throttles;
@@ -23,7 +23,7 @@ use crate::time::{Era, Instant, Timestamp};
 /// Leaves room within the promised 5 s for a slow clock and a busy node.
 const DEADLINE: Duration = Duration::from_millis(4400);
 /// How long a first copy may take beyond the network. Links notice most losses sooner.
-pub(super) const PATIENCE: Duration = Duration::from_millis(500);
+const PATIENCE: Duration = Duration::from_millis(500);
 /// After this much of it the shard may have lost its leader. The next is not yet elected by then.
 const DOUBT: Duration = Duration::from_millis(150);
 /// Enough to follow a stale hint, a move and a change of leader without a pause.
@@ -32,8 +32,6 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LAST_BACKOFF: Duration = Duration::from_millis(160);
 /// From the backlog. Those that only go on to wait for a leader are not paced, but take time too.
 const MAX_RELEASED_AT_ONCE: usize = 64;
-/// Of a lost registrar. One may have been lost together with the leader.
-const FOLLOWERS_ASKED: usize = 2;
 /// About 60,000 small requests. Those for a shard with no leader may take half.
 const MAX_BYTES: usize = 64 << 20;
 
@@ -121,26 +119,6 @@ impl Gateway {
         }
     }
 
-    /// A follower of a lost registrar has said where the object is.
-    pub fn on_sighted(
-        &mut self,
-        cx: &mut Context,
-        shards: &Shards,
-        post: &mut Post,
-        id: u64,
-        location: Location,
-    ) {
-        let Some(errand) = self.errands.get(id).filter(|it| it.stage == Stage::Parked) else {
-            return;
-        };
-        self.locations.learn(cx, &errand.request.object, Some(location));
-        if locate(&mut self.locations, cx, shards, post, errand).is_some()
-            && let Some(errand) = self.errands.take(id)
-        {
-            self.send(cx, shards, post, id, errand);
-        }
-    }
-
     /// Lines up what waited for the leader, and what its predecessor never answered.
     pub fn on_leader_found(&mut self, cx: &mut Context, shard: ShardId, is_new: bool) {
         self.errands.line_up(cx, |_, errand| match errand.stage {
@@ -153,12 +131,14 @@ impl Gateway {
     /// Lines up what may have been lost with `peer`.
     pub fn on_break(&mut self, cx: &mut Context, shards: &Shards, post: &Post, peer: NodeId) {
         self.errands.line_up(cx, |cx, errand| {
-            errand.stage == Stage::Awaiting && post.relies_on(cx, shards, errand.shard, peer)
+            let by_holder = errand.holder.map(|holder| goes_by(cx, holder, peer));
+            errand.stage == Stage::Awaiting
+                && by_holder.unwrap_or_else(|| post.relies_on(cx, shards, errand.shard, peer))
         });
     }
 
     pub fn tick(&mut self, cx: &mut Context, shards: &Shards, post: &mut Post) {
-        self.locations.neighbours.tick(cx, shards);
+        self.locations.directory.tick(cx, shards, |cx, node| post.is_responsive(cx, node));
         for _ in 0..MAX_RELEASED_AT_ONCE {
             let Some((id, errand, pace)) = self.errands.release() else { break };
             self.send(cx, shards, post, id, errand);
@@ -186,7 +166,7 @@ impl Gateway {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.errands.wake_at().into_iter().chain(self.locations.neighbours.wake_at()).min()
+        self.errands.wake_at().into_iter().chain(self.locations.directory.wake_at()).min()
     }
 
     /// Takes whatever hints a verdict holds.
@@ -232,10 +212,10 @@ impl Gateway {
         let location = locate(&mut self.locations, cx, shards, post, &errand);
         let shard = location.map_or_else(registrar, |at| at.shard);
         errand.shard = shard;
-        if post.is_lost(shard) && !shards.leads(shard) {
-            if location.is_none() {
-                ask_followers(cx, post, id, object, shard);
-            }
+        let may_try_holder = location.is_none() && !errand.has_tried_holder;
+        errand.holder = may_try_holder.then(|| self.holder(cx, post, object, shard)).flatten();
+        errand.has_tried_holder |= errand.holder.is_some();
+        if errand.holder.is_none() && post.is_lost(shard) && !shards.leads(shard) {
             return self.park(cx, post, id, errand);
         }
         let first = ReplyTo { gateway: cx.me, copy: id };
@@ -248,12 +228,35 @@ impl Gateway {
         let own_shards = &cx.map.site(cx.site()).shards;
         delivery.site_commits = cx.map.shard_site(shard) != cx.site()
             && own_shards.iter().any(|&own| shards.is_served(own, cx.now.instant));
-        cx.post(Address::Shard(shard), Letter::Delivery(delivery));
+        cx.post(
+            errand.holder.map_or(Address::Shard(shard), Address::Node),
+            Letter::Delivery(delivery),
+        );
         let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(shard));
         let patience = PATIENCE * (1 << errand.timeouts.min(2)) + 2 * round_trip;
         let doubt = DOUBT + round_trip;
         errand.grace = Some(patience - doubt);
         self.errands.wait(cx, id, errand, Stage::Awaiting, doubt);
+    }
+
+    /// The holder by which to send a request that would otherwise go to its registrar.
+    fn holder(
+        &mut self,
+        cx: &Context,
+        post: &mut Post,
+        object: &ObjectKey,
+        registrar: ShardId,
+    ) -> Option<NodeId> {
+        let directory = &mut self.locations.directory;
+        if !post.is_lost(registrar) {
+            let holder = directory.holder_before(cx, object, registrar);
+            return holder.filter(|&holder| post.is_responsive(cx, holder));
+        }
+        // Any region's is quicker than an election. But an id that names the lost site is most
+        // likely in that very shard, and all of them would try in vain.
+        let holders = Slot::of(object).is_plain().then(|| directory.holders(cx, object))?;
+        let holder = holders.into_iter().find(|&it| it == cx.me || post.is_responsive(cx, it));
+        holder.filter(|&holder| holder != cx.me)
     }
 
     fn stamp(&mut self, cx: &Context, shard: ShardId) -> AttemptId {
@@ -311,19 +314,4 @@ fn locate(
     // A replica that lags could mislead for ever, so in the end only the registrar is asked.
     location
         .filter(|at| errand.misled_by.is_none_or(|shard| at.shard != shard && errand.setbacks < 2))
-}
-
-/// Asks those who have a copy of the lost registrar's entries. Nobody, if the id names its site:
-/// then the object is most likely in that very shard, and all of them would ask in vain.
-fn ask_followers(
-    cx: &Context,
-    post: &mut Post,
-    errand: u64,
-    object: &ObjectKey,
-    registrar: ShardId,
-) {
-    let followers = cx.map.candidates(cx.map.shard(registrar).anchor).skip(1).take(FOLLOWERS_ASKED);
-    for follower in followers.filter(|&node| node != cx.me && Slot::of(object).is_plain()) {
-        post.send_note(cx, follower, Note::WhereIs { object: object.clone(), errand });
-    }
 }

@@ -19,6 +19,11 @@ pub(super) fn ways(cx: &Context, envelope: &Envelope) -> impl Iterator<Item = No
     forwarders(cx, envelope.target).filter(|_| is_far).map(order).into_iter().flatten()
 }
 
+/// Whether an envelope for `target` would have gone to or through `peer`.
+pub(super) fn goes_by(cx: &Context, target: NodeId, peer: NodeId) -> bool {
+    target == peer || forwarders(cx, target).is_some_and(|both| both.contains(&peer))
+}
+
 /// The sibling in the target's lane and the counterpart in its site, unless it is one itself.
 pub(super) fn forwarders(cx: &Context, target: NodeId) -> Option<[NodeId; 2]> {
     let (here, there) = (cx.site(), cx.map.node(target).site);

@@ -1,23 +1,21 @@
 //! Where objects are, as far as this node can tell without asking.
 //!
-//! It looks in a bounded cache of what replies have said, then in its lists of its neighbours'
-//! objects, and then in its own replicas.
+//! It looks in a bounded cache of what replies have said, then in its part of the region's
+//! directory, and then in its own replicas.
 
 use std::mem;
 
-use super::neighbours::Neighbours;
+use super::directory::Directory;
 use super::replicas;
 use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::{MoveNumber, ObjectKey};
-use crate::io::{Address, Letter};
 use crate::owner::ResidentsLetter;
 use crate::request::Location;
 use crate::shard::Shards;
 
-/// The most hints in a generation of the cache, or in one shard's list. They fill a table of 2^17
-/// places, which is about 6 MiB of the one and 640 KiB of the other.
-pub(super) const TABLE_ENTRIES: usize = 114_000;
+/// The most hints in a generation of the cache. They fill a table of 2^17 places, about 6 MiB.
+const TABLE_ENTRIES: usize = 114_000;
 
 #[derive(Default)]
 pub(super) struct Locations {
@@ -25,7 +23,7 @@ pub(super) struct Locations {
     /// is dropped.
     young: Map<u64, Location>,
     old: Map<u64, Location>,
-    pub neighbours: Neighbours,
+    pub directory: Directory,
 }
 
 impl Locations {
@@ -33,7 +31,7 @@ impl Locations {
         // A replica of the registrar hears of a move later than the object's new neighbours do.
         let listed = |shard| Location { shard, move_number: MoveNumber(0), via: None };
         (self.cached(object))
-            .or_else(|| self.neighbours.find(object).map(listed))
+            .or_else(|| self.directory.find(object).map(listed))
             .or_else(|| self.refresh(cx, shards, object))
     }
 
@@ -70,21 +68,10 @@ impl Locations {
     }
 
     pub fn on_letter(&mut self, cx: &mut Context, shards: &Shards, letter: ResidentsLetter) {
-        match letter {
-            ResidentsLetter::Ask { shard, after, asker } => {
-                if let Some(page) = ResidentsLetter::page(shards, shard, after) {
-                    cx.post(Address::Node(asker), Letter::Residents(page));
-                }
-            }
-            ResidentsLetter::Page { shard, after, objects, more_after } => {
-                self.neighbours.on_page(cx, shard, after, &objects, more_after);
-            }
-            ResidentsLetter::Arrived { shard, objects } => {
-                // The cache may point to where they came from, which can be an ocean away.
-                objects.iter().for_each(|&hash| self.forget(hash));
-                self.neighbours.on_arrivals(shard, &objects);
-            }
-        }
+        let Self { young, old, directory } = self;
+        // The cache may point to where they came from, which can be an ocean away.
+        directory
+            .on_letter(cx, shards, letter, |hash| _ = (young.remove(&hash), old.remove(&hash)));
     }
 
     fn forget(&mut self, hash: u64) {

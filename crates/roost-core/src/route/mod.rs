@@ -3,12 +3,14 @@
 //! Everything here but the `commit_gate` is a hint. A wrong one costs hops or time, and never a right answer.
 //!
 //! - The `gateway` sees a client's request through, however many copies that takes.
+//! - The `directory` tells it where an object is that it has never asked for.
 //! - The `commit_gate` holds a provisional reply until its entry is committed.
 //! - The `post` carries a letter to a node or to a shard's leader, and a request at most once.
 //! - A `link` carries the post between two nodes, and goes round when the direct way is slow.
 
 mod backlog;
 mod commit_gate;
+mod directory;
 mod envelope;
 mod errand;
 mod errands;
@@ -18,20 +20,19 @@ mod lanes;
 mod leaders;
 mod link;
 mod locations;
-mod neighbours;
 mod post;
 mod replicas;
 mod throttle;
 
+use crate::cluster::Slot;
 use crate::context::Context;
 use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
 use crate::io::{Address, ClientId, Letter};
 use crate::owner::ResidentsLetter;
-use crate::request::{Location, Reply, Request};
+use crate::request::{Delivery, Location, Reply, Request};
 use crate::shard::{CommitNews, Condition, ShardMessage, Shards};
 use crate::time::Instant;
 use commit_gate::CommitGate;
-use envelope::Note;
 use farewell::Farewell;
 use gateway::Gateway;
 pub use link::{LinkHealth, LinkState, RouteMessage};
@@ -79,6 +80,15 @@ impl Router {
         for reply in self.commit_gate.on_news(cx.now.instant, news) {
             self.gateway.on_reply(cx, shards, &mut self.post, reply);
         }
+    }
+
+    /// Passes on, as the object's holder, a request whose gateway knew no better way.
+    pub fn on_cold_request(&mut self, cx: &mut Context, shards: &Shards, mut delivery: Delivery) {
+        let object = &delivery.request.object;
+        let location = self.locate(cx, shards, object);
+        let shard = location.map_or_else(|| cx.map.registrar(Slot::of(object)), |at| at.shard);
+        delivery.via = location.and_then(|at| at.via);
+        cx.post(Address::Shard(shard), Letter::Delivery(delivery));
     }
 
     pub fn on_residents(&mut self, cx: &mut Context, shards: &Shards, letter: ResidentsLetter) {
@@ -132,14 +142,6 @@ impl Router {
         loop {
             match post.next_arrival(cx, shards)? {
                 Arrival::Letter(to, letter) => return Some((to, letter)),
-                Arrival::WhereIs { asker, object, errand } => {
-                    if let Some(location) = gateway.locations.refresh(cx, shards, &object) {
-                        post.send_note(cx, asker, Note::Sighted { errand, location });
-                    }
-                }
-                Arrival::Sighted { errand, location } => {
-                    gateway.on_sighted(cx, shards, post, errand, location);
-                }
                 Arrival::LeaderFound { shard, is_new } => {
                     gateway.on_leader_found(cx, shard, is_new);
                 }
@@ -188,6 +190,18 @@ impl Router {
     /// Whether the node is fit to be chosen where others would do as well.
     pub fn is_responsive(&mut self, cx: &Context, node: NodeId) -> bool {
         self.post.is_responsive(cx, node)
+    }
+
+    /// How many objects are in this node's part of the directory.
+    pub fn hints(&self) -> usize {
+        self.gateway.locations.directory.hints()
+    }
+
+    /// # Panics
+    ///
+    /// If its parts disagree.
+    pub fn validate(&self) {
+        self.gateway.locations.directory.validate();
     }
 
     /// The links that have lately carried letters, by peer.

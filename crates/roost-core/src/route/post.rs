@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use super::envelope::{Content, Envelope, Note, answering_shard};
 use super::farewell::Farewell;
-use super::lanes::{forwarders, ways};
+use super::lanes::{goes_by, ways};
 use super::leaders::Leaders;
 use super::link::{Break, LinkHealth, Links, RouteMessage};
-use crate::cluster::{MEMBERS, NodeState};
+use crate::cluster::{MEMBERS, NodeState, Slot};
 use crate::context::Context;
-use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
+use crate::ids::{NodeId, ShardId, SiteId};
 use crate::io::{Address, Letter};
-use crate::request::{Location, Verdict};
+use crate::request::Verdict;
 use crate::shard::{ShardMessage, Shards};
 use crate::time::Instant;
 
@@ -31,15 +31,6 @@ const HOLD_REQUEST: Duration = Duration::from_millis(100);
 #[expect(clippy::large_enum_variant, reason = "nearly all are letters, which a box would slow")]
 pub(super) enum Arrival {
     Letter(Address, Letter),
-    WhereIs {
-        asker: NodeId,
-        object: ObjectKey,
-        errand: u64,
-    },
-    Sighted {
-        errand: u64,
-        location: Location,
-    },
     /// A search has ended, or an inquiry has found a new leader.
     LeaderFound {
         shard: ShardId,
@@ -76,7 +67,7 @@ impl Post {
         }
     }
 
-    pub fn send_note(&mut self, cx: &Context, to: NodeId, note: Note) {
+    fn send_note(&mut self, cx: &Context, to: NodeId, note: Note) {
         self.unsorted.push_back(seal(cx, Address::Node(to), Content::Note(note)));
     }
 
@@ -193,9 +184,7 @@ impl Post {
     /// Whether letters for the shard would have gone to or through `peer`.
     pub fn relies_on(&self, cx: &Context, shards: &Shards, shard: ShardId, peer: NodeId) -> bool {
         !shards.leads(shard)
-            && self.others_who_may_lead(cx, shards, shard).any(|leader| {
-                leader == peer || forwarders(cx, leader).is_some_and(|both| both.contains(&peer))
-            })
+            && self.others_who_may_lead(cx, shards, shard).any(|leader| goes_by(cx, leader, peer))
     }
 
     /// Whether the way to the shard's anchor is longer than the map says.
@@ -216,6 +205,9 @@ impl Post {
         for envelope in in_doubt {
             if let Address::Shard(shard) = envelope.to {
                 give_verdict(cx, &envelope, Verdict::Unknown { shard });
+            } else if let Content::Letter(Letter::Delivery(delivery)) = &envelope.content {
+                let shard = cx.map.registrar(Slot::of(&delivery.request.object));
+                cx.post_verdict(delivery.reply_to, Verdict::Unknown { shard });
             } else if (is_listening || envelope.target != peer) && envelope.may_repeat() {
                 self.unsorted.push_back(envelope);
             }
@@ -270,12 +262,6 @@ impl Post {
     fn open(&mut self, cx: &Context, shards: &Shards, envelope: Envelope) {
         let arrival = match envelope.content {
             Content::Letter(letter) => Arrival::Letter(envelope.to, letter),
-            Content::Note(Note::WhereIs { object, errand }) => {
-                Arrival::WhereIs { asker: envelope.origin, object, errand }
-            }
-            Content::Note(Note::Sighted { errand, location }) => {
-                Arrival::Sighted { errand, location }
-            }
             Content::Note(note @ Note::WhoLeads { shard, asker }) => {
                 if cx.map.has_shard(shard)
                     && let Some(leader) = self.leaders.on_question(cx, shards, shard, asker)

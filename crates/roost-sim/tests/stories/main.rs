@@ -12,6 +12,7 @@ mod directory;
 mod errands;
 mod failed_work;
 mod failover;
+mod far_objects;
 mod full_networks;
 mod full_nodes;
 mod holds;

@@ -1,0 +1,77 @@
+//! Takes news of arrivals from a leader to the object's holder in every region.
+//!
+//! A leader sends each region one letter, to the distributor that its snapshot streams go through,
+//! and that node sends each holder its part. Both wait for a packet to ride on. Nothing is
+//! acknowledged: a lost hint costs one request the way through the registrar, and is then sent again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::cluster::Regions;
+use crate::context::Context;
+use crate::ids::{NodeId, SiteId};
+use crate::io::{Address, Letter};
+use crate::owner::{Change, ResidentsLetter};
+use crate::time::Instant;
+
+const GATHER_FOR: Duration = Duration::from_millis(50);
+const SPARING_GATHER_FOR: Duration = Duration::from_secs(5);
+/// About 50 KB for each region. Any more are left to the next fetch.
+const MAX_GATHERED: usize = 4096;
+
+#[derive(Default)]
+pub struct Feed {
+    /// Each with the one region that is to hear of it, unless all are.
+    gathered: Vec<(Change, Option<SiteId>)>,
+    /// Set while any are gathered.
+    send_at: Option<Instant>,
+}
+
+impl Feed {
+    pub fn publish(&mut self, cx: &Context, change: Change, region: Option<SiteId>) {
+        let wait = if cx.must_spare_network() { SPARING_GATHER_FOR } else { GATHER_FOR };
+        self.send_at.get_or_insert(cx.now.instant + wait);
+        if self.gathered.len() < MAX_GATHERED {
+            self.gathered.push((change, region));
+        }
+    }
+
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        regions: &Regions,
+        mut is_responsive: impl FnMut(&Context, NodeId) -> bool,
+    ) {
+        if self.send_at.take_if(|at| *at <= cx.now.instant).is_none() {
+            return;
+        }
+        let (map, gathered) = (cx.map.clone(), std::mem::take(&mut self.gathered));
+        for region in map.site_ids().filter(|&site| map.site(site).region == site) {
+            let own = gathered.iter().filter(|(_, only)| only.is_none_or(|only| only == region));
+            let changes: Vec<_> = own.map(|&(change, _)| change).collect();
+            let mut distributors = regions.distributors(&map, region, cx.me);
+            if !changes.is_empty()
+                && let Some(to) =
+                    distributors.find(|&node| node == cx.me || is_responsive(cx, node))
+            {
+                cx.post(Address::Node(to), Letter::Residents(ResidentsLetter::ToRegion(changes)));
+            }
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.send_at
+    }
+}
+
+pub fn distribute(cx: &mut Context, regions: &Regions, changes: Vec<Change>) {
+    let mut parts = BTreeMap::<NodeId, Vec<Change>>::new();
+    for change in changes {
+        if let Some(holder) = regions.holder_of_hash(&cx.map, cx.site(), change.object) {
+            parts.entry(holder).or_default().push(change);
+        }
+    }
+    for (holder, part) in parts {
+        cx.post(Address::Node(holder), Letter::Residents(ResidentsLetter::ToHolder(part)));
+    }
+}
