@@ -24,17 +24,6 @@ fn random_changes(random: &mut Rng) -> BTreeMap<Bytes, Option<Bytes>> {
 }
 
 #[test]
-fn runs_do_not_pile_up_although_there_is_never_time_to_merge() {
-    let folder = tempdir().unwrap();
-    let mut store = Store::open_intact(folder.path());
-    for _ in 0..50 {
-        store.write([], [("row".into(), Some("value".into()))]).unwrap();
-        while store.tidy(Effort::Urgent).unwrap().is_some() {}
-    }
-    assert!(store.run_count() <= 32);
-}
-
-#[test]
 fn merged_tables_are_freed_by_the_store_and_never_by_a_view() {
     let folder = tempdir().unwrap();
     let mut store = Store::open_intact(folder.path());

@@ -1,6 +1,6 @@
 //! The two threads that carry out the core's tasks.
 
-use std::sync::mpsc;
+use std::sync::{Arc, mpsc};
 use std::thread;
 
 use roost_core::storage::{Checkpoint, DiskEvent, DiskTask};
@@ -8,8 +8,10 @@ use roost_sdk::runtime::{Direction, Rows};
 use tempfile::tempdir;
 
 use super::{EVERYTHING, append};
-use crate::disk::open;
+use crate::disk::chores::{Chore, Chores};
+use crate::disk::folder::Folder;
 use crate::disk::worker::{Job, SPELL_ENDS_AFTER, Worker};
+use crate::disk::{Store, load, open};
 
 #[test]
 fn appends_are_there_after_a_restart() {
@@ -62,4 +64,24 @@ fn checkpoints_are_reported_at_once_and_merged_afterwards() {
     let Ok(DiskEvent::Merged(after)) = heard.recv() else { panic!("four runs are merged") };
     let rows = |view: &dyn Rows| view.scan(EVERYTHING, Direction::Ascending, 9);
     assert!(rows(&*before).len() == 1 && rows(&*before) == rows(&*after));
+}
+
+/// The next checkpoint comes the moment that the last is reported, so no step is ever spare.
+#[test]
+fn runs_do_not_pile_up_although_there_is_never_time_to_merge() {
+    let path = tempdir().unwrap();
+    let folder = Arc::new(Folder::lock(path.path()).unwrap());
+    let (segments, store, _) = load(&folder).unwrap();
+    let (events, heard) = mpsc::channel();
+    let on_event =
+        move |event| events.send(matches!(event, DiskEvent::Checkpointed(_))).unwrap();
+    let mut chores = Chores::new(folder.clone(), store, segments.trimmer(), Arc::new(on_event));
+    for tag in 0..50 {
+        chores.take(Chore::Checkpoint(Checkpoint::founding("preamble".into(), tag)));
+        while !heard.try_iter().any(|is_checkpointed| is_checkpointed) {
+            chores.step();
+        }
+    }
+    drop(chores);
+    assert!(Store::open_intact(&folder.store()).run_count() <= 32);
 }
