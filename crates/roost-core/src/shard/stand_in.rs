@@ -69,8 +69,15 @@ impl Leadership {
     /// The last entry that may be sent to a member that holds only the log. What it is not sent it
     /// cannot help to commit, whether by an ack or by a report to a gateway.
     pub fn stand_in_limit(&self, cx: &Context, ledger: &Ledger) -> LogIndex {
-        let answers = |it: &Progress| it.holding == Holding::Whole && !it.is_silent(cx.now.instant);
-        if !self.has_three_copies(cx, ledger, answers) && !Bug::StandInWithoutCopies.is_planted() {
+        // A stand-in's log begins at an entry that was backed, in this term or before it, and older
+        // rows are of no use to it. So it also waits for an incoming voter that lags.
+        let latest_base = ledger.backed().max(self.first);
+        let joins_on =
+            |it: &Progress| it.matched >= latest_base || Bug::EarlyEndOfJoint.is_planted();
+        let backs = |it: &Progress| {
+            it.holding == Holding::Whole && joins_on(it) && !it.is_silent(cx.now.instant)
+        };
+        if !self.has_three_copies(cx, ledger, backs) && !Bug::StandInWithoutCopies.is_planted() {
             return LogIndex::default();
         }
         let most_bytes = (cx.pacer.limits.backlog_bytes / UNBACKED_SHARE) as u64;

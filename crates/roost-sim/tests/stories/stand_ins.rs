@@ -207,6 +207,34 @@ fn a_deposed_leader_takes_a_stand_ins_log_in_place_of_its_own_last_entries() {
     metro.finish();
 }
 
+/// The third whole member answers, but with rows that the stand-in's log does not join on to.
+#[test]
+fn a_stand_in_does_not_count_on_a_whole_member_whose_disk_is_old() {
+    let mut metro = Metro::new(4);
+    let far = metro.members[4];
+    let old_disk = metro.sim.copy_disk(far);
+    metro.put_for(secs(1));
+    metro.lose_a_site_and_a_machine();
+    metro.put_for(secs(3));
+    assert_eq!(metro.status().stand_ins, [metro.sibling]);
+    metro.sim.roll_back_disk(far, old_disk);
+    metro.sim.run_for(secs(2));
+
+    metro.sim.start(far);
+    metro.sim.hang_disk(far);
+    let commit = metro.status().commit;
+    metro.put_for(ms(1500));
+    if metro.status().commit > commit {
+        metro.sim.assert_survives_two_more_losses(metro.shard);
+    }
+    metro.sim.revive(far);
+    metro.pace_copies(FAST);
+    metro.sim.run_for(secs(2));
+    metro.put();
+    metro.sim.assert_survives_two_more_losses(metro.shard);
+    metro.finish();
+}
+
 #[test]
 fn nobody_stands_in_while_the_quorum_is_near_anyway() {
     let mut metro = Metro::new(4);
