@@ -43,6 +43,10 @@ pub(super) fn key_of(entry: &Entry) -> Bytes {
     Bytes::copy_from_slice(&entry.key.user_key)
 }
 
+pub(super) fn stamp_of(file: &lsm_tree::Table) -> u128 {
+    *file.metadata.created_at
+}
+
 /// A key with the hash that the filters know it by.
 #[derive(Clone, Copy)]
 pub(super) struct Probe<'a> {
@@ -60,6 +64,8 @@ impl<'a> Probe<'a> {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct TableInfo {
     pub id: TableId,
+    /// When the file was written. It only tells this table from another store's of the same number.
+    pub stamp: u128,
     pub bytes: u64,
     pub largest_entry: u64,
     /// An estimate of what rewriting the table would leave out. Reads never depend on it.
@@ -148,7 +154,14 @@ impl Tables {
             next_id: 0,
         };
         fs::create_dir_all(&tables.folder)?;
-        listed.iter().try_for_each(|&info| tables.load(info).map(drop))?;
+        for &info in listed {
+            let file = tables.read(info.id)?;
+            if (file.id(), stamp_of(&file)) != (info.id, info.stamp) {
+                let why = format!("the file of table {} holds another table", info.id);
+                return Err(io::Error::new(ErrorKind::InvalidData, why).into());
+            }
+            tables.hold(file, info);
+        }
         for file in fs::read_dir(&tables.folder)? {
             let Ok(id) = file?.file_name().to_string_lossy().parse::<TableId>() else { continue };
             if !tables.open.contains_key(&id) {
@@ -184,7 +197,11 @@ impl Tables {
 
     /// Makes the table and its name durable. An empty one leaves no file.
     pub fn finish(&mut self, table: TableWriter) -> Result<Option<Arc<Table>>> {
-        table.writer.finish()?.map(|_| self.load(table.info)).transpose()
+        let file = table.writer.finish()?.map(|(id, _)| self.read(id)).transpose()?;
+        Ok(file.map(|file| {
+            let info = TableInfo { stamp: stamp_of(&file), ..table.info };
+            self.hold(file, info)
+        }))
     }
 
     /// Deletes one table that neither the store nor any view reads. Returns false if there is none.
@@ -205,19 +222,17 @@ impl Tables {
         Ok(true)
     }
 
-    fn load(&mut self, info: TableInfo) -> Result<Arc<Table>> {
+    fn read(&self, id: TableId) -> Result<lsm_tree::Table> {
         let (cache, descriptors) = (self.cache.clone(), Some(self.descriptors.clone()));
         // Nothing compares the checksum of a whole file, and the order of runs stands for sequence.
-        let (path, checksum, seqno, pin) = (self.path(info.id), Checksum::from_raw(0), 0, true);
-        let file =
-            lsm_tree::Table::recover(path, checksum, seqno, TREE, cache, descriptors, pin, pin)?;
-        if file.id() != info.id {
-            let why = format!("table {} is in the file of table {}", file.id(), info.id);
-            return Err(io::Error::new(ErrorKind::InvalidData, why).into());
-        }
+        let (path, checksum, seqno, pin) = (self.path(id), Checksum::from_raw(0), 0, true);
+        lsm_tree::Table::recover(path, checksum, seqno, TREE, cache, descriptors, pin, pin)
+    }
+
+    fn hold(&mut self, file: lsm_tree::Table, info: TableInfo) -> Arc<Table> {
         let table = Arc::new(Table { file, info, dead_bytes: info.dead_bytes.into() });
         self.open.insert(info.id, table.clone());
-        Ok(table)
+        table
     }
 
     fn path(&self, id: TableId) -> PathBuf {

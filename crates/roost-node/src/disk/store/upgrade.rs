@@ -11,7 +11,7 @@ use lsm_tree::{AbstractTree, Config, Result, SequenceNumberCounter};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::manifest::{ListedRun, Manifest, corrupt};
-use super::table::{TableInfo, Tables};
+use super::table::{TableInfo, Tables, stamp_of};
 use crate::disk::folder::sync_folder;
 
 /// Names the old list, and has its checksum.
@@ -43,8 +43,8 @@ pub(super) fn read_old_list(store: &Path) -> Result<Manifest> {
 
 /// Nobody counted what is dead in these tables, so each is said to be worth one rewriting.
 fn info_of(table: &lsm_tree::Table) -> TableInfo {
-    let bytes = table.metadata.file_size;
-    TableInfo { id: table.id(), bytes, largest_entry: bytes, dead_bytes: bytes / 4 }
+    let (id, stamp, bytes) = (table.id(), stamp_of(table), table.metadata.file_size);
+    TableInfo { id, stamp, bytes, largest_entry: bytes, dead_bytes: bytes / 4 }
 }
 
 /// Call this once the manifest is durable.

@@ -73,8 +73,7 @@ fn runs_do_not_pile_up_although_there_is_never_time_to_merge() {
     let folder = Arc::new(Folder::lock(path.path()).unwrap());
     let (segments, store, _) = load(&folder).unwrap();
     let (events, heard) = mpsc::channel();
-    let on_event =
-        move |event| events.send(matches!(event, DiskEvent::Checkpointed(_))).unwrap();
+    let on_event = move |event| events.send(matches!(event, DiskEvent::Checkpointed(_))).unwrap();
     let mut chores = Chores::new(folder.clone(), store, segments.trimmer(), Arc::new(on_event));
     for tag in 0..50 {
         chores.take(Chore::Checkpoint(Checkpoint::founding("preamble".into(), tag)));

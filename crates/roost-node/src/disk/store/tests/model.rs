@@ -7,6 +7,7 @@ use roost_core::storage::{MemoryStore, StoreView};
 
 use super::*;
 use crate::disk::Tidied;
+use crate::disk::folder::is_damage;
 
 const NUMBERS: u32 = 2000;
 
@@ -140,6 +141,33 @@ impl Trial {
                 && view.get(&key).as_ref() == model.get(&key)
         })
     }
+}
+
+/// Both have tables of the same numbers, and the other's manifest has cut a range out of them.
+#[test]
+fn the_manifest_of_another_store_hides_no_row() {
+    let [own, other] = [None, Some(span(100..1000))].map(|cleared| {
+        let folder = tempdir().unwrap();
+        let mut store = Store::open_intact(folder.path());
+        checkpoint(&mut store, (0..NUMBERS).map(put));
+        store.write(cleared, [put(NUMBERS)]).unwrap();
+        folder
+    });
+    fs::copy(other.path().join("manifest"), own.path().join("manifest")).unwrap();
+    let before = files(own.path());
+    assert!(Store::open(own.path(), drop).is_err_and(|error| is_damage(&error)));
+    assert!(files(own.path()) == before, "what is set aside is whole");
+}
+
+#[test]
+fn a_manifest_that_is_newer_than_the_tables_hides_no_row() {
+    let folder = tempdir().unwrap();
+    let mut store = Store::open_intact(folder.path());
+    checkpoint(&mut store, (0..NUMBERS).map(put));
+    let mut mixed = files(folder.path());
+    checkpoint(&mut store, (100..NUMBERS).map(remove));
+    mixed.insert("manifest".into(), fs::read(folder.path().join("manifest")).unwrap());
+    assert!(Store::open(folder_of(&mixed).path(), drop).is_err_and(|error| is_damage(&error)));
 }
 
 #[test]
