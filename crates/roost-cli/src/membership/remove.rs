@@ -118,13 +118,12 @@ pub async fn declare_lost(args: DeclareLostArgs) -> Result<()> {
     let nodes = named(&remote, &args.nodes)?;
     if !args.force {
         for (shard, view) in survey.shards {
-            let is_lost = |node: &&NodeId| nodes.contains(node) || !remote.charter.admits(**node);
-            let lost: Vec<_> = view.members.iter().filter(is_lost).collect();
+            let lost = view.lost_voters(|it| nodes.contains(&it) || !remote.charter.admits(it));
             if lost.len() > MAX_LOST {
                 bail!(
                     "shard {shard} would have lost {}, more than two of its members, and could \
                      never recover. Bring one back if you can; --force fences them all the same",
-                    remote.names(lost)
+                    remote.names(&lost)
                 );
             }
         }

@@ -92,6 +92,15 @@ impl ShardView {
         self.serving && self.status.as_ref().is_some_and(|status| status.is_quorum(&rest))
     }
 
+    /// The most that are lost of any five voters whose quorum it needs. A learner is none of them, so
+    /// the site of a stand-in and of the member that made way for it counts once.
+    pub fn lost_voters(&self, is_lost: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+        let sides =
+            self.status.as_ref().map_or(std::slice::from_ref(&self.members), |it| &it.voters);
+        let lost = |side: &Vec<NodeId>| side.iter().copied().filter(|&it| is_lost(it)).collect();
+        sides.iter().map(lost).max_by_key(Vec::len).unwrap_or_default()
+    }
+
     fn of(status: &ShardStatus, is_caught_up: impl Fn(NodeId) -> bool) -> Self {
         let ShardStatus { serving, leader, members, waits_for, advice, .. } = status.clone();
         let copies = status.copies().into_iter().filter(|&node| is_caught_up(node)).collect();
@@ -110,6 +119,37 @@ impl ShardView {
             waits_for: members.clone(),
             members,
             advice: Some(advice),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn lost_voters(voters: &[[u32; 5]], lost: &[u32]) -> usize {
+        let status = json!({
+            "shard": 0, "role": "waiting", "term": 1, "serving": false, "confirmed": true,
+            "holding": "whole", "commit": 9, "last": 9, "waits_for": [],
+            "members": [0, 1, 2, 3, 4, 5], "voters": voters,
+        });
+        let view = ShardView::of(&serde_json::from_value(status).unwrap(), |_| true);
+        view.lost_voters(|node| lost.contains(&node.0)).len()
+    }
+
+    #[test]
+    fn two_lost_sites_are_two_losses_although_one_had_a_stand_in() {
+        let (before, after) = ([0, 1, 2, 3, 4], [0, 2, 3, 4, 5]);
+        assert_eq!(lost_voters(&[after], &[0, 1, 5]), 2);
+        assert_eq!(lost_voters(&[after, before], &[0, 1, 5]), 2);
+    }
+
+    #[test]
+    fn three_losses_on_either_side_of_a_change_of_voters_are_three() {
+        for lost in [[0, 1, 2], [0, 2, 5]] {
+            assert_eq!(lost_voters(&[[0, 2, 3, 4, 5], [0, 1, 2, 3, 4]], &lost), 3);
         }
     }
 }
