@@ -75,9 +75,35 @@ We found nothing that loses data in the log's new layout, in eras, or in copies 
 | Two fast clocks could decide the time after a power cut | With one member lost, [four clocks can tie](clocks.md#the-clusters-time). The simulator found this one |
 | The simulator excused a write in doubt after three clock steps, however small | Its new rule counted wrong clocks, and dropped the old one's 2 s |
 
+## A fourth reading: stand-ins, clean stops and the store
+
+We found nothing wrong with vouching, promises of mixed length, handovers or freshness proofs, nor with the store's order of syncs, its merges,
+its upgrade or the trimming of the log. Two of the bugs lay where a stand-in met a count that was made for five whole members.
+
+| Bug | Cause |
+|---|---|
+| Writes were answered on two whole copies for longer than the second that a loss takes to notice | A third member counted once it was whole and answered, though its disk was older than the stand-in's log. It must now hold the backed entry and the term's first |
+| `declare-lost` refused two lost sites, as if the shard could never recover | It counted members, and a stand-in's site has two. It now counts each five voters |
+| Another store's manifest hid live rows | It knew tables only by their numbers. The gap file had had this bug, and its test went with it. A manifest now holds each table's stamp |
+
+The first fix overlaps the rule that a joint change ends only once the new five have backed it, so `EarlyEndOfJoint` now breaks both.
+
+The test that runs do not pile up had come to ask for the urgent merges itself. It now drives the store's thread, which is what must ask.
+
+**The second after a lost disk.** A write that is answered then is synced in three sites, but only two of them have the rows beneath it. If both are lost too, a
+third whole member would have kept the write on a disk, and a stand-in keeps only its entry. That is three of five disks, from which no shard recovers by itself
+either way, and the older writes are exposed just as much. To close it, every commit would have to wait for the distant member. So the promise holds if a disk
+that has just been lost counts as one of the two, and not otherwise.
+
 ## Seen and left
 
 These are from reading.
 
 - Work on an object whose schema is newer than its owner's build is not tried, so `roost failed` does not list it. To fail it instead
   would let calls overtake its timers after the fix. `roost_build_lacks` has an alert.
+- An older manifest beside newer tables opens as the older checkpoint, and deletes those tables before the log is read. If the log then shows the damage, what is set aside lacks them.
+  No crash leaves such a folder.
+- After a start, the log's segments are trimmed only once a checkpoint is written. A node whose disk has no room for one cannot make room by itself.
+- While a view is held and its retired tables outweigh the free space, nothing is merged, so runs can pass 32 and scans slow down.
+- The backed entry follows acks of earlier terms' entries, which a stand-in's stale log could still replace at a candidate. We found no way to a loss now that a stand-in waits for
+  three whole members to hold the term's first entry.

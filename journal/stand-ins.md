@@ -26,7 +26,7 @@ An entry is **backed** once it is committed and three whole voters have synced i
 |---|---|---|
 | A stand-in starts from a backed entry, and no member drops the log after the last one | `UnbackedLog` | Too few whole disks hold the entry that logs rest on |
 | It counts only after a joint change | `StandInWithoutJoint` | Both sides of a partition lead |
-| It is sent entries only while three whole members answer | `StandInWithoutCopies` | Two more losses would lose an answered write |
+| It is sent entries only while three whole members answer, and hold the backed entry | `StandInWithoutCopies` | Two more losses would lose an answered write |
 | A joint change ends only once it is backed by the new five | `EarlyEndOfJoint` | The outgoing member drops one of the three copies |
 | It does not stand until it is whole | `LeaderWithoutRows` | It leads, and counts itself as a copy |
 | It sends its log to a candidate that lacks it | `WithheldTail` | Nobody can be elected after two more losses |
@@ -52,6 +52,7 @@ Step 1 could fail in three ways, and a rule closes each:
 - *It is replaced.* The joint membership stays until the new five have backed it.
 - *Its disk is lost.* That is one of the two losses. Within the second that the leader takes to notice, writes are answered that have
   only two whole copies under them. After that the stand-in gets no entry until it has the rows, so the shard waits, as it always did with three members out.
+  A member that returns with older rows [does not end that wait](close-reading.md#a-fourth-reading-stand-ins-clean-stops-and-the-store).
 
 **Taking a stand-in's log** is as safe as a late append from the leader that made its last entry, of term *t*. The candidate's last
 entry is of no later term, so whatever it helped to commit, that leader had. It never gives up an entry that it knows to be committed.
