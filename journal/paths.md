@@ -21,14 +21,15 @@ The old link judged paths by acknowledgements that had to return by the way that
 That took trials, probes and echoes, a rule for long links, and a rule for answers. Now the receiver says which of two copies
 came first. A hedge and a probe are both such races, and each direction chooses alone.
 
-| | 059df00 | Now |
-|---|---|---|
-| Path mechanisms | 16 | 12 |
-| Named constants in `route/link/`, without the pacer | 42 | 33 |
-| Named constants in all of `route/`, which other work changed too | 85 | 74 |
+| | 059df00 | With races | With [reports of slow links](refuges.md) |
+|---|---|---|---|
+| Path mechanisms | 16 | 12 | 14 |
+| Named constants in `route/link/`, without the pacer and tests | 42 | 33 | 34 |
+| Named constants in all of `route/`, which other work changed too | 86 | 76 | 71 |
 
 Gone are the rule for long links, answers that follow questions, sluggish links, the shared grace, the allowance for a late timer, and the survey of
 troubled links. New are the planned path and the second relay. The other ten are below. Three new constants are outside `route/`.
+The trial and the report came later, with three more constants outside it, and five for the choice of a leader. [What they are worth](refuges.md#what-was-built) was measured then.
 
 Each was switched off in turn just after `b74cb60`, on `rough-30.json` at 6,000 requests/s for 30 s, one seed. The shares are the misses of 10 ms
 whose cause is a poor link, a slow link, its onset, or "other".

@@ -120,7 +120,7 @@ copies nothing, and does pay.
 
 ## Load
 
-Centring [filled the centre's node](threads.md#why-triple-got-worse). In the simulated `site-peak-thrice`, one node of five owned 44% of the requests that went to sales' owners.
+Centring [filled the centre's node](threads.md#why-triple-got-worse). In the simulated `site-peak-thrice`, one node of five owned 45% of the requests that went to sales' owners.
 The simulator's measured costs could not show the harm: they charge a request to its gateway and next to nothing to its owner, and gave the same p99 with and without the fix.
 So `stories/full_nodes.rs` makes writes dear, with forty registers that five sites use evenly.
 

@@ -91,8 +91,7 @@ impl Distances {
         others.any(|link| self.through(map, link.sites, site) * 2 < link.rtt)
     }
 
-    /// The round trip between two sites by way of a third, or with one of them as `relay` by none.
-    pub fn through(&self, map: &ClusterMap, ends: [SiteId; 2], relay: SiteId) -> Duration {
+    fn through(&self, map: &ClusterMap, ends: [SiteId; 2], relay: SiteId) -> Duration {
         let hop =
             |end| map.direct_rtt(end, relay).max(self.reported(end, relay).unwrap_or_default());
         ends.into_iter().map(hop).sum()

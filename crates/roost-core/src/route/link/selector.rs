@@ -104,7 +104,7 @@ impl PathSelector {
         }
         let mut paths = self.table.all(cx);
         paths.retain(|path| *path != self.path && shared.allows(*path) && !tried.contains(path));
-        let (rtt, present) = (|path| self.table.estimate(cx, path), self.table.rtt(cx, self.path));
+        let (rtt, present) = (|path| self.table.rtt(cx, path), self.table.rtt(cx, self.path));
         let is_affordable = |&path: &Path| (present..2 * present).contains(&rtt(path));
         let skips_shorter = tried.is_empty() && self.path != self.table.planned(cx);
         let longer = paths.iter().copied().find(is_affordable).filter(|_| skips_shorter);
@@ -193,8 +193,7 @@ impl PathSelector {
         let to_beat = (table.rtt(cx, self.path) + delay).saturating_sub(table.tolerance(cx));
         let mut paths = table.all(cx);
         paths.retain(|&path| ![self.path, planned].contains(&path) && shared.allows(path));
-        let quicker =
-            paths.partition_point(|&path| table.estimate(cx, path) < to_beat).min(MAX_RIVALS);
+        let quicker = paths.partition_point(|&path| table.rtt(cx, path) < to_beat).min(MAX_RIVALS);
         let rival = (turn / 2).checked_rem(quicker).map(|rank| paths[rank]);
         rival.filter(|_| shared.budget.allows_probe(now)).or(home)
     }

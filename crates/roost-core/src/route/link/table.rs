@@ -1,4 +1,4 @@
-//! The paths from this node to one peer, by the map and by what is known of slow links.
+//! The paths from this node to one peer, as the map has them.
 
 use std::time::Duration;
 
@@ -35,29 +35,19 @@ impl PathTable {
         path.relay().map(|relay| cx.map.node(relay).site) == cx.map.relay(cx.site(), self.site)
     }
 
-    /// The direct path, and one through this node's counterpart in each third site. Shortest first,
-    /// as far as is known.
+    /// The direct path, and one through this node's counterpart in each third site. Shortest first.
     pub fn all(self, cx: &Context) -> Vec<Path> {
         let is_third = |site: &&SiteId| self.joins_sites(cx) && **site != self.site;
         let sites = cx.map.site(cx.site()).nearest.iter().filter(is_third);
         let relays = sites.filter_map(|&site| cx.map.counterpart(cx.me, site));
         let mut paths: Vec<_> = [Path::Direct].into_iter().chain(relays.map(Path::Relay)).collect();
-        paths.sort_by_cached_key(|&path| self.estimate(cx, path));
+        paths.sort_by_cached_key(|&path| self.rtt(cx, path));
         paths
     }
 
     pub fn rtt(self, cx: &Context, path: Path) -> Duration {
-        let hop = self.first_hop(cx, path);
+        let hop = path.relay().map_or(self.site, |relay| cx.map.node(relay).site);
         cx.map.direct_rtt(cx.site(), hop) + cx.map.direct_rtt(hop, self.site)
-    }
-
-    /// The same, with the links that the neighbourhood has found slow.
-    pub fn estimate(self, cx: &Context, path: Path) -> Duration {
-        cx.distances.through(&cx.map, [cx.site(), self.site], self.first_hop(cx, path))
-    }
-
-    fn first_hop(self, cx: &Context, path: Path) -> SiteId {
-        path.relay().map_or(self.site, |relay| cx.map.node(relay).site)
     }
 
     /// By the planned path.
