@@ -7,11 +7,16 @@
 //!
 //! Packets are the measure because they are what other nodes and the network pay for. Reads that a
 //! node answers by itself send none, so a client that makes them one after another is never slowed.
+//!
+//! A rest gathers nothing from clients that each wait for their last answer. So where the network
+//! leaves the time, a batch also stays open for as long as each round brings requests, and reads are
+//! answered all along.
 
 use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use crate::cluster::ClusterMap;
 use crate::ids::NodeId;
 use crate::io::Output;
 use crate::time::Instant;
@@ -26,6 +31,11 @@ const BUSY_SPACING: Duration = Duration::from_micros(500);
 /// How far ahead of that pace a node must get, so that a burst is not slowed.
 const BURST: Duration = Duration::from_millis(20);
 
+/// A batch stays open for this long at most, less three round trips of a commit. So it does only
+/// where sites are under a millisecond apart.
+const LONGEST_OPEN: Duration = Duration::from_millis(3);
+const ROUND_TRIPS_PER_WRITE: u32 = 3;
+
 /// Kept by a driver, real or simulated.
 #[derive(Default)]
 pub struct Cadence {
@@ -33,11 +43,21 @@ pub struct Cadence {
     sent_by: Instant,
     /// At most [`LONGEST`] after the last batch began.
     rests_until: Instant,
+    /// When the first round of the batch began, if that is still open.
+    open_since: Option<Instant>,
 }
 
 impl Cadence {
-    /// Charges for the outputs of a batch, whose inputs were taken in when it `began`.
+    /// Asked after a round that `began` then and brought requests. If the batch stays open, another
+    /// round must follow at once.
+    pub fn stays_open(&mut self, began: Instant, now: Instant, commit_rtt: Duration) -> bool {
+        let longest = LONGEST_OPEN.saturating_sub(commit_rtt * ROUND_TRIPS_PER_WRITE);
+        now - *self.open_since.get_or_insert(began) < longest
+    }
+
+    /// Ends a batch with these outputs. Its last round `began` then.
     pub fn on_batch(&mut self, began: Instant, outputs: &[Output]) {
+        let began = self.open_since.take().unwrap_or(began);
         self.spend(began, addressees(outputs).len() as u32);
     }
 
@@ -52,6 +72,12 @@ impl Cadence {
             self.rests_until = began + (SPACING * packets).min(LONGEST);
         }
     }
+}
+
+/// The round trip to the node's second-nearest site, which each of its commits takes.
+pub fn commit_rtt(map: &ClusterMap, me: NodeId) -> Duration {
+    let site = map.node(me).site;
+    map.site(site).nearest.get(1).map(|&second| map.rtt(site, second)).unwrap_or_default()
 }
 
 /// The peers that get a packet, each once.
@@ -102,6 +128,17 @@ mod tests {
     #[test]
     fn a_busy_node_rests_for_its_packets_but_never_for_long() {
         assert_eq!([1, 3, 30].map(|packets| Node::new().run(1000, packets, 10)), [160, 480, 640]);
+    }
+
+    #[test]
+    fn a_batch_stays_open_only_for_what_the_network_leaves() {
+        let at = |millis| Instant::default() + Duration::from_millis(millis);
+        let (mut cadence, in_one_room) = (Cadence::default(), Duration::ZERO);
+        let mut round = |millis| cadence.stays_open(at(millis), at(millis + 1), in_one_room);
+        assert_eq!([0, 1, 2].map(&mut round), [true, true, false]);
+        cadence.on_batch(at(2), &[]);
+        assert!(cadence.stays_open(at(3), at(4), in_one_room));
+        assert!(!Cadence::default().stays_open(at(0), at(0), Duration::from_millis(1)));
     }
 
     #[test]

@@ -140,6 +140,14 @@ impl Node {
         outputs.append(&mut self.cx.outputs);
     }
 
+    /// Gives the outputs that are ready, such as answers to reads, and leaves the batch open for
+    /// more writes and letters to join. The driver owes a [`flush`](Self::flush) before it waits.
+    pub fn flush_answers(&mut self, now: Now, outputs: &mut Vec<Output>) {
+        self.catch_up(now);
+        self.snapshots.end_batch(&mut self.cx, &mut self.shards);
+        outputs.append(&mut self.cx.outputs);
+    }
+
     fn catch_up(&mut self, now: Now) {
         self.cx.advance(now);
         self.shards.tick(&mut self.cx);

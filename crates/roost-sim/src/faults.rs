@@ -14,7 +14,7 @@ use crate::{Sim, trace};
 pub struct Hazards {
     /// A turn takes up to 2.5 s, while its node carries on.
     pub slow_turn: f64,
-    /// A node cuts its turns short, or is slow to begin its next batch.
+    /// A node cuts its turns short, leaves its batch open, or is slow to begin its next batch.
     pub held_batch: f64,
     /// At a step, a node changes the length of the promises that it asks for, whatever its load.
     pub fickle_promise: f64,

@@ -66,6 +66,8 @@ pub struct Process {
     /// The earliest [`Event::Wake`] on the agenda.
     wake_planned: Duration,
     cadence: Cadence,
+    /// It has left a batch open.
+    owes_flush: bool,
     idle_steps: u32,
     meter: Meter,
 }
@@ -177,6 +179,7 @@ impl Sim {
             unsent: Vec::new(),
             wake_planned: Duration::MAX,
             cadence: Cadence::default(),
+            owes_flush: false,
             idle_steps: 0,
             meter: Meter::default(),
         });
@@ -221,11 +224,12 @@ impl Sim {
         let machine = &self.machines[id.0 as usize];
         let process = machine.process.as_ref().filter(|process| !process.paused)?;
         let rested = machine.clock.time_of(process.cadence.rests_until());
-        let wanted = match (process.unsent.is_empty(), process.inbox.is_empty()) {
-            (false, _) => self.now,
-            (true, false) => rested,
-            (true, true) => machine.clock.time_of(process.node.wake_at()).max(rested),
-        };
+        let wanted =
+            match (process.unsent.is_empty(), process.inbox.is_empty() && !process.owes_flush) {
+                (false, _) => self.now,
+                (true, false) => rested,
+                (true, true) => machine.clock.time_of(process.node.wake_at()).max(rested),
+            };
         Some(wanted.max(process.busy_until).max(self.now))
     }
 
@@ -258,8 +262,13 @@ impl Sim {
             process.node.force_promises(Some(ms(self.dice.u64(..1200))));
         }
         let is_held = self.dice.chance(self.hazards.held_batch);
-        process.node.flush(now, &mut outputs);
-        process.cadence.on_batch(now.instant, &outputs);
+        process.owes_flush = is_held && self.dice.bool();
+        if process.owes_flush {
+            process.node.flush_answers(now, &mut outputs);
+        } else {
+            process.node.flush(now, &mut outputs);
+            process.cadence.on_batch(now.instant, &outputs);
+        }
         let longest_us = if is_held { 2000 } else { 100 };
         work.writes = process.node.context().counters.writes - writes_before;
         work.count(&outputs);
@@ -270,7 +279,8 @@ impl Sim {
         let load = took.and_then(|took| process.meter.on_round(self.now, took, calls));
         process.inbox.extend(load.map(|load| Input::Load(load).into()));
         let idle = !worked && outputs.is_empty() && process.node.wake_at() <= now.instant;
-        process.idle_steps = if idle { process.idle_steps + 1 } else { 0 };
+        let has_flushed = u32::from(!process.owes_flush);
+        process.idle_steps = if idle { process.idle_steps + has_flushed } else { 0 };
         assert!(process.idle_steps < MAX_IDLE_STEPS, "node {id} spins");
         let is_doomed = process.doomed_in == Some(0);
         process.doomed_in = process.doomed_in.map(|steps| steps.saturating_sub(1));

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use roost_core::cadence::commit_rtt;
 use roost_core::placement;
 use roost_core::time::Instant;
 use rustix::thread::gettid;
@@ -55,7 +56,8 @@ impl Cores {
     }
 
     fn adjust(&mut self, span: Duration, node: &Handle) -> Result<Load> {
-        let (long_round, node) = (scaling::long_round(&node.map(), node.me()), node.shared());
+        let (long_round, node) =
+            (scaling::long_round(commit_rtt(&node.map(), node.me())), node.shared());
         let rounds = std::mem::take(&mut self.rounds).max(1);
         let calls = self.calls - std::mem::replace(&mut self.calls_reviewed, self.calls);
         let driver = self.driver.advance(gettid(), span)?;

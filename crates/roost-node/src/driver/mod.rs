@@ -24,7 +24,7 @@ pub use inbox::{Event, Inbox};
 use link_thread::{Command, LinkThread};
 use rest::Rest;
 use roost_core::Node;
-use roost_core::cadence::Cadence;
+use roost_core::cadence::{Cadence, commit_rtt};
 use roost_core::io::{ClientId, Input, Output};
 use roost_core::request::Response;
 use roost_core::time::{Instant, Now};
@@ -54,6 +54,8 @@ pub struct Driver {
     next_client: u64,
     cadence: Cadence,
     rest: Rest,
+    /// This round has brought a request.
+    has_request: bool,
     /// When the round began that has left the runtime to run turns, and is yet to end.
     mid_round: Option<Instant>,
     /// The core has nothing to do before this, unless it is told something.
@@ -82,6 +84,7 @@ impl Driver {
             next_client: 0,
             cadence: Cadence::default(),
             rest: Rest::default(),
+            has_request: false,
             mid_round: None,
             core_due: Instant::default(),
             events: Vec::new(),
@@ -158,6 +161,7 @@ impl Driver {
         match event {
             Event::Input(input) => core.handle(now, input),
             Event::Request(request, client) => {
+                self.has_request = true;
                 self.next_client += 1;
                 self.clients.insert(ClientId(self.next_client), client);
                 core.handle(now, Input::Request(ClientId(self.next_client), request));
@@ -175,10 +179,17 @@ impl Driver {
     fn end_round(&mut self, core: &mut Node, began: Instant) {
         self.cores.count_round(self.next_client + core.context().counters.turns);
         let now = clock::now();
-        self.node.shared().metrics.batches.add(1);
-        core.flush(now, &mut self.outputs);
-        self.core_due = core.wake_at();
-        self.cadence.on_batch(began, &self.outputs);
+        let commit_rtt = || commit_rtt(&core.context().map, self.node.me());
+        let has_request = std::mem::take(&mut self.has_request);
+        if has_request && self.cadence.stays_open(began, now.instant, commit_rtt()) {
+            core.flush_answers(now, &mut self.outputs);
+            self.core_due = now.instant;
+        } else {
+            self.node.shared().metrics.batches.add(1);
+            core.flush(now, &mut self.outputs);
+            self.core_due = core.wake_at();
+            self.cadence.on_batch(began, &self.outputs);
+        }
         clock::follow(core.context().now);
         for output in self.outputs.drain(..) {
             match output {

@@ -6,9 +6,6 @@
 
 use std::time::Duration;
 
-use roost_core::cluster::ClusterMap;
-use roost_core::ids::NodeId;
-
 /// What a near write may spend on the network and on the rounds that it waits for.
 const WRITE_WITHIN: Duration = Duration::from_millis(10);
 /// At its gateway, its owner, a follower and its gateway again.
@@ -45,10 +42,8 @@ pub struct Load {
 
 /// The length of round at which near writes come late. The farther off its neighbours are, the less
 /// time a node has for itself.
-pub fn long_round(map: &ClusterMap, me: NodeId) -> Duration {
-    let site = map.node(me).site;
-    let commit = map.site(site).nearest.get(1).map(|&second| map.rtt(site, second));
-    let left = WRITE_WITHIN.saturating_sub(ROUND_TRIPS_PER_WRITE * commit.unwrap_or_default());
+pub fn long_round(commit_rtt: Duration) -> Duration {
+    let left = WRITE_WITHIN.saturating_sub(ROUND_TRIPS_PER_WRITE * commit_rtt);
     (left / ROUNDS_PER_WRITE).max(SHORTEST_LONG_ROUND)
 }
 
