@@ -14,7 +14,7 @@ const ROUNDS_PER_WRITE: u32 = 4;
 const ROUND_TRIPS_PER_WRITE: u32 = 4;
 /// Shorter rounds are set by the [cadence](roost_core::cadence). More threads would then cost a
 /// quarter of what each core serves, and save no time.
-const SHORTEST_LONG_ROUND: Duration = Duration::from_micros(750);
+const SHORTEST_LONG_ROUND: Duration = Duration::from_micros(900);
 /// Shares of a thread's time.
 const FULL: f64 = 0.85;
 const EASY: f64 = 0.6;
