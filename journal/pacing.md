@@ -1,5 +1,7 @@
 # Pacing busy links
 
+The [cadence](cadence.md) has since replaced the departures.
+
 A node batched only once its thread was full. Until then it sent all the packets that it could: 5.7 to 6.6 for each
 write at a site's peak in the simulator, and 8.0 on thirty sites with [three hops](three-hops.md). Now its busy links send
 together, at *departures* that each packet puts off by 125 µs, and an entry stays open until it can leave.

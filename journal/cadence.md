@@ -1,0 +1,77 @@
+# One cadence for a node, and a thread for its links
+
+**Problem.** At a site's peak the driver was 95% busy, and still at twice that. About 45% of all CPU did not depend on what a batch held:
+writes to clients 11%, the log's thread 12%, the flush 6%, writes to links 5%, reads 4%, and waking, timers and `epoll` 6%.
+[Departures](pacing.md) held packets back but not rounds, so the thread filled itself with rounds. The rest of the profile is flat.
+
+Figures are single runs of 4 or 5 s with one node a site, and dots part separate runs. Times are near writes' p50 and p99 in ms, after requests/s for each core.
+*Zen 4* was shared with other work. *Zen 3* ran nothing else, but its host was contended in many runs. Differences under 10% are noise.
+
+## Resting
+
+A busy node now sleeps between batches, where no socket can wake it. That replaced the departures, the entry that stayed open for them,
+and `driver/batch.rs`. The simulator runs the same `Cadence`.
+
+| `site-peak` | Zen 4 | Zen 3 |
+|---|---|---|
+| Before | 7,242; 4.6, 17.2 | About 7,000, at a p99 of 11.4 |
+| A fixed period of 0.4, 0.6 and 0.9 ms | 10,256; 5.3, 24.2 · 10,644; 5.7, 8.7 · 12,314; 7.0, 11.7 | |
+| **160 µs for each packet, up to 0.64 ms** | | 7,540; 5.9, 8.9 · 7,008; 6.3, 9.9 |
+| 200 µs, up to 0.8 ms | | 7,893; 6.5, 9.9 · 7,412; 6.9, 10.6 |
+| The same, but a finished sync ends the rest | | 7,980; 6.3, 10.0 · 7,704; 6.5, 10.0 |
+| 250 µs, up to 1 ms | | 8,480; 7.3, 11.0 |
+
+I expected Zen 4's gain of 45% everywhere. But Zen 3 needs most of the period for the requests themselves, and even in overload, with almost no packets,
+it serves only 10,000 to 14,000 for each core. Longer rests broke 10 ms, and 200 µs also failed a story's limit of 5 ms. None of the rivals was committed but the next.
+
+At first (`4d8a64f`) packets came from a bucket, so a node under 6,250 a second never rested. Now any over 2,000 does, which wins back
+most of what the commit in three hops cost at a light load. It takes some of that commit's latency: the p50 at peak rose from about 6.1 to 6.7.
+
+| `peak-10`, Zen 3 | For each core | Packets a write | p50 |
+|---|---|---|---|
+| The release | 3,234 · 3,122 · 2,985 · 3,013 · 3,179 | 6.7 to 6.8 | 5.0 to 5.4 |
+| A bucket | 2,787 · 2,845 | 7.2 | 4.2 to 4.4 |
+| **Resting from 2,000 packets/s** | 2,895 · 3,025 · 3,057 | 6.4 to 6.8 | 5.1 to 6.1 |
+
+The first trial slept while clients' tasks were still queued, and the register load collapsed to a p50 of seconds with the thread half idle. So the driver sleeps only
+after a pass of the runtime that found next to nothing to run.
+
+## The open batch came back
+
+I deleted it for the second time (`4d8a64f`), and was wrong again. Clients that wait for each answer send nothing during a rest. With 64 of them on shape B, Zen 3:
+
+| | Requests/s for each core |
+|---|---|
+| The release | 14,050 · 9,149 · 13,497 |
+| Rests alone, and with rests of up to 1.6 ms | 8,348, and 9,853 |
+| **A batch that stays open while requests come** | 10,436 · 10,437 |
+
+It is now part of the cadence, and acts only where sites are under 1 ms apart. Shape B is still a quarter dearer than the release's, and I did not find why.
+etcd was not run beside it, but gave 1,322 on such a machine, so **ten times etcd does not hold**.
+
+## Threads
+
+On separate machines with thirty sites, drivers were full with rounds of 1.0 to 1.25 ms, under the 1.5 that started a worker. The limit now follows from the
+node's distance to its neighbours. Its floor was 0.75 ms at first (`c476a75`), which a site's peak often reached: 5,379 to 6,939 for each core, and no better p99.
+When clients leave the driver, the links do too.
+
+| Zen 3 | No other thread | Workers | Workers and the links' thread |
+|---|---|---|---|
+| Five sites at twice peak | 13,729; 17.6, 102 | 8,315; 9.0, 14.2 · 8,062; 9.7, 16.1 | 7,355; 13.2, 24.9 · 6,974; 9.6, 16.6 |
+| Its busiest driver | 100% | 92% | 80 to 82% |
+| One object at 50,000 writes/s, ten sites | The release: 9,681; 6.9, 12.5 | 10,158; 7.5, 68 | 9,239; 6.3, 10.7 |
+| Its driver | 99% | 95% | 84% |
+
+So the links' thread takes a tenth off the driver for a tenth more CPU. It helped the one run with nine peers and none with four. It is kept for nodes with
+many peers on real networks, where it has not been timed. Making workers rest 0.3 ms between passes gained 1 to 10% and no latency, and was dropped.
+
+Three times the peak still collapses: a p99 of 1.7 to 4.6 s, and once 0.28. One object does not take 100,000 writes/s. In both the driver is full of the core's own work,
+so only spreading shards over threads would help, and that is not built. Snapshot reads cannot simply run elsewhere: while one holds a layer, the next write to it copies it.
+
+## Small things
+
+| | |
+|---|---|
+| Reading the charter in each turn | 0.2% of the profile. Left |
+| `codegen-units = 1` | On, by [the earlier figures](threads.md#what-a-request-costs). CI builds no release |
+| Fat LTO too | 4 to 7% in two pairs and a loss in a third, for a build of 286 s against 161, and 90 with neither. Not on |
