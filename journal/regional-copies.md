@@ -41,7 +41,7 @@ entry of either shard as changes. Hashes of rows mend both, and cost nothing unt
 
 ## Results
 
-The commit before `5b7b41f`, and that commit with this work alone. Each pair has one seed.
+The commit before `5b7b41f`, against `551085e` with the later changes to `snapshot/`. Four small commits of other work lie between. Each pair has one seed.
 
 | Topology, requests/s, seconds | Far p50 before | Far p50 and p90 now | Near writes' p50 | Their p99 | Packets for each write | Cost |
 |---|---|---|---|---|---|---|
