@@ -90,6 +90,9 @@ The first fix overlaps the rule that a joint change ends only once the new five 
 
 The test that runs do not pile up had come to ask for the urgent merges itself. It now drives the store's thread, which is what must ask.
 
+`a_stand_in_never_leads` had once reported replicas that differ. At `33f8e99` it does so in 40 seeds of 40 with its bug planted, and in none of 200 without:
+the leader with no rows copied its gaps to others before the expected check could complain.
+
 **The second after a lost disk.** A write that is answered then is synced in three sites, but only two of them have the rows beneath it. If both are lost too, a
 third whole member would have kept the write on a disk, and a stand-in keeps only its entry. That is three of five disks, from which no shard recovers by itself
 either way, and the older writes are exposed just as much. To close it, every commit would have to wait for the distant member. So the promise holds if a disk

@@ -95,8 +95,9 @@ impl ShardView {
     /// The most that are lost of any five voters whose quorum it needs. A learner is none of them, so
     /// the site of a stand-in and of the member that made way for it counts once.
     pub fn lost_voters(&self, is_lost: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
-        let sides =
-            self.status.as_ref().map_or(std::slice::from_ref(&self.members), |it| &it.voters);
+        // A node of the first release names only the members.
+        let voters = self.status.as_ref().map(|it| &it.voters[..]).filter(|it| !it.is_empty());
+        let sides = voters.unwrap_or(std::slice::from_ref(&self.members));
         let lost = |side: &Vec<NodeId>| side.iter().copied().filter(|&it| is_lost(it)).collect();
         sides.iter().map(lost).max_by_key(Vec::len).unwrap_or_default()
     }
@@ -151,5 +152,10 @@ mod tests {
         for lost in [[0, 1, 2], [0, 2, 5]] {
             assert_eq!(lost_voters(&[[0, 2, 3, 4, 5], [0, 1, 2, 3, 4]], &lost), 3);
         }
+    }
+
+    #[test]
+    fn every_member_counts_if_the_voters_are_not_known() {
+        assert_eq!(lost_voters(&[], &[0, 1, 5]), 3);
     }
 }
