@@ -71,6 +71,7 @@ impl Invariants {
 impl Sim {
     pub(crate) fn assert_invariants(&mut self) {
         self.assert_gateways_answer_in_time();
+        self.nodes().filter_map(|id| self.core(id)).for_each(|node| node.shards().validate());
         self.assert_logs_agree();
         self.assert_stand_ins_are_backed();
         let leases: Vec<_> = self.leases().collect();

@@ -1,18 +1,22 @@
-//! Whether a node is fit to take part in its shards. One that is not falls silent, and they treat
-//! it as dead. A fit node is also healthy while it keeps up with its shards and they can commit.
+//! Whether a node can take part in its shards. One that cannot falls silent, and they treat it as
+//! dead. One that can is also healthy while it keeps up with its shards and they can commit.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::replica::Replica;
-use super::timing::{BEAT, CHECKPOINT_TIMEOUT, DISK_TIMEOUT, LONGEST_CHECKPOINT};
-use super::{Shards, roster};
 use crate::context::Context;
+use crate::ids::ShardId;
+use crate::shard::member::Member;
+use crate::shard::replica::Replica;
+use crate::shard::replication::Follower;
+use crate::shard::roster;
+use crate::shard::timing::{CHECKPOINT_TIMEOUT, DISK_TIMEOUT, HEARTBEAT, LONGEST_CHECKPOINT};
 use crate::storage::Storage;
 use crate::time::Instant;
 
 /// A handover leaves a shard without a leader for a few round trips, and fails no request. It must
 /// not make a load balancer drop all five members at once.
-const HANDOVER_GRACE: Duration = BEAT.saturating_mul(3);
+const HANDOVER_GRACE: Duration = HEARTBEAT.saturating_mul(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unhealthy {
@@ -42,7 +46,9 @@ pub enum Fault {
 
 #[derive(Default)]
 pub struct Health {
-    pub fault: Option<Fault>,
+    fault: Option<Fault>,
+    /// A disk that was empty does not know its shards until their leaders have had time to call.
+    knows_shards_at: Instant,
     /// Since when checkpoints have been behind.
     behind_since: Option<Instant>,
     /// The last heartbeat at which the node was caught up in all its shards, and they served.
@@ -50,6 +56,19 @@ pub struct Health {
 }
 
 impl Health {
+    pub fn new(knows_shards_at: Instant) -> Self {
+        Self { knows_shards_at, ..Self::default() }
+    }
+
+    pub fn fault(&self) -> Option<Fault> {
+        self.fault
+    }
+
+    /// The node falls silent for good. Returns whether it had no fault until now.
+    pub fn on_stop(&mut self) -> bool {
+        self.fault.replace(Fault::Stopping).is_none()
+    }
+
     /// Brings `fault` up to date.
     pub fn has_just_failed(&mut self, cx: &Context, storage: &Storage) -> bool {
         if self.fault == Some(Fault::Stopping) {
@@ -75,63 +94,56 @@ impl Health {
         }
         was_well && fault.is_some()
     }
-}
 
-impl Shards {
-    /// Whether the node's votes and acks count in all its shards. Its disk is then known to be good.
-    pub fn is_confirmed(&self, cx: &Context) -> bool {
-        self.health.fault.is_none()
+    pub fn is_confirmed(&self, cx: &Context, replicas: &BTreeMap<ShardId, Replica>) -> bool {
+        self.fault.is_none()
             && cx.now.instant >= self.knows_shards_at
-            && self.begun(cx).all(Replica::is_readable)
+            && counted(cx, replicas).all(|replica| replica.member().is_readable())
     }
 
-    /// `Ok` while the node is confirmed and caught up in all its shards, and they can commit.
-    pub fn check_health(&self, cx: &Context) -> Result<(), Unhealthy> {
-        if let Some(fault) = self.health.fault {
+    pub fn check(
+        &self,
+        cx: &Context,
+        replicas: &BTreeMap<ShardId, Replica>,
+    ) -> Result<(), Unhealthy> {
+        if let Some(fault) = self.fault {
             Err(Unhealthy::Failed(fault))
-        } else if !self.is_confirmed(cx) {
+        } else if !self.is_confirmed(cx, replicas) {
             Err(Unhealthy::CatchingUp)
-        } else if self.health.shards_well_at.is_some_and(|at| cx.now.instant - at < HANDOVER_GRACE)
-        {
+        } else if self.shards_well_at.is_some_and(|at| cx.now.instant - at < HANDOVER_GRACE) {
             Ok(())
         } else {
-            self.check_shards(cx)
+            check_shards(cx, replicas)
         }
-    }
-
-    /// Whether most of the node's leaders find that it keeps them waiting again and again.
-    pub fn limps(&self) -> bool {
-        self.host.peers.say_it_limps()
-    }
-
-    pub fn healthy(&self, cx: &Context) -> bool {
-        self.check_health(cx).is_ok()
     }
 
     /// Called at each heartbeat.
-    pub(super) fn sample_health(&mut self, cx: &Context) {
-        self.host.peers.review(cx.now.instant);
-        if self.check_shards(cx).is_ok() {
-            self.health.shards_well_at = Some(cx.now.instant);
+    pub fn sample(&mut self, cx: &Context, replicas: &BTreeMap<ShardId, Replica>) {
+        if check_shards(cx, replicas).is_ok() {
+            self.shards_well_at = Some(cx.now.instant);
         }
     }
+}
 
-    fn check_shards(&self, cx: &Context) -> Result<(), Unhealthy> {
-        if self.begun(cx).any(Replica::is_mute) {
-            Err(Unhealthy::Mute)
-        } else if !self.begun(cx).all(|replica| replica.is_caught_up(cx.now.instant)) {
-            Err(Unhealthy::CatchingUp)
-        } else if !self.begun(cx).all(|replica| replica.is_served(cx.now.instant)) {
-            Err(Unhealthy::ShardStopped)
-        } else {
-            Ok(())
-        }
+fn check_shards(cx: &Context, replicas: &BTreeMap<ShardId, Replica>) -> Result<(), Unhealthy> {
+    if counted(cx, replicas).filter_map(Replica::follower).any(Follower::is_mute) {
+        Err(Unhealthy::Mute)
+    } else if !counted(cx, replicas).all(|replica| replica.is_caught_up(cx.now.instant)) {
+        Err(Unhealthy::CatchingUp)
+    } else if !counted(cx, replicas).all(|replica| replica.is_served(cx.now.instant)) {
+        Err(Unhealthy::ShardStopped)
+    } else {
+        Ok(())
     }
+}
 
-    /// The node's shards, but for those that wait for another node to join: one that is added and
-    /// never started must not make its neighbours look ill. Nor must standing in for a sibling, whose
-    /// clients have nowhere else to go in the site.
-    fn begun(&self, cx: &Context) -> impl Iterator<Item = &Replica> {
-        self.members().filter(|replica| !replica.awaits_its_anchor(cx) && !replica.stands_in())
-    }
+/// The shards that count towards the node's health. One that waits for another node to join does
+/// not, or a node that is added and never started would make its neighbours look ill. Nor does one
+/// in which it stands in for a sibling, whose clients have nowhere else to go in the site.
+fn counted<'a>(
+    cx: &Context,
+    replicas: &'a BTreeMap<ShardId, Replica>,
+) -> impl Iterator<Item = &'a Replica> {
+    let counts = |it: &Member| !it.awaits_its_anchor(cx) && !it.stands_in();
+    replicas.values().filter(move |replica| replica.is_member() && counts(replica.member()))
 }

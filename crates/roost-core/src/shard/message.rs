@@ -1,73 +1,80 @@
 //! What the members of shards say to each other. Any of it may be lost, repeated or reordered.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
-use super::clean_stop::StopMessage;
-use super::ledger::Holding;
-use super::log::{Base, Entry, Position};
-use super::piece::{Cursor, Piece};
-use super::tail::Tail;
-use super::timing::{Grant, PromiseLength};
+use crate::cluster::MEMBERS;
 use crate::copier::Pass;
 use crate::ids::{Incarnation, LogIndex, NodeId, ShardId, Term};
 use crate::io::Priority;
+use crate::shard::log::{CopyCursor, Holding, LogBase, LogEntry, LogPosition, Piece, StopReceipt};
+use crate::shard::timing::{LeaseGrant, PromiseLength};
 use crate::time::{ClockReport, Instant};
+
+/// An append ends with the entry that reaches this size. A backlog this large is never held back.
+pub const APPEND_BYTES: u64 = 128 << 10;
+
+/// How long news of a commit waits for a packet to ride on. It is what a lost report costs.
+const NEWS_DELAY: Duration = Duration::from_millis(2);
 
 /// All that one node has to tell another at one priority, about every shard that they share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShardMessage {
-    pub(super) from: Stamp,
+    pub(super) from: SendStamp,
     /// The `from` of the last message that the sender got from the receiver.
-    pub(super) echo: Option<Stamp>,
+    pub(super) echo: Option<SendStamp>,
     pub(super) clock: ClockReport,
     /// Asks for a message in return, to learn whether the receiver could be a member.
     pub(super) ping: bool,
-    pub(super) notes: Vec<Note>,
+    pub(super) messages: Vec<RaftMessage>,
 }
 
 impl ShardMessage {
     /// Whether it may go round a slow link. Elections may not, so that whoever wins one can reach
     /// its quorum directly, and copies are too large to pass through a third site.
     pub fn may_detour(&self) -> bool {
-        let elects = |note: &Note| matches!(note.body, Body::Canvass(_) | Body::Ballot(_));
-        self.priority() != Priority::Bulk && !self.notes.iter().any(elects)
+        let elects =
+            |message: &RaftMessage| matches!(message.body, Rpc::RequestVote(_) | Rpc::VoteReply(_));
+        self.priority() != Priority::Bulk && !self.messages.iter().any(elects)
     }
 
     /// Whether it will be answered, so that the link's acknowledgement needs no packet of its own.
     pub fn is_question(&self) -> bool {
-        self.notes
+        self.messages
             .iter()
-            .any(|note| matches!(&note.body, Body::Lead(lead) if lead.task.is_question()))
+            .any(|message| matches!(&message.body, Rpc::AppendEntries(append) if append.kind.is_question()))
     }
 
     /// The size of the entries or rows that it carries.
     pub fn load_bytes(&self) -> usize {
-        self.notes.iter().map(|note| note.body.load_bytes() as usize).sum()
+        self.messages.iter().map(|message| message.body.load_bytes() as usize).sum()
     }
 
-    /// If it answers a poll, which is done at once: when that was sent, by the `receiver`'s clock.
+    /// If it answers a pre-vote, which is done at once: when that was sent, by the `receiver`'s clock.
     pub fn polled_at(&self, receiver: Incarnation) -> Option<Instant> {
-        let is_prompt = |ballot: &Ballot| ballot.round == Round::Poll && !ballot.is_deferred;
-        let answers = |note: &Note| matches!(&note.body, Body::Ballot(it) if is_prompt(it));
+        let is_prompt = |reply: &VoteReply| reply.round == VoteRound::PreVote && !reply.is_deferred;
+        let answers =
+            |message: &RaftMessage| matches!(&message.body, Rpc::VoteReply(it) if is_prompt(it));
         let echo = self.echo.filter(|echo| echo.incarnation == receiver)?;
-        self.notes.iter().any(answers).then_some(echo.at)
+        self.messages.iter().any(answers).then_some(echo.at)
     }
 
     pub fn priority(&self) -> Priority {
-        self.notes.first().map_or(Priority::Lease, |note| note.body.priority())
+        self.messages.first().map_or(Priority::Lease, |message| message.body.priority())
     }
 }
 
 /// A moment on the clock of one incarnation.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Stamp {
+pub struct SendStamp {
     pub incarnation: Incarnation,
     pub at: Instant,
 }
 
-/// What a message says of itself, for each of its notes.
+/// What a [`ShardMessage`] says of its sender.
 #[derive(Clone, Copy)]
-pub struct Sender {
+pub struct SenderInfo {
     pub node: NodeId,
     pub incarnation: Incarnation,
     /// On the sender's clock.
@@ -76,55 +83,53 @@ pub struct Sender {
     pub sent_after: Option<Instant>,
 }
 
+/// One shard's part of a [`ShardMessage`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Note {
+pub struct RaftMessage {
     pub shard: ShardId,
     /// The sender's.
     pub term: Term,
-    pub body: Body,
+    pub body: Rpc,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Body {
-    Lead(Lead),
-    Ack(Ack),
-    /// Refuses the append that was sent at `sent`, because the log lacks its `prev`. The logs may
-    /// agree through `hint`.
-    Gap {
-        prev: LogIndex,
-        hint: LogIndex,
-        sent: Instant,
-    },
+pub enum Rpc {
+    AppendEntries(AppendEntries),
+    AppendReply(AppendReply),
+    AppendReject(AppendReject),
     /// Asks a follower to tell the gateway once it has synced the entry.
     Report {
         index: LogIndex,
         gateway: NodeId,
     },
-    /// Tells a leader that the note's term has replaced its own.
+    /// Tells a leader that the message's term has replaced its own.
     Outdated,
     /// The leader of `term` has stepped down, and will never use its lease again.
     Release {
         term: Term,
         successor: Option<NodeId>,
     },
-    Canvass(Canvass),
-    Ballot(Ballot),
+    RequestVote(RequestVote),
+    VoteReply(VoteReply),
     /// From a node that hears no leader and cannot stand: is it still a member?
-    Enquiry,
+    AskMembers,
     /// Tells a node with no leader who the members are as of this committed entry.
-    Members(Base),
-    Tail(Tail),
+    Members(LogBase),
+    LogTail(LogTail),
     Stop(StopMessage),
 }
 
-impl Body {
+impl Rpc {
     /// The size of the entries or rows that it carries.
     pub fn load_bytes(&self) -> u64 {
         match self {
-            Self::Lead(Lead { task: Task::Append { entries, .. }, .. })
-            | Self::Tail(Tail { entries, .. }) => entries.iter().map(Entry::bytes).sum(),
-            Self::Lead(Lead { task: Task::Copy(_, piece), .. }) => {
-                piece.entries.iter().map(Entry::bytes).sum::<u64>() + piece.rows.len() as u64
+            Self::AppendEntries(AppendEntries {
+                kind: AppendKind::Entries { entries, .. },
+                ..
+            })
+            | Self::LogTail(LogTail { entries, .. }) => entries.iter().map(LogEntry::bytes).sum(),
+            Self::AppendEntries(AppendEntries { kind: AppendKind::Copy(_, piece), .. }) => {
+                piece.entries.iter().map(LogEntry::bytes).sum::<u64>() + piece.rows.len() as u64
             }
             _ => 0,
         }
@@ -132,18 +137,18 @@ impl Body {
 
     pub fn priority(&self) -> Priority {
         match self {
-            Self::Lead(Lead { task: Task::Append { .. }, .. })
+            Self::AppendEntries(AppendEntries { kind: AppendKind::Entries { .. }, .. })
             | Self::Report { .. }
-            | Self::Tail(_) => Priority::Request,
-            Self::Lead(Lead { task: Task::Copy(..), .. }) => Priority::Bulk,
+            | Self::LogTail(_) => Priority::Request,
+            Self::AppendEntries(AppendEntries { kind: AppendKind::Copy(..), .. }) => Priority::Bulk,
             _ => Priority::Lease,
         }
     }
 }
 
-/// From a leader to a follower. Whatever its task, it asks for a new promise.
+/// From a leader to a follower. Whatever its kind, it asks for a new promise.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Lead {
+pub struct AppendEntries {
     pub promise: PromiseLength,
     pub commit: LogIndex,
     /// Three whole members have synced the log through here.
@@ -161,56 +166,66 @@ pub struct Lead {
     /// Whether the follower is being sent a copy. A stand-in then applies entries only as pieces
     /// bring them, or its rows would be newer than their pages.
     pub copies: bool,
-    pub task: Task,
+    pub kind: AppendKind,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Task {
+pub enum AppendKind {
     /// Acknowledged at once.
     Heartbeat,
     /// Only brings the new commit index, and is not acknowledged.
-    Notice,
+    Commit,
     /// Acknowledged once synced. With no entries it asks whether the earlier ones arrived.
-    Append {
-        prev: Position,
-        entries: Vec<Entry>,
+    Entries {
+        prev: LogPosition,
+        entries: Vec<LogEntry>,
     },
     Copy(Pass, Box<Piece>),
     /// Has a member that lacks this backed entry, or the rows, take the log from there.
-    StandIn(Base),
+    StandIn(LogBase),
 }
 
-impl Task {
+impl AppendKind {
     /// Whether it is answered without delay.
     pub fn is_question(&self) -> bool {
-        matches!(self, Self::Heartbeat | Self::Append { .. })
+        matches!(self, Self::Heartbeat | Self::Entries { .. })
     }
 }
 
 /// A follower's whole state, so only the latest matters.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Ack {
+pub struct AppendReply {
     /// What it promised in answer to the leader's latest message.
-    pub grant: Grant,
+    pub grant: LeaseGrant,
     pub confirmed: bool,
     pub draining: bool,
     pub limping: bool,
-    pub has: Has,
+    pub has: Stored,
     /// It has dropped a piece of this pass, and is ready for that to come again.
     pub missed: Option<Pass>,
 }
 
+/// Refuses the append that was sent at `sent`, because the log lacks its `prev`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AppendReject {
+    pub prev: LogIndex,
+    /// The logs may agree through here.
+    pub hint: LogIndex,
+    pub sent: Instant,
+}
+
+/// What a follower has of the shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Has {
+pub enum Stored {
     /// The leader's log, synced through here.
     Log(LogIndex),
-    Part(Box<Cursor>),
+    Part(Box<CopyCursor>),
     /// Both, as a stand-in has.
-    LogAndPart(LogIndex, Box<Cursor>),
+    LogAndPart(LogIndex, Box<CopyCursor>),
     Nothing,
 }
 
-impl Has {
+impl Stored {
     pub fn holding(&self) -> Holding {
         match self {
             Self::Log(_) => Holding::Whole,
@@ -220,7 +235,7 @@ impl Has {
         }
     }
 
-    pub fn cursor(&self) -> Option<&Cursor> {
+    pub fn cursor(&self) -> Option<&CopyCursor> {
         if let Self::Part(cursor) | Self::LogAndPart(_, cursor) = self {
             Some(cursor)
         } else {
@@ -230,9 +245,9 @@ impl Has {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Canvass {
-    pub round: Round,
-    pub last: Position,
+pub struct RequestVote {
+    pub round: VoteRound,
+    pub last: LogPosition,
     pub confirmed: bool,
     /// It knows that its latest membership is committed.
     pub is_settled: bool,
@@ -241,29 +256,91 @@ pub struct Canvass {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Round {
+pub enum VoteRound {
     /// Would you vote for me? It changes nothing, so a member that is cut off disturbs nobody.
-    Poll,
+    PreVote,
     Vote,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Ballot {
-    pub round: Round,
+pub struct VoteReply {
+    pub round: VoteRound,
     /// A candidate that came back with an old disk may stand again in the same term.
     pub candidate: Incarnation,
     pub granted: bool,
-    /// It was given when the voter's promise ended, and follows a refusal of the same poll.
+    /// It was given when the voter's promise ended, and follows a refusal of the same pre-vote.
     pub is_deferred: bool,
-    pub standing: Standing,
+    pub trust: Trust,
 }
 
-/// How far a member's word can be trusted.
+/// How far a member's vote can be trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
+pub enum Trust {
     Confirmed,
     /// Its disk may be old.
     Unconfirmed,
     /// Its disk is known to be lost.
     Blank,
+}
+
+/// Part of a stand-in's log.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogTail {
+    pub prev: LogPosition,
+    pub entries: Vec<LogEntry>,
+    /// Where the whole of that log ends.
+    pub last: LogPosition,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StopMessage {
+    Stopping {
+        voters: Vec<NodeId>,
+    },
+    /// The receipt is for the stop of this incarnation.
+    Witnessed(Incarnation, StopReceipt),
+    Resuming(StopReceipt),
+    Vouched(Incarnation),
+}
+
+/// Names one entry of one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryId {
+    pub shard: ShardId,
+    pub term: Term,
+    pub index: LogIndex,
+}
+
+/// What a provisional reply waits for: a quorum of `voters` that have synced `entry`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Condition {
+    pub entry: EntryId,
+    /// It made the entry, is confirmed, and has synced it.
+    pub leader: NodeId,
+    /// In five sites. The leader needs no other quorum than one of these.
+    pub voters: [NodeId; MEMBERS],
+}
+
+/// From a member to a gateway. It holds for every earlier entry of the term too.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum CommitNews {
+    /// The member was confirmed, and still in the entry's term, when it had synced the entry.
+    Synced { entry: EntryId, member: NodeId },
+    /// From the leader. Unless it `is_awaited`, the gateway has most likely heard enough already.
+    Committed { entry: EntryId, is_awaited: bool },
+}
+
+impl CommitNews {
+    /// Whether a gateway is known to have no other way to its answer.
+    pub fn is_awaited(self) -> bool {
+        matches!(self, Self::Committed { is_awaited: true, .. })
+    }
+
+    /// How long it may wait for a packet to ride on.
+    pub fn patience(self) -> Duration {
+        match self {
+            Self::Committed { is_awaited: false, .. } => NEWS_DELAY,
+            _ => Duration::ZERO,
+        }
+    }
 }

@@ -4,15 +4,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::host::Host;
-use super::ledger::Holding;
-use super::membership::QUORUM;
-use super::replica::{Replica, Role};
-use super::roster;
-use super::timing::REPAIR_GRACE;
 use crate::context::Context;
 use crate::ids::{LogIndex, NodeId, ShardId, Term};
-use crate::time::Instant;
+use crate::shard::host::Host;
+use crate::shard::log::{Holding, QUORUM};
+use crate::shard::replica::{Replica, Role};
+use crate::shard::replication::FollowerProgress;
+use crate::shard::roster;
+use crate::shard::timing::REPAIR_GRACE;
 
 /// Members with no leader all call each other more often than this.
 const MISSING_AFTER: Duration = Duration::from_secs(2);
@@ -95,101 +94,75 @@ pub enum ShardRole {
     Waiting,
 }
 
-impl Replica {
-    pub fn status(&self, cx: &Context, host: &Host) -> ShardStatus {
-        let role = match &self.role {
-            Role::Leading(leadership) if leadership.pledges.is_some() => ShardRole::Recovering,
+impl ShardStatus {
+    pub(super) fn of(cx: &Context, host: &Host, replica: &Replica) -> Self {
+        let (now, member, state) = (cx.now.instant, replica.member(), &replica.member().state);
+        let followers = |test: &dyn Fn(&FollowerProgress) -> bool| {
+            let all = replica.leadership().into_iter().flat_map(|it| it.followers().iter());
+            all.filter(|it| test(it)).map(|it| it.node).collect()
+        };
+        let role = match replica.role() {
+            Role::Leading(leadership) if leadership.is_recovering() => ShardRole::Recovering,
             Role::Leading(_) => ShardRole::Leader,
             Role::Following(_) => ShardRole::Follower,
             Role::Waiting { .. } | Role::Campaigning(_) => ShardRole::Waiting,
         };
-        let (now, membership) = (cx.now.instant, self.ledger.log().membership());
-        let mut status = ShardStatus {
-            shard: self.ledger.shard,
+        let is_missing = |&node: &NodeId| {
+            let is_heard = host.peers.last_heard(node).is_some_and(|at| now - at < MISSING_AFTER);
+            node != cx.me && !is_heard && !roster::is_lost(&cx.map, node)
+        };
+        let mut status = Self {
+            shard: state.shard,
             role,
-            term: self.ledger.term(),
-            leader: self.leader(cx.me),
-            serving: self.is_served(now),
-            confirmed: self.confirmed,
-            catching_up: !self.is_caught_up(now),
-            awaits_anchor: self.awaits_its_anchor(cx),
-            holding: self.ledger.holding(),
-            base: self.ledger.log().base_index(),
-            backed: self.ledger.backed(),
-            commit: self.ledger.commit(),
-            last: self.ledger.log().last_index(),
-            members: membership.nodes().collect(),
-            voters: membership.sides().map(<[_]>::to_vec).collect(),
-            waits_for: self.missing_members(cx, host),
-            lagging: self.lagging_members(now),
-            stand_ins: self.stand_ins(now),
+            term: state.term(),
+            leader: replica.leader(cx.me),
+            serving: replica.is_served(now),
+            confirmed: member.is_confirmed(),
+            catching_up: !replica.is_caught_up(now),
+            awaits_anchor: member.awaits_its_anchor(cx),
+            holding: state.holding(),
+            base: state.log().base_index(),
+            backed: state.backed(),
+            commit: state.commit(),
+            last: state.log().last_index(),
+            members: state.log().membership().nodes().collect(),
+            voters: state.log().membership().sides().map(<[_]>::to_vec).collect(),
+            waits_for: match role {
+                ShardRole::Waiting => state.electorate().into_iter().filter(is_missing).collect(),
+                _ => followers(&|it| it.is_silent(now)),
+            },
+            lagging: followers(&|it| !it.is_silent(now) && !it.is_up_to_date(now, state.log())),
+            stand_ins: followers(&|it| !it.is_silent(now) && it.is_log_only()),
             advice: None,
         };
-        status.advice = self.advice(cx, &status);
+        status.advice = status.advise(cx, replica);
         status
     }
 
-    /// Whether the shard is of a node that has been added, and cannot begin until that node runs.
-    pub fn awaits_its_anchor(&self, cx: &Context) -> bool {
-        let shard = cx.map.shards.get(self.ledger.shard.0 as usize);
-        shard.is_some_and(|shard| shard.anchor != cx.me && cx.map.is_joining(shard.anchor))
-    }
-
-    fn lagging_members(&self, now: Instant) -> Vec<NodeId> {
-        let followers = self.leadership().into_iter().flat_map(|it| &it.followers);
-        let lagging =
-            followers.filter(|it| !it.is_silent(now) && !it.is_fit(now, self.ledger.log()));
-        lagging.map(|follower| follower.node).collect()
-    }
-
-    fn stand_ins(&self, now: Instant) -> Vec<NodeId> {
-        let followers = self.leadership().into_iter().flat_map(|it| &it.followers);
-        let log_only = followers.filter(|it| it.holding == Holding::LogOnly && !it.is_silent(now));
-        log_only.map(|follower| follower.node).collect()
-    }
-
-    fn missing_members(&self, cx: &Context, host: &Host) -> Vec<NodeId> {
-        let now = cx.now.instant;
-        match &self.role {
-            Role::Following(_) => Vec::new(),
-            Role::Leading(leadership) => {
-                let silent = leadership.followers.iter().filter(|it| it.is_silent(now));
-                silent.map(|follower| follower.node).collect()
-            }
-            Role::Waiting { .. } | Role::Campaigning(_) => {
-                let mut nodes = self.ledger.electorate();
-                nodes.retain(|&node| {
-                    let is_heard =
-                        host.peers.last_heard(node).is_some_and(|at| now - at < MISSING_AFTER);
-                    node != cx.me && !is_heard && !roster::is_lost(&cx.map, node)
-                });
-                nodes
-            }
-        }
-    }
-
-    fn advice(&self, cx: &Context, status: &ShardStatus) -> Option<String> {
-        let ShardStatus { role, waits_for: missing, lagging, .. } = status;
+    fn advise(&self, cx: &Context, replica: &Replica) -> Option<String> {
+        let Self { role, waits_for: missing, lagging, .. } = self;
+        let state = &replica.member().state;
         let names = |nodes: &[NodeId]| {
             nodes.iter().map(|&node| roster::name(&cx.map, node)).collect::<Vec<_>>().join(" ")
         };
-        let is_gone = |node| self.blank_members.contains(&node) || roster::is_lost(&cx.map, node);
+        let is_gone =
+            |node| replica.blank_members().contains(&node) || roster::is_lost(&cx.map, node);
         let absent = names(missing);
         Some(match role {
-            ShardRole::Follower if self.stands_in() => {
+            ShardRole::Follower if replica.member().stands_in() => {
                 "stands in for a silent sibling, with the log but not all the rows".into()
             }
-            ShardRole::Follower if status.catching_up => "catching up with the leader".into(),
+            ShardRole::Follower if self.catching_up => "catching up with the leader".into(),
             ShardRole::Follower => return None,
-            ShardRole::Leader if !status.is_quorum(&status.copies()) => format!(
+            ShardRole::Leader if !self.is_quorum(&self.copies()) => format!(
                 "cannot commit until more of {} answer and have caught up",
                 names(&[&missing[..], lagging].concat())
             ),
-            ShardRole::Leader if !status.serving => "has a leader, but does not commit".into(),
+            ShardRole::Leader if !self.serving => "has a leader, but does not commit".into(),
             ShardRole::Leader if missing.is_empty() && lagging.is_empty() => return None,
-            ShardRole::Leader if !missing.is_empty() && !status.stand_ins.is_empty() => format!(
+            ShardRole::Leader if !missing.is_empty() && !self.stand_ins.is_empty() => format!(
                 "serves without {absent}, while {} stands in with the log but not all the rows",
-                names(&status.stand_ins)
+                names(&self.stand_ins)
             ),
             ShardRole::Leader if missing.is_empty() => {
                 format!("serves while it brings {} up to date", names(lagging))
@@ -200,12 +173,12 @@ impl Replica {
                 REPAIR_GRACE.as_secs()
             ),
             ShardRole::Recovering => "recovering: every member must sync the recovered log".into(),
-            ShardRole::Waiting if self.ledger.holding() == Holding::Blank => {
+            ShardRole::Waiting if state.holding() == Holding::Blank => {
                 "has no data here, and waits for a leader to send a copy".into()
             }
-            ShardRole::Waiting if self.has_lost_too_much(is_gone) => {
+            ShardRole::Waiting if state.has_lost_too_much(is_gone) => {
                 let gone: Vec<_> =
-                    self.ledger.electorate().into_iter().filter(|&it| is_gone(it)).collect();
+                    state.electorate().into_iter().filter(|&it| is_gone(it)).collect();
                 format!(
                     "cannot recover, because the disks of {} are empty, damaged or lost, and \
                      acknowledged writes may be on no other: put one of those disks back, or what \
@@ -215,7 +188,7 @@ impl Replica {
             }
             ShardRole::Waiting if missing.is_empty() => "choosing a leader".into(),
             ShardRole::Waiting
-                if self.has_lost_too_much(|it| is_gone(it) || missing.contains(&it)) =>
+                if state.has_lost_too_much(|it| is_gone(it) || missing.contains(&it)) =>
             {
                 format!(
                     "waits for {absent}: start or reconnect them; too few copies remain without them"

@@ -1,74 +1,69 @@
 //! A member's side of a copy.
 
-use crate::copier::Pass;
-use crate::shard::host::Host;
-use crate::shard::ledger::{Holding, Ledger, Record};
-use crate::shard::log::Base;
-use crate::shard::piece::Piece;
-use crate::shard::replica::{Replica, Role};
+use crate::ids::LogIndex;
+use crate::shard::log::{Holding, LogBase, PersistentState, Piece, StateChange};
 use crate::storage::Storage;
 
-impl Replica {
-    pub fn on_piece(&mut self, host: &mut Host, pass: Pass, mut piece: Piece) {
-        self.owe_ack();
-        if let Some(base) = piece.base.take() {
-            self.start_from(host, base);
-        }
-        let Role::Following(following) = &mut self.role else { return };
-        let (ledger, last) = (&mut self.ledger, piece.last());
-        if ledger.holding() == Holding::LogOnly && ledger.log().contains(piece.prev) {
-            ledger.commit_through(&mut host.storage, piece.prev.index);
-        }
-        match ledger.cursor() {
-            None if ledger.is_whole() && ledger.log().contains(last) => {}
-            Some(cursor) if cursor.has(&piece) => return,
-            // Pieces can come faster than checkpoints take them. What is dropped comes again.
-            Some(cursor) if cursor.may_take(&piece) && !host.storage.is_behind() => {
-                take(ledger, &mut host.storage, piece);
-            }
-            _ => return following.missed = Some(pass),
-        }
-        (following.verified, following.missed) = (following.verified.max(last.index), None);
-    }
-
-    pub fn on_stand_in(&mut self, host: &mut Host, base: Base) {
-        self.start_from(host, base);
-        if self.ledger.holding() == Holding::Partial {
-            self.ledger.record(&mut host.storage, Record::TakeLog);
-        }
-    }
-
-    /// Drops all that the member has, unless it can go on from that.
-    fn start_from(&mut self, host: &mut Host, base: Base) {
-        let Role::Following(following) = &mut self.role else { return };
-        if must_start_from(&self.ledger, &base) {
-            // The base is backed and this member lacks it, so three whole ones hold all it drops.
-            following.verified = base.position.index;
-            let holding = Holding::Partial;
-            self.ledger.record(&mut host.storage, Record::Reset { base, holding });
-        }
-    }
+pub enum PieceOutcome {
+    /// The member now has the leader's log through here.
+    Taken(LogIndex),
+    Repeated,
+    /// It does not follow the last piece, or there is no room for it. The leader must send it again.
+    Dropped,
 }
 
-fn must_start_from(ledger: &Ledger, base: &Base) -> bool {
-    match ledger.holding() {
-        Holding::Tombstone => base.position.index >= ledger.commit(),
-        _ if ledger.is_whole() || ledger.cursor().is_some() => {
-            !ledger.log().contains(base.position)
+pub fn take_piece(
+    state: &mut PersistentState,
+    storage: &mut Storage,
+    piece: Piece,
+) -> PieceOutcome {
+    let last = piece.last();
+    if state.holding() == Holding::LogOnly && state.log().contains(piece.prev) {
+        state.commit_through(storage, piece.prev.index);
+    }
+    match state.cursor() {
+        None if state.is_whole() && state.log().contains(last) => {}
+        Some(cursor) if cursor.has(&piece) => return PieceOutcome::Repeated,
+        // Pieces can come faster than checkpoints take them.
+        Some(cursor) if cursor.may_take(&piece) && !storage.is_behind() => {
+            take(state, storage, piece)
         }
+        _ => return PieceOutcome::Dropped,
+    }
+    PieceOutcome::Taken(last.index)
+}
+
+/// Drops all that the member has, unless it can go on from that. Returns where its log now begins,
+/// if it did.
+pub fn start_copy(
+    state: &mut PersistentState,
+    storage: &mut Storage,
+    base: LogBase,
+) -> Option<LogIndex> {
+    must_start_from(state, &base).then(|| {
+        // The base is backed and this member lacks it, so three whole ones hold all that it drops.
+        state.record(storage, StateChange::Reset { base, holding: Holding::Partial });
+        state.commit()
+    })
+}
+
+fn must_start_from(state: &PersistentState, base: &LogBase) -> bool {
+    match state.holding() {
+        Holding::Tombstone => base.position.index >= state.commit(),
+        _ if state.is_whole() || state.cursor().is_some() => !state.log().contains(base.position),
         _ => true,
     }
 }
 
-fn take(ledger: &mut Ledger, storage: &mut Storage, piece: Piece) {
+fn take(state: &mut PersistentState, storage: &mut Storage, piece: Piece) {
     let last = piece.last().index;
     let Piece { prev, mut entries, rows, to, .. } = piece;
-    if ledger.takes_entries() {
+    if state.takes_entries() {
         // Its log may be ahead of the piece, or differ from it.
-        ledger.merge(storage, prev.index, std::mem::take(&mut entries));
-        ledger.record(storage, Record::Commit(last));
+        state.merge(storage, prev.index, std::mem::take(&mut entries));
+        state.record(storage, StateChange::Commit(last));
     } else {
-        entries.drain(..(ledger.commit().0 - prev.index.0) as usize);
+        entries.drain(..(state.commit().0 - prev.index.0) as usize);
     }
-    ledger.record(storage, Record::Piece { entries, rows, next: to });
+    state.record(storage, StateChange::Piece { entries, rows, next: to });
 }

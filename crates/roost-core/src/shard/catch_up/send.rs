@@ -2,49 +2,52 @@
 
 use std::time::Duration;
 
-use super::source::Source;
+use super::source::PieceReader;
 use crate::context::Context;
 use crate::copier::{Copier, Pass};
 use crate::ids::LogIndex;
-use crate::shard::ledger::Ledger;
-use crate::shard::log::Log;
-use crate::shard::piece::{Cursor, Piece};
+use crate::shard::log::{CopyCursor, Log, PersistentState, Piece};
 use crate::storage::Storage;
 use crate::time::Instant;
 
 const ACK_WAIT: Duration = Duration::from_millis(500);
 
 /// A copy on its way to one follower.
-pub struct Transfer {
+pub struct CopySender {
     copier: Copier<Piece>,
-    /// `None` while it rests, so that a view of the rows is not held for a member that is gone.
-    source: Option<Source>,
+    /// `None` while it is paused, so that a view of the rows is not held for a member that is gone.
+    source: Option<PieceReader>,
     /// The follower needs the log after this entry.
     applied: LogIndex,
 }
 
-impl Transfer {
-    pub fn new(cx: &mut Context, ledger: &Ledger, storage: &Storage, has: Option<&Cursor>) -> Self {
+impl CopySender {
+    pub fn new(
+        cx: &mut Context,
+        state: &PersistentState,
+        storage: &Storage,
+        has: Option<&CopyCursor>,
+    ) -> Self {
         let copier = Copier::new(cx.now.instant, ACK_WAIT);
-        let mut transfer = Self { copier, source: None, applied: LogIndex::default() };
-        transfer.begin(cx, ledger, storage, has);
-        transfer
+        let mut copy = Self { copier, source: None, applied: LogIndex::default() };
+        copy.begin(cx, state, storage, has);
+        copy
     }
 
     /// Goes on from what the follower has, if the log reaches back to that.
     fn begin(
         &mut self,
         cx: &mut Context,
-        ledger: &Ledger,
+        state: &PersistentState,
         storage: &Storage,
-        has: Option<&Cursor>,
+        has: Option<&CopyCursor>,
     ) {
-        let has = has.filter(|it| ledger.log().position(it.applied.index) == Some(it.applied));
+        let has = has.filter(|it| state.log().position(it.applied.index) == Some(it.applied));
         match has {
             Some(_) => cx.counters.copies_resumed += 1,
             None => cx.counters.copies_begun += 1,
         }
-        let source = self.source.insert(Source::new(ledger, storage, has));
+        let source = self.source.insert(PieceReader::new(state, storage, has));
         self.applied = source.read_through();
         self.copier.clear();
     }
@@ -53,9 +56,9 @@ impl Transfer {
     pub fn on_ack(
         &mut self,
         cx: &mut Context,
-        ledger: &Ledger,
+        state: &PersistentState,
         storage: &Storage,
-        has: Option<&Cursor>,
+        has: Option<&CopyCursor>,
         missed: Option<Pass>,
     ) -> usize {
         let now = cx.now.instant;
@@ -64,13 +67,13 @@ impl Transfer {
         let has_gone_back = missed.is_some_and(|pass| self.copier.go_back(pass));
         let fits = has.zip(self.copier.oldest()).is_some_and(|(it, piece)| it.may_take(piece));
         if self.source.is_none() || (has_gone_back && !fits) {
-            self.begin(cx, ledger, storage, has);
+            self.begin(cx, state, storage, has);
         }
         taken
     }
 
     /// Sends nothing until the next ack.
-    pub fn rest(&mut self) {
+    pub fn pause(&mut self) {
         if self.source.take().is_some() {
             self.copier.clear();
         }
@@ -79,11 +82,11 @@ impl Transfer {
     pub fn poll(
         &mut self,
         cx: &mut Context,
-        ledger: &Ledger,
+        state: &PersistentState,
         storage: &Storage,
     ) -> Option<(Pass, Piece)> {
         let source = self.source.as_mut()?;
-        let read = source.has_more().then_some(|limits| source.read(ledger, storage, limits));
+        let read = source.has_more().then_some(|limits| source.read(state, storage, limits));
         self.copier.poll(cx.now.instant, &mut cx.pacer, read)
     }
 
@@ -93,7 +96,7 @@ impl Transfer {
 
     /// Whether the log has been trimmed of entries that the follower needs.
     pub fn is_left_behind(&self, log: &Log) -> bool {
-        let read = self.source.as_ref().map_or(self.applied, Source::read_through);
+        let read = self.source.as_ref().map_or(self.applied, PieceReader::read_through);
         read < log.base_index()
     }
 

@@ -149,7 +149,7 @@ fn a_late_chunk_of_an_earlier_copy_does_not_stall_the_next() {
     let mut rig = emptied_after_large_writes(ms(1000));
     let first_chunk = |rig: &Rig| {
         let is_chunk = |it: &ShardMessage| it.priority() == Priority::Bulk;
-        rig.in_flight().find(|it| is_chunk(it) && it.notes[0].shard == SHARD).cloned()
+        rig.in_flight().find(|it| is_chunk(it) && it.messages[0].shard == SHARD).cloned()
     };
     rig.creep_until(ms(1000), |rig| first_chunk(rig).is_some());
     let late = first_chunk(&rig).unwrap();

@@ -41,7 +41,7 @@ fn no_reply_is_provisional_while_two_majorities_are_needed() {
     let mut rig = Rig::serving(6, 1, 1);
     let is_joint = |rig: &Rig| {
         let shards = &rig.process(0).expect("it runs").shards;
-        shards.replicas[&SHARD].ledger.log().membership().is_joint()
+        shards.replicas[&SHARD].member().state.log().membership().is_joint()
     };
     rig.change_map(|map| map.apply(&MapChange::Retire(vec![NodeId(4)])).unwrap());
     rig.run_until(ms(15_000), |rig| rig.members().contains(&5));

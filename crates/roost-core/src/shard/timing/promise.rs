@@ -8,7 +8,7 @@
 //! Any mix of lengths is safe, by three rules:
 //!
 //! - A member never shortens a [`Promise`] that it has given.
-//! - A [`Grant`] counts from the sending of the message that asked for it, for less than its length.
+//! - A [`LeaseGrant`] counts from the sending of the message that asked for it, for less than its length.
 //! - A member that has restarted acts as if it had just given the [longest](PromiseLength::LONGEST).
 
 use std::time::Duration;
@@ -61,7 +61,7 @@ pub struct Promise {
     /// What was last asked for.
     pub last_length: PromiseLength,
     /// No promise ends sooner, since an earlier incarnation's may last until then.
-    inherited: Instant,
+    pub inherited: Instant,
 }
 
 impl Promise {
@@ -89,13 +89,13 @@ impl Promise {
 
 /// A promise as its leader knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Grant {
+pub struct LeaseGrant {
     /// The member made it after this moment on the leader's clock.
     pub asked_at: Instant,
     pub length: PromiseLength,
 }
 
-impl Grant {
+impl LeaseGrant {
     /// How long a lease may rest on it. Not at all if the leader's clock has stood still since.
     pub fn lease_until(self, paused_at: Option<Instant>) -> Instant {
         let is_timed = Some(self.asked_at) > paused_at;
@@ -105,12 +105,12 @@ impl Grant {
 
 /// Whether a shard has enough requests to be worth short promises.
 #[derive(Clone, Copy, Default)]
-pub struct Demand {
+pub struct RequestRate {
     /// Each request moves it on by [`BUSY_GAP`], so it gains on the clock while they come faster.
     paid_until: Instant,
 }
 
-impl Demand {
+impl RequestRate {
     pub fn busy(now: Instant) -> Self {
         Self { paid_until: now + BUSY_GAP * 2 * BUSY_BURST }
     }
@@ -160,7 +160,7 @@ mod tests {
 
     #[test]
     fn a_grant_from_before_the_clock_stood_still_makes_no_lease() {
-        let grant = Grant { asked_at: Instant(5), length: PromiseLength::LONGEST };
+        let grant = LeaseGrant { asked_at: Instant(5), length: PromiseLength::LONGEST };
         assert_eq!(grant.lease_until(Some(Instant(4))), Instant(5) + ms(800));
         assert_eq!(grant.lease_until(Some(Instant(5))), Instant::default());
     }
@@ -168,9 +168,9 @@ mod tests {
     #[test]
     fn a_shard_is_busy_from_twenty_requests_a_second_until_half_a_second_after_the_last() {
         let after_ten_seconds = |gap| {
-            let mut demand = Demand::default();
-            (0..=10_000).step_by(gap).for_each(|at| demand.on_request(Instant(0) + ms(at)));
-            [10_000, 10_450, 10_500].map(|at| demand.is_busy(Instant(0) + ms(at)))
+            let mut rate = RequestRate::default();
+            (0..=10_000).step_by(gap).for_each(|at| rate.on_request(Instant(0) + ms(at)));
+            [10_000, 10_450, 10_500].map(|at| rate.is_busy(Instant(0) + ms(at)))
         };
         assert_eq!(after_ten_seconds(50), [false, false, false]);
         assert_eq!(after_ten_seconds(40), [true, true, false]);

@@ -246,6 +246,7 @@ impl Rig {
         process.shards.tick(&mut process.cx);
         process.shards.plan_flush(&process.cx);
         process.shards.flush(&mut process.cx);
+        process.shards.validate();
         self.acknowledge(&mut process);
         for output in std::mem::take(&mut process.cx.outputs) {
             match output {

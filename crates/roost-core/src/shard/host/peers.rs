@@ -1,0 +1,215 @@
+//! What a node has observed of other nodes, whatever the shard. Nothing's safety rests on it.
+
+use std::time::Duration;
+
+use super::lapses::{Lapses, is_majority};
+use super::outbox::Outbox;
+use crate::collections::Map;
+use crate::context::Context;
+use crate::ids::NodeId;
+use crate::shard::message::{SendStamp, SenderInfo};
+use crate::shard::roster;
+use crate::time::Instant;
+
+const PING_INTERVAL: Duration = Duration::from_millis(600);
+
+/// A node is down after this long without an answer, and up after this long with no such gap.
+const PROBATION: Duration = Duration::from_secs(2);
+
+/// Assumed of a peer's disk until it has been timed.
+pub const TYPICAL_SYNC: Duration = Duration::from_micros(500);
+
+/// Bounds on how much longer than usual an ack may take. The upper one is what a link that has just
+/// turned slow can cost, beyond the round trip to another member.
+const MIN_SLACK: Duration = Duration::from_micros(750);
+const MAX_SLACK: Duration = Duration::from_millis(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reachability {
+    Up,
+    Down,
+    /// Ask again shortly.
+    Unknown,
+}
+
+#[derive(Default)]
+pub struct Peers {
+    peers: Map<NodeId, Peer>,
+    /// The time that most peers have lately cost this node, as of the last review.
+    commonly_lost: Duration,
+    /// Whether this node limps by their verdicts, as of the last review.
+    is_limping: bool,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// Its last message, and when that came.
+    heard: Option<(SendStamp, Instant)>,
+    /// While it has shown that it hears this incarnation.
+    answering: Option<Streak>,
+    pinged: Option<Streak>,
+    /// Since when this node, as a leader, has waited in vain for any message from it.
+    missed: Option<Instant>,
+    /// From sending an entry to learning that it is synced, smoothed.
+    latency: Option<Duration>,
+    /// How far samples stray from `latency`, smoothed.
+    jitter: Duration,
+    lapses: Lapses,
+    /// When this node, as a leader, last asked it something.
+    asked_at: Option<Instant>,
+    /// Whether it says that this node limps, and when it last did as a leader.
+    verdict: Option<(bool, Instant)>,
+}
+
+/// A run of events with no gap as long as [`PROBATION`].
+#[derive(Clone, Copy)]
+struct Streak {
+    first: Instant,
+    last: Instant,
+}
+
+impl Streak {
+    fn ongoing(spell: Option<Self>, now: Instant) -> Option<Self> {
+        spell.filter(|spell| now - spell.last < PROBATION)
+    }
+
+    fn extend(spell: &mut Option<Self>, at: Instant) {
+        let Self { first, last } =
+            Self::ongoing(*spell, at).unwrap_or(Self { first: at, last: at });
+        *spell = Some(Self { first, last: last.max(at) });
+    }
+}
+
+impl Peers {
+    pub fn on_message(&mut self, now: Instant, sender: SenderInfo) {
+        let peer = self.peers.entry(sender.node).or_default();
+        if peer.heard.is_some_and(|(last, _)| last.incarnation != sender.incarnation) {
+            peer.lapses.on_restart();
+        }
+        peer.heard = Some((SendStamp { incarnation: sender.incarnation, at: sender.sent }, now));
+        peer.missed = None;
+        if let Some(at) = sender.sent_after {
+            Streak::extend(&mut peer.answering, at);
+            peer.lapses.on_answer(now, at);
+        }
+    }
+
+    /// A leader has said whether this node limps.
+    pub fn on_verdict(&mut self, now: Instant, leader: NodeId, limps: bool) {
+        self.peers.entry(leader).or_default().verdict = Some((limps, now));
+    }
+
+    /// This node, as a leader, has sent the node something that it should answer at once.
+    pub fn on_question(&mut self, now: Instant, node: NodeId) {
+        let peer = self.peers.entry(node).or_default();
+        peer.asked_at = Some(now);
+        peer.lapses.on_question(now);
+    }
+
+    /// Decides which peers limp, and whether this node does. Called at each heartbeat.
+    pub fn review(&mut self, now: Instant) {
+        let is_recent = |at: Instant| now - at < PROBATION;
+        let is_heard = |peer: &Peer| peer.heard.is_some_and(|(_, at)| is_recent(at));
+        let mut losses = Vec::new();
+        for peer in self.peers.values_mut() {
+            let lost = peer.lapses.fade(now);
+            let is_judged = is_heard(peer) && peer.asked_at.is_some_and(is_recent);
+            losses.extend(is_judged.then_some(lost));
+        }
+        losses.sort_unstable();
+        let lower_median = losses.get(losses.len().saturating_sub(1) / 2);
+        self.commonly_lost = lower_median.copied().unwrap_or_default();
+        self.peers.values_mut().for_each(|peer| peer.lapses.judge(self.commonly_lost));
+
+        let verdicts = self.peers.values().filter_map(|peer| peer.verdict);
+        let verdicts = verdicts.filter(|&(_, at)| is_recent(at)).map(|(limps, _)| limps);
+        let was_limping = std::mem::replace(&mut self.is_limping, is_majority(verdicts));
+        match (was_limping, self.is_limping) {
+            (false, true) => tracing::warn!("this node limps, and hands over the shards it leads"),
+            (true, false) => tracing::info!("this node no longer limps"),
+            _ => {}
+        }
+    }
+
+    /// Whether the node limps, by what this one has seen of it.
+    pub fn limps(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.lapses.limps())
+    }
+
+    /// Whether the node has just had a lapse, so that it is worth asking it more often.
+    pub fn is_watched(&self, cx: &Context, node: NodeId) -> bool {
+        let is_watched = |peer: &Peer| peer.lapses.is_watched(cx.now.instant);
+        self.peers.get(&node).is_some_and(is_watched) && !cx.must_spare_network()
+    }
+
+    /// Whether most of this node's leaders say that it limps.
+    pub fn is_limping(&self) -> bool {
+        self.is_limping
+    }
+
+    /// How much time this node has lately lost to hiccups of its own, or of everybody's.
+    pub fn commonly_lost(&self) -> Duration {
+        self.commonly_lost
+    }
+
+    pub fn last_stamp(&self, node: NodeId) -> Option<SendStamp> {
+        self.peers.get(&node)?.heard.map(|(stamp, _)| stamp)
+    }
+
+    pub fn last_heard(&self, node: NodeId) -> Option<Instant> {
+        self.peers.get(&node)?.heard.map(|(_, at)| at)
+    }
+
+    /// Notes that a leader has waited for the node `since` then, and returns when that began, in
+    /// any term or shard.
+    pub fn miss(&mut self, node: NodeId, since: Instant) -> Instant {
+        since.min(*self.peers.entry(node).or_default().missed.get_or_insert(since))
+    }
+
+    pub fn latency(&self, cx: &Context, node: NodeId) -> Duration {
+        let timed = self.peers.get(&node).and_then(|peer| peer.latency);
+        timed.unwrap_or_else(|| roster::rtt(&cx.map, cx.me, node) + TYPICAL_SYNC)
+    }
+
+    pub fn observe_latency(&mut self, cx: &Context, node: NodeId, sample: Duration) {
+        let usual = self.latency(cx, node);
+        let peer = self.peers.entry(node).or_default();
+        // Once a slow link heals it is trusted again at once: the next member may be far away.
+        peer.latency = Some(((usual * 7 + sample) / 8).min(sample * 2));
+        peer.jitter = (peer.jitter * 7 + sample.abs_diff(usual)) / 8;
+    }
+
+    /// How long an entry may go unacknowledged by the node before that is out of the ordinary.
+    pub fn ack_timeout(&self, cx: &Context, node: NodeId) -> Duration {
+        let usual = self.latency(cx, node);
+        let jitter = self.peers.get(&node).map_or(Duration::ZERO, |peer| peer.jitter);
+        usual + (usual / 4 + jitter * 4).clamp(MIN_SLACK, MAX_SLACK)
+    }
+
+    /// Whether the node has answered a recent ping. Unlike [`Self::reach`], it asks for no probation.
+    pub fn answers(&mut self, now: Instant, outbox: &mut Outbox, node: NodeId) -> bool {
+        self.reach(now, outbox, node);
+        let Peer { answering, pinged, .. } = self.peers[&node];
+        answering.zip(pinged).is_some_and(|(answering, pinged)| {
+            answering.last >= pinged.first && now - answering.last < 2 * PING_INTERVAL
+        })
+    }
+
+    /// Whether the node hears and answers. It is pinged for as long as somebody keeps asking.
+    pub fn reach(&mut self, now: Instant, outbox: &mut Outbox, node: NodeId) -> Reachability {
+        let peer = self.peers.entry(node).or_default();
+        if peer.pinged.is_none_or(|pinged| now - pinged.last >= PING_INTERVAL) {
+            Streak::extend(&mut peer.pinged, now);
+            outbox.ping(node);
+        }
+        let has_lasted = |spell: Streak| spell.last - spell.first >= PROBATION;
+        match Streak::ongoing(peer.answering, now) {
+            Some(answering) if has_lasted(answering) => Reachability::Up,
+            // One that keeps coming and going must not keep a repair undecided.
+            _ if peer.pinged.is_some_and(|it| now - it.first >= 2 * PROBATION) => {
+                Reachability::Down
+            }
+            _ => Reachability::Unknown,
+        }
+    }
+}
