@@ -12,7 +12,8 @@ use crate::context::Context;
 use crate::ids::ShardId;
 
 /// Requests a second, while each takes no longer than it must. Any queue on the way lowers it.
-const FULL_PACE: u32 = 6_000;
+/// It is twice a gateway's peak, so a backlog clears in half the time that it took to gather.
+const FULL_PACE: u32 = 16_000;
 /// What a write takes beyond the network.
 const WORK: Duration = Duration::from_millis(1);
 
