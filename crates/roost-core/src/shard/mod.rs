@@ -19,9 +19,9 @@
 //!
 //! | Module | Job |
 //! |---|---|
+//! | `message` | What members send each other, entries and memberships included |
 //! | `timing`, `roster` | Timeouts and promises; what follows from the cluster map |
-//! | `log` | The log, memberships, and the rest of the persistent state |
-//! | `message` | What members send each other |
+//! | `log` | The log, and the rest of the persistent state |
 //! | `host` | What a node's shards share: the disk, the outbox, and what it knows of its peers |
 //! | `member` | What holds in every role: confirmation, clean stops and removal |
 //! | `election`, `catch_up` | Votes and timers; copies for members that the log cannot reach |
@@ -59,18 +59,16 @@ use self::host::Host;
 pub use self::host::ShardEvent;
 pub use self::leader::Leader;
 use self::leader::Leadership;
-pub(crate) use self::log::QUORUM;
-pub use self::log::{Holding, founding_preamble};
-use self::log::{
-    LogBase, LogPosition, Logged, Membership, PersistentState, StateChange, preamble, restore,
-};
-pub use self::message::{CommitNews, Condition, EntryId, ShardMessage};
-use self::message::{Rpc, SenderInfo};
+pub use self::log::founding_preamble;
+use self::log::{Logged, PersistentState, StateChange, preamble, restore};
+pub(crate) use self::message::QUORUM;
+pub use self::message::{CommitNews, Condition, EntryId, Holding, ShardMessage};
+use self::message::{LogBase, LogPosition, Membership, PromiseLength, Rpc, SenderInfo};
 use self::replica::Replica;
 use self::replication::DueTimers;
 pub use self::status::{ShardRole, ShardStatus, Status};
 use self::stop::{Stop, carry_receipts_over};
-use self::timing::{HEARTBEAT, HEARTBEATS_PER_BROADCAST, PromiseLength, SILENCE};
+use self::timing::{HEARTBEAT, HEARTBEATS_PER_BROADCAST, SILENCE};
 use crate::bugs::Bug;
 use crate::context::Context;
 use crate::ids::{LogIndex, NodeId, ShardId, Term};

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::context::Context;
 use crate::ids::{LogIndex, NodeId, ShardId, Term};
 use crate::shard::host::Host;
-use crate::shard::log::{Holding, QUORUM};
+use crate::shard::message::{Holding, QUORUM};
 use crate::shard::replica::{Replica, Role};
 use crate::shard::replication::FollowerProgress;
 use crate::shard::roster;

@@ -15,13 +15,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::health::Health;
-use super::message::{RaftMessage, Rpc, StopMessage};
 use crate::cluster::MEMBERS;
 use crate::context::Context;
 use crate::ids::{NodeId, ShardId};
 use crate::shard::host::Host;
 use crate::shard::log::StopReceipts;
 use crate::shard::member::Member;
+use crate::shard::message::{RaftMessage, Rpc, StopMessage};
 use crate::shard::replica::Replica;
 use crate::storage::{RecordSeq, Storage};
 use crate::time::Instant;

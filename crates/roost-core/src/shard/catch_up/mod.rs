@@ -1,7 +1,7 @@
 //! Catching a member up from a copy of the rows, when the log no longer reaches back to it.
 //!
 //! The member drops what it had, and starts from an empty shard at a backed entry. Each
-//! [`Piece`](super::log::Piece) then brings it the entries committed since the last one, and a
+//! [`Piece`](super::message::Piece) then brings it the entries committed since the last one, and a
 //! page of rows as of the last of them. Its cursor is on its own disk, so any leader whose log
 //! reaches back to its last piece goes on from there, after a silence or a restart too.
 //!

@@ -1,7 +1,8 @@
 //! A member's side of a copy.
 
 use crate::ids::LogIndex;
-use crate::shard::log::{Holding, LogBase, PersistentState, Piece, StateChange};
+use crate::shard::log::{PersistentState, StateChange};
+use crate::shard::message::{Holding, LogBase, Piece};
 use crate::storage::Storage;
 
 pub enum PieceOutcome {

@@ -6,7 +6,8 @@ use super::source::PieceReader;
 use crate::context::Context;
 use crate::copier::{Copier, Pass};
 use crate::ids::LogIndex;
-use crate::shard::log::{CopyCursor, Log, PersistentState, Piece};
+use crate::shard::log::{Log, PersistentState};
+use crate::shard::message::{CopyCursor, Piece};
 use crate::storage::Storage;
 use crate::time::Instant;
 

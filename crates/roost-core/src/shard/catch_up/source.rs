@@ -4,7 +4,8 @@ use std::ops::Bound;
 
 use crate::copier::{Limits, Page, Weight};
 use crate::ids::LogIndex;
-use crate::shard::log::{CopyCursor, LogBase, LogEntry, PersistentState, Piece, RowKey};
+use crate::shard::log::PersistentState;
+use crate::shard::message::{CopyCursor, LogBase, LogEntry, Piece, RowKey};
 use crate::storage::{Patch, ShardView, Space, Storage, WriteSet};
 
 /// What finding a space costs, counted as bytes, so that many tiny ones are paced too.

@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 
 use crate::context::Context;
 use crate::ids::{Incarnation, NodeId};
-use crate::shard::log::Incarnations;
 use crate::shard::member::Member;
-use crate::shard::message::{SenderInfo, Trust, VoteRound};
+use crate::shard::message::{Incarnations, SenderInfo, Trust, VoteRound};
 use crate::shard::roster;
 use crate::shard::timing::SILENCE;
 use crate::time::Instant;

@@ -2,7 +2,8 @@
 
 use crate::ids::Term;
 use crate::shard::member::Member;
-use crate::shard::timing::{Promise, PromiseLength};
+use crate::shard::message::PromiseLength;
+use crate::shard::timing::Promise;
 use crate::time::Instant;
 
 pub struct Voter {

@@ -12,7 +12,7 @@ pub use self::peers::{Peers, Reachability, TYPICAL_SYNC};
 pub use self::pre_votes::LONGEST_PAUSE;
 use self::pre_votes::PreVotePacer;
 use crate::ids::{LogIndex, NodeId, ShardId, Term};
-use crate::shard::timing::PromiseLength;
+use crate::shard::message::PromiseLength;
 use crate::storage::Storage;
 use crate::time::Instant;
 

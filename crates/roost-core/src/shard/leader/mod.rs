@@ -18,17 +18,18 @@ use crate::context::Context;
 use crate::ids::{LogIndex, NodeId};
 use crate::shard::election::Mandate;
 use crate::shard::host::{Host, ShardEvent};
-use crate::shard::log::{
-    Incarnations, LogEntry, Membership, Payload, PersistentState, QUORUM, StateChange,
-};
+use crate::shard::log::{PersistentState, StateChange};
 use crate::shard::member::Member;
 use crate::shard::membership::{Confinement, Repair, StandIns, direct_stand_ins};
-use crate::shard::message::{AppendReject, AppendReply, Rpc, SenderInfo};
+use crate::shard::message::{
+    AppendReject, AppendReply, Incarnations, LogEntry, Membership, Payload, PromiseLength, QUORUM,
+    Rpc, SenderInfo,
+};
 use crate::shard::replication::{
     AppendSender, DueTimers, Fanout, FollowerProgress, Followers, Forecast, Lease, Shortcuts,
     WriteThrottle,
 };
-use crate::shard::timing::{LONGEST_LAG, PromiseLength};
+use crate::shard::timing::LONGEST_LAG;
 use crate::time::Instant;
 
 /// The leader must give up the lead.

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use crate::cluster::MEMBERS;
 use crate::context::Context;
 use crate::ids::{NodeId, SiteId};
-use crate::shard::log::QUORUM;
+use crate::shard::message::QUORUM;
 use crate::shard::roster;
 
 /// A request that the network alone holds for the first of these is safely under 10 ms. One that it

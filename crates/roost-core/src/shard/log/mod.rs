@@ -1,68 +1,18 @@
-//! What a member stores: the [`Log`] as it is held in memory, the [`Membership`]s in it, and the
-//! [`PersistentState`] around it. Nothing here sends a message or reads a clock.
+//! What a member stores: the [`Log`] as it is held in memory, and the [`PersistentState`] around
+//! it. Nothing here sends a message or reads a clock.
 
 mod checkpoint;
-mod membership;
-mod piece;
 mod state;
 mod witness;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
 pub use self::checkpoint::{founding_preamble, preamble, restore};
-pub use self::membership::{Incarnations, Membership, QUORUM};
-pub use self::piece::{CopyCursor, Piece, RowKey};
-pub use self::state::{Holding, Logged, PersistentState, StateChange};
-pub use self::witness::{StopReceipt, StopReceipts, vouchers_needed};
+pub use self::state::{Logged, PersistentState, StateChange};
+pub use self::witness::{StopReceipts, vouchers_needed};
 use crate::ids::{LogIndex, Term};
-use crate::storage::WriteSet;
-
-/// Names one entry in every log that has it. The higher of two ends the more complete log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LogPosition {
-    pub term: Term,
-    pub index: LogIndex,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LogEntry {
-    pub term: Term,
-    pub payload: Payload,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Payload {
-    Writes(WriteSet),
-    /// Begins each term, confirms incarnations and changes members.
-    Members(Arc<Membership>),
-}
-
-impl LogEntry {
-    pub fn bytes(&self) -> u64 {
-        self.payload.bytes()
-    }
-}
-
-impl Payload {
-    /// Roughly, in memory.
-    pub fn bytes(&self) -> u64 {
-        const OVERHEAD: u64 = 96;
-        match self {
-            Self::Writes(writes) => OVERHEAD + writes.len() as u64,
-            Self::Members(_) => 4 * OVERHEAD,
-        }
-    }
-}
-
-/// Sums up a committed prefix of the log.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct LogBase {
-    pub position: LogPosition,
-    pub membership: Arc<Membership>,
-}
+use crate::shard::message::{LogBase, LogEntry, LogPosition, Membership, Payload};
 
 #[derive(Default)]
 pub struct Log {

@@ -7,35 +7,17 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use super::membership::QUORUM;
-use super::piece::{CopyCursor, RowKey};
+use super::Log;
 use super::witness::{StopReceipts, WitnessedStops};
-use super::{Log, LogBase, LogEntry, Payload};
 use crate::bugs::Bug;
 use crate::ids::{LogIndex, NodeId, ShardId, Term};
+use crate::shard::message::{CopyCursor, Holding, LogBase, LogEntry, Payload, QUORUM, RowKey};
 use crate::storage::{RecordSeq, Storage, WriteSet};
 use crate::time::Instant;
 
 /// How much of the applied log a checkpoint keeps. Without it, a follower that was a moment behind
 /// at a power cut would need a whole copy.
 const SAVED_TAIL_BYTES: u64 = 256 << 10;
-
-/// What a member has of the shard's rows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Holding {
-    /// Nothing, and no idea of what it had: the member is new, or its disk was lost.
-    #[default]
-    Blank,
-    /// Part of a copy. Its log holds only entries that were committed without it.
-    Partial,
-    Whole,
-    /// Nothing, since it was removed. It too votes as if its log ended at the base, which is
-    /// after its removal, and so it vetoes any recovery of the membership that it left.
-    Tombstone,
-    /// The log, as a whole member has it, but at most part of the rows: it is a stand-in.
-    LogOnly,
-}
 
 #[derive(Serialize, Deserialize)]
 pub enum StateChange {

@@ -4,15 +4,9 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
-use super::membership::Membership;
 use crate::bugs::Bug;
 use crate::ids::{Incarnation, NodeId};
-
-/// A witness's random name for one stop. Only the disk that was stopped can hold it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StopReceipt(pub u64);
+use crate::shard::message::{Membership, StopReceipt};
 
 /// By witness.
 pub type StopReceipts = BTreeMap<NodeId, StopReceipt>;

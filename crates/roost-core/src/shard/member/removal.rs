@@ -10,8 +10,8 @@ use crate::cluster::MEMBERS;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::shard::host::Host;
-use crate::shard::log::{Holding, LogBase, StateChange};
-use crate::shard::message::Rpc;
+use crate::shard::log::StateChange;
+use crate::shard::message::{Holding, LogBase, Rpc};
 
 impl Member {
     /// Asks those who get no request for a pre-vote. An old disk may know none of today's members,

@@ -11,8 +11,7 @@ use super::Member;
 use crate::bugs::Bug;
 use crate::ids::{LogIndex, NodeId};
 use crate::shard::host::Host;
-use crate::shard::log::{Holding, LogPosition};
-use crate::shard::message::{APPEND_BYTES, LogTail, Rpc};
+use crate::shard::message::{APPEND_BYTES, Holding, LogPosition, LogTail, Rpc};
 
 impl Member {
     /// Called only while it follows no leader.

@@ -4,8 +4,7 @@ use super::Member;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::shard::host::Host;
-use crate::shard::log::StopReceipt;
-use crate::shard::message::{Rpc, SenderInfo, StopMessage};
+use crate::shard::message::{Rpc, SenderInfo, StopMessage, StopReceipt};
 use crate::shard::timing::PROMISE;
 
 impl Member {

@@ -7,8 +7,9 @@ use crate::ids::{NodeId, Term};
 use crate::shard::election::{Campaign, vote_time};
 use crate::shard::host::Host;
 use crate::shard::leader::{Leadership, StepDown};
-use crate::shard::log::Holding;
-use crate::shard::message::{LogTail, RequestVote, Rpc, SenderInfo, Trust, VoteReply, VoteRound};
+use crate::shard::message::{
+    Holding, LogTail, RequestVote, Rpc, SenderInfo, Trust, VoteReply, VoteRound,
+};
 use crate::shard::roster;
 use crate::shard::timing::{PRE_VOTE_AHEAD, SLACK};
 use crate::time::Instant;

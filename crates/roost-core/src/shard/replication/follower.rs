@@ -7,12 +7,13 @@ use crate::copier::Pass;
 use crate::ids::{LogIndex, NodeId};
 use crate::shard::catch_up::{PieceOutcome, start_copy, take_piece};
 use crate::shard::host::Host;
-use crate::shard::log::{Holding, LogEntry, LogPosition, PersistentState, Piece, StateChange};
+use crate::shard::log::{PersistentState, StateChange};
 use crate::shard::member::Member;
 use crate::shard::message::{
-    AppendEntries, AppendKind, AppendReject, AppendReply, EntryId, Rpc, SenderInfo, Stored,
+    AppendEntries, AppendKind, AppendReject, AppendReply, EntryId, Holding, LeaseGrant, LogEntry,
+    LogPosition, Piece, PromiseLength, Rpc, SenderInfo, Stored,
 };
-use crate::shard::timing::{LONGEST_LAG, LeaseGrant, PromiseLength};
+use crate::shard::timing::LONGEST_LAG;
 use crate::storage::Storage;
 use crate::time::Instant;
 

@@ -10,8 +10,8 @@ use crate::cluster::MEMBERS;
 use crate::context::Context;
 use crate::ids::{LogIndex, NodeId};
 use crate::shard::host::{Host, Peers};
-use crate::shard::log::{Log, PersistentState, QUORUM};
-use crate::shard::message::{AppendReject, AppendReply, SenderInfo};
+use crate::shard::log::{Log, PersistentState};
+use crate::shard::message::{AppendReject, AppendReply, QUORUM, SenderInfo};
 use crate::storage::Storage;
 use crate::time::Instant;
 

@@ -13,10 +13,11 @@ use super::send::DueTimers;
 use crate::bugs::Bug;
 use crate::context::Context;
 use crate::shard::host::{Host, Peers};
-use crate::shard::log::{Incarnations, Log, QUORUM};
+use crate::shard::log::Log;
 use crate::shard::member::Member;
+use crate::shard::message::{Incarnations, PromiseLength, QUORUM};
 use crate::shard::timing::{
-    HEARTBEAT, HEARTBEATS_PER_BROADCAST, PromiseLength, RENEWAL_GAP, RequestRate, SILENCE,
+    HEARTBEAT, HEARTBEATS_PER_BROADCAST, RENEWAL_GAP, RequestRate, SILENCE,
 };
 use crate::time::Instant;
 

@@ -6,9 +6,9 @@ use crate::context::Context;
 use crate::copier::{Backpressure, Limits};
 use crate::ids::{Incarnation, LogIndex, NodeId};
 use crate::shard::catch_up::CopySender;
-use crate::shard::log::{Holding, Log, PersistentState};
-use crate::shard::message::{AppendReject, AppendReply, SenderInfo, Stored};
-use crate::shard::timing::{LeaseGrant, REPAIR_GRACE, SILENCE};
+use crate::shard::log::{Log, PersistentState};
+use crate::shard::message::{AppendReject, AppendReply, Holding, LeaseGrant, SenderInfo, Stored};
+use crate::shard::timing::{REPAIR_GRACE, SILENCE};
 use crate::storage::Storage;
 use crate::time::Instant;
 

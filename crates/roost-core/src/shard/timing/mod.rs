@@ -7,7 +7,8 @@ mod promise;
 
 use std::time::Duration;
 
-pub use self::promise::{LeaseGrant, Promise, PromiseLength, RequestRate};
+pub use self::promise::{Promise, RequestRate};
+use crate::shard::message::PromiseLength;
 
 /// Between heartbeats, which are all that an idle node does.
 pub const HEARTBEAT: Duration = Duration::from_millis(200);

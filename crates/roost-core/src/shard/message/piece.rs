@@ -5,7 +5,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{LogBase, LogEntry, LogPosition};
+use super::entry::{LogBase, LogEntry, LogPosition};
 use crate::ids::LogIndex;
 use crate::storage::WriteSet;
 

@@ -1,15 +1,22 @@
 //! What the members of shards say to each other. Any of it may be lost, repeated or reordered.
 
+mod entry;
+mod membership;
+mod piece;
+mod promise;
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::entry::{LogBase, LogEntry, LogPosition, Payload};
+pub use self::membership::{Incarnations, Membership, QUORUM};
+pub use self::piece::{CopyCursor, Piece, RowKey};
+pub use self::promise::{LeaseGrant, PromiseLength};
 use crate::cluster::MEMBERS;
 use crate::copier::Pass;
 use crate::ids::{Incarnation, LogIndex, NodeId, ShardId, Term};
 use crate::io::Priority;
-use crate::shard::log::{CopyCursor, Holding, LogBase, LogEntry, LogPosition, Piece, StopReceipt};
-use crate::shard::timing::{LeaseGrant, PromiseLength};
 use crate::time::{ClockReport, Instant};
 
 /// An append ends with the entry that reaches this size. A backlog this large is never held back.
@@ -21,13 +28,13 @@ const NEWS_DELAY: Duration = Duration::from_millis(2);
 /// All that one node has to tell another at one priority, about every shard that they share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShardMessage {
-    pub(super) from: SendStamp,
+    pub from: SendStamp,
     /// The `from` of the last message that the sender got from the receiver.
-    pub(super) echo: Option<SendStamp>,
-    pub(super) clock: ClockReport,
+    pub echo: Option<SendStamp>,
+    pub clock: ClockReport,
     /// Asks for a message in return, to learn whether the receiver could be a member.
-    pub(super) ping: bool,
-    pub(super) messages: Vec<RaftMessage>,
+    pub ping: bool,
+    pub messages: Vec<RaftMessage>,
 }
 
 impl ShardMessage {
@@ -214,6 +221,23 @@ pub struct AppendReject {
     pub sent: Instant,
 }
 
+/// What a member has of the shard's rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Holding {
+    /// Nothing, and no idea of what it had: the member is new, or its disk was lost.
+    #[default]
+    Blank,
+    /// Part of a copy. Its log holds only entries that were committed without it.
+    Partial,
+    Whole,
+    /// Nothing, since it was removed. It too votes as if its log ended at the base, which is
+    /// after its removal, and so it vetoes any recovery of the membership that it left.
+    Tombstone,
+    /// The log, as a whole member has it, but at most part of the rows: it is a stand-in.
+    LogOnly,
+}
+
 /// What a follower has of the shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Stored {
@@ -291,6 +315,10 @@ pub struct LogTail {
     /// Where the whole of that log ends.
     pub last: LogPosition,
 }
+
+/// A witness's random name for one stop. Only the disk that was stopped can hold it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StopReceipt(pub u64);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StopMessage {
