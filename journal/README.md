@@ -37,6 +37,7 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [paths](paths.md) | One notion of distance, and races that choose each link's next hop |
 | [funnels](funnels.md) | Far requests are gathered beside their owner, not in their own region. Since [deleted](threads.md) |
 | [introductions](introductions.md) | An object is introduced to the sites near it, so that their first request need not ask |
+| [regional-directory](regional-directory.md) | A first request for a far object goes by its holder in the region, which has a hint |
 | [neighbours](neighbours.md) | Nodes keep lists of the objects near them, which replaces witnesses and introductions |
 | [full-networks](full-networks.md) | A congested node spaces its packets, and sheds nothing |
 | [overload](overload.md) | Where to shed, and what one hot object can take |

@@ -1,5 +1,7 @@
 # Nodes keep lists of the objects near them
 
+The lists have since become one table, which also serves far objects: see [regional-directory](regional-directory.md).
+
 ## The problem
 
 A gateway with no hint and no replica asked up to five *witnesses* where the object was, and waited up to 9 ms for them. That took a near

@@ -27,6 +27,10 @@ pub enum Bug {
     UncheckedFreshness,
     /// A holder takes a stream's proof for its copies, though it has missed a batch.
     UncheckedDigest,
+    /// A shard that a hint leads to in vain takes the id for unborn, without asking its registrar.
+    TrustedHint,
+    /// A request that was lost with its holder counts as not applied.
+    ForgottenRelay,
     /// A shard acts on a letter from after a cut without making the cut.
     UnheededEpoch,
     /// An export leaves out the messages that are in a channel.

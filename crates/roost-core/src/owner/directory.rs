@@ -16,6 +16,7 @@ use super::letters::Record;
 use super::object::{Life, Object};
 use super::tenure::Owner;
 use crate::background::{Job, ROW_COST};
+use crate::bugs::Bug;
 use crate::cluster::{ClusterMap, Slot};
 use crate::ids::{ChannelSeq, LogIndex, MoveNumber, ObjectKey, ShardId, Version};
 use crate::request::{Location, Via};
@@ -164,6 +165,9 @@ impl Owner<'_> {
             Standing::Here(header) => Found::Object(self.instantiate(key, header, Life::Here)),
             Standing::Absent(floor) => Found::Object(self.unborn(key, floor)),
             Standing::Elsewhere(location) => Found::Elsewhere(location),
+            Standing::Unknown if Bug::TrustedHint.is_planted() => {
+                Found::Object(self.instantiate(key, Header::default(), Life::Here))
+            }
             Standing::Unknown => Found::Unknown,
         }
     }

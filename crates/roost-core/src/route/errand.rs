@@ -28,8 +28,8 @@ pub(super) struct Errand {
     pub shard: ShardId,
     /// The holder that the last copy went by. Then `shard` is the registrar, and only a guess.
     pub holder: Option<NodeId>,
-    /// A holder gets one copy at most, so a wrong hint there cannot mislead twice.
-    pub has_tried_holder: bool,
+    /// The last that any copy went by. While it lives no other is tried, since it may have misled.
+    pub tried_holder: Option<NodeId>,
     /// Copies that were turned away.
     pub setbacks: u32,
     /// Copies in a row that got no verdict in time.
@@ -75,7 +75,7 @@ impl Errand {
             grace: None,
             shard: ShardId::default(),
             holder: None,
-            has_tried_holder: false,
+            tried_holder: None,
             setbacks: 0,
             timeouts: 0,
             misled_by: None,

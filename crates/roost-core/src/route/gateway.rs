@@ -212,9 +212,10 @@ impl Gateway {
         let location = locate(&mut self.locations, cx, shards, post, &errand);
         let shard = location.map_or_else(registrar, |at| at.shard);
         errand.shard = shard;
-        let may_try_holder = location.is_none() && !errand.has_tried_holder;
+        let may_try_holder =
+            location.is_none() && errand.tried_holder.is_none_or(|it| !post.is_responsive(cx, it));
         errand.holder = may_try_holder.then(|| self.holder(cx, post, object, shard)).flatten();
-        errand.has_tried_holder |= errand.holder.is_some();
+        errand.tried_holder = errand.holder.or(errand.tried_holder);
         if errand.holder.is_none() && post.is_lost(shard) && !shards.leads(shard) {
             return self.park(cx, post, id, errand);
         }

@@ -11,6 +11,7 @@ use super::farewell::Farewell;
 use super::lanes::{goes_by, ways};
 use super::leaders::Leaders;
 use super::link::{Break, LinkHealth, Links, RouteMessage};
+use crate::bugs::Bug;
 use crate::cluster::{MEMBERS, NodeState, Slot};
 use crate::context::Context;
 use crate::ids::{NodeId, ShardId, SiteId};
@@ -206,8 +207,13 @@ impl Post {
             if let Address::Shard(shard) = envelope.to {
                 give_verdict(cx, &envelope, Verdict::Unknown { shard });
             } else if let Content::Letter(Letter::Delivery(delivery)) = &envelope.content {
+                // It was for a holder, which may have passed it on.
                 let shard = cx.map.registrar(Slot::of(&delivery.request.object));
-                cx.post_verdict(delivery.reply_to, Verdict::Unknown { shard });
+                let verdict = match Bug::ForgottenRelay.is_planted() {
+                    true => Verdict::Elsewhere(None),
+                    false => Verdict::Unknown { shard },
+                };
+                cx.post_verdict(delivery.reply_to, verdict);
             } else if (is_listening || envelope.target != peer) && envelope.may_repeat() {
                 self.unsorted.push_back(envelope);
             }

@@ -128,11 +128,13 @@ fn process(page: &mut Page, node: &Handle) {
 }
 
 fn core(page: &mut Page, node: &Handle) {
-    let (counters, copies) =
-        node.with_node(|core| (core.context().counters.clone(), core.snapshots().census()));
+    let (counters, copies, hints) = node.with_node(|core| {
+        (core.context().counters.clone(), core.snapshots().census(), core.router().hints())
+    });
     for (name, help, total) in counters.describe() {
         page.counter(&format!("roost_{name}_total"), help, total);
     }
+    page.gauge("roost_directory_hints", "Objects whose place this node keeps.", hints);
     page.gauge("roost_snapshot_copies", "Snapshot copies.", copies.whole_copies);
     page.gauge("roost_snapshot_bytes", "Memory that snapshot copies take.", copies.bytes);
     page.gauge("roost_snapshot_subscribers", "Holders that this node feeds.", copies.subscribers);

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use roost_core::cluster::Slot;
+use roost_core::codec::decode;
 use roost_core::ids::NodeId;
+use roost_core::io::PeerMessage;
 use roost_core::owner::RESERVATION_LIFETIME;
 use roost_sim::{Ask, Call, Class, Object, Reply, Seed, Sim, metros, ms, secs};
 
@@ -86,11 +88,15 @@ fn a_region_that_lost_power_is_answered_at_once_and_fetches_its_hints_at_a_stead
     let london = london(&sim);
     london.iter().for_each(|&node| sim.crash(node));
     london.iter().for_each(|&node| sim.restart(node));
-    let (early, restarted) = (sim.begin(london[0], Ask::new(&registers[1], Call::Get)), sim.now());
-    assert!(sim.wait_for(early).unwrap().answer.is_ok());
-    assert!(sim.run_until(secs(20), |sim| hints(sim, &london) == registers.len()));
-    // Each of them asks 40 far shards, at 80 pages a second.
-    assert!(sim.now() - restarted > ms(500));
+    assert_eq!(get(&mut sim, london[0], &registers[1]), holds(1));
+    let deadline = sim.now() + secs(20);
+    while hints(&sim, &london) < registers.len() {
+        let packets = sim.tap(|sim| sim.run_for(ms(100)));
+        let texts = packets.iter().map(|it| format!("{:?}", decode::<Vec<PeerMessage>>(&it.bytes)));
+        let questions: usize = texts.map(|text| text.matches("only_held: true").count()).sum();
+        assert!(questions <= 8 * london.len(), "{questions} pages were asked for in 100 ms");
+        assert!(sim.now() < deadline);
+    }
     assert_known_in_london(&mut sim, registers.iter().step_by(200));
 }
 
@@ -148,7 +154,8 @@ fn a_hint_that_leads_to_nothing_makes_no_second_instance() {
     sim.run_for(RESERVATION_LIFETIME - secs(5));
     // London hears neither that the reservation has retired, nor that the id is born elsewhere.
     sim.isolate(&london);
-    sim.run_for(secs(15));
+    // By then the pointer that it left has gone too.
+    sim.run_for(secs(80));
     let author = sim.node("sin1");
     put(&mut sim, author, id, 1);
     sim.run_for(secs(2));
@@ -156,9 +163,8 @@ fn a_hint_that_leads_to_nothing_makes_no_second_instance() {
     sim.run_for(secs(2));
     assert_eq!(hints(&sim, &london), 1);
     let gateway = stranger(&sim, id);
-    assert_eq!(get(&mut sim, gateway, id), holds(1));
     put(&mut sim, gateway, id, 2);
-    assert_eq!(get(&mut sim, author, id), holds(2));
+    assert_eq!(get(&mut sim, author, id), holds(2), "there are two instances");
     sim.finish();
 }
 
@@ -175,4 +181,59 @@ fn a_frozen_holder_delays_one_request_and_then_is_passed_by() {
         assert!(took < ms(170), "{took:?} is more than the way by the registrar");
     }
     sim.finish();
+}
+
+#[test]
+fn a_write_whose_holder_dies_just_after_passing_it_on_is_applied_once() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5, 5, 5]), 1);
+    let (register, home) = (&ids(&sim, "once", 1)[0], sim.node("nyc1"));
+    write_all(&mut sim, "nyc1", std::slice::from_ref(register));
+    sim.run_for(secs(5));
+    let gateway = stranger(&sim, register);
+    let relay = holder(&sim, gateway, register);
+    let write = sim.begin(gateway, Ask::new(register, Call::Put { value: 2 }));
+    // It has not yet acknowledged the request.
+    sim.run_for(ms(2));
+    sim.kill(relay);
+    assert!(sim.wait_for(write).unwrap().answer.is_ok());
+    sim.run_for(secs(1));
+    let read = sim.begin(home, Ask::new(register, Call::Get));
+    assert_eq!(sim.wait_for(read).unwrap().answer.unwrap().version.0, 2, "it was applied twice");
+    sim.finish();
+}
+
+#[test]
+fn far_objects_are_found_though_their_registrar_and_some_of_their_holders_are_lost() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5, 9]), 1);
+    let is_registered_in_lon1 = |id: &Object| sim.registrar(&id.key) == Some(sim.node("lon1"));
+    let ids = (0..).map(|n| Object::new(Class::Register, &format!("price-{n}")));
+    let registers: Vec<_> = ids.filter(is_registered_in_lon1).take(20).collect();
+    write_all(&mut sim, "nyc1", &registers);
+    // Three of the registrars' five members, so they can elect nobody.
+    let (lost, gateway) = (["lon1", "lon2", "lon3"].map(|site| sim.node(site)), sim.node("lon9"));
+    assert!(registers.iter().any(|it| lost.contains(&holder(&sim, gateway, it))));
+    lost.into_iter().for_each(|node| sim.crash(node));
+    sim.run_for(secs(2));
+    registers.iter().for_each(|it| assert_eq!(get(&mut sim, gateway, it), holds(1)));
+    sim.finish();
+}
+
+#[cfg(debug_assertions)]
+mod planted {
+    use roost_core::bugs::Bug;
+
+    use super::*;
+    use crate::bugs::assert_caught;
+
+    #[test]
+    fn a_hint_that_is_taken_for_authority() {
+        let story = a_hint_that_leads_to_nothing_makes_no_second_instance;
+        assert_caught(Bug::TrustedHint, "two instances", story);
+    }
+
+    #[test]
+    fn a_write_that_is_taken_to_have_died_with_its_holder() {
+        let story = a_write_whose_holder_dies_just_after_passing_it_on_is_applied_once;
+        assert_caught(Bug::ForgottenRelay, "applied twice", story);
+    }
 }

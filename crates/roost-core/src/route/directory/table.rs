@@ -6,7 +6,7 @@ use std::num::NonZeroU8;
 
 use crate::ids::{MoveNumber, ShardId};
 
-/// Each is a sorted vector, short enough that an insertion takes about a microsecond at worst.
+/// Each is a sorted vector, short enough that an insertion takes a few microseconds at worst.
 pub const BUCKETS: usize = 1024;
 /// So the table holds 8.4 million hints in 64 MiB.
 const BUCKET_HINTS: usize = 8192;
