@@ -62,11 +62,36 @@ When clients leave the driver, the links do too.
 | One object at 50,000 writes/s, ten sites | The release: 9,681; 6.9, 12.5 | 10,158; 7.5, 68 | 9,239; 6.3, 10.7 |
 | Its driver | 99% | 95% | 84% |
 
-So the links' thread takes a tenth off the driver for a tenth more CPU. It helped the one run with nine peers and none with four. It is kept for nodes with
-many peers on real networks, where it has not been timed. Making workers rest 0.3 ms between passes gained 1 to 10% and no latency, and was dropped.
+So the links' thread takes a tenth off the driver for a tenth more CPU. It helped the one run with nine peers and none with four.
+Making workers rest 0.3 ms between passes gained 1 to 10% and no latency, and was dropped.
+
+On thirty 8-core machines at 250,000 requests/s, with a bare round trip of 2 ms and syncs of 1.1 ms, the threads cut the p99 and the rest did not.
+So a node no longer rests while its links have a thread. The links' thread was not switched off by itself there.
+
+| One run each, near `5dd054f` | p50, p99 | For each core | Packets a write |
+|---|---|---|---|
+| The release, one node a site | 8.7, 34 | 7,577 | 3.7 |
+| Neither rests nor threads | 13.8, 74 | 7,473 | 2.5 |
+| Rests and threads | 11.6, 28.5 | 5,015 | 2.75 |
+| **Threads and no rests** | 8.4, 25.6 · 9.5, 22.6 | 5,273 | 3.9 |
+| Two workers, with rests and without | 10.7, 22.8, and 8.9, 53 | 4,743 and 4,279 | 2.8 and 4.0 |
 
 Three times the peak still collapses: a p99 of 1.7 to 4.6 s, and once 0.28. One object does not take 100,000 writes/s. In both the driver is full of the core's own work,
 so only spreading shards over threads would help, and that is not built. Snapshot reads cannot simply run elsewhere: while one holds a layer, the next write to it copies it.
+
+## Where it ended
+
+At `6a023f0` with `codegen-units = 1`, on Zen 3, in turn with the release. With four nodes a site the release fills the machine, and its generator was 2 ms late.
+
+| | The release | Now | |
+|---|---|---|---|
+| `site-peak`, for each core | 2,704 · 2,653 · 2,630, with four nodes a site | 7,970 · 6,524 · 7,896 | 2.4 to 3.0 times. The low run started threads |
+| Its p99 | 17.7 · 15.8 · 15.1 | 9.8 · 10.6 · 11.3 | Mostly over 10 ms |
+| `peak-10`, for each core | 3,127 · 3,091 · 3,134 | 3,272 · 3,169 · 3,262 | No dearer, with as many packets |
+| Its p99 | 8.4 · 8.4 · 8.5 | 7.6 · 8.1 · 7.6 | 0.9 times, and the target is 0.75 |
+| `register-http2`, for each core | 17,344 · 19,617, in other sittings | 17,502, and 13,285 in a sitting where it started threads | |
+
+The release with four nodes gave 3,150 in earlier sittings, against which this is 2.1 to 2.5 times.
 
 ## Small things
 

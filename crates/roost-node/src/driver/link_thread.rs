@@ -72,6 +72,10 @@ impl LinkThread {
         Self { shared, here, commands: Vec::new(), has_started: false }
     }
 
+    pub fn is_in_use(&self) -> bool {
+        self.here.is_none()
+    }
+
     /// Takes effect by the next [`transmit`](Self::transmit).
     pub fn command(&mut self, command: Command) {
         match &mut self.here {

@@ -113,7 +113,8 @@ impl Driver {
         }
         self.fit_threads();
         let (links_due, now) = (self.links.transmit(), clock::instant());
-        if now < self.cadence.rests_until() {
+        // Once other threads have the sockets, a rest delays writes and saves the node nothing.
+        if now < self.cadence.rests_until() && !self.links.is_in_use() {
             self.rest = Rest::Due { until: self.cadence.rests_until(), since: now };
             cx.waker().wake_by_ref();
         } else if self.node.shared().inbox.poll_events(cx).is_ready() || self.links.has_news() {
