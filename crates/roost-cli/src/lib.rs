@@ -11,6 +11,7 @@ mod backup;
 mod demo;
 mod dev;
 mod fault;
+mod finish_upgrade;
 mod founding;
 mod listing;
 mod membership;
@@ -66,6 +67,8 @@ enum Command {
     Move(objects::placement::Args),
     /// Hand over all that a node leads, so that it can be stopped
     Drain(membership::drain::Args),
+    /// Use the new release's wire version once every node runs it. There is no way back
+    FinishUpgrade(roost_client::Target),
     /// Add a node, in an old or a new site, and print its join token
     Add(membership::add::Args),
     /// Turn a join token into a node's folder
@@ -123,6 +126,7 @@ fn run(command: Command, app: App) -> Result<ExitCode> {
         Command::Fault(args) => block_on(fault::run(args)),
         Command::Move(args) => block_on(objects::placement::run(args)),
         Command::Drain(args) => block_on(membership::drain::run(args)),
+        Command::FinishUpgrade(target) => block_on(finish_upgrade::run(target)),
         Command::Add(args) => block_on(membership::add::run(args)),
         Command::Join(args) => block_on(membership::join::run(args)),
         Command::Remove(args) => block_on(membership::remove::remove(args)),

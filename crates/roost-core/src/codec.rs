@@ -1,13 +1,17 @@
 //! The one encoding of everything on the wire and on disk.
 //!
 //! It is positional: changing the fields or the order of variants of an encoded type changes the
-//! format, and needs a new [`WIRE_VERSION`] or [`DISK_FORMAT`].
+//! format. So an encoded type only gains variants, at its end, and they are used only once the
+//! cluster's map has the [`WIRE_VERSION`] that added them. `docs/links.md` has the steps.
 
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub const WIRE_VERSION: u16 = 3;
+/// The newest that this build speaks, and the one that it founds clusters with.
+pub const WIRE_VERSION: u16 = 4;
+/// At most the previous release's newest, so that the two can share a cluster.
+pub const OLDEST_WIRE_VERSION: u16 = 4;
 /// Format 2 only adds to format 1, so one reader serves both.
 pub const DISK_FORMAT: u16 = 3;
 pub const OLDEST_DISK_FORMAT: u16 = 1;

@@ -27,5 +27,6 @@ mod workers;
 
 pub use build::describe_build;
 use handle::Handle;
+pub use link::WireVersions;
 pub use link::{Faults, Partition, Slow};
 pub use run::run;

@@ -34,6 +34,8 @@ const BLOCKING_THREADS: usize = 16;
 /// ends the process.
 pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
     std::panic::set_hook(Box::new(log_panic));
+    let wire = link::WireVersions::of_this_build(&folder.charter().map);
+    wire.require("this build", wire.in_force)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .event_interval(TASKS_PER_ROUND)

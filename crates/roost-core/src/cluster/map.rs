@@ -20,6 +20,9 @@ const QUICK: Duration = Duration::from_millis(10);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub version: u64,
+    /// Every node speaks it. Nothing that a later version adds may be sent or stored. Only rises.
+    #[serde(default = "first_recorded_wire_version")]
+    pub wire_version: u16,
     pub sites: Vec<SiteInfo>,
     pub nodes: Vec<NodeInfo>,
     pub shards: Vec<ShardInfo>,
@@ -31,6 +34,11 @@ pub struct ClusterMap {
     /// until [`MapChange::UseRelays`](super::MapChange::UseRelays).
     #[serde(default)]
     pub(super) next_hops: Option<Vec<Vec<SiteId>>>,
+}
+
+/// A cluster whose map names none was stopped as a whole to upgrade to this one.
+fn first_recorded_wire_version() -> u16 {
+    4
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ use super::paths;
 use super::topology::MAX_SITES;
 use super::{ClusterMap, MEMBERS, NodeInfo, NodeState, ShardInfo, SiteInfo};
 use super::{Slot, Topology, TopologyError, TopologySite};
+use crate::codec::WIRE_VERSION;
 use crate::ids::{NodeId, ShardId, SiteId};
 
 /// Enough for a lost node's shards to go to four different successors.
@@ -37,6 +38,8 @@ pub enum MapChange {
     /// From here on, distances are those of the best paths. Founders and heirs follow from
     /// distances, so an upgraded node must apply all earlier changes as its peers once did.
     UseRelays,
+    /// Every node has been seen to speak this version.
+    RaiseWireVersion(u16),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -65,6 +68,7 @@ impl ClusterMap {
     pub fn found_with(topology: &Topology, node_counts: &[u16]) -> Self {
         let mut map = Self {
             version: 1,
+            wire_version: WIRE_VERSION,
             sites: Vec::new(),
             nodes: Vec::new(),
             shards: Vec::new(),
@@ -98,6 +102,7 @@ impl ClusterMap {
             MapChange::Retire(nodes) => self.retire(nodes)?,
             MapChange::RoundTrips { from, rtt_micros } => self.set_rtts(*from, rtt_micros)?,
             MapChange::UseRelays => self.next_hops = Some(Vec::new()),
+            &MapChange::RaiseWireVersion(to) => self.wire_version = self.wire_version.max(to),
         }
         self.rank_sites();
         self.version += 1;

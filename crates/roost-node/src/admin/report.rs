@@ -7,10 +7,13 @@ use serde_json::{Value, json};
 use crate::Handle;
 use crate::config::{Charter, Edition, expiry_of};
 use crate::disk::Usage;
+use crate::link::WireVersions;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
     pub release: String,
+    /// `None` from a release before wire version 4.
+    pub wire: Option<WireVersions>,
     /// Of the app, as `--version` gives it.
     #[serde(default)]
     pub build: String,
@@ -44,6 +47,7 @@ impl NodeReport {
             let status = shards.status(cx);
             Self {
                 release: env!("CARGO_PKG_VERSION").to_owned(),
+                wire: Some(WireVersions::of_this_build(&charter.map)),
                 build: build.name.clone(),
                 build_lacks,
                 healthy: shards.healthy(cx) && build.is_admitted(),

@@ -14,6 +14,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
+use super::WireVersions;
 use super::frame::{Decoder, Frame};
 use super::handshake::Hello;
 use crate::clock;
@@ -25,6 +26,7 @@ pub struct Connection {
     pub peer: NodeId,
     pub dialled_by: NodeId,
     pub opened: Instant,
+    pub versions: WireVersions,
     /// Its edition follows the news that we have sent since.
     pub hello: Hello,
     pub same_machine: bool,
@@ -41,6 +43,7 @@ impl Connection {
         stream: TlsStream<TcpStream>,
         me: NodeId,
         peer: NodeId,
+        versions: WireVersions,
         hello: Hello,
     ) -> io::Result<Self> {
         let (socket, mut tls, dialled_by): (_, rustls::Connection, _) = match stream {
@@ -59,6 +62,7 @@ impl Connection {
             peer,
             dialled_by,
             opened: clock::instant(),
+            versions,
             hello,
             same_machine: socket.local_addr()?.ip() == socket.peer_addr()?.ip(),
             socket: Socket::new(socket),

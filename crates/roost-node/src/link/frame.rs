@@ -1,6 +1,6 @@
 //! How a link's bytes divide into frames: each is a little-endian length and then its encoding.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use roost_core::codec::{self, MAX_FRAME_BYTES};
 use roost_core::io::PeerMessage;
@@ -18,6 +18,10 @@ pub enum Frame<M = PeerMessage> {
     News(Bytes),
     Ping(Instant),
     Pong(Instant),
+    #[cfg(feature = "next-release")]
+    Dated(M, Instant),
+    #[cfg(feature = "next-release")]
+    Echo(Instant),
 }
 
 /// Appends one frame, or nothing and returns false if it would be too large.
@@ -69,7 +73,7 @@ fn decode_whole<'a, T: DeserializeOwned>(
         let length = u32::from_le_bytes(*header) as usize;
         ensure!(length <= MAX_FRAME_BYTES, "a frame of {length} bytes is too large");
         let Some((frame, rest)) = rest.split_at_checked(length) else { break };
-        frames.push(codec::decode(frame)?);
+        frames.push(codec::decode(frame).context("a frame is unreadable")?);
         bytes = rest;
     }
     Ok(bytes)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use roost_core::codec::{self, WIRE_VERSION};
+use roost_core::codec;
 use roost_core::ids::NodeId;
 use roost_core::time::Instant;
 use rustix::net::sockopt::set_tcp_user_timeout;
@@ -18,9 +18,9 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-use super::Connection;
 use super::connect::connect;
 use super::faults::FaultsInForce;
+use super::{Connection, WireVersions};
 use crate::config::Edition;
 use crate::driver::Event;
 use crate::{Handle, clock, net};
@@ -37,7 +37,7 @@ const MAX_HELLO_BYTES: u32 = 1 << 20;
 /// Each class's schema version, by its name.
 type Schemas = BTreeMap<String, u32>;
 
-/// Follows the wire version, which alone has the same encoding in every release.
+/// Follows the [`WireVersions`]. Bytes after its end are ignored, so a later release may add some.
 #[derive(Serialize, Deserialize)]
 pub struct Hello {
     pub edition: Edition,
@@ -109,14 +109,14 @@ async fn greet(
     let schemas: Schemas =
         node.app().classes().map(|class| (class.name.into(), class.schema)).collect();
     let faults = node.shared().faults.lock().clone();
+    let versions = WireVersions::of_this_build(&charter.map);
     let hello =
         codec::encode(&Hello { edition: charter.edition(), schemas: schemas.clone(), faults });
     let length = (hello.len() as u32).to_le_bytes();
-    stream.write_all(&[&WIRE_VERSION.to_le_bytes(), &length[..], &hello].concat()).await?;
+    stream.write_all(&[&versions.to_bytes(), &length[..], &hello].concat()).await?;
     stream.flush().await?;
 
-    let version = stream.read_u16_le().await?;
-    ensure!(version == WIRE_VERSION, "node {peer} has wire version {version}, not {WIRE_VERSION}");
+    let versions = versions.agree(&mut stream).await?;
     let length = stream.read_u32_le().await?;
     ensure!(length <= MAX_HELLO_BYTES, "node {peer} sent a hello of {length} bytes");
     let mut hello = vec![0; length as usize];
@@ -125,7 +125,7 @@ async fn greet(
     check_schemas(peer, &schemas, &hello.schemas)?;
     let silence = (4 * (clock::instant() - began)).clamp(SILENCE, SILENCE_IF_CONGESTED);
     set_tcp_user_timeout(stream.get_ref().0, silence.as_millis() as u32)?;
-    Ok(Box::new(Connection::new(stream, node.me(), peer, hello)?))
+    Ok(Box::new(Connection::new(stream, node.me(), peer, versions, hello)?))
 }
 
 /// A rolling upgrade needs neighbouring schema versions to run side by side. A wider gap is a node

@@ -8,9 +8,12 @@ mod connection;
 mod faults;
 mod frame;
 mod handshake;
+#[cfg(feature = "next-release")]
+mod next_release;
 mod outbox;
 mod peer;
 mod redial;
+mod version;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -32,6 +35,7 @@ use roost_core::codec;
 use roost_core::ids::NodeId;
 use roost_core::io::{Input, PeerMessage, Priority};
 use roost_core::time::{Instant, pop_due};
+pub use version::WireVersions;
 
 use crate::config::Charter;
 use crate::{Handle, clock};
@@ -154,6 +158,8 @@ impl Links {
 
     fn on_frame(&mut self, peer: NodeId, frame: Frame, inputs: &mut Vec<Input>) {
         let Some(link) = self.links.get_mut(&peer) else { return };
+        #[cfg(feature = "next-release")]
+        let frame = next_release::receive(link, frame);
         match frame {
             Frame::Message(message) => {
                 if !link.path.loses_received && self.charter.map.has_node(peer) {
@@ -163,6 +169,8 @@ impl Links {
             Frame::News(news) => drop(tokio::spawn(learn(self.node.clone(), peer, news))),
             Frame::Ping(sent) => link.send_control(&Frame::Pong(sent)),
             Frame::Pong(sent) => link.on_pong(clock::instant() - sent),
+            #[cfg(feature = "next-release")]
+            Frame::Dated(..) | Frame::Echo(_) => {}
         }
     }
 
@@ -173,7 +181,10 @@ impl Links {
             return;
         }
         inputs.push(Input::Map(Arc::clone(&charter.map)));
-        self.links.retain(|&peer, _| charter.admits(peer));
+        self.links.retain(|&peer, link| {
+            link.connections.retain(|it| it.versions.speaks(charter.map.wire_version));
+            charter.admits(peer)
+        });
         if self.charter.authorities.iter().any(|old| !charter.authorities.contains(old)) {
             // Each peer must show again that an authority which is still trusted vouches for it.
             self.links.values_mut().for_each(Link::close);
@@ -203,7 +214,9 @@ impl Links {
     }
 
     pub fn on_connected(&mut self, connection: Connection) {
-        if !self.charter.admits(connection.peer) {
+        // The charter may have changed during the handshake.
+        let speaks = connection.versions.speaks(self.charter.map.wire_version);
+        if !speaks || !self.charter.admits(connection.peer) {
             return;
         }
         if self.node.shared().faults.lock().hear(&connection.hello.faults) {
@@ -252,6 +265,10 @@ impl Links {
         if !self.charter.admits(peer) {
             return;
         }
+        #[cfg(not(feature = "next-release"))]
+        let frame = Frame::Message(message);
+        #[cfg(feature = "next-release")]
+        let frame = next_release::frame(&self.charter.map, now, message);
         let link = self.link(peer, now);
         link.last_used = now;
         link.keeps_leases |= priority == Priority::Lease;
@@ -259,8 +276,7 @@ impl Links {
             return;
         }
         let departs = link.departure(now);
-        let queued =
-            has_room.then(|| link.outbox.push(departs, priority, &Frame::Message(message)));
+        let queued = has_room.then(|| link.outbox.push(departs, priority, &frame));
         if let Some(bytes) = queued.flatten() {
             self.queued_bytes += bytes;
             self.touched.push(peer);

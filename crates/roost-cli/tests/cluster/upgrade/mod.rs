@@ -2,6 +2,7 @@
 
 mod deploys;
 mod failed_work;
+mod releases;
 mod shop;
 
 use std::path::Path;

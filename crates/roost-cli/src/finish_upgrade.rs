@@ -1,0 +1,32 @@
+//! `roost finish-upgrade`: puts in force the newest wire version that every node speaks.
+
+use anyhow::{Context, Result};
+use roost_client::Target;
+use roost_core::cluster::MapChange;
+use roost_node::config::Amendment;
+
+use crate::output;
+use crate::remote::Remote;
+
+pub async fn run(target: Target) -> Result<()> {
+    let mut remote = Remote::connect_agreed(target).await?;
+    let mut newest = Vec::new();
+    for (node, report) in remote.reports_of(remote.charter.nodes()).await {
+        // One that is down may come back with the earlier release, and would be shut out.
+        let name = remote.name(node);
+        let report = report.with_context(|| format!("{name} must answer, or be removed"))?;
+        newest.push((node, report.wire.context("that release has no rolling upgrades")?.newest));
+    }
+    let common = newest.iter().map(|&(_, version)| version).min().context("there is no node")?;
+    if common > remote.charter.map.wire_version {
+        remote.amend(Amendment::Map(MapChange::RaiseWireVersion(common))).await?;
+    }
+    let in_force = remote.charter.map.wire_version;
+    let (ahead, behind): (Vec<_>, Vec<_>) = newest.iter().partition(|it| it.1 > in_force);
+    anyhow::ensure!(
+        ahead.is_empty(),
+        "wire version {in_force} stays in force until these nodes are upgraded: {}",
+        remote.names(behind.iter().map(|(node, _)| node))
+    );
+    output::print(&format_args!("Wire version {in_force} is in force.\n"))
+}
