@@ -1,8 +1,11 @@
-//! Hash tables that iterate in the same order in every run.
+//! Hash tables that iterate in the same order in every run, and a sender's window.
 
 #![expect(clippy::disallowed_types, reason = "these aliases replace the randomly seeded hasher")]
 
+mod window;
+
 use foldhash::fast::FixedState;
+pub use window::SendWindow;
 
 pub type Map<K, V> = std::collections::HashMap<K, V, FixedState>;
 pub type Set<K> = std::collections::HashSet<K, FixedState>;

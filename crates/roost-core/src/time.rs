@@ -1,14 +1,18 @@
 //! Time as the driver reports it, the time of day that nodes agree on, and deadlines.
 
+mod backoff;
 mod cluster_clock;
 mod era;
+mod liveness;
 
 use std::collections::BTreeSet;
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
+pub use backoff::{RetryTimer, backoff};
 pub use cluster_clock::{ClockReport, ClusterClock};
 pub use era::Era;
+pub use liveness::Liveness;
 pub use roost_sdk::runtime::Timestamp;
 use serde::{Deserialize, Serialize};
 

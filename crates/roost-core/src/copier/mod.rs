@@ -16,7 +16,6 @@ mod page;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -27,7 +26,8 @@ pub use self::pacer::RoundRobin;
 pub use self::page::{Page, row_cost};
 use crate::background::Scheduler;
 pub use crate::background::{Limits, Scheduler as Pacer};
-use crate::time::Instant;
+use crate::collections::SendWindow;
+use crate::time::{Instant, RetryTimer};
 
 const LONGEST_PROBE_WAIT: Duration = Duration::from_secs(2);
 
@@ -44,25 +44,14 @@ pub struct Weight {
     pub page_cost: usize,
 }
 
-impl Weight {
-    fn total(self) -> usize {
-        self.change_bytes + self.page_cost
-    }
-}
-
 /// The sending end of a stream of pieces.
 pub struct Copier<P> {
-    /// In order. Nothing is added once `unacked_bytes`, their weight, has reached the window.
-    unacked: VecDeque<(P, Weight)>,
-    unacked_bytes: usize,
-    /// How many of `unacked` have been sent in this pass.
-    sent: usize,
+    /// Nothing is added once their weight has reached the limit. Each pass sends them all.
+    unacked: SendWindow<P>,
     pass: Pass,
     /// When to send the last piece again. That draws an ack or a report of a gap, where sending
     /// them all would bury a receiver that is merely slow.
-    probe_at: Instant,
-    probe_wait: Duration,
-    first_probe_wait: Duration,
+    probe: RetryTimer,
     progressed_at: Instant,
     booking: Booking,
 }
@@ -71,13 +60,9 @@ impl<P: Clone> Copier<P> {
     /// An ack should come within `ack_wait`.
     pub fn new(now: Instant, ack_wait: Duration) -> Self {
         Self {
-            unacked: VecDeque::new(),
-            unacked_bytes: 0,
-            sent: 0,
+            unacked: SendWindow::default(),
             pass: Pass::default(),
-            probe_at: now,
-            probe_wait: ack_wait,
-            first_probe_wait: ack_wait,
+            probe: RetryTimer::new(now, ack_wait, LONGEST_PROBE_WAIT),
             progressed_at: now,
             booking: Booking::default(),
         }
@@ -91,9 +76,9 @@ impl<P: Clone> Copier<P> {
         scheduler: &mut Scheduler,
         read: Option<impl FnOnce(Limits) -> (P, Weight)>,
     ) -> Option<(Pass, P)> {
-        let read = read.filter(|_| self.unacked_bytes < scheduler.limits.window_bytes);
-        let has_unsent = self.sent < self.unacked.len();
-        let must_probe = !self.is_idle() && self.probe_at <= now;
+        let read = read.filter(|_| self.unacked.bytes() < scheduler.limits.window_bytes);
+        let has_unsent = self.unacked.unsent().is_some();
+        let must_probe = !self.is_idle() && self.probe.at() <= now;
         if !has_unsent && !must_probe && read.is_none() {
             self.booking = Booking::default();
             return None;
@@ -101,39 +86,35 @@ impl<P: Clone> Copier<P> {
         if !self.booking.admits(now, scheduler) {
             return None;
         }
-        if self.sent == 0 {
-            self.probe_at = now + self.probe_wait;
+        if self.unacked.sent_bytes().is_none() {
+            self.probe.restart(now);
         }
+        // Sending a piece again is paced by its whole weight, and a new one only by its page.
+        let mut page_cost = None;
         if let Some(read) = read.filter(|_| !has_unsent) {
             let (piece, weight) = read(scheduler.limits);
-            self.booking.charge(scheduler, weight.page_cost);
-            self.unacked_bytes += weight.total();
-            self.unacked.push_back((piece.clone(), weight));
-            self.sent += 1;
-            return Some((self.pass, piece));
+            self.unacked.push(piece, weight.change_bytes + weight.page_cost);
+            page_cost = Some(weight.page_cost);
         }
-        if has_unsent {
-            self.sent += 1;
-        } else {
-            self.probe_wait = (2 * self.probe_wait).min(LONGEST_PROBE_WAIT);
-            self.probe_at = now + self.probe_wait;
-        }
-        let (piece, weight) = &self.unacked[self.sent - 1];
-        self.booking.charge(scheduler, weight.total());
+        let (piece, weight) = match self.unacked.send_if(|_| true) {
+            Some(next) => next,
+            None => {
+                self.probe.back_off(now);
+                self.unacked.items().back().expect("only a stream with a piece in flight probes")
+            }
+        };
+        self.booking.charge(scheduler, page_cost.unwrap_or(*weight));
         Some((self.pass, piece.clone()))
     }
 
     /// Forgets the first pieces, as far as the receiver `has` them. Returns their weight.
     pub fn acknowledge(&mut self, now: Instant, mut has: impl FnMut(&P) -> bool) -> usize {
-        let mut taken = 0;
-        while let Some((_, weight)) = self.unacked.pop_front_if(|(piece, _)| has(piece)) {
-            taken += weight.total();
-            self.sent = self.sent.saturating_sub(1);
-            self.probe_wait = self.first_probe_wait;
-            (self.progressed_at, self.probe_at) = (now, now + self.probe_wait);
+        let before = self.unacked.bytes();
+        while self.unacked.pop_if(&mut has).is_some() {
+            self.probe.reset(now);
+            self.progressed_at = now;
         }
-        self.unacked_bytes -= taken;
-        taken
+        before - self.unacked.bytes()
     }
 
     /// The receiver has dropped a piece of the `missed` pass, and waits for [`Self::oldest`].
@@ -141,7 +122,8 @@ impl<P: Clone> Copier<P> {
     pub fn go_back(&mut self, missed: Pass) -> bool {
         let is_news = missed == self.pass;
         if is_news {
-            (self.sent, self.pass) = (0, Pass(missed.0.wrapping_add(1)));
+            self.unacked.rewind();
+            self.pass = Pass(missed.0.wrapping_add(1));
         }
         is_news
     }
@@ -149,16 +131,16 @@ impl<P: Clone> Copier<P> {
     /// Forgets the pieces in flight, for a stream that is to go on from elsewhere.
     pub fn clear(&mut self) {
         self.go_back(self.pass);
-        (self.unacked, self.unacked_bytes, self.booking) = Default::default();
+        (self.unacked, self.booking) = Default::default();
     }
 
     pub fn oldest(&self) -> Option<&P> {
-        self.unacked.front().map(|(piece, _)| piece)
+        self.unacked.items().front().map(|(piece, _)| piece)
     }
 
     /// Whether the receiver has every piece so far.
     pub fn is_idle(&self) -> bool {
-        self.unacked.is_empty()
+        self.unacked.items().is_empty()
     }
 
     /// Since a piece was last acknowledged, or else since the stream began.
@@ -167,6 +149,6 @@ impl<P: Clone> Copier<P> {
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.booking.at().or((!self.is_idle()).then_some(self.probe_at))
+        self.booking.at().or((!self.is_idle()).then_some(self.probe.at()))
     }
 }

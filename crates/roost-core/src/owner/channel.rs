@@ -4,7 +4,7 @@
 //! kept until the receiver has committed both its effects and its number. So anything handed over
 //! in a record, an object above all, is at every moment in exactly one place.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,6 +14,7 @@ use super::letters::{Body, Record};
 use super::output_gate::Held;
 use super::tenure::Owner;
 use crate::codec;
+use crate::collections::SendWindow;
 use crate::ids::{ChannelSeq, LogIndex, ShardId};
 use crate::io::{Address, Letter};
 use crate::request::Via;
@@ -49,10 +50,7 @@ pub(super) struct Channels {
 #[derive(Default)]
 struct Outbound {
     /// Consecutive numbers, never empty.
-    queue: VecDeque<Queued>,
-    /// How many at the front have been sent since the last timeout, and their size.
-    sent: usize,
-    sent_bytes: usize,
+    window: SendWindow<Queued>,
     resend_at: Option<Instant>,
     /// In a row. After one, a single letter at a time probes for the receiver.
     timeouts: u32,
@@ -75,8 +73,8 @@ impl Channels {
     }
 
     pub fn is_acknowledged(&self, peer: ShardId, seq: ChannelSeq) -> bool {
-        let oldest = self.outbound.get(&peer).and_then(|outbound| outbound.queue.front());
-        oldest.is_none_or(|oldest| oldest.seq > seq)
+        let oldest = self.outbound.get(&peer).and_then(|outbound| outbound.window.items().front());
+        oldest.is_none_or(|(oldest, _)| oldest.seq > seq)
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
@@ -84,26 +82,24 @@ impl Channels {
     }
 
     fn enqueue(&mut self, peer: ShardId, queued: Queued) {
-        self.bytes += queued.record.len();
-        self.outbound.entry(peer).or_default().queue.push_back(queued);
+        let bytes = queued.record.len();
+        self.bytes += bytes;
+        self.outbound.entry(peer).or_default().window.push(queued, bytes);
     }
 }
 
 impl Outbound {
     /// The next committed records that the window allows.
     fn next_letter(&mut self, committed: LogIndex) -> Option<Body> {
-        let window = if self.timeouts == 0 { WINDOW_BYTES } else { 1 };
-        let first = self.queue.get(self.sent).filter(|_| self.sent_bytes < window)?.seq;
+        let limit = if self.timeouts == 0 { WINDOW_BYTES } else { 1 };
+        let first = self.window.unsent().filter(|_| self.window.sent_bytes() < Some(limit))?.seq;
         let (mut records, mut bytes) = (Vec::new(), 0);
-        for queued in self.queue.range(self.sent..) {
-            if queued.index > committed || bytes >= LETTER_BYTES {
-                break;
-            }
-            bytes += queued.record.len();
+        while let Some((queued, size)) =
+            self.window.send_if(|it| it.index <= committed && bytes < LETTER_BYTES)
+        {
+            bytes += size;
             records.push(queued.record.clone());
         }
-        self.sent += records.len();
-        self.sent_bytes += bytes;
         (!records.is_empty()).then_some(Body::Records { first, records })
     }
 }
@@ -155,13 +151,13 @@ impl Owner<'_> {
         let mut outbound = std::mem::take(&mut self.tenure.channels.outbound);
         for (&peer, outbound) in &mut outbound {
             if outbound.resend_at.take_if(|at| *at <= now).is_some() {
-                (outbound.sent, outbound.sent_bytes) = (0, 0);
+                outbound.window.rewind();
                 outbound.timeouts += 1;
             }
             while let Some(body) = outbound.next_letter(committed) {
                 self.cx.post(Address::Shard(peer), Letter::Shard(self.letter(body)));
             }
-            if outbound.sent > 0 && outbound.resend_at.is_none() {
+            if outbound.window.sent_bytes().is_some() && outbound.resend_at.is_none() {
                 let timeout = self.resend_timeout(peer) * (outbound.timeouts + 1);
                 outbound.resend_at = Some(now + timeout.min(LONGEST_RESEND));
             }
@@ -178,17 +174,15 @@ impl Owner<'_> {
         let channels = &mut self.tenure.channels;
         let Some(outbound) = channels.outbound.get_mut(&peer) else { return };
         while let Some(Queued { seq, record, .. }) =
-            outbound.queue.pop_front_if(|queued| queued.seq <= through)
+            outbound.window.pop_if(|queued| queued.seq <= through)
         {
             channels.bytes -= record.len();
-            outbound.sent = outbound.sent.saturating_sub(1);
-            outbound.sent_bytes = outbound.sent_bytes.saturating_sub(record.len());
             (outbound.resend_at, outbound.timeouts) = (None, 0);
             let (_, spent) =
                 channels.spent.get_or_insert_with(|| (self.cx.now.instant, Patch::default()));
             spent.rows.insert(outbox_row(peer, seq), None);
         }
-        if outbound.queue.is_empty() {
+        if outbound.window.items().is_empty() {
             channels.outbound.remove(&peer);
         }
     }

@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::ids::{NodeId, ShardId};
 use crate::ration::Ration;
 use crate::shard::Shards;
-use crate::time::Instant;
+use crate::time::{Instant, backoff};
 
 /// Asking again only makes up for lost notes, so the gap doubles twice.
 const FIRST_ASK_GAP: Duration = Duration::from_millis(400);
@@ -173,7 +173,8 @@ impl Leaders {
                 }
                 let question = |node| (node, Note::WhoLeads { shard, asker: me });
                 notes.extend(nodes.into_iter().map(question));
-                search.ask_at = now + FIRST_ASK_GAP * (1 << search.rounds.min(2));
+                search.ask_at =
+                    now + backoff(FIRST_ASK_GAP, search.rounds as u32, 4 * FIRST_ASK_GAP);
                 search.rounds += 1;
             }
             now < search.wanted_until

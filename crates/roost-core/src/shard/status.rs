@@ -1,7 +1,5 @@
 //! What a node can tell an operator about its shards.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -12,9 +10,6 @@ use crate::shard::replica::{Replica, Role};
 use crate::shard::replication::FollowerProgress;
 use crate::shard::roster;
 use crate::shard::timing::REPAIR_GRACE;
-
-/// Members with no leader all call each other more often than this.
-const MISSING_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
@@ -107,9 +102,9 @@ impl ShardStatus {
             Role::Following(_) => ShardRole::Follower,
             Role::Waiting { .. } | Role::Campaigning(_) => ShardRole::Waiting,
         };
+        // Members with no leader all call each other too often to seem silent.
         let is_missing = |&node: &NodeId| {
-            let is_heard = host.peers.last_heard(node).is_some_and(|at| now - at < MISSING_AFTER);
-            node != cx.me && !is_heard && !roster::is_lost(&cx.map, node)
+            node != cx.me && host.peers.is_silent(now, node) && !roster::is_lost(&cx.map, node)
         };
         let mut status = Self {
             shard: state.shard,

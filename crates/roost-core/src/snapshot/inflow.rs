@@ -11,7 +11,7 @@ use super::letter::Stamp;
 use crate::cluster::Regions;
 use crate::context::Context;
 use crate::ids::{ObjectKey, ShardId};
-use crate::time::{Instant, pop_due};
+use crate::time::{Instant, backoff, pop_due};
 
 /// A proof loses a tenth of its stamp's age.
 const RENEW_EVERY: Duration = Duration::from_secs(3);
@@ -157,7 +157,7 @@ impl Inflows {
                 inflow.told_at = now;
             }
             if due.is_inventory {
-                let patience = (PATIENCE * (1 << inflow.silences.min(4))).min(RENEW_EVERY);
+                let patience = backoff(PATIENCE, inflow.silences, RENEW_EVERY);
                 let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(shard));
                 inflow.silences += u32::from(due.is_overdue);
                 (inflow.inventory_at, inflow.proof_by) = (now, Some(now + round_trip + patience));

@@ -14,7 +14,7 @@ use crate::ids::{NodeId, ShardId};
 use crate::io::{Address, Letter};
 use crate::owner::ResidentsLetter;
 use crate::shard::Shards;
-use crate::time::{Instant, pop_due};
+use crate::time::{Instant, backoff, pop_due};
 
 /// On average.
 const REFRESH_EVERY: Duration = Duration::from_secs(600);
@@ -167,7 +167,7 @@ impl Fetches {
         let only_held = *scope == Scope::Held;
         let letter = ResidentsLetter::Ask { shard, after: *after, asker: cx.me, only_held };
         cx.post(Address::Node(member), Letter::Residents(letter));
-        let patience = PATIENCE.saturating_mul(2_u32.saturating_pow(*tries)).min(REFRESH_EVERY);
+        let patience = backoff(PATIENCE, *tries, REFRESH_EVERY);
         *tries += 1;
         self.schedule(shard, cx.now.instant + patience);
     }

@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::io::{PeerMessage, Priority};
 use crate::route::envelope::Envelope;
 use crate::shard::ShardMessage;
-use crate::time::Instant;
+use crate::time::{Instant, Liveness};
 
 /// A parcel is closed once it is this large.
 const PARCEL_BYTES: usize = 64 << 10;
@@ -53,7 +53,7 @@ pub(super) struct Link {
     last_sent: (u64, Instant),
     last_acked: (u64, Instant),
     unacked: Unacked,
-    heard_at: Option<Instant>,
+    heard: Liveness<{ SILENCE.as_millis() }>,
     /// Requests sent less replies received. Too many if some were passed on and answered elsewhere.
     unanswered: usize,
     receipts: Receipts,
@@ -88,7 +88,7 @@ impl Link {
             last_sent: Default::default(),
             last_acked: Default::default(),
             unacked: Unacked::default(),
-            heard_at: None,
+            heard: Liveness::default(),
             unanswered: 0,
             receipts: Receipts::default(),
         }
@@ -172,7 +172,7 @@ impl Link {
     /// Whether a packet that came `now` would be the first since the peer was given up. One that is
     /// heard all along, but hears nothing, is not back.
     pub fn is_unheard(&self, now: Instant) -> bool {
-        self.is_silent && self.heard_at.is_none_or(|at| now - at >= SILENCE)
+        self.is_silent && self.heard.is_silent(now)
     }
 
     pub fn is_gone(&self) -> bool {
@@ -241,7 +241,7 @@ impl Link {
     ) -> Option<ShardMessage> {
         let RouteMessage { from_epoch, intent, to_epoch, path, ack, body, .. } = packet;
         self.peer_intent = self.peer_intent.max(intent);
-        self.heard_at = Some(cx.now.instant);
+        self.heard.hear(cx.now.instant);
         let is_for_me = to_epoch.is_none_or(|epoch| epoch == self.my_epoch);
         let unheard = self.last_acked.0 + 1..=self.last_sent.0;
         let ack = ack.filter(|ack| is_for_me && unheard.contains(&ack.seq));
@@ -367,7 +367,8 @@ impl Link {
         let is_idle = self.outbox.is_none() && self.unacked.first_watched().is_none();
         let may_help =
             || self.selector.table.is_short(cx) && !self.rtt.is_congested() && !self.is_silent;
-        let heard_at = self.heard_at.filter(|_| self.unanswered > 0 && is_idle && may_help())?;
+        let heard_at =
+            self.heard.last().filter(|_| self.unanswered > 0 && is_idle && may_help())?;
         Some(heard_at + REPLY_PATIENCE)
     }
 
@@ -495,7 +496,7 @@ impl Link {
     /// Returns whether the parcel is watched.
     fn close_parcel(&mut self, cx: &mut Context, rival: Option<Path>) -> bool {
         let Some(parcel) = self.outbox.take() else { return false };
-        let peer_watches = self.heard_at.is_some_and(|at| cx.now.instant - at < PEER_WATCHES_FOR);
+        let peer_watches = self.heard.quiet_for(cx.now.instant) < PEER_WATCHES_FOR;
         let is_watched = |it: &Envelope| it.is_question() || !(peer_watches || it.is_hearsay());
         let is_watched = parcel.is_watched || parcel.envelopes.iter().any(is_watched);
         self.dispatch(cx, parcel, if is_watched { Urgency::Prompt } else { Urgency::Lazy }, rival);
@@ -515,7 +516,7 @@ impl Link {
         if !self.is_silent && (urgency != Urgency::Lazy || self.selector.table.is_short(cx)) {
             let (seq, envelopes) = (parcel.seq, Arc::clone(&parcel.envelopes));
             let due = self.ack_delay(cx, urgency).map(|delay| at + delay);
-            self.unacked.push(Sent { seq, at, is_cold, bytes, envelopes, replication }, due);
+            self.unacked.push(Sent { seq, at, is_cold, envelopes, replication }, bytes, due);
         }
         self.race(cx, rival, Body::Parcel(parcel));
     }

@@ -15,7 +15,7 @@ use super::trial::Trial;
 use crate::collections::Set;
 use crate::context::Context;
 use crate::ids::NodeId;
-use crate::time::Instant;
+use crate::time::{Instant, backoff};
 
 /// Rivals that are tried in turn. The best few go through the peer's nearest neighbours, whose
 /// links to it may well be slow together.
@@ -156,8 +156,7 @@ impl PathSelector {
     }
 
     pub fn probe_at(&self) -> Instant {
-        let gap = FIRST_GAP.saturating_mul(2_u32.saturating_pow(self.probes.count));
-        self.probes.last_at + gap.min(LAST_GAP)
+        self.probes.last_at + backoff(FIRST_GAP, self.probes.count, LAST_GAP)
     }
 
     /// The rival for the parcel `seq`, which is leaving, if it is to be a probe. The path takes

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use crate::collections::SendWindow;
 use crate::route::envelope::Envelope;
 use crate::shard::ShardMessage;
 use crate::time::Instant;
@@ -16,9 +17,8 @@ pub(super) const PEER_WATCHES_FOR: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(super) struct Unacked {
     /// Both by rising `seq`.
-    parcels: VecDeque<Sent>,
+    parcels: SendWindow<Sent>,
     watched: VecDeque<Watched>,
-    bytes: usize,
 }
 
 pub(super) struct Sent {
@@ -26,7 +26,6 @@ pub(super) struct Sent {
     pub at: Instant,
     /// It went to an unknown epoch, which could not tell a second copy from the first.
     pub is_cold: bool,
-    pub bytes: usize,
     pub envelopes: Arc<Vec<Envelope>>,
     /// What left beside it.
     pub replication: Vec<ShardMessage>,
@@ -42,18 +41,16 @@ pub(super) struct Watched {
 }
 
 impl Unacked {
-    pub fn push(&mut self, sent: Sent, due: Option<Instant>) {
+    pub fn push(&mut self, sent: Sent, bytes: usize, due: Option<Instant>) {
         let (now, Sent { seq, is_cold, .. }) = (sent.at, &sent);
         self.watched.extend(due.map(|due| Watched { seq: *seq, due, is_cold: *is_cold }));
-        self.bytes += sent.bytes;
-        self.parcels.push_back(sent);
+        self.parcels.push(sent, bytes);
         let first_watched = self.first_watched().map_or(u64::MAX, |first| first.seq);
         let is_spent = |old: &Sent| old.seq < first_watched && now - old.at > PEER_WATCHES_FOR;
-        while let Some(old) =
-            self.parcels.pop_front_if(|old| self.bytes > MAX_BYTES || is_spent(old))
-        {
-            self.bytes -= old.bytes;
+        while self.parcels.bytes() > MAX_BYTES {
+            self.parcels.pop_if(|_| true);
         }
+        while self.parcels.pop_if(is_spent).is_some() {}
     }
 
     pub fn first_watched(&self) -> Option<Watched> {
@@ -61,26 +58,26 @@ impl Unacked {
     }
 
     pub fn sent_at(&self, seq: u64) -> Option<Instant> {
-        let position = self.parcels.binary_search_by_key(&seq, |sent| sent.seq).ok()?;
-        Some(self.parcels[position].at)
+        let parcels = self.parcels.items();
+        Some(parcels[parcels.binary_search_by_key(&seq, |(sent, _)| sent.seq).ok()?].0.at)
     }
 
     /// Forgets all up to `seq`.
     pub fn acknowledge(&mut self, seq: u64) {
         while self.watched.pop_front_if(|watched| watched.seq <= seq).is_some() {}
-        while let Some(sent) = self.parcels.pop_front_if(|sent| sent.seq <= seq) {
-            self.bytes -= sent.bytes;
-        }
+        while self.parcels.pop_if(|sent| sent.seq <= seq).is_some() {}
     }
 
     /// Those that may be sent again, oldest first.
     pub fn repeatable(&self) -> impl Iterator<Item = &Sent> {
-        self.parcels.iter().filter(|sent| !sent.is_cold)
+        self.parcels.items().iter().map(|(sent, _)| sent).filter(|sent| !sent.is_cold)
     }
 
     /// Forgets all, and returns the envelopes that they held.
     pub fn give_up(&mut self) -> Vec<Envelope> {
-        let Self { parcels, .. } = std::mem::take(self);
-        parcels.into_iter().flat_map(|sent| Arc::unwrap_or_clone(sent.envelopes)).collect()
+        let Self { mut parcels, .. } = std::mem::take(self);
+        std::iter::from_fn(|| parcels.pop_if(|_| true))
+            .flat_map(|sent| Arc::unwrap_or_clone(sent.envelopes))
+            .collect()
     }
 }

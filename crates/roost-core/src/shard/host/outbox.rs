@@ -60,9 +60,8 @@ impl Outbox {
         let from = SendStamp { incarnation: cx.incarnation, at: cx.now.instant };
         for Outgoing { to, ping, messages, .. } in self.outgoing.drain(..) {
             if roster::is_present(&cx.map, to) {
-                let held = peers.last_heard(to).map(|heard| cx.now.instant - heard);
-                let (echo, clock) =
-                    (peers.last_stamp(to), cx.clock.report(held.unwrap_or_default()));
+                let (echo, held) = peers.last_stamp(cx.now.instant, to).unzip();
+                let clock = cx.clock.report(held.unwrap_or_default());
                 let message = ShardMessage { from, echo, clock, ping, messages };
                 cx.counters.shard_messages += 1;
                 cx.send(to, PeerMessage::Shard(message));

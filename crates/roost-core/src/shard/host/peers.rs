@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::ids::NodeId;
 use crate::shard::message::{SendStamp, SenderInfo};
 use crate::shard::roster;
-use crate::time::Instant;
+use crate::time::{Instant, Liveness};
 
 const PING_INTERVAL: Duration = Duration::from_millis(600);
 
@@ -43,11 +43,13 @@ pub struct Peers {
 
 #[derive(Default)]
 struct Peer {
-    /// Its last message, and when that came.
-    heard: Option<(SendStamp, Instant)>,
-    /// While it has shown that it hears this incarnation.
-    answering: Option<Streak>,
-    pinged: Option<Streak>,
+    /// Of its last message.
+    stamp: Option<SendStamp>,
+    heard: Liveness<{ PROBATION.as_millis() }>,
+    /// Its echoes, which show that it hears this incarnation.
+    answering: Liveness<{ PROBATION.as_millis() }>,
+    /// This node's pings, which go on for as long as a shard has a use for the peer.
+    pinged: Liveness<{ PROBATION.as_millis() }>,
     /// Since when this node, as a leader, has waited in vain for any message from it.
     missed: Option<Instant>,
     /// From sending an entry to learning that it is synced, smoothed.
@@ -61,35 +63,17 @@ struct Peer {
     verdict: Option<(bool, Instant)>,
 }
 
-/// A run of events with no gap as long as [`PROBATION`].
-#[derive(Clone, Copy)]
-struct Streak {
-    first: Instant,
-    last: Instant,
-}
-
-impl Streak {
-    fn ongoing(spell: Option<Self>, now: Instant) -> Option<Self> {
-        spell.filter(|spell| now - spell.last < PROBATION)
-    }
-
-    fn extend(spell: &mut Option<Self>, at: Instant) {
-        let Self { first, last } =
-            Self::ongoing(*spell, at).unwrap_or(Self { first: at, last: at });
-        *spell = Some(Self { first, last: last.max(at) });
-    }
-}
-
 impl Peers {
     pub fn on_message(&mut self, now: Instant, sender: SenderInfo) {
         let peer = self.peers.entry(sender.node).or_default();
-        if peer.heard.is_some_and(|(last, _)| last.incarnation != sender.incarnation) {
+        if peer.stamp.is_some_and(|last| last.incarnation != sender.incarnation) {
             peer.lapses.on_restart();
         }
-        peer.heard = Some((SendStamp { incarnation: sender.incarnation, at: sender.sent }, now));
+        peer.stamp = Some(SendStamp { incarnation: sender.incarnation, at: sender.sent });
+        peer.heard.hear(now);
         peer.missed = None;
         if let Some(at) = sender.sent_after {
-            Streak::extend(&mut peer.answering, at);
+            peer.answering.hear(at);
             peer.lapses.on_answer(now, at);
         }
     }
@@ -109,11 +93,10 @@ impl Peers {
     /// Decides which peers limp, and whether this node does. Called at each heartbeat.
     pub fn review(&mut self, now: Instant) {
         let is_recent = |at: Instant| now - at < PROBATION;
-        let is_heard = |peer: &Peer| peer.heard.is_some_and(|(_, at)| is_recent(at));
         let mut losses = Vec::new();
         for peer in self.peers.values_mut() {
             let lost = peer.lapses.fade(now);
-            let is_judged = is_heard(peer) && peer.asked_at.is_some_and(is_recent);
+            let is_judged = !peer.heard.is_silent(now) && peer.asked_at.is_some_and(is_recent);
             losses.extend(is_judged.then_some(lost));
         }
         losses.sort_unstable();
@@ -152,18 +135,20 @@ impl Peers {
         self.commonly_lost
     }
 
-    pub fn last_stamp(&self, node: NodeId) -> Option<SendStamp> {
-        self.peers.get(&node)?.heard.map(|(stamp, _)| stamp)
+    /// The stamp of the node's last message, and how long ago that came.
+    pub fn last_stamp(&self, now: Instant, node: NodeId) -> Option<(SendStamp, Duration)> {
+        let peer = self.peers.get(&node)?;
+        Some((peer.stamp?, peer.heard.quiet_for(now)))
     }
 
-    pub fn last_heard(&self, node: NodeId) -> Option<Instant> {
-        self.peers.get(&node)?.heard.map(|(_, at)| at)
+    pub fn is_silent(&self, now: Instant, node: NodeId) -> bool {
+        self.peers.get(&node).is_none_or(|peer| peer.heard.is_silent(now))
     }
 
-    /// Notes that a leader has waited for the node `since` then, and returns when that began, in
+    /// Notes that a leader has `waited` that long for the node. Returns how long this node has, in
     /// any term or shard.
-    pub fn miss(&mut self, node: NodeId, since: Instant) -> Instant {
-        since.min(*self.peers.entry(node).or_default().missed.get_or_insert(since))
+    pub fn missed_for(&mut self, now: Instant, node: NodeId, waited: Duration) -> Duration {
+        waited.max(now - *self.peers.entry(node).or_default().missed.get_or_insert(now - waited))
     }
 
     pub fn latency(&self, cx: &Context, node: NodeId) -> Duration {
@@ -190,26 +175,23 @@ impl Peers {
     pub fn answers(&mut self, now: Instant, outbox: &mut Outbox, node: NodeId) -> bool {
         self.reach(now, outbox, node);
         let Peer { answering, pinged, .. } = self.peers[&node];
-        answering.zip(pinged).is_some_and(|(answering, pinged)| {
-            answering.last >= pinged.first && now - answering.last < 2 * PING_INTERVAL
-        })
+        answering.last() >= pinged.since() && answering.quiet_for(now) < 2 * PING_INTERVAL
     }
 
     /// Whether the node hears and answers. It is pinged for as long as somebody keeps asking.
     pub fn reach(&mut self, now: Instant, outbox: &mut Outbox, node: NodeId) -> Reachability {
         let peer = self.peers.entry(node).or_default();
-        if peer.pinged.is_none_or(|pinged| now - pinged.last >= PING_INTERVAL) {
-            Streak::extend(&mut peer.pinged, now);
+        if peer.pinged.quiet_for(now) >= PING_INTERVAL {
+            peer.pinged.hear(now);
             outbox.ping(node);
         }
-        let has_lasted = |spell: Streak| spell.last - spell.first >= PROBATION;
-        match Streak::ongoing(peer.answering, now) {
-            Some(answering) if has_lasted(answering) => Reachability::Up,
+        if peer.answering.is_steady(now) {
+            Reachability::Up
+        } else if peer.pinged.since().is_some_and(|first| now - first >= 2 * PROBATION) {
             // One that keeps coming and going must not keep a repair undecided.
-            _ if peer.pinged.is_some_and(|it| now - it.first >= 2 * PROBATION) => {
-                Reachability::Down
-            }
-            _ => Reachability::Unknown,
+            Reachability::Down
+        } else {
+            Reachability::Unknown
         }
     }
 }

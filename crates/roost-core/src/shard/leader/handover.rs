@@ -13,7 +13,7 @@ use crate::shard::host::Host;
 use crate::shard::log::PersistentState;
 use crate::shard::member::Member;
 use crate::shard::replication::Followers;
-use crate::time::Instant;
+use crate::time::{Instant, backoff};
 
 /// How long a successor must have been eligible. It doubles with each handover that follows another.
 const FIRST_WAIT: Duration = Duration::from_millis(400);
@@ -44,7 +44,7 @@ impl HandoverBackoff {
     }
 
     fn wait(&self, now: Instant) -> Duration {
-        FIRST_WAIT.saturating_mul(2u32.saturating_pow(self.recent_tries(now))).min(LONGEST_WAIT)
+        backoff(FIRST_WAIT, self.recent_tries(now), LONGEST_WAIT)
     }
 
     fn allows(&self, now: Instant, eligible_since: Instant) -> bool {

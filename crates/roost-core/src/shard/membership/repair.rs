@@ -65,13 +65,11 @@ impl<'a> Repair<'a> {
     ) -> Self {
         let now = cx.now.instant;
         // Silence is counted across terms, or a shard whose leaders kept changing would never be repaired.
-        let overdue = followers
-            .iter()
-            .filter(|it| {
-                it.is_silent(now) && now - host.peers.miss(it.node, it.heard) >= REPAIR_GRACE
-            })
-            .map(|it| it.node)
-            .collect();
+        let silent = followers.iter().filter(|it| it.is_silent(now));
+        let overdue = silent.filter(|it| {
+            host.peers.missed_for(now, it.node, it.heard.quiet_for(now)) >= REPAIR_GRACE
+        });
+        let overdue = overdue.map(|it| it.node).collect();
         let wanted =
             StandIns { cx, state, followers }.wanted(host, |site| confinement.allows(site));
         Self { cx, state, followers, confinement, findings: SilentMembers { overdue, wanted } }

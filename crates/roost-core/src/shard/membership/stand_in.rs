@@ -41,7 +41,8 @@ pub struct Substitution {
 }
 
 fn is_missed(follower: &FollowerProgress, now: Instant) -> bool {
-    follower.is_silent(now) || follower.waited(now).min(now - follower.heard) >= MISSED_AFTER
+    follower.is_silent(now)
+        || follower.waited(now).min(follower.heard.quiet_for(now)) >= MISSED_AFTER
 }
 
 /// What a review found of the members that do not answer.

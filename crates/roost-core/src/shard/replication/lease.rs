@@ -57,7 +57,7 @@ pub struct Heartbeats {
 impl Heartbeats {
     pub fn include(self, cx: &Context, peers: &Peers, follower: &FollowerProgress) -> bool {
         let has_missed_broadcast =
-            || cx.now.instant - follower.heard > HEARTBEAT * HEARTBEATS_PER_BROADCAST;
+            || follower.heard.quiet_for(cx.now.instant) > HEARTBEAT * HEARTBEATS_PER_BROADCAST;
         self.recipients.includes(follower.node)
             || (self.is_regular && (!follower.confirmed || has_missed_broadcast()))
             || (self.is_renewal && needs_renewal(cx, peers, follower))
@@ -127,9 +127,11 @@ impl Lease {
         let supported_at = match recovery {
             None => reached(&|it| it.promised, now),
             // A recovery has no lease, and may have to wait for a copy. It lasts while all answer.
-            Some(voters) => {
-                followers.iter().filter(|it| voters.contains_key(&it.node)).map(|it| it.heard).min()
-            }
+            Some(voters) => followers
+                .iter()
+                .filter(|it| voters.contains_key(&it.node))
+                .filter_map(|it| it.heard.last())
+                .min(),
         };
         supported_at.into_iter().for_each(|at| self.on_support(at));
     }

@@ -10,7 +10,7 @@ use crate::shard::log::{Log, PersistentState};
 use crate::shard::message::{AppendReject, AppendReply, Holding, LeaseGrant, SenderInfo, Stored};
 use crate::shard::timing::{REPAIR_GRACE, SILENCE};
 use crate::storage::Storage;
-use crate::time::Instant;
+use crate::time::{Instant, Liveness, RetryTimer};
 
 /// The most that may be sent and not yet acknowledged.
 const WINDOW_BYTES: u64 = 2 << 20;
@@ -26,8 +26,8 @@ pub struct FollowerProgress {
     pub node: NodeId,
     /// The last ack's sender. `None` until there is one.
     latest: Option<SenderInfo>,
-    /// When that came, or else when the leader began to wait.
-    pub heard: Instant,
+    /// Its acks. The start of the leader's wait counts as one.
+    pub heard: Liveness<{ SILENCE.as_millis() }>,
     /// The follower made its latest promise after this moment.
     pub(super) promised: Option<Instant>,
     /// Of all its promises, the one that lasts longest.
@@ -54,8 +54,8 @@ pub struct FollowerProgress {
     /// An unacknowledged entry and when it was sent, to time the follower.
     timed: Option<(LogIndex, Instant)>,
     last_sent_at: Instant,
-    /// When to ask, if anything is still unacknowledged by then, and how long that wait is.
-    retry: (Instant, Duration),
+    /// When to ask, if anything is still unacknowledged by then.
+    retry: RetryTimer,
     /// The commit index that it was last told, and when.
     pub(super) told_commit: LogIndex,
     pub(super) told_at: Instant,
@@ -74,7 +74,7 @@ impl FollowerProgress {
         Self {
             node,
             latest: None,
-            heard: now,
+            heard: Liveness::heard_at(now),
             promised: None,
             grant: None,
             confirmed: false,
@@ -90,7 +90,7 @@ impl FollowerProgress {
             resumed: (sent, Instant::default()),
             timed: None,
             last_sent_at: now,
-            retry: (now, FIRST_RETRY),
+            retry: RetryTimer::new(now, FIRST_RETRY, SILENCE),
             told_commit: LogIndex::default(),
             told_at: now,
             copy: None,
@@ -140,9 +140,10 @@ impl FollowerProgress {
             self.grant = Some(ack.grant);
         }
         if self.is_silent(now) {
-            self.retry = (now, FIRST_RETRY);
+            self.retry = RetryTimer::new(now, FIRST_RETRY, SILENCE);
         }
-        (self.latest, self.heard) = (Some(from), now);
+        self.latest = Some(from);
+        self.heard.hear(now);
         (self.confirmed, self.draining, self.limping) = (ack.confirmed, ack.draining, ack.limping);
         self.promised = self.promised.max(Some(ack.grant.asked_at));
 
@@ -153,7 +154,7 @@ impl FollowerProgress {
         }
         if index > self.matched {
             (self.matched, self.sent) = (index, self.sent.max(index));
-            self.retry = (now + FIRST_RETRY, FIRST_RETRY);
+            self.retry.reset(now);
         }
         let (_, sent_at) = self.timed.take_if(|(timed, _)| *timed <= index)?;
         self.timed = (self.sent > index).then_some((self.sent, self.last_sent_at));
@@ -215,13 +216,13 @@ impl FollowerProgress {
     ) -> Option<(usize, Option<Instant>)> {
         let headroom = self.backpressure.headroom_bytes(now, limits)?;
         let until =
-            self.backpressure.closed_until(now, limits).map(|at| at.min(self.heard + SILENCE));
+            self.backpressure.closed_until(now, limits).min(Some(self.heard.last()? + SILENCE));
         (!self.is_silent(now) && !self.is_up_to_date(now, log)).then_some((headroom, until))
     }
 
     pub fn on_sent(&mut self, now: Instant, through: LogIndex) {
         if self.sent == self.matched || self.sent == self.resumed.0 {
-            self.retry = (now + FIRST_RETRY, FIRST_RETRY);
+            self.retry.reset(now);
         }
         (self.sent, self.last_sent_at) = (through, now);
         self.timed.get_or_insert((through, now));
@@ -255,15 +256,14 @@ impl FollowerProgress {
 
     /// When to ask whether what was sent has arrived.
     pub fn retry_at(&self) -> Option<Instant> {
-        (self.matched < self.sent && self.takes_entries()).then_some(self.retry.0)
+        (self.matched < self.sent && self.takes_entries()).then_some(self.retry.at())
     }
 
     /// Whether it is time to ask. If so, the next wait is longer.
     pub fn take_retry(&mut self, now: Instant) -> bool {
         let is_due = self.retry_at().is_some_and(|at| at <= now);
         if is_due {
-            let wait = (self.retry.1 * 2).min(SILENCE);
-            self.retry = (now + wait, wait);
+            self.retry.back_off(now);
         }
         is_due
     }
@@ -279,7 +279,7 @@ impl FollowerProgress {
     }
 
     pub fn is_silent(&self, now: Instant) -> bool {
-        now - self.heard >= SILENCE
+        self.heard.is_silent(now)
     }
 
     /// Whether it is sent appends. A copy brings its own entries, except to a stand-in.
@@ -296,7 +296,7 @@ impl FollowerProgress {
     /// The entry after which the log should be kept for it. A copy is dear, so the log is kept for
     /// one through any silence.
     pub fn needs_log_after(&self, now: Instant) -> Option<LogIndex> {
-        let may_return = now - self.heard < REPAIR_GRACE;
+        let may_return = self.heard.quiet_for(now) < REPAIR_GRACE;
         self.copy.as_ref().map(CopySender::applied).or(may_return.then_some(self.matched))
     }
 

@@ -93,7 +93,7 @@ impl AppendSender<'_> {
     fn send_pieces(&self, cx: &mut Context, host: &mut Host, follower: &mut FollowerProgress) {
         let state = &self.member.state;
         follower.copy.take_if(|copy| copy.is_left_behind(state.log()));
-        if self.now - follower.heard >= REPAIR_GRACE {
+        if follower.heard.quiet_for(self.now) >= REPAIR_GRACE {
             follower.copy.iter_mut().for_each(CopySender::pause);
         }
         while let Some(copy) = &mut follower.copy
