@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use roost_sdk::runtime::Classes;
 
+use crate::Counters;
+use crate::background::Scheduler;
 use crate::cluster::{ClusterMap, Distances};
-use crate::copier::Pacer;
-use crate::counters::Counters;
 use crate::ids::{Incarnation, NodeId, SiteId};
 use crate::io::{Address, Letter, Output, PeerMessage};
 use crate::request::{ReplyTo, Verdict};
@@ -26,7 +26,7 @@ pub struct Context {
     pub classes: Arc<dyn Classes>,
     pub random: fastrand::Rng,
     pub counters: Counters,
-    pub pacer: Pacer,
+    pub pacer: Scheduler,
     /// When this node's network was last found full.
     pub congested_at: Option<Instant>,
     pub distances: Distances,
@@ -53,7 +53,7 @@ impl Context {
             classes,
             random: fastrand::Rng::with_seed(incarnation.0 as u64),
             counters: Counters::default(),
-            pacer: Pacer::default(),
+            pacer: Scheduler::default(),
             congested_at: None,
             distances: Distances::default(),
             outputs: Vec::new(),

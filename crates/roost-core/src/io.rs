@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use roost_sdk::runtime::Caller;
 use roost_sdk::runtime::{Call, Failure};
+pub use roost_types::wire::{Address, Priority};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{ClusterMap, LinkReport};
@@ -16,7 +18,6 @@ use crate::shard::{CommitNews, Condition, ShardMessage};
 use crate::snapshot::SnapshotLetter;
 use crate::storage::{DiskEvent, DiskTask};
 use crate::trace::TraceId;
-use roost_sdk::runtime::Caller;
 
 /// The driver's name for a client's request or watch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -85,14 +86,6 @@ pub enum PeerMessage {
     Route(RouteMessage),
 }
 
-/// A link sends its queues in this order, and sheds from the last first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Priority {
-    Lease,
-    Request,
-    Bulk,
-}
-
 impl PeerMessage {
     pub fn priority(&self) -> Priority {
         match self {
@@ -138,11 +131,4 @@ impl Letter {
     pub(crate) fn verdict(copy: u64, verdict: Verdict) -> Self {
         Self::Reply(Reply { copy, verdict, timing: Default::default() })
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Address {
-    Node(NodeId),
-    /// Whichever node leads the shard.
-    Shard(ShardId),
 }

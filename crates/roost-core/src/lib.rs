@@ -12,30 +12,21 @@
 //! - [`snapshot`]: copies that answer reads away from the owner.
 //! - [`route`]: getting a request to its object and the answer back.
 
-pub mod background;
-pub mod bugs;
 pub mod cadence;
-pub mod cluster;
-pub mod codec;
-pub mod collections;
 mod context;
-pub mod copier;
-mod counters;
-pub mod ids;
 pub mod io;
 mod node;
 pub mod owner;
 pub mod placement;
-pub mod ration;
 pub mod request;
 pub mod route;
 pub mod shard;
 pub mod snapshot;
-pub mod storage;
-pub mod time;
-pub mod trace;
 pub mod turn;
 
 pub use context::Context;
-pub use counters::Counters;
 pub use node::{Node, Start};
+pub use roost_storage::{self as storage, copier};
+pub use roost_types::{
+    Counters, background, bugs, cluster, codec, collections, ids, ration, time, trace,
+};

@@ -85,7 +85,10 @@ impl Node {
                 }
             }
             Input::LinkDown(peer) => router.on_link_down(cx, peer),
-            Input::Disk(event) => shards.on_disk(cx, event),
+            Input::Disk(event) => {
+                shards.on_disk(cx, event);
+                cx.outputs.extend(shards.storage_mut().drain_tasks().map(Output::Disk));
+            }
             Input::EffectDone(ticket, result) => owners.on_effect_done(cx, shards, ticket, result),
             Input::Backup(shard, order) => owners.on_backup_order(cx, shards, shard, order),
             Input::Map(map) if map.version > cx.map.version => {
@@ -134,6 +137,7 @@ impl Node {
         self.shards.plan_flush(&self.cx);
         self.owners.seal(&mut self.cx, &mut self.shards);
         self.shards.flush(&mut self.cx);
+        self.cx.outputs.extend(self.shards.storage_mut().drain_tasks().map(Output::Disk));
         self.settle();
         self.router.flush(&mut self.cx);
         self.snapshots.end_batch(&mut self.cx, &mut self.shards);

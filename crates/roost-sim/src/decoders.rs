@@ -1,15 +1,14 @@
 //! What must hold of the wire and log decoders for any input. The property tests and the fuzz
 //! targets both call these, and a panic is a failure.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use bytes::Bytes;
-use roost_core::cluster::ClusterMap;
-use roost_core::io::{Output, PeerMessage};
+use fastrand::Rng;
+use roost_core::codec;
+use roost_core::io::PeerMessage;
 use roost_core::storage::{MemoryDisk, Storage};
-use roost_core::{Context, codec};
-
-use crate::metros;
+use roost_core::time::Instant;
 
 /// A packet is refused, or decodes to messages that encode and decode to themselves.
 pub fn check_wire(packet: &[u8]) {
@@ -27,7 +26,7 @@ pub fn check_log(edits: &[u8]) {
     for segment in &mut disk.segments {
         *segment = mangle(segment, edits).into();
     }
-    if let Ok((_, replay)) = Storage::open(&mut context(), disk) {
+    if let Ok((_, replay)) = Storage::open(&mut Rng::with_seed(1), disk) {
         assert!(records.starts_with(&replay.records), "the log replayed what was not written");
         assert!(edits.len() >= EDIT_BYTES || replay.records == *records);
     }
@@ -56,8 +55,9 @@ pub fn mangle(original: &[u8], edits: &[u8]) -> Vec<u8> {
 
 /// Twelve frames of one to three records each.
 fn written_log() -> (MemoryDisk, Vec<Bytes>) {
-    let (mut cx, mut disk) = (context(), MemoryDisk::founded("preamble".into()));
-    let (mut storage, _) = Storage::open(&mut cx, disk.open()).expect("a new disk is sound");
+    let (now, mut disk) = (Instant::default(), MemoryDisk::founded("preamble".into()));
+    let (mut storage, _) =
+        Storage::open(&mut Rng::with_seed(1), disk.open()).expect("a new disk is sound");
     let mut records = Vec::new();
     for frame in 0..12 {
         for _ in 0..=frame % 3 {
@@ -65,16 +65,9 @@ fn written_log() -> (MemoryDisk, Vec<Bytes>) {
             storage.log(&record);
             records.push(codec::encode(&record));
         }
-        storage.flush(&mut cx);
-        let Some(Output::Disk(append)) = cx.outputs.pop() else { panic!("nothing was written") };
-        storage.on_disk(&mut cx, disk.finish(append).expect("an append ends with a sync"));
+        storage.flush(now);
+        let append = storage.drain_tasks().last().expect("something was written");
+        storage.on_disk(now, disk.finish(append).expect("an append ends with a sync"));
     }
     (disk, records)
-}
-
-fn context() -> Context {
-    static MAP: LazyLock<Arc<ClusterMap>> =
-        LazyLock::new(|| Arc::new(ClusterMap::found(&metros(&[5]), 1)));
-    let (me, incarnation, now) = Default::default();
-    Context::new(me, incarnation, now, MAP.clone(), Arc::new(roost_sdk::App::new()))
 }

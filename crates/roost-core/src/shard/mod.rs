@@ -92,7 +92,7 @@ pub struct Shards {
 impl Shards {
     pub fn open(cx: &mut Context, disk: Disk) -> Result<Self, Damage> {
         let now = cx.now.instant;
-        let (mut storage, replay) = Storage::open(cx, disk)?;
+        let (mut storage, replay) = Storage::open(&mut cx.random, disk)?;
         let restored = restore(&mut storage, replay)?;
         let mut shards = Self {
             replicas: BTreeMap::new(),
@@ -152,7 +152,7 @@ impl Shards {
     }
 
     pub fn on_disk(&mut self, cx: &mut Context, event: DiskEvent) {
-        self.host.storage.on_disk(cx, event);
+        self.host.storage.on_disk(cx.now.instant, event);
         self.replicas.values_mut().for_each(|replica| replica.on_synced(cx, &mut self.host));
     }
 
@@ -224,12 +224,16 @@ impl Shards {
         host.outbox.flush(cx, &host.peers, host.storage.synced());
         if host.storage.wants_checkpoint(now) {
             let states = self.replicas.values().map(|replica| &replica.member().state);
-            host.storage.checkpoint(cx, preamble(self.known_shards, states));
+            host.storage.checkpoint(
+                cx.now.instant,
+                &mut cx.random,
+                preamble(self.known_shards, states),
+            );
             for replica in self.replicas.values_mut() {
                 carry_receipts_over(&mut self.stop, &mut host.storage, replica);
             }
         }
-        self.host.storage.flush(cx);
+        self.host.storage.flush(cx.now.instant);
         if heartbeat {
             self.host.peers.review(now);
             self.health.sample(cx, &self.replicas);

@@ -248,6 +248,7 @@ impl Rig {
         process.shards.flush(&mut process.cx);
         process.shards.validate();
         self.acknowledge(&mut process);
+        process.cx.outputs.extend(process.shards.storage_mut().drain_tasks().map(Output::Disk));
         for output in std::mem::take(&mut process.cx.outputs) {
             match output {
                 Output::Send(to, PeerMessage::Shard(message)) => self.send(node, to.0, message),

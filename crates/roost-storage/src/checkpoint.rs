@@ -1,0 +1,80 @@
+//! A checkpoint: the committed changes since the last one, as the store wants them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roost_types::codec;
+use roost_types::ids::ShardId;
+use roost_types::rows::Span;
+use serde::{Deserialize, Serialize};
+
+use super::generation::Generation;
+use super::store::{self, CHECKPOINT_KEY, StoreView};
+use super::wal::LogStart;
+use super::{Damage, RecordSeq};
+
+/// Stored with the rows, so that both change in one step.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Summary {
+    pub log: LogStart,
+    pub preamble: Bytes,
+}
+
+impl Summary {
+    pub fn read(store: &StoreView) -> Result<Option<Self>, Damage> {
+        let summary = store.get(CHECKPOINT_KEY).map(|bytes| codec::decode(&bytes)).transpose();
+        summary.map_err(|error| Damage(format!("the last checkpoint is unreadable: {error}")))
+    }
+}
+
+/// The driver makes all of [`cleared`](Self::cleared) and [`changes`](Self::changes) durable, or none.
+pub struct Checkpoint {
+    pub(super) shards: BTreeMap<ShardId, Arc<Generation>>,
+    pub(super) summary: Summary,
+}
+
+/// A key of the store and its new value. `None` removes it.
+pub type Change = (Bytes, Option<Bytes>);
+
+impl Checkpoint {
+    /// The first checkpoint of a founding disk. `log_tag` is a random number.
+    pub fn founding(preamble: Bytes, log_tag: u64) -> Self {
+        let log = LogStart { tag: log_tag, after: RecordSeq::default() };
+        Self { shards: BTreeMap::new(), summary: Summary { log, preamble } }
+    }
+
+    /// The last record of the log that it sums up.
+    pub fn covers(&self) -> RecordSeq {
+        self.summary.log.after
+    }
+
+    /// The ranges of the store whose rows go before any change is made, in order and apart.
+    pub fn cleared(&self) -> impl Iterator<Item = Span> {
+        let mut prefixes = Vec::new();
+        for (&shard, generation) in &self.shards {
+            prefixes.extend(generation.hides_older.then(|| store::shard_prefix(shard)));
+            for (space, layer) in generation.layers() {
+                prefixes.extend(layer.cleared().into_iter().map(|it| stored_key(shard, space, it)));
+            }
+        }
+        prefixes.sort_unstable();
+        prefixes.dedup_by(|prefix, outer| prefix.starts_with(outer));
+        prefixes.into_iter().map(|prefix| Span::of_prefix(&prefix))
+    }
+
+    /// In rising order of keys and with no key twice. A removed row may never have been stored.
+    pub fn changes(&self) -> impl Iterator<Item = Change> {
+        let rows = self.shards.iter().flat_map(|(&shard, generation)| {
+            generation.sorted_layers().flat_map(move |(space, layer)| {
+                layer.rows().map(move |(key, value)| (stored_key(shard, space, key), value))
+            })
+        });
+        let summary = (Bytes::from_static(CHECKPOINT_KEY), Some(codec::encode(&self.summary)));
+        rows.chain([summary])
+    }
+}
+
+fn stored_key(shard: ShardId, space: &[u8], key: &[u8]) -> Bytes {
+    Bytes::copy_from_slice(&store::row_key(shard, space, key))
+}

@@ -1,0 +1,75 @@
+//! The committed changes to one shard between two checkpoints.
+
+use std::ops::Bound;
+use std::sync::OnceLock;
+
+use roost_types::collections::Map;
+use roost_types::rows::edit::Edits;
+
+use super::Space;
+use super::arena::Arena;
+use super::compact::Compact;
+use super::layer::Layer;
+
+/// A place in the table, which is a little over half full on average.
+const SPACE_OVERHEAD_BYTES: usize = 2 * size_of::<(Compact, Layer)>();
+
+#[derive(Default)]
+pub(super) struct Generation {
+    /// The shard was cleared, so nothing older shows through.
+    pub hides_older: bool,
+    layers: Map<Compact, Layer>,
+    /// The keys of `layers`. Requests need no order, so they do not pay for it.
+    sorted: OnceLock<Vec<Compact>>,
+}
+
+impl Clone for Generation {
+    /// A generation is cloned only to be edited, which would outdate the order.
+    fn clone(&self) -> Self {
+        Self { hides_older: self.hides_older, layers: self.layers.clone(), sorted: OnceLock::new() }
+    }
+}
+
+impl Generation {
+    pub fn cleared() -> Self {
+        Self { hides_older: true, ..Self::default() }
+    }
+
+    pub fn layer(&self, space: &Space) -> Option<&Layer> {
+        self.layers.get(&*space.0)
+    }
+
+    pub fn layers(&self) -> impl Iterator<Item = (&[u8], &Layer)> {
+        self.layers.iter().map(|(name, layer)| (&**name, layer))
+    }
+
+    pub fn sorted_layers(&self) -> impl Iterator<Item = (&[u8], &Layer)> {
+        let mut layers: Vec<_> = self.layers().collect();
+        layers.sort_unstable_by_key(|&(name, _)| name);
+        layers.into_iter()
+    }
+
+    pub fn next_space(&self, from: Bound<&Space>) -> Option<Space> {
+        let names = self.sorted.get_or_init(|| {
+            let mut names: Vec<_> = self.layers.keys().cloned().collect();
+            names.sort_unstable();
+            names
+        });
+        let next = names.get(names.partition_point(|name| match from {
+            Bound::Included(from) => **name < *from.0,
+            Bound::Excluded(from) => **name <= *from.0,
+            Bound::Unbounded => false,
+        }));
+        next.map(|name| Space(name.to_bytes()))
+    }
+
+    /// Returns about how many bytes of memory that took.
+    pub fn edit(&mut self, space: &[u8], edits: Edits<'_>, arena: &mut Arena) -> usize {
+        if let Some(layer) = self.layers.get_mut(space) {
+            return layer.edit(edits, arena);
+        }
+        self.sorted.take();
+        let layer = self.layers.entry(Compact::new(space, || arena.copy(space))).or_default();
+        SPACE_OVERHEAD_BYTES + layer.edit(edits, arena)
+    }
+}

@@ -1,0 +1,104 @@
+//! Recent changes to one space, laid over whatever is beneath them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roost_sdk::runtime::Direction;
+use roost_types::ids::LogIndex;
+use roost_types::rows::Span;
+use roost_types::rows::edit::Edits;
+
+use super::arena::Arena;
+use super::compact::Compact;
+use super::cursor::Cursor;
+use super::packed::Packed;
+use super::tree::Tree;
+
+/// Roughly what a tree and each of its rows take in memory, beyond their bytes.
+const TREE_OVERHEAD_BYTES: usize = 1100;
+const ROW_OVERHEAD_BYTES: usize = 140;
+
+/// Cheap to clone, and later edits do not show in the clone.
+#[derive(Clone)]
+pub(super) enum Layer {
+    Packed(Packed),
+    Tree(Arc<Tree>),
+}
+
+impl Default for Layer {
+    fn default() -> Self {
+        Self::Packed(Packed::default())
+    }
+}
+
+impl Layer {
+    /// Applies committed edits. Returns about how many bytes of memory that took.
+    pub fn edit(&mut self, edits: Edits<'_>, arena: &mut Arena) -> usize {
+        match self {
+            Self::Packed(packed) if let Some(merged) = packed.with(edits, arena) => {
+                *packed = merged;
+                packed.edits().0.len()
+            }
+            Self::Packed(packed) => {
+                let mut tree = Tree::default();
+                let bytes = grow(&mut tree, packed.edits(), arena) + grow(&mut tree, edits, arena);
+                *self = Self::Tree(Arc::new(tree));
+                TREE_OVERHEAD_BYTES + bytes
+            }
+            Self::Tree(tree) => grow(Arc::make_mut(tree), edits, arena),
+        }
+    }
+
+    /// `None` if the answer lies beneath.
+    pub fn get(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        match self {
+            Self::Packed(packed) => packed.get(key),
+            Self::Tree(tree) => tree.get(key),
+        }
+    }
+
+    /// The rows of `span`, where `beneath` scans what this layer covers.
+    pub fn scan<'a>(
+        &'a self,
+        span: Span,
+        direction: Direction,
+        beneath: impl Fn(Span) -> Cursor<'a> + Copy + 'a,
+    ) -> Cursor<'a> {
+        match self {
+            Self::Packed(packed) => packed.scan(span, direction, beneath),
+            Self::Tree(tree) => tree.scan(span, direction, beneath),
+        }
+    }
+
+    /// The last key that a stride for `limit` rows may pass, if it would meet many removed ones.
+    pub fn stride_end(&self, span: Span, limit: usize) -> Option<Bytes> {
+        match self {
+            Self::Packed(_) => None,
+            Self::Tree(tree) => tree.stride_end(span, limit),
+        }
+    }
+
+    /// The prefixes that hide the rows beneath, in order.
+    pub fn cleared(&self) -> Vec<&[u8]> {
+        match self {
+            Self::Packed(packed) => packed.edits().cleared().collect(),
+            Self::Tree(tree) => tree.cleared().collect(),
+        }
+    }
+
+    /// In order. `None` hides the row beneath.
+    pub fn rows(&self) -> Box<dyn Iterator<Item = (&[u8], Option<Bytes>)> + '_> {
+        match self {
+            Self::Packed(packed) => Box::new(packed.rows()),
+            Self::Tree(tree) => Box::new(tree.rows()),
+        }
+    }
+}
+
+fn grow(tree: &mut Tree, edits: Edits<'_>, arena: &mut Arena) -> usize {
+    let rows_before = tree.len();
+    for edit in edits {
+        tree.edit(edit.map(|part| Compact::new(part, || arena.copy(part))), LogIndex::default());
+    }
+    edits.0.len() + tree.len().saturating_sub(rows_before) * ROW_OVERHEAD_BYTES
+}

@@ -1,0 +1,94 @@
+//! Random changes and reads, compared with a plain map.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use roost_sdk::runtime::{Direction, Rows};
+use roost_types::codec;
+use roost_types::ids::LogIndex;
+
+use super::{Rig, SHARD, random_key, random_patch};
+use crate::{MemoryStore, Patch, ShardView, Space, SpaceView};
+
+type Model = BTreeMap<Space, MemoryStore>;
+
+fn patch_model(model: &mut Model, space: &Space, patch: &Patch) {
+    let rows = model.entry(space.clone()).or_default();
+    rows.0.retain(|key, _| !patch.cleared.iter().any(|prefix| key.starts_with(prefix)));
+    rows.apply(patch.rows.clone());
+    model.retain(|_, rows| !rows.0.is_empty());
+}
+
+fn assert_same_rows(view: &SpaceView, model: Option<&MemoryStore>, random: &mut Rng) {
+    let model = model.cloned().unwrap_or_default();
+    let keys = [random_key(random), random_key(random)];
+    let [start, end] = keys.each_ref().map(|key| {
+        [Bound::Included(&key[..]), Bound::Excluded(key), Bound::Unbounded][random.usize(..3)]
+    });
+    let direction = [Direction::Ascending, Direction::Descending][random.usize(..2)];
+    let limit = [0, 1, 3, usize::MAX][random.usize(..4)];
+    let range = (start, end);
+    assert_eq!(view.scan(range, direction, limit), model.scan(range, direction, limit));
+    assert_eq!(view.get(&keys[0]), model.get(&keys[0]));
+}
+
+fn assert_same_spaces(view: &ShardView, model: &Model) {
+    let next = |space: &Space| view.next_space(Bound::Excluded(space));
+    assert!(
+        std::iter::successors(view.next_space(Bound::Unbounded), next).eq(model.keys().cloned())
+    );
+}
+
+#[test]
+fn the_layers_read_like_one_plain_map() {
+    for seed in 0..200 {
+        let mut random = Rng::with_seed(seed);
+        let mut rig = Rig::new();
+        let (mut latest, mut committed) = (Model::new(), Model::new());
+        let mut held = (rig.storage.shard_view(SHARD), Model::new());
+        let (mut open, mut sealed) = (LogIndex(1), VecDeque::new());
+        for _ in 0..500 {
+            let name = Space(["a", "a", "ab", "b"][random.usize(..4)].into());
+            match random.u8(..100) {
+                0..40 => {
+                    let patch = random_patch(&mut random);
+                    patch_model(&mut latest, &name, &patch);
+                    rig.storage.stage(SHARD, open, &name, patch);
+                }
+                40..60 if let Some(writes) = rig.storage.seal(SHARD) => {
+                    sealed.push_back((open, codec::encode(&writes), latest.clone()));
+                    open = open.next();
+                }
+                60..84 if let Some((index, writes, model)) = sealed.pop_front() => {
+                    rig.storage.apply(SHARD, index, &codec::decode(&writes).unwrap());
+                    committed = model;
+                }
+                84..90 if !rig.storage.is_checkpointing() => {
+                    rig.storage.checkpoint(rig.now, &mut rig.random, Bytes::new());
+                }
+                90..96 => rig.settle(),
+                96..98 => held = (rig.storage.shard_view(SHARD), committed.clone()),
+                98 => {
+                    rig.storage.discard_staged(SHARD);
+                    (latest, sealed) = (committed.clone(), VecDeque::new());
+                }
+                99 => {
+                    rig.storage.clear_shard(SHARD);
+                    (latest, committed, sealed) = Default::default();
+                }
+                _ => {}
+            }
+            let storage = &rig.storage;
+            assert_same_rows(&storage.latest(SHARD, &name), latest.get(&name), &mut random);
+            assert_same_rows(&storage.committed(SHARD, &name), committed.get(&name), &mut random);
+            assert_same_rows(&held.0.space(&name), held.1.get(&name), &mut random);
+        }
+        assert_same_spaces(&rig.storage.shard_view(SHARD), &committed);
+        assert_same_spaces(&held.0, &held.1);
+        rig.settle();
+        rig.checkpoint();
+        assert_same_spaces(&Rig::open(rig.disk).unwrap().0.storage.shard_view(SHARD), &committed);
+    }
+}

@@ -1,0 +1,142 @@
+//! Views of rows that stay as they were when they were taken.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
+use roost_types::ids::ShardId;
+use roost_types::rows::Span;
+
+use super::Space;
+use super::cursor::Cursor;
+use super::generation::Generation;
+use super::layer::Layer;
+use super::store::{self, StoreView};
+
+/// One space as it was at some moment. Cheap to take, and later writes do not show in it.
+/// Drop it before writing to the space, or the write has to copy a layer.
+#[derive(Clone)]
+pub struct SpaceView {
+    shard: ShardId,
+    space: Space,
+    /// Uncommitted, committed, and being checkpointed.
+    layers: [Option<Layer>; 3],
+    store: Option<StoreView>,
+}
+
+impl SpaceView {
+    pub(super) fn under(mut self, uncommitted: Option<Layer>) -> Self {
+        self.layers[0] = uncommitted;
+        self
+    }
+
+    fn cursor(&self, depth: usize, span: Span, direction: Direction, limit: usize) -> Cursor<'_> {
+        let beneath = move |span| self.cursor(depth + 1, span, direction, limit);
+        match (self.layers.get(depth), &self.store) {
+            (Some(Some(layer)), _) => layer.scan(span, direction, beneath),
+            (Some(None), _) => beneath(span),
+            (None, Some(store)) => {
+                let prefix = store::row_key(self.shard, &self.space.0, &[]);
+                let rows = store::scan(&**store, span.under(&prefix), direction, limit);
+                let skipped = prefix.len();
+                Box::new(rows.map(move |(mut key, value)| {
+                    key.advance(skipped);
+                    (key, value)
+                }))
+            }
+            (None, None) => Box::new(std::iter::empty()),
+        }
+    }
+}
+
+impl Rows for SpaceView {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        let recent = self.layers.iter().flatten().find_map(|layer| layer.get(key));
+        let stored = || self.store.as_ref()?.get(&store::row_key(self.shard, &self.space.0, key));
+        recent.unwrap_or_else(stored)
+    }
+
+    fn scan(&self, range: KeyRange<'_>, direction: Direction, limit: usize) -> Vec<(Bytes, Bytes)> {
+        self.cursor(0, Span::of(range), direction, limit).take(limit).collect()
+    }
+
+    fn stride(&self, range: KeyRange<'_>, limit: usize) -> Stride {
+        let layers = self.layers.iter().flatten();
+        let end = layers.filter_map(|layer| layer.stride_end(Span::of(range), limit)).min();
+        let range = (range.0, end.as_deref().map_or(range.1, Bound::Included));
+        let stride = Stride::of(self.scan(range, Direction::Ascending, limit), limit);
+        Stride { more_after: stride.more_after.or(end), ..stride }
+    }
+}
+
+/// A shard's committed state at some moment, for catching up a member, listing and export.
+/// While it is held, the next write to the shard copies the table of its changed spaces.
+#[derive(Clone)]
+pub struct ShardView {
+    pub(super) shard: ShardId,
+    pub(super) current: Arc<Generation>,
+    /// Being checkpointed.
+    pub(super) previous: Option<Arc<Generation>>,
+    pub(super) store: StoreView,
+}
+
+impl ShardView {
+    /// A shard with no changes since the last checkpoint.
+    pub(super) fn stored(shard: ShardId, store: &StoreView) -> Self {
+        Self { shard, current: Arc::default(), previous: None, store: store.clone() }
+    }
+
+    pub fn space(&self, space: &Space) -> SpaceView {
+        let (previous, store) = self.older();
+        let previous = previous.and_then(|generation| generation.layer(space));
+        SpaceView {
+            shard: self.shard,
+            space: space.clone(),
+            layers: [None, self.current.layer(space).cloned(), previous.cloned()],
+            store: store.cloned(),
+        }
+    }
+
+    /// The first space that has rows, at or after `from`.
+    pub fn next_space(&self, from: Bound<&Space>) -> Option<Space> {
+        let everything = (Bound::Unbounded, Bound::Unbounded);
+        let mut space = self.next_known_space(from)?;
+        while self.space(&space).scan(everything, Direction::Ascending, 1).is_empty() {
+            space = self.next_known_space(Bound::Excluded(&space))?;
+        }
+        Some(space)
+    }
+
+    /// The first space that any layer names, even if its rows have all been removed since. This
+    /// takes one seek, where [`Self::next_space`] takes one for each space that was lately emptied.
+    pub fn next_known_space(&self, from: Bound<&Space>) -> Option<Space> {
+        let (previous, store) = self.older();
+        let generations = [Some(&*self.current), previous].into_iter().flatten();
+        let changed = generations.filter_map(|generation| generation.next_space(from));
+        changed.chain(store.and_then(|store| self.next_stored_space(store, from))).min()
+    }
+
+    fn next_stored_space(&self, store: &StoreView, from: Bound<&Space>) -> Option<Space> {
+        let mut span = Span::of_prefix(&store::shard_prefix(self.shard));
+        let rows_of =
+            |space: &Space| Span::default().under(&store::row_key(self.shard, &space.0, &[]));
+        match from {
+            Bound::Included(space) => span.start = rows_of(space).start,
+            Bound::Excluded(space) => span.start = rows_of(space).end?,
+            Bound::Unbounded => {}
+        }
+        let (key, _) = store.scan(span.bounds(), Direction::Ascending, 1).pop()?;
+        Some(store::space_of(&key))
+    }
+
+    /// What lies beneath the current generation and is not hidden.
+    fn older(&self) -> (Option<&Generation>, Option<&StoreView>) {
+        if self.current.hides_older {
+            return (None, None);
+        }
+        let previous = self.previous.as_deref();
+        let hides_store = previous.is_some_and(|generation| generation.hides_older);
+        (previous, (!hides_store).then_some(&self.store))
+    }
+}
