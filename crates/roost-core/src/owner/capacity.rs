@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use super::keys::LogAges;
 use super::precopy::Setback;
 use super::reservation::Allowance;
 use super::residents::Bulletins;
@@ -25,6 +26,7 @@ pub(super) struct Capacity {
     rebalance_at: Instant,
     pub bulletins: Bulletins,
     pub loads: Loads,
+    pub log_ages: LogAges,
     reservations: Allowance,
 }
 

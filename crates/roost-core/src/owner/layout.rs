@@ -70,6 +70,8 @@ pub(super) static CONFINEMENTS: Space = space(b"F");
 pub(super) static SLOT_TRAFFIC: Space = space(b"G");
 /// Object key, a zero and a random name: mail that waits for its import to end.
 pub(super) static HELD_MAIL: Space = space(b"H");
+/// The empty key: an entry that is older than the least lifetime of an idempotency key.
+pub(super) static OLD_THROUGH: Space = space(b"L");
 /// The hash of an object's key: it is here, and its registrar is not.
 pub(super) static RESIDENTS: Space = space(b"N");
 /// Object key: how far its move has come.

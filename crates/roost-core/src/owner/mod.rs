@@ -224,6 +224,7 @@ impl Owners {
 
     /// Opens the output gates as far as is safe, and does whatever is due.
     pub fn flush(&mut self, cx: &mut Context, shards: &mut Shards) {
+        self.capacity.log_ages.tick(cx.now.instant, shards);
         self.capacity.recount_transfers(&self.tenures);
         for (&shard, tenure) in &mut self.tenures {
             if shards.leader(shard).is_some_and(|log| tenure.needs_flush(cx, &log))

@@ -229,7 +229,7 @@ impl Owner<'_> {
         self.unload(&key, cargo);
         self.tenure.attempts.raise_horizon(horizon);
         let now = self.cx.now.wall;
-        header.keys.on_arrival(now);
+        header.keys.on_arrival(now, self.log.committed());
         header.hysteresis = match reason {
             Reason::Demand(grounds) => header.hysteresis.after(grounds, now),
             Reason::Order => Hysteresis::after_order(now),

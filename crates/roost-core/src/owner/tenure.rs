@@ -29,10 +29,7 @@ use crate::context::Context;
 use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId, Term, Version};
 use crate::shard::{Leader, Shards};
 use crate::storage::{Patch, Space};
-use crate::time::{Instant, Now};
-
-/// A time of day that parts from the monotonic clock by this much has been set, by most members.
-const CLOCK_STEP: Duration = Duration::from_secs(5);
+use crate::time::{Instant, Now, Timestamp};
 
 /// An entry travels whole, so one that outgrew a frame would stop its shard for good. The rest of
 /// the frame is for the turn or record that passes this, which may hold a result twice.
@@ -60,10 +57,8 @@ pub(super) struct Tenure {
     pub stray_slots: StraySlots,
     pub cuts: Cuts,
     pub version_floor: Version,
-    /// Since when the wall clock has kept pace with the monotonic one, as seen by this leader.
-    pub clock_steady_since: Instant,
-    /// When the wall clock was last seen to change.
-    wall_changed: Now,
+    /// As last seen, to notice that it has been set back.
+    last_wall: Timestamp,
     /// Something may have happened that the last flush did not see.
     unflushed: bool,
     /// When that flush was, and what it saw of the log.
@@ -107,8 +102,7 @@ impl Tenure {
             stray_slots: StraySlots::default(),
             cuts: Cuts::default(),
             version_floor: Version::default(),
-            clock_steady_since: now.instant,
-            wall_changed: now,
+            last_wall: now.wall,
             unflushed: true,
             flushed: None,
             log_full: false,
@@ -151,14 +145,8 @@ impl Tenure {
 
     /// Comes before all else, since a turn may be the first to see a clock that has been set.
     fn watch_clock(&mut self, now: Now) {
-        if now.wall == self.wall_changed.wall {
-            return;
-        }
-        let then = std::mem::replace(&mut self.wall_changed, now);
-        if now.wall < then.wall {
+        if now.wall < std::mem::replace(&mut self.last_wall, now.wall) {
             self.alarms.rewind();
-        } else if now.wall.since(then.wall) > now.instant - then.instant + CLOCK_STEP {
-            self.clock_steady_since = now.instant;
         }
     }
 
@@ -209,6 +197,7 @@ impl<'a> Owner<'a> {
         self.load_failed_index();
         self.inherit_transfers();
         self.publish_confinement();
+        self.record_log_age();
     }
 
     pub fn flush(&mut self) {

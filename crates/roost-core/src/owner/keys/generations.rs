@@ -9,11 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::{MARGIN, MIN_LIFETIME};
+use crate::ids::LogIndex;
 use crate::owner::layout::{KEY, KEY_GENERATION};
 use crate::storage::{ShortKey, join};
 use crate::time::Timestamp;
 
-/// A new key is looked for in each. Only wrong clocks, or leaders that keep changing, come to this.
+/// A new key is looked for in each. Only wrong clocks come to this.
 const MAX_GENERATIONS: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +52,8 @@ struct Generation {
     expires: Timestamp,
     /// It takes keys that expire up to then.
     limit: Timestamp,
+    /// What its shard had committed when its last key came. Any later entry is younger than its keys.
+    committed: LogIndex,
 }
 
 /// Oldest first, and no id twice.
@@ -70,31 +74,47 @@ impl Generations {
         self.0.iter().find(|it| it.id == id).map(|it| it.expires)
     }
 
+    pub fn committed_before(&self, id: GenerationId) -> Option<LogIndex> {
+        self.0.iter().find(|it| it.id == id).map(|it| it.committed)
+    }
+
     pub fn first_to_expire(&self) -> Option<(GenerationId, Timestamp)> {
         self.0.iter().map(|it| (it.id, it.expires)).min_by_key(|&(_, expires)| expires)
     }
 
     /// The generation for a key that must be kept for `lifetime` from `now`.
-    pub fn admit(&mut self, now: Timestamp, lifetime: Duration) -> GenerationId {
+    pub fn admit(
+        &mut self,
+        now: Timestamp,
+        lifetime: Duration,
+        committed: LogIndex,
+    ) -> GenerationId {
         let expires = now + lifetime;
         let limit = expires + lifetime;
         let fits = |it: &Generation| (expires..=limit).contains(&it.limit);
         let position = self.0.iter().position(fits).unwrap_or_else(|| {
             if self.0.len() < MAX_GENERATIONS {
-                self.0.push(Generation { id: self.unused_id(), expires, limit });
+                self.0.push(Generation { id: self.unused_id(), expires, limit, committed });
             }
             self.0.len() - 1
         });
         let generation = &mut self.0[position];
         assert_ne!(generation.id, GenerationId::LEGACY, "legacy keys are the oldest generation");
         generation.expires = generation.expires.max(expires);
+        generation.committed = committed;
         generation.id
     }
 
-    /// Keeps the generations that `applies` to until `at`, or longer.
-    pub fn postpone(&mut self, at: Timestamp, applies: impl Fn(GenerationId) -> bool) {
-        let chosen = self.0.iter_mut().filter(|it| applies(it.id));
-        chosen.for_each(|it| it.expires = it.expires.max(at));
+    /// Keeps the generation until `at`, or longer.
+    pub fn postpone(&mut self, id: GenerationId, at: Timestamp) {
+        self.0.iter_mut().filter(|it| it.id == id).for_each(|it| it.expires = it.expires.max(at));
+    }
+
+    /// For keys from another shard, whose log says nothing of their age here.
+    pub fn on_arrival(&mut self, now: Timestamp, committed: LogIndex) {
+        for it in &mut self.0 {
+            (it.expires, it.committed) = (it.expires.max(now + MIN_LIFETIME + MARGIN), committed);
+        }
     }
 
     pub fn remove(&mut self, id: GenerationId) {
@@ -129,7 +149,8 @@ impl<'de> Deserialize<'de> for Generations {
         Ok(Self(match Stored::deserialize(deserializer)? {
             Stored::None => Vec::new(),
             Stored::Legacy(expires) => {
-                vec![Generation { id: GenerationId::LEGACY, expires, limit: Timestamp(0) }]
+                let (limit, committed) = Default::default();
+                vec![Generation { id: GenerationId::LEGACY, expires, limit, committed }]
             }
             Stored::Generations(generations) => generations,
         }))
@@ -156,7 +177,9 @@ mod tests {
                     assert!((lifetime..=2 * lifetime).contains(&now.since(born)));
                 }
             }
-            keys.extend(lifetimes.iter().map(|&it| (generations.admit(now, it), now, it)));
+            keys.extend(
+                lifetimes.iter().map(|&it| (generations.admit(now, it, LogIndex(0)), now, it)),
+            );
             most = most.max(generations.0.len());
         }
         most
@@ -172,7 +195,7 @@ mod tests {
     fn generations_that_nobody_drops_stay_few_and_outlast_their_keys() {
         let mut generations = Generations::default();
         for now in (0..100).map(|hour| START + Duration::from_hours(hour)) {
-            let id = generations.admit(now, SHORT);
+            let id = generations.admit(now, SHORT, LogIndex(0));
             assert!(generations.expiry_of(id) >= Some(now + SHORT));
         }
         assert_eq!(generations.0.len(), MAX_GENERATIONS);
@@ -184,7 +207,7 @@ mod tests {
         assert!(read(None).unwrap().is_empty());
         let mut generations = read(Some(START + SHORT)).unwrap();
         assert_eq!(generations.first_to_expire(), Some((GenerationId::LEGACY, START + SHORT)));
-        assert_ne!(generations.admit(START, SHORT), GenerationId::LEGACY);
+        assert_ne!(generations.admit(START, SHORT, LogIndex(0)), GenerationId::LEGACY);
         assert_eq!(codec::decode(&codec::encode(&generations)), Ok(generations));
     }
 }

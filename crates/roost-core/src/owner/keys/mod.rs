@@ -4,6 +4,7 @@
 //! Dropping a generation is one edit, however many keys it has.
 
 mod generations;
+mod log_ages;
 
 use std::cmp::Ordering;
 use std::time::Duration;
@@ -15,11 +16,13 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::generations::GenerationId;
 pub(super) use self::generations::Generations;
+pub(super) use self::log_ages::LogAges;
 use super::fingerprint::{fingerprint, rounded_fingerprint};
-use super::layout::{Edit, KEY, Typed, decode};
+use super::layout::{Edit, KEY, OLD_THROUGH, Typed, decode};
 use super::object::Object;
 use super::tenure::Owner;
 use crate::codec;
+use crate::ids::LogIndex;
 use crate::request::{Answer, Operation, Problem, Request};
 use crate::storage::Patch;
 use crate::time::Timestamp;
@@ -114,13 +117,6 @@ pub(super) fn exported(generations: &Generations, (row, value): (Bytes, Bytes)) 
     (GenerationId::LEGACY.row(name), codec::encode(&record))
 }
 
-impl Generations {
-    /// For keys that another node has stamped, by a clock that may be behind this one's.
-    pub fn on_arrival(&mut self, now: Timestamp) {
-        self.postpone(now + MIN_LIFETIME, |_| true);
-    }
-}
-
 impl Owner<'_> {
     /// The first answer under this key, or `None` if the write is new.
     pub fn recall_key(
@@ -159,7 +155,8 @@ impl Owner<'_> {
             .zip(request.operation.call())
             .and_then(|(class, call)| class.method(&call.method));
         let lifetime = method.map_or(MIN_LIFETIME, |method| method.key_lifetime.max(MIN_LIFETIME));
-        let id = object.header.keys.admit(object.header.time, lifetime + MARGIN);
+        let id =
+            object.header.keys.admit(object.header.time, lifetime + MARGIN, self.log.committed());
         let (sequence, fingerprint) = (key.sequence, fingerprint_of(request));
         let record = KeyRecord { sequence, fingerprint, expires: (), answer: answer.clone() };
         key.earlier.into_iter().fold(patch, Patch::remove).with(id.row(&key.name), &record)
@@ -170,22 +167,31 @@ impl Owner<'_> {
         let (name, now) = (&row[KEY.len()..], self.cx.now.wall);
         let record: KeyRecord<Timestamp> = decode(value);
         let earlier = self.find_key(object, name).map(|(id, _)| id.row(name));
-        let id = object.header.keys.admit(now, record.expires.since(now).max(MIN_LIFETIME));
+        let lifetime = record.expires.since(now).max(MIN_LIFETIME + MARGIN);
+        let id = object.header.keys.admit(now, lifetime, self.log.committed());
         earlier.into_iter().fold(patch, Patch::remove).with(id.row(name), &record.expiring(()))
+    }
+
+    /// Stores what this node knows of the log's age, for later leaders that have only just started.
+    pub fn record_log_age(&mut self) {
+        let old = self.capacity.log_ages.old_through(self.shard, self.cx.now.instant);
+        if let Some(old) = old.filter(|_| old > self.read::<LogIndex>(&OLD_THROUGH, b"")) {
+            self.put(&OLD_THROUGH, Bytes::new(), &old);
+        }
     }
 
     /// Drops the generation that has expired, or takes a step towards that.
     pub fn expire_keys(&mut self, object: &mut Object) {
         let now = self.cx.now;
-        // A new leader's clock, or one that was just set, may be far ahead of the one that
-        // stamped the keys. Only time that this leader has seen pass is sure.
-        let unsure = MIN_LIFETIME.saturating_sub(now.instant - self.tenure.clock_steady_since);
-        if !unsure.is_zero() {
-            object.legacy_keys_read = None;
-            return object.header.keys.postpone(now.wall + unsure + MARGIN, |_| true);
-        }
         let (id, expires) = object.header.keys.first_to_expire().expect("it has keys");
         assert!(expires <= now.wall, "the keys of {:?} were to be dropped early", object.key);
+        // The time of day may have jumped since the keys were stamped.
+        let committed = object.header.keys.committed_before(id).expect("it was just found");
+        let unsure = self.capacity.log_ages.wait(self.shard, committed, now.instant);
+        if !unsure.is_zero() && self.read(&OLD_THROUGH, b"") <= Some(committed) {
+            object.legacy_keys_read = None;
+            return object.header.keys.postpone(id, now.wall + unsure + MARGIN);
+        }
         if id != GenerationId::LEGACY || self.have_legacy_keys_expired(object) {
             object.header.keys.remove(id);
             self.write(object, Patch::default().clear(id.row(b"")));
@@ -199,7 +205,7 @@ impl Owner<'_> {
         let expiries = rows.iter().map(|(_, it)| decode::<KeyRecord<Timestamp>>(it).expires);
         if let Some(latest) = expiries.max().filter(|&latest| latest > now) {
             let again = latest.max(now + MIN_LIFETIME / 2);
-            object.header.keys.postpone(again, |id| id == GenerationId::LEGACY);
+            object.header.keys.postpone(GenerationId::LEGACY, again);
             return false;
         }
         object.legacy_keys_read = rows.get(LEGACY_KEYS_PER_STEP - 1).map(|(row, _)| row.clone());

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roost_core::ids::ObjectKey;
+use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::request::{Answer, IdempotencyKey, Problem, Request};
 use roost_sim::{Seed, Sim, metros, object_key, secs};
 
@@ -89,4 +89,47 @@ fn keys_of_every_generation_follow_a_move_and_a_restore() {
     check(&mut sim);
     sim.run_for(minutes(4));
     assert_ne!(append(&mut sim, &log, "newer"), newer);
+}
+
+/// Every five minutes the owner is upset for long enough to lose its shard, which then comes home.
+fn assert_keys_go_although(upset: fn(&mut Sim, NodeId), mend: fn(&mut Sim, NodeId)) {
+    let (mut sim, log) = one_metro();
+    let (home, first) = (sim.node("nyc1"), append(&mut sim, &log, "key"));
+    for round in 1..=8 {
+        upset(&mut sim, home);
+        sim.run_for(secs(3));
+        assert_ne!(sim.owner(&log), Some(home));
+        mend(&mut sim, home);
+        sim.run_for(minutes(5) - secs(5));
+        if round == 3 {
+            assert_eq!(append(&mut sim, &log, "key"), first);
+        }
+    }
+    assert_ne!(append(&mut sim, &log, "key"), first);
+}
+
+#[test]
+fn keys_go_although_no_leader_lasts_for_their_lifetime() {
+    assert_keys_go_although(|sim, home| sim.isolate(&[home]), |sim, _| sim.mend_links());
+}
+
+#[test]
+fn keys_go_although_their_owner_keeps_restarting() {
+    assert_keys_go_although(Sim::crash, Sim::start);
+}
+
+#[test]
+fn a_key_outlasts_a_jump_of_every_clock_and_the_failover_after_it() {
+    let (mut sim, log) = one_metro();
+    append(&mut sim, &log, "earlier");
+    sim.run_for(minutes(14));
+    let first = append(&mut sim, &log, "key");
+    sim.run_for(minutes(2));
+    sim.nodes().for_each(|node| sim.step_clock(node, 24 * 3600 * 1000));
+    sim.run_for(minutes(1));
+    sim.restart(sim.node("nyc1"));
+    sim.run_for(minutes(12) - secs(5));
+    assert_eq!(append(&mut sim, &log, "key"), first);
+    sim.run_for(minutes(6));
+    assert_ne!(append(&mut sim, &log, "key"), first);
 }
