@@ -107,6 +107,41 @@ fn a_start_with_a_wrong_clock_does_no_harm_alone_or_after_a_power_cut() {
     }
 }
 
+/// The power fails everywhere, and only the first four nodes return, two of them with a wrong clock.
+/// Every shard must serve, and every node must go by the earlier of the two times.
+#[track_caller]
+fn assert_an_even_split_takes_the_earlier_time(sites: usize, wrong: [&str; 2], offset_ms: i64) {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[sites]), 1);
+    sim.nodes().for_each(|id| sim.crash(id));
+    sim.nodes().skip(4).for_each(|id| sim.declare_lost(id));
+    wrong.into_iter().for_each(|site| sim.step_clock(sim.node(site), offset_ms));
+    sim.nodes().take(4).for_each(|id| sim.start(id));
+    sim.run_for(secs(15));
+
+    for site in ["nyc1", "nyc2", "nyc3", "nyc4"] {
+        let (hall, gateway) = (object_key("seatmap", &format!("gig@{site}")), sim.node(site));
+        write(&mut sim, gateway, &hall, "create", json!({"seats": 1}));
+        let error_ms = time_of(&mut sim, &hall).1;
+        assert!((error_ms - offset_ms.min(0)).abs() < 1000, "{site} is {error_ms} ms out");
+    }
+}
+
+#[test]
+fn four_members_whose_clocks_are_evenly_split_after_a_power_cut_serve() {
+    for offset_ms in [DAY_MS, -DAY_MS] {
+        assert_an_even_split_takes_the_earlier_time(5, ["nyc1", "nyc2"], offset_ms);
+    }
+}
+
+/// Some shards have three members left, whose clocks are two to one. But a node has one time for
+/// all its shards, so it hears a tie.
+#[test]
+fn a_leader_serves_whose_peers_clocks_are_evenly_split_only_over_all_its_shards() {
+    for wrong in [["nyc1", "nyc2"], ["nyc1", "nyc3"], ["nyc1", "nyc4"]] {
+        assert_an_even_split_takes_the_earlier_time(6, wrong, -DAY_MS);
+    }
+}
+
 #[test]
 fn a_paced_queue_admits_through_a_glitch_of_one_clock_or_of_all() {
     for wrong in [1, 5] {

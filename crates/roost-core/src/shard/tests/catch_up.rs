@@ -176,3 +176,34 @@ fn a_burst_at_a_new_leader_does_not_leave_behind_a_far_member_that_has_yet_to_an
     rig.start(0);
     assert_copy_goes_on(&mut rig);
 }
+
+#[test]
+fn a_copy_goes_on_as_soon_as_its_receiver_has_room_again() {
+    let mut rig = Rig::serving(5, 1, 1);
+    rig.row_bytes = 20_000;
+    rig.write_for(ms(200));
+    rig.restart_with(3, MemoryDisk::default());
+    rig.creep_until(ms(3000), |rig| rig.has_written(3, 1));
+
+    rig.machine(3).is_disk_hung = true;
+    rig.run_for(ms(100));
+    assert!(rig.process(3).unwrap().shards.storage().is_behind() && !rig.has_everything(3));
+    let before = rig.messages;
+    rig.run_for(ms(100));
+    assert!(rig.messages - before < 20, "pieces are sent again to a member that has no room");
+
+    // The sender's own timeout is still 300 ms away.
+    rig.machine(3).is_disk_hung = false;
+    rig.creep_until(ms(200), |rig| rig.has_everything(3));
+}
+
+#[test]
+fn slowed_writers_do_not_rush_into_one_entry_that_outgrows_the_backlog() {
+    let mut rig = half_way_through_a_copy();
+    let backlog_bytes = Limits::default().scaled_down(SCALE).backlog_bytes;
+    let before = rig.acknowledged.len();
+    rig.write_at_once((2 * backlog_bytes / ROW_BYTES) as u64);
+    rig.run_for(ms(100));
+    assert!(rig.acknowledged.len() > before + 1, "the writers share an entry");
+    assert_copy_goes_on(&mut rig);
+}

@@ -16,18 +16,27 @@ use crate::time::Instant;
 impl Rig {
     /// Offers a write to every node that believes it leads.
     pub fn write(&mut self) {
+        self.write_at_once(1);
+    }
+
+    /// Offers so many writes in one batch. The leader takes those that it has room for.
+    pub fn write_at_once(&mut self, count: u64) {
         for node in self.nodes() {
             let machine = self.machine(node);
             let process = machine.process.as_mut().filter(|_| !machine.is_paused);
             if process.and_then(|it| it.shards.leader(SHARD)).is_some_and(|it| it.has_room()) {
-                self.writes += 1;
-                let (number, now, row) = (self.writes, self.now, vec![0; self.row_bytes]);
+                let (mut number, now, row) = (self.writes, self.now, vec![0; self.row_bytes]);
                 self.drive(node, |process| {
                     let mut leader = process.shards.leader(SHARD).expect("it leads");
-                    let (space, key) = place(number);
-                    let index = leader.write(&space, Patch::default().put(key, row));
-                    process.pending.push_back((index, number, now));
+                    let last = number + count;
+                    while number < last && leader.has_room() {
+                        number += 1;
+                        let (space, key) = place(number);
+                        let index = leader.write(&space, Patch::default().put(key, row.clone()));
+                        process.pending.push_back((index, number, now));
+                    }
                 });
+                self.writes = number;
             }
         }
     }
