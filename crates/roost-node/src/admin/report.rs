@@ -29,7 +29,6 @@ pub struct NodeReport {
     /// In seconds since the Unix epoch.
     pub certificate_expiry: Option<i64>,
     /// Of its charter.
-    #[serde(default)]
     pub edition: Edition,
     pub status: Status,
     /// `None` if the disk does not answer.
