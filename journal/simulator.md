@@ -136,7 +136,7 @@ verdict now replaces the hint. A late verdict may replace a good one, which cost
 **Seed 920152188: a shard that never served again.** A repair had ended, and two of the new five were then lost, which is within the promise.
 One survivor had the entry that ends the repair but had not heard that it was committed. So it also needed the old five, of whom three
 were gone, and could not win. It was first in the succession, so it refused the other two, whose logs were equal and who could have won.
-The first fix gave a tie to whoever needed fewer sets of five. A review then built the same case with one more write on that
+The first fix gave a tie to whoever needed fewer sets of five. A second reading, by a model, then built the same case with one more write on that
 survivor, so that there was no tie and it still could not win. Voters already told a removed member of the committed membership,
 and now they tell any candidate that is unsure of its own.
 
@@ -192,3 +192,15 @@ make the seed pass, but no story for that guess would fail: a member keeps the e
 
 Two things seen there are left. Three copies share one pace evenly, so a shard that lacked three members did not commit for 95 s, where one copy at a time would have taken about a third of that. And since
 writers get half of a stream, each copy of a flooded log doubles it. The replay took ten minutes because each checkpoint of a simulated disk cloned its rows. With a persistent map it takes seconds.
+
+## Pinned seeds became stories
+
+Four tests replayed seeds that had once failed. A change to the core gives a seed another story, so such a test soon passes whatever the code does: the
+one for copies passed with its behaviour switched off. Each now sets its situation up, and we saw it fail with one line changed.
+
+| Story | Was seed | Fails when |
+|---|---|---|
+| A copy goes on as soon as its receiver has room again | 92000194, 92004080, 92005458 | The sender goes back only at its timeout; or the receiver asks again while it is still full |
+| Slowed writers do not rush into one entry | 425 | An entry may outgrow the room that the debt leaves |
+| Four members whose clocks are evenly split serve | 3396 | A tie does not take the earlier time |
+| The same, split only over all of a leader's shards | 770016366 | That too; or the simulator's check counts wrong clocks in each shard alone |

@@ -47,6 +47,7 @@ pub mod glue {
 /// Runs the manual's examples as tests.
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/classes.md")]
+#[doc = include_str!("../../../docs/effects.md")]
 struct Manual;
 
 #[cfg(doctest)]
