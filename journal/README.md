@@ -77,3 +77,4 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [pacing](pacing.md) | Busy links send together, the simulator pays for its work, and why that saved packets but little CPU |
 | [threads](threads.md) | Clients move to worker threads when rounds grow long; the arrangements that lost, and what was deleted |
 | [separate-machines](separate-machines.md) | Second copies get a budget: a congestion collapse, and what else only 240 real machines showed |
+| [replica-parts](replica-parts.md) | A replica is split into parts that own their state, at a cost in lines; one send window, backoff and failure detector, and what stays apart |

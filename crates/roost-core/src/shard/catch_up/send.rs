@@ -53,7 +53,7 @@ impl CopySender {
         self.copier.clear();
     }
 
-    /// Takes note of what the follower has, and returns how much of that is new.
+    /// Returns the size of the pieces that the follower has newly taken.
     pub fn on_ack(
         &mut self,
         cx: &mut Context,

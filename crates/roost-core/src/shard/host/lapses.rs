@@ -6,7 +6,7 @@
 //! it something all the time. So each of them counts the [`Lapses`] in its answers and tells it
 //! their verdict, and it limps if most say so.
 //!
-//! Nothing's safety rests on any of this.
+//! Safety does not depend on any of this.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use crate::time::Instant;
 
 /// Anything shorter is jitter, or a sync.
 const SHORTEST_LAPSE: Duration = Duration::from_millis(15);
-/// A lapse counts for this at most, and a restart for this much. So no two make a node limp.
+/// A lapse counts for this at most, and a restart for this much. So two are never enough to limp.
 const LONGEST_LAPSE: Duration = Duration::from_millis(500);
 /// Of the time that a peer has lost.
 const HALF_LIFE: Duration = Duration::from_secs(5);
@@ -76,7 +76,7 @@ impl Lapses {
         }
     }
 
-    /// The restart stands for whatever went unanswered meanwhile.
+    /// A restart counts as one lapse, however many questions went unanswered.
     pub fn on_restart(&mut self) {
         self.unanswered.clear();
         self.lost += LONGEST_LAPSE;

@@ -1,4 +1,4 @@
-//! What a node has observed of other nodes, whatever the shard. Nothing's safety rests on it.
+//! What a node has observed of other nodes, whatever the shard. Safety does not depend on it.
 
 use std::time::Duration;
 

@@ -56,7 +56,8 @@ impl<'a> Leader<'a> {
         self.storage.staged_index(self.member.state.shard, space).unwrap_or(self.committed())
     }
 
-    /// A gateway may know of later commits, so rows that go by this need [a date](crate::shard::Shards::current_at).
+    /// A gateway may already know of later commits. So the rows as of this index are sure to be the
+    /// latest only up to [`current_at`](crate::shard::Shards::current_at).
     pub fn committed(&self) -> LogIndex {
         self.member.state.commit()
     }
@@ -74,7 +75,8 @@ impl<'a> Leader<'a> {
         shortcuts.try_add(&forecast, fanout, index, gateway)
     }
 
-    /// Counts a request that came in at `site`, for who should lead, and on how short a promise.
+    /// Counts a request that came in at `site`. The counts decide who should lead, and how short
+    /// the promises should be.
     pub fn count_request(&mut self, cx: &Context, site: SiteId, writes: bool) {
         self.leadership.lease.on_request(cx.now.instant);
         let home = cx.map.shard_site(self.member.state.shard);
@@ -104,7 +106,7 @@ impl<'a> Leader<'a> {
             && !self.storage.is_behind()
     }
 
-    /// Has all members keep the log after this entry, up to a backlog of it. Volatile.
+    /// Has all members keep the log after this entry, up to a backlog of it. It is not stored.
     pub fn keep_log_after(&mut self, index: Option<LogIndex>) {
         self.leadership.kept_after = index;
     }
@@ -139,8 +141,8 @@ impl<'a> Leader<'a> {
         log.membership().nodes().partition(|&node| followers.has_current_copy(node, now, log))
     }
 
-    /// Keeps repair from adding a member outside `sites`. `None` allows any. Volatile: the owner
-    /// sets it when it starts to lead, before the next tick, and when confined objects come or go.
+    /// Keeps repair from adding a member outside `sites`. `None` allows any. It is not stored, so the
+    /// owner sets it when it starts to lead, before the next tick, and when confined objects come or go.
     pub fn confine(&mut self, sites: Option<Vec<SiteId>>) {
         let last = self.member.state.log().last_index();
         let is_open = self.leadership.open_bytes.is_some();

@@ -51,7 +51,8 @@ impl HandoverBackoff {
         now - eligible_since.max(self.last_tried) >= self.wait(now)
     }
 
-    /// Requests are late meanwhile, so this only keeps two members that disagree from taking turns.
+    /// Requests are late until the handover, so the wait is short. It only keeps two members that
+    /// disagree from passing the lead back and forth.
     fn allows_urgent(&self, now: Instant) -> bool {
         self.tries == 0 || now - self.last_tried >= self.wait(now) / URGENT_SPEEDUP
     }

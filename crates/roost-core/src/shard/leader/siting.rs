@@ -15,13 +15,13 @@ use crate::ids::{NodeId, SiteId};
 use crate::shard::message::QUORUM;
 use crate::shard::roster;
 
-/// A request that the network alone holds for the first of these is safely under 10 ms. One that it
-/// holds for the second is over, once jitter, a disk and a handler have had their share.
+/// A request that spends `SAFE` on the network is answered within 10 ms. One that spends `LATE` is
+/// not, since jitter, a disk and a handler take time too.
 const SAFE: Duration = Duration::from_micros(7500);
 const LATE: Duration = Duration::from_micros(9500);
 
-/// A handover must spare this share of the requests. Each of the two, there and back, holds up
-/// 25 ms of them, and a fault may last no more than a second.
+/// A handover must spare this share of the requests. It and the handover back each hold requests
+/// up for 25 ms, and a fault may last no more than a second.
 const MARGIN: f32 = 0.05;
 
 /// Fewer requests do not say where the users are.

@@ -233,7 +233,7 @@ impl PersistentState {
         self.sides().any(|side| side.iter().filter(|&&node| is_gone(node)).count() >= QUORUM)
     }
 
-    /// Logs the record and applies it.
+    /// Logs the change and applies it.
     pub fn record(&mut self, storage: &mut Storage, record: StateChange) -> RecordSeq {
         self.record_by(storage, record, Instant::default())
     }

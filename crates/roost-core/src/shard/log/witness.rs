@@ -118,7 +118,7 @@ mod tests {
     }
 
     #[test]
-    fn a_change_of_voters_ends_a_witnesss_word() {
+    fn a_witness_vouches_for_nobody_after_a_change_of_voters() {
         let mut stops = witness();
         stops.observe(&naming(1).with_learner(Some(NodeId(5))).promoting_learner(NodeId(4)));
         stops.observe(&naming(1));

@@ -38,7 +38,7 @@ pub struct ShardMessage {
 }
 
 impl ShardMessage {
-    /// Whether it may go round a slow link. Elections may not, so that whoever wins one can reach
+    /// Whether it may take a detour round a slow link. Votes may not, so that whoever wins one can reach
     /// its quorum directly, and copies are too large to pass through a third site.
     pub fn may_detour(&self) -> bool {
         let elects =
@@ -207,7 +207,7 @@ pub struct AppendReply {
     pub confirmed: bool,
     pub draining: bool,
     pub limping: bool,
-    pub has: Stored,
+    pub has: FollowerHas,
     /// It has dropped a piece of this pass, and is ready for that to come again.
     pub missed: Option<Pass>,
 }
@@ -240,7 +240,7 @@ pub enum Holding {
 
 /// What a follower has of the shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Stored {
+pub enum FollowerHas {
     /// The leader's log, synced through here.
     Log(LogIndex),
     Part(Box<CopyCursor>),
@@ -249,7 +249,7 @@ pub enum Stored {
     Nothing,
 }
 
-impl Stored {
+impl FollowerHas {
     pub fn holding(&self) -> Holding {
         match self {
             Self::Log(_) => Holding::Whole,

@@ -10,8 +10,8 @@ use crate::shard::host::Host;
 use crate::shard::log::{PersistentState, StateChange};
 use crate::shard::member::Member;
 use crate::shard::message::{
-    AppendEntries, AppendKind, AppendReject, AppendReply, EntryId, Holding, LeaseGrant, LogEntry,
-    LogPosition, Piece, PromiseLength, Rpc, SenderInfo, Stored,
+    AppendEntries, AppendKind, AppendReject, AppendReply, EntryId, FollowerHas, Holding,
+    LeaseGrant, LogEntry, LogPosition, Piece, PromiseLength, Rpc, SenderInfo,
 };
 use crate::shard::timing::LONGEST_LAG;
 use crate::storage::Storage;
@@ -40,7 +40,7 @@ pub struct Follower {
     owed: OwedReports,
     /// What the last ack said was stored, missed and confirmed. Any change makes another ack due,
     /// and so does `None`.
-    acked: Option<(Stored, Option<Pass>, bool)>,
+    acked: Option<(FollowerHas, Option<Pass>, bool)>,
 }
 
 impl Follower {
@@ -169,10 +169,10 @@ impl Follower {
         }
 
         let has = match state.cursor().cloned().map(Box::new) {
-            Some(cursor) if state.takes_entries() => Stored::LogAndPart(synced, cursor),
-            Some(cursor) => Stored::Part(cursor),
-            None if state.is_whole() => Stored::Log(synced),
-            None => Stored::Nothing,
+            Some(cursor) if state.takes_entries() => FollowerHas::LogAndPart(synced, cursor),
+            Some(cursor) => FollowerHas::Part(cursor),
+            None if state.is_whole() => FollowerHas::Log(synced),
+            None => FollowerHas::Nothing,
         };
         let news = (has, self.missed.filter(|_| !host.storage.is_behind()), confirmed);
         if self.acked.as_ref() != Some(&news) {

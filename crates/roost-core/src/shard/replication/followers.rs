@@ -9,6 +9,7 @@ use super::progress::FollowerProgress;
 use crate::cluster::MEMBERS;
 use crate::context::Context;
 use crate::ids::{LogIndex, NodeId};
+use crate::shard::catch_up::CopySender;
 use crate::shard::host::{Host, Peers};
 use crate::shard::log::{Log, PersistentState};
 use crate::shard::message::{AppendReject, AppendReply, QUORUM, SenderInfo};
@@ -85,8 +86,15 @@ impl Followers {
         from: NodeId,
         reject: AppendReject,
     ) {
-        if let Some(follower) = self.iter_mut().find(|it| it.node == from) {
-            follower.on_reject(cx, state, storage, reject);
+        let follower = self.iter_mut().find(|it| it.node == from && !it.ignores(reject));
+        let Some(follower) = follower else { return };
+        let (AppendReject { prev, hint, .. }, base) = (reject, state.log().base_index());
+        if prev > base {
+            follower.resume_after(cx.now.instant, hint.clamp(base, LogIndex(prev.0 - 1)));
+        } else if follower.is_wanted_as_stand_in || follower.is_log_only() {
+            follower.needs_base = true;
+        } else {
+            follower.copy = Some(CopySender::new(cx, state, storage, None));
         }
     }
 

@@ -7,7 +7,9 @@ use crate::copier::{Backpressure, Limits};
 use crate::ids::{Incarnation, LogIndex, NodeId};
 use crate::shard::catch_up::CopySender;
 use crate::shard::log::{Log, PersistentState};
-use crate::shard::message::{AppendReject, AppendReply, Holding, LeaseGrant, SenderInfo, Stored};
+use crate::shard::message::{
+    AppendReject, AppendReply, FollowerHas, Holding, LeaseGrant, SenderInfo,
+};
 use crate::shard::timing::{REPAIR_GRACE, SILENCE};
 use crate::storage::Storage;
 use crate::time::{Instant, Liveness, RetryTimer};
@@ -148,7 +150,9 @@ impl FollowerProgress {
         self.promised = self.promised.max(Some(ack.grant.asked_at));
 
         self.holding = ack.has.holding();
-        let (Stored::Log(index) | Stored::LogAndPart(index, _)) = ack.has else { return None };
+        let (FollowerHas::Log(index) | FollowerHas::LogAndPart(index, _)) = ack.has else {
+            return None;
+        };
         if self.confirmed && self.holding == Holding::Whole {
             self.matched_whole = self.matched_whole.max(index);
         }
@@ -172,15 +176,15 @@ impl FollowerProgress {
     ) {
         let (now, log) = (cx.now.instant, state.log());
         let cursor = ack.has.cursor();
-        self.needs_base |=
-            self.is_wanted_as_stand_in && matches!(ack.has, Stored::Part(_) | Stored::Nothing);
+        self.needs_base |= self.is_wanted_as_stand_in
+            && matches!(ack.has, FollowerHas::Part(_) | FollowerHas::Nothing);
         let taken = match (&ack.has, &mut self.copy) {
-            (&Stored::Log(index), None) => log.bytes_between(self.matched, index) as usize,
-            (&Stored::LogAndPart(index, _), None) if !self.needs_rows => {
+            (&FollowerHas::Log(index), None) => log.bytes_between(self.matched, index) as usize,
+            (&FollowerHas::LogAndPart(index, _), None) if !self.needs_rows => {
                 log.bytes_between(self.matched, index) as usize
             }
-            (Stored::Part(_) | Stored::Nothing, None) if self.is_wanted_as_stand_in => 0,
-            (&Stored::Log(index), Some(_)) if index >= log.base_index() => {
+            (FollowerHas::Part(_) | FollowerHas::Nothing, None) if self.is_wanted_as_stand_in => 0,
+            (&FollowerHas::Log(index), Some(_)) if index >= log.base_index() => {
                 (self.copy, self.matched) = (None, self.matched.max(index));
                 self.resume_after(now, index);
                 0
@@ -228,25 +232,9 @@ impl FollowerProgress {
         self.timed.get_or_insert((through, now));
     }
 
-    pub fn on_reject(
-        &mut self,
-        cx: &mut Context,
-        state: &PersistentState,
-        storage: &Storage,
-        AppendReject { prev, hint, sent }: AppendReject,
-    ) {
-        let is_stale = sent < self.resumed.1 || prev <= self.matched;
-        if is_stale || !self.takes_entries() {
-            return;
-        }
-        let base = state.log().base_index();
-        if prev > base {
-            self.resume_after(cx.now.instant, hint.clamp(base, LogIndex(prev.0 - 1)));
-        } else if self.is_wanted_as_stand_in || self.is_log_only() {
-            self.needs_base = true;
-        } else {
-            self.copy = Some(CopySender::new(cx, state, storage, None));
-        }
+    /// Whether an append that was sent later, or an ack, has made the rejection out of date.
+    pub fn ignores(&self, reject: AppendReject) -> bool {
+        reject.sent < self.resumed.1 || reject.prev <= self.matched || !self.takes_entries()
     }
 
     pub fn resume_after(&mut self, now: Instant, index: LogIndex) {

@@ -24,7 +24,7 @@ const BUSY_GAP: Duration = Duration::from_millis(50);
 /// So many more requests than that make a shard busy, and twice as many are remembered.
 const BUSY_BURST: u32 = 10;
 
-/// A member's word not to vote or stand before `until`, for the sake of the leader of `term`.
+/// A member's promise not to vote or stand before `until`, for the sake of the leader of `term`.
 #[derive(Clone, Copy)]
 pub struct Promise {
     pub term: Term,
