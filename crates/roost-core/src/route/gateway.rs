@@ -18,7 +18,7 @@ use crate::ids::{NodeId, ObjectKey, ShardId};
 use crate::io::{Address, ClientId, Letter, Output};
 use crate::request::{AttemptId, Location, Problem, Reply, ReplyTo, Request, Response, Verdict};
 use crate::shard::Shards;
-use crate::time::{Era, Instant, Timestamp};
+use crate::time::{Era, Instant, Timestamp, backoff};
 
 /// Leaves room within the promised 5 s for a slow clock and a busy node.
 const DEADLINE: Duration = Duration::from_millis(4400);
@@ -111,7 +111,7 @@ impl Gateway {
                     }
                     (None, None) => self.send(cx, shards, post, id, errand),
                     (_, Some(extra)) => {
-                        let pause = (FIRST_BACKOFF * (1 << extra.min(8))).min(LAST_BACKOFF);
+                        let pause = backoff(FIRST_BACKOFF, extra, LAST_BACKOFF);
                         self.errands.wait(cx, id, errand, Stage::BackingOff, pause);
                     }
                 }
@@ -234,7 +234,7 @@ impl Gateway {
             Letter::Delivery(delivery),
         );
         let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(shard));
-        let patience = PATIENCE * (1 << errand.timeouts.min(2)) + 2 * round_trip;
+        let patience = backoff(PATIENCE, errand.timeouts, 4 * PATIENCE) + 2 * round_trip;
         let doubt = DOUBT + round_trip;
         errand.grace = Some(patience - doubt);
         self.errands.wait(cx, id, errand, Stage::Awaiting, doubt);
