@@ -114,10 +114,15 @@ impl Node {
         let Self { cx, shards, owners, snapshots, router, copies_go_first } = self;
         cx.advance(now);
         *copies_go_first = !*copies_go_first;
+        let mut owners_turn = |cx: &mut Context, shards: &mut Shards| {
+            let turn = owners.next_turn(cx, shards);
+            take_owner_outputs(cx, owners);
+            turn
+        };
         if *copies_go_first {
-            snapshots.next_turn(cx, shards, router).or_else(|| owners.next_turn(cx, shards))
+            snapshots.next_turn(cx, shards, router).or_else(|| owners_turn(cx, shards))
         } else {
-            owners.next_turn(cx, shards).or_else(|| snapshots.next_turn(cx, shards, router))
+            owners_turn(cx, shards).or_else(|| snapshots.next_turn(cx, shards, router))
         }
     }
 
@@ -129,6 +134,7 @@ impl Node {
             Ticket::Owner(ticket) => owners.finish_turn(cx, shards, ticket, turn.result),
             Ticket::Snapshot(ticket) => snapshots.finish_turn(cx, ticket, turn.result),
         }
+        take_owner_outputs(cx, owners);
     }
 
     /// Does whatever is due, ends the batch and appends its outputs to `outputs`.
@@ -158,6 +164,7 @@ impl Node {
         self.router.tick(&mut self.cx, &self.shards);
         self.settle();
         self.owners.flush(&mut self.cx, &mut self.shards);
+        take_owner_outputs(&mut self.cx, &mut self.owners);
         self.snapshots.flush(&mut self.cx, &mut self.shards, &mut self.router);
         self.settle();
     }
@@ -210,14 +217,17 @@ impl Node {
         while let Some(event) = shards.poll_event() {
             owners.on_shard_event(cx, shards, event);
         }
+        take_owner_outputs(cx, owners);
         while let Some((to, letter)) = router.next_local_letter(cx, shards) {
             match (to, letter) {
                 (Address::Shard(shard), Letter::Delivery(delivery)) => {
                     snapshots.on_delivery(cx, shards, shard, &delivery);
                     owners.on_delivery(cx, shards, shard, delivery);
+                    take_owner_outputs(cx, owners);
                 }
                 (Address::Shard(shard), Letter::Shard(letter)) => {
                     owners.on_letter(cx, shards, shard, letter);
+                    take_owner_outputs(cx, owners);
                 }
                 (_, Letter::Reply(reply)) => router.on_reply(cx, shards, reply),
                 (_, Letter::Provisional(condition, reply)) => {
@@ -240,4 +250,9 @@ impl Node {
             }
         }
     }
+}
+
+fn take_owner_outputs(cx: &mut Context, owners: &mut Owners) {
+    cx.letters.extend(owners.outputs.letters.drain(..));
+    cx.outputs.extend(owners.outputs.effects.drain(..).map(Output::RunEffect));
 }

@@ -6,12 +6,14 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::agenda::{Task, TaskId};
-use super::effects::EffectRecord;
-use super::layout::{DATA_PREFIX, EFFECT, FAILED_EFFECTS_ROW, JOURNEY_ROW, TASK, Typed, decode};
-use super::moves::{Leg, Reason};
+use super::leader::{LeaderState, Owner};
+use super::messages::MoveReason;
+use super::migration::PastMove;
 use super::object::Object;
-use super::tenure::{Owner, Tenure};
+use super::rows::{
+    DATA_PREFIX, EFFECT, FAILED_EFFECTS_ROW, PAST_MOVES_ROW, RowsExt, TASK, TaskId, decode,
+};
+use super::tasks::{EffectRecord, Task};
 use crate::ids::{NodeId, ObjectKey, ShardId, SiteId, Version};
 use crate::storage::SpaceView;
 use crate::time::{Instant, Timestamp};
@@ -28,14 +30,13 @@ pub struct HotObject {
     pub turns_per_second: u32,
 }
 
-pub(super) fn hottest(
-    tenures: &BTreeMap<ShardId, Tenure>,
+pub fn hottest<'a>(
+    leaders: impl Iterator<Item = (ShardId, &'a LeaderState)>,
     now: Instant,
     limit: usize,
 ) -> Vec<HotObject> {
-    let live = tenures
-        .iter()
-        .flat_map(|(&shard, tenure)| tenure.objects.iter().map(move |object| (shard, object)));
+    let live = leaders
+        .flat_map(|(shard, state)| state.objects().iter().map(move |object| (shard, object)));
     let rated =
         live.map(|(shard, object)| (Reverse(object.rate.per_second(now)), shard, &object.key));
     let mut busy: Vec<_> = rated.filter(|(rate, ..)| rate.0 > 0).collect();
@@ -124,90 +125,6 @@ pub struct MoveReport {
     pub reason: String,
 }
 
-impl Owner<'_> {
-    /// The object's [`Inspection`], as JSON.
-    pub fn inspect(&self, object: &Object) -> Bytes {
-        serde_json::to_vec(&self.inspection(object)).expect("it is plain data").into()
-    }
-
-    fn inspection(&self, object: &Object) -> Inspection {
-        let (header, space) = (&object.header, self.log.space(&object.space));
-        let data = space.page(DATA_PREFIX, None, MAX_BYTES_COUNTED);
-        let names = |sites: &[SiteId]| sites.iter().map(|&site| self.site_name(site)).collect();
-        let size = |(row, value): &(Bytes, Bytes)| row.len() - DATA_PREFIX.len() + value.len();
-        let transfer = self.tenure.transfers.get(&object.key);
-        let journey: Vec<Leg> = space.read(JOURNEY_ROW).unwrap_or_default();
-        let mut demand = BTreeMap::new();
-        for (site, count) in object.demand.history().sources().filter(|&(_, count)| count >= 0.5) {
-            demand.insert(self.site_name(site), count.round() as u32);
-        }
-        let (current, lagging) = self.log.current_and_lagging(self.cx.now.instant);
-        let sites_of =
-            |nodes: Vec<_>| nodes.into_iter().map(|it| self.node_site_name(it)).collect();
-        Inspection {
-            exists: header.schema.is_some(),
-            version: header.version,
-            schema: header.schema,
-            shard: self.shard,
-            owner: self.cx.map.node(self.cx.me).name.clone(),
-            site: self.site_name(self.site()),
-            copies: sites_of(current),
-            lagging: sites_of(lagging),
-            pinned: header.pinned,
-            confined_to: names(&header.confined_to),
-            rows: data.rows.len(),
-            bytes: data.rows.iter().map(size).sum(),
-            size_is_exact: data.more_after.is_none(),
-            turns_per_second: object.rate.per_second(self.cx.now.instant),
-            demand,
-            timers: timer_reports(&space),
-            effects: effect_reports(&space),
-            unsent_messages: header.unsent,
-            moving_to: transfer.map(|it| self.shard_site_name(it.destination.shard)),
-            move_progress: transfer.map(|it| it.progress()),
-            move_given_up: self.capacity.setback(&object.key).map(|why| why.to_string()),
-            moves: journey.into_iter().map(|leg| self.move_report(leg)).collect(),
-        }
-    }
-
-    fn move_report(&self, Leg { at, from, to, reason }: Leg) -> MoveReport {
-        let reason = match reason {
-            Reason::Birth => "birth".to_owned(),
-            Reason::Order => "requested".to_owned(),
-            Reason::Rebalance => "rebalance: back to its lane".to_owned(),
-            Reason::Overload => "overload: its node was too busy".to_owned(),
-            Reason::Demand(grounds) => {
-                let kind = match grounds.follows {
-                    true => "demand",
-                    false if grounds.is_scattered() => "scattered demand",
-                    false => "centre of demand",
-                };
-                let (saving, span) = (grounds.saving, at.since(grounds.since));
-                format!("{kind}: {saving:.1?} less for each request, over {span:.1?}")
-            }
-        };
-        MoveReport { at, from: self.shard_site_name(from), to: self.shard_site_name(to), reason }
-    }
-
-    fn site_name(&self, site: SiteId) -> String {
-        let known = self.cx.map.sites.get(usize::from(site.0));
-        known.map_or_else(|| format!("site {site}"), |site| site.name.clone())
-    }
-
-    fn node_site_name(&self, node: NodeId) -> String {
-        let known = self.cx.map.find_node(node);
-        known.map_or_else(|| format!("node {node}"), |node| self.site_name(node.site))
-    }
-
-    fn shard_site_name(&self, shard: ShardId) -> String {
-        if self.cx.map.has_shard(shard) {
-            self.site_name(self.cx.map.shard_site(shard))
-        } else {
-            format!("shard {shard}")
-        }
-    }
-}
-
 fn timer_reports(space: &SpaceView) -> Vec<TimerReport> {
     let tasks = space.under(TASK, None, MAX_LISTED).into_iter();
     tasks.filter_map(|(row, task)| timer_report(TaskId::of_row(&row), decode(&task))).collect()
@@ -231,4 +148,91 @@ fn effect_report(record: EffectRecord, failed: bool) -> EffectReport {
     let failed = failed || record.is_exhausted();
     let EffectRecord { effect, key, runs, last_error, .. } = record;
     EffectReport { name: effect.name, key, runs, failed, last_error }
+}
+
+impl Owner<'_> {
+    /// The object's [`Inspection`], as JSON.
+    pub fn inspect(&self, object: &Object) -> Bytes {
+        serde_json::to_vec(&self.inspection(object)).expect("it is plain data").into()
+    }
+
+    fn inspection(&self, object: &Object) -> Inspection {
+        let (header, space) = (&object.header, self.txn.space(&object.space));
+        let data = space.page(DATA_PREFIX, None, MAX_BYTES_COUNTED);
+        let names = |sites: &[SiteId]| sites.iter().map(|&site| self.site_name(site)).collect();
+        let size = |(row, value): &(Bytes, Bytes)| row.len() - DATA_PREFIX.len() + value.len();
+        let transfer = self.state.migrations.transfer(&object.key);
+        let past_moves: Vec<PastMove> = space.read(PAST_MOVES_ROW).unwrap_or_default();
+        let mut demand = BTreeMap::new();
+        for (site, count) in object.demand.history().sources().filter(|&(_, count)| count >= 0.5) {
+            demand.insert(self.site_name(site), count.round() as u32);
+        }
+        let (current, lagging) = self.txn.log().current_and_lagging(self.txn.cx.now.instant);
+        let sites_of =
+            |nodes: Vec<_>| nodes.into_iter().map(|it| self.node_site_name(it)).collect();
+        Inspection {
+            exists: header.schema.is_some(),
+            version: header.version,
+            schema: header.schema,
+            shard: self.txn.shard,
+            owner: self.txn.cx.map.node(self.txn.cx.me).name.clone(),
+            site: self.site_name(self.txn.site()),
+            copies: sites_of(current),
+            lagging: sites_of(lagging),
+            pinned: header.pinned,
+            confined_to: names(&header.confined_to),
+            rows: data.rows.len(),
+            bytes: data.rows.iter().map(size).sum(),
+            size_is_exact: data.more_after.is_none(),
+            turns_per_second: object.rate.per_second(self.txn.cx.now.instant),
+            demand,
+            timers: timer_reports(&space),
+            effects: effect_reports(&space),
+            unsent_messages: header.unsent,
+            moving_to: transfer.map(|it| self.shard_site_name(it.destination.shard)),
+            move_progress: transfer.map(|it| MoveProgress {
+                copied_bytes: it.copied_bytes(),
+                slows_writes: it.is_slowing(),
+            }),
+            move_given_up: self.node.budget.abort_reason(&object.key).map(|why| why.to_string()),
+            moves: past_moves.into_iter().map(|past_move| self.move_report(past_move)).collect(),
+        }
+    }
+
+    fn move_report(&self, PastMove { at, from, to, reason }: PastMove) -> MoveReport {
+        let reason = match reason {
+            MoveReason::Birth => "birth".to_owned(),
+            MoveReason::Order => "requested".to_owned(),
+            MoveReason::Rebalance => "rebalance: back to its lane".to_owned(),
+            MoveReason::Overload => "overload: its node was too busy".to_owned(),
+            MoveReason::Demand(grounds) => {
+                let kind = match grounds.follows {
+                    true => "demand",
+                    false if grounds.is_scattered() => "scattered demand",
+                    false => "centre of demand",
+                };
+                let (saving, span) = (grounds.saving, at.since(grounds.since));
+                format!("{kind}: {saving:.1?} less for each request, over {span:.1?}")
+            }
+        };
+        MoveReport { at, from: self.shard_site_name(from), to: self.shard_site_name(to), reason }
+    }
+
+    fn site_name(&self, site: SiteId) -> String {
+        let known = self.txn.cx.map.sites.get(usize::from(site.0));
+        known.map_or_else(|| format!("site {site}"), |site| site.name.clone())
+    }
+
+    fn node_site_name(&self, node: NodeId) -> String {
+        let known = self.txn.cx.map.find_node(node);
+        known.map_or_else(|| format!("node {node}"), |node| self.site_name(node.site))
+    }
+
+    fn shard_site_name(&self, shard: ShardId) -> String {
+        if self.txn.cx.map.has_shard(shard) {
+            self.site_name(self.txn.cx.map.shard_site(shard))
+        } else {
+            format!("shard {shard}")
+        }
+    }
 }

@@ -1,50 +1,44 @@
-//! What a shard's leader does with it: objects, the directory, and moves between shards.
+//! What a shard's leader does with it: serves its objects, and moves them between shards.
 //!
-//! Everything lasting is a row of the shard (see `layout`), so followers need to understand none
-//! of this, and a new leader starts by reading a few short ranges. Whatever else a leader holds is
-//! its `Tenure`, which is dropped whole when it loses its place.
+//! Everything lasting is a row of the shard, so followers need to understand none of this, and a
+//! new leader starts by reading a few short ranges. Whatever else a leader holds is its
+//! `LeaderState`, which is dropped whole when it steps down.
 //!
-//! A request passes `input_gate`, `turns` and `output_gate`. Between shards there is one
-//! primitive, the `channel`, which carries `moves`, the `directory`'s updates and `mail`.
+//! Each folder owns its state, and may use only those listed before it:
+//!
+//! - `rows`: the stored formats.
+//! - `messages`: what leaders send each other.
+//! - `txn`: reads, and the only way to write.
+//! - `gates`: where requests wait for a turn, and replies for a commit.
+//! - `channel`: an ordered, exactly-once stream to each other shard.
+//! - `object`: the instances in memory, their alarms, and saving.
+//! - `dedup`: attempts and idempotency keys.
+//! - `directory`: where each object is.
+//! - `tasks`: timers, messages, effects and failed work.
+//! - `migration`: moves.
+//! - [`backup`]: exports and imports.
+//!
+//! The files beside this one route between those. A request passes `admission` and `turns`, and
+//! another shard's message passes `inbox`.
 
-mod agenda;
-mod alarms;
-mod attempts;
+mod admission;
+mod background;
 pub mod backup;
-mod birth;
-mod capacity;
-mod cargo;
 mod channel;
-mod clock_survey;
-mod confinement;
-mod convergence;
+mod dedup;
 mod directory;
-mod effects;
-mod failed;
-mod fingerprint;
-mod header;
-mod held_mail;
-mod input_gate;
+mod gates;
+mod inbox;
 mod inspect;
-mod keys;
-mod layout;
-mod letters;
+mod leader;
 mod lifetime;
-mod lineage;
-mod mail;
-mod moves;
+mod messages;
+mod migration;
 mod object;
-mod output_gate;
-mod place;
-mod precopy;
-mod rate;
-mod reservation;
-mod residents;
-mod run_queue;
-mod siblings;
-mod staging;
-mod tenure;
+mod rows;
+mod tasks;
 mod turns;
+mod txn;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -52,20 +46,22 @@ use std::ops::Bound;
 use bytes::Bytes;
 use roost_sdk::runtime::{Completion, Failure};
 
-use capacity::Capacity;
-pub use directory::{Floor, Standing, directory_entry, predates_restore};
-pub use effects::{EFFECT_TIMEOUT, EffectTicket};
-pub use failed::{FailedCounts, FailedOrder, FailedPage, FailedReport, objects_with_failed_work};
-pub use header::{Header, Presence, TenantRows};
-pub use inspect::{HotObject, Inspection};
-pub use layout::{DATA_PREFIX, HEADER_ROW};
-pub use letters::ShardLetter;
-pub use reservation::RESERVATION_LIFETIME;
-pub use residents::{Change, ResidentsLetter};
-use run_queue::Queue;
-use tenure::{Owner, Tenure};
-pub(crate) use turns::OwnerTicket;
-
+use self::dedup::record_log_age;
+pub use self::directory::{Standing, directory_entry, predates_restore};
+use self::gates::disown;
+pub use self::inspect::{HotObject, Inspection};
+use self::leader::{LeaderState, NodeShared, Owner};
+pub use self::messages::{Change, EffectTicket, FailedOrder, ResidentsLetter, ShardLetter};
+use self::migration::publish_confinement;
+pub use self::object::RESERVATION_LIFETIME;
+use self::object::RunQueue;
+pub use self::rows::{DATA_PREFIX, Floor, HEADER_ROW, Header, Presence, TenantRows};
+pub use self::tasks::{
+    EFFECT_TIMEOUT, FailedCounts, FailedPage, FailedReport, objects_with_failed_work,
+};
+pub(crate) use self::turns::OwnerTicket;
+pub use self::txn::Outputs;
+use self::txn::{Txn, TxnState};
 use crate::context::Context;
 use crate::ids::ShardId;
 use crate::io::{Address, Letter};
@@ -81,10 +77,11 @@ const BACKGROUND_FIRST_EVERY: u64 = 8;
 /// The shards that a node leads.
 #[derive(Default)]
 pub struct Owners {
-    tenures: BTreeMap<ShardId, Tenure>,
-    capacity: Capacity,
+    leaders: BTreeMap<ShardId, (TxnState, LeaderState)>,
+    shared: NodeShared,
+    pub outputs: Outputs,
     /// For each queue, the shard that had its last turn. The next goes to the one after it.
-    last_served: [ShardId; Queue::ALL.len()],
+    last_served: [ShardId; RunQueue::ALL.len()],
     /// How often a turn has been asked for.
     offers: u64,
 }
@@ -93,14 +90,25 @@ impl Owners {
     pub fn on_shard_event(&mut self, cx: &mut Context, shards: &mut Shards, event: ShardEvent) {
         match event {
             ShardEvent::Leading { shard, term } => {
-                self.tenures.insert(shard, Tenure::new(term, cx.now));
+                if let Some(log) = shards.leader(shard).filter(|log| log.term() == term) {
+                    self.leaders
+                        .insert(shard, (TxnState::load(&log), LeaderState::load(&log, cx.now)));
+                }
                 if let Some(mut owner) = self.owner(cx, shards, shard) {
-                    owner.begin_tenure();
+                    owner.migrations().inherit_transfers();
+                    publish_confinement(&mut owner.txn);
+                    record_log_age(&mut owner.txn, &owner.node.log_ages);
                 }
             }
             ShardEvent::SteppedDown { shard, committed } => {
-                if let Some(tenure) = self.tenures.remove(&shard) {
-                    tenure.end(cx, shard, committed, shards.leader_hint(shard));
+                if let Some((_, state)) = self.leaders.remove(&shard) {
+                    state.end(
+                        &mut self.outputs,
+                        cx.now.instant,
+                        shard,
+                        committed,
+                        shards.leader_hint(shard),
+                    );
                 }
             }
         }
@@ -115,7 +123,7 @@ impl Owners {
     ) {
         match self.owner(cx, shards, shard) {
             Some(mut owner) => owner.admit(delivery),
-            None => output_gate::disown(cx, shard, shards.leader_hint(shard), delivery.reply_to),
+            None => disown(&mut self.outputs, shard, shards.leader_hint(shard), delivery.reply_to),
         }
     }
 
@@ -127,7 +135,7 @@ impl Owners {
         letter: ShardLetter,
     ) {
         if let Some(mut owner) = self.owner(cx, shards, shard) {
-            owner.on_letter(letter);
+            owner.on_message(letter);
         }
     }
 
@@ -152,28 +160,28 @@ impl Owners {
         order: backup::Order,
     ) {
         if let Some(mut owner) = self.owner(cx, shards, shard) {
-            owner.on_backup_order(order);
+            owner.state.cuts.on_order(&mut owner.txn, order);
         }
     }
 
     pub fn on_load(&mut self, cx: &mut Context, load: Load) {
-        let report = self.capacity.loads.on_measured(cx.now.instant, cx.me, load);
+        let report = self.shared.budget.loads.on_measured(cx.now.instant, cx.me, load);
         let Some(report) = report else { return };
         let (map, here) = (cx.map.clone(), cx.site());
         for &site in map.site(here).nearest.iter().take_while(|&&site| map.is_nearby(here, site)) {
             for &node in &map.site(site).nodes {
-                cx.post(Address::Node(node), Letter::Load(report));
+                self.outputs.post(Address::Node(node), Letter::Load(report));
             }
         }
     }
 
     pub fn on_load_report(&mut self, cx: &Context, report: LoadReport) {
-        self.capacity.loads.on_report(cx.now.instant, report);
+        self.shared.budget.loads.on_report(cx.now.instant, report);
     }
 
     pub fn next_turn(&mut self, cx: &mut Context, shards: &mut Shards) -> Option<Turn> {
         self.offers += 1;
-        let mut queues = Queue::ALL;
+        let mut queues = RunQueue::ALL;
         if self.offers.is_multiple_of(BACKGROUND_FIRST_EVERY) {
             queues.reverse();
         }
@@ -182,18 +190,18 @@ impl Owners {
 
     fn next_turn_from(
         &mut self,
-        queue: Queue,
+        queue: RunQueue,
         cx: &mut Context,
         shards: &mut Shards,
     ) -> Option<Turn> {
-        for _ in 0..self.tenures.len() {
+        for _ in 0..self.leaders.len() {
             if queue.job().is_some_and(|job| !cx.pacer.allows(job, cx.now.instant)) {
                 break;
             }
             let last_served = &mut self.last_served[queue as usize];
-            let after = self.tenures.range((Bound::Excluded(*last_served), Bound::Unbounded));
-            let mut in_turn = after.chain(&self.tenures);
-            let (&shard, _) = in_turn.find(|(_, tenure)| tenure.has_turns(queue, cx.now))?;
+            let after = self.leaders.range((Bound::Excluded(*last_served), Bound::Unbounded));
+            let mut in_turn = after.chain(&self.leaders);
+            let (&shard, _) = in_turn.find(|(_, (_, state))| state.has_turns(queue, cx.now))?;
             *last_served = shard;
             if let Some(turn) =
                 self.owner(cx, shards, shard).and_then(|mut owner| owner.next_turn(queue))
@@ -216,7 +224,7 @@ impl Owners {
             Some(mut owner) => owner.finish_turn(ticket, result),
             None => {
                 if let Some(delivery) = ticket.into_delivery() {
-                    output_gate::disown(cx, shard, shards.leader_hint(shard), delivery.reply_to);
+                    disown(&mut self.outputs, shard, shards.leader_hint(shard), delivery.reply_to);
                 }
             }
         }
@@ -224,44 +232,59 @@ impl Owners {
 
     /// Opens the output gates as far as is safe, and does whatever is due.
     pub fn flush(&mut self, cx: &mut Context, shards: &mut Shards) {
-        self.capacity.log_ages.tick(cx.now.instant, shards);
-        self.capacity.recount_transfers(&self.tenures);
-        for (&shard, tenure) in &mut self.tenures {
-            if shards.leader(shard).is_some_and(|log| tenure.needs_flush(cx, &log))
-                && let Some(mut owner) = Owner::new(cx, shards, shard, tenure, &mut self.capacity)
+        self.shared.log_ages.tick(cx.now.instant, shards);
+        let transfers = self.states().map(|(_, it)| it.migrations.keys().len()).sum();
+        self.shared.budget.recount_transfers(transfers);
+        for (&shard, (txn, state)) in &mut self.leaders {
+            if let Some(log) = shards.leader(shard)
+                && log.term() == state.term
+                && state.needs_flush(cx, &log)
             {
-                owner.flush();
+                let txn = Txn::new(cx, &mut self.outputs, shard, txn, log);
+                Owner::new(txn, state, &mut self.shared).flush();
             }
         }
-        self.capacity.bulletins.flush(cx);
+        self.shared.bulletins.flush(cx, &mut self.outputs);
     }
 
     /// Completes each entry that is about to be sealed. Nothing may run between this and that.
     pub fn seal(&mut self, cx: &mut Context, shards: &mut Shards) {
-        for (&shard, tenure) in &mut self.tenures {
-            if let Some(mut log) = shards.leader(shard) {
-                tenure.attempts.seal(&mut log, cx.now, &mut cx.pacer);
+        for (&shard, (txn, state)) in &mut self.leaders {
+            if let Some(log) = shards.leader(shard) {
+                state.attempts.seal(&mut Txn::new(cx, &mut self.outputs, shard, txn, log));
             }
         }
     }
 
     pub fn wake_at(&self, cx: &Context) -> Option<Instant> {
-        let tenures = self.tenures.values().filter_map(|tenure| tenure.wake_at(cx));
-        tenures.chain(self.capacity.bulletins.wake_at()).min()
+        let leaders = self.states().filter_map(|(_, state)| state.wake_at(cx));
+        leaders.chain(self.shared.bulletins.wake_at()).min()
     }
 
     /// The objects with the most turns in the last second, busiest first.
     pub fn hot_objects(&self, now: Instant, limit: usize) -> Vec<HotObject> {
-        inspect::hottest(&self.tenures, now, limit)
+        inspect::hottest(self.states(), now, limit)
     }
 
     pub fn failed_work(&self) -> FailedCounts {
-        self.tenures.values().map(|tenure| tenure.failed.total()).sum()
+        self.states().map(|(_, state)| state.tasks.failed_work()).sum()
     }
 
     /// How many objects are in memory.
     pub fn live_objects(&self) -> usize {
-        self.tenures.values().map(|tenure| tenure.objects.len()).sum()
+        self.states().map(|(_, state)| state.objects().len()).sum()
+    }
+
+    /// Panics if an invariant of any part is broken. For the simulator, between batches.
+    pub fn validate(&self, shards: &Shards) {
+        for (&shard, (txn, state)) in &self.leaders {
+            txn.validate(state.migrations.keys());
+            state.validate(|space| shards.storage().latest(shard, space));
+        }
+    }
+
+    fn states(&self) -> impl Iterator<Item = (ShardId, &LeaderState)> {
+        self.leaders.iter().map(|(&shard, (_, state))| (shard, state))
     }
 
     fn owner<'a>(
@@ -270,6 +293,9 @@ impl Owners {
         shards: &'a mut Shards,
         shard: ShardId,
     ) -> Option<Owner<'a>> {
-        Owner::new(cx, shards, shard, self.tenures.get_mut(&shard)?, &mut self.capacity)
+        let (txn, state) = self.leaders.get_mut(&shard)?;
+        let log = shards.leader(shard).filter(|log| log.term() == state.term)?;
+        let txn = Txn::new(cx, &mut self.outputs, shard, txn, log);
+        Some(Owner::new(txn, state, &mut self.shared))
     }
 }

@@ -6,17 +6,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use roost_sdk::runtime::{Call, Caller, Changes, Completion, Failure};
 
-use super::agenda::{Task, TaskId};
-use super::birth::Touch;
-use super::header::TenantRows;
-use super::input_gate::Excess;
-use super::keys::KeyRow;
-use super::layout::{DATA_PREFIX, row};
-use super::lineage::{Descendants, Lineage, Step};
-use super::object::{Life, Object};
-use super::output_gate::{Held, HeldReply};
-use super::run_queue::Queue;
-use super::tenure::Owner;
+use super::backup::import;
+use super::dedup::{KeyRow, recall_key, record_key};
+use super::directory::predates_restore;
+use super::gates::{Excess, HeldOutput, HeldReply};
+use super::leader::Owner;
+use super::migration::BirthHints;
+use super::object::{Applied, Life, Object, RunQueue, raise_version, rise_to_floor};
+use super::rows::{DATA_PREFIX, Descendants, Lineage, LineageStep, TenantRows, row};
+use super::tasks::{DueTask, Task};
 use crate::background::{Job, OBJECT_COST, ROW_COST, SLICE};
 use crate::bugs::Bug;
 use crate::ids::{ObjectKey, ShardId, Term, Version};
@@ -26,33 +24,33 @@ use crate::time::{Instant, Timestamp};
 use crate::trace::TraceId;
 use crate::turn::{Ticket, Turn};
 
-/// Steps that need no handler still take time, so the driver gets a look in after this many.
+/// Steps that need no handler still take time, so control returns to the driver after this many.
 const STEPS_PER_CALL: usize = 64;
 
 /// A driver gives slower handlers threads of their own, where they cost requests nothing.
 const SLOWEST_ON_THIS_THREAD: Duration = Duration::from_millis(10);
 
-pub(super) const NULL: Bytes = Bytes::from_static(b"null");
+const NULL: Bytes = Bytes::from_static(b"null");
 
-/// What it takes to finish a turn.
+/// What is needed to finish a turn.
 pub(crate) struct OwnerTicket {
-    pub(super) shard: ShardId,
+    pub(crate) shard: ShardId,
     term: Term,
     object: ObjectKey,
     instance: u64,
     time: Timestamp,
-    cause: Cause,
+    cause: TurnCause,
     /// If it is background work: of which job, and when it began.
     charged_to: Option<(Job, Instant)>,
 }
 
-pub(super) enum Cause {
+pub enum TurnCause {
     Request(Box<Serving>),
-    Task(TaskId, Box<Task>, Lineage),
+    Task(Box<DueTask>),
 }
 
 /// A request that has passed the input gate.
-pub(super) struct Serving {
+pub struct Serving {
     pub delivery: Delivery,
     key: Option<KeyRow>,
     arrived: Instant,
@@ -62,7 +60,7 @@ pub(super) struct Serving {
     reads_version: Option<Version>,
 }
 
-impl Cause {
+impl TurnCause {
     fn passable_read(&self) -> Option<&Serving> {
         match self {
             Self::Request(serving) if serving.reads_version.is_some() => Some(serving),
@@ -72,7 +70,7 @@ impl Cause {
 }
 
 /// What a turn's timers, messages and effects descend from.
-pub(super) enum Origin<'a> {
+pub enum ChainStart<'a> {
     /// A request, or the object's expiry.
     New(Option<&'a TraceId>),
     Task(Lineage),
@@ -81,43 +79,56 @@ pub(super) enum Origin<'a> {
 impl OwnerTicket {
     pub(crate) fn trace(&self) -> Option<&TraceId> {
         match &self.cause {
-            Cause::Request(serving) => serving.delivery.request.trace.as_deref(),
-            Cause::Task(.., lineage) => lineage.trace.as_ref(),
+            TurnCause::Request(serving) => serving.delivery.request.trace.as_deref(),
+            TurnCause::Task(due) => due.lineage.trace.as_ref(),
         }
     }
 
     pub(crate) fn is_for_message(&self) -> bool {
-        matches!(&self.cause, Cause::Task(_, task, _) if matches!(**task, Task::Message { .. }))
+        matches!(&self.cause, TurnCause::Task(due) if matches!(due.task, Task::Message { .. }))
     }
 
-    pub(super) fn into_delivery(self) -> Option<Delivery> {
+    pub(crate) fn into_delivery(self) -> Option<Delivery> {
         match self.cause {
-            Cause::Request(serving) => Some(serving.delivery),
-            Cause::Task(..) => None,
+            TurnCause::Request(serving) => Some(serving.delivery),
+            TurnCause::Task(..) => None,
         }
     }
 }
 
+/// The cost of the object's next step, not counting its handler.
+fn cost_of_step(object: &Object) -> Duration {
+    match object.next_operation() {
+        Some(Operation::Import(page, ..)) => OBJECT_COST + ROW_COST * page.rows.len() as u32,
+        _ => OBJECT_COST,
+    }
+}
+
+/// Whether a request shows that somebody near its gateway uses the id. A malformed call does not,
+/// nor does an operator's, and snapshot reads have their own way to be near.
+fn is_use(operation: &Operation, answer: &Answer) -> bool {
+    matches!(operation, Operation::Read(_) | Operation::Write(_) | Operation::Delete)
+        && matches!(answer.result, Ok(_) | Err(Failure::Refused { .. }))
+}
+
 impl Owner<'_> {
-    pub fn next_turn(&mut self, queue: Queue) -> Option<Turn> {
-        let (job, now) = (queue.job(), self.cx.now.instant);
+    pub fn next_turn(&mut self, queue: RunQueue) -> Option<Turn> {
+        let (job, now) = (queue.job(), self.txn.cx.now.instant);
         for _ in 0..STEPS_PER_CALL {
-            if job.is_some_and(|job| !self.cx.pacer.allows(job, now)) {
+            if job.is_some_and(|job| !self.txn.cx.pacer.allows(job, now)) {
                 break;
             }
-            if !self.log.has_room() || self.is_entry_full() {
-                self.tenure.log_full = true;
+            if !self.txn.log().has_room() || self.txn.is_entry_full() {
+                self.state.log_full = true;
                 break;
             }
-            if queue == Queue::Alarms {
-                self.ring_alarms();
-            }
-            let mut object = self.tenure.objects.take_ready(queue)?;
-            if let Some(job) = job {
-                self.cx.pacer.charge(job, now, cost_of_step(&object));
-            }
-            let turn = if object.running { None } else { self.step(&mut object) };
-            self.put_back(object);
+            let object = self.take_ready(queue)?;
+            let turn = self.with(object, |owner, object| {
+                if let Some(job) = job {
+                    owner.txn.cx.pacer.charge(job, now, cost_of_step(object));
+                }
+                if object.running { None } else { owner.step(object) }
+            });
             if let Some(mut turn) = turn {
                 if let Ticket::Owner(ticket) = &mut turn.ticket {
                     ticket.charged_to = job.map(|job| (job, now));
@@ -129,13 +140,14 @@ impl Owner<'_> {
     }
 
     /// Does the object's next piece of work, unless that takes a handler.
-    fn step(&mut self, object: &mut Object) -> Option<Turn> {
-        let wall = self.cx.now.wall;
+    pub fn step(&mut self, object: &mut Object) -> Option<Turn> {
+        let wall = self.txn.cx.now.wall;
         self.shed_late_requests(object, None);
         // Due tasks come before any call, but a runaway timer must not lock operators out.
         let is_order = object.next_operation().is_some_and(|operation| operation.call().is_none());
         if !is_order && object.has_due_task(wall) {
-            return self.start_task(object);
+            let (call, caller, due) = self.tasks().start_task(object)?;
+            return Some(self.start_turn(object, call, caller, TurnCause::Task(Box::new(due))));
         }
         object.timers_since = None;
         if !is_order && object.has_chores(wall) {
@@ -145,9 +157,9 @@ impl Owner<'_> {
                 return None;
             }
         }
-        let (arrived, delivery) = self.next_request(object)?;
+        let (arrived, delivery) = self.state.input.dequeue(&mut object.waiting)?;
         let key = KeyRow::of(&delivery.request);
-        let began = self.cx.now.instant;
+        let began = self.txn.cx.now.instant;
         self.start_request(object, Serving { delivery, key, arrived, began, reads_version: None })
     }
 
@@ -161,19 +173,30 @@ impl Owner<'_> {
         match &request.operation {
             Operation::Inspect => self.conclude(object, serving, Ok(self.inspect(object)), None),
             Operation::Import(page, number, file) => {
-                let (result, applied) = self.import(object, page, *number, *file);
+                let (result, applied) = import(&mut self.tasks(), object, page, *number, *file);
                 self.conclude(object, serving, result.map(|()| NULL), applied);
             }
-            &Operation::Failed(order) => match self.obey(object, order) {
-                Ok((json, applied)) => self.conclude(object, serving, Ok(json), applied),
-                Err(failure) => self.conclude(object, serving, Err(failure), None),
-            },
+            &Operation::Failed(order) => {
+                let result = self.tasks().on_failed_order(object, order);
+                let applied = (result.is_ok() && order.writes()).then(Applied::default);
+                self.conclude(object, serving, result, applied);
+            }
             Operation::Delete => {
                 let changes = Changes { delete: true, ..Changes::default() };
                 let completion = Completion { result: NULL, changes };
-                self.finish_request(object, serving, object.time(self.cx.now.wall), Ok(completion));
+                self.finish_request(
+                    object,
+                    serving,
+                    object.time(self.txn.cx.now.wall),
+                    Ok(completion),
+                );
             }
-            Operation::Place(placement) => self.place(object, placement.clone(), serving),
+            Operation::Place(placement) => match self.migrations().place(object, placement.clone())
+            {
+                Some(Ok(())) => self.conclude(object, serving, Ok(NULL), Some(Applied::default())),
+                Some(Err(failure)) => self.conclude(object, serving, Err(failure), None),
+                None => self.migrations().park(serving.delivery),
+            },
             _ if !object.can_run() => {
                 let problem =
                     if object.header.importing { Problem::Unavailable } else { Problem::OldBuild };
@@ -186,11 +209,19 @@ impl Owner<'_> {
                     object.header.schema.is_some() && object.header.schema == object.class_schema;
                 serving.reads_version =
                     (is_current && !operation.writes()).then_some(object.header.version);
-                let cause = Cause::Request(Box::new(serving));
+                let cause = TurnCause::Request(Box::new(serving));
                 return Some(self.start_turn(object, call, caller, cause));
             }
         }
         None
+    }
+
+    /// An empty object reads as an unborn id would, so it too rises above the last restore.
+    fn lift_if_empty(&mut self, object: &mut Object) {
+        if object.life == Life::Here && predates_restore(&object.header, |it| self.txn.space(it)) {
+            object.header.version = self.txn.version_floor();
+            self.save(object, Patch::default());
+        }
     }
 
     /// What to say, without running it, to a write that may have been here before.
@@ -200,13 +231,15 @@ impl Owner<'_> {
             _ if !request.operation.writes() => return None,
             (Some(_), _) if Bug::ForgottenKeys.is_planted() => return None,
             (None, _) if Bug::ForgottenAttempts.is_planted() => return None,
-            (Some(key), _) => self.recall_key(object, request, key).map_err(Verdict::Declined),
+            (Some(key), _) => {
+                recall_key(&self.txn, object, request, key).map_err(Verdict::Declined)
+            }
             (None, Some(attempt)) => {
-                self.tenure.attempts.recall(&object.key, attempt, self.cx.now.wall)
+                self.state.attempts.recall(&object.key, attempt, self.txn.cx.now.wall)
             }
             (None, None) => return None,
         };
-        let location = object.location(self.shard);
+        let location = object.location(self.txn.shard);
         match earlier {
             Ok(answer) => {
                 answer.map(|answer| Verdict::Answered { answer, recorded: true, location })
@@ -215,22 +248,22 @@ impl Owner<'_> {
         }
     }
 
-    pub fn start_turn(
+    fn start_turn(
         &mut self,
         object: &mut Object,
         call: Call,
         caller: Caller,
-        cause: Cause,
+        cause: TurnCause,
     ) -> Turn {
         match cause.passable_read() {
             Some(read) => object.waiting.on_read_begun(read.delivery.request.flow()),
             None => object.running = true,
         }
-        object.rate.count(self.cx.now.instant);
-        let time = object.time(self.cx.now.wall);
+        object.rate.count(self.txn.cx.now.instant);
+        let time = object.time(self.txn.cx.now.wall);
         let ticket = OwnerTicket {
-            shard: self.shard,
-            term: self.tenure.term,
+            shard: self.txn.shard,
+            term: self.state.term,
             object: object.key.clone(),
             instance: object.instance,
             time,
@@ -244,7 +277,7 @@ impl Owner<'_> {
             time,
             version: object.header.version,
             schema: object.header.schema,
-            rows: Arc::new(TenantRows(self.log.space(&object.space))),
+            rows: Arc::new(TenantRows(self.txn.space(&object.space))),
             ticket: Ticket::Owner(ticket),
         }
     }
@@ -255,55 +288,79 @@ impl Owner<'_> {
         result: Option<Result<Completion, Failure>>,
     ) {
         if let Some((job, began)) = ticket.charged_to {
-            let now = self.cx.now.instant;
+            let now = self.txn.cx.now.instant;
             let took = Some(now - began).filter(|&took| took < SLOWEST_ON_THIS_THREAD);
-            self.cx.pacer.charge(job, now, took.unwrap_or(SLICE));
+            self.txn.cx.pacer.charge(job, now, took.unwrap_or(SLICE));
         }
-        let same_instance = |object: &Object| object.instance == ticket.instance;
-        let objects = &mut self.tenure.objects;
-        if ticket.term != self.tenure.term
-            || !objects.get(&ticket.object).is_some_and(same_instance)
-        {
-            // The object left while the turn ran. The turn touched nothing, so it can run again.
-            return ticket.into_delivery().into_iter().for_each(|delivery| self.admit(delivery));
+        let is_same_term = ticket.term == self.state.term;
+        let object = is_same_term.then(|| self.take_instance(&ticket.object, ticket.instance));
+        let unfinished = match object.flatten() {
+            Some(object) => self.with(object, |owner, it| owner.commit_turn(it, ticket, result)),
+            // The object left while the turn ran.
+            None => ticket.into_delivery(),
+        };
+        // A turn that is dropped has touched nothing, so it can run again.
+        if let Some(delivery) = unfinished {
+            self.admit(delivery);
         }
-        let mut object = objects.take(&ticket.object).expect("it was just found");
+    }
+
+    /// Returns the turn's request if the open entry has no room for its changes.
+    fn commit_turn(
+        &mut self,
+        object: &mut Object,
+        ticket: OwnerTicket,
+        result: Option<Result<Completion, Failure>>,
+    ) -> Option<Delivery> {
         object.running &= ticket.cause.passable_read().is_some();
-        if let Cause::Request(serving) = &ticket.cause {
-            object.waiting.on_turn_ended(&serving.delivery, self.cx.now.instant - serving.began);
+        if let TurnCause::Request(serving) = &ticket.cause {
+            object
+                .waiting
+                .on_turn_ended(&serving.delivery, self.txn.cx.now.instant - serving.began);
         }
-        if self.is_entry_full() {
-            // It runs again in a later entry.
-            self.put_back(object);
-            return ticket.into_delivery().into_iter().for_each(|delivery| self.admit(delivery));
+        if self.txn.is_entry_full() {
+            return ticket.into_delivery();
         }
         if let Some(Err(Failure::Panicked(_))) = result {
-            self.cx.counters.handler_panics += 1;
+            self.txn.cx.counters.handler_panics += 1;
         }
         match (ticket.cause, result) {
-            // The gateway's build has the method, so this is no final answer to keep under a key.
-            (Cause::Request(serving), Some(Err(Failure::NoSuchMethod))) => {
+            // The gateway's build has the method, so a retry may succeed. The answer must not be
+            // kept under a key.
+            (TurnCause::Request(serving), Some(Err(Failure::NoSuchMethod))) => {
                 self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild))
             }
-            (Cause::Request(serving), Some(result)) => {
-                self.finish_request(&mut object, *serving, ticket.time, result)
+            (TurnCause::Request(serving), Some(result)) => {
+                self.finish_request(object, *serving, ticket.time, result)
             }
-            (Cause::Request(serving), None) => {
+            (TurnCause::Request(serving), None) => {
                 self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable))
             }
-            (Cause::Task(id, task, lineage), result) => {
+            (TurnCause::Task(due), result) => {
                 let skipped = || Err(Failure::Panicked("its turn could not be run".to_owned()));
-                self.finish_task(
-                    &mut object,
-                    id,
-                    *task,
-                    lineage,
-                    ticket.time,
-                    result.unwrap_or_else(skipped),
-                )
+                self.finish_task(object, *due, ticket.time, result.unwrap_or_else(skipped))
             }
         }
-        self.put_back(object);
+        None
+    }
+
+    fn finish_task(
+        &mut self,
+        object: &mut Object,
+        due: DueTask,
+        time: Timestamp,
+        result: Result<Completion, Failure>,
+    ) {
+        let Completion { result, changes } =
+            match result.and_then(|done| self.tasks().check_backlog(object, &due.task, done)) {
+                Ok(done) => done,
+                Err(failure) => return self.tasks().on_task_failed(object, due, failure),
+            };
+        self.tasks().end_task(object, due.id, &due.task);
+        object.header.time = object.header.time.max(time);
+        let applied = self.apply(object, changes, time, ChainStart::Task(due.lineage));
+        self.tasks().answer_task(object, due.task, due.lineage, &Ok(result));
+        self.save(object, applied.unwrap_or_default().patch);
     }
 
     fn finish_request(
@@ -318,7 +375,8 @@ impl Owner<'_> {
             Err(failure) => (Err(failure), Changes::default()),
         };
         if serving.reads_version.is_some() {
-            // Only a build in which the method writes gives changes, and later turns have not seen them.
+            // Changes mean that the method writes in this build. Later turns have not seen them, so
+            // they are dropped.
             return match changes == Changes::default() {
                 true => self.conclude(object, serving, result, None),
                 false => {
@@ -326,20 +384,20 @@ impl Owner<'_> {
                 }
             };
         }
-        if !self.has_room_for_request(object, &changes) {
+        if !self.tasks().has_room_for_request(object, &changes) {
             return self.shed(serving.delivery.reply_to, Excess::OfAll);
         }
         let applied = self.apply(
             object,
             changes,
             time,
-            Origin::New(serving.delivery.request.trace.as_deref()),
+            ChainStart::New(serving.delivery.request.trace.as_deref()),
         );
         self.conclude(object, serving, result, applied);
     }
 
-    /// Records the answer if it must hold for other copies, saves what was applied, and replies.
-    pub fn conclude(
+    /// Records the answer if it must hold for other tries, saves what was applied, and replies.
+    fn conclude(
         &mut self,
         object: &mut Object,
         mut serving: Serving,
@@ -358,22 +416,23 @@ impl Owner<'_> {
         let reserves = (applied.is_none() || was_unborn) && is_use(&request.operation, &answer);
         let Applied { mut patch, filled } = applied.unwrap_or_default();
         if recorded {
-            object.header.time = object.time(self.cx.now.wall);
+            object.header.time = object.time(self.txn.cx.now.wall);
             if let Some(key) = serving.key.take() {
-                patch = self.record_key(object, request, key, &answer, patch);
+                patch = record_key(&self.txn, object, request, key, &answer, patch);
             } else if let Some(attempt) = delivery.attempt {
-                self.record_attempt(object, attempt, &answer);
+                self.state.attempts.record(&mut self.txn, object, attempt, &answer);
             }
         }
         if logged {
             self.save(object, patch);
         }
-        let origin = self.origin(delivery);
-        // An import's hint restores a site, and its gateway is no office that sets the object up.
+        let origin = self.txn.origin(delivery);
+        // An import's hint restores a site, so its gateway does not count as the site that set the
+        // object up.
         let caller = origin.filter(|_| {
             request.birth_site.is_none() || !matches!(request.operation, Operation::Import(..))
         });
-        let touch = Touch {
+        let hints = BirthHints {
             origin: caller,
             hint: request.birth_site,
             origin_commits: delivery.site_commits,
@@ -381,28 +440,29 @@ impl Owner<'_> {
             is_first: was_unborn,
         };
         if filled {
-            self.go_to_birth_site(object, touch);
+            self.migrations().go_to_birth_site(object, hints);
         } else if reserves && object.header.schema.is_none() {
-            self.reserve(object, touch, logged);
+            self.migrations().reserve(object, hints, logged);
         }
         if let (false, Some(origin), Operation::Read(_) | Operation::Write(_)) =
             (filled, origin, &request.operation)
         {
-            self.follow_demand(object, origin, delivery);
-            self.return_to_lane(object);
+            self.migrations().follow_demand(object, origin, delivery);
+            self.migrations().return_to_lane(object);
         }
         if delivery.forwards > 0 && object.life == Life::Here {
-            self.relist_resident(object, caller);
+            self.node.bulletins.relist_resident(&mut self.txn, object, caller);
         }
-        let verdict = Verdict::Answered { answer, recorded, location: object.location(self.shard) };
+        let verdict =
+            Verdict::Answered { answer, recorded, location: object.location(self.txn.shard) };
         self.reply(object, &serving, verdict, logged);
     }
 
-    fn reply(&mut self, object: &Object, serving: &Serving, verdict: Verdict, logged: bool) {
-        let now = self.cx.now.instant;
+    pub fn reply(&mut self, object: &Object, serving: &Serving, verdict: Verdict, logged: bool) {
+        let now = self.txn.cx.now.instant;
         let index = match object.life {
-            Life::Unborn => self.last_write_about(&object.key),
-            Life::Here | Life::Left(_) => self.log.last_write(&object.space),
+            Life::Unborn => self.txn.last_write_about(&object.key),
+            Life::Here | Life::Left(_) => self.txn.last_write(&object.space),
         };
         let timing = Timing {
             queue: serving.began - serving.arrived,
@@ -410,9 +470,10 @@ impl Owner<'_> {
             ..Timing::default()
         };
         let to = serving.delivery.reply_to;
-        self.tenure
-            .output
-            .hold(index, Held::Reply(HeldReply { to, verdict, logged, timing, since: Some(now) }));
+        self.state.output.hold(
+            index,
+            HeldOutput::Reply(HeldReply { to, verdict, logged, timing, since: Some(now) }),
+        );
     }
 
     /// Puts a turn's changes into effect, but for the returned patch, which the caller saves.
@@ -421,19 +482,19 @@ impl Owner<'_> {
         object: &mut Object,
         changes: Changes,
         time: Timestamp,
-        origin: Origin<'_>,
+        origin: ChainStart<'_>,
     ) -> Option<Applied> {
         let (fills, was_empty) = (changes.fills(), object.header.schema.is_none());
         let Changes { delete, rows, timers, messages, effects } = changes;
         let edits = !was_empty && (delete || !rows.is_empty() || !timers.is_empty());
         let sends = !messages.is_empty() || !effects.is_empty();
-        self.rise_to_floor(object);
+        rise_to_floor(&self.txn, object);
         if !(fills || edits || sends || delete && object.is_kept()) {
             return None;
         }
-        self.cx.counters.writes += 1;
-        self.cx.counters.births += u64::from(fills && was_empty);
-        self.raise_version(object);
+        self.txn.cx.counters.writes += 1;
+        self.txn.cx.counters.births += u64::from(fills && was_empty);
+        raise_version(&self.txn, object);
         object.header.time = object.header.time.max(time);
         if delete {
             self.erase(object);
@@ -442,50 +503,27 @@ impl Owner<'_> {
             object.header.schema = object.class_schema;
         }
         if sends || !timers.is_empty() {
-            let (node, version) = (self.cx.incarnation, object.header.version);
+            let (node, version) = (self.txn.cx.incarnation, object.header.version);
             let new_chain = || Lineage::of_request(node, &object.key, version);
             let cause = match origin {
-                Origin::New(trace) => new_chain().traced(trace.copied()),
-                Origin::Task(_) if Bug::ForgottenLineage.is_planted() => new_chain(),
-                Origin::Task(lineage) => lineage,
+                ChainStart::New(trace) => new_chain().traced(trace.copied()),
+                ChainStart::Task(_) if Bug::ForgottenLineage.is_planted() => new_chain(),
+                ChainStart::Task(lineage) => lineage,
             };
             let mut descendants = Descendants::of(cause);
             for (name, timer) in timers {
-                let timer = timer.map(|timer| (timer, descendants.next(Step::Timer(&name))));
-                self.set_timer(object, name, timer);
+                let timer = timer.map(|timer| (timer, descendants.next(LineageStep::Timer(&name))));
+                self.tasks().set_timer(object, name, timer);
             }
             for effect in effects {
-                self.record_effect(object, descendants.next(&effect), effect);
+                self.tasks().record_effect(object, descendants.next(&effect), effect);
             }
             for message in messages {
-                self.send_message(object, descendants.next(&message), message);
+                self.tasks().send_message(object, descendants.next(&message), message);
             }
         }
         let mut patch = Patch::default();
         patch.rows.extend(rows.into_iter().map(|(key, value)| (row(&[DATA_PREFIX, &key]), value)));
         Some(Applied { patch, filled: fills && was_empty })
     }
-}
-
-/// Apart from its handler, if it has one.
-fn cost_of_step(object: &Object) -> Duration {
-    match object.next_operation() {
-        Some(Operation::Import(page, ..)) => OBJECT_COST + ROW_COST * page.rows.len() as u32,
-        _ => OBJECT_COST,
-    }
-}
-
-/// Whether a request shows that somebody near its gateway uses the id. A malformed call does not,
-/// nor does an operator's, and snapshot reads have their own way to be near.
-fn is_use(operation: &Operation, answer: &Answer) -> bool {
-    matches!(operation, Operation::Read(_) | Operation::Write(_) | Operation::Delete)
-        && matches!(answer.result, Ok(_) | Err(Failure::Refused { .. }))
-}
-
-/// What is left to do for a turn that changed its object.
-#[derive(Default)]
-pub(super) struct Applied {
-    pub patch: Patch,
-    /// The object was empty before, so to its users it is born now.
-    pub filled: bool,
 }

@@ -1,29 +1,30 @@
-//! Puts the shards' parts of a cut together into whole objects. It does no I/O: it says what to ask.
+//! Puts the shards' parts of a cut together into whole objects. It does no I/O: it says what to
+//! ask.
 //!
 //! What was in a channel at the cut is folded into objects, so an import needs to know nothing of
 //! it. An object in transit is exported from its record and the rows that went ahead of it. A batch
-//! of messages goes back to the front of its sender's queue. Acknowledgements are left out, since an
-//! import acknowledges whatever is awaited, and so is an effect's result, since the effect runs again.
+//! of messages goes back to the front of its sender's queue. Acknowledgements are left out, since
+//! an import acknowledges whatever is awaited, and so is an effect's result, since the effect runs
+//! again.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 
 use bytes::Bytes;
 
-use super::reading::{Answer, Filter, Found, Part, Query};
-use super::{PAGE_BYTES, Page, is_portable};
+use super::reading::{Answer, CutItem, Filter, Part, Query};
+use super::{PAGE_BYTES, is_portable};
 use crate::bugs::Bug;
 use crate::codec;
 use crate::copier::row_cost;
 use crate::ids::{ChannelSeq, ObjectKey, ShardId, SiteId, Version};
-use crate::owner::header::Header;
-use crate::owner::keys;
-use crate::owner::layout::row;
-use crate::owner::mail::{Contents, Item, Parcel, unsent_prefix};
-use crate::owner::moves::Arrival;
+use crate::owner::dedup::export_key;
+use crate::owner::messages::{Handoff, Mail, MailContents, MailItem, Page};
+use crate::owner::rows::{Header, row};
+use crate::owner::tasks::unsent_prefix;
 use crate::storage::Space;
 
-type Rows = Vec<(Bytes, Bytes)>;
+type RowList = Vec<(Bytes, Bytes)>;
 
 /// One page of an object.
 #[derive(Debug)]
@@ -45,38 +46,39 @@ pub struct PartlyImported(ObjectKey);
 /// any order or all at once. Then call [`next_round`](Self::next_round).
 pub struct Export {
     filter: Filter,
-    round: Round,
-    shards: BTreeMap<ShardId, Progress>,
+    round: ExportRound,
+    shards: BTreeMap<ShardId, ShardCursor>,
     /// By sender, then by receiver.
     received: BTreeMap<ShardId, BTreeMap<ShardId, ChannelSeq>>,
     /// The batches in transit, by sender, each with its receiver. The outboxes bound them.
-    batches: BTreeMap<ObjectKey, Vec<(ObjectKey, Vec<Item>)>>,
+    batches: BTreeMap<ObjectKey, Vec<(ObjectKey, Vec<MailItem>)>>,
     version_floor: Version,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Round {
+enum ExportRound {
     Numbers,
     Channels,
     Objects,
 }
 
 #[derive(Default)]
-struct Progress {
+struct ShardCursor {
     unread: VecDeque<Part>,
     /// The objects that were on their way here, in the order of their parts in `unread`.
-    arriving: VecDeque<Arrival>,
+    arriving: VecDeque<Handoff>,
     /// An object has had its first page and not its last.
     is_in_object: bool,
 }
 
 impl Export {
     pub fn new(shards: impl IntoIterator<Item = ShardId>, filter: Filter) -> Self {
-        let begin =
-            |shard| (shard, Progress { unread: [Part::Numbers].into(), ..Progress::default() });
+        let begin = |shard| {
+            (shard, ShardCursor { unread: [Part::Numbers].into(), ..ShardCursor::default() })
+        };
         Self {
             filter,
-            round: Round::Numbers,
+            round: ExportRound::Numbers,
             shards: shards.into_iter().map(begin).collect(),
             received: BTreeMap::new(),
             batches: BTreeMap::new(),
@@ -93,16 +95,16 @@ impl Export {
     pub fn next_round(&mut self) -> bool {
         assert!(self.shards.values().all(|it| it.unread.is_empty()), "the round is not over");
         self.round = match self.round {
-            Round::Numbers => Round::Channels,
-            Round::Channels => Round::Objects,
-            Round::Objects => {
+            ExportRound::Numbers => ExportRound::Channels,
+            ExportRound::Channels => ExportRound::Objects,
+            ExportRound::Objects => {
                 let orphan = self.batches.keys().next();
                 assert!(orphan.is_none(), "{orphan:?} has mail in transit, and is not in the cut");
                 return false;
             }
         };
-        for (shard, Progress { unread, arriving, .. }) in &mut self.shards {
-            if self.round == Round::Channels {
+        for (shard, ShardCursor { unread, arriving, .. }) in &mut self.shards {
+            if self.round == ExportRound::Channels {
                 let received = self.received.remove(shard).unwrap_or_default();
                 unread.extend([
                     Part::Outbox { received, after: None },
@@ -111,7 +113,7 @@ impl Export {
             } else {
                 let from = Bound::Included(Space(Bytes::from_static(&[ObjectKey::TAG])));
                 unread.push_back(Part::Objects { filter: self.filter.clone(), from, after: None });
-                let staged = |it: &Arrival| Part::Staged { object: it.object.clone(), after: None };
+                let staged = |it: &Handoff| Part::Staged { object: it.object.clone(), after: None };
                 unread.extend(arriving.iter().map(staged));
             }
         }
@@ -135,32 +137,32 @@ impl Export {
         let mut pages = Vec::new();
         for found in found {
             match found {
-                Found::Numbers { received, version_floor } => {
+                CutItem::Numbers { received, version_floor } => {
                     self.version_floor = self.version_floor.max(version_floor);
                     for (sender, last) in received {
                         self.received.entry(sender).or_default().insert(shard, last);
                     }
                 }
-                Found::Parcel(parcel) => self.keep_batch(parcel),
-                Found::Arrival(to, arrival) if self.filter.admits_key(&arrival.object) => {
-                    self.progress(to).arriving.push_back(*arrival);
+                CutItem::Mail(mail) => self.keep_batch(mail),
+                CutItem::Arrival(to, handoff) if self.filter.admits_key(&handoff.object) => {
+                    self.progress(to).arriving.push_back(*handoff);
                 }
-                Found::Arrival(..) => {}
-                Found::Rows { object, header, rows, are_last } => {
+                CutItem::Arrival(..) => {}
+                CutItem::Rows { object, header, rows, are_last } => {
                     pages.extend(self.pages(shard, &object, &header, rows, are_last)?);
                 }
-                Found::Staged(rows) => pages.extend(self.on_staged(shard, rows, ends_part)?),
+                CutItem::Staged(rows) => pages.extend(self.on_staged(shard, rows, ends_part)?),
             }
         }
         Ok(pages)
     }
 
-    fn progress(&mut self, shard: ShardId) -> &mut Progress {
+    fn progress(&mut self, shard: ShardId) -> &mut ShardCursor {
         self.shards.get_mut(&shard).expect("every shard that there was at the cut is read")
     }
 
-    fn keep_batch(&mut self, Parcel { to, contents }: Parcel) {
-        if let Contents::Batch(sender, items) = contents
+    fn keep_batch(&mut self, Mail { to, contents }: Mail) {
+        if let MailContents::Batch(sender, items) = contents
             && self.filter.admits_key(&sender.object)
             && !Bug::ForgottenMailInTransit.is_planted()
         {
@@ -171,14 +173,14 @@ impl Export {
     fn on_staged(
         &mut self,
         shard: ShardId,
-        mut rows: Rows,
+        mut rows: RowList,
         are_last: bool,
     ) -> Result<Vec<Exported>, PartlyImported> {
-        let arrival = self.progress(shard).arriving.pop_front().expect("its rows were asked for");
-        let changes = &arrival.cargo.patch;
+        let handoff = self.progress(shard).arriving.pop_front().expect("its rows were asked for");
+        let changes = &handoff.chunk.patch;
         // Without a transfer the record has the whole object, and the rows are an abandoned copy.
         rows.retain(|(row, _)| {
-            arrival.transfer.is_some()
+            handoff.transfer.is_some()
                 && !changes.rows.contains_key(row)
                 && !changes.cleared.iter().any(|prefix| row.starts_with(prefix))
         });
@@ -186,9 +188,9 @@ impl Export {
             let portable = changes.rows.iter().filter(|(row, _)| is_portable(row));
             rows.extend(portable.filter_map(|(row, value)| Some((row.clone(), value.clone()?))));
         }
-        let pages = self.pages(shard, &arrival.object, &arrival.header, rows, are_last);
+        let pages = self.pages(shard, &handoff.object, &handoff.header, rows, are_last);
         if !are_last {
-            self.progress(shard).arriving.push_front(arrival);
+            self.progress(shard).arriving.push_front(handoff);
         }
         pages
     }
@@ -198,7 +200,7 @@ impl Export {
         shard: ShardId,
         object: &ObjectKey,
         header: &Header,
-        mut rows: Rows,
+        mut rows: RowList,
         are_last: bool,
     ) -> Result<Vec<Exported>, PartlyImported> {
         if header.importing {
@@ -210,7 +212,7 @@ impl Export {
         }
         let begins = !std::mem::replace(&mut self.progress(shard).is_in_object, !are_last);
         let &Header { version, schema, time, serial, pinned, .. } = header;
-        let pages = paginate(rows.into_iter().map(|row| keys::exported(&header.keys, row)));
+        let pages = paginate(rows.into_iter().map(|row| export_key(&header.keys, row)));
         let count = pages.len();
         let export = |(position, rows)| {
             let (first, last) = (begins && position == 0, are_last && position + 1 == count);
@@ -224,7 +226,7 @@ impl Export {
 
 /// Rows that sort before those of all other messages to `to`: those that never left have numbers
 /// above zero, and those that an earlier export put back had a lower version.
-fn unsent_again(to: &ObjectKey, items: Vec<Item>, version: Version) -> Rows {
+fn unsent_again(to: &ObjectKey, items: Vec<MailItem>, version: Version) -> RowList {
     let unsent = |(position, item)| {
         let number = [0, u64::MAX - version.0, position].map(u64::to_be_bytes);
         (row(&[&unsent_prefix(to), number.as_flattened()]), codec::encode(&item))
@@ -233,7 +235,7 @@ fn unsent_again(to: &ObjectKey, items: Vec<Item>, version: Version) -> Rows {
 }
 
 /// At least one page. Each stops with the row that fills it.
-fn paginate(rows: impl Iterator<Item = (Bytes, Bytes)>) -> Vec<Rows> {
+fn paginate(rows: impl Iterator<Item = (Bytes, Bytes)>) -> Vec<RowList> {
     let (mut pages, mut page, mut bytes) = (Vec::new(), Vec::new(), 0);
     for (row, value) in rows {
         if bytes >= PAGE_BYTES {

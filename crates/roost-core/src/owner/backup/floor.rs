@@ -5,8 +5,6 @@
 //! takes a write every microsecond. That stays below 2^53 until the year 2255.
 
 use crate::ids::Version;
-use crate::owner::layout::Typed;
-use crate::storage::SpaceView;
 use crate::time::Timestamp;
 
 /// No restore gives a higher version. That leaves room for 2^48 writes below 2^53, beyond which
@@ -15,10 +13,6 @@ pub const MAX_RESTORED_VERSION: Version = Version((1 << 53) - (1 << 48));
 
 /// Stands in for the time that has passed when a clock is known to be wrong.
 const BLIND_STEP: u64 = 1 << 40;
-
-pub(super) fn version_floor(space: &SpaceView) -> Version {
-    space.read(b"").unwrap_or_default()
-}
 
 /// The floor for a restore, `now`, of a file that was `exported` then. `known` is the higher of the
 /// file's floor and the cluster's. `None` if that would pass `MAX_RESTORED_VERSION`.

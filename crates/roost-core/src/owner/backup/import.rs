@@ -4,139 +4,28 @@
 //! An object is made of all the pages of one run, each once, whatever else arrives between them.
 
 use bytes::Bytes;
-use roost_sdk::limits::{self, RESTORE_GAP};
+use roost_sdk::limits;
+use roost_sdk::limits::RESTORE_GAP;
 use roost_sdk::runtime::Failure;
-use serde::{Deserialize, Serialize};
 
+use super::PORTABLE;
 use super::floor::MAX_RESTORED_VERSION;
-use super::{FileId, PORTABLE, Page};
 use crate::codec;
 use crate::ids::{ObjectKey, Version};
-use crate::owner::agenda::{Task, TaskId};
-use crate::owner::effects::EffectRecord;
-use crate::owner::failed;
-use crate::owner::header::Header;
-use crate::owner::keys::KeyRecord;
-use crate::owner::layout::{
-    AWAITED, DATA_PREFIX, EFFECT, Edit, FAILED, FAILED_EFFECTS_ROW, IMPORT_ROW, KEY, RECEIPTS,
-    TASK, TIMER, Typed, UNSENT, decode,
+use crate::owner::dedup::{KeyRecord, import_key};
+use crate::owner::messages::{MailItem, Page, PageNumber};
+use crate::owner::object::{Applied, Object, raise_version, receipts, rise_to_floor};
+use crate::owner::rows::{
+    AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, FileId, Header, IMPORT_ROW, KEY,
+    Lineage, PatchExt, RECEIPTS, RowsExt, TASK, TIMER, TaskId, UNSENT, decode,
 };
-use crate::owner::lineage::Lineage;
-use crate::owner::mail::Item;
-use crate::owner::object::Object;
-use crate::owner::tenure::Owner;
-use crate::owner::turns::Applied;
+use crate::owner::tasks::{EffectRecord, Task, Tasks, is_failed_work_row};
+use crate::owner::txn::Txn;
 use crate::storage::Patch;
 use crate::time::Timestamp;
 
 /// Above any that a turn can write, and far below what the store can hold.
 const MAX_ROW_KEY_BYTES: usize = 2 * limits::KEY_BYTES;
-/// A page's place among those that one run of an import sends to its object.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PageNumber {
-    /// Random.
-    pub run: u64,
-    pub index: u64,
-}
-
-impl PageNumber {
-    #[must_use]
-    pub fn next(self) -> Self {
-        Self { index: self.index.saturating_add(1), ..self }
-    }
-}
-
-impl Owner<'_> {
-    /// Calls get a retryable error from an import's first page until its last. Even a refusal may
-    /// leave something to save.
-    pub(in crate::owner) fn import(
-        &mut self,
-        object: &mut Object,
-        page: &Page,
-        number: PageNumber,
-        file: FileId,
-    ) -> (Result<(), Failure>, Option<Applied>) {
-        if let Err(failure) = check_page(page) {
-            return (Err(failure), None);
-        }
-        self.rise_to_floor(object);
-        let mut receipts = self.receipts(object);
-        if object.header.importing {
-            receipts.pop(); // That file has not had its turn until its last page.
-        }
-        let exists =
-            Err(Failure::refused("exists", "an import never overwrites or revives an object"));
-        if receipts.contains(&file) {
-            return (exists, None);
-        }
-        receipts.push(file);
-        let mut patch = Patch::default().with(RECEIPTS.into(), &receipts);
-        if is_in_use(&object.header) {
-            // Clients of the old cluster may call it too, and it must stay deleted if it ever is.
-            self.raise_restored_version(object, page);
-            return (exists, Some(Applied { patch, filled: false }));
-        }
-        let taken: Option<PageNumber> = self.read(&object.space, IMPORT_ROW);
-        if taken.is_some_and(|taken| taken.run == number.run && taken.index >= number.index) {
-            return (Ok(()), Some(Applied::default()));
-        }
-        if page.first {
-            self.discard_import(object);
-            self.raise_restored_version(object, page);
-        } else if taken.map(PageNumber::next) != Some(number) {
-            return (Err(Failure::refused("import_lapsed", "another import of it began")), None);
-        }
-        if !page.last {
-            patch = patch.with(IMPORT_ROW.into(), &number);
-        } else if !page.first {
-            patch = patch.remove(IMPORT_ROW);
-        }
-        self.take_page(object, page, file);
-        (Ok(()), Some(Applied { patch, filled: page.last }))
-    }
-
-    fn raise_restored_version(&self, object: &mut Object, page: &Page) {
-        self.raise_version(object);
-        object.header.version = object.header.version.max(Version(page.version.0 + RESTORE_GAP));
-    }
-
-    fn take_page(&mut self, object: &mut Object, page: &Page, file: FileId) {
-        object.header.importing = !page.last;
-        let mut patch = Patch::default();
-        for (row, value) in &page.rows {
-            let lineage = || Lineage::from_name(&(file, &object.key, row));
-            if row.starts_with(KEY) {
-                patch = self.import_key(object, row, value, patch);
-            } else if let Some(value) = restored(row, value, lineage) {
-                patch = patch.put(row.clone(), value);
-            }
-        }
-        self.write(object, patch);
-        count_imported_rows(&mut object.header, page, self.cx.now.wall);
-        // A page at a time, since an object may await any number. None runs before the last page.
-        for (row, _) in page.rows.iter().filter(|(row, _)| row.starts_with(AWAITED)) {
-            if let Ok(to) = ObjectKey::try_from(row.slice(AWAITED.len()..)) {
-                self.schedule_now(object, &Task::ResumeMail { to }, None);
-            }
-        }
-        let first_task = self.log.space(&object.space).under(TASK, None, 1).pop();
-        object.header.next_task = first_task.map(|(row, _)| TaskId::of_row(&row));
-        if page.last {
-            self.cx.counters.births += 1;
-            object.header.schema = page.schema;
-            self.adopt_failed_work(object);
-        }
-    }
-
-    /// Drops what an unfinished import brought, but for idempotency records, which do no harm.
-    pub(in crate::owner) fn discard_import(&mut self, object: &mut Object) {
-        if std::mem::take(&mut object.header.importing) {
-            let cleared = PORTABLE.into_iter().map(Bytes::from_static).collect();
-            self.write(object, Patch { cleared, ..Patch::default() }.remove(IMPORT_ROW));
-            (object.header.unsent, object.header.awaited, object.header.next_task) = (0, 0, None);
-        }
-    }
-}
 
 fn is_in_use(header: &Header) -> bool {
     let has_work = header.next_task.is_some() || header.awaited > 0;
@@ -150,12 +39,14 @@ fn restored(row: &[u8], value: &Bytes, lineage: impl FnOnce() -> Lineage) -> Opt
         TASK if matches!(decode(value), Task::Acknowledge { .. } | Task::ResumeMail { .. }) => None,
         // Every restore of a file of format 1 must give the effects that follow the same keys.
         UNSENT => Some(match decode(value) {
-            Item::PlainMessage(message) => codec::encode(&Item::Message(message, lineage())),
-            Item::PlainReply(call) => codec::encode(&Item::Reply(call, lineage())),
-            Item::Message(..)
-            | Item::Reply(..)
-            | Item::TracedMessage(..)
-            | Item::TracedReply(..) => value.clone(),
+            MailItem::PlainMessage(message) => {
+                codec::encode(&MailItem::Message(message, lineage()))
+            }
+            MailItem::PlainReply(call) => codec::encode(&MailItem::Reply(call, lineage())),
+            MailItem::Message(..)
+            | MailItem::Reply(..)
+            | MailItem::TracedMessage(..)
+            | MailItem::TracedReply(..) => value.clone(),
         }),
         _ => Some(value.clone()),
     }
@@ -184,9 +75,9 @@ fn is_well_formed(row: &[u8], value: &[u8]) -> bool {
         TIMER => holds::<TaskId>(value),
         EFFECT => holds::<EffectRecord>(value),
         FAILED_EFFECTS_ROW => holds::<Vec<EffectRecord>>(value),
-        FAILED => failed::is_well_formed(row, value),
+        FAILED => is_failed_work_row(row, value),
         KEY => holds::<KeyRecord<Timestamp>>(value),
-        UNSENT => holds::<Item>(value),
+        UNSENT => holds::<MailItem>(value),
         AWAITED => value.is_empty(),
         _ => false,
     }
@@ -198,4 +89,93 @@ fn count_imported_rows(header: &mut Header, page: &Page, wall: Timestamp) {
     header.awaited += count(AWAITED);
     header.time = header.time.max(page.time).max(wall);
     header.serial = header.serial.max(page.serial);
+}
+
+/// Calls get a retryable error from an import's first page until its last. Even a refusal may
+/// leave something to save.
+pub(crate) fn import(
+    tasks: &mut Tasks<'_, '_>,
+    object: &mut Object,
+    page: &Page,
+    number: PageNumber,
+    file: FileId,
+) -> (Result<(), Failure>, Option<Applied>) {
+    if let Err(failure) = check_page(page) {
+        return (Err(failure), None);
+    }
+    rise_to_floor(tasks.txn, object);
+    let mut receipts = receipts(tasks.txn, object);
+    if object.header.importing {
+        receipts.pop(); // That file has not had its turn until its last page.
+    }
+    let exists = Err(Failure::refused("exists", "an import never overwrites or revives an object"));
+    if receipts.contains(&file) {
+        return (exists, None);
+    }
+    receipts.push(file);
+    let mut patch = Patch::default().with(RECEIPTS.into(), &receipts);
+    if is_in_use(&object.header) {
+        // Clients of the old cluster may call it too, and it must stay deleted if it ever is.
+        raise_restored_version(tasks.txn, object, page);
+        return (exists, Some(Applied { patch, filled: false }));
+    }
+    let taken: Option<PageNumber> = tasks.txn.read(&object.space, IMPORT_ROW);
+    if taken.is_some_and(|taken| taken.run == number.run && taken.index >= number.index) {
+        return (Ok(()), Some(Applied::default()));
+    }
+    if page.first {
+        discard_import(tasks.txn, object);
+        raise_restored_version(tasks.txn, object, page);
+    } else if taken.map(PageNumber::next) != Some(number) {
+        return (Err(Failure::refused("import_lapsed", "another import of it began")), None);
+    }
+    if !page.last {
+        patch = patch.with(IMPORT_ROW.into(), &number);
+    } else if !page.first {
+        patch = patch.remove(IMPORT_ROW);
+    }
+    take_page(tasks, object, page, file);
+    (Ok(()), Some(Applied { patch, filled: page.last }))
+}
+
+fn take_page(tasks: &mut Tasks<'_, '_>, object: &mut Object, page: &Page, file: FileId) {
+    object.header.importing = !page.last;
+    let mut patch = Patch::default();
+    for (row, value) in &page.rows {
+        let lineage = || Lineage::from_name(&(file, &object.key, row));
+        if row.starts_with(KEY) {
+            patch = import_key(tasks.txn, object, row, value, patch);
+        } else if let Some(value) = restored(row, value, lineage) {
+            patch = patch.put(row.clone(), value);
+        }
+    }
+    tasks.txn.write(&object.space, patch);
+    count_imported_rows(&mut object.header, page, tasks.txn.cx.now.wall);
+    // A page at a time, since an object may await any number. None runs before the last page.
+    for (row, _) in page.rows.iter().filter(|(row, _)| row.starts_with(AWAITED)) {
+        if let Ok(to) = ObjectKey::try_from(row.slice(AWAITED.len()..)) {
+            tasks.schedule_now(object, &Task::ResumeMail { to }, None);
+        }
+    }
+    let first_task = tasks.txn.space(&object.space).under(TASK, None, 1).pop();
+    object.header.next_task = first_task.map(|(row, _)| TaskId::of_row(&row));
+    if page.last {
+        tasks.txn.cx.counters.births += 1;
+        object.header.schema = page.schema;
+        tasks.adopt_failed_work(object);
+    }
+}
+
+fn raise_restored_version(txn: &Txn<'_>, object: &mut Object, page: &Page) {
+    raise_version(txn, object);
+    object.header.version = object.header.version.max(Version(page.version.0 + RESTORE_GAP));
+}
+
+/// Drops what an unfinished import brought, but for idempotency records, which do no harm.
+pub(crate) fn discard_import(txn: &mut Txn<'_>, object: &mut Object) {
+    if std::mem::take(&mut object.header.importing) {
+        let cleared = PORTABLE.into_iter().map(Bytes::from_static).collect();
+        txn.write(&object.space, Patch { cleared, ..Patch::default() }.remove(IMPORT_ROW));
+        (object.header.unsent, object.header.awaited, object.header.next_task) = (0, 0, None);
+    }
 }

@@ -2,26 +2,10 @@
 
 use std::ops::Bound;
 
-use serde::{Deserialize, Serialize};
-
 use crate::cluster::Slot;
 use crate::ids::ObjectKey;
-use crate::owner::layout::{BEFORE_SLOTS, SLOT_TRAFFIC, Typed, slot_space};
+use crate::owner::rows::{BEFORE_SLOTS, RowsExt, slot_space};
 use crate::storage::ShardView;
-
-/// The slots that a shard has ever sent and received. A listing of all shards is whole if none is
-/// in transit as it begins, which the totals show, and no shard's counts change before it is read.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SlotTraffic {
-    pub sent: u64,
-    pub received: u64,
-}
-
-impl SlotTraffic {
-    pub fn of(shard: &ShardView) -> Self {
-        shard.space(&SLOT_TRAFFIC).read(b"").unwrap_or_default()
-    }
-}
 
 /// The objects that a shard is the registrar of, starting after `after`. An object that was
 /// deleted lately may be among them; its export is empty.

@@ -3,14 +3,13 @@
 //! An order may be lost or repeated. Whoever gives it repeats it until the shard's committed
 //! [`Status`] shows that it has been obeyed.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::cut::{Cuts, Epoch, Schedule};
-use super::floor::version_floor;
+use super::cut::{CutSchedule, Cuts};
 use crate::ids::Version;
-use crate::owner::layout::{Typed, VERSION_FLOOR, number};
-use crate::owner::tenure::Owner;
+use crate::owner::messages::Epoch;
+use crate::owner::rows::{RowsExt, VERSION_FLOOR, number, version_floor};
+use crate::owner::txn::Txn;
 use crate::storage::{PINS, ShardView};
 use crate::time::Timestamp;
 
@@ -37,7 +36,7 @@ pub struct Status {
 
 impl Status {
     pub fn of(shard: &ShardView) -> Self {
-        let Schedule { epoch, planned } = Schedule::of(shard);
+        let CutSchedule { epoch, planned } = CutSchedule::of(shard);
         let pins = shard.space(&PINS).under(b"", None, usize::MAX);
         Self {
             epoch,
@@ -60,40 +59,18 @@ impl Status {
     }
 }
 
-impl Owner<'_> {
-    pub(in crate::owner) fn load_backup_state(&mut self) {
-        self.tenure.cuts = Cuts::load(&self.log, self.cx.now.instant);
-        self.tenure.version_floor = version_floor(&self.log.space(&VERSION_FLOOR));
-    }
-
-    pub(in crate::owner) fn on_backup_order(&mut self, order: Order) {
+impl Cuts {
+    pub(crate) fn on_order(&mut self, txn: &mut Txn<'_>, order: Order) {
         match order {
-            Order::PlanCut(epoch, at) => self.tenure.cuts.plan(&mut self.log, epoch, at),
-            Order::KeepCut(epoch) => self.enter_epoch(epoch),
+            Order::PlanCut(epoch, at) => self.plan(txn, epoch, at),
+            Order::KeepCut(epoch) => self.enter_epoch(txn, epoch),
             Order::ReleaseCut(epoch) => {
-                // Or else a letter could make the cut later, for nobody.
-                self.enter_epoch(epoch);
-                self.tenure.cuts.release(&mut self.log, epoch);
+                // Or else a message could make the cut later, for nobody.
+                self.enter_epoch(txn, epoch);
+                self.release(txn, epoch);
             }
-            Order::RaiseFloor(floor) if floor > self.tenure.version_floor => {
-                self.tenure.version_floor = floor;
-                self.put(&VERSION_FLOOR, Bytes::new(), &floor);
-            }
-            Order::RaiseFloor(_) | Order::Report => {}
+            Order::RaiseFloor(floor) => txn.raise_version_floor(floor),
+            Order::Report => {}
         }
-    }
-
-    pub(in crate::owner) fn enter_epoch(&mut self, epoch: Epoch) {
-        self.tenure.cuts.take(&mut self.log, epoch, self.cx.now.instant);
-        // The whole open entry lies after the cut, and letters that speak of it may be held already.
-        self.tenure.output.raise_epoch(self.tenure.cuts.epoch());
-    }
-
-    /// Comes before every seal, so no entry that is sealed after a cut's time lies before the cut.
-    pub(in crate::owner) fn review_cuts(&mut self) {
-        if let Some(epoch) = self.tenure.cuts.due(self.cx.now) {
-            self.enter_epoch(epoch);
-        }
-        self.tenure.cuts.release_abandoned(&mut self.log, self.cx.now.instant);
     }
 }

@@ -9,16 +9,14 @@ use bytes::Bytes;
 use roost_sdk::runtime::Stride;
 use serde::{Deserialize, Serialize};
 
-use super::floor::version_floor;
 use super::{PAGE_BYTES, is_portable};
 use crate::copier::row_cost;
 use crate::ids::{ChannelSeq, ObjectKey, ShardId, Version};
 use crate::owner::channel::{last_received, outbox_position};
-use crate::owner::header::{Header, Presence};
-use crate::owner::layout::{HELD_MAIL, OUTBOX, Typed, VERSION_FLOOR, decode};
-use crate::owner::letters::Record;
-use crate::owner::mail::Parcel;
-use crate::owner::moves::Arrival;
+use crate::owner::messages::{ChannelRecord, Handoff, Mail};
+use crate::owner::rows::{
+    HELD_MAIL, Header, OUTBOX, Presence, RowsExt, VERSION_FLOOR, decode, version_floor,
+};
 use crate::storage::{ShardView, Space, SpaceView};
 
 /// An answer stops with the page that passes this.
@@ -73,16 +71,16 @@ pub(super) enum Part {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Answer {
-    pub(super) found: Vec<Found>,
+    pub(super) found: Vec<CutItem>,
     /// The rest of the same part.
     pub(super) rest: Option<Part>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(super) enum Found {
+pub(super) enum CutItem {
     Numbers { received: BTreeMap<ShardId, ChannelSeq>, version_floor: Version },
-    Parcel(Parcel),
-    Arrival(ShardId, Box<Arrival>),
+    Mail(Mail),
+    Arrival(ShardId, Box<Handoff>),
     Rows { object: ObjectKey, header: Box<Header>, rows: Vec<(Bytes, Bytes)>, are_last: bool },
     Staged(Vec<(Bytes, Bytes)>),
 }
@@ -92,20 +90,20 @@ impl Query {
         match self.0 {
             Part::Numbers => {
                 let version_floor = version_floor(&cut.space(&VERSION_FLOOR));
-                let found = vec![Found::Numbers { received: last_received(cut), version_floor }];
+                let found = vec![CutItem::Numbers { received: last_received(cut), version_floor }];
                 Answer { found, rest: None }
             }
             Part::Outbox { received, after } => read_outbox(cut, received, after.as_deref()),
             Part::HeldMail { after } => {
                 let page = cut.space(&HELD_MAIL).page(b"", after.as_deref(), ANSWER_BYTES);
-                let found = page.rows.iter().map(|(_, it)| Found::Parcel(decode(it))).collect();
+                let found = page.rows.iter().map(|(_, it)| CutItem::Mail(decode(it))).collect();
                 Answer { found, rest: page.more_after.map(|it| Part::HeldMail { after: Some(it) }) }
             }
             Part::Objects { filter, from, after } => read_objects(cut, filter, from, after),
             Part::Staged { object, after } => {
                 let page = portable_page(&cut.space(&(&object).into()), after.as_deref());
                 let rest = page.more_after.map(|it| Part::Staged { object, after: Some(it) });
-                Answer { found: vec![Found::Staged(page.rows)], rest }
+                Answer { found: vec![CutItem::Staged(page.rows)], rest }
             }
         }
     }
@@ -120,8 +118,8 @@ fn read_outbox(
     let in_transit = |(row, record): &(Bytes, Bytes)| {
         let (to, seq) = outbox_position(row);
         match received.get(&to).is_none_or(|&last| last < seq).then(|| decode(record))? {
-            Record::Parcel(parcel) => Some(Found::Parcel(parcel)),
-            Record::Arrive(arrival) => Some(Found::Arrival(to, arrival)),
+            ChannelRecord::Mail(mail) => Some(CutItem::Mail(mail)),
+            ChannelRecord::Arrive(handoff) => Some(CutItem::Arrival(to, handoff)),
             // The rest are about where things are, which a restore decides anew.
             _ => None,
         }
@@ -155,7 +153,7 @@ fn read_objects(
                 None => rows.iter().map(|(row, value)| row_cost(row, Some(value))).sum(),
             };
             after = more_after;
-            found.push(Found::Rows {
+            found.push(CutItem::Rows {
                 object,
                 header: header.into(),
                 rows,

@@ -1,0 +1,15 @@
+//! Applies each write once, however often it is sent.
+//!
+//! A gateway's retries share an attempt id, which the shard remembers for seconds (`attempts`). A
+//! client's share an idempotency key, which is a row of the object (`keys`).
+
+mod attempts;
+mod fingerprint;
+mod keys;
+mod log_ages;
+
+pub use self::attempts::Attempts;
+pub use self::keys::{
+    KeyRecord, KeyRow, expire_keys, export_key, import_key, recall_key, record_key, record_log_age,
+};
+pub use self::log_ages::LogAges;

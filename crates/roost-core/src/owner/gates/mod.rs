@@ -1,0 +1,10 @@
+//! The two gates of a shard. Requests wait at the input gate for their object's turn, and all that
+//! a turn sends waits at the output gate until the turn's writes are durable.
+
+mod fair_queue;
+mod input;
+mod output;
+
+pub use self::fair_queue::{Excess, FairQueue, WaitingRequest};
+pub use self::input::InputGate;
+pub use self::output::{HeldOutput, HeldReply, OutputGate, disown};
