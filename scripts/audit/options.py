@@ -6,7 +6,7 @@ import random
 from dataclasses import dataclass
 from pathlib import Path
 
-PARTS = ["faults", "clocks", "repair", "health", "restore", "deploys", "upgrade"]
+PARTS = ["faults", "clocks", "repair", "health", "metros", "restore", "deploys", "upgrade"]
 CORES_FOR_TWO_PARTS = 12
 
 

@@ -19,13 +19,14 @@ from checks import (
     of_deploys,
     of_faults,
     of_health,
+    of_metros,
     of_repair,
     of_restore,
 )
 from checks.forging import Checks
 from lab import Lab
 from local_cluster import Stuck
-from parts import deploys, health, on_sale, repair, restore
+from parts import deploys, health, metros, on_sale, repair, restore
 from record import Record, Span, now
 
 R = TypeVar("R", bound=Record)
@@ -87,6 +88,8 @@ def main() -> None:
             audit(repair.RepairRecord(), repair.perform, of_repair.CHECKS)
         case "health":
             audit(health.HealthRecord(), health.perform, of_health.CHECKS)
+        case "metros":
+            audit(metros.MetrosRecord(), metros.perform, of_metros.CHECKS)
         case "restore":
             audit(restore.RestoreRecord(), restore.perform, of_restore.CHECKS)
         case "deploys":

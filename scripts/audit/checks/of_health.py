@@ -100,5 +100,6 @@ CHECKS: Checks[HealthRecord] = {
         order.real_time_order,
         timing.objects_recover,
         timing.gateways_answer,
+        timing.nodes_stop,
     ),
 }

@@ -6,6 +6,7 @@ Each starts from a healthy cluster, and stays within what Roost says it survives
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import TypeVar
 
 from record import Span, now
 
@@ -13,6 +14,7 @@ from . import clocks, disks, membership, network, overload, processes
 from .stage import Stage
 
 Fault = Callable[[Stage], None]
+S = TypeVar("S", bound=Stage)
 
 
 @dataclass
@@ -76,7 +78,7 @@ WRONG_CLOCKS = Menu(
 )
 
 
-def inflict(stage: Stage, fault: Fault) -> None:
+def inflict(stage: S, fault: Callable[[S], None]) -> None:
     span, stage.hit = Span(fault.__name__, now(), now()), []
     stage.record.faults.append(span)
     try:

@@ -6,6 +6,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from http.client import HTTPException
+from signal import SIGTERM
 
 from client import connect
 from cluster import Cluster, metric
@@ -14,7 +15,7 @@ from faults import data_folders
 from faults.stage import Stage
 from lab import Lab
 from local_cluster import Node
-from record import NO_ANSWER, Record, Send, now
+from record import NO_ANSWER, Record, Send, Span, now
 from repeating import repeating
 from targets import pinned_log
 
@@ -145,6 +146,42 @@ class Trial:
             self.cluster.await_health(node)
         self.cluster.start([dead])
 
+    def stop_cleanly(self, nodes: list[Node]) -> None:
+        signalled = now()
+        self.cluster.kill(nodes, SIGTERM)
+        self.record.stops += [Span(node.name, signalled, now()) for node in nodes]
+
+    def restart_two_beside_a_dead_site(self) -> None:
+        """No leader is left to confirm them, so the two that stayed up must vouch for them."""
+        dead, *two, _, _ = self.shuffled()
+        self.cluster.kill([dead])
+        self.stage.ride_out([dead])
+        self.stop_cleanly(two)
+        self.cluster.start(two)
+        self.stage.ride_out([dead, *two])
+        self.cluster.start([dead])
+
+    def restart_onto_old_clean_copies(self) -> None:
+        """Two return as they were at an earlier clean stop, beside two witnesses of that stop.
+
+        The one node that has the last writes is dead. If the witnesses vouched, those would be lost.
+        """
+        cluster, (dead, *two, _, _) = self.cluster, self.shuffled()
+        self.stop_cleanly(two)
+        data_folders.copy(two)
+        cluster.start(two)
+        cluster.settle()
+        cluster.cut_off(witnesses := cluster.others([dead, *two]))
+        self.stage.ride_out(witnesses)
+        cluster.kill([dead])
+        self.stop_cleanly(two)
+        data_folders.swap(two)
+        cluster.heal()
+        cluster.start(two)
+        with self.trouble("one dead and two old", [dead, *two], cluster.nodes):
+            self.stage.ask_late(two + witnesses)
+        cluster.start([dead])
+
 
 def perform(lab: Lab, record: HealthRecord) -> None:
     trial = Trial(cluster := lab.found(record, lab.metro(5)), record, lab.options.seed)
@@ -152,6 +189,7 @@ def perform(lab: Lab, record: HealthRecord) -> None:
     for node in cluster.nodes:
         cluster.move(pinned_log(node.site), node.site, "--pin")
     later = [trial.cut_off_two, trial.cut_one_way, trial.drain_two_at_once, trial.trust_healthz]
+    later += [trial.restart_two_beside_a_dead_site, trial.restart_onto_old_clean_copies]
     probes = [partial(trial.probe, node) for node in cluster.nodes]
     users = [trial.stage.user(node).use_log for node in cluster.nodes * 3]
     with repeating([*probes, *users], pause_s=0.02):
