@@ -9,12 +9,15 @@ fn worlds() -> impl Iterator<Item = (u64, World)> {
     (0..20).map(|seed| (seed, World::new(seed)))
 }
 
+/// Few requests cannot tell the sites of a metro apart, so the object may yet move within it.
 #[test]
 fn shifted_demand_is_followed_within_ten_seconds() {
     for (seed, mut world) in worlds() {
-        for rate in [5.0, 50.0, 2000.0] {
+        for (rate, most_moves) in [(5.0, 3), (50.0, 2), (2000.0, 1)] {
             let trace = world.shift(rate);
-            let moves = replay(&world.map, &trace, Roost::default()).far_moves;
+            let Score { moves: all, far_moves: moves, .. } =
+                replay(&world.map, &trace, Roost::default());
+            assert!(all.len() <= most_moves, "{all:?} with seed {seed}, {rate}/s");
             let shift = START + Duration::from_secs(30);
             assert_eq!(moves.len(), 1, "seed {seed}, {rate}/s");
             assert!(
@@ -31,6 +34,7 @@ fn a_hop_that_did_not_pay_does_not_slow_a_shift_abroad() {
     let trace = world.hop_then_shift();
     let Score { moves, far_moves, .. } = replay(&world.map, &trace, Roost::default());
     let shift = START + Duration::from_secs(110);
+    assert!(moves.len() <= 4, "{moves:?}");
     let [there, back] = far_moves[..] else { panic!("{far_moves:?}") };
     assert!(moves.iter().any(|&hop| there < hop && hop < shift), "{moves:?}");
     assert!((shift..shift + Duration::from_secs(10)).contains(&back), "{moves:?}");
@@ -47,23 +51,27 @@ fn a_cart_follows_its_user_within_five_requests() {
     }
 }
 
-/// A new object's first few requests may agree by chance, and nothing tells them from a rush. So it
-/// may make one move more than an object that has had sixteen.
-fn moves_if_new_and_if_known(world: &World, trace: &Trace) -> (usize, usize) {
-    let (first, rest) = trace.split_at(16);
-    let known = replay(&world.map, &rest.to_vec(), Roost::after(&world.map, first));
-    (replay(&world.map, trace, Roost::default()).moves.len(), known.moves.len())
+/// A new object's first few requests may agree by chance, and nothing tells them from a rush. So one
+/// in five may make one move more than an object that has had sixteen.
+fn assert_one_move_at_most(rates: &[f64], trace_at: fn(&mut World, f64) -> Trace) {
+    let (mut traces, mut second_moves) = (0, 0);
+    for (seed, mut world) in worlds() {
+        for &rate in rates {
+            let trace = trace_at(&mut world, rate);
+            let (first, rest) = trace.split_at(16);
+            let known = replay(&world.map, &rest.to_vec(), Roost::after(&world.map, first));
+            let new = replay(&world.map, &trace, Roost::default());
+            let (new, known) = (new.moves.len(), known.moves.len());
+            assert!(new <= 2 && known <= 1, "{new} and {known} moves with seed {seed} at {rate}/s");
+            (traces, second_moves) = (traces + 1, second_moves + usize::from(new == 2));
+        }
+    }
+    assert!(5 * second_moves <= traces, "{second_moves} of {traces} new objects moved twice");
 }
 
 #[test]
 fn even_demand_causes_one_move_at_most() {
-    for (seed, mut world) in worlds() {
-        for rate in [0.5, 2.0, 20.0, 200.0] {
-            let trace = world.even(rate);
-            let (new, known) = moves_if_new_and_if_known(&world, &trace);
-            assert!(new <= 2 && known <= 1, "{new} and {known} moves with seed {seed} at {rate}/s");
-        }
-    }
+    assert_one_move_at_most(&[0.5, 2.0, 20.0, 200.0], World::even);
 }
 
 /// From a quarter of a second to half a minute.
@@ -127,13 +135,7 @@ fn long_stays_cost_at_most_three_fifths_of_staying_put() {
 
 #[test]
 fn a_steady_tie_between_two_continents_causes_one_move_at_most() {
-    for (seed, mut world) in worlds() {
-        for rate in [10.0, 100.0] {
-            let trace = world.evenly_split(rate);
-            let (new, known) = moves_if_new_and_if_known(&world, &trace);
-            assert!(new <= 2 && known <= 1, "{new} and {known} moves with seed {seed} at {rate}/s");
-        }
-    }
+    assert_one_move_at_most(&[10.0, 100.0], World::evenly_split);
 }
 
 #[test]

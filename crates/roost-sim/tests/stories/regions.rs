@@ -383,6 +383,9 @@ fn a_holder_that_is_lost_is_replaced_for_those_who_read_often() {
     put(&mut sim, owner, &register, 2);
     warm(&mut sim, &abroad, &register);
     assert_all_read_locally(&mut sim, &abroad, &register, 2);
+    sim.run_for(secs(5));
+    (0..2).for_each(|_| warm(&mut sim, &abroad, &register));
+    assert_eq!(census(&sim, owner).subscribers, 5, "one in each region");
     sim.finish();
 }
 
@@ -411,7 +414,10 @@ fn an_object_that_moves_leaves_no_feed_behind() {
     (0..3).for_each(|_| warm(&mut sim, readers, &register));
     assert_all_read_locally(&mut sim, readers, &register, 1);
     assert!(sim.nodes().take(5).all(|node| census(&sim, node) == Census::default()));
-    assert!(census(&sim, sim.node("lon1")).subscribers <= 6, "one in each region, and itself");
+    let feeds = |sim: &Sim| census(sim, sim.node("lon1")).subscribers;
+    assert!(feeds(&sim) <= 6, "one in each region that has read lately, and itself");
+    (0..35).for_each(|_| warm(&mut sim, readers, &register));
+    assert_eq!(feeds(&sim), 4, "one in each region that still reads");
     sim.finish();
 }
 

@@ -48,6 +48,7 @@ fn a_copy_appears_where_an_object_is_read_and_goes_when_reads_stop() {
 
     sim.run_for(secs(20));
     let holder = holder(&sim, far, &register);
+    assert_ne!(holder, far);
     let keeps_nothing = |sim: &Sim, node| census(sim, node) == Census::default();
     assert!(sim.others(&[holder, owner]).into_iter().all(|node| keeps_nothing(&sim, node)));
     sim.run_for(secs(50));
@@ -137,10 +138,12 @@ fn copies_stay_warm_through_a_move_and_the_loss_of_their_holder() {
     holders.retain(|&node| census(&sim, node).whole_copies == 1);
     assert_eq!(holders, [holder]);
 
-    let forwarded = sim.total(|counters| counters.snapshot_reads_forwarded);
+    let sent_on =
+        |sim: &Sim| sim.total(|it| it.snapshot_reads_forwarded + it.snapshot_reads_regional);
+    let before = sent_on(&sim);
     sim.begin_move(owner, &register.key, sim.site("lon1"));
     warm(&mut sim, &[reader], &register);
-    assert_eq!(sim.total(|counters| counters.snapshot_reads_forwarded), forwarded);
+    assert_eq!(sent_on(&sim), before);
     sim.crash(holder);
     put(&mut sim, owner, &register, 2);
     warm(&mut sim, &[reader], &register);
