@@ -69,7 +69,7 @@ Instructions for each keyed write, in all five simulated cores, by callgrind. Be
 So the write itself is 0.6 to 6% dearer, and a hot object's key costs 15 to 20% less over its life. We guessed that
 a second lookup would be nearly free, since it always misses. It still walks every layer's tree.
 
-A leader drops no key in its first 15 minutes, as before. So a shard whose leader changes more often than that keeps them all.
+At first a leader dropped no key in its first 15 minutes, so a shard whose leader changed more often kept them all ([since fixed](close-reading.md#a-fifth-reading-keys-background-work-and-regions)).
 
 ## A million holds on one hall
 

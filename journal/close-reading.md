@@ -98,10 +98,42 @@ third whole member would have kept the write on a disk, and a stand-in keeps onl
 either way, and the older writes are exposed just as much. To close it, every commit would have to wait for the distant member. So the promise holds if a disk
 that has just been lost counts as one of the two, and not otherwise.
 
+## A fifth reading: keys, background work and regions
+
+We read keys by generation, mass lapses, fair queues and passed reads, regional copies and the regional directory, trace ids and the version floor.
+We found no way to break a promise. The one bug was known: a shard whose leader changed every 15 minutes never dropped a key, since a leader trusted
+only the time that it had seen pass while it led.
+
+| Weighed, on paper but for the last | Verdict |
+|---|---|
+| Trust a node's clock once it has been steady for 15 minutes, leading or not | It says nothing of the clock that stamped the keys |
+| Let each leader credit a generation with the time that it has seen | A write for each object at each visit, and short terms add up too slowly |
+| Every member notes its applied entry each 30 s, by its monotonic clock. A generation names what was committed at its last key | Built. It needs no time of day, and the watch for clock steps went |
+
+A restart loses a node's notes, and an owner that keeps restarting always gets its shard back. So each new leader also stores the newest entry that it knows to be
+15 minutes old. Keys still stay if every node that leads has run for less than that.
+
+**Tests that their changes had loosened.**
+
+| Test | Found | Now |
+|---|---|---|
+| `copies_stay_warm_…` | A read that the holder answered counted as warm | It does not |
+| `a_copy_appears_…` | It excused the holder, which might have been the reader | It asserts that they differ |
+| `a_holder_that_is_lost_…` | It no longer counted the owner's feeds | Exactly one in each region |
+| `an_object_that_moves_leaves_no_feed_behind` | Six feeds where a hub had allowed three. The hub went by design | Also exactly four, once only four regions read |
+| Placement after a shift | Moves within a metro had no bound. They are real: up to three moves in all at 5 requests a second, and two at 50, where there had been one | Those bounds, and one at 2,000 |
+| Placement of a new object | Any could move twice. In 120 traces 13 do | One in five at most |
+
+The tests of shedding, the allowance, the throttle, the intake, the measured detour and the released callback are as exact as before. The allowance's two tests
+of late answers went with that mechanism. Release 0.1.0 always put the order in its callbacks, so the case that the last test dropped cannot occur.
+
 ## Seen and left
 
 These are from reading.
 
+- A server's read can pass its own earlier write that is still waiting, since they are different flows. Only a caller that does not wait for answers can tell.
+- While a registrar is lost, a request may go by a holder in any region. So the arguments of a call to a confined object can pass through a site outside, though nothing is kept there.
+- A timer that keeps setting itself keeps the trace id of the request that began it, for good.
 - Work on an object whose schema is newer than its owner's build is not tried, so `roost failed` does not list it. To fail it instead
   would let calls overtake its timers after the fix. `roost_build_lacks` has an alert.
 - An older manifest beside newer tables opens as the older checkpoint, and deletes those tables before the log is read. If the log then shows the damage, what is set aside lacks them.
