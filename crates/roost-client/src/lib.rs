@@ -18,37 +18,19 @@
 //! # Ok(()) }
 //! ```
 
-mod allowance;
-mod builder;
 mod call;
 mod client;
 mod cluster;
 mod error;
-mod events;
 mod gateways;
-mod http;
-mod http2;
-mod keys;
-mod lanes;
-mod line;
-mod object;
-mod response;
-mod retry;
-mod roll_call;
-mod session;
-mod silence;
-mod socket;
-mod upgrade;
-mod watch;
+mod transport;
 
 pub use ::http::Method;
-pub use builder::{Builder, Protocol};
 pub use call::Reply;
-pub use client::Client;
+pub use client::{Builder, Client, Object, Placement, Watch};
 pub use cluster::{Cluster, Node, Process, Target};
 pub use error::{Error, Outcome, Problem};
-pub use object::{Object, Placement};
-pub use watch::Watch;
+pub use transport::Protocol;
 
 /// Compiles the manual's example as a test.
 #[cfg(doctest)]

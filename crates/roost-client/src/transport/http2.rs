@@ -14,8 +14,8 @@ use h2::client::SendRequest;
 use h2::{Ping, PingPong, Reason, RecvStream};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::http::{KEEP_ALIVE, Request, Transport};
-use crate::line::Connection;
+use super::http::{KEEP_ALIVE, Request, Transport};
+use super::line::Connection;
 
 /// What the gateway may send on one stream ahead of its being read.
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;

@@ -7,27 +7,11 @@ use http::HeaderValue;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
+use super::retry::MAX_PATIENCE;
 use crate::gateways::Gateways;
-use crate::http::Http;
-use crate::lanes::Lanes;
-use crate::retry::MAX_PATIENCE;
-use crate::{Client, Error};
-
-/// How calls travel to a gateway.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-#[cfg_attr(feature = "clap", derive(clap::ValueEnum))]
-pub enum Protocol {
-    /// HTTP/1.1, with a connection for each call in flight.
-    Http1,
-    /// HTTP/2, with one connection for all calls.
-    Http2,
-    /// One WebSocket for all calls and watches.
-    #[cfg_attr(feature = "clap", value(name = "websocket"))]
-    WebSocket,
-    /// HTTP/2, and a WebSocket for calls while there are many, since they cost less there.
-    #[default]
-    Auto,
-}
+use crate::gateways::lanes::Lanes;
+use crate::transport::http::Http;
+use crate::{Client, Error, Protocol};
 
 /// Builds a [`Client`].
 #[derive(Clone)]

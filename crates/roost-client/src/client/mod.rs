@@ -1,5 +1,12 @@
 //! The client: one session with a cluster, through whichever of its gateways answers.
 
+mod builder;
+mod keys;
+mod object;
+mod retry;
+mod session;
+mod watch;
+
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -9,17 +16,18 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
+pub use self::builder::Builder;
+use self::keys::Keys;
+pub use self::object::{Object, Placement};
+use self::retry::{Repeat, Retries};
+use self::session::Session;
+pub use self::watch::Watch;
 use crate::call::{Call, ObjectKey, RawReply, encode};
-use crate::gateways::{Gateway, Gateways};
-use crate::http::{Http, KEY, request, with};
-use crate::keys::Keys;
-use crate::lanes::Lanes;
-use crate::retry::{Repeat, Retries};
-use crate::session::Session;
-use crate::{Builder, Error, Object, Protocol, upgrade};
-
-/// A gateway answers every call within 5 s, so one that takes longer is frozen or cut off.
-pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
+use crate::gateways::lanes::Lanes;
+use crate::gateways::{Gateway, Gateways, upgrade};
+use crate::transport::ATTEMPT_TIMEOUT;
+use crate::transport::http::{Http, KEY, request, with};
+use crate::{Error, Protocol};
 
 /// A session with a cluster. Clones are cheap, and share its connections and its session.
 #[derive(Clone)]
@@ -68,8 +76,9 @@ impl Client {
         }
         let http = &self.0.http;
         let attempt = |gateway| async move {
-            let head = http.head(Method::POST, gateway, "/v1/ids");
-            http.exchange(gateway, request(head, None)?).await
+            let Gateway { endpoint, .. }: &Gateway = gateway;
+            let head = http.head(Method::POST, endpoint, "/v1/ids");
+            http.exchange(endpoint, request(head, None)?).await
         };
         // An id that nobody receives costs nothing.
         let reply = self.retrying(0, Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await?;
@@ -104,8 +113,9 @@ impl Client {
         let (http, body) = (&self.0.http, encode(body)?);
         let (method, key, body) = (&method, key.as_deref(), body.as_deref());
         let attempt = |gateway| async move {
-            let head = with(http.head(method.clone(), gateway, path), &KEY, key);
-            http.exchange(gateway, request(head, body)?).await
+            let Gateway { endpoint, .. }: &Gateway = gateway;
+            let head = with(http.head(method.clone(), endpoint, path), &KEY, key);
+            http.exchange(endpoint, request(head, body)?).await
         };
         Ok(self.retrying(0, repeat, self.0.patience, attempt).await?.body)
     }
@@ -123,7 +133,8 @@ impl Client {
     }
 
     async fn call_at(&self, gateway: &Gateway, call: &Call<'_>) -> Result<RawReply, Error> {
-        let (Gateway { index, url, socket, upgrade, .. }, http) = (gateway, &self.0.http);
+        let (Gateway { index, endpoint, socket, upgrade, .. }, http) = (gateway, &self.0.http);
+        let url = &endpoint.url;
         match self.0.protocol {
             Protocol::WebSocket if call.fits_a_frame() => {
                 return socket.send(http, url, call).await?.next(url).await;
@@ -136,7 +147,7 @@ impl Client {
             },
             _ => {}
         }
-        http.exchange(gateway, http.request_for(gateway, call)?).await
+        http.exchange(endpoint, http.request_for(endpoint, call)?).await
     }
 
     /// Makes attempts until one succeeds, an error is final, or the client's patience runs out.
@@ -155,12 +166,12 @@ impl Client {
             let ended = tokio::select! {
                 biased;
                 result = attempt(gateway) => Some(result),
-                () = sleep_until(deadline) => Some(Err(Error::lost(&gateway.url, "timed out"))),
+                () = sleep_until(deadline) => Some(Err(Error::lost(&gateway.endpoint.url, "timed out"))),
                 () = retries.until_deserting(gateway) => None,
             };
             let result = ended
                 .inspect(|result| gateway.note(result.as_ref().err()))
-                .unwrap_or_else(|| Err(Error::lost(&gateway.url, "it has fallen silent")));
+                .unwrap_or_else(|| Err(Error::lost(&gateway.endpoint.url, "it has fallen silent")));
             match result {
                 Ok(answer) => return Ok(answer),
                 Err(error) => retries.pause_after(error).await?,

@@ -5,11 +5,12 @@ use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::value::RawValue;
 
+use super::retry::Repeat;
+use super::session::Floor;
 use crate::call::{Call, Mode, ObjectKey, RawReply, encode, path_of, version_of};
-use crate::client::ATTEMPT_TIMEOUT;
-use crate::http::{KEY, SEQUENCE, request};
-use crate::retry::Repeat;
-use crate::session::Floor;
+use crate::gateways::Gateway;
+use crate::transport::ATTEMPT_TIMEOUT;
+use crate::transport::http::{KEY, SEQUENCE, request};
 use crate::{Client, Error, Reply, Watch};
 
 /// One object, as seen by one client. Arguments are anything that serializes as a JSON object, or
@@ -128,9 +129,10 @@ impl<'a> Object<'a> {
         let (http, loan) = (&self.client.0.http, &self.client.0.keys.lend(self.key));
         let (method, path) = (&method, &path_of(prefix, &[self.class, self.id]));
         let attempt = |gateway| async move {
-            let head = http.head(method.clone(), gateway, path);
+            let Gateway { endpoint, .. }: &Gateway = gateway;
+            let head = http.head(method.clone(), endpoint, path);
             let head = head.header(&KEY, loan.key()).header(&SEQUENCE, loan.sequence);
-            http.exchange(gateway, request(head, body)?).await
+            http.exchange(endpoint, request(head, body)?).await
         };
         let lane = self.client.0.lanes.of(self.class, self.id);
         let answer = self.client.retrying(lane, Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await;

@@ -9,12 +9,12 @@ use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 use tokio::time::Instant;
 
+use super::retry::Repeat;
 use crate::call::{Call, Mode, ObjectKey, RawReply, version_of};
-use crate::client::ATTEMPT_TIMEOUT;
-use crate::events::Events;
 use crate::gateways::Gateway;
-use crate::retry::Repeat;
-use crate::socket::Answers;
+use crate::transport::ATTEMPT_TIMEOUT;
+use crate::transport::events::Events;
+use crate::transport::socket::Answers;
 use crate::{Client, Error, Problem, Protocol, Reply};
 
 /// The least time between two connections of one watch, before jitter.
@@ -114,9 +114,9 @@ impl<R: DeserializeOwned> Watch<R> {
         };
         Ok(tokio::select! {
             biased;
-            answer = feed.next(&gateway.url) => answer,
+            answer = feed.next(&gateway.endpoint.url) => answer,
             () = self.client.0.gateways.until_long_absent(gateway) => {
-                Err(Error::lost(&gateway.url, "it has fallen silent"))
+                Err(Error::lost(&gateway.endpoint.url, "it has fallen silent"))
             }
         })
     }
@@ -128,14 +128,15 @@ impl<R: DeserializeOwned> Watch<R> {
         let call = &Call { class, id, method, args: self.args.as_deref(), mode };
         let is_passed_over = &AtomicBool::new(false);
         let attempt = |gateway| async move {
-            let (Gateway { index, url, socket, .. }, http): (&Gateway, _) = (gateway, &shared.http);
+            let Gateway { index, endpoint, socket, .. }: &Gateway = gateway;
+            let (url, http) = (&endpoint.url, &shared.http);
             if stalled_at == Some(*index) && !is_passed_over.swap(true, Relaxed) {
                 return Err(Error::stalled());
             }
             let feed = if shared.protocol == Protocol::WebSocket {
                 Feed::Socket(socket.send(http, url, call).await?.begun(url).await?)
             } else {
-                let response = http.send(gateway, http.request_for(gateway, call)?).await?;
+                let response = http.send(endpoint, http.request_for(endpoint, call)?).await?;
                 Feed::Events(Events::of(response, url).await?)
             };
             Ok((shared.gateways.all[*index].clone(), feed))

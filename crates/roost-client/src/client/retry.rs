@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use tokio::time::{Instant, sleep};
 
-use crate::client::Shared;
+use super::Shared;
 use crate::gateways::Gateway;
 use crate::{Error, Outcome, Problem};
 

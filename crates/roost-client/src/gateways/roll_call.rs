@@ -11,8 +11,8 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::gateways::{Gateway, Gateways};
-use crate::http::Http;
+use super::{Gateway, Gateways};
+use crate::transport::http::Http;
 
 /// Each one that is asked may cost a new connection.
 const ASKED_AT_ONCE: usize = 4;

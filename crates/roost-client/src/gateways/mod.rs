@@ -3,6 +3,12 @@
 //! One that has failed is shunned until it is healthy again. One that a roll call found absent is
 //! shunned only until its next answer, so a false alarm lasts no longer than the stall behind it.
 
+mod allowance;
+pub mod lanes;
+mod roll_call;
+mod silence;
+pub mod upgrade;
+
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -12,15 +18,13 @@ use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use self::allowance::{Allowance, is_busy};
+use self::roll_call::keep_vigil;
+use self::silence::Silence;
+use self::upgrade::Upgrade;
 use crate::Error;
-use crate::allowance::{Allowance, is_busy};
-use crate::http::{Http, request};
-use crate::http2::Http2;
-use crate::line::Line;
-use crate::roll_call::keep_vigil;
-use crate::silence::Silence;
-use crate::socket::SocketSlot;
-use crate::upgrade::Upgrade;
+use crate::transport::http::{Endpoint, Http, request};
+use crate::transport::socket::SocketSlot;
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a shunned gateway is asked whether it is back.
@@ -31,9 +35,7 @@ const WATCH_GRACE: Duration = Duration::from_millis(250);
 pub(crate) struct Gateway {
     /// In [`Gateways::all`].
     pub index: usize,
-    /// Scheme and authority, with no slash at the end.
-    pub url: String,
-    pub http2: Line<Http2>,
+    pub endpoint: Endpoint,
     pub socket: SocketSlot,
     pub upgrade: Upgrade,
     pub allowance: Allowance,
@@ -65,8 +67,7 @@ impl Gateway {
         });
         Ok(Self {
             index,
-            url,
-            http2,
+            endpoint: Endpoint { url, http2 },
             socket,
             upgrade,
             allowance,
@@ -135,8 +136,10 @@ impl Gateway {
     pub fn probe(self: &Arc<Self>, http: &Arc<Http>) -> JoinHandle<Option<()>> {
         let (gateway, http) = (self.clone(), http.clone());
         tokio::spawn(async move {
-            let request = request(http.head(Method::GET, &gateway, "/healthz"), None).ok()?;
-            let response = timeout(PROBE_TIMEOUT, http.send(&gateway, request)).await.ok()?.ok()?;
+            let request =
+                request(http.head(Method::GET, &gateway.endpoint, "/healthz"), None).ok()?;
+            let response =
+                timeout(PROBE_TIMEOUT, http.send(&gateway.endpoint, request)).await.ok()?.ok()?;
             gateway.note(None);
             response.status.is_success().then(|| gateway.failed.store(false, Relaxed))
         })

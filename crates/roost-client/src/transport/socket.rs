@@ -17,9 +17,9 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 use tokio_tungstenite::tungstenite::protocol::{CloseFrame, WebSocketConfig};
 use tokio_tungstenite::tungstenite::{self, Message};
 
+use super::http::{Http, KEEP_ALIVE, Transport};
+use super::line::{Connection, Line};
 use crate::call::{Call, Mode, RawReply};
-use crate::http::{Http, KEEP_ALIVE, Transport};
-use crate::line::{Connection, Line};
 use crate::{Error, Outcome, Problem};
 
 const READ_BUFFER_BYTES: usize = 16 << 10;

@@ -16,10 +16,10 @@ use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tower_service::Service;
 
+use super::http2::Http2;
+use super::line::Line;
+use super::response::{Body, Response};
 use crate::call::{Call, Mode, RawReply};
-use crate::gateways::Gateway;
-use crate::http2::Http2;
-use crate::response::{Body, Response};
 use crate::{Error, Outcome, Protocol};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -38,6 +38,13 @@ static LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 pub(crate) type Transport = TokioIo<MaybeHttpsStream<TokioIo<TcpStream>>>;
 /// Boxed, since each future that it passes through would keep room for a copy.
 pub(crate) type Request = Box<http::Request<Bytes>>;
+
+/// Where requests go, and the HTTP/2 connection that they share.
+pub(crate) struct Endpoint {
+    /// Scheme and authority, with no slash at the end.
+    pub url: String,
+    pub http2: Line<Http2>,
+}
 
 pub(crate) struct Http {
     pub authorization: Option<HeaderValue>,
@@ -81,12 +88,12 @@ impl Http {
         connect(self.http1_connector.clone(), gateway).await
     }
 
-    pub fn head(&self, method: Method, gateway: &Gateway, path: &str) -> request::Builder {
+    pub fn head(&self, method: Method, gateway: &Endpoint, path: &str) -> request::Builder {
         let head = http::Request::builder().method(method).uri([&gateway.url, path].concat());
         with(head, &AUTHORIZATION, self.authorization.as_ref())
     }
 
-    pub fn request_for(&self, gateway: &Gateway, call: &Call<'_>) -> Result<Request, Error> {
+    pub fn request_for(&self, gateway: &Endpoint, call: &Call<'_>) -> Result<Request, Error> {
         let (method, path, body) = call.over_http();
         let head = self.head(method, gateway, &path);
         let head = match call.mode {
@@ -106,7 +113,7 @@ impl Http {
     }
 
     /// Sends a request and reads its whole response.
-    pub async fn exchange(&self, gateway: &Gateway, request: Request) -> Result<RawReply, Error> {
+    pub async fn exchange(&self, gateway: &Endpoint, request: Request) -> Result<RawReply, Error> {
         let _turn = match &self.http1 {
             Some(http1) => http1.connections.acquire().await.ok(),
             None => None,
@@ -115,7 +122,7 @@ impl Http {
     }
 
     /// Sends a request, and returns its response as soon as that begins.
-    pub async fn send(&self, gateway: &Gateway, request: Request) -> Result<Response, Error> {
+    pub async fn send(&self, gateway: &Endpoint, request: Request) -> Result<Response, Error> {
         let url = &gateway.url;
         if let Some(Http1 { pool, .. }) = &self.http1 {
             let response = pool.request(request.map(Full::new)).await.map_err(|error| {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use tokio::time::{Instant, timeout_at};
 
+use super::response::Response;
 use crate::call::RawReply;
-use crate::response::Response;
 use crate::{Error, Problem};
 
 /// A gateway sends a comment every 15 s. Over HTTP/1.1 nothing else shows that it has frozen.

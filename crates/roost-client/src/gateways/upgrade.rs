@@ -9,10 +9,10 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use tokio::time::timeout;
 
-use crate::client::ATTEMPT_TIMEOUT;
-use crate::gateways::Gateway;
-use crate::http::Http;
-use crate::socket::WhenIdle;
+use super::Gateway;
+use crate::transport::ATTEMPT_TIMEOUT;
+use crate::transport::http::Http;
+use crate::transport::socket::WhenIdle;
 
 /// A handshake costs about as much as this many calls save.
 const FIRST_RUN: u32 = 16;
@@ -39,7 +39,7 @@ pub(crate) fn consider(gateway: &Arc<Gateway>, http: &Arc<Http>) {
     if gateway.upgrade.on_miss() {
         let (gateway, http) = (gateway.clone(), http.clone());
         tokio::spawn(async move {
-            let open = gateway.socket.open(&http, &gateway.url, WhenIdle::Close);
+            let open = gateway.socket.open(&http, &gateway.endpoint.url, WhenIdle::Close);
             // If the reason matters, the calls over HTTP meet it too.
             let _ = timeout(ATTEMPT_TIMEOUT, open).await;
         });

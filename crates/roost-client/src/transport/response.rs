@@ -8,8 +8,9 @@ use http::{HeaderMap, HeaderName, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 
+use super::http2;
 use crate::call::RawReply;
-use crate::{Error, Outcome, Problem, http2};
+use crate::{Error, Outcome, Problem};
 
 static OWNER: HeaderName = HeaderName::from_static("roost-owner");
 static WATCH: HeaderName = HeaderName::from_static("roost-watch");

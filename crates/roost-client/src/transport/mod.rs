@@ -1,0 +1,29 @@
+//! Single attempts at one gateway, over HTTP or a WebSocket. Nothing here retries.
+
+pub mod events;
+pub mod http;
+mod http2;
+mod line;
+mod response;
+pub mod socket;
+
+use std::time::Duration;
+
+/// A gateway answers every call within 5 s, so one that takes longer is frozen or cut off.
+pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// How calls travel to a gateway.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[cfg_attr(feature = "clap", derive(clap::ValueEnum))]
+pub enum Protocol {
+    /// HTTP/1.1, with a connection for each call in flight.
+    Http1,
+    /// HTTP/2, with one connection for all calls.
+    Http2,
+    /// One WebSocket for all calls and watches.
+    #[cfg_attr(feature = "clap", value(name = "websocket"))]
+    WebSocket,
+    /// HTTP/2, and a WebSocket for calls while there are many, since they cost less there.
+    #[default]
+    Auto,
+}
