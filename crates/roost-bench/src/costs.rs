@@ -9,7 +9,7 @@ use roost_client::{Client, Method};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-use crate::engine::Stage;
+use crate::run::Stage;
 
 const SCRAPES_AT_ONCE: usize = 64;
 const SCRAPE_PATIENCE: Duration = Duration::from_secs(2);

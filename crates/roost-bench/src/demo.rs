@@ -10,13 +10,14 @@ use futures_util::future::LocalBoxFuture;
 use roost_check::{Call, Class, Counts, Outcome, Reply};
 use roost_client::{Client, Protocol, Target};
 
-use crate::analysis::{Figures, History, Kind};
-use crate::args::{FleetOptions, Options};
-use crate::engine::{self, Stage};
+use crate::analysis::{Evidence, Figures, Findings, History, Kind, Study};
+use crate::engine::{self};
 use crate::faults::Processes;
 use crate::job::{Job, Object};
-use crate::plan::{Brief, Evidence, Findings, Plan, Script, Study, Workload};
+use crate::options::{FleetOptions, Options};
+use crate::plan::{Brief, Plan, Workload};
 use crate::report::Report;
+use crate::run::{Script, Stage};
 use crate::workloads::{Audience, OnSale};
 use crate::world::Site;
 

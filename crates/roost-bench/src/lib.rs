@@ -12,9 +12,11 @@ mod demo;
 mod engine;
 mod faults;
 mod job;
+mod options;
 mod plan;
 pub mod rehearsal;
 mod report;
+mod run;
 mod workloads;
 mod world;
 

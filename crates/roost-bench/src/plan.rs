@@ -3,20 +3,17 @@
 //! A plan follows from the seed alone. Every generator of a run draws the same requests for the
 //! whole world and sends those of its own sites, so the traffic is the same however it is split.
 
-use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::time::Duration;
 
 use anyhow::Result;
 use fastrand::Rng;
-use futures_util::future::LocalBoxFuture;
 use roost_core::cluster::Noise;
 
-use crate::analysis::{Figures, History};
-use crate::costs::Usage;
-use crate::engine::Stage;
+use crate::analysis::Study;
 use crate::faults::SlowLinks;
 use crate::job::Job;
+use crate::run::Script;
 use crate::world::World;
 
 /// Requests a second for each node at the customer's peak.
@@ -116,30 +113,4 @@ pub trait Stream: Send {
 
     /// The request for one arrival, or `None` to let it pass.
     fn next(&mut self, at: f64, rng: &mut Rng) -> Option<Job>;
-}
-
-/// Something done to the cluster while it is loaded.
-pub trait Script {
-    /// Runs from the start of the warm-up. The objects are read back once it has returned, and
-    /// the script is dropped after that.
-    fn run<'a>(&'a mut self, stage: &'a Stage<'a>) -> LocalBoxFuture<'a, Result<()>>;
-}
-
-/// Named figures that only one workload has.
-pub type Findings = BTreeMap<String, f64>;
-
-/// What is known once every object has been seen.
-pub struct Evidence<'a> {
-    pub figures: &'a Figures,
-    pub usage: Option<&'a Usage>,
-}
-
-/// A workload's own reading of the samples.
-pub trait Study: Send {
-    /// Sees each object's history once, and may name a group to be reported apart.
-    fn observe(&mut self, history: &History<'_>) -> Option<String>;
-
-    fn conclude(&self, _: &Evidence<'_>) -> Findings {
-        Findings::new()
-    }
 }

@@ -11,9 +11,10 @@ use roost_check::{Micros, Operation, Outcome, Reply};
 use roost_core::cluster::{Noise, Topology};
 
 use crate::analysis::{self, Analysis};
-use crate::engine::{ReadBack, Recorder, Schedule, THOUGHT, Tape, Window};
+use crate::engine::{ReadBack, Schedule, THOUGHT};
 use crate::faults::SLOW_RTT_MS;
 use crate::job::{Job, Sample};
+use crate::run::{Recorder, Tape, Window};
 use crate::workloads::OnSale;
 use crate::world::{Geography, Site};
 

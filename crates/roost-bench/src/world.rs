@@ -177,3 +177,8 @@ impl Geography {
         Self::new(&serde_json::from_str(json).unwrap(), |_| true).unwrap()
     }
 }
+
+/// One of `items`, which must not be empty.
+pub fn pick<T: Copy>(items: &[T], rng: &mut fastrand::Rng) -> T {
+    items[rng.usize(..items.len())]
+}

@@ -8,8 +8,8 @@ use serde::Serialize;
 use super::misses::{Miss, MissTally, Misses};
 use super::near::Reach;
 use super::{GOAL_MS, History, Latencies, Summary};
-use crate::engine::Window;
 use crate::job::Sample;
+use crate::run::Window;
 
 /// The kinds of request that are timed apart. One request may be of several.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]

@@ -4,9 +4,9 @@ use roost_check::Micros;
 
 use super::Analysis;
 use super::near::Reach;
-use crate::engine::Window;
 use crate::faults::SlowLinks;
 use crate::job::{Object, Sample};
+use crate::run::Window;
 use crate::world::{Geography, Site};
 
 pub struct History<'a> {

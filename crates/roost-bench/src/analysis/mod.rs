@@ -9,6 +9,7 @@ mod history;
 mod latencies;
 mod misses;
 mod near;
+mod study;
 
 use std::fs::File;
 use std::io::{BufWriter, Write};
@@ -27,11 +28,11 @@ pub use self::latencies::{Latencies, Summary};
 use self::misses::Miss;
 pub use self::misses::Misses;
 use self::near::Nearness;
+pub use self::study::{Evidence, Findings, Study};
 use crate::costs::Usage;
-use crate::engine::{Part, Window};
 use crate::faults::SlowLinks;
 use crate::job::{Object, Sample};
-use crate::plan::{Evidence, Findings, Study};
+use crate::run::{Part, Window};
 use crate::world::Geography;
 
 const GOAL_MS: f64 = 10.0;
@@ -152,7 +153,7 @@ mod tests {
     use roost_check::{Call, Promise, Reply};
 
     use super::*;
-    use crate::engine::Tape;
+    use crate::run::Tape;
 
     fn analyse(samples: &[Sample], clock_error: Micros) -> Outcome {
         let tape = Tape::new().unwrap();

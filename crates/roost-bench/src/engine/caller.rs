@@ -9,9 +9,9 @@ use roost_check::{Call, Micros, Mode, Operation, Outcome, Reply};
 use roost_client::{Client, Error};
 use serde_json::value::RawValue;
 
-use super::tape::Recorder;
-use super::{Run, padding};
+use super::padding;
 use crate::job::{Job, Sample};
+use crate::run::{Recorder, Run};
 use crate::world::Site;
 
 /// Between a user's call and the one that follows from it.

@@ -13,13 +13,11 @@ use roost_client::Protocol;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use super::Run;
 use super::caller::Caller;
-use super::clock::Timer;
-use super::tape::{Recorder, Tape};
-use crate::args::Options;
 use crate::job::Job;
+use crate::options::Options;
 use crate::plan::Plan;
+use crate::run::{Recorder, Run, Tape, Timer};
 use crate::world::Site;
 
 /// A rate at which a thread is mostly idle, and so sends on time.

@@ -13,11 +13,9 @@ use roost_check::Micros;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::clock::Clock;
-use super::live::Troubles;
-use super::tape::Part;
-use crate::args::FleetOptions;
-use crate::costs::SideCpu;
+use crate::options::FleetOptions;
+use crate::report::Account;
+use crate::run::{Clock, Part};
 use crate::world::{Geography, Site};
 
 const MAX_MESSAGE_BYTES: u32 = 1 << 20;
@@ -45,16 +43,6 @@ pub struct Post {
     pub index: u32,
     pub sites: Vec<Site>,
     pub clock: Clock,
-}
-
-/// What a generator adds to the report besides its samples.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Account {
-    pub troubles: Troubles,
-    pub cpu: SideCpu,
-    pub threads: usize,
-    /// How far any generator's clock may have been from the leader's.
-    pub clock_error: Micros,
 }
 
 impl Fleet {

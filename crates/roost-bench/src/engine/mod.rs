@@ -1,18 +1,13 @@
 //! Carries out a plan in three phases: set the objects up, load them, and read them back.
 
 mod caller;
-mod clock;
 mod crew;
 mod fleet;
-mod live;
 mod padding;
 mod schedule;
-mod stage;
-mod tape;
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -24,59 +19,23 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use self::caller::THOUGHT;
-use self::clock::Clock;
-pub use self::clock::Window;
 use self::crew::{Crew, Pace};
-pub use self::fleet::Account;
-use self::fleet::{Fleet, Post, Terms};
-pub use self::live::{Live, Troubles};
+use self::fleet::{Fleet, Terms};
 pub use self::schedule::{ReadBack, Schedule};
-pub use self::stage::{Event, Stage};
-pub use self::tape::{Part, Recorder, Tape};
 use crate::analysis::Analysis;
-use crate::args::Options;
-use crate::costs::{self, SideCpu, Usage};
+use crate::costs::{self, SideCpu};
 use crate::faults::Network;
 use crate::job::Job;
+use crate::options::Options;
 use crate::plan::{Brief, Plan, Workload};
-use crate::report::{Report, Setting};
+use crate::report::{Account, Observed, Report, Setting};
+use crate::run::{Run, Stage, Tape, Troubles, Window};
 use crate::world::World;
 
 /// Time for every generator to hear when the load starts.
 const HEAD_START: Micros = 200_000;
 const BULK_PATIENCE: Duration = Duration::from_secs(60);
 const STOPPED_BY_SIGNAL: i32 = 130;
-const SESSIONS_PER_GENERATOR: u32 = 1 << 20;
-
-/// What the threads of one generator share.
-pub struct Run {
-    /// Begins every id, so that runs on one cluster do not meet.
-    name: String,
-    world: World,
-    clock: Clock,
-    /// For each site that this generator speaks for, its rank among those.
-    share: Vec<Option<usize>>,
-    live: Live,
-    next_session: AtomicU32,
-}
-
-impl Run {
-    fn new(world: World, post: &Post) -> Self {
-        let rank = |site| post.sites.iter().position(|own| *own == site);
-        Self {
-            name: post.terms.run.clone(),
-            clock: post.clock,
-            share: world.map.sites().map(rank).collect(),
-            world,
-            live: Live::default(),
-            next_session: AtomicU32::new(post.index * SESSIONS_PER_GENERATOR),
-        }
-    }
-
-    fn new_session(&self) -> u32 {
-        self.next_session.fetch_add(1, Relaxed)
-    }
-}
 
 /// Runs a workload. A generator that follows another has no report of its own.
 pub fn run(
@@ -98,7 +57,8 @@ pub fn run(
     if !fleet.leads() {
         plan.scripts.clear();
     }
-    let (rng, run) = (brief.rng, Arc::new(Run::new(world, &post)));
+    let rng = brief.rng;
+    let run = Arc::new(Run::new(world, post.terms.run, post.clock, post.index, &post.sites));
     stop_on_signals(run.clone())?;
     let setting = Setting::new(name, post.terms.seed, &run.world, &plan, options);
     let generator = Generator { runtime, run, fleet, options, read_back: ReadBack::default() };
@@ -120,14 +80,6 @@ struct Generator<'a> {
     fleet: Fleet,
     options: &'a Options,
     read_back: ReadBack,
-}
-
-/// What the load phase leaves behind besides its samples.
-pub struct Observed {
-    pub window: Window,
-    pub start_unix: f64,
-    pub usage: Option<Usage>,
-    pub events: Vec<Event>,
 }
 
 impl Generator<'_> {

@@ -6,8 +6,7 @@ use anyhow::Result;
 use futures_util::future::LocalBoxFuture;
 
 use super::{Network, Processes};
-use crate::engine::Stage;
-use crate::plan::Script;
+use crate::run::{Script, Stage};
 use crate::world::{Site, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]

@@ -8,10 +8,8 @@ use fastrand::Rng;
 use futures_util::future::LocalBoxFuture;
 
 use super::{Network, Processes};
-use crate::engine::Stage;
-use crate::plan::Script;
-use crate::workloads::pick;
-use crate::world::Site;
+use crate::run::{Script, Stage};
+use crate::world::{Site, pick};
 
 const RECOVERY_SECONDS: f64 = 60.0;
 /// Long enough for shards to begin replacing a member.

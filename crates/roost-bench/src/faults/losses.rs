@@ -4,8 +4,7 @@ use anyhow::Result;
 use futures_util::future::LocalBoxFuture;
 
 use super::Processes;
-use crate::engine::Stage;
-use crate::plan::Script;
+use crate::run::{Script, Stage};
 use crate::world::World;
 
 pub struct Losses {

@@ -4,9 +4,8 @@ use anyhow::{Context, Result};
 use futures_util::future::LocalBoxFuture;
 use roost_client::{Client, Placement};
 
-use crate::engine::Stage;
 use crate::job::Object;
-use crate::plan::Script;
+use crate::run::{Script, Stage};
 use crate::world::Site;
 
 pub struct Move {

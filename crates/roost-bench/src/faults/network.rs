@@ -8,7 +8,7 @@ use roost_client::{Client, Error, Method, Node};
 use roost_core::cluster::Noise;
 use serde_json::{Value, json};
 
-use crate::engine::Stage;
+use crate::run::Stage;
 use crate::world::{Site, World};
 
 const CALLS_AT_ONCE: usize = 64;

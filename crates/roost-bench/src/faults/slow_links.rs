@@ -4,7 +4,7 @@ use anyhow::Result;
 use fastrand::Rng;
 
 use super::Network;
-use crate::engine::Stage;
+use crate::run::Stage;
 use crate::world::{Geography, Site};
 
 pub const SLOW_RTT_MS: f64 = 200.0;

@@ -3,14 +3,33 @@
 mod figures;
 mod text;
 
-use serde::Serialize;
+use roost_check::Micros;
+use serde::{Deserialize, Serialize};
 
-use crate::analysis::{Figures, Outcome};
-use crate::args::Options;
-use crate::costs::Usage;
-use crate::engine::{Account, Event, Observed, Troubles};
-use crate::plan::{Findings, PEAK_RATE_PER_NODE, Plan};
+use crate::analysis::{Figures, Findings, Outcome};
+use crate::costs::{SideCpu, Usage};
+use crate::options::Options;
+use crate::plan::{PEAK_RATE_PER_NODE, Plan};
+use crate::run::{Event, Troubles, Window};
 use crate::world::World;
+
+/// What the load phase leaves behind besides its samples.
+pub struct Observed {
+    pub window: Window,
+    pub start_unix: f64,
+    pub usage: Option<Usage>,
+    pub events: Vec<Event>,
+}
+
+/// What a generator adds to the report besides its samples.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Account {
+    pub troubles: Troubles,
+    pub cpu: SideCpu,
+    pub threads: usize,
+    /// How far any generator's clock may have been from the leader's.
+    pub clock_error: Micros,
+}
 
 /// A generator that sends later than this at the 99th percentile adds too much of its own.
 const MAX_SEND_DELAY_MS: f64 = 1.0;

@@ -8,10 +8,10 @@ use fastrand::Rng;
 use roost_core::cluster::MEMBERS;
 
 use super::{Audience, OnSale, put_or_get, register};
-use crate::analysis::History;
+use crate::analysis::{History, Study};
 use crate::faults::{Moves, SPELL_SECONDS, SlowLinks};
 use crate::job::{Job, Object};
-use crate::plan::{Brief, Plan, Study, Workload};
+use crate::plan::{Brief, Plan, Workload};
 use crate::world::{Geography, Site};
 
 const RATE: f64 = 1_000.0;

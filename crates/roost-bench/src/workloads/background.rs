@@ -5,9 +5,9 @@ use fastrand::Rng;
 use roost_check::{Call, Class, Micros, Outcome, Reply};
 
 use super::register::Registers;
-use crate::analysis::{History, Latencies};
+use crate::analysis::{Evidence, Findings, History, Latencies, Study};
 use crate::job::{Job, Object};
-use crate::plan::{Brief, Evidence, Findings, Plan, Stream, Study, Workload};
+use crate::plan::{Brief, Plan, Stream, Workload};
 use crate::world::Site;
 
 const BYSTANDER_RATE: f64 = 1_000.0;

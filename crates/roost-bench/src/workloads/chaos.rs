@@ -7,10 +7,11 @@ use clap::ValueEnum;
 use fastrand::Rng;
 use roost_check::{Call, Class};
 
-use super::{Audience, OnSale, pick};
+use super::{Audience, OnSale};
 use crate::faults::{self, Fault, Move, Moves, Processes};
 use crate::job::{Job, Object};
 use crate::plan::{Brief, Plan, Stream, Workload};
+use crate::world::pick;
 
 const LOG_RATE: f64 = 200.0;
 const SECONDS_BETWEEN_MOVES: f64 = 0.3;

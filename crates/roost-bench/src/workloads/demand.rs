@@ -7,12 +7,12 @@ use anyhow::Result;
 use fastrand::Rng;
 use roost_check::Micros;
 
-use super::{Audience, continents, pick, put_or_get, register};
-use crate::analysis::History;
-use crate::args::within;
+use super::{Audience, continents, put_or_get, register};
+use crate::analysis::{Evidence, Findings, History, Study};
 use crate::job::{Job, Sample};
-use crate::plan::{Brief, Evidence, Findings, Plan, Stream, Study, Workload};
-use crate::world::Site;
+use crate::options::within;
+use crate::plan::{Brief, Plan, Stream, Workload};
+use crate::world::{Site, pick};
 
 const RATE: f64 = 100.0;
 const TRAVELLER_RATE: f64 = 1.0;

@@ -4,10 +4,11 @@ use anyhow::Result;
 use fastrand::Rng;
 
 use super::register::Registers;
-use super::{Audience, ByFamily, continents, pick, put_or_get, register};
-use crate::args::within;
+use super::{Audience, ByFamily, continents, put_or_get, register};
 use crate::job::Job;
+use crate::options::within;
 use crate::plan::{Brief, Plan, Workload};
+use crate::world::pick;
 
 const DRIFTING: char = 'd';
 

@@ -4,10 +4,11 @@ use anyhow::Result;
 use fastrand::Rng;
 use roost_check::{Call, Micros, Mode};
 
-use super::{Audience, pick, register};
-use crate::analysis::History;
+use super::{Audience, register};
+use crate::analysis::{Evidence, Findings, History, Study};
 use crate::job::Job;
-use crate::plan::{Brief, Evidence, Findings, Plan, Study, Workload};
+use crate::plan::{Brief, Plan, Workload};
+use crate::world::pick;
 
 const WRITE_RATE: f64 = 200.0;
 const READS_PER_SITE: f64 = 200.0;

@@ -6,11 +6,11 @@ use roost_check::{Call, Class};
 
 use super::register::Registers;
 use super::{Audience, Crowd, put_or_get};
-use crate::analysis::{History, Latencies};
-use crate::args::within;
+use crate::analysis::{Evidence, Findings, History, Latencies, Study};
 use crate::faults::{Move, Moves};
 use crate::job::{Job, Object};
-use crate::plan::{Brief, Evidence, Findings, Plan, Study, Workload};
+use crate::options::within;
+use crate::plan::{Brief, Plan, Workload};
 
 /// As from 50,000 buyers who each act every 25 s.
 const RATE: f64 = 2_000.0;

@@ -5,9 +5,9 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 
 use super::OnSale;
-use crate::analysis::{History, Latencies};
+use crate::analysis::{Evidence, Findings, History, Latencies, Study};
 use crate::faults::{Ailing, Ailment};
-use crate::plan::{Brief, Evidence, Findings, Plan, Study, Workload};
+use crate::plan::{Brief, Plan, Workload};
 use crate::world::Site;
 
 /// The share of the run for which the site ails.

@@ -37,10 +37,9 @@ pub use self::register::Register;
 pub use self::site_loss::SiteLoss;
 pub use self::surge::Surge;
 pub use self::watchers::Watchers;
-use crate::analysis::History;
+use crate::analysis::{History, Study};
 use crate::job::{Job, Object};
-use crate::plan::Study;
-use crate::world::{Geography, Site};
+use crate::world::{Geography, Site, pick};
 
 const OVERSEAS_SHARE: f64 = 0.1;
 const BETWEEN_SHARE: f64 = 0.1;
@@ -113,11 +112,6 @@ fn register(family: char, number: u32, home: Site) -> (Object, Job) {
 /// A put of `value`, which must be new to its register, or else a get.
 fn put_or_get(value: u64, rng: &mut Rng) -> Call {
     if rng.f64() < WRITE_SHARE { Call::Put { value } } else { Call::Get }
-}
-
-/// One of `items`, which must not be empty.
-pub fn pick<T: Copy>(items: &[T], rng: &mut Rng) -> T {
-    items[rng.usize(..items.len())]
 }
 
 /// A rank in `first..end`, the chance of each about proportional to `1 / (rank + 1)`.

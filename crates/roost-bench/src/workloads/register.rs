@@ -4,11 +4,11 @@ use anyhow::Result;
 use fastrand::Rng;
 use roost_check::Call;
 
-use super::{pick, register, zipf};
-use crate::args::within;
+use super::{register, zipf};
 use crate::job::Job;
+use crate::options::within;
 use crate::plan::{Brief, Plan, Stream, Workload};
-use crate::world::Site;
+use crate::world::{Site, pick};
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Register {

@@ -4,13 +4,13 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 use roost_check::{Call, Class};
 
-use super::{OnSale, pick};
-use crate::analysis::{History, Latencies};
-use crate::args::within;
+use super::OnSale;
+use crate::analysis::{Evidence, Findings, History, Latencies, Study};
 use crate::faults::Losses;
 use crate::job::{Job, Object};
-use crate::plan::{Brief, Evidence, Findings, Plan, Stream, Study, Workload};
-use crate::world::Site;
+use crate::options::within;
+use crate::plan::{Brief, Plan, Stream, Workload};
+use crate::world::{Site, pick};
 
 const ORPHANS: char = 'o';
 const IDLE_RATE: f64 = 100.0;

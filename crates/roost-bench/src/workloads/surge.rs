@@ -6,9 +6,9 @@ use anyhow::{Result, ensure};
 use fastrand::Rng;
 
 use super::OnSale;
-use crate::analysis::History;
+use crate::analysis::{Evidence, Findings, History, Study};
 use crate::job::Job;
-use crate::plan::{Brief, Evidence, Findings, Plan, Stream, Study, Workload};
+use crate::plan::{Brief, Plan, Stream, Workload};
 
 /// A second is back to normal when its p99 of near writes is within this factor of the worst one
 /// before the surge.

@@ -7,11 +7,11 @@ use roost_check::{Call, Class, Mode};
 
 use super::Audience;
 use super::register::Registers;
-use crate::analysis::{History, Latencies};
-use crate::args::within;
+use crate::analysis::{Evidence, Findings, History, Latencies, Study};
 use crate::faults::{Losses, Move, Moves};
 use crate::job::{Job, Object, Sample};
-use crate::plan::{Brief, Evidence, Findings, Plan, Stream, Study, Workload};
+use crate::options::within;
+use crate::plan::{Brief, Plan, Stream, Workload};
 use crate::world::Site;
 
 const FAMILY: char = 'w';

@@ -14,9 +14,9 @@ use self::ranking::Ranking;
 use self::rough::RoughBuyers;
 use self::smooth::SmoothBuyers;
 use super::WRITE_SHARE;
-use crate::args::within;
 use crate::faults::SlowLinks;
 use crate::job::Object;
+use crate::options::within;
 use crate::plan::{Brief, Plan, Stream, Workload};
 use crate::world::{Geography, Site};
 

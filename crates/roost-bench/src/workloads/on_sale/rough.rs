@@ -16,8 +16,8 @@ use super::ranking::{BUSIEST, BUSIEST_SALES, BUSIEST_SHARE, Ranking, SALE_CLASSE
 use super::visitors::{self, Visitors};
 use crate::job::{Job, Object};
 use crate::plan::Stream;
-use crate::workloads::{Crowd, WRITE_SHARE, pick};
-use crate::world::{Geography, Site};
+use crate::workloads::{Crowd, WRITE_SHARE};
+use crate::world::{Geography, Site, pick};
 
 /// The mean life of a sale, which sets how many open in a run. One of the busiest always does.
 const SALE_SECONDS: f64 = 3_000.0;

@@ -8,8 +8,8 @@ use super::ranking::{BUSIEST, BUSIEST_SHARE, Ranking};
 use super::{Buyers, CREATE_SHARE};
 use crate::job::{Job, Object};
 use crate::plan::Stream;
-use crate::workloads::{Crowd, WRITE_SHARE, pick};
-use crate::world::{Geography, Site};
+use crate::workloads::{Crowd, WRITE_SHARE};
+use crate::world::{Geography, Site, pick};
 
 /// Of new objects, those that are chat rooms with plain ids. The rest are carts with minted ids.
 const PLAIN_SHARE: f64 = 0.2;

@@ -11,7 +11,8 @@ use roost_check::{Call, Class};
 use super::CREATE_SHARE;
 use super::calls::add_to_cart;
 use crate::job::{Job, Object};
-use crate::workloads::{Crowd, pick};
+use crate::workloads::Crowd;
+use crate::world::pick;
 
 const BUYING_SHARE: f64 = 0.5;
 const REQUESTS_PER_VISIT: f64 = 6.0;

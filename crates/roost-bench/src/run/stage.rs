@@ -2,11 +2,20 @@
 
 use std::cell::RefCell;
 
+use anyhow::Result;
+use futures_util::future::LocalBoxFuture;
 use serde::Serialize;
 
 use super::{Live, Run, Window};
 use crate::job::Object;
 use crate::world::World;
+
+/// Something done to the cluster while it is loaded.
+pub trait Script {
+    /// Runs from the start of the warm-up. The objects are read back once it has returned, and
+    /// the script is dropped after that.
+    fn run<'a>(&'a mut self, stage: &'a Stage<'a>) -> LocalBoxFuture<'a, Result<()>>;
+}
 
 pub struct Stage<'a> {
     run: &'a Run,
@@ -22,7 +31,7 @@ pub struct Event {
 }
 
 impl<'a> Stage<'a> {
-    pub(super) fn new(run: &'a Run, window: Window) -> Self {
+    pub fn new(run: &'a Run, window: Window) -> Self {
         Self { run, window, events: RefCell::default() }
     }
 
@@ -56,7 +65,7 @@ impl<'a> Stage<'a> {
         self.events.borrow_mut().push(Event { second: self.second(), what });
     }
 
-    pub(super) fn take_events(&self) -> Vec<Event> {
+    pub fn take_events(&self) -> Vec<Event> {
         self.events.take()
     }
 }
