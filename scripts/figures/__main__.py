@@ -125,7 +125,7 @@ def report() -> None:
     print_summary(results)
     for name, chart in charts(results).items():
         if any(chart.lines.values()):
-            (FIGURES / f"{name}.svg").write_text(chart.svg())
+            chart.save(FIGURES / f"{name}.svg")
 
 
 def main() -> None:
