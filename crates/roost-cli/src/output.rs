@@ -8,32 +8,30 @@ use anyhow::Result;
 use roost_core::time::Timestamp;
 use serde::Serialize;
 
-/// Columns as wide as their widest cell.
-pub struct Table<const COLUMNS: usize>(Vec<[String; COLUMNS]>);
+/// Columns as wide as their widest cell looks in a terminal.
+pub struct Table<const COLUMNS: usize>(comfy_table::Table);
 
 impl<const COLUMNS: usize> Table<COLUMNS> {
     pub fn new(headings: [&str; COLUMNS]) -> Self {
-        Self(vec![headings.map(String::from)])
+        let mut table = comfy_table::Table::new();
+        table.load_style(comfy_table::presets::NOTHING).set_header(headings);
+        table.column_iter_mut().for_each(|column| _ = column.set_padding((0, 2)));
+        Self(table)
     }
 
     pub fn row(&mut self, cells: [&dyn Display; COLUMNS]) {
-        self.0.push(cells.map(|cell| printable(&cell.to_string())));
+        self.0.add_row(cells.map(|cell| printable(&cell.to_string())));
     }
 
     /// Writes it after a blank line, if it has any rows.
     pub fn write_unless_empty(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if self.0.len() > 1 { write!(f, "\n{self}") } else { Ok(()) }
+        if self.0.is_empty() { Ok(()) } else { write!(f, "\n{self}") }
     }
 }
 
 impl<const COLUMNS: usize> Display for Table<COLUMNS> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let width = |column: usize| self.0.iter().map(|row| row[column].chars().count()).max();
-        let widths: [_; COLUMNS] = std::array::from_fn(|column| width(column).unwrap_or(0));
-        self.0.iter().try_for_each(|row| {
-            let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
-            writeln!(f, "{}", cells.collect::<String>().trim_end())
-        })
+        writeln!(f, "{}", self.0.trim_fmt())
     }
 }
 
@@ -69,4 +67,17 @@ pub fn print(text: &impl Display) -> Result<()> {
 
 pub fn print_json(value: &impl Serialize) -> Result<()> {
     print(&(serde_json::to_string_pretty(value)? + "\n"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn columns_line_up_after_wide_letters_and_a_cell_stays_on_its_line() {
+        let mut table = Table::new(["id", "seats"]);
+        table.row([&"東京", &1]);
+        table.row([&"a\nb", &22]);
+        assert_eq!(table.to_string(), "id    seats\n東京  1\na\u{fffd}b   22\n");
+    }
 }

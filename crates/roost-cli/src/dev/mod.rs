@@ -20,11 +20,9 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use self::ports::Ports;
 use self::processes::{Ended, Processes};
-use crate::remote::Remote;
+use crate::remote::{DEFAULT_DIR, Remote};
 use crate::signals::StopSignals;
 use crate::{founding, listing};
-
-pub const DEFAULT_DIR: &str = ".roost";
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -10,8 +10,10 @@ use roost_node::config::DEFAULT_TENANT;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::dev::DEFAULT_DIR;
 use crate::operator::{Operator, Role};
+
+/// Where `roost dev` keeps its cluster, and where other commands look for one.
+pub const DEFAULT_DIR: &str = ".roost";
 
 /// How long one node may take to speak for itself before it counts as down.
 const PATIENCE: Duration = Duration::from_secs(3);

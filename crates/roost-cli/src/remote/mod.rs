@@ -16,7 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
-pub use self::contact::{any_gateway, call, complete};
+pub use self::contact::{DEFAULT_DIR, any_gateway, call, complete};
 pub use self::gateways::Gateways;
 pub use self::targeted::Targeted;
 use crate::operator::Operator;

@@ -10,7 +10,7 @@ use crate::operator::{Operator, Role};
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder of `roost init` or `roost dev`
-    #[arg(long, default_value = crate::dev::DEFAULT_DIR)]
+    #[arg(long, default_value = crate::remote::DEFAULT_DIR)]
     dir: PathBuf,
     /// What its holder may do
     role: Role,

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use foldhash::HashMap;
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::jwk::{AlgorithmParameters, EllipticCurve, Jwk};
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
+use quick_cache::Weighter;
+use quick_cache::unsync::Cache;
 use roost_core::time::Timestamp;
 use roost_sdk::runtime::Caller;
 use serde::Deserialize;
@@ -21,7 +22,7 @@ const EARLY_BY: Duration = Duration::from_secs(60);
 const MAX_TOKEN_BYTES: usize = 8 << 10;
 const MAX_SUBJECT_BYTES: usize = 256;
 /// A signature costs more than the rest of a request, so this many bytes of tokens are remembered.
-const REMEMBERED_BYTES: usize = 16 << 20;
+const REMEMBERED_BYTES: u64 = 16 << 20;
 
 /// Who a request comes from.
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -96,12 +97,25 @@ impl Grant {
     }
 }
 
-#[derive(Default)]
 pub struct Tokens {
     /// Tokens whose signatures were good under the charter with this many amendments.
-    verified: HashMap<Box<str>, Grant>,
+    verified: Cache<Box<str>, Grant, TokenBytes>,
     amendments: usize,
-    bytes: usize,
+}
+
+#[derive(Clone)]
+struct TokenBytes;
+
+impl Weighter<Box<str>, Grant> for TokenBytes {
+    fn weight(&self, token: &Box<str>, _: &Grant) -> u64 {
+        token.len() as u64
+    }
+}
+
+impl Default for Tokens {
+    fn default() -> Self {
+        Self { verified: Cache::with_weighter(REMEMBERED_BYTES, TokenBytes), amendments: 0 }
+    }
 }
 
 impl Tokens {
@@ -112,7 +126,7 @@ impl Tokens {
         now: Timestamp,
     ) -> Result<Grant, Problem> {
         let amendments = charter.amendment_count();
-        if amendments != self.amendments || self.bytes > REMEMBERED_BYTES {
+        if amendments != self.amendments {
             *self = Self { amendments, ..Self::default() };
         }
         let grant = match self.verified.get(token) {
@@ -120,7 +134,6 @@ impl Tokens {
             None => {
                 let grant = verify(charter, token, now)?;
                 self.verified.insert(token.into(), grant.clone());
-                self.bytes += token.len();
                 grant
             }
         };
