@@ -92,10 +92,16 @@ async fn the_manual_and_the_alerts_name_the_metrics_that_a_node_serves() {
     let cluster = Cluster::production().await;
     let page = cluster.client("nyc1-0").request_bytes(Method::GET, "/metrics", &()).await.unwrap();
     let lines = str::from_utf8(&page).unwrap().lines();
-    let served: BTreeSet<_> =
-        lines.filter(|line| line.starts_with("# TYPE")).flat_map(metrics_named_in).collect();
+    let served: BTreeSet<_> = lines
+        .clone()
+        .filter(|line| line.starts_with("# TYPE"))
+        .flat_map(metrics_named_in)
+        .collect();
     assert_eq!(metrics_named_in(include_str!("../../../../docs/metrics.md")), served);
-    assert!(metrics_named_in(include_str!("../../../../deploy/alerts.yml")).is_subset(&served));
+    // An alert names series, and those of a histogram have suffixes.
+    let sampled = lines.filter(|line| !line.starts_with('#')).flat_map(metrics_named_in);
+    let series = sampled.chain(served).collect();
+    assert!(metrics_named_in(include_str!("../../../../deploy/alerts.yml")).is_subset(&series));
 }
 
 #[tokio::test]
