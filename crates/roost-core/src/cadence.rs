@@ -19,6 +19,7 @@ use smallvec::SmallVec;
 use crate::cluster::ClusterMap;
 use crate::ids::NodeId;
 use crate::io::Output;
+use crate::route;
 use crate::time::Instant;
 
 /// The time that each packet takes up, so a node sends 6,250 a second, unless to many peers.
@@ -86,10 +87,7 @@ pub fn addressees(outputs: &[Output]) -> SmallVec<[NodeId; 16]> {
         Output::Send(peer, _) => Some(peer),
         _ => None,
     });
-    let mut peers: SmallVec<_> = sends.collect();
-    peers.sort_unstable();
-    peers.dedup();
-    peers
+    route::addressees(sends)
 }
 
 #[cfg(test)]

@@ -1,6 +1,5 @@
 //! What every part of a node may see and add to.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,8 +9,6 @@ use crate::Counters;
 use crate::background::Scheduler;
 use crate::cluster::{ClusterMap, Distances};
 use crate::ids::{Incarnation, NodeId, SiteId};
-use crate::io::{Address, Letter, Output, PeerMessage};
-use crate::request::{ReplyTo, Verdict};
 use crate::time::{ClusterClock, Instant, Now};
 
 const SPARE_NETWORK_FOR: Duration = Duration::from_secs(5);
@@ -30,10 +27,6 @@ pub struct Context {
     /// When this node's network was last found full.
     pub congested_at: Option<Instant>,
     pub distances: Distances,
-    /// For the driver.
-    pub outputs: Vec<Output>,
-    /// For the router.
-    pub letters: VecDeque<(Address, Letter)>,
 }
 
 impl Context {
@@ -56,8 +49,6 @@ impl Context {
             pacer: Scheduler::default(),
             congested_at: None,
             distances: Distances::default(),
-            outputs: Vec::new(),
-            letters: VecDeque::new(),
         }
     }
 
@@ -79,20 +70,5 @@ impl Context {
     /// The round trip between two sites as it is now, round any slow link nearby.
     pub fn measured_rtt(&self, a: SiteId, b: SiteId) -> Duration {
         self.distances.rtt(&self.map, a, b)
-    }
-
-    /// Sends on the direct link.
-    pub fn send(&mut self, to: NodeId, message: PeerMessage) {
-        self.outputs.push(Output::Send(to, message));
-    }
-
-    /// Sends by way of the router, which also delivers within this node.
-    pub fn post(&mut self, to: Address, letter: Letter) {
-        self.letters.push_back((to, letter));
-    }
-
-    /// Tells a gateway what became of one copy of its request.
-    pub(crate) fn post_verdict(&mut self, to: ReplyTo, verdict: Verdict) {
-        self.post(Address::Node(to.gateway), Letter::verdict(to.copy, verdict));
     }
 }

@@ -19,9 +19,22 @@ use crate::snapshot::SnapshotLetter;
 use crate::storage::{DiskEvent, DiskTask};
 use crate::trace::TraceId;
 
-/// The driver's name for a client's request or watch.
+/// The driver's name for a client's request or watch. Its two highest bits are never both set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
+
+impl ClientId {
+    /// Ids from here on are the core's own, for the requests by which watches poll an owner.
+    const FIRST_POLL: u64 = 3 << 62;
+
+    pub(crate) fn of_poll(number: u64) -> Self {
+        Self(Self::FIRST_POLL + number)
+    }
+
+    pub(crate) fn is_poll(self) -> bool {
+        self.0 >= Self::FIRST_POLL
+    }
+}
 
 pub enum Input {
     /// Gets exactly one [`Output::Respond`], within 5 s.

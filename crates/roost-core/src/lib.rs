@@ -16,6 +16,7 @@ pub mod cadence;
 mod context;
 pub mod io;
 mod node;
+mod outbox;
 pub mod owner;
 pub mod placement;
 pub mod request;

@@ -10,6 +10,7 @@ use crate::cluster::ClusterMap;
 use crate::context::Context;
 use crate::ids::{Incarnation, NodeId};
 use crate::io::{Address, Input, Letter, Output, PeerMessage};
+use crate::outbox::Outbox;
 use crate::owner::Owners;
 use crate::route::Router;
 use crate::shard::Shards;
@@ -39,6 +40,7 @@ pub struct Start {
 ///    [`wake_at`](Self::wake_at).
 pub struct Node {
     cx: Context,
+    out: Outbox,
     shards: Shards,
     owners: Owners,
     snapshots: Snapshots,
@@ -58,17 +60,18 @@ impl Node {
             snapshots: Snapshots::default(),
             router: Router::new(&mut cx),
             copies_go_first: false,
+            out: Outbox::default(),
             cx,
         })
     }
 
     pub fn handle(&mut self, now: Now, input: Input) {
-        let Self { cx, shards, owners, snapshots, router, .. } = self;
+        let Self { cx, out, shards, owners, snapshots, router, .. } = self;
         cx.advance(now);
         match input {
             Input::Request(client, request) => {
                 if let Some(request) = snapshots.on_request(cx, client, request) {
-                    router.on_request(cx, shards, client, request);
+                    router.on_request(cx, out, shards, client, request);
                 }
             }
             Input::Watch(client, watch) => snapshots.on_watch(cx, shards, router, client, watch),
@@ -87,7 +90,7 @@ impl Node {
             Input::LinkDown(peer) => router.on_link_down(cx, peer),
             Input::Disk(event) => {
                 shards.on_disk(cx, event);
-                cx.outputs.extend(shards.storage_mut().drain_tasks().map(Output::Disk));
+                out.pass_on(shards.storage_mut().drain_tasks().map(Output::Disk));
             }
             Input::EffectDone(ticket, result) => owners.on_effect_done(cx, shards, ticket, result),
             Input::Backup(shard, order) => owners.on_backup_order(cx, shards, shard, order),
@@ -111,30 +114,30 @@ impl Node {
     }
 
     pub fn next_turn(&mut self, now: Now) -> Option<Turn> {
-        let Self { cx, shards, owners, snapshots, router, copies_go_first } = self;
+        let Self { cx, out, shards, owners, snapshots, router, copies_go_first } = self;
         cx.advance(now);
         *copies_go_first = !*copies_go_first;
-        let mut owners_turn = |cx: &mut Context, shards: &mut Shards| {
+        let mut owners_turn = |cx: &mut Context, out: &mut Outbox, shards: &mut Shards| {
             let turn = owners.next_turn(cx, shards);
-            take_owner_outputs(cx, owners);
+            collect(owners, out);
             turn
         };
         if *copies_go_first {
-            snapshots.next_turn(cx, shards, router).or_else(|| owners_turn(cx, shards))
+            snapshots.next_turn(cx, out, shards, router).or_else(|| owners_turn(cx, out, shards))
         } else {
-            owners_turn(cx, shards).or_else(|| snapshots.next_turn(cx, shards, router))
+            owners_turn(cx, out, shards).or_else(|| snapshots.next_turn(cx, out, shards, router))
         }
     }
 
     pub fn finish_turn(&mut self, now: Now, turn: FinishedTurn) {
-        let Self { cx, shards, owners, snapshots, .. } = self;
+        let Self { cx, out, shards, owners, snapshots, .. } = self;
         cx.advance(now);
         cx.counters.turns += 1;
         match turn.ticket {
             Ticket::Owner(ticket) => owners.finish_turn(cx, shards, ticket, turn.result),
-            Ticket::Snapshot(ticket) => snapshots.finish_turn(cx, ticket, turn.result),
+            Ticket::Snapshot(ticket) => snapshots.finish_turn(cx, out, ticket, turn.result),
         }
-        take_owner_outputs(cx, owners);
+        collect(owners, out);
     }
 
     /// Does whatever is due, ends the batch and appends its outputs to `outputs`.
@@ -143,29 +146,38 @@ impl Node {
         self.shards.plan_flush(&self.cx);
         self.owners.seal(&mut self.cx, &mut self.shards);
         self.shards.flush(&mut self.cx);
-        self.cx.outputs.extend(self.shards.storage_mut().drain_tasks().map(Output::Disk));
+        let Self { out, shards, router, .. } = self;
+        for (gateway, news) in shards.outputs().commit_news.drain(..) {
+            out.post(Address::Node(gateway), Letter::CommitNews(news));
+        }
+        shards.outputs().messages.drain(..).for_each(|(to, message)| router.replicate(to, message));
+        out.pass_on(shards.storage_mut().drain_tasks().map(Output::Disk));
         self.settle();
         self.router.flush(&mut self.cx);
-        self.snapshots.end_batch(&mut self.cx, &mut self.shards);
-        outputs.append(&mut self.cx.outputs);
+        self.hand_over(outputs);
     }
 
     /// Gives the outputs that are ready, such as answers to reads, and leaves the batch open for
     /// more writes and letters to join. The driver owes a [`flush`](Self::flush) before it waits.
     pub fn flush_answers(&mut self, now: Now, outputs: &mut Vec<Output>) {
         self.catch_up(now);
-        self.snapshots.end_batch(&mut self.cx, &mut self.shards);
-        outputs.append(&mut self.cx.outputs);
+        self.hand_over(outputs);
+    }
+
+    fn hand_over(&mut self, outputs: &mut Vec<Output>) {
+        self.snapshots.end_batch(&mut self.cx, &mut self.out, &mut self.shards);
+        self.out.hand_over(outputs);
+        outputs.extend(self.router.drain_outgoing().map(|(to, message)| Output::Send(to, message)));
     }
 
     fn catch_up(&mut self, now: Now) {
         self.cx.advance(now);
         self.shards.tick(&mut self.cx);
-        self.router.tick(&mut self.cx, &self.shards);
+        self.router.tick(&mut self.cx, &mut self.out, &self.shards);
         self.settle();
         self.owners.flush(&mut self.cx, &mut self.shards);
-        take_owner_outputs(&mut self.cx, &mut self.owners);
-        self.snapshots.flush(&mut self.cx, &mut self.shards, &mut self.router);
+        collect(&mut self.owners, &mut self.out);
+        self.snapshots.flush(&mut self.cx, &mut self.out, &mut self.shards, &mut self.router);
         self.settle();
     }
 
@@ -213,38 +225,38 @@ impl Node {
 
     /// Passes changes of leadership and local letters between the parts until none is left.
     fn settle(&mut self) {
-        let Self { cx, shards, owners, snapshots, router, .. } = self;
+        let Self { cx, out, shards, owners, snapshots, router, .. } = self;
         while let Some(event) = shards.poll_event() {
             owners.on_shard_event(cx, shards, event);
         }
-        take_owner_outputs(cx, owners);
-        while let Some((to, letter)) = router.next_local_letter(cx, shards) {
+        collect(owners, out);
+        while let Some((to, letter)) = router.next_local_letter(cx, out, shards) {
             match (to, letter) {
                 (Address::Shard(shard), Letter::Delivery(delivery)) => {
                     snapshots.on_delivery(cx, shards, shard, &delivery);
                     owners.on_delivery(cx, shards, shard, delivery);
-                    take_owner_outputs(cx, owners);
+                    collect(owners, out);
                 }
                 (Address::Shard(shard), Letter::Shard(letter)) => {
                     owners.on_letter(cx, shards, shard, letter);
-                    take_owner_outputs(cx, owners);
+                    collect(owners, out);
                 }
-                (_, Letter::Reply(reply)) => router.on_reply(cx, shards, reply),
+                (_, Letter::Reply(reply)) => router.on_reply(cx, out, shards, reply),
                 (_, Letter::Provisional(condition, reply)) => {
-                    router.on_provisional(cx, shards, condition, reply);
+                    router.on_provisional(cx, out, shards, condition, reply);
                 }
-                (_, Letter::CommitNews(news)) => router.on_commit_news(cx, shards, news),
+                (_, Letter::CommitNews(news)) => router.on_commit_news(cx, out, shards, news),
                 (_, Letter::Located(object, location)) => router.learn(cx, &object, Some(location)),
-                (_, Letter::Residents(letter)) => router.on_residents(cx, shards, letter),
+                (_, Letter::Residents(letter)) => router.on_residents(cx, out, shards, letter),
                 (_, Letter::Load(report)) => owners.on_load_report(cx, report),
                 (_, Letter::Link(report)) => {
                     cx.distances.on_report(&cx.map, cx.now.instant, report)
                 }
                 (to, Letter::Snapshot(letter)) => {
-                    snapshots.on_letter(cx, shards, router, to, letter)
+                    snapshots.on_letter(cx, out, shards, router, to, letter)
                 }
                 (Address::Node(_), Letter::Delivery(delivery)) => {
-                    router.on_cold_request(cx, shards, delivery);
+                    router.on_cold_request(cx, out, shards, delivery);
                 }
                 (Address::Node(_), Letter::Shard(_)) => {}
             }
@@ -252,7 +264,8 @@ impl Node {
     }
 }
 
-fn take_owner_outputs(cx: &mut Context, owners: &mut Owners) {
-    cx.letters.extend(owners.outputs.letters.drain(..));
-    cx.outputs.extend(owners.outputs.effects.drain(..).map(Output::RunEffect));
+/// Called after each step of the owners, so that letters leave in the order in which they were made.
+fn collect(owners: &mut Owners, out: &mut Outbox) {
+    owners.outputs.letters.drain(..).for_each(|(to, letter)| out.post(to, letter));
+    out.pass_on(owners.outputs.effects.drain(..).map(Output::RunEffect));
 }

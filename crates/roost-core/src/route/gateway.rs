@@ -15,7 +15,8 @@ use crate::cluster::Slot;
 use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::{NodeId, ObjectKey, ShardId};
-use crate::io::{Address, ClientId, Letter, Output};
+use crate::io::{Address, ClientId, Letter};
+use crate::outbox::Outbox;
 use crate::request::{AttemptId, Location, Problem, Reply, ReplyTo, Request, Response, Verdict};
 use crate::shard::Shards;
 use crate::time::{Era, Instant, Timestamp, backoff};
@@ -63,6 +64,7 @@ impl Gateway {
     pub fn on_request(
         &mut self,
         cx: &mut Context,
+        out: &mut Outbox,
         shards: &Shards,
         post: &mut Post,
         client: ClientId,
@@ -73,13 +75,20 @@ impl Gateway {
         self.bytes += errand.bytes();
         if self.bytes > MAX_BYTES || !self.throttles.admit(now, &errand.request) {
             cx.counters.shed += 1;
-            return self.fail(cx, errand, Problem::Overloaded);
+            return self.fail(out, errand, Problem::Overloaded);
         }
         self.last_errand = self.last_errand.wrapping_add(1 << COPY_BITS);
-        self.send(cx, shards, post, self.last_errand, errand);
+        self.send(cx, out, shards, post, self.last_errand, errand);
     }
 
-    pub fn on_reply(&mut self, cx: &mut Context, shards: &Shards, post: &mut Post, reply: Reply) {
+    pub fn on_reply(
+        &mut self,
+        cx: &mut Context,
+        out: &mut Outbox,
+        shards: &Shards,
+        post: &mut Post,
+        reply: Reply,
+    ) {
         let id = reply.copy >> COPY_BITS << COPY_BITS;
         let Some(mut errand) = self.errands.take(id) else {
             return;
@@ -95,21 +104,21 @@ impl Gateway {
             Next::Answer(answer, location) => {
                 let owner = location.and_then(|at| post.leading_site(cx, shards, at.shard));
                 self.respond(
-                    cx,
+                    out,
                     errand,
                     Response { answer: Ok(answer), owner, timing: reply.timing },
                 );
             }
-            Next::Fail(problem) => self.fail(cx, errand, problem),
+            Next::Fail(problem) => self.fail(out, errand, problem),
             Next::Wait => self.errands.put_back(id, errand),
             Next::Resend => {
                 errand.setbacks += 1;
                 match (leaderless, errand.setbacks.checked_sub(PROMPT_RESENDS + 1)) {
                     (Some(shard), None) => {
                         errand.shard = shard;
-                        self.park(cx, post, id, errand);
+                        self.park(cx, out, post, id, errand);
                     }
-                    (None, None) => self.send(cx, shards, post, id, errand),
+                    (None, None) => self.send(cx, out, shards, post, id, errand),
                     (_, Some(extra)) => {
                         let pause = backoff(FIRST_BACKOFF, extra, LAST_BACKOFF);
                         self.errands.wait(cx, id, errand, Stage::BackingOff, pause);
@@ -137,18 +146,18 @@ impl Gateway {
         });
     }
 
-    pub fn tick(&mut self, cx: &mut Context, shards: &Shards, post: &mut Post) {
-        self.locations.directory.tick(cx, shards, |cx, node| post.is_responsive(cx, node));
+    pub fn tick(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards, post: &mut Post) {
+        self.locations.directory.tick(cx, out, shards, |cx, node| post.is_responsive(cx, node));
         for _ in 0..MAX_RELEASED_AT_ONCE {
             let Some((id, errand, pace)) = self.errands.release() else { break };
-            self.send(cx, shards, post, id, errand);
+            self.send(cx, out, shards, post, id, errand);
             self.errands.on_released(id, pace);
         }
         let now = cx.now.instant;
         for (id, mut errand) in self.errands.take_due(now) {
             match errand.stage {
-                _ if errand.deadline <= now => self.fail(cx, errand, Problem::Unavailable),
-                Stage::Parked if post.is_lost(errand.shard) => self.park(cx, post, id, errand),
+                _ if errand.deadline <= now => self.fail(out, errand, Problem::Unavailable),
+                Stage::Parked if post.is_lost(errand.shard) => self.park(cx, out, post, id, errand),
                 Stage::Awaiting if let Some(grace) = errand.grace.take() => {
                     post.inquire(cx, shards, errand.shard);
                     self.errands.wait(cx, id, errand, Stage::Awaiting, grace);
@@ -159,7 +168,7 @@ impl Gateway {
                 }
                 stage => {
                     errand.timeouts += u32::from(stage == Stage::Awaiting);
-                    self.send(cx, shards, post, id, errand);
+                    self.send(cx, out, shards, post, id, errand);
                 }
             }
         }
@@ -202,6 +211,7 @@ impl Gateway {
     fn send(
         &mut self,
         cx: &mut Context,
+        out: &mut Outbox,
         shards: &Shards,
         post: &mut Post,
         id: u64,
@@ -217,11 +227,11 @@ impl Gateway {
         errand.holder = may_try_holder.then(|| self.holder(cx, post, object, shard)).flatten();
         errand.tried_holder = errand.holder.or(errand.tried_holder);
         if errand.holder.is_none() && post.is_lost(shard) && !shards.leads(shard) {
-            return self.park(cx, post, id, errand);
+            return self.park(cx, out, post, id, errand);
         }
         let first = ReplyTo { gateway: cx.me, copy: id };
         let Some(mut delivery) = errand.copy(first, self.stamp(cx, shard)) else {
-            return self.fail(cx, errand, Problem::Unavailable);
+            return self.fail(out, errand, Problem::Unavailable);
         };
         cx.counters.retries += u64::from(delivery.reply_to != first);
         delivery.via = location.and_then(|at| at.via);
@@ -229,7 +239,7 @@ impl Gateway {
         let own_shards = &cx.map.site(cx.site()).shards;
         delivery.site_commits = cx.map.shard_site(shard) != cx.site()
             && own_shards.iter().any(|&own| shards.is_served(own, cx.now.instant));
-        cx.post(
+        out.post(
             errand.holder.map_or(Address::Shard(shard), Address::Node),
             Letter::Delivery(delivery),
         );
@@ -269,22 +279,22 @@ impl Gateway {
         }
     }
 
-    fn park(&mut self, cx: &mut Context, post: &mut Post, id: u64, errand: Errand) {
+    fn park(&mut self, cx: &Context, out: &mut Outbox, post: &mut Post, id: u64, errand: Errand) {
         post.search(cx, errand.shard);
         if self.bytes > MAX_BYTES / 2 {
-            return self.fail(cx, errand, Problem::Unavailable);
+            return self.fail(out, errand, Problem::Unavailable);
         }
         self.errands.wait(cx, id, errand, Stage::Parked, PATIENCE);
     }
 
-    fn fail(&mut self, cx: &mut Context, errand: Errand, problem: Problem) {
+    fn fail(&mut self, out: &mut Outbox, errand: Errand, problem: Problem) {
         let response = Response::failed(errand.cause_of(problem), errand.outcome(problem));
-        self.respond(cx, errand, response);
+        self.respond(out, errand, response);
     }
 
-    fn respond(&mut self, cx: &mut Context, errand: Errand, response: Response) {
+    fn respond(&mut self, out: &mut Outbox, errand: Errand, response: Response) {
         self.bytes -= errand.bytes();
-        cx.outputs.push(Output::Respond(errand.client, response));
+        out.respond(errand.client, response);
     }
 }
 

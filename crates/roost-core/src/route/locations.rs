@@ -10,6 +10,7 @@ use super::replicas;
 use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::{MoveNumber, ObjectKey};
+use crate::outbox::Outbox;
 use crate::owner::ResidentsLetter;
 use crate::request::Location;
 use crate::shard::Shards;
@@ -67,11 +68,18 @@ impl Locations {
         self.young.insert(hash, newer.unwrap_or(location));
     }
 
-    pub fn on_letter(&mut self, cx: &mut Context, shards: &Shards, letter: ResidentsLetter) {
+    pub fn on_letter(
+        &mut self,
+        cx: &mut Context,
+        out: &mut Outbox,
+        shards: &Shards,
+        letter: ResidentsLetter,
+    ) {
         let Self { young, old, directory } = self;
         // The cache may point to where they came from, which can be an ocean away.
-        directory
-            .on_letter(cx, shards, letter, |hash| _ = (young.remove(&hash), old.remove(&hash)));
+        directory.on_letter(cx, out, shards, letter, |hash| {
+            _ = (young.remove(&hash), old.remove(&hash))
+        });
     }
 
     fn forget(&mut self, hash: u64) {

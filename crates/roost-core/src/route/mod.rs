@@ -27,7 +27,8 @@ mod throttle;
 use crate::cluster::Slot;
 use crate::context::Context;
 use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
-use crate::io::{Address, ClientId, Letter};
+use crate::io::{Address, ClientId, Letter, PeerMessage};
+use crate::outbox::Outbox;
 use crate::owner::ResidentsLetter;
 use crate::request::{Delivery, Location, Reply, Request};
 use crate::shard::{CommitNews, Condition, ShardMessage, Shards};
@@ -35,7 +36,7 @@ use crate::time::Instant;
 use commit_gate::CommitGate;
 use farewell::Farewell;
 use gateway::Gateway;
-pub use link::{LinkHealth, LinkState, RouteMessage};
+pub use link::{LinkHealth, LinkState, RouteMessage, addressees};
 use post::{Arrival, Post};
 
 pub struct Router {
@@ -53,46 +54,66 @@ impl Router {
     pub fn on_request(
         &mut self,
         cx: &mut Context,
+        out: &mut Outbox,
         shards: &Shards,
         client: ClientId,
         request: Request,
     ) {
-        self.gateway.on_request(cx, shards, &mut self.post, client, request);
+        self.gateway.on_request(cx, out, shards, &mut self.post, client, request);
     }
 
-    pub fn on_reply(&mut self, cx: &mut Context, shards: &Shards, reply: Reply) {
-        self.gateway.on_reply(cx, shards, &mut self.post, reply);
+    pub fn on_reply(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards, reply: Reply) {
+        self.gateway.on_reply(cx, out, shards, &mut self.post, reply);
     }
 
     pub fn on_provisional(
         &mut self,
         cx: &mut Context,
+        out: &mut Outbox,
         shards: &Shards,
         condition: Condition,
         reply: Reply,
     ) {
         for reply in self.commit_gate.on_provisional(cx.now.instant, condition, reply) {
-            self.gateway.on_reply(cx, shards, &mut self.post, reply);
+            self.gateway.on_reply(cx, out, shards, &mut self.post, reply);
         }
     }
 
-    pub fn on_commit_news(&mut self, cx: &mut Context, shards: &Shards, news: CommitNews) {
+    pub fn on_commit_news(
+        &mut self,
+        cx: &mut Context,
+        out: &mut Outbox,
+        shards: &Shards,
+        news: CommitNews,
+    ) {
         for reply in self.commit_gate.on_news(cx.now.instant, news) {
-            self.gateway.on_reply(cx, shards, &mut self.post, reply);
+            self.gateway.on_reply(cx, out, shards, &mut self.post, reply);
         }
     }
 
     /// Passes on, as the object's holder, a request whose gateway knew no better way.
-    pub fn on_cold_request(&mut self, cx: &mut Context, shards: &Shards, mut delivery: Delivery) {
+    pub fn on_cold_request(
+        &mut self,
+        cx: &Context,
+        out: &mut Outbox,
+        shards: &Shards,
+        mut delivery: Delivery,
+    ) {
         let object = &delivery.request.object;
         let location = self.locate(cx, shards, object);
         let shard = location.map_or_else(|| cx.map.registrar(Slot::of(object)), |at| at.shard);
         delivery.via = location.and_then(|at| at.via);
-        cx.post(Address::Shard(shard), Letter::Delivery(delivery));
+        out.post(Address::Shard(shard), Letter::Delivery(delivery));
     }
 
-    pub fn on_residents(&mut self, cx: &mut Context, shards: &Shards, letter: ResidentsLetter) {
-        self.gateway.locations.on_letter(cx, shards, letter);
+    pub fn on_residents(
+        &mut self,
+        cx: &mut Context,
+        out: &mut Outbox,
+        shards: &Shards,
+        letter: ResidentsLetter,
+    ) {
+        self.gateway.locations.on_letter(cx, out, shards, letter);
     }
 
     /// Returns any replication that came by a detour, and its sender.
@@ -107,11 +128,11 @@ impl Router {
     /// The peer has answered what was `sent` outside any parcel. With no leaders, little else tells
     /// how full the network is.
     pub fn on_round_trip(&mut self, cx: &Context, peer: NodeId, sent: Instant) {
-        self.post.on_round_trip(cx, peer, sent);
+        self.post.links.on_round_trip(cx, peer, sent);
     }
 
     pub fn on_link_down(&mut self, cx: &Context, peer: NodeId) {
-        self.post.on_link_down(cx, peer);
+        self.post.links.on_link_down(cx, peer);
     }
 
     /// Once this node leads nothing, steers the cluster's letters away from it.
@@ -136,11 +157,12 @@ impl Router {
     pub fn next_local_letter(
         &mut self,
         cx: &mut Context,
+        out: &mut Outbox,
         shards: &Shards,
     ) -> Option<(Address, Letter)> {
         let Self { gateway, post, .. } = self;
         loop {
-            match post.next_arrival(cx, shards)? {
+            match post.next_arrival(cx, out, shards)? {
                 Arrival::Letter(to, letter) => return Some((to, letter)),
                 Arrival::LeaderFound { shard, is_new } => {
                     gateway.on_leader_found(cx, shard, is_new);
@@ -151,15 +173,24 @@ impl Router {
     }
 
     /// Acts on timeouts. Called on every flush, so it is cheap when none is due.
-    pub fn tick(&mut self, cx: &mut Context, shards: &Shards) {
-        self.post.tick(cx, shards);
+    pub fn tick(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards) {
+        self.post.tick(cx, out, shards);
         self.commit_gate.tick(cx.now.instant);
-        self.gateway.tick(cx, shards, &mut self.post);
+        self.gateway.tick(cx, out, shards, &mut self.post);
+    }
+
+    /// It leaves in the next flush.
+    pub fn replicate(&mut self, peer: NodeId, message: ShardMessage) {
+        self.post.links.replicate(peer, message);
+    }
+
+    pub fn drain_outgoing(&mut self) -> impl Iterator<Item = (NodeId, PeerMessage)> {
+        self.post.links.drain_outgoing()
     }
 
     /// Sends whatever was held back to fill a batch.
     pub fn flush(&mut self, cx: &mut Context) {
-        self.post.flush(cx);
+        self.post.links.flush(cx);
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
@@ -206,6 +237,6 @@ impl Router {
 
     /// The links that have lately carried letters, by peer.
     pub fn link_health(&self, cx: &Context) -> Vec<LinkHealth> {
-        self.post.link_health(cx)
+        self.post.links.health(cx)
     }
 }

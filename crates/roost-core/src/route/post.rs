@@ -10,12 +10,13 @@ use super::envelope::{Content, Envelope, Note, answering_shard};
 use super::farewell::Farewell;
 use super::lanes::{goes_by, ways};
 use super::leaders::Leaders;
-use super::link::{Break, LinkHealth, Links, RouteMessage};
+use super::link::{Break, Links, RouteMessage};
 use crate::bugs::Bug;
 use crate::cluster::{MEMBERS, NodeState, Slot};
 use crate::context::Context;
 use crate::ids::{NodeId, ShardId, SiteId};
 use crate::io::{Address, Letter};
+use crate::outbox::Outbox;
 use crate::request::Verdict;
 use crate::shard::{ShardMessage, Shards};
 use crate::time::Instant;
@@ -42,7 +43,7 @@ pub(super) enum Arrival {
 }
 
 pub(super) struct Post {
-    links: Links,
+    pub links: Links,
     leaders: Leaders,
     unsorted: VecDeque<Envelope>,
     arrivals: VecDeque<Arrival>,
@@ -80,18 +81,15 @@ impl Post {
         self.links.on_message(cx, message, &mut self.unsorted)
     }
 
-    pub fn on_round_trip(&mut self, cx: &Context, peer: NodeId, sent: Instant) {
-        self.links.on_round_trip(cx, peer, sent);
-    }
-
-    pub fn on_link_down(&mut self, cx: &Context, peer: NodeId) {
-        self.links.on_link_down(cx, peer);
-    }
-
     /// Sorts the post until something turns up for this node.
-    pub fn next_arrival(&mut self, cx: &mut Context, shards: &Shards) -> Option<Arrival> {
+    pub fn next_arrival(
+        &mut self,
+        cx: &Context,
+        out: &mut Outbox,
+        shards: &Shards,
+    ) -> Option<Arrival> {
         while let Some(broken) = self.links.next_break() {
-            self.on_break(cx, broken);
+            self.on_break(cx, out, broken);
         }
         while let Some(peer) = self.links.next_return() {
             for (to, shard) in self.leaders.on_return(cx, peer) {
@@ -103,21 +101,24 @@ impl Post {
                 return Some(arrival);
             }
             if let Some(envelope) = self.unsorted.pop_front() {
-                self.sort(cx, shards, envelope);
+                self.sort(cx, out, shards, envelope);
                 continue;
             }
-            let (to, letter) = cx.letters.pop_front()?;
+            let (to, letter) = out.next_letter()?;
             if is_here(cx, shards, to) {
                 return Some(Arrival::Letter(to, letter));
             }
             let from_leader = answering_shard(&letter).is_some_and(|shard| shards.leads(shard));
             let envelope = Envelope { from_leader, ..seal(cx, to, Content::Letter(letter)) };
-            self.sort(cx, shards, envelope);
+            self.sort(cx, out, shards, envelope);
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context, shards: &Shards) {
+    pub fn tick(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards) {
         self.links.tick(cx);
+        for (to, report) in self.links.drain_reports() {
+            out.post(Address::Node(to), Letter::Link(report));
+        }
         for (to, note) in self.leaders.tick(cx, shards) {
             self.send_note(cx, to, note);
         }
@@ -130,13 +131,9 @@ impl Post {
             if shards.leads(shard) {
                 self.unsorted.push_back(envelope);
             } else {
-                turn_back(cx, shard, &envelope);
+                turn_back(out, shard, &envelope);
             }
         }
-    }
-
-    pub fn flush(&mut self, cx: &mut Context) {
-        self.links.flush(cx);
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
@@ -193,19 +190,15 @@ impl Post {
         self.links.is_troubled(cx, cx.map.shard(shard).anchor)
     }
 
-    pub fn link_health(&self, cx: &Context) -> Vec<LinkHealth> {
-        self.links.health(cx)
-    }
-
     /// Gateways that sent by way of this node cannot see the break, so they are told. Nor can
     /// they see that an answer was lost with its forwarder, so that takes the other way. What was
     /// for the peer itself goes again if it still listens.
-    fn on_break(&mut self, cx: &mut Context, Break { peer, in_doubt }: Break) {
+    fn on_break(&mut self, cx: &Context, out: &mut Outbox, Break { peer, in_doubt }: Break) {
         self.arrivals.push_back(Arrival::Break(peer));
         let is_listening = !self.links.is_silent(peer);
         for envelope in in_doubt {
             if let Address::Shard(shard) = envelope.to {
-                give_verdict(cx, &envelope, Verdict::Unknown { shard });
+                give_verdict(out, &envelope, Verdict::Unknown { shard });
             } else if let Content::Letter(Letter::Delivery(delivery)) = &envelope.content {
                 // It was for a holder, which may have passed it on.
                 let shard = cx.map.registrar(Slot::of(&delivery.request.object));
@@ -213,7 +206,7 @@ impl Post {
                     true => Verdict::Elsewhere(None),
                     false => Verdict::Unknown { shard },
                 };
-                cx.post_verdict(delivery.reply_to, verdict);
+                out.post_verdict(delivery.reply_to, verdict);
             } else if (is_listening || envelope.target != peer) && envelope.may_repeat() {
                 self.unsorted.push_back(envelope);
             }
@@ -244,7 +237,7 @@ impl Post {
         guesses.into_iter().flatten().filter(|&node| node != cx.me && cx.map.has_node(node))
     }
 
-    fn sort(&mut self, cx: &mut Context, shards: &Shards, envelope: Envelope) {
+    fn sort(&mut self, cx: &Context, out: &mut Outbox, shards: &Shards, envelope: Envelope) {
         if !envelope.fits(&cx.map) {
             return;
         }
@@ -254,10 +247,12 @@ impl Post {
         match envelope.to {
             to if is_here(cx, shards, to) => self.open(cx, shards, envelope),
             Address::Node(_) => self.pass_on(cx, envelope),
-            Address::Shard(shard) if envelope.hops >= MAX_HOPS => self.strand(cx, shard, envelope),
+            Address::Shard(shard) if envelope.hops >= MAX_HOPS => {
+                self.strand(cx, out, shard, envelope)
+            }
             Address::Shard(shard) => {
                 if envelope.target == cx.me || self.is_dead(cx, envelope.target) {
-                    self.aim(cx, shards, shard, envelope);
+                    self.aim(cx, out, shards, shard, envelope);
                 } else {
                     self.pass_on(cx, envelope);
                 }
@@ -284,10 +279,17 @@ impl Post {
     }
 
     /// Finds a target for an envelope that has none, or whose target proved wrong.
-    fn aim(&mut self, cx: &mut Context, shards: &Shards, shard: ShardId, envelope: Envelope) {
+    fn aim(
+        &mut self,
+        cx: &Context,
+        out: &mut Outbox,
+        shards: &Shards,
+        shard: ShardId,
+        envelope: Envelope,
+    ) {
         let as_member = shards.leader_hint(shard);
         if as_member == Some(cx.me) {
-            return self.hold(cx, shard, envelope);
+            return self.hold(cx, out, shard, envelope);
         }
         // Hearsay could send an envelope in circles, so one who was taken for the leader passes it
         // on only by what it knows as a member.
@@ -302,9 +304,9 @@ impl Post {
         let leader = staying.or_else(|| guesses.into_iter().find(is_leaving));
         let Some(leader) = leader else {
             if was_mistaken || self.is_lost(shard) {
-                return self.strand(cx, shard, envelope);
+                return self.strand(cx, out, shard, envelope);
             }
-            return self.try_a_member(cx, shard, envelope);
+            return self.try_a_member(cx, out, shard, envelope);
         };
         if envelope.origin != cx.me {
             self.send_note(cx, envelope.origin, Note::Leads { shard, leader });
@@ -314,7 +316,7 @@ impl Post {
 
     /// The leader may have changed long ago, and then any member knows. So the envelope that starts
     /// a search does not wait for it.
-    fn try_a_member(&mut self, cx: &mut Context, shard: ShardId, envelope: Envelope) {
+    fn try_a_member(&mut self, cx: &Context, out: &mut Outbox, shard: ShardId, envelope: Envelope) {
         let members: Vec<_> = cx.map.candidates(cx.map.shard(shard).anchor).take(MEMBERS).collect();
         let member = members.iter().copied().find(|&node| !self.is_dead(cx, node));
         match member.filter(|_| !members.contains(&cx.me)) {
@@ -322,32 +324,32 @@ impl Post {
                 self.search(cx, shard);
                 self.pass_on(cx, Envelope { target, ..envelope });
             }
-            None => self.strand(cx, shard, envelope),
+            None => self.strand(cx, out, shard, envelope),
         }
     }
 
     /// Deals with an envelope for a shard whose leader is not to be found.
-    fn strand(&mut self, cx: &mut Context, shard: ShardId, envelope: Envelope) {
+    fn strand(&mut self, cx: &Context, out: &mut Outbox, shard: ShardId, envelope: Envelope) {
         self.search(cx, shard);
         // The origin chose the target, and may be a shard that is passing the request on.
         if envelope.origin != cx.me {
             self.send_note(cx, envelope.origin, Note::Stranded { shard });
         }
-        if !turn_back(cx, shard, &envelope) {
-            self.hold(cx, shard, Envelope { hops: 0, ..envelope });
+        if !turn_back(out, shard, &envelope) {
+            self.hold(cx, out, shard, Envelope { hops: 0, ..envelope });
         }
     }
 
-    fn hold(&mut self, cx: &mut Context, shard: ShardId, envelope: Envelope) {
+    fn hold(&mut self, cx: &Context, out: &mut Outbox, shard: ShardId, envelope: Envelope) {
         let until = cx.now.instant + if envelope.is_request() { HOLD_REQUEST } else { HOLD_LETTER };
         if self.held.len() < MAX_HELD && !envelope.is_bulk() {
             self.held.push(Held { shard, until, envelope });
         } else {
-            turn_back(cx, shard, &envelope);
+            turn_back(out, shard, &envelope);
         }
     }
 
-    fn pass_on(&mut self, cx: &mut Context, mut envelope: Envelope) {
+    fn pass_on(&mut self, cx: &Context, mut envelope: Envelope) {
         if envelope.hops >= MAX_HOPS {
             return;
         }
@@ -388,14 +390,14 @@ fn is_here(cx: &Context, shards: &Shards, address: Address) -> bool {
 }
 
 /// If the envelope holds a request, tells its gateway that it was not applied.
-fn turn_back(cx: &mut Context, shard: ShardId, envelope: &Envelope) -> bool {
-    give_verdict(cx, envelope, Verdict::NotLeader { shard, leader: None })
+fn turn_back(out: &mut Outbox, shard: ShardId, envelope: &Envelope) -> bool {
+    give_verdict(out, envelope, Verdict::NotLeader { shard, leader: None })
 }
 
-fn give_verdict(cx: &mut Context, envelope: &Envelope, verdict: Verdict) -> bool {
+fn give_verdict(out: &mut Outbox, envelope: &Envelope, verdict: Verdict) -> bool {
     let Content::Letter(Letter::Delivery(delivery)) = &envelope.content else {
         return false;
     };
-    cx.post_verdict(delivery.reply_to, verdict);
+    out.post_verdict(delivery.reply_to, verdict);
     true
 }

@@ -56,7 +56,7 @@ use std::time::Duration;
 use self::health::Health;
 pub use self::health::Unhealthy;
 use self::host::Host;
-pub use self::host::ShardEvent;
+pub use self::host::{Outputs, ShardEvent};
 pub use self::leader::Leader;
 use self::leader::Leadership;
 pub use self::log::founding_preamble;
@@ -250,6 +250,10 @@ impl Shards {
         let stop = self.stop.as_ref().and_then(Stop::wake_at);
         let timers = timers.into_iter().flatten().chain(stop).fold(self.heartbeat_at, Instant::min);
         replicas.map(Replica::wake_at).fold(timers, Instant::min)
+    }
+
+    pub fn outputs(&mut self) -> &mut Outputs {
+        &mut self.host.outbox.outputs
     }
 
     pub fn poll_event(&mut self) -> Option<ShardEvent> {

@@ -11,7 +11,8 @@ use super::turns::{Asker, SnapshotTicket, State, can_run};
 use crate::cluster::Slot;
 use crate::context::Context;
 use crate::ids::{NodeId, ObjectKey};
-use crate::io::{Address, Letter, Output, Watch};
+use crate::io::{Address, Letter, Watch};
+use crate::outbox::Outbox;
 use crate::request::{Answer, Location, Outcome, Problem, Response, Timing};
 use crate::route::Router;
 use crate::shard::Shards;
@@ -25,6 +26,7 @@ impl Snapshots {
     pub(super) fn next_read_turn(
         &mut self,
         cx: &mut Context,
+        out: &mut Outbox,
         shards: &Shards,
         router: &mut Router,
     ) -> Option<Turn> {
@@ -40,7 +42,7 @@ impl Snapshots {
                         let asker = Asker::Reader(read.reader);
                         return Some(self.turns.start(cx, asker, read.question, state));
                     };
-                    respond(cx, read.reader, answer, state.origin, Timing::default());
+                    respond(cx, out, read.reader, answer, state.origin, Timing::default());
                     None
                 }
                 Some(State { origin, .. }) => {
@@ -55,14 +57,14 @@ impl Snapshots {
                 }
                 None => match holder {
                     Some(holder) => {
-                        self.reads.ask_holder(cx, holder, read);
+                        self.reads.ask_holder(cx, out, holder, read);
                         None
                     }
                     None => Some(read),
                 },
             };
             if let Some(read) = unanswered {
-                leave_to_owner(cx, shards, router, read, location);
+                leave_to_owner(cx, out, shards, router, read, location);
             }
         }
         None
@@ -133,6 +135,7 @@ impl Snapshots {
     pub(super) fn on_holders_answer(
         &mut self,
         cx: &mut Context,
+        out: &mut Outbox,
         (shards, router): (&Shards, &mut Router),
         id: u64,
         answer: RegionalAnswer,
@@ -144,18 +147,19 @@ impl Snapshots {
                 router.learn(cx, &read.question.object, Some(origin.location));
                 let owner = origin.owner.filter(|&site| cx.map.has_site(site));
                 let response = Response { answer: Ok(answer), owner, timing: Timing::default() };
-                cx.outputs.push(Output::Respond(client, response));
+                out.respond(client, response);
             }
             (RegionalAnswer::Answered(..), Reader::Gateway(..)) => {
                 unreachable!("only gateways ask")
             }
-            (RegionalAnswer::AskOwner(at), _) => leave_to_owner(cx, shards, router, read, at),
+            (RegionalAnswer::AskOwner(at), _) => leave_to_owner(cx, out, shards, router, read, at),
         }
     }
 
     pub(crate) fn finish_turn(
         &mut self,
         cx: &mut Context,
+        out: &mut Outbox,
         ticket: SnapshotTicket,
         result: Option<Result<Completion, Failure>>,
     ) {
@@ -163,7 +167,7 @@ impl Snapshots {
         let Some(result) = result else {
             // A watcher is still owed this version, so its next check runs the turn again.
             if let Some(Asker::Reader(reader)) = turn.asker {
-                decline(cx, reader);
+                decline(out, reader);
             }
             return;
         };
@@ -173,10 +177,10 @@ impl Snapshots {
             Some(Asker::Reader(reader)) => {
                 self.turns.remember(turn.question, &answer);
                 let timing = Timing { turn: cx.now.instant - turn.since, ..Timing::default() };
-                respond(cx, reader, answer, turn.origin, timing);
+                respond(cx, out, reader, answer, turn.origin, timing);
             }
             Some(Asker::Watcher(client)) => {
-                self.watches.on_answer(cx, client, &turn.question, answer)
+                self.watches.on_answer(out, client, &turn.question, answer)
             }
             None => {}
         }
@@ -185,6 +189,7 @@ impl Snapshots {
 
 pub fn leave_to_owner(
     cx: &mut Context,
+    out: &mut Outbox,
     shards: &Shards,
     router: &mut Router,
     read: Read,
@@ -196,40 +201,47 @@ pub fn leave_to_owner(
             if location.is_some() {
                 router.learn(cx, &read.question.object, location);
             }
-            router.on_request(cx, shards, client, read.question.into_read(read.min_version));
+            router.on_request(cx, out, shards, client, read.question.into_read(read.min_version));
         }
         Reader::Gateway(gateway, id) => {
-            tell_gateway(cx, gateway, id, RegionalAnswer::AskOwner(location))
+            tell_gateway(out, gateway, id, RegionalAnswer::AskOwner(location))
         }
     }
 }
 
-fn respond(cx: &mut Context, reader: Reader, answer: Answer, origin: Origin, timing: Timing) {
+fn respond(
+    cx: &mut Context,
+    out: &mut Outbox,
+    reader: Reader,
+    answer: Answer,
+    origin: Origin,
+    timing: Timing,
+) {
     match reader {
         Reader::Client(client) => {
             cx.counters.snapshot_reads_local += 1;
             let response = Response { answer: Ok(answer), owner: origin.owner, timing };
-            cx.outputs.push(Output::Respond(client, response));
+            out.respond(client, response);
         }
         Reader::Gateway(gateway, id) => {
-            tell_gateway(cx, gateway, id, RegionalAnswer::Answered(answer, origin))
+            tell_gateway(out, gateway, id, RegionalAnswer::Answered(answer, origin))
         }
     }
 }
 
 /// For a read whose handler did not finish.
-pub fn decline(cx: &mut Context, reader: Reader) {
+pub fn decline(out: &mut Outbox, reader: Reader) {
     match reader {
         Reader::Client(client) => {
             let response = Response::failed(Problem::Unavailable, Outcome::NotApplied);
-            cx.outputs.push(Output::Respond(client, response));
+            out.respond(client, response);
         }
         Reader::Gateway(gateway, id) => {
-            tell_gateway(cx, gateway, id, RegionalAnswer::AskOwner(None))
+            tell_gateway(out, gateway, id, RegionalAnswer::AskOwner(None))
         }
     }
 }
 
-fn tell_gateway(cx: &mut Context, gateway: NodeId, id: u64, answer: RegionalAnswer) {
-    cx.post(Address::Node(gateway), Letter::Snapshot(SnapshotLetter::Answer { id, answer }));
+fn tell_gateway(out: &mut Outbox, gateway: NodeId, id: u64, answer: RegionalAnswer) {
+    out.post(Address::Node(gateway), Letter::Snapshot(SnapshotLetter::Answer { id, answer }));
 }

@@ -13,6 +13,7 @@ use super::letter::{Bundle, SnapshotLetter, StreamLetter};
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::io::{Address, Letter};
+use crate::outbox::Outbox;
 use crate::time::{Instant, earliest};
 
 /// How often a distributor sends to each holder.
@@ -72,13 +73,13 @@ impl Bundles {
         self.wake_at = earliest(self.wake_at, waiting.due);
     }
 
-    pub fn flush(&mut self, cx: &mut Context) {
+    pub fn flush(&mut self, cx: &Context, out: &mut Outbox) {
         let now = cx.now.instant;
         if self.wake_at.is_none_or(|at| now < at) {
             return;
         }
         for (_, Waiting { to, bundle, .. }) in self.waiting.extract_if(.., |_, it| it.due <= now) {
-            cx.post(to, Letter::Snapshot(SnapshotLetter::Bundle(bundle)));
+            out.post(to, Letter::Snapshot(SnapshotLetter::Bundle(bundle)));
         }
         self.wake_at = self.waiting.values().map(|waiting| waiting.due).min();
     }

@@ -13,6 +13,7 @@ use crate::context::Context;
 use crate::copier::{Page, RoundRobin};
 use crate::ids::{NodeId, ObjectKey, SiteId};
 use crate::io::{Address, Letter};
+use crate::outbox::Outbox;
 use crate::time::Instant;
 
 /// A subscription outlasts two lost renewals.
@@ -66,7 +67,7 @@ impl Feed {
     }
 
     /// Begins or renews a subscription, and answers it.
-    pub fn subscribe(&mut self, cx: &mut Context, request: Subscribe, offer: &Offer) {
+    pub fn subscribe(&mut self, cx: &Context, out: &mut Outbox, request: Subscribe, offer: &Offer) {
         let Subscribe { from: node, stamp, item, .. } = request;
         let Some(site) = cx.map.find_node(node).map(|node| node.site) else { return };
         let known = self.subscribers.iter().position(|subscriber| subscriber.node == node);
@@ -76,12 +77,12 @@ impl Feed {
         let cursor = Cursor { position, budget_bytes: item.budget_bytes.unwrap_or(0) };
         let echo = Echo { stamp, heard_at: cx.now.instant };
         self.subscribers.push_back(Subscriber { node, site, echo, cursor });
-        self.send(cx, &item.object, offer, None, |subscriber| subscriber.node == node);
+        self.send(cx, out, &item.object, offer, None, |subscriber| subscriber.node == node);
     }
 
     /// Tells every subscriber of the offer.
-    pub fn push(&mut self, cx: &mut Context, object: &ObjectKey, offer: &Offer) {
-        self.send(cx, object, offer, None, |_| true);
+    pub fn push(&mut self, cx: &Context, out: &mut Outbox, object: &ObjectKey, offer: &Offer) {
+        self.send(cx, out, object, offer, None, |_| true);
     }
 
     /// Gets in line, if it has pages to send.
@@ -95,7 +96,8 @@ impl Feed {
     /// send.
     pub fn send_page(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        out: &mut Outbox,
         object: &ObjectKey,
         offer: &Offer,
     ) -> Option<usize> {
@@ -106,14 +108,15 @@ impl Feed {
         let wants_it = |subscriber: &Subscriber| subscriber.cursor.wanted_page() == Some(&start);
         let page = Arc::new(Page::read(&**rows, &start, cx.pacer.limits.page_bytes));
         let receivers = self.subscribers.iter().filter(|each| wants_it(each)).count();
-        self.send(cx, object, offer, Some((&start, &page)), wants_it);
+        self.send(cx, out, object, offer, Some((&start, &page)), wants_it);
         Some(page.cost + page.bytes * (receivers - 1))
     }
 
     /// A page comes with the key at which it begins.
     fn send(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        out: &mut Outbox,
         object: &ObjectKey,
         offer: &Offer,
         page: Option<(&[u8], &Arc<Page>)>,
@@ -138,7 +141,7 @@ impl Feed {
                 ),
             };
             let letter = SnapshotLetter::News { object: object.clone(), news };
-            cx.post(Address::Node(*node), Letter::Snapshot(letter));
+            out.post(Address::Node(*node), Letter::Snapshot(letter));
         }
     }
 }

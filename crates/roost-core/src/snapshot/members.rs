@@ -14,6 +14,7 @@ use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId};
 use crate::io::{Address, Letter};
+use crate::outbox::Outbox;
 use crate::owner::{Presence, TenantRows, predates_restore};
 use crate::request::Location;
 use crate::route::Router;
@@ -79,7 +80,8 @@ impl Members {
     }
 
     pub fn on_question(
-        cx: &mut Context,
+        cx: &Context,
+        out: &mut Outbox,
         shards: &mut Shards,
         shard: ShardId,
         from: NodeId,
@@ -88,7 +90,7 @@ impl Members {
         let proof = Echo { stamp, heard_at: cx.now.instant }.proof(own_proof(cx, shards, shard));
         if let Some(leader) = shards.leader(shard).filter(|_| !proof.fresh_for.is_zero()) {
             let letter = SnapshotLetter::Committed { shard, index: leader.committed(), proof };
-            cx.post(Address::Node(from), Letter::Snapshot(letter));
+            out.post(Address::Node(from), Letter::Snapshot(letter));
         }
     }
 
@@ -99,7 +101,7 @@ impl Members {
         }
     }
 
-    pub fn flush(&mut self, cx: &mut Context) {
+    pub fn flush(&mut self, cx: &Context, out: &mut Outbox) {
         let now = cx.now.instant;
         self.warm.retain(|&shard, warm| {
             let is_warm = now - warm.read_at < KEEP_WARM;
@@ -108,7 +110,7 @@ impl Members {
                 let (stamp, read) =
                     (Stamp::now(cx), Vec::from_iter(std::mem::take(&mut warm.read)));
                 let letter = SnapshotLetter::AskCommitted { from: cx.me, stamp, read };
-                cx.post(Address::Shard(shard), Letter::Snapshot(letter));
+                out.post(Address::Shard(shard), Letter::Snapshot(letter));
             }
             is_warm
         });

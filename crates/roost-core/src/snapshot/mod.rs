@@ -49,6 +49,7 @@ use crate::cluster::Regions;
 use crate::context::Context;
 use crate::ids::{ObjectKey, ShardId, Version};
 use crate::io::{Address, ClientId, Watch};
+use crate::outbox::Outbox;
 use crate::request::{Delivery, Operation, Request};
 use crate::route::Router;
 use crate::shard::Shards;
@@ -150,6 +151,7 @@ impl Snapshots {
     pub fn on_letter(
         &mut self,
         cx: &mut Context,
+        out: &mut Outbox,
         shards: &mut Shards,
         router: &mut Router,
         to: Address,
@@ -157,20 +159,20 @@ impl Snapshots {
     ) {
         self.regions.follow(&cx.map);
         match (to, letter) {
-            (_, SnapshotLetter::Bundle(bundle)) => self.on_bundle(cx, shards, to, bundle),
+            (_, SnapshotLetter::Bundle(bundle)) => self.on_bundle(cx, out, shards, to, bundle),
             (_, SnapshotLetter::Subscribe(request)) => {
-                self.subscriptions.on_subscribe(cx, *request)
+                self.subscriptions.on_subscribe(cx, out, *request)
             }
             (_, SnapshotLetter::News { object, news }) => {
-                self.subscriptions.on_news(cx, &mut self.watches, &object, news);
+                self.subscriptions.on_news(cx, out, &mut self.watches, &object, news);
                 self.reads.release(&object);
             }
             (_, SnapshotLetter::Read(read)) => self.on_regional_read(*read),
             (_, SnapshotLetter::Answer { id, answer }) => {
-                self.on_holders_answer(cx, (shards, router), id, answer);
+                self.on_holders_answer(cx, out, (shards, router), id, answer);
             }
             (Address::Shard(shard), SnapshotLetter::AskCommitted { from, stamp, read }) => {
-                Members::on_question(cx, shards, shard, from, stamp);
+                Members::on_question(cx, out, shards, shard, from, stamp);
                 let Some(site) = cx.map.find_node(from).map(|node| node.site) else { return };
                 for object in &read {
                     self.publisher.on_use(cx, shards, &self.regions, (shard, object), site);
@@ -187,7 +189,14 @@ impl Snapshots {
         }
     }
 
-    fn on_bundle(&mut self, cx: &mut Context, shards: &mut Shards, to: Address, bundle: Bundle) {
+    fn on_bundle(
+        &mut self,
+        cx: &Context,
+        out: &mut Outbox,
+        shards: &mut Shards,
+        to: Address,
+        bundle: Bundle,
+    ) {
         for letter in bundle.letters {
             match letter {
                 _ if letter.destination() != to => self.bundles.distribute(cx, letter),
@@ -197,7 +206,7 @@ impl Snapshots {
                 }
                 StreamLetter::Batch(batch) => {
                     batch.entries.iter().for_each(|entry| self.reads.release(&entry.object));
-                    self.subscriptions.on_batch(cx, &mut self.watches, batch);
+                    self.subscriptions.on_batch(cx, out, &mut self.watches, batch);
                 }
             }
         }
@@ -206,48 +215,57 @@ impl Snapshots {
     pub fn next_turn(
         &mut self,
         cx: &mut Context,
+        out: &mut Outbox,
         shards: &Shards,
         router: &mut Router,
     ) -> Option<Turn> {
         self.regions.follow(&cx.map);
         self.watches_go_first = !self.watches_go_first;
         if self.watches_go_first {
-            self.next_watch_turn(cx).or_else(|| self.next_read_turn(cx, shards, router))
+            self.next_watch_turn(cx, out).or_else(|| self.next_read_turn(cx, out, shards, router))
         } else {
-            self.next_read_turn(cx, shards, router).or_else(|| self.next_watch_turn(cx))
+            self.next_read_turn(cx, out, shards, router).or_else(|| self.next_watch_turn(cx, out))
         }
     }
 
-    fn next_watch_turn(&mut self, cx: &mut Context) -> Option<Turn> {
-        self.watches.next_turn(cx, &mut self.subscriptions, &mut self.turns)
+    fn next_watch_turn(&mut self, cx: &Context, out: &mut Outbox) -> Option<Turn> {
+        self.watches.next_turn(cx, out, &mut self.subscriptions, &mut self.turns)
     }
 
     /// Does whatever is due.
-    pub fn flush(&mut self, cx: &mut Context, shards: &mut Shards, router: &mut Router) {
+    pub fn flush(
+        &mut self,
+        cx: &mut Context,
+        out: &mut Outbox,
+        shards: &mut Shards,
+        router: &mut Router,
+    ) {
         let now = cx.now.instant;
         self.regions.follow(&cx.map);
         while let Some(reader) = self.turns.give_up(now) {
-            decline(cx, reader);
+            decline(out, reader);
         }
         self.reads.release_overdue(now);
         while let Some(read) = self.reads.take_unanswered(now) {
-            leave_to_owner(cx, shards, router, read, None);
+            leave_to_owner(cx, out, shards, router, read, None);
         }
-        self.members.flush(cx);
+        self.members.flush(cx, out);
         for (shard, object) in self.own_reads.drain(..) {
             self.publisher.on_use(cx, shards, &self.regions, (shard, &object), cx.site());
         }
-        self.publisher.flush(cx, shards, &mut self.bundles);
+        self.publisher.flush(cx, out, shards, &mut self.bundles);
         let mut ways = Ways { shards, router, regions: &self.regions, bundles: &mut self.bundles };
-        self.subscriptions.flush(cx, &mut ways, &mut self.watches);
-        self.bundles.flush(cx);
-        self.watches.start_polls(cx, shards, router);
+        self.subscriptions.flush(cx, out, &mut ways, &mut self.watches);
+        self.bundles.flush(cx, out);
+        self.watches.start_polls(cx, out, shards, router);
     }
 
     /// Called after all else in a batch, since anything before may commit or respond.
-    pub fn end_batch(&mut self, cx: &mut Context, shards: &mut Shards) {
+    pub fn end_batch(&mut self, cx: &Context, out: &mut Outbox, shards: &mut Shards) {
         self.publisher.note_changes(shards);
-        self.watches.collect_polls(cx);
+        for (poll, response) in out.take_polled() {
+            self.watches.on_polled(cx, out, poll, response);
+        }
     }
 
     pub fn wake_at(&self) -> Option<Instant> {

@@ -21,6 +21,7 @@ use crate::context::Context;
 use crate::copier::RoundRobin;
 use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId};
 use crate::io::{Address, Letter};
+use crate::outbox::Outbox;
 use crate::shard::Shards;
 use crate::storage::Space;
 use crate::time::{Instant, earliest};
@@ -194,7 +195,13 @@ impl Publisher {
         }
     }
 
-    pub fn flush(&mut self, cx: &mut Context, shards: &mut Shards, bundles: &mut Bundles) {
+    pub fn flush(
+        &mut self,
+        cx: &mut Context,
+        out: &mut Outbox,
+        shards: &mut Shards,
+        bundles: &mut Bundles,
+    ) {
         if self.shards.is_empty() {
             return;
         }
@@ -202,7 +209,7 @@ impl Publisher {
         self.note_changes(shards);
         self.sweep(cx, shards, bundles);
         if self.next_push_at <= now {
-            self.push(cx, shards, bundles);
+            self.push(cx, out, shards, bundles);
         }
         self.prompt(cx, shards, bundles);
         if self.beat_at.is_some_and(|at| at <= now) {
@@ -265,12 +272,12 @@ impl Publisher {
     }
 
     /// A change on a quiet node goes out at once. Those that follow are merged, and share packets.
-    fn push(&mut self, cx: &mut Context, shards: &mut Shards, bundles: &mut Bundles) {
+    fn push(&mut self, cx: &Context, out: &mut Outbox, shards: &mut Shards, bundles: &mut Bundles) {
         let (mut distributors, mut has_changes) = (BTreeSet::new(), false);
         self.push_due = false;
         for (&shard, published) in &mut self.shards {
             has_changes |= !published.changed.is_empty();
-            for (holder, objects) in published.take_due(cx, shards) {
+            for (holder, objects) in published.take_due(cx, out, shards) {
                 let outflow = published.outflows.get_mut(&holder).expect("it is due");
                 let batch = match outflow.begin_beat_early(cx, self.push_wait) {
                     true => Some(outflow.sealed_batch(cx, shards, &mut published.sources, true)),
@@ -335,7 +342,8 @@ impl Published {
     /// later stay changed.
     fn take_due(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        out: &mut Outbox,
         shards: &mut Shards,
     ) -> BTreeMap<NodeId, Vec<ObjectKey>> {
         let mut due = BTreeMap::<_, Vec<_>>::new();
@@ -345,7 +353,7 @@ impl Published {
             if let Err(News::Elsewhere(next)) = source.head {
                 if std::mem::take(&mut source.left_shared) {
                     let letter = SnapshotLetter::Shared(object.clone());
-                    cx.post(Address::Shard(next.shard), Letter::Snapshot(letter));
+                    out.post(Address::Shard(next.shard), Letter::Snapshot(letter));
                 }
                 // These must turn to the new owner while their proofs last.
                 let told = self.outflows.iter().filter(|(_, it)| it.must_follow(cx, &object));

@@ -12,6 +12,7 @@ use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::{NodeId, ObjectKey, SiteId, Version};
 use crate::io::{Address, ClientId, Letter, Watch};
+use crate::outbox::Outbox;
 use crate::time::{Instant, pop_due};
 
 /// How long after an owner's answer its prompt push may come, by way of a distributor and a holder.
@@ -98,7 +99,7 @@ impl Reads {
         }
     }
 
-    pub fn ask_holder(&mut self, cx: &mut Context, holder: NodeId, read: Read) {
+    pub fn ask_holder(&mut self, cx: &mut Context, out: &mut Outbox, holder: NodeId, read: Read) {
         // Random, so that an answer to an earlier start of this node fits no read.
         let id = cx.random.u64(..);
         let Read { question, min_version, follows_owner, .. } = &read;
@@ -106,7 +107,7 @@ impl Reads {
         let (min_version, follows_owner) = (*min_version, *follows_owner);
         let ask =
             RegionalRead { gateway: cx.me, id, object, call, caller, min_version, follows_owner };
-        cx.post(Address::Node(holder), Letter::Snapshot(SnapshotLetter::Read(Box::new(ask))));
+        out.post(Address::Node(holder), Letter::Snapshot(SnapshotLetter::Read(Box::new(ask))));
         let round_trip = cx.map.rtt(cx.site(), cx.map.node(holder).site);
         let deadline = cx.now.instant + round_trip + LONGEST_WAIT + HOLDER_PATIENCE;
         self.ask_deadlines.insert((deadline, id));

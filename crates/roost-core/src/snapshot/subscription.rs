@@ -11,9 +11,9 @@ use super::letter::{Item, News, Update, may_hold};
 use crate::cluster::Slot;
 use crate::context::Context;
 use crate::ids::{ObjectKey, ShardId, SiteId, Version};
-use crate::io::{ClientId, Output};
+use crate::io::ClientId;
+use crate::outbox::Outbox;
 use crate::request::Location;
-use crate::storage::DiskTask;
 use crate::time::Instant;
 
 /// A stale copy is kept this long, so that it can go on from its version after a failover.
@@ -134,7 +134,7 @@ impl Subscription {
     }
 
     /// Drops what is no longer worth keeping. The copy may have at most `room_bytes`.
-    pub fn review(&mut self, cx: &mut Context, room_bytes: usize) {
+    pub fn review(&mut self, cx: &Context, out: &mut Outbox, room_bytes: usize) {
         let now = cx.now.instant;
         self.needs_bytes -= self.needs_bytes / NEEDS_FADE;
         self.hops = 0;
@@ -146,9 +146,9 @@ impl Subscription {
         let limit = self.budget_bytes().saturating_mul(if copy.is_whole() { 4 } else { 1 });
         if cost >= limit || copy.memory_bytes() > room_bytes {
             self.needs_bytes = cost.saturating_mul(2);
-            self.drop_copy(cx);
+            self.drop_copy(out);
         } else if (copy.is_whole() || self.is_lost) && now - copy.fresh_until > KEEP_STALE {
-            self.drop_copy(cx);
+            self.drop_copy(out);
         }
     }
 
@@ -194,7 +194,7 @@ impl Subscription {
     }
 
     /// Returns whether to renew at once.
-    pub fn on_news(&mut self, cx: &mut Context, news: News) -> bool {
+    pub fn on_news(&mut self, cx: &Context, out: &mut Outbox, news: News) -> bool {
         self.misses = if matches!(news, News::Unknown) { self.misses.saturating_add(1) } else { 0 };
         self.awaits_birth = matches!(news, News::Unborn);
         let was_lost = std::mem::replace(&mut self.is_lost, true);
@@ -214,7 +214,7 @@ impl Subscription {
             News::Unknown => self.misses >= MISSES_TO_GIVE_UP && self.location.take().is_some(),
             News::Confined(sites) => {
                 self.confined_to = sites;
-                self.drop_copy(cx);
+                self.drop_copy(out);
                 false
             }
             News::Unborn | News::Waiting => false,
@@ -227,7 +227,7 @@ impl Subscription {
     }
 
     /// Returns false if an earlier update went missing.
-    fn take_update(&mut self, cx: &mut Context, update: Update) -> bool {
+    fn take_update(&mut self, cx: &Context, update: Update) -> bool {
         // A holder's copy may be from before a move that this node has heard of.
         let at = update.head.location;
         let is_older = self.stream.is_none();
@@ -266,9 +266,9 @@ impl Subscription {
         self.demanded_bytes().saturating_add(if self.is_shared { SHARED_BYTES } else { 0 })
     }
 
-    pub fn drop_copy(&mut self, cx: &mut Context) {
+    pub fn drop_copy(&mut self, out: &mut Outbox) {
         if let Some(large) = self.copy.take().filter(|copy| copy.bytes > LARGE_COPY_BYTES) {
-            cx.outputs.push(Output::Disk(DiskTask::Discard(Box::new(large))));
+            out.discard(large);
         }
         self.is_lost = true;
         self.feed.forget_history();

@@ -24,6 +24,7 @@ use crate::context::Context;
 use crate::copier::RoundRobin;
 use crate::ids::{NodeId, ObjectKey, ShardId};
 use crate::io::{Address, Letter};
+use crate::outbox::Outbox;
 use crate::request::Location;
 use crate::route::Router;
 use crate::shard::Shards;
@@ -90,11 +91,11 @@ impl Subscriptions {
     }
 
     /// Takes on a subscriber as its holder.
-    pub fn on_subscribe(&mut self, cx: &mut Context, request: Subscribe) {
+    pub fn on_subscribe(&mut self, cx: &Context, out: &mut Outbox, request: Subscribe) {
         let object = request.item.object.clone();
         let subscription = self.open(cx.now.instant, &object, request.location);
         let offer = subscription.offer(cx);
-        subscription.feed.subscribe(cx, request, &offer);
+        subscription.feed.subscribe(cx, out, request, &offer);
         let subscription = &self.by_object[&object];
         subscription.feed.enlist(&mut self.pages, &object);
         if subscription.stream.is_none() {
@@ -105,22 +106,29 @@ impl Subscriptions {
     /// From a holder.
     pub fn on_news(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        out: &mut Outbox,
         watches: &mut Watches,
         object: &ObjectKey,
         news: News,
     ) {
         if self.get(object).is_some_and(|subscription| subscription.stream.is_none()) {
-            self.take_news(cx, watches, object, news);
+            self.take_news(cx, out, watches, object, news);
         }
     }
 
-    pub fn on_batch(&mut self, cx: &mut Context, watches: &mut Watches, batch: Batch) {
+    pub fn on_batch(
+        &mut self,
+        cx: &Context,
+        out: &mut Outbox,
+        watches: &mut Watches,
+        batch: Batch,
+    ) {
         let (Batch { shard, entries, seal, .. }, now) = (batch, cx.now.instant);
         if self.inflows.get(shard).is_none() {
             return;
         }
-        entries.into_iter().for_each(|entry| self.on_entry(cx, watches, shard, entry));
+        entries.into_iter().for_each(|entry| self.on_entry(cx, out, watches, shard, entry));
         match seal {
             Seal::Nothing => {}
             Seal::SendInventory => self.inflows.update(shard, |it| it.send_inventory(now)),
@@ -131,7 +139,14 @@ impl Subscriptions {
         }
     }
 
-    fn on_entry(&mut self, cx: &mut Context, watches: &mut Watches, shard: ShardId, entry: Entry) {
+    fn on_entry(
+        &mut self,
+        cx: &Context,
+        out: &mut Outbox,
+        watches: &mut Watches,
+        shard: ShardId,
+        entry: Entry,
+    ) {
         let (Entry { object, news, is_shared }, now) = (entry, cx.now.instant);
         let known = self.by_object.get(&object);
         if known.is_none_or(|subscription| subscription.stream != Some(shard)) {
@@ -146,7 +161,7 @@ impl Subscriptions {
             self.attach(now, &object, Some(shard));
         }
         self.get(&object).expect("it is in the stream").is_shared = is_shared;
-        self.take_news(cx, watches, &object, news);
+        self.take_news(cx, out, watches, &object, news);
     }
 
     /// Gives the proof to all the stream's current copies, if they are just those that it is of.
@@ -174,18 +189,20 @@ impl Subscriptions {
 
     fn take_news(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        out: &mut Outbox,
         watches: &mut Watches,
         object: &ObjectKey,
         news: News,
     ) {
-        let is_urgent = self.change(cx, watches, object, |cx, subscription, room_bytes| {
-            let is_urgent = subscription.on_news(cx, news);
-            if subscription.held_bytes() > room_bytes {
-                subscription.review(cx, room_bytes);
-            }
-            is_urgent
-        });
+        let is_urgent =
+            self.change(cx, out, watches, object, |cx, out, subscription, room_bytes| {
+                let is_urgent = subscription.on_news(cx, out, news);
+                if subscription.held_bytes() > room_bytes {
+                    subscription.review(cx, out, room_bytes);
+                }
+                is_urgent
+            });
         if is_urgent {
             self.urgent.insert(object.clone());
         }
@@ -195,27 +212,28 @@ impl Subscriptions {
     /// ends the subscription if it is no longer needed.
     fn change<T>(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        out: &mut Outbox,
         watches: &mut Watches,
         object: &ObjectKey,
-        change: impl FnOnce(&mut Context, &mut Subscription, usize) -> T,
+        change: impl FnOnce(&Context, &mut Outbox, &mut Subscription, usize) -> T,
     ) -> T {
         let subscription = self.by_object.get_mut(object).expect("only a subscription is changed");
         let others_bytes = self.held_bytes - subscription.held_bytes();
         let room_bytes = cx.pacer.limits.snapshot_bytes.saturating_sub(others_bytes);
         let served = subscription.served();
-        let result = change(cx, subscription, room_bytes);
+        let result = change(cx, out, subscription, room_bytes);
         if subscription.served() != served {
             watches.recheck(&subscription.watchers);
             if !subscription.feed.is_empty() {
                 let offer = subscription.offer(cx);
-                subscription.feed.push(cx, object, &offer);
+                subscription.feed.push(cx, out, object, &offer);
                 subscription.feed.enlist(&mut self.pages, object);
             }
         }
         let is_needed = subscription.is_needed();
         if !is_needed {
-            subscription.drop_copy(cx);
+            subscription.drop_copy(out);
         }
         self.held_bytes = others_bytes + subscription.held_bytes();
         if !is_needed {
@@ -248,30 +266,42 @@ impl Subscriptions {
         }
     }
 
-    pub fn flush(&mut self, cx: &mut Context, ways: &mut Ways, watches: &mut Watches) {
+    pub fn flush(
+        &mut self,
+        cx: &mut Context,
+        out: &mut Outbox,
+        ways: &mut Ways,
+        watches: &mut Watches,
+    ) {
         let now = cx.now.instant;
         while let Some(object) = pop_due(&mut self.reviews, now) {
-            self.review_named(cx, watches, object);
+            self.review_named(cx, out, watches, object);
         }
         while let Some(object) = self.urgent.pop_first() {
-            self.renew(cx, ways, &object);
+            self.renew(cx, out, ways, &object);
         }
         while let Some(due) = self.inflows.pop_due(now) {
-            self.renew_stream(cx, ways, watches, &due);
+            self.renew_stream(cx, out, ways, watches, &due);
         }
         while let Some(object) = self.pages.begin_turn(now, &mut cx.pacer) {
             let cost = self.by_object.get_mut(&object).and_then(|subscription| {
                 let offer = subscription.offer(cx);
-                subscription.feed.send_page(cx, &object, &offer)
+                subscription.feed.send_page(cx, out, &object, &offer)
             });
             self.pages.end_turn(&mut cx.pacer, object, cost);
         }
     }
 
-    fn review_named(&mut self, cx: &mut Context, watches: &mut Watches, object: ObjectKey) {
+    fn review_named(
+        &mut self,
+        cx: &Context,
+        out: &mut Outbox,
+        watches: &mut Watches,
+        object: ObjectKey,
+    ) {
         let stream = self.by_object[&object].stream;
-        self.change(cx, watches, &object, |cx, subscription, room_bytes| {
-            subscription.review(cx, room_bytes);
+        self.change(cx, out, watches, &object, |cx, out, subscription, room_bytes| {
+            subscription.review(cx, out, room_bytes);
             subscription.is_named = subscription.is_wanted();
         });
         let Some(named) = self.by_object.get(&object).filter(|it| it.is_named) else {
@@ -286,7 +316,7 @@ impl Subscriptions {
     }
 
     /// Chooses who feeds the subscription, and lets them know whatever they need to.
-    fn renew(&mut self, cx: &mut Context, ways: &mut Ways, object: &ObjectKey) {
+    fn renew(&mut self, cx: &Context, out: &mut Outbox, ways: &mut Ways, object: &ObjectKey) {
         let Some(subscription) = self.by_object.get(object) else { return };
         let (now, shard) = (cx.now.instant, subscription.shard(cx));
         let room_bytes = self.room_beside(cx, subscription);
@@ -299,7 +329,7 @@ impl Subscriptions {
                 let (item, location) = (subscription.item(cx, room_bytes), subscription.location);
                 let request = Subscribe { from: cx.me, stamp: Stamp::now(cx), item, location };
                 let letter = SnapshotLetter::Subscribe(Box::new(request));
-                cx.post(Address::Node(holder), Letter::Snapshot(letter));
+                out.post(Address::Node(holder), Letter::Snapshot(letter));
             }
             None if subscription.has_news_for_leader(cx, room_bytes) => {
                 self.inflows.update(shard, |inflow| inflow.hurry_unless_silent(now));
@@ -310,7 +340,8 @@ impl Subscriptions {
 
     fn renew_stream(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        out: &mut Outbox,
         ways: &mut Ways,
         watches: &mut Watches,
         due: &Due,
@@ -319,10 +350,10 @@ impl Subscriptions {
         let members = self.inflows.get(shard).map(|inflow| inflow.members.clone());
         let mut items = Vec::new();
         for object in members.unwrap_or_default() {
-            self.change(cx, watches, &object, |cx, subscription, room_bytes| {
+            self.change(cx, out, watches, &object, |cx, out, subscription, room_bytes| {
                 subscription.is_lost |= is_overdue;
                 if !subscription.is_named && (is_overdue || !is_urgent) {
-                    subscription.review(cx, room_bytes);
+                    subscription.review(cx, out, room_bytes);
                 }
                 let item = subscription.is_needed().then(|| subscription.item(cx, room_bytes));
                 items.extend(

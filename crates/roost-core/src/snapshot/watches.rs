@@ -12,8 +12,9 @@ use super::turns::{Asker, State, Turns, can_run};
 use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::Version;
-use crate::io::{ClientId, Output, Watch};
-use crate::request::{Answer, Problem};
+use crate::io::{ClientId, Watch};
+use crate::outbox::Outbox;
+use crate::request::{Answer, Problem, Response};
 use crate::route::Router;
 use crate::shard::Shards;
 use crate::time::Instant;
@@ -57,10 +58,10 @@ struct Watcher {
 }
 
 impl Watcher {
-    fn set_stalled(&mut self, cx: &mut Context, client: ClientId, is_stalled: bool) {
+    fn set_stalled(&mut self, out: &mut Outbox, client: ClientId, is_stalled: bool) {
         self.refused_since.take_if(|_| !is_stalled);
         if std::mem::replace(&mut self.is_stalled, is_stalled) != is_stalled {
-            cx.outputs.push(Output::Stalled(client, is_stalled));
+            out.set_stalled(client, is_stalled);
         }
     }
 }
@@ -98,7 +99,8 @@ impl Watches {
 
     pub fn next_turn(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        out: &mut Outbox,
         subscriptions: &mut Subscriptions,
         turns: &mut Turns,
     ) -> Option<Turn> {
@@ -113,7 +115,7 @@ impl Watches {
             let copy = subscription.live_copy(cx);
             if let Some(copy) = copy.filter(|copy| can_run(cx, &watcher.watch, copy.head.schema)) {
                 if watcher.sent >= Some(copy.head.version) {
-                    watcher.set_stalled(cx, client, false);
+                    watcher.set_stalled(out, client, false);
                 } else if !turns.is_running(object) {
                     let question = watcher.watch.clone();
                     return Some(turns.start(
@@ -140,7 +142,7 @@ impl Watches {
     /// Sends the answer if it is news to the client, which may have stopped watching meanwhile.
     pub fn on_answer(
         &mut self,
-        cx: &mut Context,
+        out: &mut Outbox,
         client: ClientId,
         question: &Watch,
         answer: Answer,
@@ -150,65 +152,63 @@ impl Watches {
         {
             if watcher.sent < Some(answer.version) {
                 watcher.sent = Some(answer.version);
-                cx.outputs.push(Output::Update(client, answer));
+                out.update(client, answer);
             }
-            watcher.set_stalled(cx, client, false);
+            watcher.set_stalled(out, client, false);
         }
     }
 
-    pub fn start_polls(&mut self, cx: &mut Context, shards: &Shards, router: &mut Router) {
+    pub fn start_polls(
+        &mut self,
+        cx: &mut Context,
+        out: &mut Outbox,
+        shards: &Shards,
+        router: &mut Router,
+    ) {
         while self.polls.len() < MAX_POLLS
             && let Some(client) = self.to_poll.pop_front()
         {
             let Some(watcher) = self.watchers.get(&client) else { continue };
-            // Drivers count their clients upwards, and never get this far.
-            let poll = ClientId(u64::MAX - self.polls_started);
+            let poll = ClientId::of_poll(self.polls_started);
             self.polls_started += 1;
             self.polls.insert(poll, (client, watcher.watch.clone()));
             let request = watcher.watch.clone().into_read(watcher.sent.unwrap_or_default());
-            router.on_request(cx, shards, poll, request);
+            router.on_request(cx, out, shards, poll, request);
         }
     }
 
-    /// Takes the responses to polls out of what is about to go to the driver.
-    pub fn collect_polls(&mut self, cx: &mut Context) {
-        if self.polls.is_empty() {
-            return;
-        }
-        let is_ours = |output: &mut Output| match output {
-            Output::Respond(id, _) => self.polls.contains_key(id),
-            _ => false,
-        };
-        for output in cx.outputs.extract_if(.., is_ours).collect::<Vec<_>>() {
-            if let Output::Respond(poll, response) = output
-                && let Some((client, question)) = self.polls.remove(&poll)
-            {
-                self.watchers.entry(client).and_modify(|watcher| watcher.polling_since = None);
-                match response.answer {
-                    Ok(answer) => self.on_answer(cx, client, &question, answer),
-                    Err((Problem::Overloaded, _)) => self.on_refused_poll(cx, client),
-                    Err(_) => self.on_failed_poll(cx, client),
-                }
-            }
+    pub fn on_polled(
+        &mut self,
+        cx: &Context,
+        out: &mut Outbox,
+        poll: ClientId,
+        response: Response,
+    ) {
+        let (client, question) = self.polls.remove(&poll).expect("a poll gets one response");
+        self.watchers.entry(client).and_modify(|watcher| watcher.polling_since = None);
+        match response.answer {
+            Ok(answer) => self.on_answer(out, client, &question, answer),
+            Err((Problem::Overloaded, _)) => self.on_refused_poll(cx, out, client),
+            Err(_) => self.on_failed_poll(cx, out, client),
         }
     }
 
-    fn on_refused_poll(&mut self, cx: &mut Context, client: ClientId) {
+    fn on_refused_poll(&mut self, cx: &Context, out: &mut Outbox, client: ClientId) {
         let (Some(watcher), now) = (self.watchers.get_mut(&client), cx.now.instant) else { return };
         if now - *watcher.refused_since.get_or_insert(now) >= REFUSED_FOR {
-            self.on_failed_poll(cx, client);
+            self.on_failed_poll(cx, out, client);
         }
     }
 
     /// Failing polls are slow and few run at once, so most watches would be long in finding out.
-    fn on_failed_poll(&mut self, cx: &mut Context, client: ClientId) {
+    fn on_failed_poll(&mut self, cx: &Context, out: &mut Outbox, client: ClientId) {
         if let Some(watcher) = self.watchers.get_mut(&client) {
-            watcher.set_stalled(cx, client, true);
+            watcher.set_stalled(out, client, true);
         }
         for &client in &self.to_poll {
             let Some(watcher) = self.watchers.get_mut(&client) else { continue };
             if watcher.polling_since.is_some_and(|since| cx.now.instant - since >= STALLED_AFTER) {
-                watcher.set_stalled(cx, client, true);
+                watcher.set_stalled(out, client, true);
             }
         }
     }

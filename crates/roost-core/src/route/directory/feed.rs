@@ -11,6 +11,7 @@ use crate::cluster::Regions;
 use crate::context::Context;
 use crate::ids::{NodeId, SiteId};
 use crate::io::{Address, Letter};
+use crate::outbox::Outbox;
 use crate::owner::{Change, ResidentsLetter};
 use crate::time::Instant;
 
@@ -38,7 +39,8 @@ impl Feed {
 
     pub fn tick(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        out: &mut Outbox,
         regions: &Regions,
         mut is_responsive: impl FnMut(&Context, NodeId) -> bool,
     ) {
@@ -54,7 +56,7 @@ impl Feed {
                 && let Some(to) =
                     distributors.find(|&node| node == cx.me || is_responsive(cx, node))
             {
-                cx.post(Address::Node(to), Letter::Residents(ResidentsLetter::ToRegion(changes)));
+                out.post(Address::Node(to), Letter::Residents(ResidentsLetter::ToRegion(changes)));
             }
         }
     }
@@ -64,7 +66,7 @@ impl Feed {
     }
 }
 
-pub fn distribute(cx: &mut Context, regions: &Regions, changes: Vec<Change>) {
+pub fn distribute(cx: &Context, out: &mut Outbox, regions: &Regions, changes: Vec<Change>) {
     let mut parts = BTreeMap::<NodeId, Vec<Change>>::new();
     for change in changes {
         if let Some(holder) = regions.holder_of_hash(&cx.map, cx.site(), change.object) {
@@ -72,6 +74,6 @@ pub fn distribute(cx: &mut Context, regions: &Regions, changes: Vec<Change>) {
         }
     }
     for (holder, part) in parts {
-        cx.post(Address::Node(holder), Letter::Residents(ResidentsLetter::ToHolder(part)));
+        out.post(Address::Node(holder), Letter::Residents(ResidentsLetter::ToHolder(part)));
     }
 }

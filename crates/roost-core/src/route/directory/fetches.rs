@@ -12,6 +12,7 @@ use crate::cluster::{MEMBERS, Regions};
 use crate::context::Context;
 use crate::ids::{NodeId, ShardId};
 use crate::io::{Address, Letter};
+use crate::outbox::Outbox;
 use crate::owner::ResidentsLetter;
 use crate::shard::Shards;
 use crate::time::{Instant, backoff, pop_due};
@@ -90,7 +91,7 @@ impl Fetches {
         self.schedule(shard, cx.now.instant);
     }
 
-    pub fn tick(&mut self, cx: &mut Context, shards: &Shards, regions: &Regions) {
+    pub fn tick(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards, regions: &Regions) {
         let now = cx.now.instant;
         if self.map_version.replace(cx.map.version) != Some(cx.map.version) {
             self.follow_map(cx, regions);
@@ -103,14 +104,14 @@ impl Fetches {
                 _ if shards.applied(shard).is_some() => self.end_round(cx, shard),
                 Scope::Nothing => self.end_round(cx, shard),
                 Scope::Held => self.waiting.push_back(shard),
-                Scope::Whole => self.ask(cx, shard),
+                Scope::Whole => self.ask(cx, out, shard),
             }
         }
         if self.next_far_at <= now && !self.waiting.is_empty() {
             self.next_far_at = now + FAR_PAGES_EVERY;
             for _ in 0..if cx.must_spare_network() { 0 } else { FAR_PAGES_AT_ONCE } {
                 let Some(shard) = self.waiting.pop_front() else { break };
-                self.ask(cx, shard);
+                self.ask(cx, out, shard);
             }
         }
     }
@@ -159,14 +160,14 @@ impl Fetches {
     }
 
     /// Asks the shard's likely members in turn, ever more slowly.
-    fn ask(&mut self, cx: &mut Context, shard: ShardId) {
+    fn ask(&mut self, cx: &Context, out: &mut Outbox, shard: ShardId) {
         let List { fetch, scope, .. } = &mut self.lists[shard.0 as usize];
         let Fetch { after, tries } = fetch.get_or_insert_default();
         let members = cx.map.candidates(cx.map.shard(shard).anchor).take(MEMBERS);
         let member = members.take(*tries as usize % MEMBERS + 1).last().expect("it has an anchor");
         let only_held = *scope == Scope::Held;
         let letter = ResidentsLetter::Ask { shard, after: *after, asker: cx.me, only_held };
-        cx.post(Address::Node(member), Letter::Residents(letter));
+        out.post(Address::Node(member), Letter::Residents(letter));
         let patience = backoff(PATIENCE, *tries, REFRESH_EVERY);
         *tries += 1;
         self.schedule(shard, cx.now.instant + patience);

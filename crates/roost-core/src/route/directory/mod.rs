@@ -20,6 +20,7 @@ use crate::cluster::Regions;
 use crate::context::Context;
 use crate::ids::{MoveNumber, NodeId, ObjectKey, ShardId};
 use crate::io::{Address, Letter};
+use crate::outbox::Outbox;
 use crate::owner::{Change, ResidentsLetter};
 use crate::shard::Shards;
 use crate::time::Instant;
@@ -75,6 +76,7 @@ impl Directory {
     pub fn on_letter(
         &mut self,
         cx: &mut Context,
+        out: &mut Outbox,
         shards: &Shards,
         letter: ResidentsLetter,
         mut on_moved: impl FnMut(u64),
@@ -87,7 +89,7 @@ impl Directory {
                     !only_held || self.regions.holder_of_hash(&cx.map, site, hash) == Some(asker)
                 };
                 if let Some(page) = ResidentsLetter::page(shards, shard, after, is_wanted) {
-                    cx.post(Address::Node(asker), Letter::Residents(page));
+                    out.post(Address::Node(asker), Letter::Residents(page));
                 }
             }
             ResidentsLetter::Page { shard, after, objects, more_after } => {
@@ -97,7 +99,7 @@ impl Directory {
                 }
             }
             ResidentsLetter::Publish { change, region } => self.feed.publish(cx, change, region),
-            ResidentsLetter::ToRegion(changes) => feed::distribute(cx, &self.regions, changes),
+            ResidentsLetter::ToRegion(changes) => feed::distribute(cx, out, &self.regions, changes),
             ResidentsLetter::ToHolder(changes) | ResidentsLetter::Bulletin(changes) => {
                 for Change { object, shard, arrived_by } in changes {
                     match arrived_by {
@@ -114,12 +116,13 @@ impl Directory {
     pub fn tick(
         &mut self,
         cx: &mut Context,
+        out: &mut Outbox,
         shards: &Shards,
         is_responsive: impl FnMut(&Context, NodeId) -> bool,
     ) {
         self.regions.follow(&cx.map);
-        self.fetches.tick(cx, shards, &self.regions);
-        self.feed.tick(cx, &self.regions, is_responsive);
+        self.fetches.tick(cx, out, shards, &self.regions);
+        self.feed.tick(cx, out, &self.regions, is_responsive);
         if self.prune_at <= cx.now.instant {
             self.prune_at = cx.now.instant + PRUNE_ALL_EVERY / BUCKETS as u32;
             self.table.prune(self.next_pruned, |hint| self.fetches.is_current(hint));

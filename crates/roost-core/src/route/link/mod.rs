@@ -29,16 +29,17 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::envelope::Envelope;
-use crate::cluster::NodeState;
+use crate::cluster::{LinkReport, NodeState};
 use crate::collections::{Map, Set};
 use crate::context::Context;
 use crate::ids::NodeId;
-use crate::io::{Output, PeerMessage};
+use crate::io::PeerMessage;
 use crate::shard::ShardMessage;
 use crate::time::Instant;
 use backlog::Backlog;
 use congestion::HARMLESS;
 use pacer::LinkPacer;
+pub use pacer::addressees;
 pub use packet::RouteMessage;
 use packet::{Epoch, Intent, Path};
 use peer::Link;
@@ -48,6 +49,9 @@ use table::PathTable;
 
 /// How long a link is reported after its last use.
 const REPORTED_FOR: Duration = Duration::from_secs(5);
+
+/// Messages for the network, each with the node that it goes to first.
+type Outgoing = Vec<(NodeId, PeerMessage)>;
 
 /// A peer has fallen silent, or has restarted.
 pub(super) struct Break {
@@ -102,8 +106,9 @@ pub(super) struct Links {
     backlog: Backlog,
     pacer: LinkPacer,
     reporter: Reporter,
+    outgoing: Outgoing,
     /// Empty between flushes, and kept for its capacity.
-    outputs: Vec<Output>,
+    spare: Outgoing,
     intent: Intent,
 }
 
@@ -132,14 +137,21 @@ impl Links {
             backlog: Backlog::default(),
             pacer: LinkPacer::default(),
             reporter: Reporter::default(),
-            outputs: Vec::new(),
+            outgoing: Vec::new(),
+            spare: Vec::new(),
             intent: Intent::default(),
         }
     }
 
     /// The envelope may wait as long as `patience` for a packet to ride on.
-    pub fn send(&mut self, cx: &mut Context, peer: NodeId, envelope: Envelope, patience: Duration) {
-        self.touch(cx, peer).link.send(cx, envelope, patience);
+    pub fn send(&mut self, cx: &Context, peer: NodeId, envelope: Envelope, patience: Duration) {
+        let (Entry { link, .. }, out) = self.touch_to_send(cx, peer);
+        link.send(cx, out, envelope, patience);
+    }
+
+    /// It leaves in the next flush, round a slow link if it may.
+    pub fn replicate(&mut self, peer: NodeId, message: ShardMessage) {
+        self.outgoing.push((peer, PeerMessage::Shard(message)));
     }
 
     /// Whether a letter should avoid the peer. Asking keeps it probed.
@@ -222,6 +234,15 @@ impl Links {
         self.returns.pop_front()
     }
 
+    /// What a [tick](Self::tick) has to tell other nodes of this one's slow links.
+    pub fn drain_reports(&mut self) -> impl Iterator<Item = (NodeId, LinkReport)> {
+        self.reporter.unsent.drain(..)
+    }
+
+    pub fn drain_outgoing(&mut self) -> impl Iterator<Item = (NodeId, PeerMessage)> {
+        self.outgoing.drain(..)
+    }
+
     pub fn tick(&mut self, cx: &mut Context) {
         while let Some(&(at, peer)) = self.timers.first()
             && at <= cx.now.instant
@@ -229,7 +250,7 @@ impl Links {
             self.timers.pop_first();
             self.touch(cx, peer).timer = None;
             let link = &mut self.links.get_mut(&peer).expect("only links have timers").link;
-            let in_doubt = link.tick(cx, &mut self.shared);
+            let in_doubt = link.tick(cx, &mut self.outgoing, &mut self.shared);
             self.note_break(peer, in_doubt);
         }
         cx.distances.tick(cx.now.instant);
@@ -238,7 +259,7 @@ impl Links {
 
     pub fn flush(&mut self, cx: &mut Context) {
         self.route_replication(cx);
-        self.pacer.hold_and_release(cx);
+        self.pacer.hold_and_release(cx, &mut self.outgoing);
         self.find_rides(cx);
         let is_network_full = !self.backlog.congestion.excess(cx.now.instant).is_zero();
         let mut next = 0;
@@ -253,7 +274,7 @@ impl Links {
         self.touched.clear();
         if is_network_full {
             // What goes by a relay waits here, for less long than a link would.
-            self.pacer.hold_and_release(cx);
+            self.pacer.hold_and_release(cx, &mut self.outgoing);
         }
         self.begin_pauses(cx);
     }
@@ -287,7 +308,14 @@ impl Links {
         let link = &mut self.links.get_mut(&peer).expect("just touched").link;
         let (was_silent, was_unheard) = (link.is_silent, link.is_unheard(cx.now.instant));
         let in_doubt = link.meet(cx.now.instant, packet.from_epoch, packet.path);
-        let carried = link.receive(cx, packet, to, &mut self.backlog, &mut self.shared.budget);
+        let carried = link.receive(
+            cx,
+            &mut self.outgoing,
+            packet,
+            to,
+            &mut self.backlog,
+            &mut self.shared.budget,
+        );
         if was_unheard && link.is_silent {
             link.nudge(cx.now.instant); // Only an acknowledgement ends the silence.
         } else if was_silent && !link.is_silent {
@@ -307,7 +335,7 @@ impl Links {
         let link = self.links.get(&packet.to).filter(|_| packet.path == Path::Relay(cx.me));
         let next = link.and_then(|entry| entry.link.selector.path.relay());
         let next = next.filter(|&next| next != packet.from).unwrap_or(packet.to);
-        cx.send(next, PeerMessage::Route(packet));
+        self.outgoing.push((next, PeerMessage::Route(packet)));
     }
 
     fn note_break(&mut self, peer: NodeId, in_doubt: Option<Vec<Envelope>>) {
@@ -315,21 +343,22 @@ impl Links {
     }
 
     /// Sends the shards' messages by their links.
-    fn route_replication(&mut self, cx: &mut Context) {
-        let mut outputs = std::mem::replace(&mut cx.outputs, std::mem::take(&mut self.outputs));
-        for output in outputs.drain(..) {
-            match output {
-                Output::Send(peer, PeerMessage::Shard(message)) if message.may_detour() => {
-                    self.touch(cx, peer).link.replicate(cx, message);
+    fn route_replication(&mut self, cx: &Context) {
+        let mut unsorted = std::mem::replace(&mut self.outgoing, std::mem::take(&mut self.spare));
+        for (peer, message) in unsorted.drain(..) {
+            match message {
+                PeerMessage::Shard(message) if message.may_detour() => {
+                    let (Entry { link, .. }, out) = self.touch_to_send(cx, peer);
+                    link.replicate(cx, out, message);
                 }
-                output => cx.outputs.push(output),
+                message => self.outgoing.push((peer, message)),
             }
         }
-        self.outputs = outputs;
+        self.spare = unsorted;
     }
 
     /// Tells the other links whether the peer is fit to relay for them.
-    fn review_relay(&mut self, cx: &mut Context, peer: NodeId) {
+    fn review_relay(&mut self, cx: &Context, peer: NodeId) {
         let entry = self.links.get_mut(&peer).expect("only links are touched");
         let (is_gone, is_detoured) =
             (entry.link.is_gone(), entry.link.selector.path != Path::Direct);
@@ -345,7 +374,7 @@ impl Links {
             for other in stranded.map(|(&other, _)| other).collect::<Vec<_>>() {
                 self.touch(cx, other);
                 let link = &mut self.links.get_mut(&other).expect("just touched").link;
-                link.reroute(cx, &self.shared);
+                link.reroute(cx, &mut self.outgoing, &self.shared);
             }
         }
     }
@@ -360,7 +389,7 @@ impl Links {
         let pause_ends =
             self.pacer.pause_ends(cx, path.relay().unwrap_or(peer)).filter(|_| is_paced);
         if pause_ends.is_none() {
-            entry.link.flush(cx, entry.has_ride, &mut self.shared);
+            entry.link.flush(cx, &mut self.outgoing, entry.has_ride, &mut self.shared);
         }
         (entry.is_touched, entry.has_ride) = (false, false);
         let timer = pause_ends.or_else(|| entry.link.wake_at(cx));
@@ -377,10 +406,9 @@ impl Links {
         if self.timers.is_empty() && self.touched.is_empty() {
             return;
         }
-        for output in &cx.outputs {
-            if let Output::Send(peer, _) = *output
-                && self.links.get(&peer).is_some_and(|entry| entry.link.wants_ride())
-            {
+        for position in 0..self.outgoing.len() {
+            let (peer, _) = self.outgoing[position];
+            if self.links.get(&peer).is_some_and(|entry| entry.link.wants_ride()) {
                 self.touch(cx, peer).has_ride = true;
             }
         }
@@ -390,14 +418,18 @@ impl Links {
     fn begin_pauses(&mut self, cx: &mut Context) {
         let excess = self.backlog.congestion.excess(cx.now.instant);
         cx.congested_at = (!excess.is_zero()).then_some(cx.now.instant).or(cx.congested_at);
-        for peer in self.pacer.begin_pauses(cx, excess) {
+        for peer in self.pacer.begin_pauses(cx, &mut self.outgoing, excess) {
             if let Some(Entry { link, .. }) = self.links.get_mut(&peer) {
-                link.tell_backlog(cx, self.backlog.delay);
+                link.tell_backlog(cx, &mut self.outgoing, self.backlog.delay);
             }
         }
     }
 
     fn touch(&mut self, cx: &Context, peer: NodeId) -> &mut Entry {
+        self.touch_to_send(cx, peer).0
+    }
+
+    fn touch_to_send(&mut self, cx: &Context, peer: NodeId) -> (&mut Entry, &mut Outgoing) {
         let entry = self.links.entry(peer).or_insert_with(|| Entry {
             link: Link::new(PathSelector::new(cx, peer, &self.shared), self.epoch, self.intent),
             is_touched: false,
@@ -410,6 +442,6 @@ impl Links {
         if !std::mem::replace(&mut entry.is_touched, true) {
             self.touched.push(peer);
         }
-        entry
+        (entry, &mut self.outgoing)
     }
 }

@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use smallvec::SmallVec;
 
+use super::Outgoing;
 use super::packet::Path;
-use crate::cadence::addressees;
 use crate::collections::Map;
 use crate::context::Context;
 use crate::ids::NodeId;
-use crate::io::{Output, PeerMessage};
+use crate::io::PeerMessage;
 use crate::time::Instant;
 
 /// A pause is this many times the queue's excess, so that the queue settles well within a lease.
@@ -43,13 +43,11 @@ impl LinkPacer {
         Some(self.links.get(&peer)?.paused_until).filter(|&ends| cx.now.instant < ends)
     }
 
-    /// Takes the outputs that are for paused peers, and gives back those whose pause has ended.
-    pub fn hold_and_release(&mut self, cx: &mut Context) {
-        let mut outputs = std::mem::take(&mut cx.outputs);
-        let taken: SmallVec<[_; 4]> = outputs.extract_if(.., |it| self.must_wait(cx, it)).collect();
-        cx.outputs = outputs;
-        for output in taken {
-            let Output::Send(peer, message) = output else { unreachable!("only these wait") };
+    /// Takes the messages that are for paused peers, and gives back those whose pause has ended.
+    pub fn hold_and_release(&mut self, cx: &Context, out: &mut Outgoing) {
+        let taken: SmallVec<[_; 4]> =
+            out.extract_if(.., |(peer, _)| self.pause_ends(cx, *peer).is_some()).collect();
+        for (peer, message) in taken {
             let pace = self.links.entry(peer).or_default();
             if pace.held.is_empty() {
                 self.waiting.push(peer);
@@ -60,7 +58,7 @@ impl LinkPacer {
         waiting.retain(|&peer| {
             let is_paused = self.pause_ends(cx, peer).is_some();
             if !is_paused {
-                self.links.entry(peer).or_default().release(cx, peer);
+                self.links.entry(peer).or_default().release(out, peer);
             }
             is_paused
         });
@@ -69,9 +67,14 @@ impl LinkPacer {
 
     /// Pauses the links on which packets are leaving. If the network's queue is too long by any
     /// `excess`, returns the peers that are paused for that.
-    pub fn begin_pauses(&mut self, cx: &mut Context, excess: Duration) -> Vec<NodeId> {
+    pub fn begin_pauses(
+        &mut self,
+        cx: &Context,
+        out: &mut Outgoing,
+        excess: Duration,
+    ) -> Vec<NodeId> {
         let (now, mut congested) = (cx.now.instant, Vec::new());
-        for peer in addressees(&cx.outputs) {
+        for peer in addressees(out.iter().map(|&(peer, _)| peer)) {
             let pace = self.links.entry(peer).or_default();
             if now < pace.paused_until {
                 continue;
@@ -79,7 +82,7 @@ impl LinkPacer {
             (pace.sent_at, pace.paused_until) = (now, now + excess * GAIN);
             congested.extend((!excess.is_zero()).then_some(peer));
             if !pace.held.is_empty() {
-                pace.release(cx, peer);
+                pace.release(out, peer);
                 self.waiting.retain(|&other| other != peer);
             }
         }
@@ -90,10 +93,6 @@ impl LinkPacer {
 
     pub fn wake_at(&self) -> Option<Instant> {
         self.wake_at
-    }
-
-    fn must_wait(&self, cx: &Context, output: &Output) -> bool {
-        matches!(*output, Output::Send(peer, _) if self.pause_ends(cx, peer).is_some())
     }
 }
 
@@ -106,9 +105,17 @@ impl Pace {
     }
 
     /// Puts what was held ahead of anything newer.
-    fn release(&mut self, cx: &mut Context, peer: NodeId) {
-        cx.outputs.splice(..0, self.held.drain(..).map(|message| Output::Send(peer, message)));
+    fn release(&mut self, out: &mut Outgoing, peer: NodeId) {
+        out.splice(..0, self.held.drain(..).map(|message| (peer, message)));
     }
+}
+
+/// The peers that get a packet for these messages, each once.
+pub fn addressees(of_messages: impl Iterator<Item = NodeId>) -> SmallVec<[NodeId; 16]> {
+    let mut peers: SmallVec<_> = of_messages.collect();
+    peers.sort_unstable();
+    peers.dedup();
+    peers
 }
 
 /// Leases cannot wait for long. Nor can a detour, since its far end is not told of the pause.

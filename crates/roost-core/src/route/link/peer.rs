@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use super::Outgoing;
 use super::backlog::Backlog;
 use super::budget::{HedgeBudget, RACE_COST};
 use super::packet::{Ack, Body, Epoch, Intent, Parcel, Path, RouteMessage, Urgency};
@@ -94,7 +95,13 @@ impl Link {
         }
     }
 
-    pub fn send(&mut self, cx: &mut Context, envelope: Envelope, patience: Duration) {
+    pub fn send(
+        &mut self,
+        cx: &Context,
+        out: &mut Outgoing,
+        envelope: Envelope,
+        patience: Duration,
+    ) {
         let now = cx.now.instant;
         // Reports of slow links would otherwise keep themselves going.
         if !envelope.is_link_report() {
@@ -102,19 +109,19 @@ impl Link {
         }
         if envelope.is_bulk() {
             self.open_parcel(now + patience).is_watched = true;
-            return self.emit(cx, self.selector.path, None, Body::Bulk(Box::new(envelope)));
+            return self.emit(cx, out, self.selector.path, None, Body::Bulk(Box::new(envelope)));
         }
         self.unanswered += usize::from(envelope.is_request());
         let parcel = self.open_parcel(now + patience);
         parcel.bytes += codec::encoded_len(&envelope);
         parcel.envelopes.push(envelope);
         if parcel.bytes >= PARCEL_BYTES {
-            self.close_parcel(cx, self.selector.rival());
+            self.close_parcel(cx, out, self.selector.rival());
         }
     }
 
     /// Sends a shard's message by the link's path, with a parcel beside it that watches the link.
-    pub fn replicate(&mut self, cx: &mut Context, message: ShardMessage) {
+    pub fn replicate(&mut self, cx: &Context, out: &mut Outgoing, message: ShardMessage) {
         let (now, bytes) = (cx.now.instant, message.load_bytes());
         if !self.is_silent {
             self.used_at = Some(now);
@@ -127,13 +134,16 @@ impl Link {
         if parcel.bytes + bytes < PARCEL_BYTES {
             parcel.bytes += bytes;
             parcel.replication.push(message.clone());
-            self.selector.rival().into_iter().for_each(|rival| self.repeat(cx, rival, &message));
+            self.selector
+                .rival()
+                .into_iter()
+                .for_each(|rival| self.repeat(cx, out, rival, &message));
         }
         let PathSelector { table, path, .. } = self.selector;
         if path != Path::Direct && table.suits_replication(cx, path) {
-            self.emit(cx, path, None, Body::Shard(Box::new(message)));
+            self.emit(cx, out, path, None, Body::Shard(Box::new(message)));
         } else {
-            cx.send(table.peer, PeerMessage::Shard(message));
+            out.push((table.peer, PeerMessage::Shard(message)));
         }
     }
 
@@ -142,13 +152,19 @@ impl Link {
         self.open_parcel(now).is_watched = true;
     }
 
-    pub fn tell_backlog(&mut self, cx: &mut Context, backlog: Duration) {
+    pub fn tell_backlog(&mut self, cx: &Context, out: &mut Outgoing, backlog: Duration) {
         self.rtt.own_backlog = backlog;
-        self.emit(cx, Path::Direct, None, Body::Empty);
+        self.emit(cx, out, Path::Direct, None, Body::Empty);
     }
 
     /// With `has_ride`, a packet is going to the peer anyway.
-    pub fn flush(&mut self, cx: &mut Context, has_ride: bool, shared: &mut Shared) {
+    pub fn flush(
+        &mut self,
+        cx: &mut Context,
+        out: &mut Outgoing,
+        has_ride: bool,
+        shared: &mut Shared,
+    ) {
         let now = cx.now.instant;
         if self.selector.rival().is_some() && self.rtt.is_congested() {
             self.selector.postpone_hedge(now);
@@ -156,12 +172,12 @@ impl Link {
         let has_ride = has_ride && self.selector.path == Path::Direct;
         if self.outbox.as_ref().is_some_and(|parcel| has_ride || parcel.due <= now) {
             let rival = self.selector.rival().or_else(|| self.probe(cx, shared));
-            if self.close_parcel(cx, rival) {
+            if self.close_parcel(cx, out, rival) {
                 shared.budget.on_parcel();
             }
         }
         if self.receipts.due().is_some_and(|due| has_ride || due <= now) {
-            self.race(cx, self.selector.rival(), Body::Empty);
+            self.race(cx, out, self.selector.rival(), Body::Empty);
         }
     }
 
@@ -234,6 +250,7 @@ impl Link {
     pub fn receive(
         &mut self,
         cx: &mut Context,
+        out: &mut Outgoing,
         packet: RouteMessage,
         to: &mut VecDeque<Envelope>,
         backlog: &mut Backlog,
@@ -249,7 +266,7 @@ impl Link {
         let least = if ack.is_some() { Duration::ZERO } else { self.rtt.peer_backlog };
         self.rtt.peer_backlog = Duration::from_millis(packet.backlog_millis.into()).max(least);
         if let Some(ack) = ack {
-            self.on_ack(cx, ack, path, backlog);
+            self.on_ack(cx, out, ack, path, backlog);
         }
         match body {
             Body::Empty => {}
@@ -257,10 +274,10 @@ impl Link {
             // Any packet tells the peer of this epoch, and the answer to a parcel confirms it.
             _ if !is_for_me => {
                 self.nudge(cx.now.instant);
-                self.close_parcel(cx, Some(path).filter(|&path| path != self.selector.path));
+                self.close_parcel(cx, out, Some(path).filter(|&path| path != self.selector.path));
             }
             Body::Bulk(envelope) => to.push_back(*envelope),
-            Body::Parcel(parcel) => self.on_parcel(cx, from_epoch, path, parcel, to, budget),
+            Body::Parcel(parcel) => self.on_parcel(cx, out, from_epoch, path, parcel, to, budget),
         }
         None
     }
@@ -278,13 +295,18 @@ impl Link {
     }
 
     /// Leaves a relay that has gone, without waiting to find that out.
-    pub fn reroute(&mut self, cx: &mut Context, shared: &Shared) {
+    pub fn reroute(&mut self, cx: &Context, out: &mut Outgoing, shared: &Shared) {
         self.take(cx.now.instant, PathSelector::best(cx, self.selector.table, shared));
-        self.resend(cx, self.selector.path);
+        self.resend(cx, out, self.selector.path);
     }
 
     /// If the peer has only now fallen silent, returns what may be lost.
-    pub fn tick(&mut self, cx: &mut Context, shared: &mut Shared) -> Option<Vec<Envelope>> {
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        out: &mut Outgoing,
+        shared: &mut Shared,
+    ) -> Option<Vec<Envelope>> {
         let now = cx.now.instant;
         let is_due = |at: Option<Instant>| at.is_some_and(|at| at <= now);
         if is_due(self.silent_at(cx)) {
@@ -293,7 +315,7 @@ impl Link {
         if is_due(self.hedge_at(cx)) {
             let rival = self.selector.next_rival(cx, shared);
             if rival.is_none() || shared.budget.allows_hedge(now) {
-                self.hedge(cx, rival, |rival| Urgency::Hedge { rival });
+                self.hedge(cx, out, rival, |rival| Urgency::Hedge { rival });
             } else {
                 self.selector.postpone_hedge(now + RACE_COST);
             }
@@ -312,7 +334,7 @@ impl Link {
             }
         }
         if is_due(self.search_at(cx)) {
-            self.search(cx, shared);
+            self.search(cx, out, shared);
         }
         None
     }
@@ -378,7 +400,7 @@ impl Link {
         self.was_used_within(at, AWAITED).then_some(at)
     }
 
-    fn search(&mut self, cx: &mut Context, shared: &mut Shared) {
+    fn search(&mut self, cx: &mut Context, out: &mut Outgoing, shared: &mut Shared) {
         let rival = self.selector.search(cx, shared);
         let now = cx.now.instant;
         if shared.budget.allows_probe(now) {
@@ -387,7 +409,7 @@ impl Link {
             cx.counters.probes += 1 + u64::from(rival.is_some());
             let urgency = rival.map_or(Urgency::Prompt, |rival| Urgency::Hedge { rival });
             let parcel = self.number(now, urgency, rival, Arc::default());
-            self.race(cx, rival, Body::Parcel(parcel));
+            self.race(cx, out, rival, Body::Parcel(parcel));
         }
     }
 
@@ -401,21 +423,28 @@ impl Link {
     }
 
     /// Sends all that is unacknowledged by the rival, and starts a race with an empty parcel.
-    fn hedge(&mut self, cx: &mut Context, rival: Option<Path>, urgency: fn(Path) -> Urgency) {
+    fn hedge(
+        &mut self,
+        cx: &mut Context,
+        out: &mut Outgoing,
+        rival: Option<Path>,
+        urgency: fn(Path) -> Urgency,
+    ) {
         if self.outbox.is_some() && rival.is_some() {
-            self.close_parcel(cx, self.selector.rival());
+            self.close_parcel(cx, out, self.selector.rival());
         }
         self.selector.hedge(cx.now.instant, rival, self.last_sent.0 + 1);
         if let Some(rival) = rival {
             cx.counters.hedges += 1;
-            self.resend(cx, rival);
-            self.dispatch(cx, OpenParcel::default(), urgency(rival), Some(rival));
+            self.resend(cx, out, rival);
+            self.dispatch(cx, out, OpenParcel::default(), urgency(rival), Some(rival));
         }
     }
 
     fn on_parcel(
         &mut self,
         cx: &mut Context,
+        out: &mut Outgoing,
         epoch: Epoch,
         path: Path,
         Parcel { seq, urgency, is_raced, envelopes }: Parcel,
@@ -447,11 +476,18 @@ impl Link {
             && !self.rtt.is_congested()
             && budget.allows_hedge(now)
         {
-            self.hedge(cx, Some(rival), |_| Urgency::Prompt);
+            self.hedge(cx, out, Some(rival), |_| Urgency::Prompt);
         }
     }
 
-    fn on_ack(&mut self, cx: &mut Context, ack: Ack, path: Path, backlog: &mut Backlog) {
+    fn on_ack(
+        &mut self,
+        cx: &Context,
+        out: &mut Outgoing,
+        ack: Ack,
+        path: Path,
+        backlog: &mut Backlog,
+    ) {
         let (now, Ack { seq, winner, .. }) = (cx.now.instant, ack);
         (self.last_acked, self.return_path, self.is_silent) = ((seq, now), path, false);
         self.measure(cx, ack, backlog);
@@ -461,7 +497,7 @@ impl Link {
             self.take(now, path);
             // What is still on the path that is left may have been overtaken, and never arrive.
             if rival != Some(path) {
-                self.resend(cx, path);
+                self.resend(cx, out, path);
             }
         }
         self.unacked.acknowledge(seq);
@@ -494,18 +530,25 @@ impl Link {
     }
 
     /// Returns whether the parcel is watched.
-    fn close_parcel(&mut self, cx: &mut Context, rival: Option<Path>) -> bool {
+    fn close_parcel(&mut self, cx: &Context, out: &mut Outgoing, rival: Option<Path>) -> bool {
         let Some(parcel) = self.outbox.take() else { return false };
         let peer_watches = self.heard.quiet_for(cx.now.instant) < PEER_WATCHES_FOR;
         let is_watched = |it: &Envelope| it.is_question() || !(peer_watches || it.is_hearsay());
         let is_watched = parcel.is_watched || parcel.envelopes.iter().any(is_watched);
-        self.dispatch(cx, parcel, if is_watched { Urgency::Prompt } else { Urgency::Lazy }, rival);
+        self.dispatch(
+            cx,
+            out,
+            parcel,
+            if is_watched { Urgency::Prompt } else { Urgency::Lazy },
+            rival,
+        );
         is_watched
     }
 
     fn dispatch(
         &mut self,
-        cx: &mut Context,
+        cx: &Context,
+        out: &mut Outgoing,
         OpenParcel { envelopes, replication, bytes, .. }: OpenParcel,
         urgency: Urgency,
         rival: Option<Path>,
@@ -518,7 +561,7 @@ impl Link {
             let due = self.ack_delay(cx, urgency).map(|delay| at + delay);
             self.unacked.push(Sent { seq, at, is_cold, envelopes, replication }, bytes, due);
         }
-        self.race(cx, rival, Body::Parcel(parcel));
+        self.race(cx, out, rival, Body::Parcel(parcel));
     }
 
     fn number(
@@ -532,18 +575,18 @@ impl Link {
         Parcel { seq: self.last_sent.0, urgency, is_raced: rival.is_some(), envelopes }
     }
 
-    fn resend(&self, cx: &mut Context, path: Path) {
+    fn resend(&self, cx: &Context, out: &mut Outgoing, path: Path) {
         for Sent { seq, envelopes, replication, .. } in self.unacked.repeatable() {
-            replication.iter().for_each(|message| self.repeat(cx, path, message));
+            replication.iter().for_each(|message| self.repeat(cx, out, path, message));
             let (seq, envelopes) = (*seq, Arc::clone(envelopes));
             let parcel = Parcel { seq, urgency: Urgency::Prompt, is_raced: false, envelopes };
-            self.emit(cx, path, None, Body::Parcel(parcel));
+            self.emit(cx, out, path, None, Body::Parcel(parcel));
         }
     }
 
-    fn repeat(&self, cx: &mut Context, path: Path, message: &ShardMessage) {
+    fn repeat(&self, cx: &Context, out: &mut Outgoing, path: Path, message: &ShardMessage) {
         if self.selector.table.suits_replication(cx, path) {
-            self.emit(cx, path, None, Body::Shard(Box::new(message.clone())));
+            self.emit(cx, out, path, None, Body::Shard(Box::new(message.clone())));
         }
     }
 
@@ -559,15 +602,15 @@ impl Link {
     }
 
     /// Sends by the path and by any rival, with the acknowledgement that is owed.
-    fn race(&mut self, cx: &mut Context, rival: Option<Path>, body: Body) {
+    fn race(&mut self, cx: &Context, out: &mut Outgoing, rival: Option<Path>, body: Body) {
         let ack = self.receipts.take_ack(cx.now.instant);
         if let Some(rival) = rival {
-            self.emit(cx, rival, ack, body.clone());
+            self.emit(cx, out, rival, ack, body.clone());
         }
-        self.emit(cx, self.selector.path, ack, body);
+        self.emit(cx, out, self.selector.path, ack, body);
     }
 
-    fn emit(&self, cx: &mut Context, path: Path, ack: Option<Ack>, body: Body) {
+    fn emit(&self, cx: &Context, out: &mut Outgoing, path: Path, ack: Option<Ack>, body: Body) {
         let peer = self.selector.table.peer;
         let packet = RouteMessage {
             from: cx.me,
@@ -580,6 +623,6 @@ impl Link {
             ack,
             body,
         };
-        cx.send(path.relay().unwrap_or(peer), PeerMessage::Route(packet));
+        out.push((path.relay().unwrap_or(peer), PeerMessage::Route(packet)));
     }
 }

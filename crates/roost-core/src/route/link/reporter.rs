@@ -8,13 +8,14 @@ use super::budget::{HedgeBudget, RACE_COST};
 use crate::cluster::{LinkReport, REPORT_EVERY};
 use crate::context::Context;
 use crate::ids::NodeId;
-use crate::io::{Address, Letter};
 use crate::time::Instant;
 
 #[derive(Default)]
 pub(super) struct Reporter {
     /// The links that are slow, or whose healing is yet to be told.
     links: BTreeMap<NodeId, Report>,
+    /// Each with the node that is to hear of it.
+    pub unsent: Vec<(NodeId, LinkReport)>,
 }
 
 struct Report {
@@ -30,9 +31,9 @@ impl Reporter {
         }
     }
 
-    /// Posts the reports that are due. Each tests the link that it takes, since a site's links
+    /// Makes the reports that are due. Each tests the link that it takes, since a site's links
     /// are often slow together. The one for the slow link's own peer is that link's next probe.
-    pub fn tick(&mut self, cx: &mut Context, budget: &mut HedgeBudget) {
+    pub fn tick(&mut self, cx: &Context, budget: &mut HedgeBudget) {
         let now = cx.now.instant;
         self.links.retain(|&to, Report { rtt, due }| {
             if now < *due {
@@ -48,8 +49,7 @@ impl Reporter {
             let sites = cx.map.neighbourhood(cx.site());
             let others =
                 sites.filter_map(|it| cx.map.counterpart(cx.me, it)).filter(|&it| it != to);
-            let nodes: Vec<_> = others.chain([to]).collect();
-            nodes.into_iter().for_each(|node| cx.post(Address::Node(node), Letter::Link(report)));
+            self.unsent.extend(others.chain([to]).map(|node| (node, report)));
             rtt.is_some()
         });
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use super::*;
 use crate::cluster::{ClusterMap, Topology};
 use crate::ids::{Incarnation, ShardId, SiteId};
-use crate::io::{Address, Letter};
+use crate::io::Address;
 use crate::route::envelope::{Content, Note};
 
 const A: NodeId = NodeId(0);
@@ -104,17 +104,16 @@ impl World {
     fn flush(&mut self, node: usize) {
         let (cx, links) = &mut self.nodes[node];
         links.tick(cx);
-        for (to, letter) in cx.letters.drain(..) {
-            let Letter::Link(report) = letter else { unreachable!() };
-            if to == Address::Node(cx.me) {
+        for (to, report) in links.drain_reports() {
+            if to == cx.me {
                 cx.distances.on_report(&cx.map, self.now, report);
             }
         }
         self.breaks.extend(std::iter::from_fn(|| links.next_break()).map(|it| (it.peer, self.now)));
         links.flush(cx);
         assert!(links.wake_at().is_none_or(|at| at >= self.now), "a timer was left overdue");
-        for output in cx.outputs.drain(..) {
-            let Output::Send(to, PeerMessage::Route(packet)) = output else { unreachable!() };
+        for (to, message) in links.drain_outgoing() {
+            let PeerMessage::Route(packet) = message else { unreachable!() };
             let usual = self.map.rtt(SiteId(cx.me.0 as u16), SiteId(to.0 as u16)) / 2;
             let Some(delay) = self.delays.get(&(cx.me, to)).copied().unwrap_or(Some(usual)) else {
                 continue;

@@ -8,6 +8,7 @@ mod pre_votes;
 use std::collections::VecDeque;
 
 use self::outbox::Outbox;
+pub use self::outbox::Outputs;
 pub use self::peers::{Peers, Reachability, TYPICAL_SYNC};
 pub use self::pre_votes::LONGEST_PAUSE;
 use self::pre_votes::PreVotePacer;

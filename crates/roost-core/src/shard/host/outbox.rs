@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use super::peers::Peers;
 use crate::context::Context;
 use crate::ids::NodeId;
-use crate::io::{PeerMessage, Priority};
-use crate::shard::message::{RaftMessage, SendStamp, ShardMessage};
+use crate::io::Priority;
+use crate::shard::message::{CommitNews, RaftMessage, SendStamp, ShardMessage};
 use crate::shard::roster;
 use crate::storage::RecordSeq;
 
@@ -14,8 +14,18 @@ use crate::storage::RecordSeq;
 /// could outgrow a link's frame.
 const MESSAGE_BYTES: u64 = 256 << 10;
 
+/// What a [flush](crate::shard::Shards::flush) leaves for the node to send.
+#[derive(Default)]
+pub struct Outputs {
+    /// For other members.
+    pub messages: Vec<(NodeId, ShardMessage)>,
+    /// For gateways.
+    pub commit_news: Vec<(NodeId, CommitNews)>,
+}
+
 #[derive(Default)]
 pub struct Outbox {
+    pub outputs: Outputs,
     /// A node has few peers, so this is searched from end to end.
     outgoing: Vec<Outgoing>,
     /// Each waits for its record to be synced.
@@ -64,7 +74,7 @@ impl Outbox {
                 let clock = cx.clock.report(held.unwrap_or_default());
                 let message = ShardMessage { from, echo, clock, ping, messages };
                 cx.counters.shard_messages += 1;
-                cx.send(to, PeerMessage::Shard(message));
+                self.outputs.messages.push((to, message));
             }
         }
     }

@@ -165,7 +165,7 @@ impl Follower {
         let synced = self.verified.min(state.durable());
         if state.takes_entries() && (confirmed || Bug::UnconfirmedReport.is_planted()) {
             let index = if Bug::ReportBeforeSync.is_planted() { self.verified } else { synced };
-            self.owed.send(cx, EntryId { shard: state.shard, term: state.term(), index });
+            self.owed.send(cx, host, EntryId { shard: state.shard, term: state.term(), index });
         }
 
         let has = match state.cursor().cloned().map(Box::new) {

@@ -19,7 +19,6 @@ use super::progress::FollowerProgress;
 use crate::cluster::MEMBERS;
 use crate::context::Context;
 use crate::ids::{LogIndex, NodeId};
-use crate::io::{Address, Letter};
 use crate::shard::host::{Host, Peers, TYPICAL_SYNC};
 use crate::shard::log::{Log, PersistentState};
 use crate::shard::member::Member;
@@ -199,7 +198,7 @@ impl Shortcuts {
         recipients: Recipients,
     ) {
         let (state, is_late) = (&member.state, matches!(recipients, Recipients::Everyone));
-        self.announce_commit(cx, state, followers);
+        self.announce_commit(host, state, followers);
         for shortcut in self.sealed.iter_mut().filter(|it| is_late || it.asked.is_empty()) {
             let Shortcut { index, gateway, reporters, .. } = *shortcut;
             if shortcut.asked.is_empty() && index > state.durable() {
@@ -220,12 +219,7 @@ impl Shortcuts {
     }
 
     /// A gateway awaits the news if too few of those who were asked to report have the entry.
-    fn announce_commit(
-        &mut self,
-        cx: &mut Context,
-        state: &PersistentState,
-        followers: &Followers,
-    ) {
+    fn announce_commit(&mut self, host: &mut Host, state: &PersistentState, followers: &Followers) {
         let entry = EntryId { shard: state.shard, term: state.term(), index: state.commit() };
         let mut gateways = SmallVec::<[(NodeId, bool); 8]>::new();
         while let Some(done) = self.sealed.pop_front_if(|it| it.index <= entry.index) {
@@ -240,7 +234,7 @@ impl Shortcuts {
         }
         for (gateway, is_awaited) in gateways {
             let news = CommitNews::Committed { entry, is_awaited };
-            cx.post(Address::Node(gateway), Letter::CommitNews(news));
+            host.outbox.outputs.commit_news.push((gateway, news));
         }
     }
 
@@ -271,13 +265,13 @@ impl OwedReports {
     }
 
     /// Sends one report to each gateway that waits for no more than `synced`.
-    pub fn send(&mut self, cx: &mut Context, synced: EntryId) {
+    pub fn send(&mut self, cx: &Context, host: &mut Host, synced: EntryId) {
         let mut told = SmallVec::<[NodeId; 8]>::new();
         for (gateway, _) in self.0.extract_if(.., |(_, index)| *index <= synced.index) {
             if !told.contains(&gateway) {
                 told.push(gateway);
                 let news = CommitNews::Synced { entry: synced, member: cx.me };
-                cx.post(Address::Node(gateway), Letter::CommitNews(news));
+                host.outbox.outputs.commit_news.push((gateway, news));
             }
         }
     }

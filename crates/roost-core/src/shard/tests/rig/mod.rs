@@ -16,7 +16,6 @@ use fastrand::Rng;
 use crate::cluster::{ClusterMap, Topology, TopologySite};
 use crate::context::Context;
 use crate::ids::{Incarnation, LogIndex, NodeId, ShardId};
-use crate::io::{Output, PeerMessage};
 use crate::shard::{ShardMessage, Shards, founding_preamble};
 use crate::storage::{DiskTask, MemoryDisk};
 use crate::time::{Instant, Now, Timestamp};
@@ -248,17 +247,15 @@ impl Rig {
         process.shards.flush(&mut process.cx);
         process.shards.validate();
         self.acknowledge(&mut process);
-        process.cx.outputs.extend(process.shards.storage_mut().drain_tasks().map(Output::Disk));
-        for output in std::mem::take(&mut process.cx.outputs) {
-            match output {
-                Output::Send(to, PeerMessage::Shard(message)) => self.send(node, to.0, message),
-                Output::Disk(DiskTask::Checkpoint(_))
-                    if self.machine(node).are_checkpoints_hung => {}
-                Output::Disk(task) => {
-                    self.syncs += u64::from(matches!(task, DiskTask::Append(_)));
-                    self.machines[node as usize].tasks.push_back((self.now + SYNC_TIME, task));
-                }
-                _ => panic!("shards speak only to each other and to the disk"),
+        for (to, message) in std::mem::take(process.shards.outputs()).messages {
+            self.send(node, to.0, message);
+        }
+        for task in process.shards.storage_mut().drain_tasks() {
+            let is_hung =
+                matches!(task, DiskTask::Checkpoint(_)) && self.machine(node).are_checkpoints_hung;
+            if !is_hung {
+                self.syncs += u64::from(matches!(task, DiskTask::Append(_)));
+                self.machines[node as usize].tasks.push_back((self.now + SYNC_TIME, task));
             }
         }
         self.machine(node).process = Some(process);

@@ -1,0 +1,67 @@
+//! What the gateway and the read replicas have to say, until the node acts on it.
+//!
+//! The layers below cannot reach it. Each keeps outputs of its own, which the node adds here.
+
+use std::collections::VecDeque;
+
+use crate::io::{Address, ClientId, Letter, Output};
+use crate::request::{Answer, ReplyTo, Response, Verdict};
+use crate::storage::DiskTask;
+
+#[derive(Default)]
+pub struct Outbox {
+    /// For the router, which also delivers within this node.
+    letters: VecDeque<(Address, Letter)>,
+    /// For the watches.
+    polled: Vec<(ClientId, Response)>,
+    for_driver: Vec<Output>,
+}
+
+impl Outbox {
+    pub fn post(&mut self, to: Address, letter: Letter) {
+        self.letters.push_back((to, letter));
+    }
+
+    /// Tells a gateway what became of one copy of its request.
+    pub fn post_verdict(&mut self, to: ReplyTo, verdict: Verdict) {
+        self.post(Address::Node(to.gateway), Letter::verdict(to.copy, verdict));
+    }
+
+    pub fn respond(&mut self, client: ClientId, response: Response) {
+        if client.is_poll() {
+            self.polled.push((client, response));
+        } else {
+            self.for_driver.push(Output::Respond(client, response));
+        }
+    }
+
+    pub fn update(&mut self, client: ClientId, answer: Answer) {
+        self.for_driver.push(Output::Update(client, answer));
+    }
+
+    pub fn set_stalled(&mut self, client: ClientId, is_stalled: bool) {
+        self.for_driver.push(Output::Stalled(client, is_stalled));
+    }
+
+    /// Has another thread free it, since that would hold requests up.
+    pub fn discard(&mut self, garbage: impl Send + 'static) {
+        self.for_driver.push(Output::Disk(DiskTask::Discard(Box::new(garbage))));
+    }
+
+    /// Adds a lower layer's outputs for the driver.
+    pub fn pass_on(&mut self, outputs: impl Iterator<Item = Output>) {
+        self.for_driver.extend(outputs);
+    }
+
+    pub fn next_letter(&mut self) -> Option<(Address, Letter)> {
+        self.letters.pop_front()
+    }
+
+    pub fn take_polled(&mut self) -> Vec<(ClientId, Response)> {
+        std::mem::take(&mut self.polled)
+    }
+
+    pub fn hand_over(&mut self, outputs: &mut Vec<Output>) {
+        outputs.append(&mut self.for_driver);
+    }
+}
