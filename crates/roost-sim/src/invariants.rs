@@ -71,7 +71,10 @@ impl Invariants {
 impl Sim {
     pub(crate) fn assert_invariants(&mut self) {
         self.assert_gateways_answer_in_time();
-        self.nodes().filter_map(|id| self.core(id)).for_each(|node| node.shards().validate());
+        for node in self.nodes().filter_map(|id| self.core(id)) {
+            node.shards().validate();
+            node.owners().validate(node.shards());
+        }
         self.assert_logs_agree();
         self.assert_stand_ins_are_backed();
         let leases: Vec<_> = self.leases().collect();
