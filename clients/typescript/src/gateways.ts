@@ -5,9 +5,9 @@ import { callSockets } from "#call-sockets";
 import { afterDoubt, OVERLOADED, type RoostError, unanswered } from "./answer.js";
 import { backoffMs, sleep } from "./backoff.js";
 import type { Http } from "./http.js";
+import { LivenessProbe } from "./liveness-probe.js";
+import { probeAll } from "./probe-all.js";
 import type { Failure, Request, Success } from "./request.js";
-import { callTheRoll } from "./roll-call.js";
-import { Vigil } from "./vigil.js";
 
 /** A gateway answers within five seconds, so one that takes longer is frozen or cut off. */
 export const ATTEMPT_TIMEOUT_MS = 6_000;
@@ -21,7 +21,7 @@ const WATCH_GRACE_MS = 250;
 export type Token = string | (() => string | Promise<string>);
 
 interface FailedAttempt extends Failure {
-  /** A roll call has already found another gateway. */
+  /** A round of probes has already found another gateway. */
   dismissed?: boolean;
   /** Its WebSocket closed, which a proxy or a lapsed token does to a healthy gateway too. */
   socketBroke?: boolean;
@@ -37,7 +37,7 @@ interface Progress {
 }
 
 export class Gateways {
-  readonly #all: Vigil[];
+  readonly #all: LivenessProbe[];
   readonly #token: Token | undefined;
   readonly #timeoutMs: number;
   readonly #http: Http;
@@ -48,8 +48,8 @@ export class Gateways {
 
   constructor(urls: string[], token: Token | undefined, timeoutMs: number, http: Http) {
     if (urls.length === 0) throw new TypeError("Roost needs at least one gateway");
-    const alarm = (suspect: Vigil) => this.#replace(suspect);
-    this.#all = urls.map((url) => new Vigil(baseUrl(url), http, alarm));
+    const alarm = (suspect: LivenessProbe) => this.#replace(suspect);
+    this.#all = urls.map((url) => new LivenessProbe(baseUrl(url), http, alarm));
     this.#http = http;
     this.#token = token;
     this.#timeoutMs = timeoutMs;
@@ -94,20 +94,20 @@ export class Gateways {
     }
   }
 
-  get #inUse(): Vigil {
-    return this.#all[this.#index] as Vigil;
+  get #inUse(): LivenessProbe {
+    return this.#all[this.#index] as LivenessProbe;
   }
 
-  #replace(suspect: Vigil): Promise<void> {
+  #replace(suspect: LivenessProbe): Promise<void> {
     const at = this.#all.indexOf(suspect);
     const others = [...this.#all.slice(at + 1), ...this.#all.slice(0, at)];
-    return callTheRoll(suspect, others, (from, to) => {
+    return probeAll(suspect, others, (from, to) => {
       if (from === this.#inUse) this.#index = this.#all.indexOf(to);
       if (from === suspect) this.#reportIfStillSilent(suspect);
     });
   }
 
-  #reportIfStillSilent(gateway: Vigil): void {
+  #reportIfStillSilent(gateway: LivenessProbe): void {
     const { answers } = gateway;
     setTimeout(() => {
       if (gateway.answers === answers) this.onGone?.(gateway.url);
@@ -115,7 +115,7 @@ export class Gateways {
   }
 
   async #attempt(
-    gateway: Vigil,
+    gateway: LivenessProbe,
     token: string | undefined,
     { request, signal, deadline, failures, minStayMs }: Progress,
   ): Promise<Success | FailedAttempt> {

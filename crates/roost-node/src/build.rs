@@ -1,7 +1,7 @@
 //! Which build of the app this node runs, and whether it may.
 //!
 //! A node runs no turn, effect or edge handler of the tenant's until the charter's record of shapes
-//! has its build. A build that is there needs nobody's leave, so restarts and rollbacks wait for
+//! has its build. A build that is recorded needs no approval, so restarts and rollbacks wait for
 //! nothing. A new one is proposed through the ledger, which lets only one of two that clash get in.
 //! A build that does not fit ends the process: before it opens its disk, unless the node's charter
 //! was out of date.

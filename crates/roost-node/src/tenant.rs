@@ -1,5 +1,5 @@
 //! Runs a tenant's async code, effects and edge handlers, on a thread of its own. Code that blocks
-//! there delays only its like, never a lease or a call of an object.
+//! there delays only other such code, never a lease or a call of an object.
 
 use std::sync::OnceLock;
 

@@ -26,7 +26,7 @@ pub struct Audit {
 
 /// Something for a diarist to start.
 #[derive(Clone, Debug)]
-pub enum Errand {
+pub enum Task {
     Alarm { after_ms: u64, to: String },
     Send { to: String },
     Charge,
@@ -42,7 +42,7 @@ impl Audit {
         let Some(token) = self.asked.remove(&client) else { return };
         match &response.answer {
             Ok(answer) => {
-                assert!(answer.result.is_ok(), "errand {token} failed: {answer:?}");
+                assert!(answer.result.is_ok(), "task {token} failed: {answer:?}");
                 self.acknowledged.insert(token);
             }
             Err((_, Outcome::NotApplied)) => drop(self.not_applied.insert(token)),
@@ -52,20 +52,20 @@ impl Audit {
 }
 
 impl Sim {
-    pub fn begin_errand(&mut self, gateway: NodeId, diarist: &str, errand: Errand) -> ClientId {
+    pub fn begin_task(&mut self, gateway: NodeId, diarist: &str, task: Task) -> ClientId {
         let client = self.clients.peek_id();
         let token = client.0;
-        tracing::debug!("errand {token} of {diarist}: {errand:?}");
+        tracing::debug!("task {token} of {diarist}: {task:?}");
         self.audit.asked.insert(client, token);
         self.audit.diarists.insert(diarist.to_owned());
-        if let Errand::Alarm { to, .. } | Errand::Send { to } = &errand {
+        if let Task::Alarm { to, .. } | Task::Send { to } = &task {
             self.audit.diarists.insert(to.clone());
         }
-        let call: Call = match errand {
-            Errand::Alarm { after_ms, to } => Diarist::CALL.alarm(token, after_ms, &to).into(),
-            Errand::Send { to } => Diarist::CALL.send(token, &to).into(),
-            Errand::Stuff => Diarist::CALL.stuff(token).into(),
-            Errand::Charge => Diarist::CALL.charge(token).into(),
+        let call: Call = match task {
+            Task::Alarm { after_ms, to } => Diarist::CALL.alarm(token, after_ms, &to).into(),
+            Task::Send { to } => Diarist::CALL.send(token, &to).into(),
+            Task::Stuff => Diarist::CALL.stuff(token).into(),
+            Task::Charge => Diarist::CALL.charge(token).into(),
         };
         self.begin_request(gateway, plain_request(&diarist_key(diarist), Operation::Write(call)))
     }
@@ -173,7 +173,7 @@ impl Ledger {
             .flatten()
             .copied()
             .collect();
-        assert_eq!(audit.acknowledged.difference(&started).next(), None, "an errand was lost");
+        assert_eq!(audit.acknowledged.difference(&started).next(), None, "a task was lost");
         assert_eq!(
             audit.not_applied.intersection(&started).next(),
             None,
@@ -193,7 +193,7 @@ impl Ledger {
         ] {
             if let Some(token) = begun.symmetric_difference(ended).next() {
                 let side = if begun.contains(token) { "never ended" } else { "never began" };
-                return Err(format!("{what} differ: errand {token} {side}"));
+                return Err(format!("{what} differ: task {token} {side}"));
             }
         }
         for (pair, (sent, received)) in &self.pairs {

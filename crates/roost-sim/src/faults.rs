@@ -6,7 +6,7 @@ use roost_core::cluster::NodeState;
 use roost_core::ids::{NodeId, SiteId};
 use roost_core::storage::MemoryDisk;
 
-use crate::network::Weather;
+use crate::network::NetworkFaults;
 use crate::{Sim, trace};
 
 /// The chances of mishaps inside a machine.
@@ -149,8 +149,8 @@ impl Sim {
         self.fault(id, "fault: network capped");
     }
 
-    pub fn set_weather(&mut self, weather: Weather) {
-        self.network.weather = weather;
+    pub fn set_network_faults(&mut self, network_faults: NetworkFaults) {
+        self.network.faults = network_faults;
     }
 
     /// Takes effect at each node's next start. Checkpoints come far sooner than real ones
@@ -174,7 +174,7 @@ impl Sim {
     /// Ends every fault but those of the clocks, and starts every node that may return.
     pub fn heal(&mut self) {
         self.mend_links();
-        (self.network.weather, self.hazards) = Default::default();
+        (self.network.faults, self.hazards) = Default::default();
         self.nodes().for_each(|id| self.revive(id));
     }
 

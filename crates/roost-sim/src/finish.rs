@@ -13,7 +13,7 @@ use crate::{Sim, Tally};
 /// How long after healing, even from a power cut everywhere, every node must be confirmed.
 const RECOVERY_LIMIT: Duration = secs(15);
 /// Covers the longest backoff of a timer, a message or an effect.
-const ERRAND_LIMIT: Duration = secs(300);
+const TASK_LIMIT: Duration = secs(300);
 /// Covers the longest slow turn and a hold that lapses late.
 const WATCH_LIMIT: Duration = secs(10);
 
@@ -26,7 +26,7 @@ impl Sim {
         self.run_until(secs(6), |sim| sim.requests_in_flight() == 0);
         self.read_every_object();
         self.assert_holds_lapse();
-        self.eventually(ERRAND_LIMIT, Self::audit_diaries);
+        self.eventually(TASK_LIMIT, Self::audit_diaries);
         self.eventually(WATCH_LIMIT, Self::watches_are_current);
         self.eventually(RECOVERY_LIMIT, self.members_catch_up());
         self.assert_replicas_agree();

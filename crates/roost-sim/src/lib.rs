@@ -16,7 +16,6 @@
 //! sim.finish();
 //! ```
 
-mod agenda;
 mod ask;
 mod audit;
 mod backups;
@@ -29,6 +28,7 @@ pub mod decoders;
 pub mod diarist;
 mod dice;
 mod durability;
+mod event_queue;
 mod faults;
 mod finish;
 mod flaws;
@@ -59,7 +59,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use ask::{Ask, Object, object_key, plain_request};
-pub use audit::{Errand, diarist_key};
+pub use audit::{Task, diarist_key};
 pub use backups::{Backup, Meanwhile};
 pub use cpu::{CpuCosts, Work};
 pub use cue::Cue;
@@ -69,7 +69,7 @@ pub use flaws::Flaw;
 pub use flood::Flood;
 pub use link::Packet;
 pub use nemesis::Nemesis;
-pub use network::Weather;
+pub use network::NetworkFaults;
 pub use restores::run_restore;
 pub use roost_check::{Call, Class, Reply, Seat};
 use roost_core::cluster::{ClusterMap, Topology};
@@ -94,7 +94,7 @@ pub struct Sim {
     dice: dice::Dice,
     /// True time since the start, which no node can see.
     now: Duration,
-    agenda: agenda::Agenda<Event>,
+    events: event_queue::EventQueue<Event>,
     /// The newest. Each machine has its own copy.
     map: Arc<ClusterMap>,
     classes: Arc<dyn Classes>,
@@ -171,7 +171,7 @@ impl Sim {
             seed,
             dice: dice::Dice::new(seed),
             now,
-            agenda: agenda::Agenda::new(),
+            events: event_queue::EventQueue::new(),
             classes: Arc::new(larkspur::app().with_class::<diarist::Diarist>()),
             machines: map.nodes.iter().map(machine).collect(),
             map,
@@ -195,7 +195,7 @@ impl Sim {
             checkpoint_bytes: 1 << (11 + seed.0 % 8),
         };
         sim.nodes().for_each(|id| sim.start(id));
-        sim.agenda.plan(now + PATROL_PERIOD, Event::Patrol);
+        sim.events.plan(now + PATROL_PERIOD, Event::Patrol);
         sim
     }
 
@@ -215,7 +215,7 @@ impl Sim {
     pub fn run_until(&mut self, limit: Duration, mut done: impl FnMut(&Self) -> bool) -> bool {
         let end = self.now + limit;
         while !done(self) {
-            let next = self.agenda.next_until(end);
+            let next = self.events.next_until(end);
             self.now = next.as_ref().map_or(end, |(at, _)| *at);
             trace::enter(self.now, None);
             match next {
@@ -238,7 +238,7 @@ impl Sim {
             Event::MapNews(id) => self.fetch_map(id),
             Event::Patrol => {
                 self.assert_invariants();
-                self.agenda.plan(self.now + PATROL_PERIOD, Event::Patrol);
+                self.events.plan(self.now + PATROL_PERIOD, Event::Patrol);
             }
         }
     }

@@ -24,7 +24,7 @@ impl Sim {
     pub(crate) fn deliver(&mut self, id: NodeId, arrival: Arrival) {
         if let Arrival::Packet { from, .. } = arrival
             && (!self.is_up(from) || self.network.cuts.contains(&(from, id)))
-            && self.dice.chance(self.network.weather.severance)
+            && self.dice.chance(self.network.faults.severance)
         {
             return self.tally.note("fault: packet lost");
         }
@@ -63,7 +63,7 @@ impl Sim {
         for at in arrivals.into_iter().flatten() {
             let map = self.machines[from.0 as usize].map.clone();
             let arrival = Arrival::Packet { from, map, bytes: packet.clone() };
-            self.agenda.plan(at, Event::Arrive { to, life, arrival });
+            self.events.plan(at, Event::Arrive { to, life, arrival });
         }
     }
 

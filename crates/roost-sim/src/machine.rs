@@ -63,7 +63,7 @@ pub struct Process {
     busy_until: Duration,
     /// What the step that lasts until then has yet to hand over.
     unsent: Vec<Output>,
-    /// The earliest [`Event::Wake`] on the agenda.
+    /// The earliest [`Event::Wake`] in the queue of events.
     wake_planned: Duration,
     cadence: Cadence,
     /// It has left a batch open.
@@ -193,7 +193,7 @@ impl Sim {
     /// Hands something to the node's present process after `delay`.
     pub(crate) fn deliver_after(&mut self, delay: Duration, id: NodeId, arrival: Arrival) {
         let life = Some(self.machines[id.0 as usize].life);
-        self.agenda.plan(self.now + delay, Event::Arrive { to: id, life, arrival });
+        self.events.plan(self.now + delay, Event::Arrive { to: id, life, arrival });
     }
 
     pub(crate) fn on_wake(&mut self, id: NodeId) {
@@ -237,7 +237,7 @@ impl Sim {
         let Some(at) = self.next_step(id) else { return };
         if let Some(process) = self.process(id).filter(|process| at < process.wake_planned) {
             process.wake_planned = at;
-            self.agenda.plan(at, Event::Wake(id));
+            self.events.plan(at, Event::Wake(id));
         }
     }
 
@@ -318,7 +318,7 @@ impl Sim {
             }
             if let Some(span) = takes {
                 let arrival = Arrival::SlowTurn(Box::new(turn));
-                self.agenda.plan(self.now + span, Event::Arrive { to: id, life, arrival });
+                self.events.plan(self.now + span, Event::Arrive { to: id, life, arrival });
             } else {
                 process.node.finish_turn(now, turn);
             }
@@ -363,7 +363,7 @@ impl Sim {
         };
         let done = self.now + latency;
         self.process(id).expect("it has just stepped").writing.push((done, task));
-        self.agenda.plan(done, Event::Written(id));
+        self.events.plan(done, Event::Written(id));
     }
 
     pub(crate) fn finish_writing(&mut self, id: NodeId) {

@@ -82,7 +82,7 @@ impl Sim {
 
     fn publish_map(&mut self) {
         for id in self.nodes() {
-            self.agenda.plan(self.now + self.dice.span(ms(1)..secs(4)), Event::MapNews(id));
+            self.events.plan(self.now + self.dice.span(ms(1)..secs(4)), Event::MapNews(id));
         }
     }
 
@@ -91,7 +91,7 @@ impl Sim {
             self.machines[id.0 as usize].map = self.map.clone();
             self.deliver(id, Input::Map(self.map.clone()).into());
         } else {
-            self.agenda.plan(self.now + secs(1), Event::MapNews(id));
+            self.events.plan(self.now + secs(1), Event::MapNews(id));
         }
     }
 }

@@ -8,7 +8,7 @@ use roost_core::storage::MemoryDisk;
 use crate::clock::MAX_DRIFT_PPM;
 use crate::dice::{ms, secs, us};
 use crate::faults::Hazards;
-use crate::network::Weather;
+use crate::network::NetworkFaults;
 use crate::wall_clocks::Jumps;
 use crate::{Cue, Sim, Traffic};
 
@@ -104,12 +104,12 @@ impl Nemesis {
     pub fn random(sim: &mut Sim) -> Self {
         let dice = &mut sim.dice;
         let mut rate = |rates: &[f64]| if dice.chance(0.35) { dice.pick(rates) } else { 0.0 };
-        let weather = Weather {
+        let network_faults = NetworkFaults {
             loss: rate(&[0.002, 0.02, 0.15]),
             duplication: rate(&[0.01, 0.1]),
             reordering: rate(&[0.01, 0.2]),
             severance: 1.0 - rate(&[0.5, 1.0]),
-            ..Weather::default()
+            ..NetworkFaults::default()
         };
         let hazards = Hazards {
             slow_turn: rate(&[0.01, 0.1]),
@@ -128,8 +128,8 @@ impl Nemesis {
             jumps: Jumps::new(sim.seed),
             old_disks: sim.nodes().map(|id| (id, sim.copy_disk(id))).collect(),
         };
-        tracing::debug!("{weather:?} {hazards:?} {:?} {:?}", nemesis.faults, nemesis.cues);
-        sim.set_weather(weather);
+        tracing::debug!("{network_faults:?} {hazards:?} {:?} {:?}", nemesis.faults, nemesis.cues);
+        sim.set_network_faults(network_faults);
         sim.set_hazards(hazards);
         nemesis
     }

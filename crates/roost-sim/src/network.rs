@@ -11,7 +11,7 @@ use crate::tally::Tally;
 
 /// The chances of each mishap, for every packet.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Weather {
+pub struct NetworkFaults {
     pub loss: f64,
     /// The second copy may come seconds later.
     pub duplication: f64,
@@ -53,7 +53,7 @@ impl Bottleneck {
 
 #[derive(Default)]
 pub struct Network {
-    pub weather: Weather,
+    pub faults: NetworkFaults,
     /// Each in one direction.
     pub cuts: Set<Link>,
     /// The one-way delay of each link that is slow.
@@ -85,15 +85,15 @@ impl Network {
         if self.cuts.contains(&(from, to)) {
             return [None; 2];
         }
-        if dice.chance(self.weather.loss) {
+        if dice.chance(self.faults.loss) {
             tally.note("fault: packet lost");
             return [None; 2];
         }
         let usual = || map.direct_rtt(map.node(from).site, map.node(to).site) / 2;
         let delay = self.slow.get(&(from, to)).copied().unwrap_or_else(usual);
         let mut arrival = leaves + delay + us(dice.u64(20..120));
-        arrival += self.weather.noise.lateness(2 * delay, dice);
-        if dice.chance(self.weather.reordering) {
+        arrival += self.faults.noise.lateness(2 * delay, dice);
+        if dice.chance(self.faults.reordering) {
             tally.note("fault: packet reordered");
             arrival += dice.span(us(200)..secs(2));
         } else {
@@ -101,7 +101,7 @@ impl Network {
             arrival = arrival.max(*last);
             *last = arrival;
         }
-        let echo = dice.chance(self.weather.duplication).then(|| {
+        let echo = dice.chance(self.faults.duplication).then(|| {
             tally.note("fault: packet duplicated");
             arrival + dice.span(ms(1)..secs(16))
         });

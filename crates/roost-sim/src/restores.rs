@@ -16,7 +16,7 @@ use roost_sdk::runtime::Call;
 use serde_json::{Value, json};
 
 use crate::dice::{Dice, ms, secs, us};
-use crate::{Backup, Hazards, Seed, Sim, Tally, Weather, metros, object_key, plain_request};
+use crate::{Backup, Hazards, NetworkFaults, Seed, Sim, Tally, metros, object_key, plain_request};
 
 const SALE: &str = "gig";
 const BUYER: &str = "ada";
@@ -154,7 +154,11 @@ impl Shop {
             sim.step_clock(id, offset_ms);
         }
         let (loss, failed_effect) = (sim.dice.pick(&[0.0, 0.02]), sim.dice.pick(&[0.0, 0.6]));
-        sim.set_weather(Weather { loss, reordering: 0.05, ..Weather::default() });
+        sim.set_network_faults(NetworkFaults {
+            loss,
+            reordering: 0.05,
+            ..NetworkFaults::default()
+        });
         sim.set_hazards(Hazards { failed_effect, held_batch: 0.2, ..Hazards::default() });
         let fault_chance = sim.dice.pick(&[0.0, 0.005, 0.02]);
         Self { seats_tried: 0, holding: BTreeMap::new(), failed: Vec::new(), fault_chance }

@@ -74,7 +74,7 @@ fn storm(sim: &mut Sim, traffic: &mut Traffic) {
         // Long enough for absent members to be replaced, and deleted objects to retire.
         (span, nemesis.max_outage, traffic.max_gap) = (secs(50), secs(32), secs(2));
     }
-    if traffic.mix.errands > 0.0 && sim.dice.bool() {
+    if traffic.mix.tasks > 0.0 && sim.dice.bool() {
         sim.flaw_builds_at_random();
         traffic.mix.reviews = sim.dice.pick(&[0.0, 0.6]);
     }
@@ -139,7 +139,7 @@ fn flood(sim: &mut Sim, mut traffic: Traffic) {
     // One such message would be many times the whole backlog.
     traffic.mix.bulky = 0.0;
     (flood.values_per_second, flood.traffic) = (sim.dice.pick(&[8, 30, 60]), Some(traffic));
-    Nemesis::random(sim); // For its weather.
+    Nemesis::random(sim); // For its network faults.
     let any_site = |sim: &mut Sim| {
         let node = sim.any_node();
         sim.site_of(node)

@@ -77,7 +77,7 @@ pub fn stand_ins(sim: &mut Sim, traffic: &mut Traffic) {
 pub fn clean_stops(sim: &mut Sim, traffic: &mut Traffic) {
     sim.wait_until_healthy();
     traffic.run_for(sim, ms(300));
-    Nemesis::random(sim); // For its weather.
+    Nemesis::random(sim); // For its network faults.
     let mut stopped_disks = Vec::new();
     for _ in 0..sim.dice.usize(2..8) {
         if sim.dice.chance(0.6) {

@@ -10,7 +10,7 @@ use roost_sdk::runtime;
 
 use crate::Sim;
 use crate::ask::{Ask, Object, plain_request};
-use crate::audit::{Errand, diarist_key};
+use crate::audit::{Task, diarist_key};
 use crate::calls::{read, read_all, write};
 use crate::dice::{Dice, ms, us};
 use crate::on_call::OnCall;
@@ -24,7 +24,7 @@ const MAX_WATCHES: usize = 3;
 pub struct Mix {
     pub moves: f64,
     pub deletes: f64,
-    pub errands: f64,
+    pub tasks: f64,
     pub watches: f64,
     /// The chance that an operator also looks at failed work, or acts on it.
     pub reviews: f64,
@@ -36,7 +36,7 @@ pub struct Mix {
     pub chases: f64,
     /// Of the calls, those that are reads beyond the usual 45%.
     pub looks: f64,
-    /// Of the errands.
+    /// Of the tasks.
     pub bulky: f64,
     /// Of the reads.
     pub snapshots: f64,
@@ -97,7 +97,7 @@ impl Traffic {
         let mix = Mix {
             moves: dice.pick(&[0.0, 0.02, 0.1]),
             deletes: dice.pick(&[0.0, 0.0, 0.01, 0.1]),
-            errands: dice.pick(&[0.0, 0.0, 0.2]),
+            tasks: dice.pick(&[0.0, 0.0, 0.2]),
             watches: dice.pick(&[0.0, 0.0, 0.1]),
             reviews: 0.0,
             looks: 0.0,
@@ -193,9 +193,9 @@ impl Traffic {
                 _ => Operation::Place(placement(self.mix, site, sim)),
             };
             self.in_flight.push((sim.begin_request(gateway, plain_request(&key, order)), None));
-        } else if sim.dice.chance(self.mix.errands) {
-            let (diarist, errand) = (sim.dice.pick(&DIARISTS), errand(self.mix, &mut sim.dice));
-            self.in_flight.push((sim.begin_errand(gateway, diarist, errand), None));
+        } else if sim.dice.chance(self.mix.tasks) {
+            let (diarist, task) = (sim.dice.pick(&DIARISTS), task(self.mix, &mut sim.dice));
+            self.in_flight.push((sim.begin_task(gateway, diarist, task), None));
         } else if sim.dice.chance(self.mix.watches) {
             if self.watches.len() == MAX_WATCHES {
                 sim.unwatch(self.watches.remove(0));
@@ -211,7 +211,7 @@ impl Traffic {
     }
 
     fn movable(&self, dice: &mut Dice) -> ObjectKey {
-        match dice.chance(self.mix.errands * 2.0) {
+        match dice.chance(self.mix.tasks * 2.0) {
             true => diarist_key(dice.pick(&DIARISTS)),
             false => dice.pick(&self.objects).key,
         }
@@ -283,12 +283,12 @@ fn placement(mix: Mix, site: SiteId, sim: &mut Sim) -> Placement {
     }
 }
 
-fn errand(mix: Mix, dice: &mut Dice) -> Errand {
+fn task(mix: Mix, dice: &mut Dice) -> Task {
     let to = dice.pick(&DIARISTS).to_owned();
     match dice.u32(..4) {
-        _ if dice.chance(mix.bulky) => Errand::Stuff,
-        0 => Errand::Alarm { after_ms: dice.pick(&[0, 20, 500, 2000]), to },
-        1 => Errand::Charge,
-        _ => Errand::Send { to },
+        _ if dice.chance(mix.bulky) => Task::Stuff,
+        0 => Task::Alarm { after_ms: dice.pick(&[0, 20, 500, 2000]), to },
+        1 => Task::Charge,
+        _ => Task::Send { to },
     }
 }

@@ -12,7 +12,7 @@ use roost_core::cluster::{Noise, Topology};
 use roost_core::ids::SiteId;
 use roost_core::io::ClientId;
 use roost_core::request;
-use roost_sim::{Ask, CpuCosts, Object, Seed, Sim, Weather, Work, us};
+use roost_sim::{Ask, CpuCosts, NetworkFaults, Object, Seed, Sim, Work, us};
 use serde::Serialize;
 
 use crate::packets::PacketKinds;
@@ -130,7 +130,7 @@ impl Simulated for Cluster {
     }
 
     fn noise(&mut self, noise: Noise) {
-        self.sim.set_weather(Weather { noise, ..Weather::default() });
+        self.sim.set_network_faults(NetworkFaults { noise, ..NetworkFaults::default() });
     }
 
     fn mark(&mut self) {

@@ -10,7 +10,7 @@ use roost_client::{Client, Method};
 use roost_core::ids::{NodeId, ShardId};
 use roost_core::owner::backup::{Answer, Epoch, Order, Query, Status};
 use roost_core::time::Timestamp;
-use roost_node::admin::cuts::{Obeyed, Packed, Reading};
+use roost_node::admin::cuts::{OrderDone, Packed, Reading};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::Mutex;
@@ -55,7 +55,7 @@ impl Shards {
     }
 
     /// Returns once every shard has obeyed.
-    pub async fn order(&self, order: Order) -> Result<Vec<Obeyed>> {
+    pub async fn order(&self, order: Order) -> Result<Vec<OrderDone>> {
         let give = async |shard| self.call(shard, ORDER_PATH, &(shard, order)).await;
         stream::iter(self.ids()).map(give).buffer_unordered(ORDERS_AT_ONCE).try_collect().await
     }
@@ -64,7 +64,7 @@ impl Shards {
     /// wrong clock nor this machine's can move.
     pub async fn report(&self) -> Result<(Vec<Status>, Timestamp)> {
         let ask = async |shard| {
-            let obeyed: Obeyed = self.call(shard, ORDER_PATH, &(shard, Order::Report)).await?;
+            let obeyed: OrderDone = self.call(shard, ORDER_PATH, &(shard, Order::Report)).await?;
             anyhow::Ok((obeyed, Instant::now()))
         };
         let asked = stream::iter(self.ids()).map(ask).buffer_unordered(ORDERS_AT_ONCE);

@@ -1,11 +1,12 @@
 //! The gateways of one client, best first, and which of them are shunned.
 //!
-//! One that has failed is shunned until it is healthy again. One that a roll call found absent is
-//! shunned only until its next answer, so a false alarm lasts no longer than the stall behind it.
+//! One that has failed is shunned until it is healthy again. One that a round of probes found
+//! absent is shunned only until its next answer, so a false alarm lasts no longer than the stall
+//! behind it.
 
 mod allowance;
 pub mod lanes;
-mod roll_call;
+mod probe;
 mod silence;
 pub mod upgrade;
 
@@ -19,7 +20,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use self::allowance::{Allowance, is_busy};
-use self::roll_call::keep_vigil;
+use self::probe::probe_while_silent;
 use self::silence::Silence;
 use self::upgrade::Upgrade;
 use crate::Error;
@@ -40,13 +41,13 @@ pub(crate) struct Gateway {
     pub upgrade: Upgrade,
     pub allowance: Allowance,
     failed: AtomicBool,
-    /// Changes only under the lock of `vigil`.
+    /// Changes only under the lock of `liveness`.
     absent: AtomicBool,
     found_absent: Notify,
-    vigil: Mutex<Vigil>,
+    liveness: Mutex<Liveness>,
 }
 
-struct Vigil {
+struct Liveness {
     silence: Silence,
     sentry: Option<JoinHandle<()>>,
     /// When it was last asked whether it is back.
@@ -59,7 +60,7 @@ impl Gateway {
     fn new(index: usize, url: &str) -> Result<Self, Error> {
         let (http2, socket, upgrade, allowance, failed, absent, found_absent) = Default::default();
         let (url, now) = (base_url(url)?, Instant::now());
-        let vigil = Mutex::new(Vigil {
+        let liveness = Mutex::new(Liveness {
             silence: Silence::new(now),
             sentry: None,
             asked: now,
@@ -74,7 +75,7 @@ impl Gateway {
             failed,
             absent,
             found_absent,
-            vigil,
+            liveness,
         })
     }
 
@@ -86,8 +87,8 @@ impl Gateway {
             // The client refuses calls in the same words, and most when nothing is answered.
             Some(error) if is_busy(error) => {}
             _ => {
-                let mut vigil = self.vigil();
-                vigil.silence.on_answer(Instant::now());
+                let mut liveness = self.liveness();
+                liveness.silence.on_answer(Instant::now());
                 self.absent.store(false, Relaxed);
             }
         }
@@ -98,26 +99,26 @@ impl Gateway {
     }
 
     pub fn answers(&self) -> u64 {
-        self.vigil().silence.answers()
+        self.liveness().silence.answers()
     }
 
     pub fn usual_silence(&self) -> Duration {
-        self.vigil().silence.usual()
+        self.liveness().silence.usual()
     }
 
     /// When its sentry should look again. After `None` the next call starts another sentry.
     pub fn next_check(&self) -> Option<Instant> {
-        let Vigil { silence, sentry, .. } = &mut *self.vigil();
+        let Liveness { silence, sentry, .. } = &mut *self.liveness();
         sentry.take_if(|_| silence.suspect_at().is_none());
         silence.suspect_at()
     }
 
     /// Turns its calls away, unless it has added to this count of `answers`.
     pub fn mark_absent(&self, answers: u64) {
-        let mut vigil = self.vigil();
-        if vigil.silence.answers() == answers {
+        let mut liveness = self.liveness();
+        if liveness.silence.answers() == answers {
             if !self.absent.swap(true, Relaxed) {
-                vigil.absent_since = Instant::now();
+                liveness.absent_since = Instant::now();
             }
             self.found_absent.notify_waiters();
         }
@@ -125,7 +126,7 @@ impl Gateway {
 
     /// Now and then asks a shunned gateway, in the background, whether it is healthy again.
     pub fn consider_pardon(self: &Arc<Self>, http: &Arc<Http>) {
-        let asked = &mut self.vigil().asked;
+        let asked = &mut self.liveness().asked;
         if asked.elapsed() >= PARDON_PERIOD {
             *asked = Instant::now();
             self.probe(http);
@@ -145,8 +146,8 @@ impl Gateway {
         })
     }
 
-    fn vigil(&self) -> MutexGuard<'_, Vigil> {
-        self.vigil.lock().expect("nothing panics under this lock")
+    fn liveness(&self) -> MutexGuard<'_, Liveness> {
+        self.liveness.lock().expect("nothing panics under this lock")
     }
 }
 
@@ -170,7 +171,7 @@ impl Gateways {
     /// Waits beside an attempt, and ends if `gateway` is absent and there is another to turn to.
     pub async fn until_absent(self: &Arc<Self>, gateway: &Arc<Gateway>, http: &Arc<Http>) {
         let _waiting = Waiting::at(gateway, || {
-            tokio::spawn(keep_vigil(gateway.clone(), self.clone(), http.clone()))
+            tokio::spawn(probe_while_silent(gateway.clone(), self.clone(), http.clone()))
         });
         self.until_replaceable(gateway).await;
     }
@@ -179,7 +180,7 @@ impl Gateways {
     pub async fn until_long_absent(&self, gateway: &Gateway) {
         loop {
             self.until_replaceable(gateway).await;
-            let due = gateway.vigil().absent_since + WATCH_GRACE;
+            let due = gateway.liveness().absent_since + WATCH_GRACE;
             if Instant::now() >= due {
                 return;
             }
@@ -203,7 +204,7 @@ struct Waiting<'a>(&'a Gateway);
 
 impl<'a> Waiting<'a> {
     fn at(gateway: &'a Gateway, start_sentry: impl FnOnce() -> JoinHandle<()>) -> Self {
-        let Vigil { silence, sentry, .. } = &mut *gateway.vigil();
+        let Liveness { silence, sentry, .. } = &mut *gateway.liveness();
         silence.on_sent(Instant::now());
         // A sentry ends with its runtime, which the client may outlive.
         if sentry.as_ref().is_none_or(JoinHandle::is_finished) {
@@ -215,7 +216,7 @@ impl<'a> Waiting<'a> {
 
 impl Drop for Waiting<'_> {
     fn drop(&mut self) {
-        self.0.vigil().silence.on_ended();
+        self.0.liveness().silence.on_ended();
     }
 }
 

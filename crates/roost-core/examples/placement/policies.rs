@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::SiteId;
-use roost_core::placement::{Advice, Demand, Grounds, Hysteresis, Situation, write_time};
+use roost_core::placement::{Advice, Demand, Evidence, Hysteresis, Situation, write_time};
 use roost_core::time::Timestamp;
 
 use crate::traces::{HOME, Trace};
@@ -28,7 +28,7 @@ pub trait Policy {
         now: Timestamp,
     ) -> Advice;
 
-    fn on_arrival(&mut self, _map: &ClusterMap, _grounds: Grounds, _now: Timestamp) {}
+    fn on_arrival(&mut self, _map: &ClusterMap, _grounds: Evidence, _now: Timestamp) {}
 
     /// The round trips that a move takes to prepare. A small object needs none.
     fn preparation(&self) -> u32 {
@@ -75,7 +75,7 @@ impl Policy for Majority {
         match self.counts.iter().max_by_key(|&(_, count)| count) {
             Some((&to, &count)) if count > here => Advice::Move(
                 to,
-                Grounds {
+                Evidence {
                     follows: true,
                     since: now,
                     saving: Duration::ZERO,
@@ -133,9 +133,9 @@ impl Policy for Roost {
         self.demand.on_request(situation, from, true, now)
     }
 
-    fn on_arrival(&mut self, map: &ClusterMap, grounds: Grounds, now: Timestamp) {
-        self.demand = Demand::inherit(map, self.demand.history_after(grounds.follows), now);
-        self.hysteresis = self.hysteresis.after(grounds, now);
+    fn on_arrival(&mut self, map: &ClusterMap, evidence: Evidence, now: Timestamp) {
+        self.demand = Demand::inherit(map, self.demand.history_after(evidence.follows), now);
+        self.hysteresis = self.hysteresis.after(evidence, now);
     }
 
     fn preparation(&self) -> u32 {
@@ -155,15 +155,15 @@ fn millis(span: Duration) -> f64 {
 /// requests go through both owners, as gateways have yet to learn of it.
 pub fn replay(map: &ClusterMap, trace: &Trace, mut policy: impl Policy) -> Score {
     let (mut owner, mut total, mut moves) = (HOME, 0.0, Vec::new());
-    let mut preparing: Option<(SiteId, Grounds, Timestamp)> = None;
+    let mut preparing: Option<(SiteId, Evidence, Timestamp)> = None;
     let mut far_moves = Vec::new();
     let mut left = (HOME, Timestamp::default());
     for &(now, from) in trace {
-        if let Some((to, grounds, at)) = preparing.take_if(|(.., at)| *at <= now) {
+        if let Some((to, evidence, at)) = preparing.take_if(|(.., at)| *at <= now) {
             let distance = map.rtt(owner, to);
             left = (owner, at + distance);
             owner = to;
-            policy.on_arrival(map, grounds, at);
+            policy.on_arrival(map, evidence, at);
             far_moves.extend((!map.is_nearby(left.0, to)).then_some(at));
             moves.push(at);
         }
@@ -174,10 +174,10 @@ pub fn replay(map: &ClusterMap, trace: &Trace, mut policy: impl Policy) -> Score
             total += millis(detour.saturating_sub(map.rtt(from, owner))) / 2.0;
         }
         match policy.on_request(map, owner, from, now) {
-            Advice::Move(to, grounds) if preparing.is_none() => {
-                preparing = Some((to, grounds, now + map.rtt(owner, to) * policy.preparation()))
+            Advice::Move(to, evidence) if preparing.is_none() => {
+                preparing = Some((to, evidence, now + map.rtt(owner, to) * policy.preparation()))
             }
-            Advice::Stay => preparing = preparing.filter(|(_, grounds, _)| !grounds.follows),
+            Advice::Stay => preparing = preparing.filter(|(_, evidence, _)| !evidence.follows),
             Advice::Move(..) | Advice::Wait => {}
         }
     }

@@ -205,13 +205,13 @@ impl Owner<'_> {
             MoveReason::Order => "requested".to_owned(),
             MoveReason::Rebalance => "rebalance: back to its lane".to_owned(),
             MoveReason::Overload => "overload: its node was too busy".to_owned(),
-            MoveReason::Demand(grounds) => {
-                let kind = match grounds.follows {
+            MoveReason::Demand(evidence) => {
+                let kind = match evidence.follows {
                     true => "demand",
-                    false if grounds.is_scattered() => "scattered demand",
+                    false if evidence.is_scattered() => "scattered demand",
                     false => "centre of demand",
                 };
-                let (saving, span) = (grounds.saving, at.since(grounds.since));
+                let (saving, span) = (evidence.saving, at.since(evidence.since));
                 format!("{kind}: {saving:.1?} less for each request, over {span:.1?}")
             }
         };

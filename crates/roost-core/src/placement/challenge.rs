@@ -1,4 +1,9 @@
-//! A run of requests that come mostly from one place, away from their object.
+//! Detects that an object's demand has shifted: a run of requests that come mostly from one other
+//! place.
+//!
+//! It is a cumulative-sum test. The *lead* rises with each request from that place and falls with
+//! each from elsewhere. The challenge convinces once the lead passes a threshold, and ends at zero.
+//! A *stray* is an earlier request from afar that led to no move.
 
 use std::time::Duration;
 
@@ -7,17 +12,17 @@ use super::tally::Tally;
 use crate::ids::SiteId;
 use crate::time::Timestamp;
 
-/// What a request from elsewhere takes off the lead, so a challenge needs two thirds of the demand.
-const DISSENT: f32 = 2.0;
+/// At this rate the lead grows only while the place sends over two thirds of the requests.
+const LEAD_LOST_PER_OTHER: f32 = 2.0;
 
-/// A challenge needs this lead, and more for the object's earlier demand.
+/// The least threshold. The object's earlier demand raises it.
 const MIN_LEAD: f32 = 2.0;
 
-/// What each earlier request adds to the lead that is needed, if all of them were strays.
-const DOUBT: f32 = 2.0;
+/// What each earlier request adds to the threshold, if all of them were strays.
+const LEAD_PER_STRAY: f32 = 2.0;
 
-/// The most that it adds to have had requests from many sites.
-const CROWD: f32 = 6.0;
+/// Each site that has used the object adds one to the threshold, up to this.
+const MAX_LEAD_FOR_SITES: f32 = 6.0;
 
 /// Evenly split demand all but never reaches this lead by chance. A greater one is not kept, so a
 /// challenge ends soon after its demand does.
@@ -32,15 +37,15 @@ pub(super) struct Challenge {
     /// It lasts while this is positive.
     lead: f32,
     /// Worked out at the second request, which most challenges never have.
-    opposition: Option<Opposition>,
+    threshold: Option<Threshold>,
     /// When the lead was last enough.
     convinced_at: Option<Timestamp>,
 }
 
-/// What the object's earlier demand holds against a challenge.
+/// What a challenge must overcome, given the object's earlier demand.
 #[derive(Debug)]
-struct Opposition {
-    /// Those that would not have backed it.
+struct Threshold {
+    /// The earlier requests that came from other places.
     requests: f32,
     lead_needed: f32,
 }
@@ -49,7 +54,7 @@ impl Challenge {
     pub fn open(from: SiteId, writes: bool, now: Timestamp) -> Self {
         let mut tally = Tally::default();
         tally.add(from, writes, now);
-        Self { place: from, tally, lead: 1.0, opposition: None, convinced_at: None }
+        Self { place: from, tally, lead: 1.0, threshold: None, convinced_at: None }
     }
 
     /// `history` has every request before this one.
@@ -62,13 +67,13 @@ impl Challenge {
         now: Timestamp,
     ) {
         self.tally.add(from, writes, now);
-        if !backs(situation, self.place, from) {
-            self.lead -= DISSENT;
+        if !supports(situation, self.place, from) {
+            self.lead -= LEAD_LOST_PER_OTHER;
             return;
         }
         self.lead = MAX_LEAD.min(self.lead + 1.0);
-        let oppose = || Opposition::to(self.place, situation, history, now);
-        let lead_needed = self.opposition.get_or_insert_with(oppose).lead_needed;
+        let find_threshold = || Threshold::of(self.place, situation, history, now);
+        let lead_needed = self.threshold.get_or_insert_with(find_threshold).lead_needed;
         if self.lead >= lead_needed.floor() {
             self.convinced_at = Some(now);
         }
@@ -82,12 +87,13 @@ impl Challenge {
         self.convinced_at == Some(now)
     }
 
-    /// Whether it is a rush, which dwarfs all that came before. An object that `is_wary` of
-    /// swings, and has forgotten how large they were, asks for a full lead.
-    pub fn is_rush(&self, is_wary: bool) -> bool {
-        self.opposition.as_ref().is_some_and(|opposition| {
-            let is_blind = is_wary && opposition.requests == 0.0;
-            self.tally.requests() >= DISSENT * opposition.requests
+    /// Whether it has had twice as many requests as all other places before it. If the object
+    /// `is_wary`, since its demand has swung before, and those requests are forgotten, the lead
+    /// must be at its maximum too.
+    pub fn is_surge(&self, is_wary: bool) -> bool {
+        self.threshold.as_ref().is_some_and(|threshold| {
+            let is_blind = is_wary && threshold.requests == 0.0;
+            self.tally.requests() >= LEAD_LOST_PER_OTHER * threshold.requests
                 && (!is_blind || self.lead >= MAX_LEAD)
         })
     }
@@ -111,36 +117,37 @@ impl Challenge {
     }
 }
 
-impl Opposition {
+impl Threshold {
     /// `history` ends with the challenge's first request.
-    fn to(place: SiteId, situation: Situation<'_>, history: &Tally, now: Timestamp) -> Self {
+    fn of(place: SiteId, situation: Situation<'_>, history: &Tally, now: Timestamp) -> Self {
         let Situation { map, site, hysteresis, .. } = situation;
-        let (mut backers, mut locals, mut others, mut sites) = (-1.0, 0.0, 0.0, 0.0);
+        let (mut supporting, mut locals, mut others, mut sites) = (-1.0, 0.0, 0.0, 0.0);
         for (source, count) in history.sources() {
-            if backs(situation, place, source) {
-                backers += count;
+            if supports(situation, place, source) {
+                supporting += count;
                 continue;
             }
             let is_local = map.rtt(source, site) <= reach(situation, place);
             *(if is_local { &mut locals } else { &mut others }) += count;
             sites += f32::from(count >= 0.5);
         }
-        // Little is at stake next door, and an object that has just moved may have been fooled.
-        let is_urgent = !map.is_nearby(site, place) && hysteresis.is_rested(now);
+        // A move to a nearby site gains little, and a recent move may have been a mistake.
+        let is_urgent = !map.is_nearby(site, place) && hysteresis.has_cooled_down(now);
         let least = if is_urgent { MIN_LEAD } else { 2.0 * MIN_LEAD };
-        // The more strays there have been, the longer a run of them chance will bring. Earlier
-        // backers were strays only as far as anybody used the object where it is.
-        let strays = others + f32::min(backers, locals * DISSENT);
-        let for_strays = DOUBT * strays * strays / (history.requests() + DOUBT);
+        // The more strays there have been, the longer the runs that chance alone produces. Earlier
+        // requests from this place count as strays only if local requests outweighed them.
+        let strays = others + f32::min(supporting, locals * LEAD_LOST_PER_OTHER);
+        let for_strays = LEAD_PER_STRAY * strays * strays / (history.requests() + LEAD_PER_STRAY);
         // One visitor makes several requests, and should not take an object from its other users.
         // It has had one at least, even if it remembers none.
-        let lead_needed = MAX_LEAD.min(least + for_strays.max(f32::clamp(sites, 1.0, CROWD)));
+        let lead_needed =
+            MAX_LEAD.min(least + for_strays.max(f32::clamp(sites, 1.0, MAX_LEAD_FOR_SITES)));
         Self { requests: locals + others, lead_needed }
     }
 }
 
 /// Whether a request from `from` counts for a challenge from `place`.
-fn backs(situation: Situation<'_>, place: SiteId, from: SiteId) -> bool {
+fn supports(situation: Situation<'_>, place: SiteId, from: SiteId) -> bool {
     let Situation { map, site, .. } = situation;
     let way = map.rtt(from, place);
     (map.is_nearby(from, place) || way <= reach(situation, place)) && way < map.rtt(from, site)

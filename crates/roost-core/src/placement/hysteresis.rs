@@ -1,30 +1,32 @@
-//! How long demand must last before an object follows it, as its last visitors have taught it.
+//! How long demand must last before an object follows it. A *visit* is a period of demand from one
+//! other place. Each that is too short to repay a move makes the object wait longer next time.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::Grounds;
+use super::Evidence;
 use crate::time::{Timestamp, age};
 
-/// Demand that stays for a second is passing through.
+/// Demand that lasts only a second is never worth a move.
 const MIN_WAIT: Duration = Duration::from_millis(1200);
 
-/// Against demand that swings, staying put serves half of it from nearby. So following a visit pays
-/// only if it lasts twice as long as the object takes to come, and more for the move's own cost.
-const PAID: f32 = 2.4;
+/// Against demand that swings, staying put serves half of it from nearby. So a move pays only if
+/// the visit lasts twice as long as the object takes to arrive, plus the move's own cost.
+const BREAK_EVEN: f32 = 2.4;
 
 /// A visit that would not pay makes the object wait this many times its length.
-const OUTLAST: f32 = 1.25;
+const WAIT_PER_VISIT: f32 = 1.25;
 
-/// A longer wait lapses after this many times its length without such a visit.
-const LAPSE: u32 = 32;
+/// A raised wait is reset once this many times its length has passed with no short visit.
+const EXPIRES_AFTER_WAITS: u32 = 32;
 
 /// Lets an object stay where a person put it for a while, yet follow demand within ten seconds.
 const AFTER_ORDER: Duration = Duration::from_secs(7);
 
-/// An object that has moved twice, with less than this between, settles nowhere for as long again.
-const REST: Duration = Duration::from_secs(30);
+/// After two moves this close together, an object may follow demand but not settle, until it has
+/// stayed put for this long.
+const COOLDOWN: Duration = Duration::from_secs(30);
 
 /// An object's last move. It is stored in the header, so its encoding is fixed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,8 +34,8 @@ pub struct Hysteresis {
     wait_ms: u32,
     arrived: Timestamp,
     last_move: LastMove,
-    /// Moves with no rest between, but for those to a metro's centre. Disk format 1 has a
-    /// percentage here, which at worst earns a rest.
+    /// Moves in a row that were within [`COOLDOWN`] of each other, not counting those to a metro's
+    /// centre. Disk format 1 has a percentage here, which at worst causes one needless cooldown.
     streak: u8,
 }
 
@@ -60,16 +62,16 @@ impl Hysteresis {
     }
 
     /// After a move that demand caused.
-    pub fn after(self, grounds: Grounds, now: Timestamp) -> Self {
-        let delay_ms = millis(now.since(grounds.since));
-        let last_move = match grounds.follows {
+    pub fn after(self, evidence: Evidence, now: Timestamp) -> Self {
+        let delay_ms = millis(now.since(evidence.since));
+        let last_move = match evidence.follows {
             true => LastMove::Followed { delay_ms },
-            false if grounds.is_scattered() => LastMove::Settled,
+            false if evidence.is_scattered() => LastMove::Settled,
             false => LastMove::Centred { delay_ms },
         };
-        let counts = grounds.follows || grounds.is_scattered();
+        let counts = evidence.follows || evidence.is_scattered();
         let streak = self.streak_at(now).saturating_add(counts.into());
-        Self { wait_ms: millis(grounds.wait), arrived: now, last_move, streak }
+        Self { wait_ms: millis(evidence.wait), arrived: now, last_move, streak }
     }
 
     pub(super) fn may_move(self, now: Timestamp) -> bool {
@@ -80,7 +82,7 @@ impl Hysteresis {
         self.streak_at(now) < 2
     }
 
-    pub(super) fn is_rested(self, now: Timestamp) -> bool {
+    pub(super) fn has_cooled_down(self, now: Timestamp) -> bool {
         self.streak_at(now) == 0
     }
 
@@ -93,10 +95,10 @@ impl Hysteresis {
     }
 
     fn streak_at(self, now: Timestamp) -> u8 {
-        if age(self.arrived, now) < REST { self.streak } else { 0 }
+        if age(self.arrived, now) < COOLDOWN { self.streak } else { 0 }
     }
 
-    /// As the object brought it.
+    /// The wait that was in force when the object last moved.
     pub(super) fn wait(self) -> Wait {
         Wait { span: Duration::from_millis(self.wait_ms.into()), set_at: self.arrived }
     }
@@ -125,7 +127,7 @@ pub(super) struct Wait {
 
 impl Wait {
     pub fn at(self, now: Timestamp) -> Duration {
-        let has_lapsed = age(self.set_at, now) >= self.span * LAPSE;
+        let has_lapsed = age(self.set_at, now) >= self.span * EXPIRES_AFTER_WAITS;
         if has_lapsed { MIN_WAIT } else { self.span.max(MIN_WAIT) }
     }
 
@@ -135,7 +137,7 @@ impl Wait {
 
     /// After a visit that the object sat out, and could have been sure of after `sure_after`.
     pub fn after_visit(self, visit: Duration, sure_after: Duration, now: Timestamp) -> Self {
-        // One that would only just have paid is sat out again, or the object would waver.
+        // A visit that would barely have paid counts as too short, or the object would oscillate.
         if pays(visit, sure_after.max(MIN_WAIT * 3 / 2)) {
             Self::default()
         } else {
@@ -144,14 +146,14 @@ impl Wait {
     }
 
     fn outlasting(self, visit: Duration, now: Timestamp) -> Self {
-        let (span, current) = (visit.mul_f32(OUTLAST), self.at(now));
+        let (span, current) = (visit.mul_f32(WAIT_PER_VISIT), self.at(now));
         // A much shorter visit is no reason to keep up a long wait.
         if span * 2 < current { self } else { Self { span: span.max(current), set_at: now } }
     }
 }
 
 fn pays(visit: Duration, delay: Duration) -> bool {
-    visit >= delay.mul_f32(PAID)
+    visit >= delay.mul_f32(BREAK_EVEN)
 }
 
 fn millis(span: Duration) -> u32 {

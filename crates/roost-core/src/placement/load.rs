@@ -20,7 +20,7 @@ use crate::time::Instant;
 
 /// A shorter wait is that of any working node, and costs nothing.
 const CALM_MS: f32 = 0.4;
-/// A longer one is a hiccup, or says no more than that the node is full.
+/// Longer waits are counted as this: they are a brief stall, or show only that the node is full.
 const FULL_MS: f32 = 4.0;
 /// How often a write waits for its owner's thread.
 const WAITS: f32 = 6.0;
@@ -29,7 +29,7 @@ const WAITS: f32 = 6.0;
 const GROWTH: f32 = 2.0;
 /// Four neighbours may act on the same news, and none sees the others' moves.
 const CAUTION: f32 = 4.0 * GROWTH;
-/// Any fuller node repels an object, but only one that is this many times as full expels it.
+/// Objects avoid any fuller node, but leave their own only if it is this many times as full.
 const IMBALANCE: f32 = 2.0;
 /// An object with less of its node's calls would relieve it of less than the move costs.
 const LEAST_SHARE: f32 = 0.001;

@@ -4,7 +4,7 @@
 //!
 //! - It **follows** demand that has changed. Requests from a place that it serves badly open a
 //!   *challenge*, which wins once its lead rules out chance and it has outlasted the object's
-//!   wait. A rush need not wait. The object then forgets its earlier demand.
+//!   wait. A surge need not wait. The object then forgets its earlier demand.
 //! - It **settles** in the cheapest site for all the demand that it remembers, once the saving is
 //!   beyond doubt. Amid scattered demand it does so seldom, and so cannot bounce.
 //!
@@ -39,7 +39,8 @@ const GROWTH: f32 = 0.125;
 /// Requests fade by half in this many waits, which is long beside any visit that is sat out.
 const HALF_LIFE: f32 = 8.0;
 
-/// So many requests never fade, and scattered demand settles on no fewer.
+/// A tally does not fade below this many requests, and an object with scattered demand needs as
+/// many before it settles.
 const SAMPLE: f32 = 48.0;
 
 /// Demand is scattered if this share of it is far even from the best site.
@@ -48,7 +49,7 @@ const SCATTERED: f32 = 0.35;
 /// No move is worth making for less than this for each request.
 const MIN_SAVING_MS: f32 = 0.25;
 
-/// What the policy needs to know of an object besides its demand.
+/// What the policy needs to know of an object, besides its demand.
 #[derive(Clone, Copy)]
 pub struct Situation<'a> {
     pub map: &'a ClusterMap,
@@ -66,25 +67,25 @@ pub enum Advice {
     Wait,
     /// Demand has not stayed where it gathered, so a move that follows it should be called off.
     Stay,
-    Move(SiteId, Grounds),
+    Move(SiteId, Evidence),
 }
 
 /// It is stored with each move, so its encoding is fixed.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Grounds {
+pub struct Evidence {
     /// It follows demand, or else it settles.
     pub follows: bool,
     /// When the requests began that the move rests on.
     pub since: Timestamp,
     /// In cost, for each request.
     pub saving: Duration,
-    /// It is handed on, or every move would make the object gullible again.
+    /// The object's wait, which a move must not reset.
     pub wait: Duration,
     /// The share of those requests that are far from the new site too.
     pub far_share: f32,
 }
 
-impl Grounds {
+impl Evidence {
     /// For settling in `to`.
     fn of(map: &ClusterMap, tally: &Tally, to: SiteId, saving_ms: f32, wait: Duration) -> Self {
         Self {
@@ -209,7 +210,7 @@ impl Demand {
         let challenge = self.challenge.as_ref().filter(|it| it.is_convincing(now))?;
         let (wait, tally) = (self.wait(situation), &challenge.tally);
         let has_lasted = now.since(tally.began()) >= wait.at(now);
-        let has_won = has_lasted || challenge.is_rush(wait.is_raised(now));
+        let has_won = has_lasted || challenge.is_surge(wait.is_raised(now));
         if !has_won || !is_due(&mut self.until_following, tally) {
             return None;
         }
@@ -219,8 +220,11 @@ impl Demand {
             self.challenge = None;
             return Some(Advice::Stay);
         };
-        let grounds = Grounds::of(map, tally, rival, saving(rival), wait.at(now));
-        Some(Advice::Move(rival, Grounds { follows: true, since: challenge.since(now), ..grounds }))
+        let evidence = Evidence::of(map, tally, rival, saving(rival), wait.at(now));
+        Some(Advice::Move(
+            rival,
+            Evidence { follows: true, since: challenge.since(now), ..evidence },
+        ))
     }
 
     fn settle(&mut self, situation: Situation<'_>, now: Timestamp) -> Option<Advice> {
@@ -228,7 +232,7 @@ impl Demand {
         let (wait, history) = (self.wait(situation).at(now), &self.history);
         let span = now.since(history.began());
         let is_at_home = history.sources().all(|(source, _)| source == site);
-        // A move would lose the lesson of a visit that has yet to be judged.
+        // A move now would discard a visit whose length may yet raise the wait.
         let is_learning =
             self.is_challenged() || self.wait.is_none() && hysteresis.unpaid_visit(now).is_some();
         let is_free = span >= wait && !is_at_home && !is_learning && hysteresis.may_settle(now);
@@ -239,7 +243,7 @@ impl Demand {
     }
 }
 
-/// Counts a request off, and if that was the last, starts again.
+/// Counts one request against the countdown. Returns true, and restarts it, when it ends.
 fn is_due(countdown: &mut f32, tally: &Tally) -> bool {
     *countdown -= 1.0;
     let is_due = *countdown <= 0.0;

@@ -43,7 +43,8 @@ pub struct Record {
 #[serde(rename_all = "snake_case")]
 pub enum Imported {
     Done,
-    /// The object was there already, or has had its turn with this file. Its rows are untouched.
+    /// The object was there already, or this file was imported into it before. Its rows are
+    /// untouched.
     Exists,
     Failed {
         detail: String,

@@ -27,7 +27,7 @@ const LONGEST_CHARGE: Duration = Duration::from_millis(50);
 static READING: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 #[derive(Serialize, Deserialize)]
-pub struct Obeyed {
+pub struct OrderDone {
     pub status: Status,
     /// The leader's wall clock.
     pub time: Timestamp,
@@ -60,7 +60,7 @@ impl<'de, T: DeserializeOwned> Deserialize<'de> for Packed<T> {
 pub(super) async fn order(
     node: &Handle,
     (shard, order): (ShardId, Order),
-) -> Result<Obeyed, Problem> {
+) -> Result<OrderDone, Problem> {
     node.input(Input::Backup(shard, order));
     let obeyed = async {
         loop {
@@ -70,7 +70,7 @@ pub(super) async fn order(
                 (view.as_ref().map(Status::of), core.context().now.wall)
             });
             match status? {
-                status if status.has_obeyed(order) => return Some(Obeyed { status, time }),
+                status if status.has_obeyed(order) => return Some(OrderDone { status, time }),
                 _ => tokio::time::sleep(ORDER_POLL).await,
             }
         }
@@ -88,8 +88,8 @@ pub(super) async fn read(
     let _turn = READING.lock().await;
     let ready_at = node.with_node(|core| core.scheduler().ready_at(Job::Backups));
     tokio::time::sleep(ready_at - clock::instant()).await;
-    // The rows may be on disk, and the node's own thread has requests to serve. It may share its
-    // processor with this one, so the time counts all the same.
+    // The rows may be on disk, and the node's own thread has requests to serve. The two threads may
+    // share a core, so the time is still charged to the background budget.
     let node = node.clone();
     let answer = tokio::task::spawn_blocking(move || {
         let began = clock::instant();

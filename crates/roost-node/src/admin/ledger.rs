@@ -99,7 +99,7 @@ pub async fn amend(node: &Handle, after: usize, amendment: Amendment) -> Result<
         known if known == after => {
             trial.amend(amendment).map_err(super::unusable("bad_amendment"))?
         }
-        // The ledger takes nothing new at an earlier place, but it knows a repeat.
+        // This may be a repeat of a change that was recorded. If not, the ledger refuses it.
         known if known > after => {}
         _ => return Err(Problem::new(409, "overtaken", LedgerRefusal::Overtaken)),
     }

@@ -22,8 +22,8 @@ const SAMPLE_GAP: Duration = Duration::from_secs(2);
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(2);
 const SAMPLES_AT_ONCE: usize = 8;
 
-/// Has the node's build admitted. Then puts a node that has joined in service, once the shards that
-/// were made for it serve, and has a cluster of the first release use relays.
+/// Gets the node's build admitted. Then, if the node is new, puts it in service once its own shards
+/// serve. Last, switches relays on in a cluster that the first release founded.
 pub async fn enlist(node: Handle) {
     if let Err(misfit) = submit_build(&node).await {
         tracing::error!(build = node.shared().build.name, "{misfit}");

@@ -6,10 +6,10 @@
 //! aside, and the node catches up from the other members of its shards. A disk that was only full
 //! keeps all that it had synced.
 
-mod chores;
 mod folder;
 mod segments;
 mod store;
+mod store_job;
 #[cfg(test)]
 mod tests;
 mod usage;
@@ -24,10 +24,10 @@ use bytes::Bytes;
 use roost_core::codec::{DISK_FORMAT, OLDEST_DISK_FORMAT};
 use roost_core::storage::{Append, Checkpoint, Disk, DiskEvent, DiskTask};
 
-use self::chores::{Chore, Chores};
 use self::folder::Folder;
 use self::segments::Segments;
 pub use self::store::{Effort, Store, Tidied};
+use self::store_job::{StoreJob, StoreTask};
 pub use self::usage::Usage;
 pub(crate) use self::usage::UsageMeter;
 use self::worker::{Job, Worker};
@@ -111,7 +111,7 @@ fn load(folder: &Arc<Folder>) -> io::Result<(Segments, Store, Disk)> {
 /// The running disk. Dropping it waits for the tasks that were submitted.
 pub struct Disks {
     log: Worker<Append>,
-    background: Worker<Chore>,
+    background: Worker<StoreTask>,
     fsyncs: Arc<AtomicU64>,
     folder: Arc<Folder>,
 }
@@ -124,10 +124,10 @@ impl Disks {
         on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
     ) -> io::Result<Self> {
         let fsyncs = Arc::new(AtomicU64::new(0));
-        let chores = Chores::new(folder.clone(), store, segments.trimmer(), on_event.clone());
+        let job = StoreJob::new(folder.clone(), store, segments.trimmer(), on_event.clone());
         let syncs = Syncs { folder: folder.clone(), segments, count: fsyncs.clone(), on_event };
         let log = Worker::spawn(LOG_THREAD, syncs)?;
-        let background = Worker::spawn("roost-store", chores)?;
+        let background = Worker::spawn("roost-store", job)?;
         Ok(Self { log, background, fsyncs, folder })
     }
 
@@ -135,8 +135,10 @@ impl Disks {
     pub fn submit(&self, task: DiskTask) {
         match task {
             DiskTask::Append(append) => self.log.send(append),
-            DiskTask::Checkpoint(checkpoint) => self.background.send(Chore::Checkpoint(checkpoint)),
-            DiskTask::Discard(garbage) => self.background.send(Chore::Discard(garbage)),
+            DiskTask::Checkpoint(checkpoint) => {
+                self.background.send(StoreTask::Checkpoint(checkpoint))
+            }
+            DiskTask::Discard(garbage) => self.background.send(StoreTask::Discard(garbage)),
         }
     }
 

@@ -34,7 +34,7 @@ impl<T: Send + 'static> Worker<T> {
         let (tasks, queue) = mpsc::channel();
         let mut spells = Spells { step_at: job.first_step_at(), job, queue };
         // The allocator keeps megabytes of what a thread has freed until that thread ends. So each
-        // spell of work gets a thread of its own, which ends when there has been none for a while.
+        // burst of work gets a thread of its own, which ends when there has been none for a while.
         let run = move || {
             while let Ok(first) = spells.wait(Duration::MAX) {
                 thread::scope(|scope| drop(scope.spawn(|| spells.work(first))));

@@ -23,7 +23,7 @@ pub enum Rest {
     None,
     /// A round has ended, and the runtime has been running its tasks `since` the driver last looked.
     Due { until: Instant, since: Instant },
-    /// The runtime is finding out which sockets have stirred.
+    /// The runtime is finding out which sockets are ready.
     Over,
 }
 

@@ -1,8 +1,8 @@
 //! How many workers the node's load needs.
 //!
-//! A full thread is no sign by itself: the fuller it is the more each round shares, so a driver can
-//! be busy all the time and still take twice the load. What its clients feel is the length of a
-//! round. So the first worker is added when rounds grow long, and others when the workers are full.
+//! High CPU use is no sign by itself. A busier driver makes larger batches, so it can run all the
+//! time and still have room for twice the load. What its clients feel is the length of a round. So
+//! the first worker is added when rounds grow long, and others when the workers are full.
 
 use std::time::Duration;
 

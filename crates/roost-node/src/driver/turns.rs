@@ -26,7 +26,7 @@ const SLOW: Duration = Duration::from_millis(10);
 const THREADS_PER_METHOD: usize = 4;
 /// How long every thread of a method may stay in one turn before its waiting turns are skipped.
 const STUCK_AFTER: Duration = Duration::from_secs(2);
-/// One quick turn is no sign that a method is well: the next caller's may be slow again.
+/// One quick turn does not show that a method has recovered: the next caller's may be slow again.
 const WELL_AFTER: Duration = Duration::from_secs(1);
 const MAX_HELD: usize = 4096;
 const LOG_EVERY: Duration = Duration::from_secs(10);
@@ -68,7 +68,7 @@ struct State {
 
 struct Aside {
     threads: usize,
-    /// A few for each object at most: one that may write, and the reads that it has passed.
+    /// A few for each object at most: one that may write, and the slow reads that it has overtaken.
     waiting: VecDeque<Turn>,
     last_begun: Instant,
 }

@@ -14,8 +14,8 @@ use roost_load::Shedder;
 use crate::clock;
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(2);
-/// Of the calls that a shedder would refuse. A refusal costs about a fifth of an answer, so a large
-/// enough flood would otherwise leave time for nothing but refusals.
+/// One in this many of the calls that a shedder would refuse is served. A refusal costs about a
+/// fifth of an answer, so a large enough flood would otherwise leave time for nothing but refusals.
 const SERVES_ONE_IN: u32 = 8;
 /// Refused calls are asked back at this share of the rate at which calls were served meanwhile.
 /// Were they all to return after a second, the surge would last until the last had been served.

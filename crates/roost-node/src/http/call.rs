@@ -43,7 +43,7 @@ pub fn is_read_only(node: &Handle, class: &str, method: &str) -> Result<bool, Pr
     })
 }
 
-/// A 404 is final, so it is not said of a class or a method that a deploy is bringing.
+/// Clients do not retry a 404, so a class or method that another build has gets a retryable error.
 fn unless_another_build_has(
     node: &Handle,
     class: &str,
@@ -171,7 +171,8 @@ pub fn send(
     let started = clock::instant();
     let Clients { calls, admission, .. } = &shared.clients;
     let beside_it = |sample| shared.workers.spawn(from.map_or(0, Place::number), sample);
-    // A large call keeps its own end waiting, and has cost most of its price by now.
+    // A large call is late through its own upload, and reading it was most of its cost, so it is
+    // not shed.
     let is_late =
         from.is_some_and(Place::is_late) && request.operation.payload_bytes() <= PORTION_BYTES;
     let admitted = admission.admit(started, is_late, beside_it);

@@ -1,8 +1,9 @@
-//! Hands on what a client sends no faster than the node finishes it, and knows how long it waited.
+//! Backpressure on a client's socket: its bytes are parsed no faster than the node serves them, and
+//! their wait is measured.
 //!
 //! Left alone, a connection takes in all that has arrived before any of it is answered. Under
-//! overload each such gulp is larger than the last, until the node does little else. So after a
-//! portion it waits for every task that is ready.
+//! overload each such read is larger than the last, until the node does little else. So after
+//! reading one portion, it yields to every task that is ready.
 //!
 //! A flood would then wait unseen, in the socket and at its sender. So the surplus is read ahead,
 //! unparsed, with the time of its arrival. That is the connection's queue, and has a shedder.

@@ -223,7 +223,7 @@ fn server_timing(Ended { timing, took, .. }: &Ended) -> HeaderValue {
         value.extend_from_slice(name.as_bytes());
         value.extend_from_slice(digits.format(span.as_millis() as u64).as_bytes());
         value.push(b'.');
-        // The leading 1 keeps the zeros.
+        // Formatted with a leading 1, which is cut off, to pad the fraction with zeros.
         value.extend_from_slice(&digits.format(1000 + span.subsec_micros() % 1000).as_bytes()[1..]);
     }
     let mut value = HeaderValue::from_maybe_shared(Bytes::from(value)).expect("letters and digits");

@@ -10,7 +10,7 @@ use roost_core::time::Instant;
 const BURST: Duration = Duration::from_secs(1);
 
 pub struct Rates<K> {
-    /// A full one is as good as none.
+    /// A bucket that is full can be dropped, since a missing one counts as full.
     rations: HashMap<K, Ration>,
     prune_at_len: usize,
 }

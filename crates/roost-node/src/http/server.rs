@@ -43,7 +43,7 @@ pub async fn serve(node: &Handle, listener: TcpListener, stop: impl Future<Outpu
                 if let Some(place) = clients.connections.admit() {
                     let number = place.number();
                     let client = Client { node: node.clone(), place, stopping: graceful.watcher() };
-                    // A client's broken connection is its own affair.
+                    // A connection that breaks this early is just dropped.
                     if let Ok(socket) = prepare(socket, &client) {
                         node.shared().workers.spawn(number, client.serve(socket).boxed());
                     }
@@ -57,7 +57,7 @@ pub async fn serve(node: &Handle, listener: TcpListener, stop: impl Future<Outpu
     clients.stopping.send_replace(true);
     let finished = async {
         graceful.shutdown().await;
-        // WebSockets have left hyper's hands, and end by themselves.
+        // hyper does not track upgraded WebSockets, so wait for them to close themselves.
         clients.stopping.closed().await;
     };
     let _ = timeout(FINISH_WITHIN, finished).await;

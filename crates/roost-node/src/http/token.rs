@@ -37,17 +37,17 @@ pub struct Grant {
     pub identity: Arc<Identity>,
     pub expires: Timestamp,
     /// `None` if tokens are off.
-    voucher: Option<Arc<Voucher>>,
+    signed_by: Option<Arc<SigningKey>>,
 }
 
 /// The key that signed a token, as the charter with this many amendments had it.
 #[derive(Debug)]
-struct Voucher {
+struct SigningKey {
     key: TokenKey,
     amendments: usize,
 }
 
-impl Voucher {
+impl SigningKey {
     /// Its id is not enough, since another key may have taken that.
     fn is_trusted_by(&self, charter: &Charter) -> bool {
         charter.amendment_count() == self.amendments || charter.token_keys.contains(&self.key)
@@ -79,15 +79,15 @@ impl Grant {
     pub fn open() -> Self {
         let (tenant, caller) = (DEFAULT_TENANT.into(), Caller::Server(String::new()));
         let identity = Arc::new(Identity { tenant, caller, is_admin: true });
-        Self { identity, expires: Timestamp(u64::MAX), voucher: None }
+        Self { identity, expires: Timestamp(u64::MAX), signed_by: None }
     }
 
     /// Whether the token is still good, which a long-lived connection asks again and again.
     pub fn check(&self, charter: &Charter, now: Timestamp) -> Result<(), Problem> {
-        let Some(voucher) = &self.voucher else { return Ok(()) };
+        let Some(signed_by) = &self.signed_by else { return Ok(()) };
         if now >= self.expires {
             Err(Problem::new(401, "token_expired", "the token has expired"))
-        } else if !voucher.is_trusted_by(charter) {
+        } else if !signed_by.is_trusted_by(charter) {
             Err(bad_token("its key has been withdrawn"))
         } else if !charter.tenants.contains_key(&self.identity.tenant) {
             Err(Problem::new(403, "no_such_tenant", "the token's tenant does not exist"))
@@ -171,7 +171,9 @@ fn verify(charter: &Charter, token: &str, now: Timestamp) -> Result<Grant, Probl
     Ok(Grant {
         identity: Arc::new(Identity { tenant, caller, is_admin: role == Role::Admin }),
         expires: timestamp(exp),
-        voucher: Some(Voucher { key: key.clone(), amendments: charter.amendment_count() }.into()),
+        signed_by: Some(
+            SigningKey { key: key.clone(), amendments: charter.amendment_count() }.into(),
+        ),
     })
 }
 

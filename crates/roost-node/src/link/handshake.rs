@@ -87,7 +87,7 @@ async fn answer(node: Handle, socket: TcpStream) {
     match timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|late| Err(late.into())) {
         Ok(connection) => node.shared().inbox.push(Event::Accepted(connection)),
         Err(why) => {
-            // Ever rarer, so that a stranger cannot fill the log.
+            // Logged at doubling intervals, so that a stranger cannot fill the log.
             if node.shared().metrics.peers_refused.add(1).is_power_of_two() {
                 tracing::warn!(?from, %why, "refused a peer");
             }

@@ -57,8 +57,8 @@ pub struct Links {
     touched: Vec<NodeId>,
     /// When to look again at links that hold messages back. It may be in vain by then.
     timers: BTreeSet<(Instant, NodeId)>,
-    /// The links whose sockets have stirred.
-    stirred: Arc<Stirred>,
+    /// The links whose sockets are ready.
+    ready: Arc<ReadyLinks>,
     /// Peers to report as down in the next batch.
     down: Vec<NodeId>,
     /// At least what is queued. It is counted afresh when that comes to matter.
@@ -71,12 +71,12 @@ pub struct Links {
 }
 
 #[derive(Default)]
-struct Stirred {
+struct ReadyLinks {
     peers: Mutex<Vec<NodeId>>,
     driver: AtomicWaker,
 }
 
-struct LinkWaker(NodeId, Arc<Stirred>);
+struct LinkWaker(NodeId, Arc<ReadyLinks>);
 
 impl Wake for LinkWaker {
     fn wake(self: Arc<Self>) {
@@ -99,7 +99,7 @@ impl Links {
             links: HashMap::default(),
             touched: Vec::new(),
             timers: BTreeSet::new(),
-            stirred: Arc::default(),
+            ready: Arc::default(),
             down: Vec::new(),
             queued_bytes: 0,
             redials: Redials::default(),
@@ -112,12 +112,12 @@ impl Links {
 
     /// Appends all that has arrived. A new map comes before any message that needs it.
     pub fn receive(&mut self, cx: &mut Context<'_>, inputs: &mut Vec<Input>) {
-        self.stirred.driver.register(cx.waker());
+        self.ready.driver.register(cx.waker());
         self.follow_charter(inputs);
-        let mut stirred = std::mem::take(&mut *self.stirred.peers.lock());
-        stirred.sort_unstable();
-        stirred.dedup();
-        for peer in stirred {
+        let mut ready = std::mem::take(&mut *self.ready.peers.lock());
+        ready.sort_unstable();
+        ready.dedup();
+        for peer in ready {
             self.read(peer);
             let mut frames = std::mem::take(&mut self.frames);
             frames.drain(..).for_each(|frame| self.on_frame(peer, frame, inputs));
@@ -129,12 +129,12 @@ impl Links {
 
     /// Another thread drives them from now on. A socket moves to it when it is next read.
     pub fn on_new_thread(&mut self) {
-        self.stirred.peers.lock().extend(self.links.keys());
+        self.ready.peers.lock().extend(self.links.keys());
     }
 
     /// Whether [`Self::receive`] has work.
     pub fn has_news(&self) -> bool {
-        !self.down.is_empty() || !self.stirred.peers.lock().is_empty()
+        !self.down.is_empty() || !self.ready.peers.lock().is_empty()
     }
 
     fn read(&mut self, peer: NodeId) {
@@ -208,7 +208,7 @@ impl Links {
 
     fn link(&mut self, peer: NodeId, now: Instant) -> &mut Link {
         self.links.entry(peer).or_insert_with(|| {
-            let waker = Waker::from(Arc::new(LinkWaker(peer, Arc::clone(&self.stirred))));
+            let waker = Waker::from(Arc::new(LinkWaker(peer, Arc::clone(&self.ready))));
             Link::new(path(&self.faults, &self.node, &self.charter, peer), waker, now)
         })
     }

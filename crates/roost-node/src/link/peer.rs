@@ -121,8 +121,8 @@ impl Link {
         self.rtts.iter().copied().min()
     }
 
-    /// Half of what the real link lacks of the emulated round trip. Until it is well measured it
-    /// counts for nothing, so that emulation errs on the slow side.
+    /// The one-way delay to add, so that the real link has the emulated round trip. Until it is
+    /// well measured it counts for nothing, so that emulation errs on the slow side.
     fn delay(&self) -> Duration {
         let real = self.real_rtt().filter(|_| self.rtts.len() == RTT_SAMPLES).unwrap_or_default();
         self.path.rtt.saturating_sub(real) / 2

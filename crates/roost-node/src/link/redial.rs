@@ -20,7 +20,7 @@ const QUICK: (Duration, Duration) = (Duration::from_millis(10), Duration::from_m
 const GENTLE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(4));
 /// Between any two gentle redials of one node.
 const GENTLE_GAP: Duration = Duration::from_millis(25);
-/// Between two such rushes, so that links which come and go under congestion cause few.
+/// The least time between two redials of all waiting peers, since links flap under congestion.
 const RUSH_GAP: Duration = GENTLE.1;
 
 #[derive(Default)]

@@ -9,8 +9,8 @@ use roost_core::request::{Operation, Placement, Problem};
 use roost_sdk::{Failure, Timestamp};
 use roost_sim::diarist::Note;
 use roost_sim::{
-    Backup, Cue, Errand, Seed, Sim, diarist_key, metros, ms, object_key, plain_request,
-    run_restore, run_seeds, secs,
+    Backup, Cue, Seed, Sim, Task, diarist_key, metros, ms, object_key, plain_request, run_restore,
+    run_seeds, secs,
 };
 use serde_json::{Value, json};
 
@@ -141,9 +141,9 @@ fn messages_in_transit_arrive_once_and_in_order_after_two_restores_in_a_row() {
     sim.isolate(&london);
     let mut sent = Vec::new();
     for _ in 0..5 {
-        let errand = sim.begin_errand(gateway, "ann@nyc1", Errand::Send { to: "bob@lon1".into() });
-        sim.wait_for(errand).unwrap().answer.unwrap();
-        sent.push(errand.0);
+        let task = sim.begin_task(gateway, "ann@nyc1", Task::Send { to: "bob@lon1".into() });
+        sim.wait_for(task).unwrap().answer.unwrap();
+        sent.push(task.0);
     }
     let backup = sim.export();
     let mut sim = successor(sim);
@@ -163,8 +163,8 @@ fn mail_is_resumed_once_after_an_import_that_stopped_and_began_again() {
     let mut sim = Sim::new(Seed(7));
     let (gateway, ann) = (sim.node("nyc1"), diarist_key("ann@nyc1"));
     sim.isolate(&sim.nodes().skip(5).collect::<Vec<_>>());
-    let errand = sim.begin_errand(gateway, ann.id(), Errand::Send { to: "bob@lon1".into() });
-    sim.wait_for(errand).unwrap().answer.unwrap();
+    let task = sim.begin_task(gateway, ann.id(), Task::Send { to: "bob@lon1".into() });
+    sim.wait_for(task).unwrap().answer.unwrap();
     let backup = Backup { id: FileId(1), ..sim.export() };
 
     let mut sim = successor(sim);
@@ -310,7 +310,7 @@ fn mail_waits_for_an_import_without_writing_and_outlives_the_owner() {
     let owner = sim.node("lon1");
     import(&mut sim, &bob, Page { last: false, ..empty_page() }, 1, 0).unwrap();
     for sender in ["ann@nyc1", "ann@nyc1", "cat@nyc2"] {
-        sim.begin_errand(sim.node("nyc1"), sender, Errand::Send { to: bob.id().to_owned() });
+        sim.begin_task(sim.node("nyc1"), sender, Task::Send { to: bob.id().to_owned() });
     }
     sim.run_for(secs(10));
 

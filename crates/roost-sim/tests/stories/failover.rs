@@ -3,7 +3,7 @@
 use roost_core::io::ClientId;
 use roost_core::request::Outcome;
 use roost_sim::{
-    Ask, Call, Class, Object, Reply, Seat, Seed, Sim, Traffic, Weather, metros, ms, secs, us,
+    Ask, Call, Class, NetworkFaults, Object, Reply, Seat, Seed, Sim, Traffic, metros, ms, secs, us,
 };
 
 use crate::{cluster_with_register, get, holds, put};
@@ -212,7 +212,7 @@ fn a_cut_between_the_old_quorum_and_the_new_one_leaves_one_owner() {
     // The outgoing voter is listed after the new five.
     assert!(sim.run_until(secs(5), |sim| sim.members(&register.key).get(5) == Some(&leaving)));
 
-    sim.set_weather(Weather { severance: 1.0, ..Weather::default() });
+    sim.set_network_faults(NetworkFaults { severance: 1.0, ..NetworkFaults::default() });
     sim.isolate(&[owner, ally, joining]);
     put(&mut sim, rival, &register, 2);
     assert_eq!(get(&mut sim, owner, &register), None);

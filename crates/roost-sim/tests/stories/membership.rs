@@ -10,7 +10,7 @@ fn busy_cluster() -> (Sim, Traffic) {
     let ids = ["sale", "sale@nyc1"];
     let objects = ids.map(|id| Class::ALL.map(|class| Object::new(class, id))).concat();
     let mut traffic = Traffic::to(&objects);
-    (traffic.mix.errands, traffic.mix.snapshots) = (0.05, 0.5);
+    (traffic.mix.tasks, traffic.mix.snapshots) = (0.05, 0.5);
     sim.demand_answers_but_from(&[]);
     (sim, traffic)
 }
@@ -56,7 +56,7 @@ fn every_node_is_drained_and_restarted_in_turn_under_load() {
 #[test]
 fn half_an_hour_without_faults_has_no_election() {
     let (mut sim, mut traffic) = busy_cluster();
-    (traffic.max_gap, traffic.mix.errands) = (secs(4), 0.0);
+    (traffic.max_gap, traffic.mix.tasks) = (secs(4), 0.0);
     let elections = sim.total(|counters| counters.elections);
     traffic.run_for(&mut sim, secs(30 * 60));
     assert_eq!(sim.total(|counters| counters.elections), elections);

@@ -5,7 +5,9 @@ use std::time::Duration;
 use roost_core::cluster::{Noise, Topology};
 use roost_core::ids::NodeId;
 use roost_core::request::Operation;
-use roost_sim::{Class, CpuCosts, Object, Seed, Sim, Weather, metros, ms, plain_request, secs};
+use roost_sim::{
+    Class, CpuCosts, NetworkFaults, Object, Seed, Sim, metros, ms, plain_request, secs,
+};
 
 use crate::raw::pinned;
 use crate::{put, time_to_put};
@@ -188,7 +190,7 @@ fn a_network_that_is_longer_and_noisier_than_its_map_has_no_slow_link_and_no_ele
         nodes[..nth].iter().for_each(|&b| sale.sim.slow_link(a, b, ms(5)));
     }
     let noise = Noise { jitter_ms: 2.0, loss: 0.01 };
-    sale.sim.set_weather(Weather { noise, ..Weather::default() });
+    sale.sim.set_network_faults(NetworkFaults { noise, ..NetworkFaults::default() });
     sale.sim.charge_for_cpu(CpuCosts::MEASURED.scaled(5.0));
     assert_eq!(sale.write(secs(30)).1, 0);
     assert_eq!(sale.sim.core(nodes[0]).unwrap().context().distances.changes(), 0);

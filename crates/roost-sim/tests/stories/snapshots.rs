@@ -213,7 +213,7 @@ fn a_copy_that_fills_under_writes_and_loss_ends_up_equal() {
         sim.begin(owner, Ask::new(&log, Call::Append { value }));
         sim.run_for(ms(1));
     }
-    sim.set_weather(roost_sim::Weather { loss: 0.1, ..Default::default() });
+    sim.set_network_faults(roost_sim::NetworkFaults { loss: 0.1, ..Default::default() });
     let (far, everything) = (sim.node("lon3"), Call::Read { from: 0, limit: 10_000 });
     sim.watch(far, &log, Call::Read { from: 0, limit: 1 });
     let mut traffic = Traffic::to(std::slice::from_ref(&log));

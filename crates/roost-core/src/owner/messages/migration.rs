@@ -7,7 +7,7 @@ use crate::cluster::Slot;
 use crate::copier::{Pass, row_cost};
 use crate::ids::{ChannelSeq, MoveNumber, ObjectKey, SiteId};
 use crate::owner::rows::{Floor, Header};
-use crate::placement::Grounds;
+use crate::placement::Evidence;
 use crate::request::{Answer, AttemptId};
 use crate::storage::Patch;
 use crate::time::Timestamp;
@@ -15,7 +15,7 @@ use crate::time::Timestamp;
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum MoveReason {
     Birth,
-    Demand(Grounds),
+    Demand(Evidence),
     /// A person asked for it.
     Order,
     /// Its node had too much to do.

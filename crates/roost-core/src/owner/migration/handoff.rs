@@ -14,7 +14,7 @@ use crate::owner::directory::{announce, announce_retirement, unlist_resident};
 use crate::owner::messages::{ChannelRecord, Handoff, MigrationChunk, MoveReason, TransferId};
 use crate::owner::object::{Life, Object, disarm, receipts};
 use crate::owner::rows::{Floor, HEADER_ROW, Header, HeaderRow, PAST_MOVES_ROW, PatchExt, RowsExt};
-use crate::placement::{Grounds, Hysteresis};
+use crate::placement::{Evidence, Hysteresis};
 use crate::request::{Delivery, Location};
 use crate::storage::Patch;
 use crate::time::{Instant, Timestamp};
@@ -203,11 +203,11 @@ impl Migrations<'_, '_> {
         let now = self.txn.cx.now.wall;
         header.keys.on_arrival(now, self.txn.log().committed());
         header.hysteresis = match reason {
-            MoveReason::Demand(grounds) => header.hysteresis.after(grounds, now),
+            MoveReason::Demand(evidence) => header.hysteresis.after(evidence, now),
             MoveReason::Order => Hysteresis::after_order(now),
             MoveReason::Birth | MoveReason::Overload | MoveReason::Rebalance => header.hysteresis,
         };
-        if let MoveReason::Demand(Grounds { follows: true, .. }) = reason {
+        if let MoveReason::Demand(Evidence { follows: true, .. }) = reason {
             header.set_up_from = None; // Its users have come, so the setting up is over.
         }
         count_confinement(self.txn, &header.confined_to, 1);

@@ -10,7 +10,7 @@ use crate::ids::{ObjectKey, ShardId, SiteId};
 use crate::owner::gates::HeldOutput;
 use crate::owner::messages::{ChannelRecord, MoveReason};
 use crate::owner::object::{Life, Object};
-use crate::placement::{Advice, Grounds, Situation};
+use crate::placement::{Advice, Evidence, Situation};
 use crate::request::{Delivery, Location, Placement, Problem, Verdict};
 use crate::storage::Patch;
 use crate::time::age;
@@ -62,9 +62,9 @@ impl Migrations<'_, '_> {
         let situation =
             Situation { map, site: here, hysteresis, allows: &allows, surcharge: &surcharge };
         match object.demand.on_request(situation, origin, writes, now) {
-            Advice::Move(site, grounds) if self.may_move(object) => {
+            Advice::Move(site, evidence) if self.may_move(object) => {
                 let shard = shard_for(site).expect("the site was allowed");
-                let destination = Destination::new(shard, MoveReason::Demand(grounds), header);
+                let destination = Destination::new(shard, MoveReason::Demand(evidence), header);
                 if let Some(neighbour) = neighbour_in(site) {
                     self.budget.loads.book(instant, neighbour, turns);
                 }
@@ -81,7 +81,7 @@ impl Migrations<'_, '_> {
             Advice::Stay => {
                 let transfer = self.state.transfers.get(&object.key);
                 let reason = transfer.map(|transfer| transfer.destination.reason);
-                if let Some(MoveReason::Demand(Grounds { follows: true, .. })) = reason {
+                if let Some(MoveReason::Demand(Evidence { follows: true, .. })) = reason {
                     self.abort_transfer(&object.key);
                 }
             }
@@ -115,7 +115,7 @@ impl Migrations<'_, '_> {
         location: Location,
         reason: MoveReason,
     ) {
-        let follows = matches!(reason, MoveReason::Demand(Grounds { follows: true, .. }));
+        let follows = matches!(reason, MoveReason::Demand(Evidence { follows: true, .. }));
         let history = object.demand.history_after(follows);
         let departure = self.txn.last_write(&object.space);
         for (site, _) in history.sources() {

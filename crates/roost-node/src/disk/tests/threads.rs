@@ -8,8 +8,8 @@ use roost_sdk::runtime::{Direction, Rows};
 use tempfile::tempdir;
 
 use super::{EVERYTHING, append};
-use crate::disk::chores::{Chore, Chores};
 use crate::disk::folder::Folder;
+use crate::disk::store_job::{StoreJob, StoreTask};
 use crate::disk::worker::{Job, SPELL_ENDS_AFTER, Worker};
 use crate::disk::{Store, load, open};
 
@@ -74,13 +74,13 @@ fn runs_do_not_pile_up_although_there_is_never_time_to_merge() {
     let (segments, store, _) = load(&folder).unwrap();
     let (events, heard) = mpsc::channel();
     let on_event = move |event| events.send(matches!(event, DiskEvent::Checkpointed(_))).unwrap();
-    let mut chores = Chores::new(folder.clone(), store, segments.trimmer(), Arc::new(on_event));
+    let mut job = StoreJob::new(folder.clone(), store, segments.trimmer(), Arc::new(on_event));
     for tag in 0..50 {
-        chores.take(Chore::Checkpoint(Checkpoint::founding("preamble".into(), tag)));
+        job.take(StoreTask::Checkpoint(Checkpoint::founding("preamble".into(), tag)));
         while !heard.try_iter().any(|is_checkpointed| is_checkpointed) {
-            chores.step();
+            job.step();
         }
     }
-    drop(chores);
+    drop(job);
     assert!(Store::open_intact(&folder.store()).run_count() <= 32);
 }

@@ -19,8 +19,8 @@ use super::usage::Shares;
 use crate::disk::LOG_THREAD;
 
 const DECIDE_EVERY: Duration = Duration::from_millis(400);
-/// Shares of the time that the driver runs. From the first it wants a core, and from the second
-/// all of it: a sync would wait too long for its turn there.
+/// Shares of the time that the driver runs. Above the first it claims a core. Above the second it
+/// also keeps the log's thread off that core, where a sync would wait too long.
 const BUSY: f64 = 0.1;
 const FULL: f64 = 0.7;
 

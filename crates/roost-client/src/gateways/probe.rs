@@ -17,11 +17,15 @@ use crate::transport::http::Http;
 /// Each one that is asked may cost a new connection.
 const ASKED_AT_ONCE: usize = 4;
 const MAX_WAVES: usize = 4;
-/// Between roll calls for one silence.
+/// Between rounds of probes for one silence.
 const PAUSE: Duration = Duration::from_millis(100);
 
 /// The gateway's sentry, which runs for as long as calls wait for it.
-pub(crate) async fn keep_vigil(gateway: Arc<Gateway>, gateways: Arc<Gateways>, http: Arc<Http>) {
+pub(crate) async fn probe_while_silent(
+    gateway: Arc<Gateway>,
+    gateways: Arc<Gateways>,
+    http: Arc<Http>,
+) {
     while let Some(suspect_at) = gateway.next_check() {
         if Instant::now() < suspect_at {
             sleep_until(suspect_at).await;

@@ -15,8 +15,8 @@ use super::segments::Trimmer;
 use super::store::{Effort, Store, Tidied};
 use super::worker::Job;
 
-/// How long what has died may wait for more to die beside it. With the longest time between
-/// checkpoints, this stays under a minute.
+/// How long dead rows may wait for a sweep, so that one sweep frees many. With the longest time
+/// between checkpoints, this stays under a minute.
 const SWEEP_AFTER: Duration = Duration::from_secs(10);
 
 /// Nothing says when the last view of a table is dropped on another thread.
@@ -25,12 +25,12 @@ const POLL_VIEWS_EVERY: Duration = Duration::from_secs(1);
 /// Enough to win back several times the space that a checkpoint takes.
 const MAX_STEPS_BEFORE_CHECKPOINT: usize = 128;
 
-pub(super) enum Chore {
+pub(super) enum StoreTask {
     Checkpoint(Checkpoint),
     Discard(Box<dyn Send>),
 }
 
-pub(super) struct Chores {
+pub(super) struct StoreJob {
     folder: Arc<Folder>,
     store: Store,
     trimmer: Trimmer,
@@ -42,7 +42,7 @@ pub(super) struct Chores {
     trim_at: Option<Instant>,
 }
 
-impl Chores {
+impl StoreJob {
     pub fn new(
         folder: Arc<Folder>,
         store: Store,
@@ -61,7 +61,8 @@ impl Chores {
         (self.on_event)(DiskEvent::Checkpointed(self.store.view()));
         self.trimmer.on_checkpointed(checkpoint.covers());
         self.sweep_at.get_or_insert(Instant::now() + SWEEP_AFTER);
-        // A trim goes by the load since the one before it, so it takes two to see that it has ended.
+        // A trim keeps room for the load since the last one, so an idle log shrinks only at the
+        // second.
         self.trim_at.get_or_insert_with(Instant::now);
     }
 
@@ -80,16 +81,16 @@ impl Chores {
     }
 }
 
-impl Job for Chores {
-    type Task = Chore;
+impl Job for StoreJob {
+    type Task = StoreTask;
 
-    fn take(&mut self, chore: Chore) {
-        match chore {
-            Chore::Checkpoint(checkpoint) => {
+    fn take(&mut self, task: StoreTask) {
+        match task {
+            StoreTask::Checkpoint(checkpoint) => {
                 let earlier = self.waiting.replace((checkpoint, 0));
                 assert!(earlier.is_none(), "only one checkpoint may be in flight");
             }
-            Chore::Discard(garbage) => drop(garbage),
+            StoreTask::Discard(garbage) => drop(garbage),
         }
     }
 

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-pub struct Agenda<E> {
+pub struct EventQueue<E> {
     /// Nanoseconds, the count of events planned before, and the place in `events`.
     order: BinaryHeap<Reverse<(u64, u64, usize)>>,
     events: Vec<Option<E>>,
@@ -12,7 +12,7 @@ pub struct Agenda<E> {
     planned: u64,
 }
 
-impl<E> Agenda<E> {
+impl<E> EventQueue<E> {
     pub fn new() -> Self {
         Self { order: BinaryHeap::new(), events: Vec::new(), vacant: Vec::new(), planned: 0 }
     }

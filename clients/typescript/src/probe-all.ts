@@ -3,7 +3,7 @@
 // The suspect is asked directly, and then the others, a few at a time: a whole site may have gone.
 // It is left only if another answers first, so a client that is itself stalled or cut off stays.
 
-import type { Vigil } from "./vigil.js";
+import type { LivenessProbe } from "./liveness-probe.js";
 
 /** Each one that is asked may cost a new connection. */
 const ASKED_AT_ONCE = 4;
@@ -13,16 +13,16 @@ const MAX_ASKED = 16;
  * `move` is called for the first to answer, and again for each better one that answers later. So a
  * false alarm lasts no longer than the stall behind it.
  */
-export async function callTheRoll(
-  suspect: Vigil,
-  others: Vigil[],
-  move: (from: Vigil, to: Vigil) => void,
+export async function probeAll(
+  suspect: LivenessProbe,
+  others: LivenessProbe[],
+  move: (from: LivenessProbe, to: LivenessProbe) => void,
 ): Promise<void> {
   if (others.length === 0) return;
   const [order, answers] = [[suspect, ...others], suspect.answers];
-  let standIn: Vigil | undefined;
+  let standIn: LivenessProbe | undefined;
   const isOpen = () => standIn === undefined && suspect.answers === answers;
-  const ask = async (gateway: Vigil) => {
+  const ask = async (gateway: LivenessProbe) => {
     if (!(await gateway.probe())) return;
     if (isOpen()) {
       move(suspect, gateway);

@@ -17,10 +17,10 @@ const PROBE_TIMEOUT_MS = 2_000;
 /** Between alarms for one silence. */
 const PAUSE_MS = 100;
 
-export class Vigil {
+export class LivenessProbe {
   readonly url: string;
   readonly #http: Http;
-  readonly #alarm: (suspect: Vigil) => Promise<void>;
+  readonly #alarm: (suspect: LivenessProbe) => Promise<void>;
   /** For each call that waits, what asks it to leave. */
   readonly #calls = new Set<() => void>();
   /** It outlasts the calls that give up, or impatient callers would never find a gateway gone. */
@@ -31,7 +31,7 @@ export class Vigil {
   #timer: ReturnType<typeof setTimeout> | undefined;
   #isAlarmed = false;
 
-  constructor(url: string, http: Http, alarm: (suspect: Vigil) => Promise<void>) {
+  constructor(url: string, http: Http, alarm: (suspect: LivenessProbe) => Promise<void>) {
     this.url = url;
     this.#http = http;
     this.#alarm = alarm;

@@ -3,7 +3,7 @@
 use roost_core::request::Operation;
 use roost_sdk::Class;
 use roost_sim::diarist::{Diarist, Note};
-use roost_sim::{Errand, Hazards, Seed, Sim, diarist_key, ms, plain_request, secs};
+use roost_sim::{Hazards, Seed, Sim, Task, diarist_key, ms, plain_request, secs};
 use serde_json::json;
 
 use crate::raw::{inspect, write};
@@ -11,8 +11,8 @@ use crate::restart_in_turn;
 
 const ANN: &str = "ann@nyc1";
 
-fn alarm(after_ms: u64) -> Errand {
-    Errand::Alarm { after_ms, to: "bob@lon1".to_owned() }
+fn alarm(after_ms: u64) -> Task {
+    Task::Alarm { after_ms, to: "bob@lon1".to_owned() }
 }
 
 fn tell_ann(sim: &mut Sim, call: roost_sdk::Call<Diarist, ()>) {
@@ -30,7 +30,7 @@ fn the_state_behind_a_timers_message_survives_its_owner() {
     for destroyed_after in (495..545).step_by(5) {
         let mut sim = Sim::new(Seed(7));
         let owner = sim.node("nyc1");
-        sim.begin_errand(owner, ANN, alarm(500));
+        sim.begin_task(owner, ANN, alarm(500));
         sim.run_for(ms(destroyed_after));
         sim.destroy(owner);
         sim.run_for(secs(3));
@@ -50,7 +50,7 @@ fn a_timer_that_sets_itself_for_now_runs_every_time() {
 fn every_timer_takes_effect_once_while_each_node_restarts_in_turn() {
     let mut sim = Sim::new(Seed(7));
     for n in 1..=20 {
-        let set = sim.begin_errand(sim.node("nyc1"), ANN, alarm(n * 400));
+        let set = sim.begin_task(sim.node("nyc1"), ANN, alarm(n * 400));
         sim.wait_for(set);
     }
     restart_in_turn(&mut sim);
@@ -75,10 +75,10 @@ fn an_object_that_deletes_itself_from_its_timer_leaves_nothing_running() {
 fn an_effect_does_not_run_before_its_turn_is_durable() {
     let mut sim = Sim::new(Seed(7));
     let owner = sim.node("nyc1");
-    let birth = sim.begin_errand(owner, ANN, alarm(0));
+    let birth = sim.begin_task(owner, ANN, alarm(0));
     sim.wait_for(birth);
     sim.isolate(&[owner]);
-    sim.begin_errand(owner, ANN, Errand::Charge);
+    sim.begin_task(owner, ANN, Task::Charge);
     sim.run_for(secs(2));
     sim.destroy(owner);
     assert_eq!(sim.finish().get("effect runs"), 0);
@@ -89,7 +89,7 @@ fn effects_that_fail_run_again_under_the_same_key() {
     let mut sim = Sim::new(Seed(7));
     sim.set_hazards(Hazards { failed_effect: 0.7, ..Hazards::default() });
     for _ in 0..10 {
-        sim.begin_errand(sim.node("nyc1"), ANN, Errand::Charge);
+        sim.begin_task(sim.node("nyc1"), ANN, Task::Charge);
     }
     sim.run_for(secs(5));
     assert!(sim.finish().get("effect runs") > 10);
