@@ -158,6 +158,30 @@ A spread crowd seldom keeps a driver 85% busy on a shared machine. All eight con
 In a fifth, whose driver got only 67% of a core, no worker started, and the audit does not check that one does.
 The fault came after these runs, so their seeds now give another order of faults.
 
+## Stand-ins, clean stops, limping and regional copies
+
+The manual has promised more since `e6eafbd`.
+
+| Promise | Audited by |
+|---|---|
+| A sibling stands in, and two more disks may then be lost | `metros`, a new part of 45 s with 18 nodes |
+| A node that limps hands over its shards, and `status` says so | `metros` |
+| A region holds shared objects, and P4 outlasts its holders | `metros` |
+| Two clean restarts beside a dead site need no operator, and an old copy of such a disk does not pass | Two more faults of `health`, which now takes 70 s |
+| A failover in 250 ms; leading from next door; placement by load | Only the old bound of 5 s |
+| Fair shares, a passed slow read, the background budget, a mass lapse | Not audited |
+| Keys by generation, disk space within a minute, trace ids, the watchers' memory | Not audited |
+
+Both parts held with three seeds, on debug builds and a busy machine, so they found no bug. The whole audit was not run again, and its eight minutes are an estimate.
+Each control had one run:
+
+| Control | Result |
+|---|---|
+| `e6eafbd` in `metros` | Its three new checks failed and the others held. Writes took 77 and 84 ms, the limping node led four shards, and far reads had a p90 of 88 ms |
+| `e6eafbd` in `health` | Stuck for 60 s, waiting for an object to answer |
+| A snapshot of any age | 168 stale snapshots |
+| Witnesses that vouch twice and despite their logs | Stuck after the old copies returned: one never became healthy |
+
 ## What it cannot see
 
 - Unsynced writes that a power cut would drop, hung or full disks, and monotonic clocks that drift or stop.
