@@ -172,7 +172,7 @@ The manual has promised more since `e6eafbd`.
 | Fair shares, a passed slow read, the background budget, a mass lapse | Not audited |
 | Keys by generation, disk space within a minute, trace ids, the watchers' memory | Not audited |
 
-Both parts held with three seeds, on debug builds and a busy machine, so they found no bug. The whole audit was not run again, and its eight minutes are an estimate.
+`metros` held with four seeds and `health` with three, on debug builds and a busy machine, so they found no bug. One run failed by the audit's own mistake: it took a restarted site to lead its shards at once. The whole audit was not run again, and its eight minutes are an estimate.
 Each control had one run:
 
 | Control | Result |

@@ -14,7 +14,7 @@ from ending import EVERYTHING, Ending
 from faults import data_folders, inflict
 from faults.stage import OUTLASTS_SNAPSHOTS_S, Stage
 from lab import Lab
-from local_cluster import Node
+from local_cluster import Node, until
 from record import Call, Record, Span, now
 from repeating import repeating
 from targets import pinned_log
@@ -72,6 +72,9 @@ class Trial(Stage):
         site, *neighbours = self.hit = self.dice.sample(SITES[:4], 4)
         log = unique("log/thin-")
         self.cluster.move(log, site, "--pin")
+        # After a limp or a restart, the site's shards are led from next door for a while.
+        self.cluster.wait_for_repair()
+        until(f"{site} leads {log}", lambda: self.owner(log).site == site)
         lane = self.owner(log).name.removeprefix(site)
         machine, *members = (self.named(neighbour + lane) for neighbour in neighbours)
         victims = [node for node in self.cluster.nodes if node.site == site] + [machine]
