@@ -14,13 +14,12 @@
 
 use std::time::Duration;
 
+use roost_types::cluster::ClusterMap;
+use roost_types::ids::NodeId;
+use roost_types::time::Instant;
 use smallvec::SmallVec;
 
-use crate::cluster::ClusterMap;
-use crate::ids::NodeId;
 use crate::io::Output;
-use crate::route;
-use crate::time::Instant;
 
 /// The time that each packet takes up, so a node sends 6,250 a second, unless to many peers.
 const SPACING: Duration = Duration::from_micros(160);
@@ -87,7 +86,7 @@ pub fn addressees(outputs: &[Output]) -> SmallVec<[NodeId; 16]> {
         Output::Send(peer, _) => Some(peer),
         _ => None,
     });
-    route::addressees(sends)
+    roost_transport::addressees(sends)
 }
 
 #[cfg(test)]

@@ -3,21 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roost_sdk::runtime::Caller;
-use roost_sdk::runtime::{Call, Failure};
-pub use roost_types::wire::{Address, Priority};
-use serde::{Deserialize, Serialize};
-
-use crate::cluster::{ClusterMap, LinkReport};
-use crate::ids::{NodeId, ObjectKey, ShardId};
-use crate::owner::{EffectTicket, ResidentsLetter, ShardLetter, backup};
-use crate::placement::{Load, LoadReport};
-use crate::request::{Answer, Delivery, Location, Reply, Request, Response, Verdict};
-use crate::route::RouteMessage;
-use crate::shard::{CommitNews, Condition, ShardMessage};
-use crate::snapshot::SnapshotLetter;
-use crate::storage::{DiskEvent, DiskTask};
-use crate::trace::TraceId;
+pub use roost_objects::EffectRun;
+use roost_objects::placement::Load;
+use roost_objects::{EffectTicket, backup};
+use roost_sdk::runtime::{Call, Caller, Failure};
+use roost_storage::{DiskEvent, DiskTask};
+use roost_types::cluster::ClusterMap;
+use roost_types::ids::{NodeId, ObjectKey, ShardId};
+use roost_types::request::{Answer, Request, Response};
+pub use roost_types::wire::{Address, PeerMessage, Priority};
 
 /// The driver's name for a client's request or watch. Its two highest bits are never both set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -57,7 +51,7 @@ pub enum Input {
     /// The node is not going to stop after all.
     Undrain,
     /// The node is about to exit. It should run on until its shards have
-    /// [stopped](crate::shard::Shards::has_stopped).
+    /// [stopped](roost_raft::Shards::has_stopped).
     Stop,
     /// Several times a second while the node has work. Without it the node counts as calm.
     Load(Load),
@@ -81,67 +75,4 @@ pub struct Watch {
     pub object: ObjectKey,
     pub call: Call,
     pub caller: Caller,
-}
-
-pub struct EffectRun {
-    pub ticket: EffectTicket,
-    pub name: String,
-    /// The same on every run of this effect, and on no other effect.
-    pub key: String,
-    pub args: Bytes,
-    pub trace: Option<Box<TraceId>>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum PeerMessage {
-    /// Between members of a shard, on their direct link. The router carries it round a slow one.
-    Shard(ShardMessage),
-    Route(RouteMessage),
-}
-
-impl PeerMessage {
-    pub fn priority(&self) -> Priority {
-        match self {
-            Self::Shard(message) => message.priority(),
-            Self::Route(message) => message.priority(),
-        }
-    }
-}
-
-/// What the router carries, at best effort, between any two places in the cluster.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Letter {
-    Delivery(Delivery),
-    Reply(Reply),
-    /// No client may see it until the condition is met.
-    Provisional(Condition, Reply),
-    CommitNews(CommitNews),
-    Shard(ShardLetter),
-    Snapshot(SnapshotLetter),
-    /// To a gateway that used the object just before it moved.
-    Located(ObjectKey, Location),
-    Residents(ResidentsLetter),
-    Load(LoadReport),
-    Link(LinkReport),
-}
-
-impl Letter {
-    pub fn priority(&self) -> Priority {
-        match self {
-            Self::Delivery(_)
-            | Self::Reply(_)
-            | Self::Provisional(..)
-            | Self::CommitNews(_)
-            | Self::Located(..)
-            | Self::Load(_)
-            | Self::Link(_)
-            | Self::Residents(_) => Priority::Request,
-            Self::Shard(letter) => letter.priority(),
-            Self::Snapshot(letter) => letter.priority(),
-        }
-    }
-
-    pub(crate) fn verdict(copy: u64, verdict: Verdict) -> Self {
-        Self::Reply(Reply { copy, verdict, timing: Default::default() })
-    }
 }

@@ -13,21 +13,21 @@
 //! - [`route`]: getting a request to its object and the answer back.
 
 pub mod cadence;
-mod context;
 pub mod io;
+mod knobs;
 mod node;
 mod outbox;
-pub mod owner;
-pub mod placement;
-pub mod request;
 pub mod route;
-pub mod shard;
 pub mod snapshot;
 pub mod turn;
 
-pub use context::Context;
-pub use node::{Node, Start};
+pub use roost_objects::{self as owner, placement};
+pub use roost_raft as shard;
 pub use roost_storage::{self as storage, copier};
 pub use roost_types::{
-    Counters, background, bugs, cluster, codec, collections, ids, ration, time, trace,
+    Context, Counters, background, bugs, cluster, codec, collections, ids, ration, request, time,
+    trace, wire,
 };
+
+pub use knobs::Knobs;
+pub use node::{Node, Start};

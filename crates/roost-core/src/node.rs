@@ -1,22 +1,23 @@
 //! One node: its parts, and the order in which they are driven.
 
 use std::sync::Arc;
-use std::time::Duration;
 
+use roost_objects::Owners;
+use roost_raft::Shards;
 use roost_sdk::runtime::Classes;
+use roost_storage::{Damage, Disk};
+use roost_types::Context;
+use roost_types::background::Scheduler;
+use roost_types::cluster::ClusterMap;
+use roost_types::ids::{Incarnation, NodeId};
+use roost_types::time::{Instant, Now};
+use roost_types::wire::{Address, Letter, PeerMessage};
 
-use crate::background::{Limits, Scheduler};
-use crate::cluster::ClusterMap;
-use crate::context::Context;
-use crate::ids::{Incarnation, NodeId};
-use crate::io::{Address, Input, Letter, Output, PeerMessage};
+use crate::io::{Input, Output};
+use crate::knobs::Knobs;
 use crate::outbox::Outbox;
-use crate::owner::Owners;
 use crate::route::Router;
-use crate::shard::Shards;
 use crate::snapshot::Snapshots;
-use crate::storage::{Damage, Disk};
-use crate::time::{Instant, Now};
 use crate::turn::{FinishedTurn, Ticket, Turn};
 
 pub struct Start {
@@ -45,8 +46,8 @@ pub struct Node {
     owners: Owners,
     snapshots: Snapshots,
     router: Router,
-    /// Owners and copies take turns in turn, so neither starves the other.
-    copies_go_first: bool,
+    /// Flips with each turn, so that neither owners nor read replicas starve the other.
+    snapshots_go_first: bool,
 }
 
 impl Node {
@@ -59,7 +60,7 @@ impl Node {
             owners: Owners::default(),
             snapshots: Snapshots::default(),
             router: Router::new(&mut cx),
-            copies_go_first: false,
+            snapshots_go_first: false,
             out: Outbox::default(),
             cx,
         })
@@ -114,19 +115,24 @@ impl Node {
     }
 
     pub fn next_turn(&mut self, now: Now) -> Option<Turn> {
-        let Self { cx, out, shards, owners, snapshots, router, copies_go_first } = self;
-        cx.advance(now);
-        *copies_go_first = !*copies_go_first;
-        let mut owners_turn = |cx: &mut Context, out: &mut Outbox, shards: &mut Shards| {
-            let turn = owners.next_turn(cx, shards);
-            collect(owners, out);
-            turn
-        };
-        if *copies_go_first {
-            snapshots.next_turn(cx, out, shards, router).or_else(|| owners_turn(cx, out, shards))
+        self.cx.advance(now);
+        self.snapshots_go_first = !self.snapshots_go_first;
+        if self.snapshots_go_first {
+            self.next_snapshot_turn().or_else(|| self.next_owner_turn())
         } else {
-            owners_turn(cx, out, shards).or_else(|| snapshots.next_turn(cx, out, shards, router))
+            self.next_owner_turn().or_else(|| self.next_snapshot_turn())
         }
+    }
+
+    fn next_owner_turn(&mut self) -> Option<Turn> {
+        let turn = self.owners.next_turn(&mut self.cx, &mut self.shards);
+        collect(&mut self.owners, &mut self.out);
+        Some(Turn(turn?.map_ticket(Ticket::Owner)))
+    }
+
+    fn next_snapshot_turn(&mut self) -> Option<Turn> {
+        let Self { cx, out, shards, snapshots, router, .. } = self;
+        Some(Turn(snapshots.next_turn(cx, out, shards, router)?.map_ticket(Ticket::Snapshot)))
     }
 
     pub fn finish_turn(&mut self, now: Now, turn: FinishedTurn) {
@@ -190,17 +196,11 @@ impl Node {
 
     /// For background work that the driver does itself.
     pub fn scheduler(&mut self) -> &mut Scheduler {
-        &mut self.cx.pacer
+        &mut self.cx.scheduler
     }
 
-    /// For the simulator, which scales them down.
-    pub fn set_copy_limits(&mut self, limits: Limits) {
-        self.cx.pacer.limits = limits;
-    }
-
-    /// For the simulator, which mixes [their lengths](Shards::force_promises) at random.
-    pub fn force_promises(&mut self, length: Option<Duration>) {
-        self.shards.force_promises(length);
+    pub fn knobs(&mut self) -> Knobs<'_> {
+        Knobs { copy_limits: &mut self.cx.scheduler.limits, shards: &mut self.shards }
     }
 
     pub fn context(&self) -> &Context {

@@ -4,9 +4,11 @@
 
 use std::collections::VecDeque;
 
-use crate::io::{Address, ClientId, Letter, Output};
-use crate::request::{Answer, ReplyTo, Response, Verdict};
-use crate::storage::DiskTask;
+use roost_storage::DiskTask;
+use roost_types::request::{Answer, ReplyTo, Response, Verdict};
+use roost_types::wire::{Address, Letter};
+
+use crate::io::{ClientId, Output};
 
 #[derive(Default)]
 pub struct Outbox {

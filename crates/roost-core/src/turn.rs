@@ -3,26 +3,15 @@
 //! A turn owns all that it reads. While a slow handler runs, the driver can go on feeding the node
 //! from another thread, so leases are kept and other objects are served.
 
-use std::sync::Arc;
+use roost_objects::OwnerTicket;
+use roost_sdk::runtime::{Call, Classes, Completion, Failure, Invocation};
+use roost_types::PreparedTurn;
+use roost_types::ids::ObjectKey;
+use roost_types::trace::TraceId;
 
-use roost_sdk::runtime::{Call, Caller, Classes, Completion, Failure, Invocation, Rows};
-
-use crate::ids::{ObjectKey, Version};
-use crate::owner::OwnerTicket;
 use crate::snapshot::SnapshotTicket;
-use crate::time::Timestamp;
-use crate::trace::TraceId;
 
-pub struct Turn {
-    pub object: ObjectKey,
-    pub call: Call,
-    pub(crate) caller: Caller,
-    pub(crate) time: Timestamp,
-    pub(crate) version: Version,
-    pub(crate) schema: Option<u32>,
-    pub(crate) rows: Arc<dyn Rows>,
-    pub(crate) ticket: Ticket,
-}
+pub struct Turn(pub(crate) PreparedTurn<Ticket>);
 
 /// Who asked for a turn, and what they need to finish it.
 pub(crate) enum Ticket {
@@ -37,9 +26,17 @@ pub struct FinishedTurn {
 }
 
 impl Turn {
+    pub fn object(&self) -> &ObjectKey {
+        &self.0.object
+    }
+
+    pub fn call(&self) -> &Call {
+        &self.0.call
+    }
+
     /// Of the request that caused it. A turn on a copy has none, since it may answer many.
     pub fn trace(&self) -> Option<&TraceId> {
-        match &self.ticket {
+        match &self.0.ticket {
             Ticket::Owner(ticket) => ticket.trace(),
             Ticket::Snapshot(_) => None,
         }
@@ -48,29 +45,29 @@ impl Turn {
     pub fn run(self, classes: &dyn Classes) -> FinishedTurn {
         let _span = self.trace().map(|trace| trace.span().entered());
         let result = classes.invoke(Invocation {
-            class: self.object.class(),
-            id: self.object.id(),
-            call: &self.call,
-            caller: &self.caller,
-            time: self.time,
-            version: self.version.0,
-            schema: self.schema,
-            rows: self.rows,
+            class: self.0.object.class(),
+            id: self.0.object.id(),
+            call: &self.0.call,
+            caller: &self.0.caller,
+            time: self.0.time,
+            version: self.0.version.0,
+            schema: self.0.schema,
+            rows: self.0.rows,
         });
         // A copy's reader may try again, since another build has what this one lacks.
         let is_for_another_build =
-            matches!((&self.ticket, &result), (Ticket::Snapshot(_), Err(Failure::NoSuchMethod)));
-        FinishedTurn { ticket: self.ticket, result: (!is_for_another_build).then_some(result) }
+            matches!((&self.0.ticket, &result), (Ticket::Snapshot(_), Err(Failure::NoSuchMethod)));
+        FinishedTurn { ticket: self.0.ticket, result: (!is_for_another_build).then_some(result) }
     }
 
     /// A message has one try, and later ones may not pass it, so its turn must wait until it can
     /// run.
     pub fn may_be_skipped(&self) -> bool {
-        !matches!(&self.ticket, Ticket::Owner(ticket) if ticket.is_for_message())
+        !matches!(&self.0.ticket, Ticket::Owner(ticket) if ticket.is_for_message())
     }
 
     /// Ends the turn without running it. A caller is told to try again, and a timer is put off.
     pub fn skip(self) -> FinishedTurn {
-        FinishedTurn { ticket: self.ticket, result: None }
+        FinishedTurn { ticket: self.0.ticket, result: None }
     }
 }

@@ -176,6 +176,6 @@ impl Sim {
     /// Until each node's next start.
     pub fn set_copy_limits(&mut self, limits: Limits) {
         let processes = self.machines.iter_mut().filter_map(|machine| machine.process.as_mut());
-        processes.for_each(|process| process.node.set_copy_limits(limits));
+        processes.for_each(|process| *process.node.knobs().copy_limits = limits);
     }
 }

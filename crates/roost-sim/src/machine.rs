@@ -256,10 +256,10 @@ impl Sim {
         let Some(process) = &mut self.machines[id.0 as usize].process else { return };
         let mut outputs = Vec::new();
         if self.hazards.fickle_promise == 0.0 {
-            process.node.force_promises(None);
+            process.node.knobs().force_promises(None);
         } else if self.dice.chance(self.hazards.fickle_promise) {
             // Those beyond either end are the shortest and the longest.
-            process.node.force_promises(Some(ms(self.dice.u64(..1200))));
+            process.node.knobs().force_promises(Some(ms(self.dice.u64(..1200))));
         }
         let is_held = self.dice.chance(self.hazards.held_batch);
         process.owes_flush = is_held && self.dice.bool();
@@ -309,7 +309,7 @@ impl Sim {
         while turns < limit
             && let Some(turn) = process.node.next_turn(now)
         {
-            let mut takes = self.slow_methods.get(&turn.call.method).copied();
+            let mut takes = self.slow_methods.get(&turn.call().method).copied();
             let turn = turn.run(&Build { classes: &*process.classes, flaw: process.flaw });
             turns += 1;
             if self.dice.chance(self.hazards.slow_turn) {

@@ -1,7 +1,8 @@
 //! What every layer of Roost's core shares. It has no I/O, clock or randomness of its own.
 //!
 //! - [`ids`], [`time`] and the [`cluster`]'s map.
-//! - What nodes say to each other ([`wire`]).
+//! - What a client asks of an object ([`request`]), and what nodes say to each other ([`wire`]).
+//! - The [`Context`] in which every layer of one node runs.
 //! - [`background`]: one budget for all the work that no caller waits for.
 
 pub mod background;
@@ -9,12 +10,17 @@ pub mod bugs;
 pub mod cluster;
 pub mod codec;
 pub mod collections;
+mod context;
 mod counters;
 pub mod ids;
 pub mod ration;
+pub mod request;
 pub mod rows;
 pub mod time;
 pub mod trace;
+mod turn;
 pub mod wire;
 
+pub use context::Context;
 pub use counters::Counters;
+pub use turn::PreparedTurn;

@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::cluster::MEMBERS;
-use crate::collections::Map;
-use crate::context::Context;
-use crate::ids::ShardId;
+use roost_types::Context;
+use roost_types::cluster::MEMBERS;
+use roost_types::collections::Map;
+use roost_types::ids::ShardId;
 
 /// Requests a second, while each takes no longer than it must. Any queue on the way lowers it.
 /// It is twice a gateway's peak, so a backlog clears in half the time that it took to gather.

@@ -8,15 +8,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use roost_types::bugs::Bug;
+use roost_types::cluster::MEMBERS;
+use roost_types::collections::Map;
+use roost_types::ids::{LogIndex, NodeId, ShardId, Term};
+use roost_types::request::Reply;
+use roost_types::time::Instant;
+use roost_types::wire::raft::{CommitNews, Condition, QUORUM};
 use smallvec::SmallVec;
-
-use crate::bugs::Bug;
-use crate::cluster::MEMBERS;
-use crate::collections::Map;
-use crate::ids::{LogIndex, NodeId, ShardId, Term};
-use crate::request::Reply;
-use crate::shard::{CommitNews, Condition, QUORUM};
-use crate::time::Instant;
 
 /// Longer than any request waits.
 const KEPT_FOR: Duration = Duration::from_secs(5);
@@ -115,8 +114,8 @@ impl Progress {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::request::{Timing, Verdict};
-    use crate::shard::EntryId;
+    use roost_types::request::{Timing, Verdict};
+    use roost_types::wire::raft::EntryId;
 
     const NOW: Instant = Instant(0);
     const NONE: [u64; 0] = [];

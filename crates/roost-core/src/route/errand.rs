@@ -5,12 +5,13 @@
 
 use std::time::Duration;
 
-use crate::ids::{NodeId, ShardId};
-use crate::io::ClientId;
-use crate::request::{
+use roost_types::ids::{NodeId, ShardId};
+use roost_types::request::{
     Answer, AttemptId, Delivery, Location, Operation, Outcome, Problem, ReplyTo, Request, Verdict,
 };
-use crate::time::Instant;
+use roost_types::time::Instant;
+
+use crate::io::ClientId;
 
 /// An errand's copies are numbered within it by this many low bits.
 pub(super) const COPY_BITS: u32 = 6;
@@ -173,10 +174,10 @@ mod tests {
     use roost_sdk::runtime::{Caller, Failure};
 
     use super::*;
-    use crate::ids::{ObjectKey, Version};
-    use crate::request::IdempotencyKey;
-    use crate::request::Operation;
-    use crate::time::Timestamp;
+    use roost_types::ids::{ObjectKey, Version};
+    use roost_types::request::IdempotencyKey;
+    use roost_types::request::Operation;
+    use roost_types::time::Timestamp;
 
     const LEADERLESS: Verdict = Verdict::NotLeader { shard: ShardId(0), leader: None };
 

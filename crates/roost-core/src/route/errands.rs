@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use roost_types::Context;
+use roost_types::collections::Map;
+use roost_types::time::{Instant, earliest};
+
 use super::backlog::{Backlog, Pace};
 use super::errand::{Errand, Stage};
-use crate::collections::Map;
-use crate::context::Context;
-use crate::time::{Instant, earliest};
 
 /// Timers are checked by a sweep, so that a request that needs none pays for none.
 const SWEEP_GAP: Duration = Duration::from_millis(5);

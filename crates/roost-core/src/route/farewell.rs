@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::time::Instant;
+use roost_types::time::Instant;
 
 /// Longer than any round trip, so the news has arrived and what crossed it has too.
 const QUIET: Duration = Duration::from_millis(400);

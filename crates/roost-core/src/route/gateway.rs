@@ -5,21 +5,25 @@
 
 use std::time::Duration;
 
+use roost_raft::Shards;
+use roost_types::Context;
+use roost_types::cluster::Slot;
+use roost_types::collections::Map;
+use roost_types::ids::{NodeId, ObjectKey, ShardId};
+use roost_types::request::{
+    AttemptId, Location, Problem, Reply, ReplyTo, Request, Response, Verdict,
+};
+use roost_types::time::{Era, Instant, Timestamp, backoff};
+use roost_types::wire::{Address, Letter};
+
 use super::errand::{COPY_BITS, Errand, Next, Stage};
 use super::errands::Errands;
 use super::lanes::goes_by;
 use super::locations::Locations;
 use super::post::Post;
 use super::throttle::Throttles;
-use crate::cluster::Slot;
-use crate::collections::Map;
-use crate::context::Context;
-use crate::ids::{NodeId, ObjectKey, ShardId};
-use crate::io::{Address, ClientId, Letter};
+use crate::io::ClientId;
 use crate::outbox::Outbox;
-use crate::request::{AttemptId, Location, Problem, Reply, ReplyTo, Request, Response, Verdict};
-use crate::shard::Shards;
-use crate::time::{Era, Instant, Timestamp, backoff};
 
 /// Leaves room within the promised 5 s for a slow clock and a busy node.
 const DEADLINE: Duration = Duration::from_millis(4400);

@@ -3,9 +3,9 @@
 //! Far sites are reached by way of a sibling or a counterpart, so a node holds one link to each far
 //! site and not one to each of its nodes. Nearby nodes are few, and are reached directly.
 
-use super::envelope::Envelope;
-use crate::context::Context;
-use crate::ids::NodeId;
+use roost_types::Context;
+use roost_types::ids::NodeId;
+use roost_types::wire::envelope::Envelope;
 
 /// Where the envelope may go next, best first. With none of them alive, it goes to its target.
 pub(super) fn ways(cx: &Context, envelope: &Envelope) -> impl Iterator<Item = NodeId> + use<> {

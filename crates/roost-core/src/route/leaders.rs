@@ -9,14 +9,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::envelope::Note;
-use crate::cluster::{ClusterMap, MEMBERS, ShardInfo};
-use crate::collections::Map;
-use crate::context::Context;
-use crate::ids::{NodeId, ShardId};
-use crate::ration::Ration;
-use crate::shard::Shards;
-use crate::time::{Instant, backoff};
+use roost_raft::Shards;
+use roost_types::Context;
+use roost_types::cluster::{ClusterMap, MEMBERS, ShardInfo};
+use roost_types::collections::Map;
+use roost_types::ids::{NodeId, ShardId};
+use roost_types::ration::Ration;
+use roost_types::time::{Instant, backoff};
+use roost_types::wire::envelope::Note;
 
 /// Asking again only makes up for lost notes, so the gap doubles twice.
 const FIRST_ASK_GAP: Duration = Duration::from_millis(400);

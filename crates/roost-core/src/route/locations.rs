@@ -5,15 +5,15 @@
 
 use std::mem;
 
+use roost_raft::Shards;
+use roost_types::Context;
+use roost_types::collections::Map;
+use roost_types::ids::{MoveNumber, ObjectKey};
+use roost_types::request::Location;
+use roost_types::wire::residents::ResidentsLetter;
+
 use super::directory::Directory;
-use super::replicas;
-use crate::collections::Map;
-use crate::context::Context;
-use crate::ids::{MoveNumber, ObjectKey};
 use crate::outbox::Outbox;
-use crate::owner::ResidentsLetter;
-use crate::request::Location;
-use crate::shard::Shards;
 
 /// The most hints in a generation of the cache. They fill a table of 2^17 places, about 6 MiB.
 const TABLE_ENTRIES: usize = 114_000;
@@ -48,7 +48,7 @@ impl Locations {
         shards: &Shards,
         object: &ObjectKey,
     ) -> Option<Location> {
-        if let Some(location) = replicas::find(cx, shards, object) {
+        if let Some(location) = roost_objects::locate(cx, shards, object) {
             self.learn(cx, object, Some(location));
         }
         self.cached(object)

@@ -11,32 +11,33 @@
 mod backlog;
 mod commit_gate;
 mod directory;
-mod envelope;
 mod errand;
 mod errands;
 mod farewell;
 mod gateway;
 mod lanes;
 mod leaders;
-mod link;
 mod locations;
 mod post;
-mod replicas;
 mod throttle;
 
-use crate::cluster::Slot;
-use crate::context::Context;
-use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
-use crate::io::{Address, ClientId, Letter, PeerMessage};
+use roost_raft::Shards;
+pub use roost_transport::{LinkHealth, LinkState};
+use roost_types::Context;
+use roost_types::cluster::Slot;
+use roost_types::ids::{NodeId, ObjectKey, ShardId, SiteId};
+use roost_types::request::{Delivery, Location, Reply, Request};
+use roost_types::time::Instant;
+use roost_types::wire::packet::RouteMessage;
+use roost_types::wire::raft::{CommitNews, Condition, ShardMessage};
+use roost_types::wire::residents::ResidentsLetter;
+use roost_types::wire::{Address, Letter, PeerMessage};
+
+use crate::io::ClientId;
 use crate::outbox::Outbox;
-use crate::owner::ResidentsLetter;
-use crate::request::{Delivery, Location, Reply, Request};
-use crate::shard::{CommitNews, Condition, ShardMessage, Shards};
-use crate::time::Instant;
 use commit_gate::CommitGate;
 use farewell::Farewell;
 use gateway::Gateway;
-pub use link::{LinkHealth, LinkState, RouteMessage, addressees};
 use post::{Arrival, Post};
 
 pub struct Router {

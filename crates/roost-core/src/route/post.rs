@@ -6,20 +6,23 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::envelope::{Content, Envelope, Note, answering_shard};
+use roost_raft::Shards;
+use roost_transport::{Break, Links};
+use roost_types::Context;
+use roost_types::bugs::Bug;
+use roost_types::cluster::{MEMBERS, NodeState, Slot};
+use roost_types::ids::{NodeId, ShardId, SiteId};
+use roost_types::request::Verdict;
+use roost_types::time::Instant;
+use roost_types::wire::envelope::{Content, Envelope, Note, answering_shard};
+use roost_types::wire::packet::RouteMessage;
+use roost_types::wire::raft::ShardMessage;
+use roost_types::wire::{Address, Letter};
+
 use super::farewell::Farewell;
 use super::lanes::{goes_by, ways};
 use super::leaders::Leaders;
-use super::link::{Break, Links, RouteMessage};
-use crate::bugs::Bug;
-use crate::cluster::{MEMBERS, NodeState, Slot};
-use crate::context::Context;
-use crate::ids::{NodeId, ShardId, SiteId};
-use crate::io::{Address, Letter};
 use crate::outbox::Outbox;
-use crate::request::Verdict;
-use crate::shard::{ShardMessage, Shards};
-use crate::time::Instant;
 
 /// Two to reach a node, and room for a few that no longer lead.
 const MAX_HOPS: u8 = 8;

@@ -4,11 +4,10 @@
 use std::time::Duration;
 
 use roost_load::AdaptiveLimit;
-
-use crate::collections::Map;
-use crate::ids::ObjectKey;
-use crate::request::{Flow, Request};
-use crate::time::Instant;
+use roost_types::collections::Map;
+use roost_types::ids::ObjectKey;
+use roost_types::request::{Flow, Request};
+use roost_types::time::Instant;
 
 const MAX_LIMITS: usize = 4096;
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
@@ -77,7 +76,7 @@ mod tests {
     use roost_sdk::runtime::Caller;
 
     use super::*;
-    use crate::request::Operation;
+    use roost_types::request::Operation;
 
     fn request(id: &str, user: &str) -> Request {
         let object = ObjectKey::new("t", "queue", id).unwrap();

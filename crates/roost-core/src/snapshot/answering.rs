@@ -2,21 +2,21 @@
 
 use std::time::Duration;
 
+use roost_raft::Shards;
 use roost_sdk::runtime::{Completion, Failure};
+use roost_types::cluster::Slot;
+use roost_types::ids::{NodeId, ObjectKey};
+use roost_types::request::{Answer, Location, Outcome, Problem, Response, Timing};
+use roost_types::wire::snapshot::{Origin, RegionalAnswer, RegionalRead, SnapshotLetter};
+use roost_types::wire::{Address, Letter};
+use roost_types::{Context, PreparedTurn};
 
 use super::Snapshots;
-use super::letter::{Origin, RegionalAnswer, RegionalRead, SnapshotLetter};
 use super::reads::{Read, Reader};
 use super::turns::{Asker, SnapshotTicket, State, can_run};
-use crate::cluster::Slot;
-use crate::context::Context;
-use crate::ids::{NodeId, ObjectKey};
-use crate::io::{Address, Letter, Watch};
+use crate::io::Watch;
 use crate::outbox::Outbox;
-use crate::request::{Answer, Location, Outcome, Problem, Response, Timing};
 use crate::route::Router;
-use crate::shard::Shards;
-use crate::turn::Turn;
 
 /// A holder may have no copy, so it is asked only if it is this much nearer than the owner.
 const HOLDER_ADVANTAGE: Duration = Duration::from_millis(4);
@@ -29,7 +29,7 @@ impl Snapshots {
         out: &mut Outbox,
         shards: &Shards,
         router: &mut Router,
-    ) -> Option<Turn> {
+    ) -> Option<PreparedTurn<SnapshotTicket>> {
         while let Some(read) = self.reads.pop() {
             let object = &read.question.object;
             let may_run = |state: &State| can_run(cx, &read.question, state.schema);

@@ -8,13 +8,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use roost_types::Context;
+use roost_types::ids::NodeId;
+use roost_types::time::{Instant, earliest};
+use roost_types::wire::snapshot::{Bundle, SnapshotLetter, StreamLetter};
+use roost_types::wire::{Address, Letter};
+
 use super::freshness::next_beat;
-use super::letter::{Bundle, SnapshotLetter, StreamLetter};
-use crate::context::Context;
-use crate::ids::NodeId;
-use crate::io::{Address, Letter};
 use crate::outbox::Outbox;
-use crate::time::{Instant, earliest};
 
 /// How often a distributor sends to each holder.
 pub const DISTRIBUTE_EVERY: Duration = Duration::from_millis(200);

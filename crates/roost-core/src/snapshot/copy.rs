@@ -8,14 +8,14 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use roost_storage::MemoryStore;
+use roost_storage::copier::Page;
+use roost_types::Context;
+use roost_types::time::Instant;
+use roost_types::wire::snapshot::{Chunk, Head, Position, Step, Update};
 
-use super::freshness::is_fresh;
-use super::letter::{Head, Position, Step, Update};
-use super::outline::{self, Chunk};
-use crate::context::Context;
-use crate::copier::Page;
-use crate::storage::MemoryStore;
-use crate::time::Instant;
+use super::freshness::{is_fresh, proof_ends};
+use super::outline;
 
 /// Roughly what a row takes in memory, beyond its bytes.
 const ROW_OVERHEAD_BYTES: usize = 120;
@@ -86,7 +86,7 @@ impl LocalCopy {
         if self.head.version < head.version {
             return false;
         }
-        self.fresh_until = self.fresh_until.max(proof.until(cx));
+        self.fresh_until = self.fresh_until.max(proof_ends(cx, proof));
         let is_current = self.head.version == head.version;
         if is_current {
             self.head = head;
@@ -101,7 +101,7 @@ impl LocalCopy {
     fn take_page(&mut self, start: &Bytes, page: &Page, kept: &[Chunk]) -> bool {
         let from = |start: &Bytes| self.rows.0.range(start.clone()..);
         let is_right = |chunk: &Chunk| {
-            chunk.matches(from(&chunk.start).take_while(|(key, _)| chunk.contains(key)))
+            outline::matches(chunk, from(&chunk.start).take_while(|(key, _)| chunk.contains(key)))
         };
         if !kept.iter().all(is_right) {
             return false;

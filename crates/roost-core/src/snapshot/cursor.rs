@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use roost_storage::copier::{Limits, Page};
+use roost_types::ids::Version;
+use roost_types::time::Instant;
+use roost_types::wire::snapshot::{Head, News, Position, Proof, Step, Update};
 
-use super::letter::{Head, News, Position, Proof, Step, Update};
 use super::outline;
-use crate::copier::{Limits, Page};
-use crate::ids::Version;
-use crate::time::Instant;
 
 /// A subscriber that is further behind than this is mended from its outline.
 const HISTORY_AGE: Duration = Duration::from_secs(3);

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use crate::collections::Map;
-use crate::ids::ObjectKey;
-use crate::time::Instant;
+use roost_types::collections::Map;
+use roost_types::ids::ObjectKey;
+use roost_types::time::Instant;
 
 /// After this many reads within one window, a node asks for the object by name.
 const READS_TO_SUBSCRIBE: u8 = 6;

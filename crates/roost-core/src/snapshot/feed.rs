@@ -5,16 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_sdk::runtime::Rows;
+use roost_storage::copier::{Page, RoundRobin};
+use roost_types::Context;
+use roost_types::ids::{NodeId, ObjectKey, SiteId};
+use roost_types::time::Instant;
+use roost_types::wire::snapshot::{Head, News, SnapshotLetter, Step, Subscribe, may_hold};
+use roost_types::wire::{Address, Letter};
 
 use super::cursor::{Cursor, History};
 use super::freshness::Echo;
-use super::letter::{Head, News, SnapshotLetter, Step, Subscribe, may_hold};
-use crate::context::Context;
-use crate::copier::{Page, RoundRobin};
-use crate::ids::{NodeId, ObjectKey, SiteId};
-use crate::io::{Address, Letter};
 use crate::outbox::Outbox;
-use crate::time::Instant;
 
 /// A subscription outlasts two lost renewals.
 const SUBSCRIPTION: Duration = Duration::from_millis(1500);
@@ -106,7 +106,7 @@ impl Feed {
         let (turn, start) = wanted.find_map(|(turn, start)| Some((turn, start?.clone())))?;
         self.subscribers.rotate_left(turn + 1);
         let wants_it = |subscriber: &Subscriber| subscriber.cursor.wanted_page() == Some(&start);
-        let page = Arc::new(Page::read(&**rows, &start, cx.pacer.limits.page_bytes));
+        let page = Arc::new(Page::read(&**rows, &start, cx.scheduler.limits.page_bytes));
         let receivers = self.subscribers.iter().filter(|each| wants_it(each)).count();
         self.send(cx, out, object, offer, Some((&start, &page)), wants_it);
         Some(page.cost + page.bytes * (receivers - 1))
@@ -131,7 +131,7 @@ impl Feed {
                     News::Confined(head.confined_to.clone())
                 }
                 Offer::Rows { head, fresh_until, .. } => cursor.advance(
-                    cx.pacer.limits,
+                    cx.scheduler.limits,
                     &self.history,
                     head,
                     echo.proof(*fresh_until),

@@ -9,12 +9,12 @@
 
 use std::time::Duration;
 
-use super::letter::{Proof, Stamp};
-use crate::bugs::Bug;
-use crate::context::Context;
-use crate::ids::ShardId;
-use crate::shard::Shards;
-use crate::time::Instant;
+use roost_raft::Shards;
+use roost_types::Context;
+use roost_types::bugs::Bug;
+use roost_types::ids::ShardId;
+use roost_types::time::Instant;
+use roost_types::wire::snapshot::{Proof, Stamp};
 
 /// How long a proof lasts. On clocks that run 10% slow, that is still under two seconds.
 pub const FRESH_FOR: Duration = Duration::from_millis(1750);
@@ -27,10 +27,8 @@ const RENEW_EVERY: Duration = Duration::from_millis(400);
 const PHASES: u64 = 5;
 const PHASE: Duration = Duration::from_millis(140);
 
-impl Stamp {
-    pub(super) fn now(cx: &Context) -> Self {
-        Self { start: start(cx), at: cx.now.instant }
-    }
+pub fn stamp_now(cx: &Context) -> Stamp {
+    Stamp { start: start(cx), at: cx.now.instant }
 }
 
 /// A stamp at the node that answers it.
@@ -50,16 +48,14 @@ impl Echo {
     }
 }
 
-impl Proof {
-    /// When it ends, on the clock of the node whose stamp it echoes.
-    pub(super) fn until(self, cx: &Context) -> Instant {
-        let Stamp { start: stamped_by, at } = self.stamp;
-        let is_timed = cx.clock.paused_at().is_none_or(|paused| at > paused);
-        if stamped_by != start(cx) || !is_timed {
-            return Instant::default();
-        }
-        (at + self.fresh_for).min(cx.now.instant + FRESH_FOR)
+/// When the proof ends, on the clock of the node whose stamp it echoes.
+pub fn proof_ends(cx: &Context, proof: Proof) -> Instant {
+    let Stamp { start: stamped_by, at } = proof.stamp;
+    let is_timed = cx.clock.paused_at().is_none_or(|paused| at > paused);
+    if stamped_by != start(cx) || !is_timed {
+        return Instant::default();
     }
+    (at + proof.fresh_for).min(cx.now.instant + FRESH_FOR)
 }
 
 /// Until when a leader's committed rows may be served. In the past on any other node.

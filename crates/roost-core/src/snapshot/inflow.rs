@@ -6,12 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use roost_types::Context;
+use roost_types::cluster::Regions;
+use roost_types::ids::{ObjectKey, ShardId};
+use roost_types::time::{Instant, backoff, pop_due};
+use roost_types::wire::snapshot::Stamp;
+
 use super::bundles::DISTRIBUTE_EVERY;
-use super::letter::Stamp;
-use crate::cluster::Regions;
-use crate::context::Context;
-use crate::ids::{ObjectKey, ShardId};
-use crate::time::{Instant, backoff, pop_due};
 
 /// A proof loses a tenth of its stamp's age.
 const RENEW_EVERY: Duration = Duration::from_secs(3);

@@ -7,20 +7,21 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::freshness::{Echo, is_fresh, next_renewal, own_proof};
-use super::letter::{Origin, SnapshotLetter, Stamp};
+use roost_objects::{Presence, TenantRows, predates_restore};
+use roost_raft::Shards;
+use roost_storage::Space;
+use roost_types::Context;
+use roost_types::collections::Map;
+use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId};
+use roost_types::request::Location;
+use roost_types::time::Instant;
+use roost_types::wire::snapshot::{Origin, SnapshotLetter, Stamp};
+use roost_types::wire::{Address, Letter};
+
+use super::freshness::{Echo, is_fresh, next_renewal, own_proof, stamp_now};
 use super::turns::State;
-use crate::collections::Map;
-use crate::context::Context;
-use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId};
-use crate::io::{Address, Letter};
 use crate::outbox::Outbox;
-use crate::owner::{Presence, TenantRows, predates_restore};
-use crate::request::Location;
 use crate::route::Router;
-use crate::shard::Shards;
-use crate::storage::Space;
-use crate::time::Instant;
 
 /// Proofs are renewed for this long after a read.
 const KEEP_WARM: Duration = Duration::from_secs(5);
@@ -107,8 +108,7 @@ impl Members {
             let is_warm = now - warm.read_at < KEEP_WARM;
             if is_warm && warm.renew_at <= now {
                 warm.renew_at = next_renewal(cx, shard, false);
-                let (stamp, read) =
-                    (Stamp::now(cx), Vec::from_iter(std::mem::take(&mut warm.read)));
+                let (stamp, read) = (stamp_now(cx), Vec::from_iter(std::mem::take(&mut warm.read)));
                 let letter = SnapshotLetter::AskCommitted { from: cx.me, stamp, read };
                 out.post(Address::Shard(shard), Letter::Snapshot(letter));
             }

@@ -18,7 +18,6 @@ mod demand;
 mod feed;
 mod freshness;
 mod inflow;
-mod letter;
 mod members;
 mod outflow;
 mod outline;
@@ -33,10 +32,18 @@ mod watches;
 
 use std::time::Duration;
 
+use roost_raft::Shards;
+use roost_types::cluster::Regions;
+use roost_types::ids::{ObjectKey, ShardId, Version};
+use roost_types::request::{Delivery, Operation, Request};
+use roost_types::time::Instant;
+use roost_types::wire::Address;
+use roost_types::wire::snapshot::{Bundle, SnapshotLetter, StreamLetter};
+use roost_types::{Context, PreparedTurn};
+
 use self::answering::{decline, leave_to_owner};
 use self::bundles::Bundles;
-pub use self::letter::SnapshotLetter;
-use self::letter::{Bundle, StreamLetter};
+use self::freshness::proof_ends;
 use self::members::Members;
 use self::publisher::Publisher;
 use self::reads::{Read, Reader, Reads};
@@ -45,16 +52,9 @@ use self::subscriptions::{Subscriptions, Ways};
 pub(crate) use self::turns::SnapshotTicket;
 use self::turns::Turns;
 use self::watches::Watches;
-use crate::cluster::Regions;
-use crate::context::Context;
-use crate::ids::{ObjectKey, ShardId, Version};
-use crate::io::{Address, ClientId, Watch};
+use crate::io::{ClientId, Watch};
 use crate::outbox::Outbox;
-use crate::request::{Delivery, Operation, Request};
 use crate::route::Router;
-use crate::shard::Shards;
-use crate::time::Instant;
-use crate::turn::Turn;
 
 /// A request that went to the owner this lately may be what put a session ahead of a copy.
 const JUST_ASKED: Duration = Duration::from_millis(600);
@@ -184,7 +184,7 @@ impl Snapshots {
             (Address::Node(_), SnapshotLetter::AskCommitted { .. } | SnapshotLetter::Shared(_)) => {
             }
             (_, SnapshotLetter::Committed { shard, index, proof }) => {
-                self.members.on_answer(cx, shard, index, proof.until(cx));
+                self.members.on_answer(cx, shard, index, proof_ends(cx, proof));
             }
         }
     }
@@ -218,7 +218,7 @@ impl Snapshots {
         out: &mut Outbox,
         shards: &Shards,
         router: &mut Router,
-    ) -> Option<Turn> {
+    ) -> Option<PreparedTurn<SnapshotTicket>> {
         self.regions.follow(&cx.map);
         self.watches_go_first = !self.watches_go_first;
         if self.watches_go_first {
@@ -228,7 +228,11 @@ impl Snapshots {
         }
     }
 
-    fn next_watch_turn(&mut self, cx: &Context, out: &mut Outbox) -> Option<Turn> {
+    fn next_watch_turn(
+        &mut self,
+        cx: &Context,
+        out: &mut Outbox,
+    ) -> Option<PreparedTurn<SnapshotTicket>> {
         self.watches.next_turn(cx, out, &mut self.subscriptions, &mut self.turns)
     }
 

@@ -7,19 +7,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use roost_objects::TenantRows;
+use roost_raft::Shards;
+use roost_storage::Space;
+use roost_storage::copier::Page;
+use roost_types::Context;
+use roost_types::ids::{NodeId, ObjectKey, SiteId};
+use roost_types::time::Instant;
+use roost_types::wire::snapshot::{
+    Batch, ClassHash, Digest, Entry, Item, News, Position, Proof, Renewal, Seal, may_hold,
+};
+
 use super::cursor::Cursor;
 use super::demand::{SHARED_BYTES, push_interval};
 use super::freshness::{Echo, next_beat, own_proof};
-use super::letter::{Batch, Digest, Entry, Item, News, Position, Proof, Renewal, Seal, may_hold};
-use super::sharing::ClassHash;
 use super::source::{Source, Sources};
-use crate::context::Context;
-use crate::copier::Page;
-use crate::ids::{NodeId, ObjectKey, SiteId};
-use crate::owner::TenantRows;
-use crate::shard::Shards;
-use crate::storage::Space;
-use crate::time::Instant;
 
 /// A proof must last until the next arrives. Of its 1,750 ms, up to 400 go on the round trip, 300
 /// on the age of the stamp and 200 at the distributor.
@@ -201,7 +203,7 @@ impl Outflow {
     /// Whether the holder must itself turn to the object's next owner: because it asks for the
     /// object by name, or has a copy that is worth mending. Any other is simply sent it again.
     pub fn must_follow(&self, cx: &Context, object: &ObjectKey) -> bool {
-        let is_large = |it: &Position| it.held_bytes > cx.pacer.limits.small_copy_bytes();
+        let is_large = |it: &Position| it.held_bytes > cx.scheduler.limits.small_copy_bytes();
         let tap = self.taps.get(object);
         tap.is_some_and(|tap| tap.is_wanted() || tap.cursor.position.as_ref().is_some_and(is_large))
     }
@@ -227,7 +229,7 @@ impl Outflow {
         let period = self.period();
         let region = cx.map.site(self.site).region;
         self.beat_at = next_beat(cx, period, region.0.into());
-        let bytes_per_second = cx.pacer.limits.bytes_per_second / 2 / cx.map.shards.len();
+        let bytes_per_second = cx.scheduler.limits.bytes_per_second / 2 / cx.map.shards.len();
         self.credit_bytes = ((bytes_per_second as f64 * period.as_secs_f64()) as usize).max(1);
     }
 
@@ -256,7 +258,7 @@ impl Outflow {
         is_urgent: bool,
     ) -> Batch {
         let mut draft =
-            self.draft(cx, shards, sources, cx.pacer.limits.small_copy_bytes(), is_urgent);
+            self.draft(cx, shards, sources, cx.scheduler.limits.small_copy_bytes(), is_urgent);
         let (mut digest, mut taps) = (Digest::default(), std::mem::take(&mut self.taps));
         taps.retain(|object, tap| {
             let stays = self.add_news(cx, shards, sources, &mut draft, object, tap);
@@ -297,7 +299,7 @@ impl Outflow {
         let mut filling: Vec<_> = self.taps.iter().filter(|(_, tap)| self.may_page(tap)).collect();
         filling.sort_by_key(|(_, tap)| (!tap.is_wanted(), tap.cursor.position.is_none()));
         let objects: Vec<_> = filling.into_iter().map(|(object, _)| object.clone()).collect();
-        self.partial_batch(cx, shards, sources, &objects, cx.pacer.limits.page_bytes)
+        self.partial_batch(cx, shards, sources, &objects, cx.scheduler.limits.page_bytes)
     }
 
     fn partial_batch(
@@ -379,16 +381,22 @@ impl Outflow {
                 // A distributor may be outside the confinement, so it must not keep these rows.
                 draft.is_urgent |= !head.confined_to.is_empty();
                 let is_paced = !tap.is_wanted();
-                tap.cursor.advance(cx.pacer.limits, &source.history, head, draft.proof, |start| {
-                    let limit = if is_paced { self.credit_bytes } else { usize::MAX };
-                    let page = may_page.then(|| {
-                        let rows = shards.storage().committed(shard, &Space::from(object));
-                        Page::read(&TenantRows(rows), start, draft.spare_bytes.min(limit))
-                    })?;
-                    draft.spare_bytes = draft.spare_bytes.saturating_sub(page.cost);
-                    self.credit_bytes = self.credit_bytes.saturating_sub(page.cost);
-                    Some(Arc::new(page))
-                })
+                tap.cursor.advance(
+                    cx.scheduler.limits,
+                    &source.history,
+                    head,
+                    draft.proof,
+                    |start| {
+                        let limit = if is_paced { self.credit_bytes } else { usize::MAX };
+                        let page = may_page.then(|| {
+                            let rows = shards.storage().committed(shard, &Space::from(object));
+                            Page::read(&TenantRows(rows), start, draft.spare_bytes.min(limit))
+                        })?;
+                        draft.spare_bytes = draft.spare_bytes.saturating_sub(page.cost);
+                        self.credit_bytes = self.credit_bytes.saturating_sub(page.cost);
+                        Some(Arc::new(page))
+                    },
+                )
             }
         };
         let stays = match news {

@@ -8,32 +8,17 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use roost_storage::MemoryStore;
+use roost_storage::copier::Page;
+use roost_types::wire::snapshot::Chunk;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
-
-use crate::copier::Page;
-use crate::storage::MemoryStore;
 
 /// A chunk that lies across two pages is sent, so a page must have many.
 const CHUNKS_PER_PAGE: usize = 64;
 const MAX_CHUNKS: usize = 4096;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Chunk {
-    pub start: Bytes,
-    /// Where the next begins, unless this is the last.
-    end: Option<Bytes>,
-    hash: u64,
-}
-
-impl Chunk {
-    pub fn contains(&self, key: &Bytes) -> bool {
-        self.start <= *key && self.end.as_ref().is_none_or(|end| key < end)
-    }
-
-    pub fn matches<'a>(&self, rows: impl Iterator<Item = (&'a Bytes, &'a Bytes)>) -> bool {
-        rows.fold(0, |hash, (key, value)| with_row(hash, key, value)) == self.hash
-    }
+pub fn matches<'a>(chunk: &Chunk, rows: impl Iterator<Item = (&'a Bytes, &'a Bytes)>) -> bool {
+    rows.fold(0, |hash, (key, value)| with_row(hash, key, value)) == chunk.hash
 }
 
 fn with_row(hash: u64, key: &[u8], value: &[u8]) -> u64 {
@@ -72,7 +57,7 @@ pub fn thin(
     let is_right = |chunk: &Chunk| {
         let first = page.rows.partition_point(|(key, _)| *key < chunk.start);
         let rows = page.rows[first..].iter().map(|(key, value)| (key, value));
-        chunk.start >= *start && chunk.matches(rows.take_while(|(key, _)| chunk.contains(key)))
+        chunk.start >= *start && matches(chunk, rows.take_while(|(key, _)| chunk.contains(key)))
     };
     let kept: Vec<_> =
         std::iter::from_fn(|| outline.pop_front_if(ends_within)).filter(is_right).collect();

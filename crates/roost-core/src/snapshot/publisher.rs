@@ -9,22 +9,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use roost_raft::Shards;
+use roost_storage::Space;
+use roost_storage::copier::RoundRobin;
+use roost_types::Context;
+use roost_types::cluster::Regions;
+use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId};
+use roost_types::time::{Instant, earliest};
+use roost_types::wire::snapshot::{
+    Batch, ClassHash, News, Renewal, Seal, SnapshotLetter, StreamLetter,
+};
+use roost_types::wire::{Address, Letter};
+
 use super::bundles::Bundles;
 use super::demand::PUSH_EVERY;
-use super::letter::{Batch, News, Renewal, Seal, SnapshotLetter, StreamLetter};
 use super::outflow::Outflow;
 use super::reads::PROMPT_DELAY;
-use super::sharing::{ClassHash, LastSeen};
+use super::sharing::LastSeen;
 use super::source::Sources;
-use crate::cluster::Regions;
-use crate::context::Context;
-use crate::copier::RoundRobin;
-use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId};
-use crate::io::{Address, Letter};
 use crate::outbox::Outbox;
-use crate::shard::Shards;
-use crate::storage::Space;
-use crate::time::{Instant, earliest};
 
 /// A stream outlasts one lost renewal.
 const STREAM: Duration = Duration::from_secs(7);
@@ -215,14 +218,14 @@ impl Publisher {
         if self.beat_at.is_some_and(|at| at <= now) {
             self.beat(cx, shards, bundles);
         }
-        while let Some(key @ (shard, holder)) = self.pages.begin_turn(now, &mut cx.pacer) {
+        while let Some(key @ (shard, holder)) = self.pages.begin_turn(now, &mut cx.scheduler) {
             let cost = self.shards.get_mut(&shard).and_then(|published| {
                 let outflow = published.outflows.get_mut(&holder)?;
                 let (batch, cost) = outflow.pages(cx, shards, &mut published.sources)?;
                 send(cx, bundles, outflow, batch);
                 Some(cost)
             });
-            self.pages.end_turn(&mut cx.pacer, key, cost);
+            self.pages.end_turn(&mut cx.scheduler, key, cost);
         }
     }
 

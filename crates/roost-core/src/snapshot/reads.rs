@@ -7,13 +7,15 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use super::letter::{RegionalRead, SnapshotLetter};
-use crate::collections::Map;
-use crate::context::Context;
-use crate::ids::{NodeId, ObjectKey, SiteId, Version};
-use crate::io::{Address, ClientId, Letter, Watch};
+use roost_types::Context;
+use roost_types::collections::Map;
+use roost_types::ids::{NodeId, ObjectKey, SiteId, Version};
+use roost_types::time::{Instant, pop_due};
+use roost_types::wire::snapshot::{RegionalRead, SnapshotLetter};
+use roost_types::wire::{Address, Letter};
+
+use crate::io::{ClientId, Watch};
 use crate::outbox::Outbox;
-use crate::time::{Instant, pop_due};
 
 /// How long after an owner's answer its prompt push may come, by way of a distributor and a holder.
 pub const PROMPT_DELAY: Duration = Duration::from_millis(30);

@@ -6,27 +6,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
-
-use crate::ids::ObjectKey;
-use crate::time::Instant;
+use roost_types::ids::ObjectKey;
+use roost_types::time::Instant;
+use roost_types::wire::snapshot::ClassHash;
 
 /// A region gets a class's shared objects for this long after it last read one.
 const INTEREST: Duration = Duration::from_secs(60);
 /// Each renewal lists them.
 const MAX_CLASSES: usize = 64;
-
-/// Of a tenant and one of its classes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ClassHash(u32);
-
-impl ClassHash {
-    pub fn of(object: &ObjectKey) -> Self {
-        let key = object.as_bytes();
-        Self(xxh3_64(&key[..key.len() - object.id().len()]) as u32)
-    }
-}
 
 /// The classes that a holder has lately been asked for.
 #[derive(Default)]

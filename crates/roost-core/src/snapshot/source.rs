@@ -4,16 +4,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use roost_objects::{DATA_PREFIX, Header, Standing, predates_restore};
+use roost_raft::Shards;
+use roost_storage::Space;
+use roost_types::Context;
+use roost_types::collections::Map;
+use roost_types::ids::{MoveNumber, NodeId, ObjectKey, ShardId, Version};
+use roost_types::request::Location;
+use roost_types::time::Instant;
+use roost_types::wire::snapshot::{Head, News, Step};
+
 use super::cursor::History;
-use super::letter::{Head, News, Step};
-use crate::collections::Map;
-use crate::context::Context;
-use crate::ids::{MoveNumber, NodeId, ObjectKey, ShardId, Version};
-use crate::owner::{DATA_PREFIX, Header, Standing, predates_restore};
-use crate::request::Location;
-use crate::shard::Shards;
-use crate::storage::Space;
-use crate::time::Instant;
 
 /// An object stays shared for this long after it was last used from two sites in turn.
 const SHARED_FOR: Duration = Duration::from_secs(300);

@@ -3,18 +3,19 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use roost_types::Context;
+use roost_types::cluster::Slot;
+use roost_types::ids::{ObjectKey, ShardId, SiteId, Version};
+use roost_types::request::Location;
+use roost_types::time::Instant;
+use roost_types::wire::snapshot::{Item, News, Update, may_hold};
+
 use super::copy::LocalCopy;
 use super::demand::{Demand, SHARED_BYTES, push_interval};
 use super::feed::{Feed, Offer};
 use super::freshness::unless_paused;
-use super::letter::{Item, News, Update, may_hold};
-use crate::cluster::Slot;
-use crate::context::Context;
-use crate::ids::{ObjectKey, ShardId, SiteId, Version};
 use crate::io::ClientId;
 use crate::outbox::Outbox;
-use crate::request::Location;
-use crate::time::Instant;
 
 /// A stale copy is kept this long, so that it can go on from its version after a failover.
 const KEEP_STALE: Duration = Duration::from_secs(10);
@@ -163,7 +164,7 @@ impl Subscription {
         self.asked_bytes = self.ask(room_bytes);
         let owes_outline = std::mem::take(&mut self.owes_outline);
         let position = self.copy.as_ref().map(|copy| {
-            let outline = owes_outline.then(|| copy.outline(cx.pacer.limits.page_bytes));
+            let outline = owes_outline.then(|| copy.outline(cx.scheduler.limits.page_bytes));
             copy.position(outline.unwrap_or_default())
         });
         Item {
@@ -204,7 +205,7 @@ impl Subscription {
                 self.is_lost && !was_lost
             }
             News::Elsewhere(location) => {
-                let is_large = |it: &LocalCopy| it.bytes > cx.pacer.limits.small_copy_bytes();
+                let is_large = |it: &LocalCopy| it.bytes > cx.scheduler.limits.small_copy_bytes();
                 self.location = Some(location);
                 self.owes_outline = self.copy.as_ref().is_some_and(is_large);
                 self.hops = self.hops.saturating_add(1);

@@ -6,29 +6,30 @@
 
 use std::collections::BTreeSet;
 
-use super::bundles::Bundles;
-use super::demand::Candidates;
-use super::freshness::next_renewal;
-use super::inflow::{Due, Inflows};
-use super::letter::{
-    Batch, Digest, Entry, News, Proof, Renewal, Seal, SnapshotLetter, Stamp, StreamLetter,
+use roost_raft::Shards;
+use roost_storage::copier::RoundRobin;
+use roost_types::Context;
+use roost_types::bugs::Bug;
+use roost_types::cluster::Regions;
+use roost_types::collections::Map;
+use roost_types::ids::{NodeId, ObjectKey, ShardId};
+use roost_types::request::Location;
+use roost_types::time::{Instant, pop_due};
+use roost_types::wire::snapshot::{
+    Batch, ClassHash, Digest, Entry, News, Proof, Renewal, Seal, SnapshotLetter, StreamLetter,
     Subscribe, may_hold,
 };
-use super::sharing::{ClassHash, Interest};
+use roost_types::wire::{Address, Letter};
+
+use super::bundles::Bundles;
+use super::demand::Candidates;
+use super::freshness::{next_renewal, proof_ends, stamp_now};
+use super::inflow::{Due, Inflows};
+use super::sharing::Interest;
 use super::subscription::Subscription;
 use super::watches::Watches;
-use crate::bugs::Bug;
-use crate::cluster::Regions;
-use crate::collections::Map;
-use crate::context::Context;
-use crate::copier::RoundRobin;
-use crate::ids::{NodeId, ObjectKey, ShardId};
-use crate::io::{Address, Letter};
 use crate::outbox::Outbox;
-use crate::request::Location;
 use crate::route::Router;
-use crate::shard::Shards;
-use crate::time::{Instant, pop_due};
 
 #[derive(Default)]
 pub struct Subscriptions {
@@ -176,7 +177,7 @@ impl Subscriptions {
         if own != digest && !Bug::UncheckedDigest.is_planted() {
             return false;
         }
-        let until = proof.until(cx);
+        let until = proof_ends(cx, proof);
         for object in &inflow.members {
             let subscription = self.by_object.get_mut(object).expect("members are subscribed");
             let is_current = subscription.current_version().is_some();
@@ -220,7 +221,7 @@ impl Subscriptions {
     ) -> T {
         let subscription = self.by_object.get_mut(object).expect("only a subscription is changed");
         let others_bytes = self.held_bytes - subscription.held_bytes();
-        let room_bytes = cx.pacer.limits.snapshot_bytes.saturating_sub(others_bytes);
+        let room_bytes = cx.scheduler.limits.snapshot_bytes.saturating_sub(others_bytes);
         let served = subscription.served();
         let result = change(cx, out, subscription, room_bytes);
         if subscription.served() != served {
@@ -283,12 +284,12 @@ impl Subscriptions {
         while let Some(due) = self.inflows.pop_due(now) {
             self.renew_stream(cx, out, ways, watches, &due);
         }
-        while let Some(object) = self.pages.begin_turn(now, &mut cx.pacer) {
+        while let Some(object) = self.pages.begin_turn(now, &mut cx.scheduler) {
             let cost = self.by_object.get_mut(&object).and_then(|subscription| {
                 let offer = subscription.offer(cx);
                 subscription.feed.send_page(cx, out, &object, &offer)
             });
-            self.pages.end_turn(&mut cx.pacer, object, cost);
+            self.pages.end_turn(&mut cx.scheduler, object, cost);
         }
     }
 
@@ -327,7 +328,7 @@ impl Subscriptions {
             Some(_) if subscription.is_refusing() => {}
             Some(holder) => {
                 let (item, location) = (subscription.item(cx, room_bytes), subscription.location);
-                let request = Subscribe { from: cx.me, stamp: Stamp::now(cx), item, location };
+                let request = Subscribe { from: cx.me, stamp: stamp_now(cx), item, location };
                 let letter = SnapshotLetter::Subscribe(Box::new(request));
                 out.post(Address::Node(holder), Letter::Snapshot(letter));
             }
@@ -374,10 +375,10 @@ impl Subscriptions {
             shard,
             holder,
             distributor: distributor.unwrap_or(holder),
-            stamp: Stamp::now(cx),
+            stamp: stamp_now(cx),
             classes,
             // The last quarter is kept for objects that are asked for by name, and for growth.
-            has_room: self.held_bytes < cx.pacer.limits.snapshot_bytes / 4 * 3,
+            has_room: self.held_bytes < cx.scheduler.limits.snapshot_bytes / 4 * 3,
             items,
             is_inventory,
             is_urgent,
@@ -386,7 +387,10 @@ impl Subscriptions {
     }
 
     fn room_beside(&self, cx: &Context, subscription: &Subscription) -> usize {
-        cx.pacer.limits.snapshot_bytes.saturating_sub(self.held_bytes - subscription.held_bytes())
+        cx.scheduler
+            .limits
+            .snapshot_bytes
+            .saturating_sub(self.held_bytes - subscription.held_bytes())
     }
 
     pub fn wake_at(&self) -> Option<Instant> {

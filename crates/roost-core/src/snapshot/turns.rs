@@ -6,17 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roost_sdk::runtime::Rows;
+use roost_types::collections::Map;
+use roost_types::ids::{ObjectKey, Version};
+use roost_types::request::Answer;
+use roost_types::time::Instant;
+use roost_types::wire::snapshot::Origin;
+use roost_types::{Context, PreparedTurn};
 
 use super::copy::LocalCopy;
-use super::letter::Origin;
 use super::reads::Reader;
-use crate::collections::Map;
-use crate::context::Context;
-use crate::ids::{ObjectKey, Version};
 use crate::io::{ClientId, Watch};
-use crate::request::Answer;
-use crate::time::Instant;
-use crate::turn::{Ticket, Turn};
 
 /// Remembered answers are all forgotten when they pass this size.
 const MAX_ANSWERS_BYTES: usize = 2 << 20;
@@ -60,7 +59,7 @@ pub struct Running {
     pub since: Instant,
 }
 
-pub(crate) struct SnapshotTicket(u64);
+pub struct SnapshotTicket(u64);
 
 #[derive(Default)]
 pub struct Turns {
@@ -81,14 +80,20 @@ impl Turns {
         self.running.iter().any(|running| running.question.object == *object)
     }
 
-    pub fn start(&mut self, cx: &Context, asker: Asker, question: Watch, state: State) -> Turn {
+    pub fn start(
+        &mut self,
+        cx: &Context,
+        asker: Asker,
+        question: Watch,
+        state: State,
+    ) -> PreparedTurn<SnapshotTicket> {
         let Watch { object, call, caller } = question.clone();
         let State { version, schema, origin, rows } = state;
         self.started += 1;
         let (ticket, asker, since) = (self.started, Some(asker), cx.now.instant);
         self.running.push(Running { ticket, asker, question, version, origin, since });
-        let ticket = Ticket::Snapshot(SnapshotTicket(ticket));
-        Turn { object, call, caller, time: cx.now.wall, version, schema, rows, ticket }
+        let ticket = SnapshotTicket(ticket);
+        PreparedTurn { object, call, caller, time: cx.now.wall, version, schema, rows, ticket }
     }
 
     pub fn finish(&mut self, ticket: SnapshotTicket) -> Running {

@@ -7,18 +7,18 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use roost_raft::Shards;
+use roost_types::collections::Map;
+use roost_types::ids::Version;
+use roost_types::request::{Answer, Problem, Response};
+use roost_types::time::Instant;
+use roost_types::{Context, PreparedTurn};
+
 use super::subscriptions::Subscriptions;
-use super::turns::{Asker, State, Turns, can_run};
-use crate::collections::Map;
-use crate::context::Context;
-use crate::ids::Version;
+use super::turns::{Asker, SnapshotTicket, State, Turns, can_run};
 use crate::io::{ClientId, Watch};
 use crate::outbox::Outbox;
-use crate::request::{Answer, Problem, Response};
 use crate::route::Router;
-use crate::shard::Shards;
-use crate::time::Instant;
-use crate::turn::Turn;
 
 /// However many watches lose their copy at once, they must not flood the owner.
 const MAX_POLLS: usize = 64;
@@ -103,7 +103,7 @@ impl Watches {
         out: &mut Outbox,
         subscriptions: &mut Subscriptions,
         turns: &mut Turns,
-    ) -> Option<Turn> {
+    ) -> Option<PreparedTurn<SnapshotTicket>> {
         while let Some(client) = self.to_check.pop_front() {
             let Some(watcher) = self.watchers.get_mut(&client) else { continue };
             watcher.is_due = false;

@@ -247,10 +247,10 @@ impl Aside {
 }
 
 fn subject_of(turn: &Turn) -> Subject {
-    (turn.object.clone(), turn.trace().copied())
+    (turn.object().clone(), turn.trace().copied())
 }
 
 fn method_of(node: &Handle, turn: &Turn) -> Option<Method> {
-    let class = node.app().class(turn.object.class())?;
-    Some((class.name, class.method(&turn.call.method)?.name))
+    let class = node.app().class(turn.object().class())?;
+    Some((class.name, class.method(&turn.call().method)?.name))
 }

@@ -1,11 +1,93 @@
 //! Every message that passes between nodes. Any of them may be lost, repeated or reordered.
 //!
+//! A link carries [`PeerMessage`]s. One is either what members of a shard say to each other
+//! ([`raft`]), or a [`packet`] of [`envelope`]s. An envelope holds a [`Letter`], which is a request,
+//! a reply, or a message of [`objects`], of the directory ([`residents`]) or of read replicas
+//! ([`snapshot`]).
+//!
 //! The [encoding](crate::codec) is positional, so a change to any type here, or to the
-//! [rows](crate::rows) that it carries, changes the wire's format.
+//! [requests](crate::request) and [rows](crate::rows) that it carries, changes the wire's format.
+
+pub mod envelope;
+pub mod objects;
+pub mod packet;
+pub mod raft;
+pub mod residents;
+pub mod snapshot;
+
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{NodeId, ShardId};
+use self::objects::ShardLetter;
+use self::packet::RouteMessage;
+use self::raft::{CommitNews, Condition, ShardMessage};
+use self::residents::ResidentsLetter;
+use self::snapshot::SnapshotLetter;
+use crate::cluster::LinkReport;
+use crate::ids::{NodeId, ObjectKey, ShardId};
+use crate::request::{Delivery, Location, Reply, Verdict};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// Between members of a shard, on their direct link. The router carries it round a slow one.
+    Shard(ShardMessage),
+    Route(RouteMessage),
+}
+
+impl PeerMessage {
+    pub fn priority(&self) -> Priority {
+        match self {
+            Self::Shard(message) => message.priority(),
+            Self::Route(message) => message.priority(),
+        }
+    }
+}
+
+/// What the router carries, at best effort, between any two places in the cluster.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Letter {
+    Delivery(Delivery),
+    Reply(Reply),
+    /// No client may see it until the condition is met.
+    Provisional(Condition, Reply),
+    CommitNews(CommitNews),
+    Shard(ShardLetter),
+    Snapshot(SnapshotLetter),
+    /// To a gateway that used the object just before it moved.
+    Located(ObjectKey, Location),
+    Residents(ResidentsLetter),
+    Load(LoadReport),
+    Link(LinkReport),
+}
+
+impl Letter {
+    pub fn priority(&self) -> Priority {
+        match self {
+            Self::Delivery(_)
+            | Self::Reply(_)
+            | Self::Provisional(..)
+            | Self::CommitNews(_)
+            | Self::Located(..)
+            | Self::Load(_)
+            | Self::Link(_)
+            | Self::Residents(_) => Priority::Request,
+            Self::Shard(letter) => letter.priority(),
+            Self::Snapshot(letter) => letter.priority(),
+        }
+    }
+
+    pub fn verdict(copy: u64, verdict: Verdict) -> Self {
+        Self::Reply(Reply { copy, verdict, timing: Default::default() })
+    }
+}
+
+/// From a node that is filling.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LoadReport {
+    pub node: NodeId,
+    pub wait: Duration,
+}
 
 /// A link sends its queues in this order, and sheds from the last first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

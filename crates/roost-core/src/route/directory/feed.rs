@@ -7,13 +7,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crate::cluster::Regions;
-use crate::context::Context;
-use crate::ids::{NodeId, SiteId};
-use crate::io::{Address, Letter};
+use roost_types::Context;
+use roost_types::cluster::Regions;
+use roost_types::ids::{NodeId, SiteId};
+use roost_types::time::Instant;
+use roost_types::wire::residents::{Change, ResidentsLetter};
+use roost_types::wire::{Address, Letter};
+
 use crate::outbox::Outbox;
-use crate::owner::{Change, ResidentsLetter};
-use crate::time::Instant;
 
 const GATHER_FOR: Duration = Duration::from_millis(50);
 const SPARING_GATHER_FOR: Duration = Duration::from_secs(5);

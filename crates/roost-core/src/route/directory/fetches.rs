@@ -7,15 +7,16 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use roost_raft::Shards;
+use roost_types::Context;
+use roost_types::cluster::{MEMBERS, Regions};
+use roost_types::ids::{NodeId, ShardId};
+use roost_types::time::{Instant, backoff, pop_due};
+use roost_types::wire::residents::ResidentsLetter;
+use roost_types::wire::{Address, Letter};
+
 use super::table::Hint;
-use crate::cluster::{MEMBERS, Regions};
-use crate::context::Context;
-use crate::ids::{NodeId, ShardId};
-use crate::io::{Address, Letter};
 use crate::outbox::Outbox;
-use crate::owner::ResidentsLetter;
-use crate::shard::Shards;
-use crate::time::{Instant, backoff, pop_due};
 
 /// On average.
 const REFRESH_EVERY: Duration = Duration::from_secs(600);

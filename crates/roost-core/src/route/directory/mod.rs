@@ -1,6 +1,6 @@
 //! This node's part of its region's copy of the directory. All of it is hints.
 //!
-//! Each shard [lists](crate::owner::ResidentsLetter) the objects that it has and does not register.
+//! Each shard [lists](roost_types::wire::residents::ResidentsLetter) the objects that it has and does not register.
 //! A node keeps the whole lists of the shards near it, so a first request for a near object makes no
 //! extra hop. Of all other lists it keeps the objects that it holds for its region, so a first
 //! request for a far object can go by way of its holder, and not of a registrar overseas.
@@ -13,17 +13,19 @@ mod table;
 
 use std::time::Duration;
 
+use roost_objects::residents_page;
+use roost_raft::Shards;
+use roost_types::Context;
+use roost_types::cluster::Regions;
+use roost_types::ids::{MoveNumber, NodeId, ObjectKey, ShardId};
+use roost_types::time::Instant;
+use roost_types::wire::residents::{Change, ResidentsLetter};
+use roost_types::wire::{Address, Letter};
+
 use self::feed::Feed;
 use self::fetches::Fetches;
 use self::table::{BUCKETS, Hint, Table};
-use crate::cluster::Regions;
-use crate::context::Context;
-use crate::ids::{MoveNumber, NodeId, ObjectKey, ShardId};
-use crate::io::{Address, Letter};
 use crate::outbox::Outbox;
-use crate::owner::{Change, ResidentsLetter};
-use crate::shard::Shards;
-use crate::time::Instant;
 
 /// Every hint is looked at in this time, and its memory freed if it has expired.
 const PRUNE_ALL_EVERY: Duration = Duration::from_secs(600);
@@ -88,7 +90,7 @@ impl Directory {
                 let is_wanted = |&hash: &u64| {
                     !only_held || self.regions.holder_of_hash(&cx.map, site, hash) == Some(asker)
                 };
-                if let Some(page) = ResidentsLetter::page(shards, shard, after, is_wanted) {
+                if let Some(page) = residents_page(shards, shard, after, is_wanted) {
                     out.post(Address::Node(asker), Letter::Residents(page));
                 }
             }

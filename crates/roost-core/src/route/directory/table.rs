@@ -4,7 +4,7 @@
 
 use std::num::NonZeroU8;
 
-use crate::ids::{MoveNumber, ShardId};
+use roost_types::ids::{MoveNumber, ShardId};
 
 /// Each is a sorted vector, short enough that an insertion takes a few microseconds at worst.
 pub const BUCKETS: usize = 1024;

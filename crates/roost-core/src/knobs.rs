@@ -1,0 +1,19 @@
+//! Settings that only the simulator changes, to reach rare cases often. No server uses them.
+
+use std::time::Duration;
+
+use roost_raft::Shards;
+use roost_types::background::Limits;
+
+pub struct Knobs<'a> {
+    /// Scaled down, they are reached with little data.
+    pub copy_limits: &'a mut Limits,
+    pub(crate) shards: &'a mut Shards,
+}
+
+impl Knobs<'_> {
+    /// Leaders ask for promises of about this length, whatever their demand.
+    pub fn force_promises(self, length: Option<Duration>) {
+        self.shards.force_promises(length);
+    }
+}

@@ -1,0 +1,84 @@
+//! Routes a request that reaches a shard: it joins its object's queue, follows the object to
+//! another shard, or waits for the object to arrive.
+
+use roost_types::request::{Delivery, Location, Operation, Problem, ReplyTo, Verdict};
+
+use super::channel::has_received;
+use super::gates::{Excess, HeldOutput, WaitingRequest};
+use super::leader::{Lookup, Owner};
+use super::object::Object;
+
+/// After this many shards the gateway is told, so that it can learn and decide.
+const MAX_FORWARDS: u8 = 4;
+
+impl Owner<'_> {
+    pub fn admit(&mut self, delivery: Delivery) {
+        let now = self.txn.cx.now.instant;
+        let admitted = match self.find(&delivery.request.object) {
+            Lookup::Here(object) => self.with(object, |owner, object| {
+                // Behind a handler that hangs, nothing else would empty the queue.
+                owner.shed_late_requests(object, Some(&delivery));
+                let is_throttled = owner.state.migrations.throttles(&delivery.request);
+                owner.state.input.enqueue(&mut object.waiting, delivery, is_throttled, now)
+            }),
+            _ if delivery.via.is_some_and(|via| !has_received(&self.txn, via)) => {
+                self.state.input.hold_early(delivery, now)
+            }
+            Lookup::Elsewhere(location) => return self.forward(delivery, location),
+            Lookup::Unknown => return self.decline(delivery.reply_to, Verdict::Elsewhere(None)),
+        };
+        if let Err((reply_to, excess)) = admitted {
+            self.shed(reply_to, excess);
+        }
+    }
+
+    /// Routes again the requests whose object has come or gone while they waited.
+    pub fn readmit(&mut self, requests: impl IntoIterator<Item = WaitingRequest>) {
+        for waiting in requests {
+            let delivery = self.state.input.leave(waiting);
+            self.admit(delivery);
+        }
+    }
+
+    pub fn shed_late_requests(&mut self, object: &mut Object, arrival: Option<&Delivery>) {
+        let now = self.txn.cx.now.instant;
+        if let (Some(Operation::Import(..)), 1) = (object.next_operation(), object.waiting.len()) {
+            object.held_until = now; // It waits for the budget of background work.
+        }
+        while let Some((reply_to, excess)) =
+            self.state.input.pop_late(&mut object.waiting, now, object.held_until, arrival)
+        {
+            self.shed(reply_to, excess);
+        }
+    }
+
+    fn forward(&mut self, mut delivery: Delivery, location: Location) {
+        // Waiting for the commit keeps the request behind its object, and keeps a move that may
+        // yet be lost out of gateways' caches.
+        let index = self.txn.last_write_about(&delivery.request.object);
+        self.state.migrations.on_miss(self.txn.cx.now.instant, &delivery);
+        let held = if delivery.forwards < MAX_FORWARDS {
+            delivery.forwards += 1;
+            delivery.via = location.via;
+            delivery.site_commits |= self.txn.origin(&delivery) == Some(self.txn.site());
+            HeldOutput::Forward(location.shard, Box::new(delivery))
+        } else {
+            HeldOutput::hint(delivery.reply_to, Verdict::Elsewhere(Some(location)))
+        };
+        self.state.output.hold(index, held);
+    }
+
+    pub fn shed(&mut self, reply_to: ReplyTo, excess: Excess) {
+        self.txn.cx.counters.shed += 1;
+        let verdict = match excess {
+            Excess::OfAll => Verdict::Declined(Problem::Overloaded),
+            Excess::OfFlow => Verdict::OverShare,
+        };
+        self.decline(reply_to, verdict);
+    }
+
+    /// Replies at once, so `verdict` must reveal nothing of the object's state.
+    pub fn decline(&mut self, reply_to: ReplyTo, verdict: Verdict) {
+        self.txn.outputs.post_verdict(reply_to, verdict);
+    }
+}

@@ -1,0 +1,69 @@
+//! The work that no input asks for. Each part says which objects need it, a few at a time, and
+//! they are woken here.
+
+use bytes::Bytes;
+use roost_storage::Patch;
+use roost_types::time::Timestamp;
+
+use super::leader::Owner;
+use super::object::object_of_alarm;
+use super::rows::ALARMS;
+
+impl Owner<'_> {
+    pub fn do_background_work(&mut self) {
+        for key in self.state.alarms.survey.step(&mut self.txn) {
+            self.with_object(&key, |owner, object| owner.save(object, Patch::default()));
+        }
+        self.advance_transfers();
+        let Self { txn, state, .. } = self;
+        if let Some(stray) = state.stray_slots.next_to_send(txn, &mut state.channels) {
+            state.send_slot(txn, stray);
+        }
+        self.review_held_mail();
+        for key in self.tasks().next_failing_objects() {
+            let saved = self.with_object(&key, |owner, object| {
+                owner.tasks().begin_review(object);
+                owner.save(object, Patch::default())
+            });
+            saved.expect("an object leaves the index with its shard");
+        }
+    }
+
+    /// Wakes the alarm's object, which queues it. An alarm without one is for a forwarding pointer.
+    pub fn ring(&mut self, at: Timestamp, row: Bytes) {
+        let key = object_of_alarm(&row);
+        let armed = self.with_object(&key, |_, object| object.header.alarm);
+        if armed != Some(Some(at)) {
+            self.txn.remove(&ALARMS, row);
+        }
+        if armed.is_none() {
+            self.migrations().drop_pointer(&key);
+        }
+    }
+
+    fn advance_transfers(&mut self) {
+        for key in Vec::from_iter(self.state.migrations.keys().cloned()) {
+            if self.txn.is_entry_full() {
+                break;
+            }
+            let Some(transfer) = self.migrations().advance_transfer(&key) else { continue };
+            let orders =
+                self.with_object(&key, |owner, it| owner.migrations().cut_over(it, transfer));
+            for order in orders.expect("an object leaves only by its transfer") {
+                self.admit(order);
+            }
+        }
+        self.migrations().keep_bookmarked_log();
+    }
+
+    fn review_held_mail(&mut self) {
+        while let Some((row, mail)) = self.tasks().next_held_mail() {
+            if self.with_object(&mail.to, |_, object| object.header.importing) == Some(true) {
+                self.tasks().skip_held_mail(&mail.to);
+            } else {
+                self.tasks().release_held_mail(row);
+                self.on_mail(mail);
+            }
+        }
+    }
+}

@@ -1,0 +1,250 @@
+//! Puts the shards' parts of a cut together into whole objects. It does no I/O: it says what to
+//! ask.
+//!
+//! What was in a channel at the cut is folded into objects, so an import needs to know nothing of
+//! it. An object in transit is exported from its record and the rows that went ahead of it. A batch
+//! of messages goes back to the front of its sender's queue. Acknowledgements are left out, since
+//! an import acknowledges whatever is awaited, and so is an effect's result, since the effect runs
+//! again.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound;
+
+use bytes::Bytes;
+use roost_storage::Space;
+use roost_storage::copier::row_cost;
+use roost_types::bugs::Bug;
+use roost_types::codec;
+use roost_types::ids::{ChannelSeq, ObjectKey, ShardId, SiteId, Version};
+
+use super::reading::{Answer, CutItem, Filter, Part, Query};
+use super::{PAGE_BYTES, is_portable};
+use crate::dedup::export_key;
+use crate::messages::{Handoff, Mail, MailContents, MailItem, Page};
+use crate::rows::{Header, row};
+use crate::tasks::unsent_prefix;
+
+type RowList = Vec<(Bytes, Bytes)>;
+
+/// One page of an object.
+#[derive(Debug)]
+pub struct Exported {
+    pub object: ObjectKey,
+    /// Where it was, or was going.
+    pub shard: ShardId,
+    pub pinned: bool,
+    pub confined_to: Vec<SiteId>,
+    pub page: Page,
+}
+
+/// An object's rows were not whole at the cut.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:?} is partly imported; finish that import, or delete the object")]
+pub struct PartlyImported(ObjectKey);
+
+/// Goes in rounds. In each, put every shard's [`query`](Self::query) to it until it has no more, in
+/// any order or all at once. Then call [`next_round`](Self::next_round).
+pub struct Export {
+    filter: Filter,
+    round: ExportRound,
+    shards: BTreeMap<ShardId, ShardCursor>,
+    /// By sender, then by receiver.
+    received: BTreeMap<ShardId, BTreeMap<ShardId, ChannelSeq>>,
+    /// The batches in transit, by sender, each with its receiver. The outboxes bound them.
+    batches: BTreeMap<ObjectKey, Vec<(ObjectKey, Vec<MailItem>)>>,
+    version_floor: Version,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ExportRound {
+    Numbers,
+    Channels,
+    Objects,
+}
+
+#[derive(Default)]
+struct ShardCursor {
+    unread: VecDeque<Part>,
+    /// The objects that were on their way here, in the order of their parts in `unread`.
+    arriving: VecDeque<Handoff>,
+    /// An object has had its first page and not its last.
+    is_in_object: bool,
+}
+
+impl Export {
+    pub fn new(shards: impl IntoIterator<Item = ShardId>, filter: Filter) -> Self {
+        let begin = |shard| {
+            (shard, ShardCursor { unread: [Part::Numbers].into(), ..ShardCursor::default() })
+        };
+        Self {
+            filter,
+            round: ExportRound::Numbers,
+            shards: shards.into_iter().map(begin).collect(),
+            received: BTreeMap::new(),
+            batches: BTreeMap::new(),
+            version_floor: Version::default(),
+        }
+    }
+
+    /// The same until it is answered.
+    pub fn query(&self, shard: ShardId) -> Option<Query> {
+        self.shards[&shard].unread.front().cloned().map(Query)
+    }
+
+    /// False if the export is whole.
+    pub fn next_round(&mut self) -> bool {
+        assert!(self.shards.values().all(|it| it.unread.is_empty()), "the round is not over");
+        self.round = match self.round {
+            ExportRound::Numbers => ExportRound::Channels,
+            ExportRound::Channels => ExportRound::Objects,
+            ExportRound::Objects => {
+                let orphan = self.batches.keys().next();
+                assert!(orphan.is_none(), "{orphan:?} has mail in transit, and is not in the cut");
+                return false;
+            }
+        };
+        for (shard, ShardCursor { unread, arriving, .. }) in &mut self.shards {
+            if self.round == ExportRound::Channels {
+                let received = self.received.remove(shard).unwrap_or_default();
+                unread.extend([
+                    Part::Outbox { received, after: None },
+                    Part::HeldMail { after: None },
+                ]);
+            } else {
+                let from = Bound::Included(Space(Bytes::from_static(&[ObjectKey::TAG])));
+                unread.push_back(Part::Objects { filter: self.filter.clone(), from, after: None });
+                let staged = |it: &Handoff| Part::Staged { object: it.object.clone(), after: None };
+                unread.extend(arriving.iter().map(staged));
+            }
+        }
+        true
+    }
+
+    /// The highest of any shard, once the first round is over.
+    pub fn version_floor(&self) -> Version {
+        self.version_floor
+    }
+
+    /// Among the pages from one shard, those of an object follow each other.
+    pub fn on_answer(
+        &mut self,
+        shard: ShardId,
+        Answer { found, rest }: Answer,
+    ) -> Result<Vec<Exported>, PartlyImported> {
+        let (unread, ends_part) = (&mut self.progress(shard).unread, rest.is_none());
+        unread.pop_front();
+        rest.into_iter().for_each(|rest| unread.push_front(rest));
+        let mut pages = Vec::new();
+        for found in found {
+            match found {
+                CutItem::Numbers { received, version_floor } => {
+                    self.version_floor = self.version_floor.max(version_floor);
+                    for (sender, last) in received {
+                        self.received.entry(sender).or_default().insert(shard, last);
+                    }
+                }
+                CutItem::Mail(mail) => self.keep_batch(mail),
+                CutItem::Arrival(to, handoff) if self.filter.admits_key(&handoff.object) => {
+                    self.progress(to).arriving.push_back(*handoff);
+                }
+                CutItem::Arrival(..) => {}
+                CutItem::Rows { object, header, rows, are_last } => {
+                    pages.extend(self.pages(shard, &object, &header, rows, are_last)?);
+                }
+                CutItem::Staged(rows) => pages.extend(self.on_staged(shard, rows, ends_part)?),
+            }
+        }
+        Ok(pages)
+    }
+
+    fn progress(&mut self, shard: ShardId) -> &mut ShardCursor {
+        self.shards.get_mut(&shard).expect("every shard that there was at the cut is read")
+    }
+
+    fn keep_batch(&mut self, Mail { to, contents }: Mail) {
+        if let MailContents::Batch(sender, items) = contents
+            && self.filter.admits_key(&sender.object)
+            && !Bug::ForgottenMailInTransit.is_planted()
+        {
+            self.batches.entry(sender.object).or_default().push((to, items));
+        }
+    }
+
+    fn on_staged(
+        &mut self,
+        shard: ShardId,
+        mut rows: RowList,
+        are_last: bool,
+    ) -> Result<Vec<Exported>, PartlyImported> {
+        let handoff = self.progress(shard).arriving.pop_front().expect("its rows were asked for");
+        let changes = &handoff.chunk.patch;
+        // Without a transfer the record has the whole object, and the rows are an abandoned copy.
+        rows.retain(|(row, _)| {
+            handoff.transfer.is_some()
+                && !changes.rows.contains_key(row)
+                && !changes.cleared.iter().any(|prefix| row.starts_with(prefix))
+        });
+        if are_last {
+            let portable = changes.rows.iter().filter(|(row, _)| is_portable(row));
+            rows.extend(portable.filter_map(|(row, value)| Some((row.clone(), value.clone()?))));
+        }
+        let pages = self.pages(shard, &handoff.object, &handoff.header, rows, are_last);
+        if !are_last {
+            self.progress(shard).arriving.push_front(handoff);
+        }
+        pages
+    }
+
+    fn pages(
+        &mut self,
+        shard: ShardId,
+        object: &ObjectKey,
+        header: &Header,
+        mut rows: RowList,
+        are_last: bool,
+    ) -> Result<Vec<Exported>, PartlyImported> {
+        if header.importing {
+            return Err(PartlyImported(object.clone()));
+        }
+        if are_last {
+            let batches = self.batches.remove(object).into_iter().flatten();
+            rows.extend(batches.flat_map(|(to, items)| unsent_again(&to, items, header.version)));
+        }
+        let begins = !std::mem::replace(&mut self.progress(shard).is_in_object, !are_last);
+        let &Header { version, schema, time, serial, pinned, .. } = header;
+        let pages = paginate(rows.into_iter().map(|row| export_key(&header.keys, row)));
+        let count = pages.len();
+        let export = |(position, rows)| {
+            let (first, last) = (begins && position == 0, are_last && position + 1 == count);
+            let page = Page { version, schema, time, serial, first, last, rows };
+            let (object, confined_to) = (object.clone(), header.confined_to.clone());
+            Exported { object, shard, pinned, confined_to, page }
+        };
+        Ok(pages.into_iter().enumerate().map(export).collect())
+    }
+}
+
+/// Rows that sort before those of all other messages to `to`: those that never left have numbers
+/// above zero, and those that an earlier export put back had a lower version.
+fn unsent_again(to: &ObjectKey, items: Vec<MailItem>, version: Version) -> RowList {
+    let unsent = |(position, item)| {
+        let number = [0, u64::MAX - version.0, position].map(u64::to_be_bytes);
+        (row(&[&unsent_prefix(to), number.as_flattened()]), codec::encode(&item))
+    };
+    (0..).zip(items).map(unsent).collect()
+}
+
+/// At least one page. Each stops with the row that fills it.
+fn paginate(rows: impl Iterator<Item = (Bytes, Bytes)>) -> Vec<RowList> {
+    let (mut pages, mut page, mut bytes) = (Vec::new(), Vec::new(), 0);
+    for (row, value) in rows {
+        if bytes >= PAGE_BYTES {
+            pages.push(std::mem::take(&mut page));
+            bytes = 0;
+        }
+        bytes += row_cost(&row, Some(&value));
+        page.push((row, value));
+    }
+    pages.push(page);
+    pages
+}

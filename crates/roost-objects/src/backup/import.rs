@@ -1,0 +1,181 @@
+//! Puts an exported object back, a page at a time, and never over one that exists, nor over one
+//! that has been deleted since an earlier import of the same file.
+//!
+//! An object is made of all the pages of one run, each once, whatever else arrives between them.
+
+use bytes::Bytes;
+use roost_sdk::limits;
+use roost_sdk::limits::RESTORE_GAP;
+use roost_sdk::runtime::Failure;
+use roost_storage::Patch;
+use roost_types::codec;
+use roost_types::ids::{ObjectKey, Version};
+use roost_types::time::Timestamp;
+
+use super::PORTABLE;
+use super::floor::MAX_RESTORED_VERSION;
+use crate::dedup::{KeyRecord, import_key};
+use crate::messages::{MailItem, Page, PageNumber};
+use crate::object::{Applied, Object, raise_version, receipts, rise_to_floor};
+use crate::rows::{
+    AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, FileId, Header, IMPORT_ROW, KEY,
+    Lineage, PatchExt, RECEIPTS, RowsExt, TASK, TIMER, TaskId, UNSENT, decode,
+};
+use crate::tasks::{EffectRecord, Task, Tasks, is_failed_work_row};
+use crate::txn::Txn;
+
+/// Above any that a turn can write, and far below what the store can hold.
+const MAX_ROW_KEY_BYTES: usize = 2 * limits::KEY_BYTES;
+
+fn is_in_use(header: &Header) -> bool {
+    let has_work = header.next_task.is_some() || header.awaited > 0;
+    (header.schema.is_some() || has_work) && !header.importing
+}
+
+/// The row's value in the new cluster, if it is to have one.
+fn restored(row: &[u8], value: &Bytes, lineage: impl FnOnce() -> Lineage) -> Option<Bytes> {
+    match &row[..1] {
+        // The sender's import acknowledges its batch. A second time would let two be under way.
+        TASK if matches!(decode(value), Task::Acknowledge { .. } | Task::ResumeMail { .. }) => None,
+        // Every restore of a file of format 1 must give the effects that follow the same keys.
+        UNSENT => Some(match decode(value) {
+            MailItem::PlainMessage(message) => {
+                codec::encode(&MailItem::Message(message, lineage()))
+            }
+            MailItem::PlainReply(call) => codec::encode(&MailItem::Reply(call, lineage())),
+            MailItem::Message(..)
+            | MailItem::Reply(..)
+            | MailItem::TracedMessage(..)
+            | MailItem::TracedReply(..) => value.clone(),
+        }),
+        _ => Some(value.clone()),
+    }
+}
+
+fn check_page(page: &Page) -> Result<(), Failure> {
+    if !page.rows.iter().all(|(row, value)| is_well_formed(row, value)) {
+        Err(Failure::BadArguments("the page has a row that no export would".to_owned()))
+    } else if page.version.0.max(page.serial) > MAX_RESTORED_VERSION.0 {
+        Err(Failure::BadArguments("the page's version or serial is too high".to_owned()))
+    } else {
+        Ok(())
+    }
+}
+
+/// A file can be edited, and a row that the owner could not decode or store would stop every owner
+/// in turn.
+fn is_well_formed(row: &[u8], value: &[u8]) -> bool {
+    fn holds<T: serde::de::DeserializeOwned>(value: &[u8]) -> bool {
+        codec::decode::<T>(value).is_ok()
+    }
+    match row.get(..1).unwrap_or_default() {
+        _ if row.len() > MAX_ROW_KEY_BYTES => false,
+        DATA_PREFIX => true,
+        TASK => row.len() == TaskId::ROW_BYTES && holds::<Task>(value),
+        TIMER => holds::<TaskId>(value),
+        EFFECT => holds::<EffectRecord>(value),
+        FAILED_EFFECTS_ROW => holds::<Vec<EffectRecord>>(value),
+        FAILED => is_failed_work_row(row, value),
+        KEY => holds::<KeyRecord<Timestamp>>(value),
+        UNSENT => holds::<MailItem>(value),
+        AWAITED => value.is_empty(),
+        _ => false,
+    }
+}
+
+fn count_imported_rows(header: &mut Header, page: &Page, wall: Timestamp) {
+    let count = |prefix| page.rows.iter().filter(|(row, _)| row.starts_with(prefix)).count() as u32;
+    header.unsent += count(UNSENT);
+    header.awaited += count(AWAITED);
+    header.time = header.time.max(page.time).max(wall);
+    header.serial = header.serial.max(page.serial);
+}
+
+/// Calls get a retryable error from an import's first page until its last. Even a refusal may
+/// leave something to save.
+pub(crate) fn import(
+    tasks: &mut Tasks<'_, '_>,
+    object: &mut Object,
+    page: &Page,
+    number: PageNumber,
+    file: FileId,
+) -> (Result<(), Failure>, Option<Applied>) {
+    if let Err(failure) = check_page(page) {
+        return (Err(failure), None);
+    }
+    rise_to_floor(tasks.txn, object);
+    let mut receipts = receipts(tasks.txn, object);
+    if object.header.importing {
+        receipts.pop(); // That file has not had its turn until its last page.
+    }
+    let exists = Err(Failure::refused("exists", "an import never overwrites or revives an object"));
+    if receipts.contains(&file) {
+        return (exists, None);
+    }
+    receipts.push(file);
+    let mut patch = Patch::default().with(RECEIPTS.into(), &receipts);
+    if is_in_use(&object.header) {
+        // Clients of the old cluster may call it too, and it must stay deleted if it ever is.
+        raise_restored_version(tasks.txn, object, page);
+        return (exists, Some(Applied { patch, filled: false }));
+    }
+    let taken: Option<PageNumber> = tasks.txn.read(&object.space, IMPORT_ROW);
+    if taken.is_some_and(|taken| taken.run == number.run && taken.index >= number.index) {
+        return (Ok(()), Some(Applied::default()));
+    }
+    if page.first {
+        discard_import(tasks.txn, object);
+        raise_restored_version(tasks.txn, object, page);
+    } else if taken.map(PageNumber::next) != Some(number) {
+        return (Err(Failure::refused("import_lapsed", "another import of it began")), None);
+    }
+    if !page.last {
+        patch = patch.with(IMPORT_ROW.into(), &number);
+    } else if !page.first {
+        patch = patch.remove(IMPORT_ROW);
+    }
+    take_page(tasks, object, page, file);
+    (Ok(()), Some(Applied { patch, filled: page.last }))
+}
+
+fn take_page(tasks: &mut Tasks<'_, '_>, object: &mut Object, page: &Page, file: FileId) {
+    object.header.importing = !page.last;
+    let mut patch = Patch::default();
+    for (row, value) in &page.rows {
+        let lineage = || Lineage::from_name(&(file, &object.key, row));
+        if row.starts_with(KEY) {
+            patch = import_key(tasks.txn, object, row, value, patch);
+        } else if let Some(value) = restored(row, value, lineage) {
+            patch = patch.put(row.clone(), value);
+        }
+    }
+    tasks.txn.write(&object.space, patch);
+    count_imported_rows(&mut object.header, page, tasks.txn.cx.now.wall);
+    // A page at a time, since an object may await any number. None runs before the last page.
+    for (row, _) in page.rows.iter().filter(|(row, _)| row.starts_with(AWAITED)) {
+        if let Ok(to) = ObjectKey::try_from(row.slice(AWAITED.len()..)) {
+            tasks.schedule_now(object, &Task::ResumeMail { to }, None);
+        }
+    }
+    let first_task = tasks.txn.space(&object.space).under(TASK, None, 1).pop();
+    object.header.next_task = first_task.map(|(row, _)| TaskId::of_row(&row));
+    if page.last {
+        tasks.txn.cx.counters.births += 1;
+        object.header.schema = page.schema;
+        tasks.adopt_failed_work(object);
+    }
+}
+
+fn raise_restored_version(txn: &Txn<'_>, object: &mut Object, page: &Page) {
+    raise_version(txn, object);
+    object.header.version = object.header.version.max(Version(page.version.0 + RESTORE_GAP));
+}
+
+/// Drops what an unfinished import brought, but for idempotency records, which do no harm.
+pub(crate) fn discard_import(txn: &mut Txn<'_>, object: &mut Object) {
+    if std::mem::take(&mut object.header.importing) {
+        let cleared = PORTABLE.into_iter().map(Bytes::from_static).collect();
+        txn.write(&object.space, Patch { cleared, ..Patch::default() }.remove(IMPORT_ROW));
+        (object.header.unsent, object.header.awaited, object.header.next_task) = (0, 0, None);
+    }
+}

@@ -1,0 +1,45 @@
+//! Exports that are one state of the whole cluster, and imports that can be repeated.
+//!
+//! An export has every shard make a `cut`, which its members keep. It reads each shard's part
+//! (`reading`), and puts the parts together into pages of objects (`export`). A restore raises the
+//! version `floor`, and puts the pages back (`import`).
+
+mod cut;
+mod export;
+mod floor;
+mod import;
+mod listing;
+mod orders;
+mod reading;
+
+pub use self::cut::CUT_LIFETIME;
+pub(crate) use self::cut::Cuts;
+pub use self::export::{Export, Exported, PartlyImported};
+pub use self::floor::floor_for_restore;
+pub(crate) use self::import::{discard_import, import};
+pub use self::listing::registered;
+pub use self::orders::{Order, Status};
+pub use self::reading::{Answer, Filter, Query};
+pub use crate::directory::SlotTraffic;
+pub use crate::messages::{Epoch, Page, PageNumber};
+pub use crate::rows::FileId;
+use crate::rows::{
+    AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, KEY, KEY_GENERATION, TASK, TIMER,
+    UNSENT,
+};
+
+/// The rows that mean the same in another cluster, apart from idempotency keys.
+const PORTABLE: [&[u8]; 8] =
+    [DATA_PREFIX, TASK, TIMER, EFFECT, FAILED_EFFECTS_ROW, UNSENT, AWAITED, FAILED];
+
+/// A page stops with the row that reaches this.
+const PAGE_BYTES: usize = 256 << 10;
+
+fn is_portable(row: &[u8]) -> bool {
+    PORTABLE.iter().chain(&[KEY, KEY_GENERATION]).any(|prefix| row.starts_with(prefix))
+}
+
+/// Whether the row makes its object act without being called.
+pub fn is_work(row: &[u8]) -> bool {
+    [TASK, UNSENT, AWAITED].iter().any(|prefix| row.starts_with(prefix))
+}

@@ -1,0 +1,76 @@
+//! What an export or an import asks of a shard's leader.
+//!
+//! An order may be lost or repeated. Whoever gives it repeats it until the shard's committed
+//! [`Status`] shows that it has been obeyed.
+
+use roost_storage::{PINS, ShardView};
+use roost_types::ids::Version;
+use roost_types::time::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::cut::{CutSchedule, Cuts};
+use crate::messages::Epoch;
+use crate::rows::{RowsExt, VERSION_FLOOR, number, version_floor};
+use crate::txn::Txn;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Order {
+    /// Changes nothing.
+    Report,
+    PlanCut(Epoch, Timestamp),
+    /// Makes the cut now if it has yet to be made, and keeps it for another
+    /// [`CUT_LIFETIME`](super::CUT_LIFETIME).
+    KeepCut(Epoch),
+    ReleaseCut(Epoch),
+    RaiseFloor(Version),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub epoch: Epoch,
+    planned: Vec<Epoch>,
+    /// The cuts that can be read.
+    pub kept: Vec<Epoch>,
+    pub version_floor: Version,
+}
+
+impl Status {
+    pub fn of(shard: &ShardView) -> Self {
+        let CutSchedule { epoch, planned } = CutSchedule::of(shard);
+        let pins = shard.space(&PINS).under(b"", None, usize::MAX);
+        Self {
+            epoch,
+            planned: planned.into_keys().collect(),
+            kept: pins.iter().map(|(pin, _)| Epoch(number(pin))).collect(),
+            version_floor: version_floor(&shard.space(&VERSION_FLOOR)),
+        }
+    }
+
+    /// Whether the order has no more to do. A cut that a later one overtook before it was planned
+    /// is then not among those that are kept.
+    pub fn has_obeyed(&self, order: Order) -> bool {
+        match order {
+            Order::Report => true,
+            Order::PlanCut(epoch, _) => self.epoch >= epoch || self.planned.contains(&epoch),
+            Order::KeepCut(epoch) => self.epoch >= epoch,
+            Order::ReleaseCut(epoch) => self.epoch >= epoch && !self.kept.contains(&epoch),
+            Order::RaiseFloor(floor) => self.version_floor >= floor,
+        }
+    }
+}
+
+impl Cuts {
+    pub(crate) fn on_order(&mut self, txn: &mut Txn<'_>, order: Order) {
+        match order {
+            Order::PlanCut(epoch, at) => self.plan(txn, epoch, at),
+            Order::KeepCut(epoch) => self.enter_epoch(txn, epoch),
+            Order::ReleaseCut(epoch) => {
+                // Or else a message could make the cut later, for nobody.
+                self.enter_epoch(txn, epoch);
+                self.release(txn, epoch);
+            }
+            Order::RaiseFloor(floor) => txn.raise_version_floor(floor),
+            Order::Report => {}
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! Reads one shard's part of a cut, a bounded piece at a time.
+//!
+//! A query says where to go on, so it may be repeated, and put to any member that keeps the cut.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use roost_sdk::runtime::Stride;
+use roost_storage::copier::row_cost;
+use roost_storage::{ShardView, Space, SpaceView};
+use roost_types::ids::{ChannelSeq, ObjectKey, ShardId, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{PAGE_BYTES, is_portable};
+use crate::channel::{last_received, outbox_position};
+use crate::messages::{ChannelRecord, Handoff, Mail};
+use crate::rows::{
+    HELD_MAIL, Header, OUTBOX, Presence, RowsExt, VERSION_FLOOR, decode, version_floor,
+};
+
+/// An answer stops with the page that passes this.
+const ANSWER_BYTES: usize = 1 << 20;
+/// What finding an object costs, counted as bytes, so that many empty ones end an answer too.
+const OBJECT_BYTES: usize = 1 << 10;
+
+/// Which objects an export has.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Filter {
+    pub tenant: Option<String>,
+    pub class: Option<String>,
+}
+
+impl Filter {
+    pub fn admits(&self, tenant: &str, class: &str) -> bool {
+        self.tenant.as_ref().is_none_or(|wanted| wanted == tenant)
+            && self.class.as_ref().is_none_or(|wanted| wanted == class)
+    }
+
+    pub(super) fn admits_key(&self, key: &ObjectKey) -> bool {
+        self.admits(key.tenant(), key.class())
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Query(pub(super) Part);
+
+/// `after` is the last row that has been read.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Part {
+    Numbers,
+    /// Only the records that come after what each shard had `received` at its own cut.
+    Outbox {
+        received: BTreeMap<ShardId, ChannelSeq>,
+        after: Option<Bytes>,
+    },
+    HeldMail {
+        after: Option<Bytes>,
+    },
+    Objects {
+        filter: Filter,
+        from: Bound<Space>,
+        after: Option<Bytes>,
+    },
+    /// The rows that a move had copied here ahead of the object.
+    Staged {
+        object: ObjectKey,
+        after: Option<Bytes>,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Answer {
+    pub(super) found: Vec<CutItem>,
+    /// The rest of the same part.
+    pub(super) rest: Option<Part>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum CutItem {
+    Numbers { received: BTreeMap<ShardId, ChannelSeq>, version_floor: Version },
+    Mail(Mail),
+    Arrival(ShardId, Box<Handoff>),
+    Rows { object: ObjectKey, header: Box<Header>, rows: Vec<(Bytes, Bytes)>, are_last: bool },
+    Staged(Vec<(Bytes, Bytes)>),
+}
+
+impl Query {
+    pub fn answer(self, cut: &ShardView) -> Answer {
+        match self.0 {
+            Part::Numbers => {
+                let version_floor = version_floor(&cut.space(&VERSION_FLOOR));
+                let found = vec![CutItem::Numbers { received: last_received(cut), version_floor }];
+                Answer { found, rest: None }
+            }
+            Part::Outbox { received, after } => read_outbox(cut, received, after.as_deref()),
+            Part::HeldMail { after } => {
+                let page = cut.space(&HELD_MAIL).page(b"", after.as_deref(), ANSWER_BYTES);
+                let found = page.rows.iter().map(|(_, it)| CutItem::Mail(decode(it))).collect();
+                Answer { found, rest: page.more_after.map(|it| Part::HeldMail { after: Some(it) }) }
+            }
+            Part::Objects { filter, from, after } => read_objects(cut, filter, from, after),
+            Part::Staged { object, after } => {
+                let page = portable_page(&cut.space(&(&object).into()), after.as_deref());
+                let rest = page.more_after.map(|it| Part::Staged { object, after: Some(it) });
+                Answer { found: vec![CutItem::Staged(page.rows)], rest }
+            }
+        }
+    }
+}
+
+fn read_outbox(
+    cut: &ShardView,
+    received: BTreeMap<ShardId, ChannelSeq>,
+    after: Option<&[u8]>,
+) -> Answer {
+    let Stride { rows, more_after } = cut.space(&OUTBOX).page(b"", after, ANSWER_BYTES);
+    let in_transit = |(row, record): &(Bytes, Bytes)| {
+        let (to, seq) = outbox_position(row);
+        match received.get(&to).is_none_or(|&last| last < seq).then(|| decode(record))? {
+            ChannelRecord::Mail(mail) => Some(CutItem::Mail(mail)),
+            ChannelRecord::Arrive(handoff) => Some(CutItem::Arrival(to, handoff)),
+            // The rest are about where things are, which a restore decides anew.
+            _ => None,
+        }
+    };
+    let found = rows.iter().filter_map(in_transit).collect();
+    Answer { found, rest: more_after.map(|it| Part::Outbox { received, after: Some(it) }) }
+}
+
+fn read_objects(
+    cut: &ShardView,
+    filter: Filter,
+    mut from: Bound<Space>,
+    mut after: Option<Bytes>,
+) -> Answer {
+    let (mut found, mut bytes) = (Vec::new(), 0);
+    while bytes < ANSWER_BYTES {
+        let next = cut.next_known_space(from.as_ref());
+        let Some(object) = next.and_then(|space| ObjectKey::try_from(space.0).ok()) else {
+            return Answer { found, rest: None };
+        };
+        let space = Space::from(&object);
+        let view = cut.space(&space);
+        bytes += OBJECT_BYTES;
+        if filter.admits_key(&object)
+            && let Presence::Here(header) = Presence::of(&view)
+        {
+            let Stride { rows, more_after } = portable_page(&view, after.as_deref());
+            // A page that ended early among removed rows was as much work as a full one.
+            bytes += match more_after {
+                Some(_) => PAGE_BYTES,
+                None => rows.iter().map(|(row, value)| row_cost(row, Some(value))).sum(),
+            };
+            after = more_after;
+            found.push(CutItem::Rows {
+                object,
+                header: header.into(),
+                rows,
+                are_last: after.is_none(),
+            });
+        }
+        from = if after.is_some() { Bound::Included(space) } else { Bound::Excluded(space) };
+    }
+    Answer { found, rest: Some(Part::Objects { filter, from, after }) }
+}
+
+fn portable_page(space: &SpaceView, after: Option<&[u8]>) -> Stride {
+    let mut page = space.page(b"", after, PAGE_BYTES);
+    page.rows.retain(|(row, _)| is_portable(row));
+    page
+}

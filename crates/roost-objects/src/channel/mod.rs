@@ -1,0 +1,276 @@
+//! The channel from one shard to another: each record is acted on exactly once, in order.
+//!
+//! A record is written in the sender's log with whatever caused it, sent once that commits, and
+//! kept until the receiver has committed both its effects and its number. So anything handed over
+//! in a record, an object above all, is at every moment in exactly one place.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_raft::Leader;
+use roost_storage::{Patch, ShardView};
+use roost_types::codec;
+use roost_types::collections::SendWindow;
+use roost_types::ids::{ChannelSeq, LogIndex, ShardId};
+use roost_types::request::Via;
+use roost_types::time::Instant;
+use roost_types::wire::{Address, Letter};
+
+use crate::messages::{ChannelRecord, Epoch, OwnerPayload, ShardLetter};
+use crate::rows::{CHANNELS, OUTBOX, RowsExt, decode, number, row};
+use crate::txn::Txn;
+
+/// Beyond this in a shard's outbox, nothing that can wait is added to it.
+const OUTBOX_BYTES: usize = 64 << 20;
+
+/// Unacknowledged bytes in flight to one shard.
+const WINDOW_BYTES: usize = 4 << 20;
+
+const MESSAGE_BYTES: usize = 128 << 10;
+const LONGEST_RESEND: Duration = Duration::from_millis(500);
+
+/// Acknowledged records are removed by an entry that is made anyway, unless none is for this long.
+const TRIM_AFTER: Duration = Duration::from_secs(10);
+
+const RECEIVED: &[u8] = b"r";
+
+#[derive(Default)]
+pub struct Channels {
+    /// Only shards with unacknowledged records.
+    outbound: BTreeMap<ShardId, Outbound>,
+    bytes: usize,
+    /// Rows of acknowledged records, and when the first was acknowledged.
+    spent: Option<(Instant, Patch)>,
+    /// Messages that came before their predecessors, by sender and first number.
+    ahead: BTreeMap<(ShardId, ChannelSeq), Vec<Bytes>>,
+    ahead_bytes: usize,
+}
+
+#[derive(Default)]
+struct Outbound {
+    /// Consecutive numbers, never empty.
+    window: SendWindow<OutboxEntry>,
+    resend_at: Option<Instant>,
+    /// In a row. After one, a single message at a time probes for the receiver.
+    timeouts: u32,
+}
+
+struct OutboxEntry {
+    seq: ChannelSeq,
+    index: LogIndex,
+    record: Bytes,
+}
+
+impl Channels {
+    pub fn is_full(&self) -> bool {
+        self.bytes > OUTBOX_BYTES
+    }
+
+    /// Whether the shard has lately failed to acknowledge in time.
+    pub fn is_stalled(&self, peer: ShardId) -> bool {
+        self.is_full() || self.outbound.get(&peer).is_some_and(|outbound| outbound.timeouts > 0)
+    }
+
+    pub fn is_acknowledged(&self, peer: ShardId, seq: ChannelSeq) -> bool {
+        let oldest = self.outbound.get(&peer).and_then(|outbound| outbound.window.items().front());
+        oldest.is_none_or(|(oldest, _)| oldest.seq > seq)
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.outbound.values().filter_map(|outbound| outbound.resend_at).min()
+    }
+
+    fn enqueue(&mut self, peer: ShardId, queued: OutboxEntry) {
+        let bytes = queued.record.len();
+        self.bytes += bytes;
+        self.outbound.entry(peer).or_default().window.push(queued, bytes);
+    }
+}
+
+impl Outbound {
+    /// The next committed records that the window allows.
+    fn next_message(&mut self, committed: LogIndex) -> Option<OwnerPayload> {
+        let limit = if self.timeouts == 0 { WINDOW_BYTES } else { 1 };
+        let first = self.window.unsent().filter(|_| self.window.sent_bytes() < Some(limit))?.seq;
+        let (mut records, mut bytes) = (Vec::new(), 0);
+        while let Some((queued, size)) =
+            self.window.send_if(|it| it.index <= committed && bytes < MESSAGE_BYTES)
+        {
+            bytes += size;
+            records.push(queued.record.clone());
+        }
+        (!records.is_empty()).then_some(OwnerPayload::Records { first, records })
+    }
+}
+
+fn outbox_row(peer: ShardId, seq: ChannelSeq) -> Bytes {
+    row(&[&u64::from(peer.0).to_be_bytes(), &seq.0.to_be_bytes()])
+}
+
+/// The receiver and the number of the record in this row of the outbox.
+pub fn outbox_position(row: &[u8]) -> (ShardId, ChannelSeq) {
+    (ShardId(number(row) as u32), ChannelSeq(number(&row[8..])))
+}
+
+/// The last record that the shard has acted on, from each that has sent it any.
+pub fn last_received(shard: &ShardView) -> BTreeMap<ShardId, ChannelSeq> {
+    let peer = |row: &[u8]| u32::from_be_bytes(*row.last_chunk().expect("it ends with a shard"));
+    let rows = shard.space(&CHANNELS).under(RECEIVED, None, usize::MAX);
+    rows.iter().map(|(row, last)| (ShardId(peer(row)), decode(last))).collect()
+}
+
+fn sent_row(peer: ShardId) -> Bytes {
+    row(&[b"s", &peer.0.to_be_bytes()])
+}
+
+fn received_row(peer: ShardId) -> Bytes {
+    row(&[RECEIVED, &peer.0.to_be_bytes()])
+}
+
+impl Channels {
+    /// Detours reorder messages. Keeping a few saves waiting for them to be sent again.
+    fn keep_ahead(&mut self, peer: ShardId, first: ChannelSeq, records: Vec<Bytes>) {
+        if self.ahead_bytes < WINDOW_BYTES && !self.ahead.contains_key(&(peer, first)) {
+            self.ahead_bytes += records.iter().map(Bytes::len).sum::<usize>();
+            self.ahead.insert((peer, first), records);
+        }
+    }
+
+    /// A kept message that starts at or before `next`.
+    fn take_ahead(&mut self, peer: ShardId, next: ChannelSeq) -> Option<(ChannelSeq, Vec<Bytes>)> {
+        let (&key, _) = self.ahead.range((peer, ChannelSeq(0))..=(peer, next)).next()?;
+        let records = self.ahead.remove(&key)?;
+        self.ahead_bytes -= records.iter().map(Bytes::len).sum::<usize>();
+        Some((key.1, records))
+    }
+}
+
+/// Records from one shard that are being acted on.
+pub struct InboundRecords {
+    peer: ShardId,
+    /// The number of `records[0]`, which is at most one after `last`.
+    first: ChannelSeq,
+    records: Vec<Bytes>,
+    /// The last that has been acted on.
+    pub last: ChannelSeq,
+}
+
+/// Whether the shard has acted on that record.
+pub fn has_received(txn: &Txn<'_>, via: Via) -> bool {
+    last_received_from(txn, via.from) >= via.seq
+}
+
+pub fn last_received_from(txn: &Txn<'_>, peer: ShardId) -> ChannelSeq {
+    txn.read(&CHANNELS, &received_row(peer)).unwrap_or_default()
+}
+
+impl Channels {
+    pub fn load(log: &Leader<'_>) -> Self {
+        let mut channels = Self::default();
+        for (row, record) in log.space(&OUTBOX).under(b"", None, usize::MAX) {
+            let (peer, seq) = outbox_position(&row);
+            channels.enqueue(peer, OutboxEntry { seq, index: LogIndex(0), record });
+        }
+        channels
+    }
+
+    pub fn send_record(&mut self, txn: &mut Txn<'_>, peer: ShardId, record: &ChannelRecord) -> Via {
+        let seq = txn.read::<ChannelSeq>(&CHANNELS, &sent_row(peer)).unwrap_or_default().next();
+        txn.put(&CHANNELS, sent_row(peer), &seq);
+        let record = codec::encode(record);
+        let rows = [(outbox_row(peer, seq), Some(record.clone()))].into();
+        let index = txn.write(&OUTBOX, Patch { rows, ..Patch::default() });
+        self.enqueue(peer, OutboxEntry { seq, index, record });
+        Via { from: txn.shard, seq }
+    }
+
+    pub fn flush(&mut self, txn: &mut Txn<'_>, epoch: Epoch) {
+        let (now, committed) = (txn.cx.now.instant, txn.log().committed());
+        for (&peer, outbound) in &mut self.outbound {
+            if outbound.resend_at.take_if(|at| *at <= now).is_some() {
+                outbound.window.rewind();
+                outbound.timeouts += 1;
+            }
+            while let Some(body) = outbound.next_message(committed) {
+                let message = ShardLetter { from: txn.shard, epoch, body };
+                txn.outputs.post(Address::Shard(peer), Letter::Shard(message));
+            }
+            if outbound.window.sent_bytes().is_some() && outbound.resend_at.is_none() {
+                let timeout = txn.resend_timeout(peer) * (outbound.timeouts + 1);
+                outbound.resend_at = Some(now + timeout.min(LONGEST_RESEND));
+            }
+        }
+
+        let is_due = |(since, _): &mut (Instant, _)| {
+            txn.log().open_bytes() > 0 || now - *since >= TRIM_AFTER
+        };
+        if let Some((_, patch)) = self.spent.take_if(is_due) {
+            txn.write(&OUTBOX, patch);
+        }
+    }
+
+    pub fn on_received(&mut self, txn: &mut Txn<'_>, peer: ShardId, through: ChannelSeq) {
+        let Some(outbound) = self.outbound.get_mut(&peer) else { return };
+        while let Some(OutboxEntry { seq, record, .. }) =
+            outbound.window.pop_if(|queued| queued.seq <= through)
+        {
+            self.bytes -= record.len();
+            (outbound.resend_at, outbound.timeouts) = (None, 0);
+            let (_, spent) =
+                self.spent.get_or_insert_with(|| (txn.cx.now.instant, Patch::default()));
+            spent.rows.insert(outbox_row(peer, seq), None);
+        }
+        if outbound.window.items().is_empty() {
+            self.outbound.remove(&peer);
+        }
+    }
+
+    /// Returns the records for [`Self::next_record`], or keeps them if their predecessors are
+    /// missing.
+    pub fn on_records(
+        &mut self,
+        txn: &Txn<'_>,
+        peer: ShardId,
+        first: ChannelSeq,
+        records: Vec<Bytes>,
+    ) -> Option<InboundRecords> {
+        let last = last_received_from(txn, peer);
+        if first > last.next() {
+            self.keep_ahead(peer, first, records);
+            return None;
+        }
+        Some(InboundRecords { peer, first, records, last })
+    }
+
+    /// Marks the next new record as received, so the caller must act on it in the same entry.
+    /// Once the entry is full the rest are dropped, and the sender sends them again.
+    pub fn next_record(
+        &mut self,
+        txn: &mut Txn<'_>,
+        inbound: &mut InboundRecords,
+    ) -> Option<(Via, ChannelRecord)> {
+        let (from, seq) = (inbound.peer, inbound.last.next());
+        loop {
+            let record = inbound.records.get((seq.0 - inbound.first.0) as usize);
+            if let Some(record) = record.filter(|_| !txn.is_entry_full()) {
+                inbound.last = seq;
+                txn.put(&CHANNELS, received_row(from), &seq);
+                return Some((Via { from, seq }, decode(record)));
+            }
+            (inbound.first, inbound.records) = self.take_ahead(from, seq)?;
+        }
+    }
+
+    pub fn validate(&self) {
+        let mut bytes = 0;
+        for outbound in self.outbound.values() {
+            let entries = || outbound.window.items().iter().map(|(entry, _)| entry);
+            assert!(entries().next().is_some(), "an idle channel is kept");
+            assert!(entries().is_sorted_by(|a, b| a.seq.next() == b.seq && a.index <= b.index));
+            bytes += entries().map(|entry| entry.record.len()).sum::<usize>();
+        }
+        assert_eq!(self.bytes, bytes);
+        assert_eq!(self.ahead_bytes, self.ahead.values().flatten().map(Bytes::len).sum::<usize>());
+    }
+}

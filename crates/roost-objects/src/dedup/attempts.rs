@@ -1,0 +1,208 @@
+//! Applies a write once, however often a gateway tried it.
+//!
+//! The shard keeps each answer under its attempt id for a few seconds. What it forgets raises its
+//! horizon, and a stamp at or below the horizon is never run. So no clock can cause a second run.
+//! A horizon that wrong clocks have put in the future gives way to a new [`Era`].
+//! A whole entry's attempts share one row, which keeps the cost of a hot object's writes down.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_raft::Leader;
+use roost_storage::Patch;
+use roost_types::background::{Job, ROW_COST, Scheduler};
+use roost_types::codec;
+use roost_types::ids::ObjectKey;
+use roost_types::request::{Answer, AttemptId, Verdict};
+use roost_types::time::{Era, Now, Timestamp};
+
+use crate::messages::Attempt;
+use crate::object::Object;
+use crate::rows::{ATTEMPTS, PatchExt, RowsExt, decode, number, row};
+use crate::txn::Txn;
+
+/// A gateway's five seconds, and some for its clock to be behind.
+const RETENTION: Duration = Duration::from_secs(7);
+
+/// A stamp further ahead would, once forgotten, put the horizon ahead of honest gateways.
+const MAX_AHEAD: Duration = Duration::from_secs(5);
+
+/// A stamp further ahead than any that is accepted came in while the cluster's time was wrong.
+const NEVER_AHEAD: Duration = Duration::from_secs(15);
+
+/// Beyond this many encoded bytes in a shard, the oldest attempts are forgotten early.
+const MAX_BYTES: usize = 32 << 20;
+
+const HORIZON_ROW: Bytes = Bytes::new();
+
+struct AttemptBatch {
+    number: u64,
+    newest: Timestamp,
+    encoded: Bytes,
+}
+
+impl AttemptBatch {
+    fn is_ahead(&self, wall: Timestamp) -> bool {
+        Era::split(self.newest).1 > wall + NEVER_AHEAD
+    }
+}
+
+#[derive(Default)]
+pub struct Attempts {
+    /// By object, so that an object's attempts can leave with it.
+    answers: BTreeMap<(u64, AttemptId), Answer>,
+    /// No attempt stamped later than this has been forgotten, here or where an object came from.
+    horizon: Timestamp,
+    horizon_unsaved: bool,
+    /// Of the open entry.
+    open: Vec<Attempt>,
+
+    sealed: VecDeque<AttemptBatch>,
+    sealed_bytes: usize,
+}
+
+impl Attempts {
+    pub fn load(log: &Leader<'_>) -> Self {
+        let rows = log.space(&ATTEMPTS);
+        let mut attempts =
+            Self { horizon: rows.read(&HORIZON_ROW).unwrap_or_default(), ..Self::default() };
+        for (key, encoded) in rows.under(b"", Some(&HORIZON_ROW), usize::MAX) {
+            let batch: Vec<Attempt> = decode(&encoded);
+            attempts.push_batch(number(&key), &batch, encoded);
+            attempts.answers.extend(
+                batch.into_iter().map(|attempt| ((attempt.object, attempt.id), attempt.answer)),
+            );
+        }
+        attempts
+    }
+
+    /// The earlier answer, `None` if the attempt is surely new, or a verdict if there is no
+    /// telling.
+    pub fn recall(
+        &self,
+        object: &ObjectKey,
+        id: AttemptId,
+        wall: Timestamp,
+    ) -> Result<Option<Answer>, Verdict> {
+        if let Some(answer) = self.answers.get(&(object.stable_hash(), id)) {
+            return Ok(Some(answer.clone()));
+        }
+        let ((era, horizon), (_, stamped)) = (Era::split(self.horizon), Era::split(id.stamp));
+        let time = wall.max(horizon + Duration::from_secs(1));
+        // One that is too old would be forgotten at once, and a second try could not be answered.
+        if id.stamp <= self.horizon || stamped > time + MAX_AHEAD || stamped + RETENTION < wall {
+            return Err(Verdict::BadStamp { shard_time: era.stamp(time) });
+        }
+        Ok(None)
+    }
+
+    pub fn remember(&mut self, txn: &mut Txn<'_>, attempt: Attempt) {
+        self.answers.insert((attempt.object, attempt.id), attempt.answer.clone());
+        txn.state.reserve(attempt.bytes());
+        self.open.push(attempt);
+    }
+
+    pub fn horizon(&self) -> Timestamp {
+        self.horizon
+    }
+
+    /// For an object that comes from a shard which has forgotten attempts up to `horizon`.
+    pub fn raise_horizon(&mut self, horizon: Timestamp) {
+        self.horizon_unsaved |= horizon > self.horizon;
+        self.horizon = self.horizon.max(horizon);
+    }
+
+    /// Begins a new era if the horizon is in the future, where it would refuse every true stamp.
+    fn leave_the_future(&mut self, wall: Timestamp) {
+        let (era, horizon) = Era::split(self.horizon);
+        if let Some(next) = era.next().filter(|_| horizon > wall + MAX_AHEAD) {
+            self.raise_horizon(next.stamp(Timestamp(0)));
+        }
+    }
+
+    /// The object's attempts, oldest first, from after `after`.
+    pub fn of(
+        &self,
+        object: &ObjectKey,
+        after: Option<AttemptId>,
+    ) -> impl Iterator<Item = Attempt> {
+        let object = object.stable_hash();
+        let first = after.unwrap_or(AttemptId { stamp: Timestamp(0), nonce: 0 });
+        let answers = self.answers.range((object, first)..);
+        let answers = answers.take_while(move |((hash, _), _)| *hash == object);
+        let attempts =
+            answers.map(move |(&(_, id), answer)| Attempt { object, id, answer: answer.clone() });
+        attempts.filter(move |attempt| Some(attempt.id) != after)
+    }
+
+    /// Adds what has changed to the open entry, so that an attempt commits together with its write.
+    pub fn seal(&mut self, txn: &mut Txn<'_>) {
+        let now = txn.cx.now;
+        let wall = now.wall;
+        self.leave_the_future(wall);
+        let ends_ahead = self.sealed.back().is_some_and(|batch| batch.is_ahead(wall));
+        if self.open.is_empty() && !self.horizon_unsaved && !ends_ahead {
+            return;
+        }
+        let mut patch = Patch::default();
+        if !self.open.is_empty() {
+            let open = std::mem::take(&mut self.open);
+            txn.state.end_reservations();
+            let number = self.sealed.back().map_or(0, |batch| batch.number + 1);
+            let encoded = codec::encode(&open);
+            patch.rows.insert(row(&[&number.to_be_bytes()]), Some(encoded.clone()));
+            self.push_batch(number, &open, encoded);
+        }
+        while let Some(number) = self.forget_oldest(now, &mut txn.cx.scheduler) {
+            patch = patch.remove(row(&[&number.to_be_bytes()]));
+        }
+        self.leave_the_future(wall);
+        if std::mem::take(&mut self.horizon_unsaved) {
+            patch = patch.with(HORIZON_ROW, &self.horizon);
+        }
+        txn.write(&ATTEMPTS, patch);
+    }
+
+    fn push_batch(&mut self, number: u64, batch: &[Attempt], encoded: Bytes) {
+        let newest = batch.iter().map(|attempt| attempt.id.stamp).max().unwrap_or_default();
+        self.sealed_bytes += encoded.len();
+        self.sealed.push_back(AttemptBatch { number, newest, encoded });
+    }
+
+    /// A batch that has only expired waits for the budget, since a whole burst may expire at once.
+    fn forget_oldest(&mut self, now: Now, scheduler: &mut Scheduler) -> Option<u64> {
+        let (wall, has_budget) = (now.wall, scheduler.allows(Job::Eviction, now.instant));
+        let crowded = self.sealed_bytes > MAX_BYTES;
+        let ends_ahead = self.sealed.back()?.is_ahead(wall);
+        let is_spent = |batch: &mut AttemptBatch| {
+            has_budget && Era::split(batch.newest).1 + RETENTION < wall || batch.is_ahead(wall)
+        };
+        let batch = self.sealed.pop_front_if(|batch| crowded || ends_ahead || is_spent(batch))?;
+        self.sealed_bytes -= batch.encoded.len();
+        self.raise_horizon(batch.newest);
+        for attempt in decode::<Vec<Attempt>>(&batch.encoded) {
+            scheduler.charge(Job::Eviction, now.instant, ROW_COST);
+            self.answers.remove(&(attempt.object, attempt.id));
+        }
+        Some(batch.number)
+    }
+
+    /// Peers pass the era on, so most gateways stamp with it before any shard has to refuse them.
+    pub fn announce_era(&self, txn: &mut Txn<'_>) {
+        txn.cx.clock.learn_era(Era::split(self.horizon).0);
+    }
+
+    pub fn record(&mut self, txn: &mut Txn<'_>, object: &Object, id: AttemptId, answer: &Answer) {
+        let attempt = Attempt { object: object.key.stable_hash(), id, answer: answer.clone() };
+        if let Some(changes) = txn.state.capture(&object.space) {
+            changes.note_attempt(attempt.clone());
+        }
+        self.remember(txn, attempt);
+    }
+
+    pub fn validate(&self) {
+        assert!(self.sealed.iter().is_sorted_by(|a, b| a.number + 1 == b.number));
+        assert_eq!(self.sealed_bytes, self.sealed.iter().map(|it| it.encoded.len()).sum::<usize>());
+    }
+}

@@ -1,0 +1,206 @@
+//! Clients' idempotency keys. Each is a row of its object, so it travels, and costs no memory.
+//!
+//! A key is in one of its object's [`Generations`], and is kept until all of that has expired.
+//! Dropping a generation is one edit, however many keys it has.
+
+use std::cmp::Ordering;
+
+use bytes::Bytes;
+use roost_sdk::runtime::Rows;
+use roost_storage::Patch;
+use roost_types::codec;
+use roost_types::ids::LogIndex;
+use roost_types::request::{Answer, Operation, Problem, Request};
+use roost_types::time::Timestamp;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::fingerprint::{fingerprint, rounded_fingerprint};
+use super::log_ages::LogAges;
+use crate::object::Object;
+use crate::rows::{
+    GenerationId, Generations, KEY, MARGIN, MIN_LIFETIME, OLD_THROUGH, PatchExt, RowsExt, decode,
+};
+use crate::txn::Txn;
+
+/// Room for a caller and a UUID.
+const USUAL_NAME_BYTES: usize = 96;
+
+const LEGACY_KEYS_PER_STEP: usize = 32;
+
+/// In a generation it has no expiry of its own. A legacy key has one, and so has an exported one.
+#[derive(Serialize, Deserialize)]
+pub struct KeyRecord<Expiry = ()> {
+    /// First, so that a session's next write need decode no more.
+    sequence: u64,
+    fingerprint: u64,
+    expires: Expiry,
+    answer: Answer,
+}
+
+impl<Expiry> KeyRecord<Expiry> {
+    fn expiring<E>(self, expires: E) -> KeyRecord<E> {
+        let Self { sequence, fingerprint, answer, .. } = self;
+        KeyRecord { sequence, fingerprint, expires, answer }
+    }
+}
+
+/// The row under which a write's answer is kept.
+pub struct KeyRow {
+    name: Vec<u8>,
+    /// The name that release 0.1.0 gave it, if the key came in quotes.
+    quoted_name: Option<Vec<u8>>,
+    sequence: u64,
+    /// The row of the session's write before this one, once it has been looked for.
+    earlier: Option<Bytes>,
+}
+
+impl KeyRow {
+    /// A key belongs to its caller, so nobody can guess their way to another's answer.
+    pub fn of(request: &Request) -> Option<Self> {
+        let key = request.key.as_ref()?;
+        let name_of = |text: &str| {
+            let mut name = Vec::with_capacity(USUAL_NAME_BYTES);
+            codec::encode_into(&(&request.caller, text), &mut name);
+            name
+        };
+        let text = key.name();
+        let quoted_name = (text != key.text).then(|| name_of(&key.text));
+        Some(Self { name: name_of(&text), quoted_name, sequence: key.sequence, earlier: None })
+    }
+}
+
+fn fingerprint_of(request: &Request) -> u64 {
+    match &request.operation {
+        Operation::Place(placement) => xxh3_64(&codec::encode(placement)),
+        operation => operation.call().map_or(0, fingerprint),
+    }
+}
+
+/// The answer in a key's record, or `None` if the record is of an earlier write.
+fn recall(
+    id: GenerationId,
+    stored: &[u8],
+    request: &Request,
+    sequence: u64,
+) -> Result<Option<Answer>, Problem> {
+    match decode::<u64>(stored).cmp(&sequence) {
+        Ordering::Less => Ok(None),
+        Ordering::Greater => Err(Problem::KeySuperseded),
+        Ordering::Equal => {
+            let KeyRecord { fingerprint, answer, .. } = match id {
+                GenerationId::LEGACY => decode::<KeyRecord<Timestamp>>(stored).expiring(()),
+                _ => decode(stored),
+            };
+            let is_repeat = fingerprint == fingerprint_of(request)
+                || Some(fingerprint) == request.operation.call().map(rounded_fingerprint);
+            is_repeat.then_some(Some(answer)).ok_or(Problem::KeyReused)
+        }
+    }
+}
+
+/// A backup knows nothing of generations: it has each key with an expiry. Other rows are unchanged.
+pub fn export_key(generations: &Generations, (row, value): (Bytes, Bytes)) -> (Bytes, Bytes) {
+    let Some((id, name)) = GenerationId::of_row(&row) else { return (row, value) };
+    let expires = generations.expiry_of(id).expect("a generation's rows go when it does");
+    let record = decode::<KeyRecord>(&value).expiring(expires);
+    (GenerationId::LEGACY.row(name), codec::encode(&record))
+}
+
+/// The first answer under this key, or `None` if the write is new.
+pub fn recall_key(
+    txn: &Txn<'_>,
+    object: &Object,
+    request: &Request,
+    key: &mut KeyRow,
+) -> Result<Option<Answer>, Problem> {
+    if let Some(quoted) = &key.quoted_name
+        && let Some((id, stored)) = find_key(txn, object, quoted)
+        && let Some(answer) = recall(id, &stored, request, key.sequence)?
+    {
+        return Ok(Some(answer));
+    }
+    let Some((id, stored)) = find_key(txn, object, &key.name) else { return Ok(None) };
+    key.earlier = Some(id.row(&key.name));
+    recall(id, &stored, request, key.sequence)
+}
+
+fn find_key(txn: &Txn<'_>, object: &Object, name: &[u8]) -> Option<(GenerationId, Bytes)> {
+    let generations = &object.header.keys;
+    let rows = (!generations.is_empty()).then(|| txn.space(&object.space))?;
+    generations.ids().find_map(|id| Some((id, rows.get(&id.row_to_read(name))?)))
+}
+
+pub fn record_key(
+    txn: &Txn<'_>,
+    object: &mut Object,
+    request: &Request,
+    key: KeyRow,
+    answer: &Answer,
+    patch: Patch,
+) -> Patch {
+    let class = txn.cx.classes.class(object.key.class());
+    let method =
+        class.zip(request.operation.call()).and_then(|(class, call)| class.method(&call.method));
+    let lifetime = method.map_or(MIN_LIFETIME, |method| method.key_lifetime.max(MIN_LIFETIME));
+    let id = object.header.keys.admit(object.header.time, lifetime + MARGIN, txn.log().committed());
+    let (sequence, fingerprint) = (key.sequence, fingerprint_of(request));
+    let record = KeyRecord { sequence, fingerprint, expires: (), answer: answer.clone() };
+    key.earlier.into_iter().fold(patch, Patch::remove).with(id.row(&key.name), &record)
+}
+
+/// Takes in a row that [`export_key`] made. It replaces any key of that name.
+pub fn import_key(
+    txn: &Txn<'_>,
+    object: &mut Object,
+    row: &[u8],
+    value: &[u8],
+    patch: Patch,
+) -> Patch {
+    let (name, now) = (&row[KEY.len()..], txn.cx.now.wall);
+    let record: KeyRecord<Timestamp> = decode(value);
+    let earlier = find_key(txn, object, name).map(|(id, _)| id.row(name));
+    let lifetime = record.expires.since(now).max(MIN_LIFETIME + MARGIN);
+    let id = object.header.keys.admit(now, lifetime, txn.log().committed());
+    earlier.into_iter().fold(patch, Patch::remove).with(id.row(name), &record.expiring(()))
+}
+
+/// Stores what this node knows of the log's age, for later leaders that have only just started.
+pub fn record_log_age(txn: &mut Txn<'_>, log_ages: &LogAges) {
+    let old = log_ages.old_through(txn.shard, txn.cx.now.instant);
+    if let Some(old) = old.filter(|_| old > txn.read::<LogIndex>(&OLD_THROUGH, b"")) {
+        txn.put(&OLD_THROUGH, Bytes::new(), &old);
+    }
+}
+
+/// Drops the generation that has expired, or takes a step towards that.
+pub fn expire_keys(txn: &mut Txn<'_>, log_ages: &LogAges, object: &mut Object) {
+    let now = txn.cx.now;
+    let (id, expires) = object.header.keys.first_to_expire().expect("it has keys");
+    assert!(expires <= now.wall, "the keys of {:?} were to be dropped early", object.key);
+    // The time of day may have jumped since the keys were stamped.
+    let committed = object.header.keys.committed_before(id).expect("it was just found");
+    let unsure = log_ages.wait(txn.shard, committed, now.instant);
+    if !unsure.is_zero() && txn.read(&OLD_THROUGH, b"") <= Some(committed) {
+        object.legacy_keys_read = None;
+        return object.header.keys.postpone(id, now.wall + unsure + MARGIN);
+    }
+    if id != GenerationId::LEGACY || have_legacy_keys_expired(txn, object) {
+        object.header.keys.remove(id);
+        txn.write(&object.space, Patch::default().clear(id.row(b"")));
+    }
+}
+
+/// Reads a few more of them. If one is still needed, they are all read again when it is not.
+fn have_legacy_keys_expired(txn: &Txn<'_>, object: &mut Object) -> bool {
+    let (now, after) = (txn.cx.now.wall, object.legacy_keys_read.take());
+    let rows = txn.space(&object.space).under(KEY, after.as_deref(), LEGACY_KEYS_PER_STEP);
+    let expiries = rows.iter().map(|(_, it)| decode::<KeyRecord<Timestamp>>(it).expires);
+    if let Some(latest) = expiries.max().filter(|&latest| latest > now) {
+        let again = latest.max(now + MIN_LIFETIME / 2);
+        object.header.keys.postpone(GenerationId::LEGACY, again);
+        return false;
+    }
+    object.legacy_keys_read = rows.get(LEGACY_KEYS_PER_STEP - 1).map(|(row, _)| row.clone());
+    object.legacy_keys_read.is_none()
+}

@@ -1,0 +1,132 @@
+//! Moves slots of the directory to the shard that the map now names as their registrar.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_storage::{Patch, ShardView};
+use roost_types::background::{Job, ROW_COST};
+use roost_types::cluster::Slot;
+use roost_types::ids::{ChannelSeq, ShardId};
+use roost_types::time::Instant;
+use serde::{Deserialize, Serialize};
+
+use crate::channel::Channels;
+use crate::dedup::Attempts;
+use crate::messages::{ChannelRecord, SlotTransfer};
+use crate::object::{Life, Object, Objects};
+use crate::rows::{HEADER_ROW, PatchExt, RowsExt, SLOT_TRAFFIC, SlotState, slot_space};
+use crate::txn::Txn;
+
+/// A shard hands over one slot in this time at most.
+const SLOT_PACE: Duration = Duration::from_millis(20);
+
+/// A slot with more entries would not fit one record, so it stays, and costs a hop.
+const MAX_ENTRIES_MOVED: usize = 10_000;
+
+const MAX_STRAY_SLOTS: usize = 1024;
+
+/// Slots that were used here although the map now names another registrar. A slot moves when it is
+/// used, so the many that nobody uses need not be listed.
+#[derive(Default)]
+pub struct StraySlots {
+    /// With the probe that must be acknowledged first, so that the slot does not go to a shard that
+    /// is down.
+    queue: BTreeMap<Slot, Option<(ShardId, ChannelSeq)>>,
+    next_at: Instant,
+}
+
+/// The slots that a shard has ever sent and received. A listing of all shards is whole if none is
+/// in transit as it begins, which the totals show, and no shard's counts change before it is read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SlotTraffic {
+    pub sent: u64,
+    pub received: u64,
+}
+
+impl SlotTraffic {
+    pub fn of(shard: &ShardView) -> Self {
+        shard.space(&SLOT_TRAFFIC).read(b"").unwrap_or_default()
+    }
+}
+
+impl StraySlots {
+    pub fn notice_if_stray(&mut self, txn: &Txn<'_>, slot: Slot) {
+        let is_stray = txn.cx.map.registrar(slot) != txn.shard && txn.holds_slot(slot);
+        let strays = &mut self.queue;
+        if is_stray && strays.len() < MAX_STRAY_SLOTS {
+            strays.entry(slot).or_default();
+        }
+    }
+
+    /// The next slot that can be sent, and where to.
+    pub fn next_to_send(
+        &mut self,
+        txn: &mut Txn<'_>,
+        channels: &mut Channels,
+    ) -> Option<(Slot, ShardId)> {
+        let now = txn.cx.now.instant;
+        if now < self.next_at || !txn.cx.scheduler.allows(Job::Reviews, now) {
+            return None;
+        }
+        let (slot, probe) = self.queue.pop_first()?;
+        self.next_at = now + SLOT_PACE;
+        let target = txn.cx.map.registrar(slot);
+        if target == txn.shard || channels.is_stalled(target) {
+            return None;
+        }
+        let seq = match probe {
+            Some((probed, seq)) if probed == target => seq,
+            _ => channels.send_record(txn, target, &ChannelRecord::Probe).seq,
+        };
+        if channels.is_acknowledged(target, seq) {
+            return Some((slot, target));
+        }
+        self.queue.insert(slot, Some((target, seq)));
+        None
+    }
+}
+
+pub fn send_slot(
+    txn: &mut Txn<'_>,
+    channels: &mut Channels,
+    attempts: &Attempts,
+    objects: &Objects,
+    (slot, target): (Slot, ShardId),
+) {
+    let space = &slot_space(slot);
+    let Ok(floor) = txn.floor(slot) else { return };
+    let entries = txn.space(space).under(b"", Some(HEADER_ROW), MAX_ENTRIES_MOVED + 1);
+    let passed = entries.len() + objects.len();
+    txn.cx.scheduler.charge(Job::Reviews, txn.cx.now.instant, ROW_COST * passed as u32);
+    // An unborn instance may be registered only by the shard that holds its slot.
+    let is_unborn_here =
+        |object: &Object| object.life == Life::Unborn && Slot::of(&object.key) == slot;
+    if entries.len() > MAX_ENTRIES_MOVED || objects.iter().any(is_unborn_here) {
+        return;
+    }
+    let transfer = SlotTransfer { slot, floor, entries, horizon: attempts.horizon() };
+    let via = channels.send_record(txn, target, &ChannelRecord::Slot(transfer));
+    txn.write(space, Patch::clearing(b"").with(HEADER_ROW.into(), &SlotState::Left(target, via)));
+    count_slot(txn, |traffic| &mut traffic.sent);
+}
+
+pub fn on_slot(
+    txn: &mut Txn<'_>,
+    attempts: &mut Attempts,
+    SlotTransfer { slot, floor, entries, horizon }: SlotTransfer,
+) {
+    attempts.raise_horizon(horizon);
+    txn.write(
+        &slot_space(slot),
+        Patch::of_rows(entries).with(HEADER_ROW.into(), &SlotState::Held(floor)),
+    );
+    count_slot(txn, |traffic| &mut traffic.received);
+}
+
+fn count_slot(txn: &mut Txn<'_>, way: fn(&mut SlotTraffic) -> &mut u64) {
+    let mut traffic = txn.read(&SLOT_TRAFFIC, b"").unwrap_or_default();
+    *way(&mut traffic) += 1;
+    txn.put(&SLOT_TRAFFIC, Bytes::new(), &traffic);
+    txn.cx.counters.slot_moves += 1;
+}

@@ -1,0 +1,307 @@
+//! Holds whatever would leave an object until every write that it may have seen is durable.
+//!
+//! An answer that committed nothing itself also waits for the lease, checked after its turn. If the
+//! leader steps down, each held request is told exactly what is known of it.
+//!
+//! A reply with a shortcut leaves sooner, as a provisional one, and its gateway holds it instead.
+
+use std::collections::VecDeque;
+
+use roost_types::bugs::Bug;
+use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId};
+use roost_types::request::{Delivery, Location, Reply, ReplyTo, Timing, Verdict};
+use roost_types::time::Instant;
+use roost_types::wire::raft::Condition;
+use roost_types::wire::{Address, Letter};
+
+use crate::messages::{Epoch, OwnerPayload, ShardLetter};
+use crate::txn::{EffectRun, Outputs};
+
+pub enum HeldOutput {
+    Reply(HeldReply),
+    /// The gateway has the reply. It needs a verdict only if the leader steps down.
+    Provisional(ReplyTo),
+    Forward(ShardId, Box<Delivery>),
+    Message(ShardId, OwnerPayload),
+    Located(NodeId, ObjectKey, Location),
+    Effect(EffectRun),
+}
+
+pub struct HeldReply {
+    pub to: ReplyTo,
+    pub verdict: Verdict,
+    /// Its own turn is in the log, so the commit proves that the node still led.
+    pub logged: bool,
+    pub timing: Timing,
+    pub since: Option<Instant>,
+}
+
+impl HeldReply {
+    fn into_reply(self, now: Instant) -> Reply {
+        let commit = self.since.map(|since| now - since).unwrap_or_default();
+        Reply {
+            copy: self.to.copy,
+            verdict: self.verdict,
+            timing: Timing { commit, ..self.timing },
+        }
+    }
+}
+
+impl HeldOutput {
+    pub fn hint(to: ReplyTo, verdict: Verdict) -> Self {
+        Self::Reply(HeldReply {
+            to,
+            verdict,
+            logged: false,
+            timing: Timing::default(),
+            since: None,
+        })
+    }
+
+    fn needs_lease(&self) -> bool {
+        matches!(self, Self::Reply(reply) if !reply.logged)
+    }
+
+    fn send(self, out: &mut Outputs, now: Instant, (from, epoch): (ShardId, Epoch)) {
+        match self {
+            Self::Reply(held) => {
+                let to = Address::Node(held.to.gateway);
+                out.post(to, Letter::Reply(held.into_reply(now)));
+            }
+            Self::Provisional(_) => {}
+            Self::Forward(shard, delivery) => {
+                out.post(Address::Shard(shard), Letter::Delivery(*delivery))
+            }
+            Self::Message(to, body) => {
+                out.post(Address::Shard(to), Letter::Shard(ShardLetter { from, epoch, body }));
+            }
+            Self::Located(gateway, object, location) => {
+                out.post(Address::Node(gateway), Letter::Located(object, location));
+            }
+            Self::Effect(run) => out.effects.push(run),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct OutputGate {
+    /// Sorted by index.
+    held: VecDeque<(LogIndex, HeldOutput)>,
+    /// Durable, but the lease had run out. A renewal proves that no other leader came between.
+    unleased: Vec<HeldOutput>,
+    /// Until the next flush decides which way they go.
+    new_answers: Vec<(LogIndex, HeldReply)>,
+    /// Replies with a shortcut, until the leader has synced their entry. Sorted by index.
+    unsynced: VecDeque<(LogIndex, HeldReply)>,
+}
+
+impl OutputGate {
+    pub fn hold(&mut self, until: LogIndex, held: HeldOutput) {
+        let until = if Bug::OpenOutputGate.is_planted() { LogIndex(0) } else { until };
+        match held {
+            HeldOutput::Reply(reply @ HeldReply { verdict: Verdict::Answered { .. }, .. }) => {
+                self.new_answers.push((until, reply));
+            }
+            held => insert(&mut self.held, until, held),
+        }
+    }
+
+    /// Asks for a shortcut for each new answer. Comes before [`Self::send_provisional`].
+    pub fn take_shortcuts(&mut self, mut try_shortcut: impl FnMut(LogIndex, NodeId) -> bool) {
+        for (until, reply) in self.new_answers.drain(..) {
+            if try_shortcut(until, reply.to.gateway) {
+                insert(&mut self.unsynced, until, reply);
+            } else {
+                insert(&mut self.held, until, HeldOutput::Reply(reply));
+            }
+        }
+    }
+
+    /// Of the replies with a shortcut that rest on entries up to `through`, sends those that have a
+    /// `condition`. The others wait like any reply. Returns how many it sent. Comes before
+    /// [`Self::release`].
+    pub fn send_provisional(
+        &mut self,
+        out: &mut Outputs,
+        now: Instant,
+        through: LogIndex,
+        leased: bool,
+        condition: impl Fn(LogIndex, NodeId) -> Option<Condition>,
+    ) -> u64 {
+        let mut sent = 0;
+        while let Some((index, held)) = self.unsynced.pop_front_if(|(index, _)| *index <= through) {
+            let to = held.to;
+            match condition(index, to.gateway).filter(|_| held.logged || leased) {
+                Some(condition) => {
+                    sent += 1;
+                    let reply = held.into_reply(now);
+                    out.post(Address::Node(to.gateway), Letter::Provisional(condition, reply));
+                    insert(&mut self.held, index, HeldOutput::Provisional(to));
+                }
+                None => insert(&mut self.held, index, HeldOutput::Reply(held)),
+            }
+        }
+        sent
+    }
+
+    /// `sender` is the shard and its epoch now. A cut lies before the whole open entry, so it also
+    /// precedes the messages that were held when it was made.
+    pub fn release(
+        &mut self,
+        out: &mut Outputs,
+        now: Instant,
+        sender: (ShardId, Epoch),
+        committed: LogIndex,
+        leased: bool,
+    ) {
+        if leased {
+            self.unleased.drain(..).for_each(|held| held.send(out, now, sender));
+        }
+        while let Some((_, held)) = self.held.pop_front_if(|(index, _)| *index <= committed) {
+            if held.needs_lease() && !leased {
+                self.unleased.push(held);
+            } else {
+                held.send(out, now, sender);
+            }
+        }
+    }
+
+    pub fn validate(&self) {
+        assert!(self.held.iter().map(|(index, _)| index).is_sorted());
+        assert!(self.unsynced.iter().map(|(index, _)| index).is_sorted());
+        assert!(self.unleased.iter().all(HeldOutput::needs_lease));
+    }
+
+    /// The leader has stepped down. Sends what is committed, and tells the other requests what is
+    /// known.
+    pub fn close(
+        mut self,
+        out: &mut Outputs,
+        now: Instant,
+        (shard, epoch): (ShardId, Epoch),
+        committed: LogIndex,
+        leader: Option<NodeId>,
+    ) {
+        self.take_shortcuts(|_, _| false);
+        self.send_provisional(out, now, LogIndex(u64::MAX), false, |_, _| None);
+        // Even if its entry is committed, the news of that will no longer go out.
+        for (_, held) in &self.held {
+            if let HeldOutput::Provisional(to) = held {
+                out.post_verdict(*to, Verdict::Unknown { shard });
+            }
+        }
+        self.release(out, now, (shard, epoch), committed, false);
+        for held in self.unleased.into_iter().chain(self.held.into_iter().map(|(_, held)| held)) {
+            match held {
+                HeldOutput::Reply(HeldReply { to, logged: true, .. }) => {
+                    out.post_verdict(to, Verdict::Unknown { shard });
+                }
+                HeldOutput::Provisional(_) => {}
+                HeldOutput::Reply(reply) => disown(out, shard, leader, reply.to),
+                HeldOutput::Forward(_, delivery) => disown(out, shard, leader, delivery.reply_to),
+                // If their cause commits after all, the next leader finds it in the rows.
+                HeldOutput::Message(..) | HeldOutput::Located(..) | HeldOutput::Effect(_) => {}
+            }
+        }
+    }
+}
+
+fn insert<T>(queue: &mut VecDeque<(LogIndex, T)>, until: LogIndex, item: T) {
+    // A write's place is at the back, and a search through a busy gate is slow.
+    if queue.back().is_none_or(|(last, _)| *last <= until) {
+        return queue.push_back((until, item));
+    }
+    queue.insert(queue.partition_point(|(index, _)| *index <= until), (until, item));
+}
+
+/// Tells a gateway that its try changed nothing, and to look for the leader.
+pub fn disown(out: &mut Outputs, shard: ShardId, leader: Option<NodeId>, to: ReplyTo) {
+    out.post_verdict(to, Verdict::NotLeader { shard, leader });
+}
+
+#[cfg(test)]
+mod tests {
+
+    use super::*;
+
+    use roost_types::ids::{Term, Version};
+    use roost_types::request::Answer;
+    use roost_types::wire::raft::EntryId;
+
+    const SHARD: ShardId = ShardId(0);
+    const SENDER: (ShardId, Epoch) = (SHARD, Epoch(3));
+    const ENTRY: LogIndex = LogIndex(7);
+    const NOW: Instant = Instant(0);
+    const BEFORE: LogIndex = LogIndex(6);
+
+    /// A gate that holds one answer, which rests on [`ENTRY`] and has a shortcut.
+    fn gate_with_answer(logged: bool) -> (OutputGate, Outputs) {
+        let answer = Answer { result: Ok(Default::default()), version: Version(1) };
+        let verdict = Verdict::Answered { answer, recorded: logged, location: None };
+        let (to, timing) = (ReplyTo { gateway: NodeId(1), copy: 0 }, Timing::default());
+        let mut gate = OutputGate::default();
+        gate.hold(ENTRY, HeldOutput::Reply(HeldReply { to, verdict, logged, timing, since: None }));
+        gate.take_shortcuts(|_, _| true);
+        (gate, Outputs::default())
+    }
+
+    fn condition(index: LogIndex, _: NodeId) -> Option<Condition> {
+        let entry = EntryId { shard: SHARD, term: Term(1), index };
+        Some(Condition { entry, leader: NodeId(0), voters: [0, 1, 2, 3, 4].map(NodeId) })
+    }
+
+    fn sent(out: &mut Outputs) -> Vec<&'static str> {
+        let kind = |(_, letter)| match letter {
+            Letter::Provisional(..) => "provisional",
+            Letter::Reply(Reply { verdict: Verdict::Answered { .. }, .. }) => "answer",
+            Letter::Reply(Reply { verdict: Verdict::Unknown { .. }, .. }) => "unknown",
+            other => panic!("{other:?}"),
+        };
+        out.letters.drain(..).map(kind).collect()
+    }
+
+    #[test]
+    fn a_provisional_reply_waits_for_the_leaders_sync_and_replaces_the_usual_one() {
+        let (mut gate, mut out) = gate_with_answer(true);
+        gate.send_provisional(&mut out, NOW, BEFORE, true, condition);
+        assert!(sent(&mut out).is_empty());
+        gate.send_provisional(&mut out, NOW, ENTRY, false, condition);
+        gate.release(&mut out, NOW, SENDER, ENTRY, true);
+        assert_eq!(sent(&mut out), ["provisional"]);
+    }
+
+    #[test]
+    fn an_answer_that_logged_nothing_leaves_neither_way_without_the_lease() {
+        let (mut gate, mut out) = gate_with_answer(false);
+        gate.send_provisional(&mut out, NOW, ENTRY, false, condition);
+        gate.release(&mut out, NOW, SENDER, ENTRY, false);
+        assert!(sent(&mut out).is_empty());
+        gate.release(&mut out, NOW, SENDER, ENTRY, true);
+        assert_eq!(sent(&mut out), ["answer"]);
+    }
+
+    #[test]
+    fn an_answer_whose_shortcut_has_closed_waits_for_the_commit() {
+        let (mut gate, mut out) = gate_with_answer(true);
+        gate.send_provisional(&mut out, NOW, ENTRY, true, |_, _| None);
+        gate.release(&mut out, NOW, SENDER, BEFORE, true);
+        assert!(sent(&mut out).is_empty());
+        gate.release(&mut out, NOW, SENDER, ENTRY, true);
+        assert_eq!(sent(&mut out), ["answer"]);
+    }
+
+    #[test]
+    fn a_leader_that_steps_down_leaves_no_gateway_waiting() {
+        for (synced, committed, letters) in [
+            (BEFORE, BEFORE, &["unknown"][..]),
+            (BEFORE, ENTRY, &["answer"]),
+            (ENTRY, BEFORE, &["provisional", "unknown"]),
+            (ENTRY, ENTRY, &["provisional", "unknown"]),
+        ] {
+            let (mut gate, mut out) = gate_with_answer(true);
+            gate.send_provisional(&mut out, NOW, synced, true, condition);
+            gate.close(&mut out, NOW, SENDER, committed, None);
+            assert_eq!(sent(&mut out), letters);
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Routes what other shards send to the part that acts on it.
+
+use bytes::Bytes;
+use roost_sdk::runtime::Failure;
+use roost_types::bugs::Bug;
+use roost_types::cluster::Slot;
+use roost_types::ids::{ChannelSeq, ShardId};
+use roost_types::request::Via;
+
+use super::channel::has_received;
+use super::directory::{on_located, on_retire, on_slot};
+use super::gates::HeldOutput;
+use super::leader::{LeaderState, Lookup, Owner};
+use super::messages::{
+    ChannelRecord, EffectTicket, Handoff, Mail, MailContents, MoveReason, OwnerPayload, ShardLetter,
+};
+use super::migration::BirthHints;
+use super::object::{Life, Object};
+use super::rows::CHANNELS;
+use crate::placement::Demand;
+
+impl Owner<'_> {
+    pub fn on_message(&mut self, ShardLetter { from, epoch, body }: ShardLetter) {
+        if epoch > self.state.cuts.epoch() && !Bug::UnheededEpoch.is_planted() {
+            self.state.cuts.enter_epoch(&mut self.txn, epoch);
+        }
+        match body {
+            OwnerPayload::Records { first, records } => self.on_records(from, first, records),
+            OwnerPayload::Received(seq) => {
+                self.state.channels.on_received(&mut self.txn, from, seq)
+            }
+            OwnerPayload::Chunk { object, transfer, number, pass, chunk } => {
+                self.migrations().on_chunk(from, object, transfer, (number, pass), chunk)
+            }
+            OwnerPayload::Progress { object, transfer, progress } => {
+                self.migrations().on_chunk_ack(from, &object, transfer, progress)
+            }
+        }
+    }
+
+    fn on_records(&mut self, peer: ShardId, first: ChannelSeq, records: Vec<Bytes>) {
+        let Some(mut inbound) = self.state.channels.on_records(&self.txn, peer, first, records)
+        else {
+            return;
+        };
+        let before = inbound.last;
+        while let Some((via, record)) = self.state.channels.next_record(&mut self.txn, &mut inbound)
+        {
+            self.on_record(via, record);
+        }
+        let acknowledgement = HeldOutput::Message(peer, OwnerPayload::Received(inbound.last));
+        self.state.output.hold(self.txn.last_write(&CHANNELS), acknowledgement);
+        if inbound.last > before {
+            let ready = self.state.input.take_early(|via| has_received(&self.txn, via));
+            self.readmit(ready);
+        }
+    }
+
+    fn on_record(&mut self, via: Via, record: ChannelRecord) {
+        let (txn, LeaderState { channels, attempts, .. }) = (&mut self.txn, &mut *self.state);
+        match record {
+            ChannelRecord::Invite(invitation) => {
+                let is_in_memory = self.state.objects().get(&invitation.object).is_some();
+                self.migrations().on_invitation(via, invitation, is_in_memory);
+            }
+            ChannelRecord::Abort { object, transfer } => {
+                self.migrations().on_abort(&object, transfer)
+            }
+            ChannelRecord::Resume { object, transfer } => {
+                self.migrations().on_resume(via, &object, transfer)
+            }
+            ChannelRecord::Arrive(handoff) => self.on_handoff(via.from, *handoff),
+            ChannelRecord::Located { object, location } => {
+                on_located(txn, channels, object, location)
+            }
+            ChannelRecord::PlainRetire { object, floor, horizon } => {
+                on_retire(txn, channels, attempts, object, floor, horizon, Vec::new())
+            }
+            ChannelRecord::Retire { object, floor, horizon, receipts } => {
+                on_retire(txn, channels, attempts, object, floor, horizon, receipts)
+            }
+            ChannelRecord::Slot(slot) => on_slot(txn, attempts, slot),
+            ChannelRecord::Mail(mail) => self.on_mail(mail),
+            ChannelRecord::Demand { object, history } => {
+                self.with_object(&object, |Owner { txn, .. }, object| {
+                    object.demand = Demand::inherit(&txn.cx.map, history, txn.cx.now.wall);
+                });
+            }
+            ChannelRecord::Probe => {}
+        }
+    }
+
+    fn on_handoff(&mut self, from: ShardId, handoff: Handoff) {
+        let key = handoff.object.clone();
+        assert!(
+            self.with_object(&key, |_, _| ()).is_none(),
+            "{key:?} arrived at a shard that has it"
+        );
+        let is_newborn = handoff.reason == MoveReason::Birth
+            && from == self.txn.cx.map.registrar(Slot::of(&key));
+        let (header, patch) = self.migrations().on_arrival(from, handoff);
+        let object = self.instantiate(&key, header, Life::Here);
+        self.with(object, |owner, object| {
+            owner.tasks().adopt_failed_work(object);
+            owner.node.bulletins.list_resident(&mut owner.txn, object, !is_newborn);
+            owner.save(object, patch);
+        });
+    }
+
+    /// Gives the mail to its object, or passes it on towards it.
+    pub fn on_mail(&mut self, mail: Mail) {
+        let next = match self.find(&mail.to) {
+            Lookup::Here(object) => return self.with(object, |owner, it| owner.deliver(it, mail)),
+            Lookup::Elsewhere(location) => location.shard,
+            Lookup::Unknown => self.txn.cx.map.registrar(Slot::of(&mail.to)),
+        };
+        self.state.channels.send_record(&mut self.txn, next, &ChannelRecord::Mail(mail));
+    }
+
+    fn deliver(&mut self, object: &mut Object, mail: Mail) {
+        if object.header.importing {
+            return self.tasks().hold_mail(&mail);
+        }
+        let first_sender = match &mail.contents {
+            MailContents::Batch(sender, _) if object.life == Life::Unborn => Some(sender.shard),
+            _ => None,
+        };
+        self.tasks().open_mail(object, mail.contents);
+        if let Some(sender) = first_sender {
+            let map = &self.txn.cx.map;
+            let origin = map.has_shard(sender).then(|| map.shard_site(sender));
+            let hints = BirthHints { origin, is_first: true, ..BirthHints::default() };
+            self.migrations().go_to_birth_site(object, hints);
+        }
+    }
+
+    /// The result goes as mail, which finds the object even if it has moved meanwhile.
+    pub fn on_effect_done(&mut self, ticket: EffectTicket, result: Result<Bytes, Failure>) {
+        if self.txn.is_entry_full() {
+            return; // As if it had been lost: the effect runs again.
+        }
+        let to = ticket.object.clone();
+        self.on_mail(Mail { to, contents: MailContents::EffectResult(ticket, result) });
+    }
+}

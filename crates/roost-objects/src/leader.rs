@@ -1,0 +1,340 @@
+//! A shard's leader: the parts that it holds, and the only way to reach one of its objects.
+
+use std::time::Duration;
+
+use roost_raft::Leader;
+use roost_storage::{Patch, Space, SpaceView};
+use roost_types::Context;
+use roost_types::background::Job;
+use roost_types::bugs::Bug;
+use roost_types::cluster::Slot;
+use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId, Term};
+use roost_types::request::{Location, Verdict};
+use roost_types::time::{Instant, Now, Timestamp};
+
+use super::backup::Cuts;
+use super::channel::Channels;
+use super::dedup::{Attempts, LogAges};
+use super::directory::{Bulletins, Standing, StraySlots, send_slot};
+use super::gates::{InputGate, OutputGate, disown};
+use super::migration::{MigrationBudget, MigrationState, Migrations};
+use super::object::{Alarms, Life, Object, Objects, RunQueue, save};
+use super::rows::{Header, Presence};
+use super::tasks::{FailedCounts, TaskState, Tasks};
+use super::txn::{Outputs, Txn};
+
+/// Chores such as evicting idle objects have no timer, and are done by a flush this often at least,
+/// if there is one.
+const CHORES_EVERY: Duration = Duration::from_millis(5);
+
+/// All that a leader holds beyond the shard's rows, for one term. None of it is needed to take
+/// over.
+pub(super) struct LeaderState {
+    pub term: Term,
+    /// Private, so that an object can be changed only through a [`Checkout`].
+    objects: Objects,
+    pub input: InputGate,
+    pub output: OutputGate,
+    pub attempts: Attempts,
+    pub alarms: Alarms,
+    pub channels: Channels,
+    pub stray_slots: StraySlots,
+    pub tasks: TaskState,
+    pub migrations: MigrationState,
+    pub cuts: Cuts,
+    /// As last seen, to notice that it has been set back.
+    last_wall: Timestamp,
+    /// When the last flush was and what it saw of the log, unless something has happened since.
+    flushed: Option<(Instant, LogState)>,
+    /// No turn starts until the log has room again.
+    pub log_full: bool,
+}
+
+/// The facts about the log on which the gates depend. A change calls for a flush.
+#[derive(Clone, Copy, PartialEq)]
+struct LogState {
+    committed: LogIndex,
+    synced: LogIndex,
+    is_leased: bool,
+    has_room: bool,
+}
+
+impl LogState {
+    fn of(log: &Leader<'_>, now: Instant) -> Self {
+        let (committed, synced) = (log.committed(), log.synced());
+        Self { committed, synced, is_leased: log.holds_lease(now), has_room: log.has_room() }
+    }
+}
+
+impl LeaderState {
+    pub fn load(log: &Leader<'_>, now: Now) -> Self {
+        Self {
+            term: log.term(),
+            objects: Objects::default(),
+            input: InputGate::default(),
+            output: OutputGate::default(),
+            attempts: Attempts::load(log),
+            alarms: Alarms::load(log),
+            channels: Channels::load(log),
+            stray_slots: StraySlots::default(),
+            tasks: TaskState::load(log, now.instant),
+            migrations: MigrationState::default(),
+            cuts: Cuts::load(log, now.instant),
+            last_wall: now.wall,
+            flushed: None,
+            log_full: false,
+        }
+    }
+
+    pub fn objects(&self) -> &Objects {
+        &self.objects
+    }
+
+    pub fn has_turns(&self, queue: RunQueue, now: Now) -> bool {
+        let would_ring = queue == RunQueue::Alarms && self.alarms.is_due(now.wall);
+        !self.log_full && (would_ring || !self.objects.queues.is_empty(queue))
+    }
+
+    pub fn needs_flush(&self, cx: &Context, log: &Leader<'_>) -> bool {
+        let now = cx.now.instant;
+        self.flushed.is_none_or(|(at, seen)| {
+            now - at >= CHORES_EVERY
+                || seen != LogState::of(log, now)
+                || self.wake_at(cx).is_some_and(|at| at <= now)
+        })
+    }
+
+    pub fn wake_at(&self, cx: &Context) -> Option<Instant> {
+        let now = cx.now;
+        if self.flushed.is_none() || self.has_turns(RunQueue::Foreground, now) {
+            return Some(now.instant);
+        }
+        let alarm = self.alarms.next().map(|at| now.instant + at.since(now.wall));
+        let queued = |queue| self.has_turns(queue, now).then_some(now.instant);
+        let background = [
+            (Job::Alarms, queued(RunQueue::Alarms).or(alarm)),
+            (Job::Backups, queued(RunQueue::Imports)),
+            (
+                Job::Reviews,
+                self.alarms.survey.wake_at().into_iter().chain(self.tasks.wake_at()).min(),
+            ),
+        ];
+        let background = background
+            .into_iter()
+            .filter_map(|(job, at)| Some(at?.max(cx.scheduler.ready_at(job))));
+        // While the log is full, the commit that makes room is itself an input.
+        let writes = background.chain(self.migrations.wake_at()).filter(|_| !self.log_full);
+        writes.chain(self.channels.wake_at()).min()
+    }
+
+    pub fn send_slot(&mut self, txn: &mut Txn<'_>, stray: (Slot, ShardId)) {
+        send_slot(txn, &mut self.channels, &self.attempts, &self.objects, stray);
+    }
+
+    /// Tells every waiting request what is known of it.
+    pub fn end(
+        self,
+        out: &mut Outputs,
+        now: Instant,
+        shard: ShardId,
+        committed: LogIndex,
+        leader: Option<NodeId>,
+    ) {
+        self.output.close(out, now, (shard, self.cuts.epoch()), committed, leader);
+        let waiting = self.objects.into_waiting().chain(self.input.into_early());
+        for delivery in waiting.chain(self.migrations.into_orders()) {
+            disown(out, shard, leader, delivery.reply_to);
+        }
+    }
+
+    /// `view` shows the shard's rows, with uncommitted writes.
+    pub fn validate(&self, view: impl Fn(&Space) -> SpaceView) {
+        self.objects.validate(&view);
+        self.input.validate(self.objects.iter().map(|object| &object.waiting));
+        self.output.validate();
+        self.attempts.validate();
+        self.channels.validate();
+        self.tasks.validate(&view);
+        self.migrations.validate(&view);
+        self.cuts.validate();
+    }
+}
+
+/// An object that has been taken out of its shard's table. Only [`Owner::with`] can open it, and
+/// that puts it back.
+#[must_use]
+pub(super) struct Checkout(Box<Object>);
+
+pub(super) enum Lookup {
+    /// It is here, or would be born here.
+    Here(Checkout),
+    /// The next shard to try.
+    Elsewhere(Location),
+    /// This shard has neither the object nor its slot.
+    Unknown,
+}
+
+/// What the leaders of one node share.
+#[derive(Default)]
+pub(super) struct NodeShared {
+    pub budget: MigrationBudget,
+    pub bulletins: Bulletins,
+    pub log_ages: LogAges,
+}
+
+/// A leader at work on one input. It routes between the parts, none of which can reach it.
+pub(super) struct Owner<'a> {
+    pub txn: Txn<'a>,
+    pub state: &'a mut LeaderState,
+    pub node: &'a mut NodeShared,
+}
+
+impl<'t> Owner<'t> {
+    pub fn new(txn: Txn<'t>, state: &'t mut LeaderState, node: &'t mut NodeShared) -> Self {
+        state.flushed = None;
+        // This comes before all else, since a turn may be the first to see a clock that was set
+        // back.
+        if txn.cx.now.wall < std::mem::replace(&mut state.last_wall, txn.cx.now.wall) {
+            state.alarms.rewind();
+        }
+        Self { txn, state, node }
+    }
+
+    pub fn tasks(&mut self) -> Tasks<'_, 't> {
+        let LeaderState { tasks: state, alarms, channels, output, .. } = self.state;
+        Tasks { state, txn: &mut self.txn, alarms, channels, output }
+    }
+
+    pub fn migrations(&mut self) -> Migrations<'_, 't> {
+        let LeaderState { migrations: state, alarms, attempts, channels, output, .. } = self.state;
+        Migrations {
+            state,
+            budget: &mut self.node.budget,
+            txn: &mut self.txn,
+            alarms,
+            attempts,
+            channels,
+            output,
+        }
+    }
+
+    pub fn save(&mut self, object: &mut Object, patch: Patch) -> LogIndex {
+        save(&mut self.txn, &mut self.state.alarms, object, patch)
+    }
+
+    /// Lends the object to `work`, and then queues it if it has more to do. If it has left the
+    /// shard meanwhile, its requests follow it.
+    pub fn with<T>(
+        &mut self,
+        Checkout(mut object): Checkout,
+        work: impl FnOnce(&mut Self, &mut Object) -> T,
+    ) -> T {
+        let result = work(self, &mut object);
+        if let Life::Left(_) = object.life {
+            self.tasks().index_failed(&object.key, FailedCounts::default());
+            self.readmit(object.waiting.into_iter());
+        } else {
+            self.state.objects.put_back(object, self.txn.cx.now.wall);
+        }
+        result
+    }
+
+    /// Does [`Self::with`] if the object is here.
+    pub fn with_object<T>(
+        &mut self,
+        key: &ObjectKey,
+        work: impl FnOnce(&mut Self, &mut Object) -> T,
+    ) -> Option<T> {
+        let object = self.state.objects.take(key).map(Checkout).or_else(|| {
+            let Presence::Here(header) = Presence::of(&self.txn.space(&key.into())) else {
+                return None;
+            };
+            Some(self.instantiate(key, header, Life::Here))
+        })?;
+        Some(self.with(object, work))
+    }
+
+    pub fn find(&mut self, key: &ObjectKey) -> Lookup {
+        if let Some(object) = self.state.objects.take(key) {
+            return Lookup::Here(Checkout(object));
+        }
+        let txn = &self.txn;
+        let standing = Standing::of(key, txn.shard, &txn.cx.map, |space| txn.space(space));
+        if !matches!(standing, Standing::Here(_) | Standing::Unknown) {
+            self.state.stray_slots.notice_if_stray(txn, Slot::of(key));
+        }
+        match standing {
+            Standing::Here(header) => Lookup::Here(self.instantiate(key, header, Life::Here)),
+            Standing::Absent(floor) => {
+                // An earlier life may have begun a move to this shard whose abort is still on its
+                // way.
+                self.migrations().discard_staged_copy(key);
+                let version = floor.version.max(self.txn.version_floor());
+                let header =
+                    Header { version, move_number: floor.move_number.next(), ..Header::default() };
+                Lookup::Here(self.instantiate(key, header, Life::Unborn))
+            }
+            Standing::Elsewhere(location) => Lookup::Elsewhere(location),
+            Standing::Unknown if Bug::TrustedHint.is_planted() => {
+                Lookup::Here(self.instantiate(key, Header::default(), Life::Here))
+            }
+            Standing::Unknown => Lookup::Unknown,
+        }
+    }
+
+    pub fn instantiate(&mut self, key: &ObjectKey, header: Header, life: Life) -> Checkout {
+        Checkout(self.state.objects.instantiate(&self.txn, key, header, life))
+    }
+
+    /// The instance that began a turn, unless it has been dropped since.
+    pub fn take_instance(&mut self, key: &ObjectKey, instance: u64) -> Option<Checkout> {
+        self.state.objects.get(key).filter(|object| object.instance == instance)?;
+        self.state.objects.take(key).map(Checkout)
+    }
+
+    /// The next object of the queue. Alarms that are due bring their objects into theirs first.
+    pub fn take_ready(&mut self, queue: RunQueue) -> Option<Checkout> {
+        if queue == RunQueue::Alarms
+            && self.state.alarms.is_due(self.txn.cx.now.wall)
+            && self.state.objects.queues.wants_alarms()
+        {
+            for (at, row) in self.state.alarms.take_due(&mut self.txn) {
+                self.ring(at, row);
+            }
+            self.state.objects.queues.on_alarms_rung();
+        }
+        self.state.objects.take_ready(queue).map(Checkout)
+    }
+
+    /// Does the work that is due, and opens the output gate as far as is safe.
+    pub fn flush(&mut self) {
+        self.state.cuts.review(&mut self.txn);
+        self.state.log_full = !self.txn.log().has_room();
+        if !self.state.log_full {
+            self.do_background_work();
+        }
+        let (now, epoch) = (self.txn.cx.now.instant, self.state.cuts.epoch());
+        self.state.attempts.announce_era(&mut self.txn);
+        while let Some(reply_to) = self.state.input.pop_expired(now) {
+            self.decline(reply_to, Verdict::Elsewhere(None));
+        }
+        let Self { txn, state, .. } = self;
+        state.channels.flush(txn, epoch);
+        state.objects.evict_idle_objects(txn);
+        let seen = LogState { has_room: !state.log_full, ..LogState::of(txn.log(), now) };
+        state.output.take_shortcuts(|index, gateway| txn.try_shortcut(index, gateway));
+        let (sender, me) = ((txn.shard, epoch), txn.cx.me);
+        let (out, log) = txn.outputs_and_log();
+        let condition = |index, gateway| log.condition(me, index, gateway);
+        let sent = state.output.send_provisional(
+            out,
+            now,
+            seen.synced.max(seen.committed),
+            seen.is_leased,
+            condition,
+        );
+        state.output.release(out, now, sender, seen.committed, seen.is_leased);
+        txn.cx.counters.provisional_replies += sent;
+        state.flushed = Some((now, seen));
+    }
+}

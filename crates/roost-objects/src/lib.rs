@@ -1,0 +1,305 @@
+//! What a shard's leader does with it: serves its objects, and moves them between shards.
+//!
+//! Everything lasting is a row of the shard, so followers need to understand none of this, and a
+//! new leader starts by reading a few short ranges. Whatever else a leader holds is its
+//! `LeaderState`, which is dropped whole when it steps down.
+//!
+//! Each folder owns its state, and may use only those listed before it:
+//!
+//! - `rows`: the stored formats.
+//! - `messages`: what leaders send each other.
+//! - `txn`: reads, and the only way to write.
+//! - `gates`: where requests wait for a turn, and replies for a commit.
+//! - `channel`: an ordered, exactly-once stream to each other shard.
+//! - `object`: the instances in memory, their alarms, and saving.
+//! - `dedup`: attempts and idempotency keys.
+//! - `directory`: where each object is.
+//! - `tasks`: timers, messages, effects and failed work.
+//! - `migration`: moves.
+//! - [`backup`]: exports and imports.
+//!
+//! The files beside this one route between those. A request passes `admission` and `turns`, and
+//! another shard's message passes `inbox`.
+
+mod admission;
+mod background;
+pub mod backup;
+mod channel;
+mod dedup;
+mod directory;
+mod gates;
+mod inbox;
+mod inspect;
+mod leader;
+mod lifetime;
+mod messages;
+mod migration;
+mod object;
+pub mod placement;
+mod rows;
+mod tasks;
+mod turns;
+mod txn;
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use roost_raft::{ShardEvent, Shards};
+use roost_sdk::runtime::{Completion, Failure};
+use roost_types::ids::ShardId;
+use roost_types::request::Delivery;
+use roost_types::time::Instant;
+use roost_types::wire::{Address, Letter};
+use roost_types::{Context, PreparedTurn};
+
+use self::dedup::record_log_age;
+pub use self::directory::{Standing, directory_entry, locate, predates_restore, residents_page};
+use self::gates::disown;
+pub use self::inspect::{HotObject, Inspection};
+use self::leader::{LeaderState, NodeShared, Owner};
+pub use self::messages::{Change, EffectTicket, FailedOrder, ResidentsLetter, ShardLetter};
+use self::migration::publish_confinement;
+pub use self::object::RESERVATION_LIFETIME;
+use self::object::RunQueue;
+pub use self::rows::{DATA_PREFIX, Floor, HEADER_ROW, Header, Presence, TenantRows};
+pub use self::tasks::{
+    EFFECT_TIMEOUT, FailedCounts, FailedPage, FailedReport, objects_with_failed_work,
+};
+pub use self::turns::OwnerTicket;
+pub use self::txn::{EffectRun, Outputs};
+use self::txn::{Txn, TxnState};
+use crate::placement::{Load, LoadReport};
+
+/// While requests never pause, one turn in this many is offered to background work first.
+const BACKGROUND_FIRST_EVERY: u64 = 8;
+
+/// The shards that a node leads.
+#[derive(Default)]
+pub struct Owners {
+    leaders: BTreeMap<ShardId, (TxnState, LeaderState)>,
+    shared: NodeShared,
+    pub outputs: Outputs,
+    /// For each queue, the shard that had its last turn. The next goes to the one after it.
+    last_served: [ShardId; RunQueue::ALL.len()],
+    /// How often a turn has been asked for.
+    offers: u64,
+}
+
+impl Owners {
+    pub fn on_shard_event(&mut self, cx: &mut Context, shards: &mut Shards, event: ShardEvent) {
+        match event {
+            ShardEvent::Leading { shard, term } => {
+                if let Some(log) = shards.leader(shard).filter(|log| log.term() == term) {
+                    self.leaders
+                        .insert(shard, (TxnState::load(&log), LeaderState::load(&log, cx.now)));
+                }
+                if let Some(mut owner) = self.owner(cx, shards, shard) {
+                    owner.migrations().inherit_transfers();
+                    publish_confinement(&mut owner.txn);
+                    record_log_age(&mut owner.txn, &owner.node.log_ages);
+                }
+            }
+            ShardEvent::SteppedDown { shard, committed } => {
+                if let Some((_, state)) = self.leaders.remove(&shard) {
+                    state.end(
+                        &mut self.outputs,
+                        cx.now.instant,
+                        shard,
+                        committed,
+                        shards.leader_hint(shard),
+                    );
+                }
+            }
+        }
+    }
+
+    pub fn on_delivery(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        shard: ShardId,
+        delivery: Delivery,
+    ) {
+        match self.owner(cx, shards, shard) {
+            Some(mut owner) => owner.admit(delivery),
+            None => disown(&mut self.outputs, shard, shards.leader_hint(shard), delivery.reply_to),
+        }
+    }
+
+    pub fn on_letter(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        shard: ShardId,
+        letter: ShardLetter,
+    ) {
+        if let Some(mut owner) = self.owner(cx, shards, shard) {
+            owner.on_message(letter);
+        }
+    }
+
+    /// A result that finds no leader here is dropped, and the next leader runs the effect again.
+    pub fn on_effect_done(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        ticket: EffectTicket,
+        result: Result<Bytes, Failure>,
+    ) {
+        if let Some(mut owner) = self.owner(cx, shards, ticket.shard) {
+            owner.on_effect_done(ticket, result);
+        }
+    }
+
+    pub fn on_backup_order(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        shard: ShardId,
+        order: backup::Order,
+    ) {
+        if let Some(mut owner) = self.owner(cx, shards, shard) {
+            owner.state.cuts.on_order(&mut owner.txn, order);
+        }
+    }
+
+    pub fn on_load(&mut self, cx: &mut Context, load: Load) {
+        let report = self.shared.budget.loads.on_measured(cx.now.instant, cx.me, load);
+        let Some(report) = report else { return };
+        let (map, here) = (cx.map.clone(), cx.site());
+        for &site in map.site(here).nearest.iter().take_while(|&&site| map.is_nearby(here, site)) {
+            for &node in &map.site(site).nodes {
+                self.outputs.post(Address::Node(node), Letter::Load(report));
+            }
+        }
+    }
+
+    pub fn on_load_report(&mut self, cx: &Context, report: LoadReport) {
+        self.shared.budget.loads.on_report(cx.now.instant, report);
+    }
+
+    pub fn next_turn(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+    ) -> Option<PreparedTurn<OwnerTicket>> {
+        self.offers += 1;
+        let mut queues = RunQueue::ALL;
+        if self.offers.is_multiple_of(BACKGROUND_FIRST_EVERY) {
+            queues.reverse();
+        }
+        queues.into_iter().find_map(|queue| self.next_turn_from(queue, cx, shards))
+    }
+
+    fn next_turn_from(
+        &mut self,
+        queue: RunQueue,
+        cx: &mut Context,
+        shards: &mut Shards,
+    ) -> Option<PreparedTurn<OwnerTicket>> {
+        for _ in 0..self.leaders.len() {
+            if queue.job().is_some_and(|job| !cx.scheduler.allows(job, cx.now.instant)) {
+                break;
+            }
+            let last_served = &mut self.last_served[queue as usize];
+            let after = self.leaders.range((Bound::Excluded(*last_served), Bound::Unbounded));
+            let mut in_turn = after.chain(&self.leaders);
+            let (&shard, _) = in_turn.find(|(_, (_, state))| state.has_turns(queue, cx.now))?;
+            *last_served = shard;
+            if let Some(turn) =
+                self.owner(cx, shards, shard).and_then(|mut owner| owner.next_turn(queue))
+            {
+                return Some(turn);
+            }
+        }
+        None
+    }
+
+    pub fn finish_turn(
+        &mut self,
+        cx: &mut Context,
+        shards: &mut Shards,
+        ticket: OwnerTicket,
+        result: Option<Result<Completion, Failure>>,
+    ) {
+        let shard = ticket.shard;
+        match self.owner(cx, shards, shard) {
+            Some(mut owner) => owner.finish_turn(ticket, result),
+            None => {
+                if let Some(delivery) = ticket.into_delivery() {
+                    disown(&mut self.outputs, shard, shards.leader_hint(shard), delivery.reply_to);
+                }
+            }
+        }
+    }
+
+    /// Opens the output gates as far as is safe, and does whatever is due.
+    pub fn flush(&mut self, cx: &mut Context, shards: &mut Shards) {
+        self.shared.log_ages.tick(cx.now.instant, shards);
+        let transfers = self.states().map(|(_, it)| it.migrations.keys().len()).sum();
+        self.shared.budget.recount_transfers(transfers);
+        for (&shard, (txn, state)) in &mut self.leaders {
+            if let Some(log) = shards.leader(shard)
+                && log.term() == state.term
+                && state.needs_flush(cx, &log)
+            {
+                let txn = Txn::new(cx, &mut self.outputs, shard, txn, log);
+                Owner::new(txn, state, &mut self.shared).flush();
+            }
+        }
+        self.shared.bulletins.flush(cx, &mut self.outputs);
+    }
+
+    /// Completes each entry that is about to be sealed. Nothing may run between this and that.
+    pub fn seal(&mut self, cx: &mut Context, shards: &mut Shards) {
+        for (&shard, (txn, state)) in &mut self.leaders {
+            if let Some(log) = shards.leader(shard) {
+                state.attempts.seal(&mut Txn::new(cx, &mut self.outputs, shard, txn, log));
+            }
+        }
+    }
+
+    pub fn wake_at(&self, cx: &Context) -> Option<Instant> {
+        let leaders = self.states().filter_map(|(_, state)| state.wake_at(cx));
+        leaders.chain(self.shared.bulletins.wake_at()).min()
+    }
+
+    /// The objects with the most turns in the last second, busiest first.
+    pub fn hot_objects(&self, now: Instant, limit: usize) -> Vec<HotObject> {
+        inspect::hottest(self.states(), now, limit)
+    }
+
+    pub fn failed_work(&self) -> FailedCounts {
+        self.states().map(|(_, state)| state.tasks.failed_work()).sum()
+    }
+
+    /// How many objects are in memory.
+    pub fn live_objects(&self) -> usize {
+        self.states().map(|(_, state)| state.objects().len()).sum()
+    }
+
+    /// Panics if an invariant of any part is broken. For the simulator, between batches.
+    pub fn validate(&self, shards: &Shards) {
+        for (&shard, (txn, state)) in &self.leaders {
+            txn.validate(state.migrations.keys());
+            state.validate(|space| shards.storage().latest(shard, space));
+        }
+    }
+
+    fn states(&self) -> impl Iterator<Item = (ShardId, &LeaderState)> {
+        self.leaders.iter().map(|(&shard, (_, state))| (shard, state))
+    }
+
+    fn owner<'a>(
+        &'a mut self,
+        cx: &'a mut Context,
+        shards: &'a mut Shards,
+        shard: ShardId,
+    ) -> Option<Owner<'a>> {
+        let (txn, state) = self.leaders.get_mut(&shard)?;
+        let log = shards.leader(shard).filter(|log| log.term() == state.term)?;
+        let txn = Txn::new(cx, &mut self.outputs, shard, txn, log);
+        Some(Owner::new(txn, state, &mut self.shared))
+    }
+}

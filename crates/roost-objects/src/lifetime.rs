@@ -1,0 +1,52 @@
+//! The end of an object: deletion, expiry, and folding what is left into its slot's floor.
+//!
+//! A deleted object stays as an empty shell while it has idempotency keys, messages or effects to
+//! see through, or while its id is reserved. Only then does it retire, and nothing is left.
+
+use roost_sdk::runtime::Changes;
+use roost_storage::Patch;
+use roost_types::time::Timestamp;
+
+use super::backup::discard_import;
+use super::dedup::expire_keys;
+use super::leader::Owner;
+use super::migration::set_confinement;
+use super::object::Object;
+use super::rows::{DATA_PREFIX, FAILED_EFFECTS_ROW, PatchExt};
+use super::turns::ChainStart;
+
+impl Owner<'_> {
+    pub fn do_chores(&mut self, object: &mut Object) {
+        let wall = self.txn.cx.now.wall;
+        let is_due = |at: Option<Timestamp>| at.is_some_and(|at| at <= wall);
+        if is_due(object.retires_at()) {
+            return self.migrations().retire(object);
+        }
+        if is_due(object.expires_at()) && self.tasks().has_work_that_defers_expiry(object) {
+            // The work might have put the expiry off, had it run in time.
+            object.header.time = object.time(wall);
+        } else if is_due(object.expires_at()) {
+            self.apply(
+                object,
+                Changes { delete: true, ..Changes::default() },
+                object.time(wall),
+                ChainStart::New(None),
+            );
+        } else if is_due(object.keys_expire_at()) {
+            expire_keys(&mut self.txn, &self.node.log_ages, object);
+        }
+        self.save(object, Patch::default());
+    }
+
+    /// Removes the tenant's rows, the timers and the pin and confinement.
+    pub fn erase(&mut self, object: &mut Object) {
+        discard_import(&mut self.txn, object);
+        self.migrations().abort_transfer(&object.key);
+        self.tasks().cancel_all_timers(object);
+        self.txn.write(&object.space, Patch::clearing(DATA_PREFIX).remove(FAILED_EFFECTS_ROW));
+        set_confinement(&mut self.txn, object, Vec::new());
+        let header = &mut object.header;
+        (header.schema, header.pinned, header.placed, header.set_up_from) =
+            (None, false, false, None);
+    }
+}

@@ -1,0 +1,67 @@
+//! What one shard's leader says to another's.
+//!
+//! A [`ChannelRecord`] waits in its sender's rows, so it is also part of the disk format.
+
+mod mail;
+mod migration;
+
+use roost_types::ids::ObjectKey;
+use roost_types::request::Location;
+pub use roost_types::request::{FailedOrder, Page, PageNumber};
+use roost_types::time::Timestamp;
+pub use roost_types::wire::objects::{Epoch, OwnerPayload, ShardLetter};
+pub use roost_types::wire::residents::{Change, ResidentsLetter};
+use serde::{Deserialize, Serialize};
+
+pub use self::mail::{EffectTicket, Mail, MailContents, MailItem, MailSender};
+pub use self::migration::{
+    Attempt, ChunkAck, Handoff, Invitation, MigrationChunk, MoveReason, SlotTransfer, TransferId,
+};
+use crate::placement::Tally;
+use crate::rows::{FileId, Floor};
+
+/// What the channel carries: acted on exactly once, in the order sent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ChannelRecord {
+    /// Chunks of an object will follow.
+    Invite(Invitation),
+    /// The object will not come after all.
+    Abort {
+        object: ObjectKey,
+        transfer: TransferId,
+    },
+    /// The object itself: whoever has this record has the object.
+    Arrive(Box<Handoff>),
+    /// For the registrar: the object has moved.
+    Located {
+        object: ObjectKey,
+        location: Location,
+    },
+    /// [`Self::Retire`] as disk format 1 has it.
+    PlainRetire {
+        object: ObjectKey,
+        floor: Floor,
+        horizon: Timestamp,
+    },
+    Slot(SlotTransfer),
+    Mail(Mail),
+    /// Its acknowledgement shows that the shard can commit.
+    Probe,
+    /// The chunks of this transfer stay, and more follow under the id of this record.
+    Resume {
+        object: ObjectKey,
+        transfer: TransferId,
+    },
+    /// For the registrar: the object has retired.
+    Retire {
+        object: ObjectKey,
+        floor: Floor,
+        horizon: Timestamp,
+        receipts: Vec<FileId>,
+    },
+    /// Where the requests came from, of an object that has just arrived.
+    Demand {
+        object: ObjectKey,
+        history: Tally,
+    },
+}

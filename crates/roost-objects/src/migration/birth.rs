@@ -1,0 +1,119 @@
+//! Where an id's life begins: in the site that first uses it, wherever its registrar is.
+//!
+//! A first write sends the new object there. A first call that leaves the id empty sends it there
+//! too, as a [`Reservation`](crate::object::Reservation), unless the registrar is near
+//! anyway. The id leaves in the log entry that registers it, and the reply says where it went, so
+//! only that one call crosses to the registrar.
+
+use std::time::Duration;
+
+use roost_storage::Patch;
+use roost_types::cluster::Slot;
+use roost_types::ids::{ShardId, SiteId};
+
+use super::place::shard_in;
+use super::{Destination, Migrations};
+use crate::messages::MoveReason;
+use crate::object::{Life, Object, RENEW_AFTER, write_reservation};
+
+/// How long the site that created an object elsewhere may work on it without drawing it back.
+pub const SET_UP_TIME: Duration = Duration::from_secs(3600);
+
+/// What a call says of where its object belongs.
+#[derive(Clone, Copy, Default)]
+pub struct BirthHints {
+    /// The caller's site, if this node's map has it.
+    pub origin: Option<SiteId>,
+    pub hint: Option<SiteId>,
+    /// The caller's site has a shard that holds a lease.
+    pub origin_commits: bool,
+    /// The call came by a troubled link.
+    pub is_delayed: bool,
+    /// The id was not registered before this call.
+    pub is_first: bool,
+}
+
+impl BirthHints {
+    /// An id that is sent to a shard which cannot commit is out of everybody's reach until it can.
+    fn vouches_for(self, site: SiteId) -> bool {
+        self.origin_commits && self.origin == Some(site)
+    }
+}
+
+impl Migrations<'_, '_> {
+    /// Sends an object that has just had its first write to the site where it belongs.
+    pub fn go_to_birth_site(&mut self, object: &mut Object, hints: BirthHints) {
+        let Some((site, shard)) = self.birthplace(object, hints) else { return };
+        if let Some(creator) = hints.origin.filter(|&it| hints.hint.is_some() && it != site) {
+            object.header.set_up_from = Some((creator, self.txn.cx.now.wall + SET_UP_TIME));
+            self.save(object, Patch::default());
+        }
+        if !self.is_worth_leaving_for(site, shard) {
+            return;
+        }
+        let destination = Destination::new(shard, MoveReason::Birth, &object.header);
+        if hints.is_first {
+            return self.depart_newborn(object, destination);
+        }
+        let has_left = hints.vouches_for(site) && self.depart_if_small(object, &destination);
+        if !has_left && self.may_move(object) {
+            self.begin_transfer(object, destination);
+        }
+    }
+
+    /// Reserves the id near its caller, after a call that left it empty. `is_logged` if it has cost
+    /// a log entry already.
+    pub fn reserve(&mut self, object: &mut Object, hints: BirthHints, is_logged: bool) {
+        let Some((site, shard)) = self.birthplace(object, hints) else { return };
+        let Some(origin) = hints.origin else { return };
+        let (map, here) = (&self.txn.cx.map, self.txn.site());
+        let mut reservation = object.reservation.unwrap_or_default();
+        let is_drawn = match hints.is_first {
+            true => hints.is_delayed || !map.writes_locally(origin, here),
+            false => reservation.on_call(!map.is_nearby(origin, here)),
+        };
+        let leaves = is_drawn && hints.vouches_for(site) && self.is_worth_leaving_for(site, shard);
+        let age = object.time(self.txn.cx.now.wall).since(object.header.time);
+        let is_due = match object.reservation {
+            Some(_) => age >= RENEW_AFTER,
+            // At its registrar, an id is served as quickly without one.
+            None => !self.txn.holds_slot(Slot::of(&object.key)),
+        };
+        object.reservation = object.reservation.and(Some(reservation));
+        if !(leaves || is_due) || !(is_logged || self.may_reserve()) {
+            return;
+        }
+        if leaves && !hints.is_first {
+            reservation.count_move();
+        }
+        write_reservation(self.txn, self.alarms, object, reservation);
+        if leaves {
+            self.depart_if_small(
+                object,
+                &Destination::new(shard, MoveReason::Birth, &object.header),
+            );
+        }
+    }
+
+    /// Spends from the allowance if it says yes. A reservation turns a read into two commits,
+    /// which a full network could not spare.
+    fn may_reserve(&mut self) -> bool {
+        !self.txn.cx.must_spare_network() && self.budget.allows_reservation(self.txn.cx.now.instant)
+    }
+
+    /// The hinted site, or else the one that the id names, or else the caller's. `None` if a person
+    /// has chosen, or an import will.
+    fn birthplace(&self, object: &Object, hints: BirthHints) -> Option<(SiteId, ShardId)> {
+        assert!(!matches!(object.life, Life::Left(_)), "{:?} is placed after it left", object.key);
+        let (map, key) = (&self.txn.cx.map, &object.key);
+        let named = key.id().rsplit_once('@').and_then(|(_, name)| map.site_named(name));
+        let choices = [hints.hint, named, hints.origin].into_iter().flatten();
+        let mut places = choices.filter_map(|site| Some((site, shard_in(map, site, key, &[])?)));
+        places.next().filter(|_| !object.is_kept())
+    }
+
+    /// Staying far from its users is better than waiting in the channel to a shard that is down.
+    fn is_worth_leaving_for(&self, site: SiteId, shard: ShardId) -> bool {
+        site != self.txn.site() && !self.channels.is_stalled(shard)
+    }
+}

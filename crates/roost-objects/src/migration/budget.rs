@@ -1,0 +1,66 @@
+//! Limits on the moves and reservations of all the shards that one node leads.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use roost_types::ids::ObjectKey;
+use roost_types::time::Instant;
+
+use super::precopy::AbortReason;
+use crate::object::Allowance;
+use crate::placement::Loads;
+
+/// Moves in flight from one node, not counting those that a person asked for.
+const MAX_TRANSFERS: usize = 32;
+
+/// A node looks at one object that is out of its lane in this time at most.
+const REBALANCE_PACE: Duration = Duration::from_millis(20);
+
+#[derive(Default)]
+pub struct MigrationBudget {
+    transfers: usize,
+    /// The last few objects whose latest move was given up, oldest first.
+    aborts: VecDeque<(ObjectKey, AbortReason)>,
+    rebalance_at: Instant,
+
+    pub loads: Loads,
+
+    reservations: Allowance,
+}
+
+impl MigrationBudget {
+    pub fn count_transfer(&mut self) {
+        self.transfers += 1;
+    }
+
+    pub fn has_room_for_transfer(&self) -> bool {
+        self.transfers < MAX_TRANSFERS
+    }
+
+    pub fn may_rebalance(&self, now: Instant) -> bool {
+        self.rebalance_at <= now
+    }
+
+    pub fn count_rebalance(&mut self, now: Instant) {
+        self.rebalance_at = now + REBALANCE_PACE;
+    }
+
+    pub fn allows_reservation(&mut self, now: Instant) -> bool {
+        self.reservations.spend(now)
+    }
+
+    /// Records why the object's move was given up, or with `None` that it succeeded.
+    pub fn note_outcome(&mut self, key: &ObjectKey, abort_reason: Option<AbortReason>) {
+        self.aborts.retain(|(object, _)| object != key);
+        self.aborts.extend(abort_reason.map(|abort_reason| (key.clone(), abort_reason)));
+        self.aborts.drain(..self.aborts.len().saturating_sub(MAX_TRANSFERS));
+    }
+
+    pub fn abort_reason(&self, key: &ObjectKey) -> Option<AbortReason> {
+        self.aborts.iter().find(|(object, _)| object == key).map(|&(_, abort_reason)| abort_reason)
+    }
+
+    pub fn recount_transfers(&mut self, transfers: usize) {
+        self.transfers = transfers;
+    }
+}

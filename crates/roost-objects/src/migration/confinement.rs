@@ -1,0 +1,49 @@
+//! Keeps every copy of a confined object within its sites.
+//!
+//! A shard takes such an object only if all its members lie within them, and while it has the
+//! object, repair may pick new members only there.
+
+use roost_types::cluster::ClusterMap;
+use roost_types::codec;
+use roost_types::ids::{ShardId, SiteId};
+
+use crate::object::Object;
+use crate::rows::{CONFINEMENTS, RowsExt, decode};
+use crate::txn::Txn;
+
+/// Whether the members that a shard would choose all lie within `sites`. Empty allows any.
+pub fn would_lie_within(map: &ClusterMap, shard: ShardId, sites: &[SiteId]) -> bool {
+    let mut members = map.candidates(map.shard(shard).anchor).take(roost_types::cluster::MEMBERS);
+    sites.is_empty() || members.all(|node| sites.contains(&map.node(node).site))
+}
+
+pub(super) fn lies_within(txn: &Txn<'_>, sites: &[SiteId]) -> bool {
+    sites.is_empty() || txn.log().member_sites(txn.cx).iter().all(|site| sites.contains(site))
+}
+
+pub fn set_confinement(txn: &mut Txn<'_>, object: &mut Object, sites: Vec<SiteId>) {
+    count_confinement(txn, &sites, 1);
+    let before = std::mem::replace(&mut object.header.confined_to, sites);
+    count_confinement(txn, &before, -1);
+}
+
+pub(super) fn count_confinement(txn: &mut Txn<'_>, sites: &[SiteId], change: i64) {
+    if sites.is_empty() {
+        return;
+    }
+    let row = codec::encode(&sites);
+    match txn.read::<i64>(&CONFINEMENTS, &row).unwrap_or(0) + change {
+        0 => txn.remove(&CONFINEMENTS, row),
+        count => txn.put(&CONFINEMENTS, row, &count),
+    };
+    publish_confinement(txn);
+}
+
+pub fn publish_confinement(txn: &mut Txn<'_>) {
+    let rows = txn.space(&CONFINEMENTS).under(b"", None, usize::MAX);
+    let sets = rows.iter().map(|(sites, _)| decode::<Vec<SiteId>>(sites));
+    txn.confine(sets.reduce(|mut common, sites| {
+        common.retain(|site| sites.contains(site));
+        common
+    }));
+}

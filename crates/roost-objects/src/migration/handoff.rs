@@ -1,0 +1,235 @@
+//! The last step of a move. One log entry takes the object out of its shard and puts it into a
+//! channel record, so a crash at any step leaves exactly one holder.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use roost_storage::Patch;
+use roost_types::cluster::Slot;
+use roost_types::ids::{ObjectKey, ShardId, Version};
+use roost_types::request::{Delivery, Location};
+use roost_types::time::{Instant, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::confinement::{count_confinement, set_confinement};
+use super::{Destination, Migrations};
+use crate::directory::{announce, announce_retirement, unlist_resident};
+use crate::messages::{ChannelRecord, Handoff, MigrationChunk, MoveReason, TransferId};
+use crate::object::{Life, Object, disarm, receipts};
+use crate::placement::{Evidence, Hysteresis};
+use crate::rows::{Floor, HEADER_ROW, Header, HeaderRow, PAST_MOVES_ROW, PatchExt, RowsExt};
+
+/// How long a pointer spares gateways with stale caches the way to the registrar.
+const POINTER_LIFETIME: Duration = Duration::from_secs(60);
+
+/// An object of less than this may move in one record.
+const SMALL_BYTES: usize = 16 << 10;
+
+/// A request that has been forwarded this often is chasing a moving object. The first forward may
+/// be just the registrar's.
+const CHASING_FORWARDS: u8 = 2;
+
+/// Long enough for an object to cross the world and come back.
+const CHASE_LASTS: Duration = Duration::from_secs(1);
+const MAX_CHASES: usize = 64;
+
+const PAST_MOVES_KEPT: usize = 16;
+
+/// The objects that chasing requests have lately missed at this shard, the latest last.
+#[derive(Default)]
+pub struct RecentMisses(VecDeque<(ObjectKey, Instant)>);
+
+impl RecentMisses {
+    pub fn note(&mut self, now: Instant, delivery: &Delivery) {
+        if delivery.forwards >= CHASING_FORWARDS {
+            let object = &delivery.request.object;
+            self.0.retain(|(other, until)| other != object && now < *until);
+            if self.0.len() == MAX_CHASES {
+                self.0.pop_front();
+            }
+            self.0.push_back((object.clone(), now + CHASE_LASTS));
+        }
+    }
+
+    fn is_on(&self, now: Instant, object: &ObjectKey) -> bool {
+        self.0.iter().any(|(other, until)| other == object && now < *until)
+    }
+}
+
+/// One move, as `roost inspect` shows it.
+#[derive(Serialize, Deserialize)]
+pub struct PastMove {
+    pub at: Timestamp,
+    pub from: ShardId,
+    pub to: ShardId,
+    pub reason: MoveReason,
+}
+
+impl Migrations<'_, '_> {
+    /// Moves an object that was born in this entry, and so is small, with no copy beforehand.
+    pub(super) fn depart_newborn(&mut self, object: &mut Object, destination: Destination) {
+        let rows = self.txn.space(&object.space).under(b"", None, usize::MAX);
+        let attempts = self.attempts.of(&object.key, None).collect();
+        self.depart_whole(
+            object,
+            destination,
+            MigrationChunk { patch: Patch::of_rows(rows), attempts },
+        );
+    }
+
+    /// Moves the object with no copy beforehand, and says so, if one small record holds it.
+    ///
+    /// The target cannot refuse it, so a confined object never goes this way. Nor does one that a
+    /// chasing request has caught up with, or has lately missed here: the object is as quick as the
+    /// request, and might leave it behind at every stop.
+    pub(super) fn depart_if_small(
+        &mut self,
+        object: &mut Object,
+        destination: &Destination,
+    ) -> bool {
+        let is_caught = object.waiting.iter().any(|it| it.delivery.forwards >= CHASING_FORWARDS);
+        if is_caught || self.state.misses.is_on(self.txn.cx.now.instant, &object.key) {
+            return false;
+        }
+        let page = self.txn.space(&object.space).page(b"", None, SMALL_BYTES);
+        let mut chunk = MigrationChunk { patch: Patch::of_rows(page.rows), attempts: Vec::new() };
+        let mut bytes = chunk.bytes();
+        chunk.attempts.extend(self.attempts.of(&object.key, None).take_while(|attempt| {
+            bytes += attempt.bytes();
+            bytes < SMALL_BYTES
+        }));
+        let is_small = page.more_after.is_none() && bytes < SMALL_BYTES;
+        let goes = is_small && destination.confined_to.is_empty();
+        if goes {
+            self.abort_transfer(&object.key);
+            self.depart_whole(object, destination.clone(), chunk);
+        }
+        goes
+    }
+
+    fn depart_whole(
+        &mut self,
+        object: &mut Object,
+        destination: Destination,
+        mut chunk: MigrationChunk,
+    ) {
+        chunk.patch.rows.remove(HEADER_ROW);
+        self.depart(object, destination, None, chunk);
+    }
+
+    pub(super) fn depart(
+        &mut self,
+        object: &mut Object,
+        destination: Destination,
+        transfer: Option<TransferId>,
+        chunk: MigrationChunk,
+    ) {
+        let Destination { shard, reason, pinned, confined_to } = destination;
+        self.txn.cx.counters.moves += u64::from(reason != MoveReason::Birth);
+        disarm(self.txn, object);
+        if !object.header.convergence.is_over(self.txn.cx.now.wall) {
+            // The next owner runs it on from here.
+            object.header.time = object.time(self.txn.cx.now.wall);
+        }
+        let move_number = object.header.move_number.next();
+        let header = Header { move_number, pinned, confined_to, ..object.header.clone() };
+        let horizon = self.attempts.horizon();
+        let handoff =
+            Handoff { object: object.key.clone(), header, transfer, chunk, horizon, reason };
+        let via =
+            self.channels.send_record(self.txn, shard, &ChannelRecord::Arrive(Box::new(handoff)));
+        let location = Location { shard, move_number, via: Some(via) };
+        announce(self.txn, self.channels, object.key.clone(), location);
+        // A newborn leaves from its registrar, whose entry is all the pointer that it needs.
+        let leaves_pointer = reason != MoveReason::Birth
+            || transfer.is_some()
+            || !self.txn.holds_slot(Slot::of(&object.key));
+        self.vacate(object, location, leaves_pointer);
+        if reason != MoveReason::Birth {
+            self.hand_on_demand(object, location, reason);
+        }
+    }
+
+    /// Sends what is left of an empty object, its numbers, to its registrar.
+    pub fn retire(&mut self, object: &mut Object) {
+        self.abort_transfer(&object.key);
+        disarm(self.txn, object);
+        let registrar = self.txn.cx.map.registrar(Slot::of(&object.key));
+        let move_number = object.header.move_number.next();
+        let version = object.header.version.max(Version(object.header.serial));
+        let floor = Floor { version, move_number };
+        let newest = self.attempts.of(&object.key, None).last().map(|attempt| attempt.id.stamp);
+        let horizon = self.attempts.horizon().max(newest.unwrap_or_default());
+        let receipts = receipts(self.txn, object);
+        let record = ChannelRecord::Retire { object: object.key.clone(), floor, horizon, receipts };
+        let via = self.channels.send_record(self.txn, registrar, &record);
+        announce_retirement(self.txn, &object.key);
+        self.vacate(object, Location { shard: registrar, move_number, via: Some(via) }, true);
+    }
+
+    fn vacate(&mut self, object: &mut Object, location: Location, leaves_pointer: bool) {
+        set_confinement(self.txn, object, Vec::new());
+        unlist_resident(self.txn, &object.key);
+
+        object.life = Life::Left(location);
+        let mut patch = Patch::clearing(b"");
+        if leaves_pointer {
+            patch = patch.with(HEADER_ROW.into(), &HeaderRow::<Header>::Left(location));
+            self.alarms.set_alarm(self.txn, self.txn.cx.now.wall + POINTER_LIFETIME, &object.key);
+        }
+        self.txn.write(&object.space, patch);
+    }
+
+    /// Drops a forwarding pointer that has expired. It stays only while the registrar may not know
+    /// better.
+    pub fn drop_pointer(&mut self, key: &ObjectKey) {
+        if self.channels.is_stalled(self.txn.cx.map.registrar(Slot::of(key))) {
+            self.alarms.set_alarm(self.txn, self.txn.cx.now.wall + POINTER_LIFETIME, key);
+        } else {
+            self.txn.remove(&key.into(), HEADER_ROW.into());
+        }
+    }
+
+    /// Stores an arriving object's rows. Returns its header, and what to save with that.
+    pub fn on_arrival(&mut self, from: ShardId, handoff: Handoff) -> (Header, Patch) {
+        let Handoff { object: key, mut header, transfer, chunk, horizon, reason } = handoff;
+
+        match transfer {
+            Some(transfer) => self.accept_staged_copy(&key, transfer),
+            None => self.discard_staged_copy(&key),
+        }
+        self.store_chunk(&key, chunk);
+        self.attempts.raise_horizon(horizon);
+        let now = self.txn.cx.now.wall;
+        header.keys.on_arrival(now, self.txn.log().committed());
+        header.hysteresis = match reason {
+            MoveReason::Demand(evidence) => header.hysteresis.after(evidence, now),
+            MoveReason::Order => Hysteresis::after_order(now),
+            MoveReason::Birth | MoveReason::Overload | MoveReason::Rebalance => header.hysteresis,
+        };
+        if let MoveReason::Demand(Evidence { follows: true, .. }) = reason {
+            header.set_up_from = None; // Its users have come, so the setting up is over.
+        }
+        count_confinement(self.txn, &header.confined_to, 1);
+        let mut patch = Patch::default();
+        if reason != MoveReason::Birth {
+            let mut past_moves: Vec<PastMove> =
+                self.txn.read(&(&key).into(), PAST_MOVES_ROW).unwrap_or_default();
+            past_moves.push(PastMove { at: now, from, to: self.txn.shard, reason });
+            past_moves.drain(..past_moves.len().saturating_sub(PAST_MOVES_KEPT));
+            patch = patch.with(PAST_MOVES_ROW.into(), &past_moves);
+        }
+        (header, patch)
+    }
+
+    pub(super) fn store_chunk(
+        &mut self,
+        key: &ObjectKey,
+        MigrationChunk { patch, attempts }: MigrationChunk,
+    ) {
+        self.txn.write(&key.into(), patch);
+        for attempt in attempts {
+            self.attempts.remember(self.txn, attempt);
+        }
+    }
+}

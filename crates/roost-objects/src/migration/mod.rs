@@ -1,0 +1,120 @@
+//! Moves an object to another shard while it serves.
+//!
+//! `birth` and `place` decide where it goes. The source copies its rows ahead (`precopy`), the
+//! target keeps them (`staging`), and one channel record then carries the object itself
+//! (`handoff`).
+
+mod birth;
+mod bookmark;
+mod budget;
+mod confinement;
+mod handoff;
+mod place;
+mod precopy;
+mod reader;
+mod staging;
+
+use std::collections::BTreeMap;
+
+use roost_storage::{Patch, Space, SpaceView};
+use roost_types::ids::{LogIndex, ObjectKey, ShardId, SiteId};
+use roost_types::request::{Delivery, Operation, Request};
+use roost_types::time::Instant;
+
+pub use self::birth::BirthHints;
+pub use self::budget::MigrationBudget;
+pub use self::confinement::{publish_confinement, set_confinement};
+pub use self::handoff::PastMove;
+use self::handoff::RecentMisses;
+use self::precopy::Transfer;
+use crate::channel::Channels;
+use crate::dedup::Attempts;
+use crate::gates::OutputGate;
+use crate::messages::MoveReason;
+use crate::object::{Alarms, Object, save};
+use crate::rows::{Header, Presence, RowsExt, TRANSFERS};
+use crate::txn::Txn;
+
+/// Where an object is to go and why, with the pin and confinement that hold once it is there.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Destination {
+    pub shard: ShardId,
+    pub reason: MoveReason,
+    pub pinned: bool,
+    pub confined_to: Vec<SiteId>,
+}
+
+impl Destination {
+    /// Keeps the object's pin and confinement.
+    pub fn new(shard: ShardId, reason: MoveReason, header: &Header) -> Self {
+        Self { shard, reason, pinned: header.pinned, confined_to: header.confined_to.clone() }
+    }
+}
+
+/// What a leader keeps in memory of the objects that are leaving its shard.
+#[derive(Default)]
+pub struct MigrationState {
+    /// Each has a row among [`TRANSFERS`].
+    transfers: BTreeMap<ObjectKey, Transfer>,
+    misses: RecentMisses,
+}
+
+impl MigrationState {
+    pub fn transfer(&self, key: &ObjectKey) -> Option<&Transfer> {
+        self.transfers.get(key)
+    }
+
+    /// The objects that are being copied.
+    pub fn keys(&self) -> impl ExactSizeIterator<Item = &ObjectKey> {
+        self.transfers.keys()
+    }
+
+    /// Whether the request must be declined, so that its object's move can catch up.
+    pub fn throttles(&self, request: &Request) -> bool {
+        self.transfer(&request.object).is_some_and(Transfer::is_slowing)
+            && matches!(request.operation, Operation::Write(_))
+    }
+
+    /// The request has found its object gone.
+    pub fn on_miss(&mut self, now: Instant, delivery: &Delivery) {
+        self.misses.note(now, delivery);
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.transfers.values().map(Transfer::wake_at).min()
+    }
+
+    /// The requests that wait for a move to end.
+    pub fn into_orders(self) -> impl Iterator<Item = Delivery> {
+        self.transfers.into_values().flat_map(|transfer| transfer.orders)
+    }
+
+    pub fn validate(&self, view: impl Fn(&Space) -> SpaceView) {
+        let stored = view(&TRANSFERS).under(b"", None, usize::MAX);
+        assert!(
+            stored.iter().map(|(row, _)| row).eq(self.keys().map(ObjectKey::as_bytes)),
+            "a new leader would find other transfers"
+        );
+        for key in self.keys() {
+            let is_here = matches!(Presence::of(&view(&key.into())), Presence::Here(_));
+            assert!(is_here, "{key:?} left, and its transfer goes on");
+        }
+    }
+}
+
+/// A shard's migrations, with all that they may touch.
+pub struct Migrations<'a, 't> {
+    pub state: &'a mut MigrationState,
+    pub budget: &'a mut MigrationBudget,
+    pub txn: &'a mut Txn<'t>,
+    pub alarms: &'a mut Alarms,
+    pub attempts: &'a mut Attempts,
+    pub channels: &'a mut Channels,
+    pub output: &'a mut OutputGate,
+}
+
+impl Migrations<'_, '_> {
+    fn save(&mut self, object: &mut Object, patch: Patch) -> LogIndex {
+        save(self.txn, self.alarms, object, patch)
+    }
+}

@@ -1,0 +1,202 @@
+//! Where an object goes after its birth: by its demand, by a person's order, or back to its lane.
+
+use roost_sdk::runtime::Failure;
+use roost_storage::Patch;
+use roost_types::cluster::ClusterMap;
+use roost_types::ids::{ObjectKey, ShardId, SiteId};
+use roost_types::request::{Delivery, Location, Placement, Problem, Verdict};
+use roost_types::time::age;
+
+use super::birth::SET_UP_TIME;
+use super::confinement::{lies_within, set_confinement, would_lie_within};
+use super::{Destination, Migrations};
+use crate::gates::HeldOutput;
+use crate::messages::{ChannelRecord, MoveReason};
+use crate::object::{Life, Object};
+use crate::placement::{Advice, Evidence, Situation};
+
+const MAX_ORDERS: usize = 16;
+const NO_PLACE: &str = "an object's five copies lie in its site and the four nearest, which must \
+                        exist and be within its confinement";
+
+/// The object's shard in `site`, if the site exists and the shard lies within `confined_to`.
+pub fn shard_in(
+    map: &ClusterMap,
+    site: SiteId,
+    key: &ObjectKey,
+    confined_to: &[SiteId],
+) -> Option<ShardId> {
+    if !map.has_site(site) {
+        return None;
+    }
+    map.home_shard(site, key).filter(|&shard| would_lie_within(map, shard, confined_to))
+}
+
+impl Migrations<'_, '_> {
+    pub fn follow_demand(&mut self, object: &mut Object, origin: SiteId, delivery: &Delivery) {
+        let (now, header) = (self.txn.cx.now.wall, &object.header);
+        let is_set_up = header.set_up_from.is_some_and(|(creator, until)| {
+            creator == origin && age(until, now + SET_UP_TIME) < SET_UP_TIME
+        });
+        let writes = delivery.request.operation.writes();
+        self.txn.count_request(origin, writes);
+        if object.life != Life::Here {
+            return;
+        }
+        // A retry must not count as more demand.
+        if header.pinned || is_set_up || delivery.has_twin {
+            return object.demand.note_bystander(origin);
+        }
+        let map = &*self.txn.cx.map;
+        let shard_for = |site| shard_in(map, site, &object.key, &header.confined_to);
+        let allows = |site| shard_for(site).is_some();
+        let (here, instant) = (self.txn.site(), self.txn.cx.now.instant);
+        let turns = object.rate.per_second(instant);
+        // Only nodes nearby tell of their load, so a far one is taken to be as full as this one.
+        let neighbour_in =
+            |site| map.lane_node(site, &object.key).filter(|_| map.is_nearby(here, site));
+        let surcharge = |site| {
+            neighbour_in(site).map_or(0.0, |it| self.budget.loads.surcharge(instant, it, turns))
+        };
+        let hysteresis = header.hysteresis;
+        let situation =
+            Situation { map, site: here, hysteresis, allows: &allows, surcharge: &surcharge };
+        match object.demand.on_request(situation, origin, writes, now) {
+            Advice::Move(site, evidence) if self.may_move(object) => {
+                let shard = shard_for(site).expect("the site was allowed");
+                let destination = Destination::new(shard, MoveReason::Demand(evidence), header);
+                if let Some(neighbour) = neighbour_in(site) {
+                    self.budget.loads.book(instant, neighbour, turns);
+                }
+                // An object that is sent to a shard which cannot commit is out of reach until it
+                // can. So it skips the invitation only if a site in the same metro is known to
+                // commit.
+                let is_vouched_for = delivery.site_commits && map.is_nearby(origin, site);
+                if !(self.channels.is_stalled(shard)
+                    || is_vouched_for && self.depart_if_small(object, &destination))
+                {
+                    self.begin_transfer(object, destination);
+                }
+            }
+            Advice::Stay => {
+                let transfer = self.state.transfers.get(&object.key);
+                let reason = transfer.map(|transfer| transfer.destination.reason);
+                if let Some(MoveReason::Demand(Evidence { follows: true, .. })) = reason {
+                    self.abort_transfer(&object.key);
+                }
+            }
+            Advice::Move(..) | Advice::Wait => {}
+        }
+    }
+
+    /// When a site gains or loses a node, its lanes are reassigned. Objects follow as they are
+    /// used, so idle ones cost nothing.
+    pub fn return_to_lane(&mut self, object: &Object) {
+        let (map, now) = (&self.txn.cx.map, self.txn.cx.now);
+        if object.life != Life::Here || !self.budget.may_rebalance(now.instant) {
+            return;
+        }
+        let home = shard_in(map, self.txn.site(), &object.key, &object.header.confined_to);
+        let anchor = map.shard(self.txn.shard).anchor;
+        let Some(home) = home.filter(|&home| map.shard(home).anchor != anchor) else { return };
+        self.budget.count_rebalance(now.instant);
+        if self.may_move(object) && !self.channels.is_stalled(home) {
+            self.begin_transfer(
+                object,
+                Destination::new(home, MoveReason::Rebalance, &object.header),
+            );
+        }
+    }
+
+    /// Tells the sites that have used an object where it has just gone, and its new owner of them.
+    pub(super) fn hand_on_demand(
+        &mut self,
+        object: &Object,
+        location: Location,
+        reason: MoveReason,
+    ) {
+        let follows = matches!(reason, MoveReason::Demand(Evidence { follows: true, .. }));
+        let history = object.demand.history_after(follows);
+        let departure = self.txn.last_write(&object.space);
+        for (site, _) in history.sources() {
+            for &gateway in &self.txn.cx.map.site(site).nodes {
+                let hint = HeldOutput::Located(gateway, object.key.clone(), location);
+                self.output.hold(departure, hint);
+            }
+        }
+        self.channels.send_record(
+            self.txn,
+            location.shard,
+            &ChannelRecord::Demand { object: object.key.clone(), history },
+        );
+    }
+
+    pub(super) fn may_move(&self, object: &Object) -> bool {
+        self.budget.has_room_for_transfer() && !self.state.transfers.contains_key(&object.key)
+    }
+
+    /// `None` if the order must [wait](Self::park) for a move. It then follows the object, and is
+    /// answered where it finds it in place. After `Ok`, the caller saves the object.
+    pub fn place(
+        &mut self,
+        object: &mut Object,
+        placement: Placement,
+    ) -> Option<Result<(), Failure>> {
+        // Orders take turns. If each replaced the last, their retries would undo one another.
+        let transfer = self.state.transfers.get(&object.key);
+        if transfer.is_some_and(|transfer| transfer.destination.reason == MoveReason::Order) {
+            return None;
+        }
+        let destination = match self.destination(object, placement) {
+            Ok(destination) => destination,
+            Err(failure) => return Some(Err(failure)),
+        };
+        object.header.placed = true;
+        if destination.shard == self.txn.shard {
+            self.abort_transfer(&object.key);
+            object.header.pinned = destination.pinned;
+            set_confinement(self.txn, object, destination.confined_to);
+            return Some(Ok(()));
+        }
+        self.save(object, Patch::default());
+        self.begin_transfer(object, destination);
+        None
+    }
+
+    pub fn park(&mut self, order: Delivery) {
+        let transfer = self.state.transfers.get_mut(&order.request.object);
+        let orders = &mut transfer.expect("an order waits for a transfer").orders;
+        orders.push(order);
+        let oldest = orders.drain(..orders.len().saturating_sub(MAX_ORDERS)).collect();
+        self.fail_orders(oldest);
+    }
+
+    pub fn destination(
+        &self,
+        object: &Object,
+        placement: Placement,
+    ) -> Result<Destination, Failure> {
+        let mut confined_to =
+            placement.confine.unwrap_or_else(|| object.header.confined_to.clone());
+        confined_to.sort_unstable();
+        confined_to.dedup();
+        let (map, here) = (&self.txn.cx.map, self.txn.site());
+        let shard_for = |site| shard_in(map, site, &object.key, &confined_to);
+        let shard = match placement.site {
+            site if site.is_none_or(|site| site == here) && lies_within(self.txn, &confined_to) => {
+                Some(self.txn.shard)
+            }
+            Some(site) => shard_for(site).filter(|&shard| shard != self.txn.shard),
+            None => map.site(here).nearest.iter().find_map(|&site| shard_for(site)),
+        };
+        let shard = shard.ok_or_else(|| Failure::refused("no_place", NO_PLACE))?;
+        let pinned = placement.pin.unwrap_or(object.header.pinned);
+        Ok(Destination { shard, reason: MoveReason::Order, pinned, confined_to })
+    }
+
+    pub(super) fn fail_orders(&mut self, orders: Vec<Delivery>) {
+        for order in orders {
+            self.txn.outputs.post_verdict(order.reply_to, Verdict::Declined(Problem::Unavailable));
+        }
+    }
+}

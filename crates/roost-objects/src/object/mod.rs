@@ -1,0 +1,160 @@
+//! An object that is in memory, and how its changes are saved.
+//!
+//! An instance is a cached header and a queue. The rows stay in storage, so waking costs one read
+//! whatever the object's size, and an idle object costs no memory.
+
+mod alarms;
+mod clock_survey;
+mod rate;
+mod receipts;
+mod reservation;
+mod run_queue;
+mod save;
+mod table;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_storage::Space;
+use roost_types::ids::{ObjectKey, ShardId};
+use roost_types::request::{Location, Operation};
+use roost_types::time::{Instant, Timestamp};
+
+pub use self::alarms::{Alarms, disarm, object_of_alarm};
+use self::rate::TurnRate;
+pub use self::receipts::{receipts, store_retired_receipts};
+use self::reservation::Reservation;
+pub use self::reservation::{Allowance, RENEW_AFTER, RESERVATION_LIFETIME, write_reservation};
+pub use self::run_queue::RunQueue;
+pub use self::save::{Applied, raise_version, rise_to_floor, save};
+pub use self::table::Objects;
+use crate::gates::FairQueue;
+use crate::placement::Demand;
+use crate::rows::{Header, TaskId};
+
+/// The odd timer among an object's requests is part of its load. A run of this length is not.
+const LONG_RUN_OF_TIMERS: Duration = Duration::from_millis(2);
+
+/// Outlasts the shell's attempts, so that they need not go with it.
+const RETIRE_AFTER: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Life {
+    /// This shard is its registrar, and has no entry for it.
+    Unborn,
+    Here,
+    /// It has just left, and the instance is about to be dropped.
+    Left(Location),
+}
+
+pub struct Object {
+    pub key: ObjectKey,
+    pub space: Space,
+    /// As last saved, apart from `time`. For an unborn object, made up from its slot's floor.
+    pub header: Header,
+    pub life: Life,
+    /// Only while it is empty.
+    pub reservation: Option<Reservation>,
+    /// Tells this instance from an earlier one under the same leader.
+    pub instance: u64,
+    /// Of its class in this build, which may lack the class.
+    pub class_schema: Option<u32>,
+    pub expire_after: Option<Duration>,
+    pub waiting: FairQueue,
+    /// A turn that may write is out, so the input gate is shut.
+    pub running: bool,
+    /// Where it waits for a turn.
+    queued: Option<RunQueue>,
+    /// The last of its tasks that somebody waits for: a message, an effect or its result.
+    pub awaited_task: Option<TaskId>,
+    /// Since when it has run timers and nothing for its callers.
+    pub timers_since: Option<Instant>,
+    /// The end of the last long run of timers. A wait for those is no sign of overload.
+    pub held_until: Instant,
+    pub demand: Demand,
+    pub rate: TurnRate,
+    /// While the keys of an older disk format are being read: all up to this row have expired.
+    pub legacy_keys_read: Option<Bytes>,
+}
+
+impl Object {
+    /// The time that a turn would see.
+    pub fn time(&self, wall: Timestamp) -> Timestamp {
+        self.header.time.max(self.header.convergence.object_time(wall))
+    }
+
+    pub fn location(&self, shard: ShardId) -> Option<Location> {
+        match self.life {
+            Life::Unborn => None,
+            Life::Here => Some(Location { shard, move_number: self.header.move_number, via: None }),
+            Life::Left(location) => Some(location),
+        }
+    }
+
+    /// False while its rows are not whole, or are newer than this build, as they may be during an
+    /// upgrade. Its work then waits: a failure would lose a message, or be kept under a key.
+    pub fn can_run(&self) -> bool {
+        !self.header.importing && self.header.schema <= self.class_schema
+    }
+
+    pub fn has_due_task(&self, wall: Timestamp) -> bool {
+        self.can_run() && self.header.next_task.is_some_and(|task| task.due <= self.time(wall))
+    }
+
+    pub fn alarm_has_rung(&self, wall: Timestamp) -> bool {
+        self.can_run() && self.header.alarm.is_some_and(|alarm| alarm <= wall)
+    }
+
+    pub fn has_chores(&self, wall: Timestamp) -> bool {
+        self.alarm_has_rung(wall) || (self.can_run() && self.header.restarted_time(wall).is_some())
+    }
+
+    pub fn on_timer(&mut self, now: Instant) {
+        if now - *self.timers_since.get_or_insert(now) >= LONG_RUN_OF_TIMERS {
+            self.held_until = now;
+        }
+    }
+
+    pub fn next_operation(&self) -> Option<&Operation> {
+        self.waiting.front().map(|waiting| &waiting.delivery.request.operation)
+    }
+
+    /// `None` if it has no work.
+    fn queue(&self, wall: Timestamp) -> Option<RunQueue> {
+        match self.next_operation() {
+            Some(Operation::Import(..)) if self.waiting.len() == 1 => Some(RunQueue::Imports),
+            Some(_) => Some(RunQueue::Foreground),
+            None if self.has_due_task(wall) && self.awaited_task.is_some() => {
+                Some(RunQueue::Foreground)
+            }
+            None => (self.has_due_task(wall) || self.has_chores(wall)).then_some(RunQueue::Alarms),
+        }
+    }
+
+    /// Whether even an empty object holds something that only a delete removes.
+    pub fn is_kept(&self) -> bool {
+        self.header.placed || self.header.importing
+    }
+
+    pub fn expires_at(&self) -> Option<Timestamp> {
+        let idle = self.expire_after.filter(|_| self.header.schema.is_some())?;
+        Some(self.header.convergence.cluster_time(self.header.time + idle))
+    }
+
+    pub fn keys_expire_at(&self) -> Option<Timestamp> {
+        self.header.keys.first_to_expire().map(|(_, at)| at)
+    }
+
+    pub fn retires_at(&self) -> Option<Timestamp> {
+        let Header { schema, next_task, awaited, time, .. } = self.header;
+        let is_spent =
+            schema.is_none() && next_task.is_none() && awaited == 0 && self.header.keys.is_empty();
+        let idle = self.reservation.map_or(RETIRE_AFTER, |_| RESERVATION_LIFETIME);
+        (is_spent && !self.is_kept()).then(|| self.header.convergence.cluster_time(time + idle))
+    }
+
+    /// In the cluster's time.
+    pub fn next_chore(&self) -> Option<Timestamp> {
+        [self.keys_expire_at(), self.expires_at(), self.retires_at()].into_iter().flatten().min()
+    }
+}

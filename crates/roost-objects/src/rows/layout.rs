@@ -1,0 +1,197 @@
+//! Where everything lies among a shard's rows. This is part of the disk format.
+//!
+//! Numbers in row keys are big-endian, so that rows sort by them.
+
+use std::ops::Bound;
+
+use bytes::Bytes;
+use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
+use roost_storage::copier::row_cost;
+use roost_storage::{Patch, Space, end_of, fill_page};
+use roost_types::cluster::Slot;
+use roost_types::codec;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+// An object's space is named by its key. These are its rows, by prefix.
+
+/// The tenant's own rows.
+pub const DATA_PREFIX: &[u8] = b"d";
+
+/// The object's header, or a pointer to where it went. A slot's space has one too.
+pub const HEADER_ROW: &[u8] = b"h";
+
+/// Due time and number: a task.
+pub const TASK: &[u8] = b"a";
+
+/// Name: the task of that timer.
+pub const TIMER: &[u8] = b"t";
+
+/// Id: an effect that has no result yet.
+pub const EFFECT: &[u8] = b"e";
+
+/// The last few effects that failed for good.
+pub const FAILED_EFFECTS_ROW: &[u8] = b"f";
+
+/// Caller and text: the answer under an idempotency key, in a backup or from disk format 1 or 2.
+pub const KEY: &[u8] = b"k";
+
+/// Generation, caller and text: the answer under an idempotency key.
+pub const KEY_GENERATION: &[u8] = b"l";
+
+/// Receiver, a zero and a number: a message that waits its turn.
+pub const UNSENT: &[u8] = b"m";
+
+/// Receiver: messages to it are under way.
+pub const AWAITED: &[u8] = b"w";
+
+/// Work that has failed, and messages that wait behind it: see `failed`.
+pub const FAILED: &[u8] = b"x";
+
+/// Sender: its batch is to be acknowledged once its failed message is out of the way.
+pub const OWED: &[u8] = b"y";
+
+/// The object's last few moves.
+pub const PAST_MOVES_ROW: &[u8] = b"j";
+
+/// The last page that an unfinished import has brought.
+pub const IMPORT_ROW: &[u8] = b"i";
+
+/// The backup files that have been imported for the object. In a slot's space, followed by an
+/// object's key: those of an object that has retired.
+pub const RECEIPTS: &[u8] = b"r";
+
+/// The object is empty, and is kept here for those who use its id.
+pub const RESERVATION_ROW: &[u8] = b"v";
+
+/// The other rows are a copy that is still arriving.
+pub const STAGING_ROW: &[u8] = b"s";
+
+// The shard's own spaces.
+
+/// Due time and object key: the object has work then.
+pub static ALARMS: Space = space(b"A");
+
+/// A number: the attempts of one log entry. The empty key: the horizon.
+pub static ATTEMPTS: Space = space(b"B");
+
+/// `s` or `r` and a shard: the last record sent to it, or received from it.
+pub static CHANNELS: Space = space(b"C");
+
+/// A shard and a number: a record that it has not acknowledged.
+pub static OUTBOX: Space = space(b"D");
+
+/// Object key: a copy of it is going out.
+pub static TRANSFERS: Space = space(b"E");
+
+/// A set of sites: how many objects here are confined to it.
+pub static CONFINEMENTS: Space = space(b"F");
+
+/// The empty key: how many slots have come and gone.
+pub static SLOT_TRAFFIC: Space = space(b"G");
+
+/// Object key, a zero and a random name: mail that waits for its import to end.
+pub static HELD_MAIL: Space = space(b"H");
+
+/// The empty key: an entry that is older than the least lifetime of an idempotency key.
+pub static OLD_THROUGH: Space = space(b"L");
+
+/// The hash of an object's key: it is here, and its registrar is not.
+pub static RESIDENTS: Space = space(b"N");
+
+/// Object key: how far its move has come.
+pub static BOOKMARKS: Space = space(b"R");
+
+/// The empty key: the shard's epoch, and the cuts that are planned. Space `P` pins those it has
+/// made.
+pub static CUTS: Space = space(b"K");
+
+/// The empty key: the least version that the shard gives, since the last restore.
+pub static VERSION_FLOOR: Space = space(b"V");
+
+/// Object key: how much failed work it has. The empty key: the sum.
+pub static FAILING_OBJECTS: Space = space(b"X");
+
+/// The empty key: about when an alarm was last set.
+pub static LAST_ALARM_SET: Space = space(b"T");
+
+/// The first slot's space sorts after this, and nothing else does.
+pub static BEFORE_SLOTS: Space = space(b"s");
+
+const fn space(name: &'static [u8]) -> Space {
+    Space(Bytes::from_static(name))
+}
+
+/// Besides its header, it has the location of each object, under the object's key.
+pub fn slot_space(slot: Slot) -> Space {
+    Space(format!("s{:x}.{:x}", slot.group, slot.spread).into())
+}
+
+pub fn row(parts: &[&[u8]]) -> Bytes {
+    parts.concat().into()
+}
+
+/// The number that `bytes` start with.
+pub fn number(bytes: &[u8]) -> u64 {
+    u64::from_be_bytes(*bytes.first_chunk().expect("the row's key holds a number"))
+}
+
+/// Rows are checksummed on every path, so only our own bug can make one undecodable.
+pub fn decode<T: DeserializeOwned>(value: &[u8]) -> T {
+    codec::decode(value).expect("a row holds what its key says")
+}
+
+const MAX_ROWS_PER_SCAN: usize = 256;
+
+pub trait RowsExt: Rows {
+    fn read<T: DeserializeOwned>(&self, row: &[u8]) -> Option<T> {
+        self.get(row).map(|value| decode(&value))
+    }
+
+    /// Up to `limit` rows with this prefix, starting after the row `after` if there is one.
+    fn under(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Vec<(Bytes, Bytes)> {
+        let end = end_of(prefix);
+        self.scan(rest_of(prefix, after, end.as_deref()), Direction::Ascending, limit)
+    }
+
+    /// Like [`Self::under`], but stops with the row that reaches `budget` bytes, or sooner if it
+    /// meets many removed rows. So a page may be empty and not be the last.
+    fn page(&self, prefix: &[u8], after: Option<&[u8]>, budget: usize) -> Stride {
+        let (mut bytes, end) = (0, end_of(prefix));
+        fill_page(self, rest_of(prefix, after, end.as_deref()), MAX_ROWS_PER_SCAN, |key, value| {
+            bytes += row_cost(key, Some(value));
+            bytes >= budget
+        })
+    }
+}
+
+fn rest_of<'a>(prefix: &'a [u8], after: Option<&'a [u8]>, end: Option<&'a [u8]>) -> KeyRange<'a> {
+    let start = after.map_or(Bound::Included(prefix), Bound::Excluded);
+    (start, end.map_or(Bound::Unbounded, Bound::Excluded))
+}
+
+impl<R: Rows + ?Sized> RowsExt for R {}
+
+pub trait PatchExt {
+    #[must_use]
+    fn with(self, row: Bytes, value: &impl Serialize) -> Self;
+
+    /// Starts by dropping every row with this prefix.
+    fn clearing(prefix: &'static [u8]) -> Self;
+    fn of_rows(rows: Vec<(Bytes, Bytes)>) -> Self;
+}
+
+impl PatchExt for Patch {
+    fn with(self, row: Bytes, value: &impl Serialize) -> Self {
+        self.put(row, codec::encode(value))
+    }
+
+    fn clearing(prefix: &'static [u8]) -> Self {
+        Self::default().clear(prefix)
+    }
+
+    fn of_rows(rows: Vec<(Bytes, Bytes)>) -> Self {
+        let rows = rows.into_iter().map(|(key, value)| (key, Some(value))).collect();
+        Self { rows, ..Self::default() }
+    }
+}

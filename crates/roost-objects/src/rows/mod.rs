@@ -1,0 +1,46 @@
+//! What a shard's rows hold. Everything here is part of the disk format.
+
+mod convergence;
+mod floor;
+mod generations;
+mod header;
+mod layout;
+mod lineage;
+
+use bytes::Bytes;
+pub use roost_types::request::FileId;
+use roost_types::time::Timestamp;
+use serde::{Deserialize, Serialize};
+
+pub use self::convergence::Convergence;
+pub use self::floor::{Floor, SlotState, floor_in, version_floor};
+pub use self::generations::{GenerationId, Generations, MARGIN, MIN_LIFETIME};
+pub use self::header::{Header, HeaderRow, Presence, TenantRows};
+pub use self::layout::{
+    ALARMS, ATTEMPTS, AWAITED, BEFORE_SLOTS, BOOKMARKS, CHANNELS, CONFINEMENTS, CUTS, DATA_PREFIX,
+    EFFECT, FAILED, FAILED_EFFECTS_ROW, FAILING_OBJECTS, HEADER_ROW, HELD_MAIL, IMPORT_ROW, KEY,
+    KEY_GENERATION, LAST_ALARM_SET, OLD_THROUGH, OUTBOX, OWED, PAST_MOVES_ROW, PatchExt, RECEIPTS,
+    RESERVATION_ROW, RESIDENTS, RowsExt, SLOT_TRAFFIC, STAGING_ROW, TASK, TIMER, TRANSFERS, UNSENT,
+    VERSION_FLOOR, decode, number, row, slot_space,
+};
+pub use self::lineage::{Descendants, Lineage, LineageStep};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TaskId {
+    pub due: Timestamp,
+    /// Stays the same from try to try.
+    pub serial: u64,
+}
+
+impl TaskId {
+    pub fn row(self) -> Bytes {
+        row(&[TASK, &self.due.0.to_be_bytes(), &self.serial.to_be_bytes()])
+    }
+
+    pub const ROW_BYTES: usize = TASK.len() + 16;
+
+    pub fn of_row(row: &[u8]) -> Self {
+        let numbers = &row[TASK.len()..];
+        Self { due: Timestamp(number(numbers)), serial: number(&numbers[8..]) }
+    }
+}

@@ -1,0 +1,46 @@
+//! Bounds what an object keeps while its work fails, by holding back the turns that would add more.
+//!
+//! Requests are shed first. Timers and messages are put off later, which in turn fills their
+//! senders' backlogs, so the pressure ends at a client.
+
+use roost_sdk::runtime::{Changes, Completion, Failure};
+
+use super::Tasks;
+use super::queue::Task;
+use crate::object::Object;
+
+/// In unsent messages and pieces of failed work together.
+const BACKLOG_FOR_REQUESTS: u64 = 100_000;
+
+/// Requests alone never bring an object this far, so they cannot make a ring of objects wait for
+/// each other.
+const BACKLOG_FOR_TASKS: u64 = 2 * BACKLOG_FOR_REQUESTS;
+
+impl Tasks<'_, '_> {
+    pub fn has_room_for_request(&self, object: &Object, changes: &Changes) -> bool {
+        let is_channel_full = !changes.messages.is_empty() && self.channels.is_full();
+        !is_channel_full && self.has_room(object, changes, BACKLOG_FOR_REQUESTS)
+    }
+
+    /// Fails the turn of a task that has to be put off.
+    pub fn check_backlog(
+        &self,
+        object: &Object,
+        task: &Task,
+        turn: Completion,
+    ) -> Result<Completion, Failure> {
+        // The sender may be waiting for this message to be handled before it takes any more.
+        let may_drain = || matches!(task, Task::Message { from, .. } if self.awaits(object, from));
+        if self.has_room(object, &turn.changes, BACKLOG_FOR_TASKS) || may_drain() {
+            return Ok(turn);
+        }
+        let detail = format!("its object has {BACKLOG_FOR_TASKS} messages and effects waiting");
+        Err(Failure::TooLarge(detail))
+    }
+
+    pub fn has_room(&self, object: &Object, changes: &Changes, limit: u64) -> bool {
+        let backlog =
+            || self.failed_counts(&object.key).total().saturating_add(object.header.unsent.into());
+        changes.messages.is_empty() && changes.effects.is_empty() || backlog() < limit
+    }
+}

@@ -1,0 +1,93 @@
+//! Keeps a sender's later messages behind one that has failed, and holds up nothing else.
+//!
+//! The batch's acknowledgement waits too, so the sender sends no more. An object therefore
+//! holds one batch for each sender at most.
+
+use bytes::Bytes;
+use roost_sdk::failed::Cause;
+use roost_storage::Patch;
+use roost_types::ids::ObjectKey;
+use roost_types::trace;
+
+use super::Tasks;
+use super::failed::{BEHIND, BLOCKER};
+use super::queue::Task;
+use crate::object::Object;
+use crate::rows::{Lineage, OWED, PatchExt, RowsExt, TaskId, row};
+
+pub type BlockedMessage = (TaskId, Task, Lineage);
+
+fn owed_row(sender: &ObjectKey) -> Bytes {
+    row(&[OWED, sender.as_bytes()])
+}
+
+fn blocker_row(sender: &ObjectKey) -> Bytes {
+    row(&[BLOCKER, sender.as_bytes()])
+}
+
+fn behind_prefix(sender: &ObjectKey) -> Bytes {
+    row(&[BEHIND, sender.as_bytes(), &[0]])
+}
+
+impl Tasks<'_, '_> {
+    pub(super) fn block_sender(&mut self, object: &Object, sender: &ObjectKey, message: u64) {
+        self.txn.write(&object.space, Patch::default().with(blocker_row(sender), &message));
+    }
+
+    fn has_failed_message(&self, object: &Object) -> bool {
+        self.failed_counts(&object.key).total() > 0
+            && !self.txn.space(&object.space).under(BLOCKER, None, 1).is_empty()
+    }
+
+    /// Failed work that a deploy may yet fix keeps its object alive. Operators are alerted to it,
+    /// and can discard it.
+    pub fn has_work_that_defers_expiry(&self, object: &Object) -> bool {
+        let counts = self.failed_counts(&object.key);
+        Cause::ALL.into_iter().any(|cause| cause.blames_the_build() && counts.of(cause) > 0)
+            || self.has_failed_message(object)
+    }
+
+    /// Takes the task out of the task queue if it may not pass a failed message. Says whether it
+    /// did.
+    pub(super) fn queue_if_blocked(
+        &mut self,
+        object: &mut Object,
+        id: TaskId,
+        task: &Task,
+        lineage: Lineage,
+    ) -> bool {
+        let (Task::Message { from: sender, .. } | Task::Acknowledge { to: sender }) = task else {
+            return false;
+        };
+        let blocker = self.read_if_any_failed::<u64>(&object.space, &blocker_row(sender));
+        if blocker.is_none_or(|blocker| blocker == id.serial) {
+            return false;
+        }
+        self.remove_task(object, id);
+        let patch = if let Task::Acknowledge { .. } = task {
+            Patch::default().with(owed_row(sender), &())
+        } else {
+            let queued = trace::encode_row(&(id, task, lineage), lineage.trace.as_ref());
+            Patch::default().put(row(&[&behind_prefix(sender), &id.row()]), queued)
+        };
+        self.txn.write(&object.space, patch);
+        true
+    }
+
+    /// Each message gets its old place back, so they run in the order in which they came.
+    pub(super) fn unblock_sender(&mut self, object: &mut Object, sender: &ObjectKey) {
+        let mut patch = Patch::default().remove(blocker_row(sender));
+        let queued = self.txn.space(&object.space).under(&behind_prefix(sender), None, usize::MAX);
+        for (row, message) in queued {
+            let ((id, task, lineage), trace) = trace::decode_row::<BlockedMessage>(&message)
+                .expect("a row holds what its key says");
+            self.insert_task(object, id, &task, Some(lineage.traced(trace)));
+            patch = patch.remove(row);
+        }
+        if self.txn.read::<()>(&object.space, &owed_row(sender)).is_some() {
+            self.schedule_now(object, &Task::Acknowledge { to: sender.clone() }, None);
+            patch = patch.remove(owed_row(sender));
+        }
+        self.txn.write(&object.space, patch);
+    }
+}

@@ -1,0 +1,185 @@
+//! Work in the outside world: recorded by a turn, run at least once, its result delivered once.
+//!
+//! Each run is logged before it starts, with the time of the next. So whoever owns the object then
+//! runs it again, under the same key, unless a result has come. Only an error that its handler
+//! returned uses up an attempt: a crash, of the node or of the handler, delays the effect.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_sdk::failed::{Cause, Kind, NEVER, backoff};
+use roost_sdk::runtime::{Effect, Failure, Rows};
+use roost_storage::Patch;
+use roost_types::time::Timestamp;
+use roost_types::trace;
+use roost_types::trace::TraceId;
+use serde::{Deserialize, Serialize};
+
+use super::Tasks;
+use super::failed::FailedWork;
+use super::queue::Task;
+use crate::gates::HeldOutput;
+use crate::messages::EffectTicket;
+use crate::object::Object;
+use crate::rows::{EFFECT, FAILED_EFFECTS_ROW, Lineage, PatchExt, TaskId, row};
+use crate::txn::EffectRun;
+
+/// A run with no result after this long has failed. The driver should give up on it by then.
+pub const EFFECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+const FAILED_EFFECTS_KEPT: usize = 8;
+
+#[derive(Serialize, Deserialize)]
+pub struct EffectRecord {
+    pub effect: Effect,
+    pub key: String,
+    /// Those that were begun, whatever came of them.
+    pub runs: u32,
+    pub last_error: Option<String>,
+    /// Its next run.
+    task: TaskId,
+    /// It follows the record in its row.
+    #[serde(skip)]
+    trace: Option<TraceId>,
+}
+
+impl EffectRecord {
+    fn patch(&self, id: u64) -> Patch {
+        Patch::default().put(effect_row(id), trace::encode_row(self, self.trace.as_ref()))
+    }
+
+    /// It has used up its attempts, and runs again only if an operator says so.
+    pub fn is_exhausted(&self) -> bool {
+        self.task.due == NEVER
+    }
+}
+
+fn effect_row(id: u64) -> Bytes {
+    row(&[EFFECT, &id.to_be_bytes()])
+}
+
+impl Tasks<'_, '_> {
+    pub fn record_effect(&mut self, object: &mut Object, lineage: Lineage, effect: Effect) {
+        let (id, key) = (object.header.next_serial(), lineage.to_string());
+        let task = self.schedule_now(object, &Task::Effect { id }, None);
+        let record =
+            EffectRecord { effect, key, runs: 0, last_error: None, task, trace: lineage.trace };
+        self.txn.write(&object.space, record.patch(id));
+    }
+
+    pub fn effect(&self, object: &Object, id: u64) -> Option<EffectRecord> {
+        let row = self.txn.space(&object.space).get(&effect_row(id))?;
+        let (record, trace) = trace::decode_row(&row).expect("a row holds what its key says");
+        Some(EffectRecord { trace, ..record })
+    }
+
+    pub(super) fn set_next_run(&mut self, object: &Object, id: u64, task: TaskId) {
+        if let Some(record) = self.effect(object, id) {
+            let record = EffectRecord { task, ..record };
+            self.txn.write(&object.space, record.patch(id));
+        }
+    }
+
+    /// The effect's task has come due, and has left the task queue.
+    pub(super) fn run_effect(&mut self, object: &mut Object, id: u64) {
+        let Some(mut record) = self.effect(object, id) else {
+            self.save(object, Patch::default()); // Only an edited backup can lack it.
+            return;
+        };
+        record.runs = record.runs.saturating_add(1);
+        let failed = self.failed_work(object, id);
+        // Runs that go unanswered back off too, since they may be queueing on a busy node.
+        let answered = failed.as_ref().map_or(0, |work| work.history.tries);
+        let wait = EFFECT_TIMEOUT + backoff(record.runs.saturating_sub(answered));
+        record.task = self.schedule_after(object, wait, &Task::Effect { id }, None);
+        if let Some(work) = failed {
+            self.keep_failed(object, id, &FailedWork { task: record.task, ..work });
+        }
+        let index = self.save(object, record.patch(id));
+        let EffectRecord { effect: Effect { name, args, .. }, key, runs: run, trace, .. } = record;
+        let ticket = EffectTicket {
+            shard: self.txn.shard,
+            object: object.key.clone(),
+            key: key.clone(),
+            id,
+            run,
+        };
+        let run = EffectRun { ticket, name, key, args, trace: trace.map(Box::new) };
+        self.output.hold(index, HeldOutput::Effect(run));
+    }
+
+    pub(super) fn on_effect_result(
+        &mut self,
+        object: &mut Object,
+        ticket: EffectTicket,
+        result: Result<Bytes, Failure>,
+    ) {
+        let record = self.effect(object, ticket.id);
+        let Some(record) = record.filter(|record| record.key == ticket.key) else { return };
+        let _span = record.trace.filter(|_| result.is_err()).map(|it| it.span().entered());
+        match result {
+            Ok(_) => self.end_effect(object, ticket.id, record, result),
+            Err(_) if ticket.run != record.runs => {} // A later run has begun, and may yet succeed.
+            Err(failure) => self.on_effect_failure(object, ticket.id, record, failure),
+        }
+    }
+
+    fn on_effect_failure(
+        &mut self,
+        object: &mut Object,
+        id: u64,
+        mut record: EffectRecord,
+        failure: Failure,
+    ) {
+        self.txn.cx.counters.effect_failures += 1;
+        let mut history = self.history_after(object, id, &failure);
+        if history.cause == Cause::Errored && history.errors >= record.effect.max_attempts {
+            if record.effect.then.is_some() {
+                // The callback will act on the failure, so the effect must never run again.
+                return self.end_effect(object, id, record, Err(failure));
+            }
+            history.cause = Cause::Exhausted;
+        }
+        let now = object.time(self.txn.cx.now.wall);
+        let wait = history.next_try(Kind::Effect, true, now).unwrap_or(NEVER).since(now);
+        self.unschedule(object, record.task);
+        record.task = self.schedule_after(object, wait, &Task::Effect { id }, None);
+        record.last_error = Some(history.error.clone());
+        let (name, not_before, task) = (record.effect.name.clone(), Timestamp(0), record.task);
+        let work = FailedWork { kind: Kind::Effect, name, from: None, not_before, task, history };
+        self.keep_failed(object, id, &work);
+        self.save(object, record.patch(id));
+    }
+
+    pub(super) fn end_effect(
+        &mut self,
+        object: &mut Object,
+        id: u64,
+        mut record: EffectRecord,
+        result: Result<Bytes, Failure>,
+    ) {
+        self.unschedule(object, record.task);
+        self.forget_failed(object, id);
+        if let Some(callback) = &record.effect.then {
+            let call = callback.call(result.as_deref());
+            let lineage = Lineage::from_name(&record.key).traced(record.trace);
+            self.schedule_now(object, &Task::callback(call), Some(lineage));
+        }
+        let mut patch = Patch::default().remove(effect_row(id));
+        if let Err(failure) = result {
+            tracing::warn!(
+                object = ?object.key, effect = record.effect.name, error = failure.to_string(),
+                "an effect failed for good"
+            );
+            record.last_error = Some(failure.to_string());
+            // These are of no more use, and may be large. All the failures share one row.
+            (record.effect.args, record.effect.then) = (Bytes::new(), None);
+            let mut failed: Vec<EffectRecord> =
+                self.txn.read(&object.space, FAILED_EFFECTS_ROW).unwrap_or_default();
+            failed.insert(0, record);
+            failed.truncate(FAILED_EFFECTS_KEPT);
+            patch = patch.with(FAILED_EFFECTS_ROW.into(), &failed);
+        }
+        self.save(object, patch);
+    }
+}

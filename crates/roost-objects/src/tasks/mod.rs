@@ -1,0 +1,78 @@
+//! The work that an object does without being called: timers, messages and effects.
+//!
+//! Each piece is a task in the object's durable `queue`, and takes effect once. One that fails is
+//! kept, and tried again (`failed`).
+
+mod backlog;
+mod blocked;
+mod effects;
+mod failed;
+mod failed_index;
+mod failed_orders;
+mod held_mail;
+mod mail;
+mod queue;
+
+use roost_raft::Leader;
+use roost_storage::{Patch, Space, SpaceView};
+use roost_types::ids::LogIndex;
+use roost_types::time::Instant;
+
+pub use self::effects::{EFFECT_TIMEOUT, EffectRecord};
+pub use self::failed::is_failed_work_row;
+use self::failed_index::FailedIndex;
+pub use self::failed_index::{FailedCounts, objects_with_failed_work};
+pub use self::failed_orders::{FailedPage, FailedReport};
+use self::held_mail::MailReview;
+use self::mail::MailRoutes;
+pub use self::mail::unsent_prefix;
+pub use self::queue::{DueTask, Task};
+use crate::channel::Channels;
+use crate::gates::OutputGate;
+use crate::object::{Alarms, Object, save};
+use crate::rows::FAILING_OBJECTS;
+use crate::txn::Txn;
+
+/// What a leader keeps in memory of its objects' tasks.
+pub struct TaskState {
+    failed: FailedIndex,
+    mail_routes: MailRoutes,
+    held_mail: MailReview,
+}
+
+impl TaskState {
+    pub fn load(log: &Leader<'_>, now: Instant) -> Self {
+        Self {
+            failed: FailedIndex::load(log),
+            mail_routes: MailRoutes::default(),
+            held_mail: MailReview::due(now),
+        }
+    }
+
+    pub fn failed_work(&self) -> FailedCounts {
+        self.failed.total()
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.held_mail.wake_at().into_iter().chain(self.failed.wake_at()).min()
+    }
+
+    pub fn validate(&self, view: impl Fn(&Space) -> SpaceView) {
+        self.failed.validate(&view(&FAILING_OBJECTS));
+    }
+}
+
+/// A shard's tasks, with all that they may touch.
+pub struct Tasks<'a, 't> {
+    pub state: &'a mut TaskState,
+    pub txn: &'a mut Txn<'t>,
+    pub alarms: &'a mut Alarms,
+    pub channels: &'a mut Channels,
+    pub output: &'a mut OutputGate,
+}
+
+impl Tasks<'_, '_> {
+    fn save(&mut self, object: &mut Object, patch: Patch) -> LogIndex {
+        save(self.txn, self.alarms, object, patch)
+    }
+}

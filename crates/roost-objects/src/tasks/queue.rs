@@ -1,0 +1,343 @@
+//! An object's durable task queue, in order of time: timers, messages received, results and effects
+//! to run.
+//!
+//! A task leaves the task queue in the same log entry as its turn's changes, so it takes effect
+//! once.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_sdk::failed::Kind;
+use roost_sdk::runtime::{Call, Caller, Failure, Message, Rows, Timer};
+use roost_storage::Patch;
+use roost_types::ids::ObjectKey;
+use roost_types::time::{Timestamp, earliest};
+use roost_types::trace;
+use serde::{Deserialize, Serialize};
+
+use super::Tasks;
+use super::failed::FailedWork;
+use crate::object::Object;
+use crate::rows::{Lineage, PatchExt, RowsExt, TASK, TIMER, TaskId, decode, row};
+
+/// A delete takes about a slice to remove these.
+const TIMERS_REMOVED_AT_ONCE: usize = 128;
+
+/// A task that runs this late may have been brought on by clocks that jumped.
+const SUSPICIOUSLY_LATE: Duration = Duration::from_secs(60);
+
+#[derive(Serialize, Deserialize)]
+pub enum Task {
+    /// A timer, or the delivery of a reply or an effect's result.
+    Own {
+        timer: Option<String>,
+        call: Call,
+        failures: u32,
+        last_failure: Option<Failure>,
+    },
+    /// Its sender's later messages may not pass it.
+    Message {
+        from: ObjectKey,
+        message: Message,
+    },
+    /// Asks the sender for more, now that its batch has been handled.
+    Acknowledge {
+        to: ObjectKey,
+    },
+    Effect {
+        id: u64,
+    },
+    /// Tries failed work again under a new owner, from the id after this on.
+    ReviewFailed {
+        after: u64,
+    },
+    /// Replaces the receiver's acknowledgement, which went to the cluster that was exported.
+    ResumeMail {
+        to: ObjectKey,
+    },
+}
+
+impl Task {
+    pub fn callback(call: Call) -> Self {
+        Self::first_try(None, call)
+    }
+
+    fn first_try(timer: Option<String>, call: Call) -> Self {
+        Self::Own { timer, call, failures: 0, last_failure: None }
+    }
+}
+
+fn timer_row(name: &str) -> Bytes {
+    row(&[TIMER, name.as_bytes()])
+}
+
+/// A task whose handler is to run.
+pub struct DueTask {
+    pub id: TaskId,
+    pub task: Task,
+    pub lineage: Lineage,
+}
+
+impl Tasks<'_, '_> {
+    /// A task that runs a handler has a lineage, which follows it in its row.
+    pub fn schedule(
+        &mut self,
+        object: &mut Object,
+        due: Timestamp,
+        task: &Task,
+        lineage: Option<Lineage>,
+    ) -> TaskId {
+        let id = TaskId { due, serial: object.header.next_serial() };
+        self.insert_task(object, id, task, lineage);
+        id
+    }
+
+    pub(super) fn insert_task(
+        &mut self,
+        object: &mut Object,
+        id: TaskId,
+        task: &Task,
+        lineage: Option<Lineage>,
+    ) {
+        let row =
+            trace::encode_row(&(task, lineage), lineage.as_ref().and_then(|it| it.trace.as_ref()));
+        let mut patch = Patch::default().put(id.row(), row);
+        if let Task::Own { timer: Some(name), .. } = task {
+            patch = patch.with(timer_row(name), &id);
+        }
+        self.txn.write(&object.space, patch);
+        object.header.next_task = earliest(object.header.next_task, id);
+    }
+
+    /// Queues the task behind everything that is due already, whatever the clocks of earlier owners
+    /// said.
+    pub fn schedule_now(
+        &mut self,
+        object: &mut Object,
+        task: &Task,
+        lineage: Option<Lineage>,
+    ) -> TaskId {
+        let id = self.schedule_after(object, Duration::ZERO, task, lineage);
+        object.awaited_task = Some(id);
+        id
+    }
+
+    /// Stores the object's time, so that the wait runs on even if the clocks are then put back.
+    pub(super) fn schedule_after(
+        &mut self,
+        object: &mut Object,
+        wait: Duration,
+        task: &Task,
+        lineage: Option<Lineage>,
+    ) -> TaskId {
+        object.header.time = object.time(self.txn.cx.now.wall);
+        self.schedule(object, object.header.time + wait, task, lineage)
+    }
+
+    /// Gives the task another time, and returns its new id, unless it had been cancelled.
+    pub(super) fn reschedule(
+        &mut self,
+        object: &mut Object,
+        id: TaskId,
+        due: Timestamp,
+    ) -> Option<TaskId> {
+        let (task, lineage) = self.task(object, id)?;
+        if self.drop_if_cancelled(object, id, &task) {
+            return None;
+        }
+        let moved = TaskId { due, ..id };
+        self.remove_task(object, id);
+        self.insert_task(object, moved, &task, Some(lineage));
+        if let Task::Effect { id: effect } = task {
+            self.set_next_run(object, effect, moved);
+        }
+        Some(moved)
+    }
+
+    /// Drops the task for good.
+    pub(super) fn unschedule(&mut self, object: &mut Object, id: TaskId) {
+        self.remove_task(object, id);
+        self.forget_failed(object, id.serial);
+    }
+
+    /// Drops the task for good, and frees its timer's name.
+    pub fn end_task(&mut self, object: &mut Object, id: TaskId, task: &Task) {
+        self.unschedule(object, id);
+        if let Task::Own { timer: Some(name), .. } = task {
+            self.txn.write(&object.space, Patch::default().remove(timer_row(name)));
+        }
+    }
+
+    /// Keeps its record of failure, for a task that will be inserted again.
+    pub(super) fn remove_task(&mut self, object: &mut Object, id: TaskId) {
+        self.txn.write(&object.space, Patch::default().remove(id.row()));
+        object.awaited_task.take_if(|awaited| *awaited == id);
+        if object.header.next_task == Some(id) {
+            let next = self.txn.space(&object.space).under(TASK, Some(&id.row()), 1);
+            object.header.next_task = next.first().map(|(row, _)| TaskId::of_row(row));
+        }
+    }
+
+    /// Replaces or cancels the timer of that name.
+    pub fn set_timer(
+        &mut self,
+        object: &mut Object,
+        name: String,
+        timer: Option<(Timer, Lineage)>,
+    ) {
+        if let Some(id) = self.txn.read(&object.space, &timer_row(&name)) {
+            self.txn.write(&object.space, Patch::default().remove(timer_row(&name)));
+            self.unschedule(object, id);
+        }
+        if let Some((Timer { at, call }, lineage)) = timer {
+            self.schedule(object, at, &Task::first_try(Some(name), call), Some(lineage));
+        }
+    }
+
+    /// Takes bounded time. Past the first few, timers only lose their names, and their tasks are
+    /// dropped as they come due.
+    pub fn cancel_all_timers(&mut self, object: &mut Object) {
+        let timers = self.txn.space(&object.space).under(TIMER, None, TIMERS_REMOVED_AT_ONCE);
+        if !timers.is_empty() {
+            self.txn.write(&object.space, Patch::clearing(TIMER));
+        }
+        timers.iter().for_each(|(_, id)| self.unschedule(object, decode(id)));
+    }
+
+    /// Drops the task if it is a timer that has lost its name, which another may have by now. Says
+    /// whether it did.
+    pub(super) fn drop_if_cancelled(
+        &mut self,
+        object: &mut Object,
+        id: TaskId,
+        task: &Task,
+    ) -> bool {
+        let is_cancelled = matches!(task, Task::Own { timer: Some(name), .. }
+            if self.txn.read(&object.space, &timer_row(name)) != Some(id));
+        if is_cancelled {
+            self.unschedule(object, id);
+        }
+        is_cancelled
+    }
+
+    /// Does the object's first task, or returns it if that takes a handler.
+    pub fn start_task(&mut self, object: &mut Object) -> Option<(Call, Caller, DueTask)> {
+        let id = object.header.next_task?;
+        let (task, lineage) = self.task(object, id).expect("the header names a task that exists");
+        if self.drop_if_cancelled(object, id, &task)
+            || self.queue_if_blocked(object, id, &task, lineage)
+        {
+            self.save(object, Patch::default());
+            return None;
+        }
+        if matches!(task, Task::Own { timer: Some(_), .. }) {
+            object.on_timer(self.txn.cx.now.instant);
+        }
+        let (call, caller) = match &task {
+            Task::Own { call, .. } => (call.clone(), Caller::Itself),
+            Task::Message { from, message } => {
+                (message.call.clone(), Caller::Object(from.address()))
+            }
+            Task::Acknowledge { to } => {
+                self.unschedule(object, id);
+                self.acknowledge_mail(object, to);
+                self.save(object, Patch::default());
+                return None;
+            }
+            Task::Effect { id: effect } => {
+                self.unschedule(object, id);
+                self.run_effect(object, *effect);
+                return None;
+            }
+            Task::ReviewFailed { after } => {
+                self.unschedule(object, id);
+                self.review_failed(object, *after);
+                self.save(object, Patch::default());
+                return None;
+            }
+            Task::ResumeMail { to } => {
+                self.unschedule(object, id);
+                self.send_next_batch(object, to);
+                self.save(object, Patch::default());
+                return None;
+            }
+        };
+        Some((call, caller, DueTask { id, task, lineage }))
+    }
+
+    pub fn task(&self, object: &Object, id: TaskId) -> Option<(Task, Lineage)> {
+        let row = self.txn.space(&object.space).get(&id.row())?;
+        // In disk format 1 the row ends with the task, so its chain begins there.
+        let ((task, lineage), trace) =
+            trace::decode_row(&row).unwrap_or_else(|_| ((decode(&row), None), None));
+        let lineage = Option::unwrap_or_else(lineage, || Lineage::from_name(&(&object.key, id)));
+        Some((task, lineage.traced(trace)))
+    }
+
+    /// Schedules the next try of a task whose turn failed, unless the failure ends it.
+    pub fn on_task_failed(
+        &mut self,
+        object: &mut Object,
+        DueTask { id, mut task, lineage }: DueTask,
+        failure: Failure,
+    ) {
+        let _span = lineage.trace.map(|it| it.span().entered());
+        match self.plan_next_try(object, id, &mut task, &failure) {
+            Some(next) => {
+                self.remove_task(object, id);
+                self.insert_task(object, next, &task, Some(lineage));
+            }
+            None => {
+                self.end_task(object, id, &task);
+                self.answer_task(object, task, lineage, &Err(failure));
+            }
+        }
+        // A failure is not a write, so it does not put the object's expiry off.
+        self.save(object, Patch::default());
+    }
+
+    /// Records the failure and says when to try again, unless the failure ends the task.
+    fn plan_next_try(
+        &mut self,
+        object: &mut Object,
+        id: TaskId,
+        task: &mut Task,
+        failure: &Failure,
+    ) -> Option<TaskId> {
+        let history = self.history_after(object, id.serial, failure);
+        let (kind, call, from) = match task {
+            Task::Own { timer, call, failures, last_failure } => {
+                self.txn.cx.counters.timer_failures += 1;
+                (*failures, *last_failure) = (history.tries, Some(failure.clone()));
+                (if timer.is_some() { Kind::Timer } else { Kind::Callback }, &*call, None)
+            }
+            Task::Message { from, message } => (Kind::Message, &message.call, Some(&*from)),
+            _ => unreachable!("no other task runs a handler"),
+        };
+        let not_before = self.failed_work(object, id.serial).map_or(id.due, |it| it.not_before);
+        let now = object.time(self.txn.cx.now.wall).max(not_before);
+        if now.since(id.due) > SUSPICIOUSLY_LATE {
+            // As `schedule_after` does. Doing so at every failure would keep the object from
+            // expiring.
+            object.header.time = now;
+        }
+        let due = history.next_try(kind, object.header.schema.is_some(), now)?;
+        let (name, from, next) = (call.method.clone(), from.cloned(), TaskId { due, ..id });
+        let work = FailedWork { kind, name, from, not_before, task: next, history };
+        self.keep_failed(object, id.serial, &work);
+        Some(next)
+    }
+
+    /// Tells whoever waits for the task how it ended.
+    pub fn answer_task(
+        &mut self,
+        object: &mut Object,
+        task: Task,
+        lineage: Lineage,
+        outcome: &Result<Bytes, Failure>,
+    ) {
+        if let Task::Message { from, message: Message { reply: Some(callback), .. } } = task {
+            self.send_reply(object, &from, callback.call(outcome.as_deref()), lineage);
+        }
+    }
+}

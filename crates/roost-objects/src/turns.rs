@@ -1,0 +1,531 @@
+//! Starts turns and makes their results final: all of a turn's changes join one log entry, or none.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_sdk::runtime::{Call, Caller, Changes, Completion, Failure};
+use roost_storage::Patch;
+use roost_types::PreparedTurn;
+use roost_types::background::{Job, OBJECT_COST, ROW_COST, SLICE};
+use roost_types::bugs::Bug;
+use roost_types::ids::{ObjectKey, ShardId, Term, Version};
+use roost_types::request::{Answer, Delivery, Operation, Problem, Timing, Verdict};
+use roost_types::time::{Instant, Timestamp};
+use roost_types::trace::TraceId;
+
+use super::backup::import;
+use super::dedup::{KeyRow, recall_key, record_key};
+use super::directory::predates_restore;
+use super::gates::{Excess, HeldOutput, HeldReply};
+use super::leader::Owner;
+use super::migration::BirthHints;
+use super::object::{Applied, Life, Object, RunQueue, raise_version, rise_to_floor};
+use super::rows::{DATA_PREFIX, Descendants, Lineage, LineageStep, TenantRows, row};
+use super::tasks::{DueTask, Task};
+
+/// Steps that need no handler still take time, so control returns to the driver after this many.
+const STEPS_PER_CALL: usize = 64;
+
+/// A driver gives slower handlers threads of their own, where they cost requests nothing.
+const SLOWEST_ON_THIS_THREAD: Duration = Duration::from_millis(10);
+
+const NULL: Bytes = Bytes::from_static(b"null");
+
+/// What is needed to finish a turn.
+pub struct OwnerTicket {
+    pub(crate) shard: ShardId,
+    term: Term,
+    object: ObjectKey,
+    instance: u64,
+    time: Timestamp,
+    cause: TurnCause,
+    /// If it is background work: of which job, and when it began.
+    charged_to: Option<(Job, Instant)>,
+}
+
+pub enum TurnCause {
+    Request(Box<Serving>),
+    Task(Box<DueTask>),
+}
+
+/// A request that has passed the input gate.
+pub struct Serving {
+    pub delivery: Delivery,
+    key: Option<KeyRow>,
+    arrived: Instant,
+    began: Instant,
+    /// The version that it sees, if it is a read that other turns may pass. It takes effect as it
+    /// begins, so its answer is of that version.
+    reads_version: Option<Version>,
+}
+
+impl TurnCause {
+    fn passable_read(&self) -> Option<&Serving> {
+        match self {
+            Self::Request(serving) if serving.reads_version.is_some() => Some(serving),
+            _ => None,
+        }
+    }
+}
+
+/// What a turn's timers, messages and effects descend from.
+pub enum ChainStart<'a> {
+    /// A request, or the object's expiry.
+    New(Option<&'a TraceId>),
+    Task(Lineage),
+}
+
+impl OwnerTicket {
+    pub fn trace(&self) -> Option<&TraceId> {
+        match &self.cause {
+            TurnCause::Request(serving) => serving.delivery.request.trace.as_deref(),
+            TurnCause::Task(due) => due.lineage.trace.as_ref(),
+        }
+    }
+
+    pub fn is_for_message(&self) -> bool {
+        matches!(&self.cause, TurnCause::Task(due) if matches!(due.task, Task::Message { .. }))
+    }
+
+    pub(crate) fn into_delivery(self) -> Option<Delivery> {
+        match self.cause {
+            TurnCause::Request(serving) => Some(serving.delivery),
+            TurnCause::Task(..) => None,
+        }
+    }
+}
+
+/// The cost of the object's next step, not counting its handler.
+fn cost_of_step(object: &Object) -> Duration {
+    match object.next_operation() {
+        Some(Operation::Import(page, ..)) => OBJECT_COST + ROW_COST * page.rows.len() as u32,
+        _ => OBJECT_COST,
+    }
+}
+
+/// Whether a request shows that somebody near its gateway uses the id. A malformed call does not,
+/// nor does an operator's, and snapshot reads have their own way to be near.
+fn is_use(operation: &Operation, answer: &Answer) -> bool {
+    matches!(operation, Operation::Read(_) | Operation::Write(_) | Operation::Delete)
+        && matches!(answer.result, Ok(_) | Err(Failure::Refused { .. }))
+}
+
+impl Owner<'_> {
+    pub fn next_turn(&mut self, queue: RunQueue) -> Option<PreparedTurn<OwnerTicket>> {
+        let (job, now) = (queue.job(), self.txn.cx.now.instant);
+        for _ in 0..STEPS_PER_CALL {
+            if job.is_some_and(|job| !self.txn.cx.scheduler.allows(job, now)) {
+                break;
+            }
+            if !self.txn.log().has_room() || self.txn.is_entry_full() {
+                self.state.log_full = true;
+                break;
+            }
+            let object = self.take_ready(queue)?;
+            let turn = self.with(object, |owner, object| {
+                if let Some(job) = job {
+                    owner.txn.cx.scheduler.charge(job, now, cost_of_step(object));
+                }
+                if object.running { None } else { owner.step(object) }
+            });
+            if let Some(mut turn) = turn {
+                turn.ticket.charged_to = job.map(|job| (job, now));
+                return Some(turn);
+            }
+        }
+        None
+    }
+
+    /// Does the object's next piece of work, unless that takes a handler.
+    pub fn step(&mut self, object: &mut Object) -> Option<PreparedTurn<OwnerTicket>> {
+        let wall = self.txn.cx.now.wall;
+        self.shed_late_requests(object, None);
+        // Due tasks come before any call, but a runaway timer must not lock operators out.
+        let is_order = object.next_operation().is_some_and(|operation| operation.call().is_none());
+        if !is_order && object.has_due_task(wall) {
+            let (call, caller, due) = self.tasks().start_task(object)?;
+            return Some(self.start_turn(object, call, caller, TurnCause::Task(Box::new(due))));
+        }
+        object.timers_since = None;
+        if !is_order && object.has_chores(wall) {
+            self.do_chores(object);
+            // Reading many legacy keys takes many steps, and requests pass between them.
+            if object.life != Life::Here || object.legacy_keys_read.is_none() {
+                return None;
+            }
+        }
+        let (arrived, delivery) = self.state.input.dequeue(&mut object.waiting)?;
+        let key = KeyRow::of(&delivery.request);
+        let began = self.txn.cx.now.instant;
+        self.start_request(object, Serving { delivery, key, arrived, began, reads_version: None })
+    }
+
+    fn start_request(
+        &mut self,
+        object: &mut Object,
+        mut serving: Serving,
+    ) -> Option<PreparedTurn<OwnerTicket>> {
+        self.lift_if_empty(object);
+        if let Some(verdict) = self.verdict_on_repeat(object, &mut serving) {
+            self.reply(object, &serving, verdict, false);
+            return None;
+        }
+        let request = &serving.delivery.request;
+        match &request.operation {
+            Operation::Inspect => self.conclude(object, serving, Ok(self.inspect(object)), None),
+            Operation::Import(page, number, file) => {
+                let (result, applied) = import(&mut self.tasks(), object, page, *number, *file);
+                self.conclude(object, serving, result.map(|()| NULL), applied);
+            }
+            &Operation::Failed(order) => {
+                let result = self.tasks().on_failed_order(object, order);
+                let applied = (result.is_ok() && order.writes()).then(Applied::default);
+                self.conclude(object, serving, result, applied);
+            }
+            Operation::Delete => {
+                let changes = Changes { delete: true, ..Changes::default() };
+                let completion = Completion { result: NULL, changes };
+                self.finish_request(
+                    object,
+                    serving,
+                    object.time(self.txn.cx.now.wall),
+                    Ok(completion),
+                );
+            }
+            Operation::Place(placement) => match self.migrations().place(object, placement.clone())
+            {
+                Some(Ok(())) => self.conclude(object, serving, Ok(NULL), Some(Applied::default())),
+                Some(Err(failure)) => self.conclude(object, serving, Err(failure), None),
+                None => self.migrations().park(serving.delivery),
+            },
+            _ if !object.can_run() => {
+                let problem =
+                    if object.header.importing { Problem::Unavailable } else { Problem::OldBuild };
+                self.decline(serving.delivery.reply_to, Verdict::Declined(problem));
+            }
+            operation => {
+                let (call, caller) = (operation.call()?.clone(), request.caller.clone());
+                // Even a read writes if it has rows to migrate.
+                let is_current =
+                    object.header.schema.is_some() && object.header.schema == object.class_schema;
+                serving.reads_version =
+                    (is_current && !operation.writes()).then_some(object.header.version);
+                let cause = TurnCause::Request(Box::new(serving));
+                return Some(self.start_turn(object, call, caller, cause));
+            }
+        }
+        None
+    }
+
+    /// An empty object reads as an unborn id would, so it too rises above the last restore.
+    fn lift_if_empty(&mut self, object: &mut Object) {
+        if object.life == Life::Here && predates_restore(&object.header, |it| self.txn.space(it)) {
+            object.header.version = self.txn.version_floor();
+            self.save(object, Patch::default());
+        }
+    }
+
+    /// What to say, without running it, to a write that may have been here before.
+    fn verdict_on_repeat(&self, object: &Object, serving: &mut Serving) -> Option<Verdict> {
+        let request = &serving.delivery.request;
+        let earlier = match (&mut serving.key, serving.delivery.attempt) {
+            _ if !request.operation.writes() => return None,
+            (Some(_), _) if Bug::ForgottenKeys.is_planted() => return None,
+            (None, _) if Bug::ForgottenAttempts.is_planted() => return None,
+            (Some(key), _) => {
+                recall_key(&self.txn, object, request, key).map_err(Verdict::Declined)
+            }
+            (None, Some(attempt)) => {
+                self.state.attempts.recall(&object.key, attempt, self.txn.cx.now.wall)
+            }
+            (None, None) => return None,
+        };
+        let location = object.location(self.txn.shard);
+        match earlier {
+            Ok(answer) => {
+                answer.map(|answer| Verdict::Answered { answer, recorded: true, location })
+            }
+            Err(verdict) => Some(verdict),
+        }
+    }
+
+    fn start_turn(
+        &mut self,
+        object: &mut Object,
+        call: Call,
+        caller: Caller,
+        cause: TurnCause,
+    ) -> PreparedTurn<OwnerTicket> {
+        match cause.passable_read() {
+            Some(read) => object.waiting.on_read_begun(read.delivery.request.flow()),
+            None => object.running = true,
+        }
+        object.rate.count(self.txn.cx.now.instant);
+        let time = object.time(self.txn.cx.now.wall);
+        let ticket = OwnerTicket {
+            shard: self.txn.shard,
+            term: self.state.term,
+            object: object.key.clone(),
+            instance: object.instance,
+            time,
+            cause,
+            charged_to: None,
+        };
+        PreparedTurn {
+            object: object.key.clone(),
+            call,
+            caller,
+            time,
+            version: object.header.version,
+            schema: object.header.schema,
+            rows: Arc::new(TenantRows(self.txn.space(&object.space))),
+            ticket,
+        }
+    }
+
+    pub fn finish_turn(
+        &mut self,
+        ticket: OwnerTicket,
+        result: Option<Result<Completion, Failure>>,
+    ) {
+        if let Some((job, began)) = ticket.charged_to {
+            let now = self.txn.cx.now.instant;
+            let took = Some(now - began).filter(|&took| took < SLOWEST_ON_THIS_THREAD);
+            self.txn.cx.scheduler.charge(job, now, took.unwrap_or(SLICE));
+        }
+        let is_same_term = ticket.term == self.state.term;
+        let object = is_same_term.then(|| self.take_instance(&ticket.object, ticket.instance));
+        let unfinished = match object.flatten() {
+            Some(object) => self.with(object, |owner, it| owner.commit_turn(it, ticket, result)),
+            // The object left while the turn ran.
+            None => ticket.into_delivery(),
+        };
+        // A turn that is dropped has touched nothing, so it can run again.
+        if let Some(delivery) = unfinished {
+            self.admit(delivery);
+        }
+    }
+
+    /// Returns the turn's request if the open entry has no room for its changes.
+    fn commit_turn(
+        &mut self,
+        object: &mut Object,
+        ticket: OwnerTicket,
+        result: Option<Result<Completion, Failure>>,
+    ) -> Option<Delivery> {
+        object.running &= ticket.cause.passable_read().is_some();
+        if let TurnCause::Request(serving) = &ticket.cause {
+            object
+                .waiting
+                .on_turn_ended(&serving.delivery, self.txn.cx.now.instant - serving.began);
+        }
+        if self.txn.is_entry_full() {
+            return ticket.into_delivery();
+        }
+        if let Some(Err(Failure::Panicked(_))) = result {
+            self.txn.cx.counters.handler_panics += 1;
+        }
+        match (ticket.cause, result) {
+            // The gateway's build has the method, so a retry may succeed. The answer must not be
+            // kept under a key.
+            (TurnCause::Request(serving), Some(Err(Failure::NoSuchMethod))) => {
+                self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild))
+            }
+            (TurnCause::Request(serving), Some(result)) => {
+                self.finish_request(object, *serving, ticket.time, result)
+            }
+            (TurnCause::Request(serving), None) => {
+                self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable))
+            }
+            (TurnCause::Task(due), result) => {
+                let skipped = || Err(Failure::Panicked("its turn could not be run".to_owned()));
+                self.finish_task(object, *due, ticket.time, result.unwrap_or_else(skipped))
+            }
+        }
+        None
+    }
+
+    fn finish_task(
+        &mut self,
+        object: &mut Object,
+        due: DueTask,
+        time: Timestamp,
+        result: Result<Completion, Failure>,
+    ) {
+        let Completion { result, changes } =
+            match result.and_then(|done| self.tasks().check_backlog(object, &due.task, done)) {
+                Ok(done) => done,
+                Err(failure) => return self.tasks().on_task_failed(object, due, failure),
+            };
+        self.tasks().end_task(object, due.id, &due.task);
+        object.header.time = object.header.time.max(time);
+        let applied = self.apply(object, changes, time, ChainStart::Task(due.lineage));
+        self.tasks().answer_task(object, due.task, due.lineage, &Ok(result));
+        self.save(object, applied.unwrap_or_default().patch);
+    }
+
+    fn finish_request(
+        &mut self,
+        object: &mut Object,
+        serving: Serving,
+        time: Timestamp,
+        result: Result<Completion, Failure>,
+    ) {
+        let (result, changes) = match result {
+            Ok(Completion { result, changes }) => (Ok(result), changes),
+            Err(failure) => (Err(failure), Changes::default()),
+        };
+        if serving.reads_version.is_some() {
+            // Changes mean that the method writes in this build. Later turns have not seen them, so
+            // they are dropped.
+            return match changes == Changes::default() {
+                true => self.conclude(object, serving, result, None),
+                false => {
+                    self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild))
+                }
+            };
+        }
+        if !self.tasks().has_room_for_request(object, &changes) {
+            return self.shed(serving.delivery.reply_to, Excess::OfAll);
+        }
+        let applied = self.apply(
+            object,
+            changes,
+            time,
+            ChainStart::New(serving.delivery.request.trace.as_deref()),
+        );
+        self.conclude(object, serving, result, applied);
+    }
+
+    /// Records the answer if it must hold for other tries, saves what was applied, and replies.
+    fn conclude(
+        &mut self,
+        object: &mut Object,
+        mut serving: Serving,
+        result: Result<Bytes, Failure>,
+        applied: Option<Applied>,
+    ) {
+        let delivery = &serving.delivery;
+        let request = &delivery.request;
+        let answer =
+            Answer { result, version: serving.reads_version.unwrap_or(object.header.version) };
+        let may_repeat = request.key.is_some() || delivery.has_twin;
+        let recorded = request.operation.writes() && (applied.is_some() || may_repeat);
+        let logged = recorded || applied.is_some();
+        let was_unborn = object.life == Life::Unborn;
+        // What a write has just emptied is left to retire.
+        let reserves = (applied.is_none() || was_unborn) && is_use(&request.operation, &answer);
+        let Applied { mut patch, filled } = applied.unwrap_or_default();
+        if recorded {
+            object.header.time = object.time(self.txn.cx.now.wall);
+            if let Some(key) = serving.key.take() {
+                patch = record_key(&self.txn, object, request, key, &answer, patch);
+            } else if let Some(attempt) = delivery.attempt {
+                self.state.attempts.record(&mut self.txn, object, attempt, &answer);
+            }
+        }
+        if logged {
+            self.save(object, patch);
+        }
+        let origin = self.txn.origin(delivery);
+        // An import's hint restores a site, so its gateway does not count as the site that set the
+        // object up.
+        let caller = origin.filter(|_| {
+            request.birth_site.is_none() || !matches!(request.operation, Operation::Import(..))
+        });
+        let hints = BirthHints {
+            origin: caller,
+            hint: request.birth_site,
+            origin_commits: delivery.site_commits,
+            is_delayed: delivery.is_delayed,
+            is_first: was_unborn,
+        };
+        if filled {
+            self.migrations().go_to_birth_site(object, hints);
+        } else if reserves && object.header.schema.is_none() {
+            self.migrations().reserve(object, hints, logged);
+        }
+        if let (false, Some(origin), Operation::Read(_) | Operation::Write(_)) =
+            (filled, origin, &request.operation)
+        {
+            self.migrations().follow_demand(object, origin, delivery);
+            self.migrations().return_to_lane(object);
+        }
+        if delivery.forwards > 0 && object.life == Life::Here {
+            self.node.bulletins.relist_resident(&mut self.txn, object, caller);
+        }
+        let verdict =
+            Verdict::Answered { answer, recorded, location: object.location(self.txn.shard) };
+        self.reply(object, &serving, verdict, logged);
+    }
+
+    pub fn reply(&mut self, object: &Object, serving: &Serving, verdict: Verdict, logged: bool) {
+        let now = self.txn.cx.now.instant;
+        let index = match object.life {
+            Life::Unborn => self.txn.last_write_about(&object.key),
+            Life::Here | Life::Left(_) => self.txn.last_write(&object.space),
+        };
+        let timing = Timing {
+            queue: serving.began - serving.arrived,
+            turn: now - serving.began,
+            ..Timing::default()
+        };
+        let to = serving.delivery.reply_to;
+        self.state.output.hold(
+            index,
+            HeldOutput::Reply(HeldReply { to, verdict, logged, timing, since: Some(now) }),
+        );
+    }
+
+    /// Puts a turn's changes into effect, but for the returned patch, which the caller saves.
+    pub fn apply(
+        &mut self,
+        object: &mut Object,
+        changes: Changes,
+        time: Timestamp,
+        origin: ChainStart<'_>,
+    ) -> Option<Applied> {
+        let (fills, was_empty) = (changes.fills(), object.header.schema.is_none());
+        let Changes { delete, rows, timers, messages, effects } = changes;
+        let edits = !was_empty && (delete || !rows.is_empty() || !timers.is_empty());
+        let sends = !messages.is_empty() || !effects.is_empty();
+        rise_to_floor(&self.txn, object);
+        if !(fills || edits || sends || delete && object.is_kept()) {
+            return None;
+        }
+        self.txn.cx.counters.writes += 1;
+        self.txn.cx.counters.births += u64::from(fills && was_empty);
+        raise_version(&self.txn, object);
+        object.header.time = object.header.time.max(time);
+        if delete {
+            self.erase(object);
+        }
+        if fills || object.header.schema.is_some() {
+            object.header.schema = object.class_schema;
+        }
+        if sends || !timers.is_empty() {
+            let (node, version) = (self.txn.cx.incarnation, object.header.version);
+            let new_chain = || Lineage::of_request(node, &object.key, version);
+            let cause = match origin {
+                ChainStart::New(trace) => new_chain().traced(trace.copied()),
+                ChainStart::Task(_) if Bug::ForgottenLineage.is_planted() => new_chain(),
+                ChainStart::Task(lineage) => lineage,
+            };
+            let mut descendants = Descendants::of(cause);
+            for (name, timer) in timers {
+                let timer = timer.map(|timer| (timer, descendants.next(LineageStep::Timer(&name))));
+                self.tasks().set_timer(object, name, timer);
+            }
+            for effect in effects {
+                self.tasks().record_effect(object, descendants.next(&effect), effect);
+            }
+            for message in messages {
+                self.tasks().send_message(object, descendants.next(&message), message);
+            }
+        }
+        let mut patch = Patch::default();
+        patch.rows.extend(rows.into_iter().map(|(key, value)| (row(&[DATA_PREFIX, &key]), value)));
+        Some(Applied { patch, filled: fills && was_empty })
+    }
+}

@@ -1,0 +1,63 @@
+//! The changes to a migrating object that its target has yet to be sent.
+
+use roost_storage::Patch;
+use roost_storage::copier::row_cost;
+
+use crate::messages::{Attempt, MigrationChunk};
+use crate::rows::HEADER_ROW;
+
+#[derive(Default)]
+pub struct ChangeBuffer {
+    /// A row that is written often is here once.
+    changes: MigrationChunk,
+    /// The size of `changes`.
+    bytes: usize,
+}
+
+impl ChangeBuffer {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.changes.is_empty()
+    }
+
+    /// Leaves out the header, which travels only with the object itself.
+    pub fn note(&mut self, patch: &Patch) {
+        let Patch { cleared, rows } = &mut self.changes.patch;
+        for prefix in &patch.cleared {
+            let dropped = rows.extract_if(prefix.clone().., |key, _| key.starts_with(prefix));
+            dropped.for_each(|(key, value)| self.bytes -= row_cost(&key, value.as_ref()));
+            if !cleared.contains(prefix) {
+                cleared.push(prefix.clone());
+            }
+        }
+        for (key, value) in patch.rows.iter().filter(|(key, _)| *key != HEADER_ROW) {
+            self.bytes += row_cost(key, value.as_ref());
+            if let Some(old) = rows.insert(key.clone(), value.clone()) {
+                self.bytes -= row_cost(key, old.as_ref());
+            }
+        }
+    }
+
+    pub fn note_attempt(&mut self, attempt: Attempt) {
+        self.bytes += attempt.bytes();
+        self.changes.attempts.push(attempt);
+    }
+
+    /// Takes out about `budget` bytes.
+    pub fn take(&mut self, budget: usize) -> MigrationChunk {
+        let chunk = self.changes.split_off(budget);
+        self.bytes -= chunk.bytes();
+        chunk
+    }
+
+    pub fn take_all(&mut self) -> MigrationChunk {
+        std::mem::take(self).changes
+    }
+
+    pub(super) fn validate(&self) {
+        assert_eq!(self.bytes, self.changes.bytes());
+    }
+}

@@ -1,0 +1,205 @@
+//! A leader's access to its shard's rows. All that it writes until the next seal is one log entry.
+//!
+//! This is the only way to the log, so no write to a migrating object can miss its copy.
+
+mod capture;
+mod outputs;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_raft::Leader;
+use roost_storage::{Patch, Space, SpaceView};
+use roost_types::Context;
+use roost_types::cluster::Slot;
+use roost_types::codec::MAX_FRAME_BYTES;
+use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId, Version};
+use roost_types::request::{Delivery, Location};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use self::capture::ChangeBuffer;
+pub use self::outputs::{EffectRun, Outputs};
+use crate::rows::{Floor, PatchExt, RowsExt, VERSION_FLOOR, floor_in, slot_space, version_floor};
+
+/// An entry travels whole, so one that outgrew a frame would stop its shard for good. The rest of
+/// the frame is for the turn or record that passes this, which may hold a result twice.
+const FULL_ENTRY_BYTES: usize = MAX_FRAME_BYTES / 4;
+
+/// What a [`Txn`] keeps from one input to the next.
+pub struct TxnState {
+    /// One for each object that is being copied to another shard.
+    captures: BTreeMap<Space, ChangeBuffer>,
+    /// What will be added to the open entry as it is sealed.
+    reserved_bytes: usize,
+    /// As stored. Every write needs it.
+    version_floor: Version,
+}
+
+impl TxnState {
+    pub fn load(log: &Leader<'_>) -> Self {
+        let version_floor = version_floor(&log.space(&VERSION_FLOOR));
+        Self { captures: BTreeMap::new(), reserved_bytes: 0, version_floor }
+    }
+
+    pub fn start_capture(&mut self, space: Space) -> &mut ChangeBuffer {
+        self.captures.entry(space).insert_entry(ChangeBuffer::default()).into_mut()
+    }
+
+    /// The changes to the space that have yet to be sent, if it is being copied.
+    pub fn capture(&mut self, space: &Space) -> Option<&mut ChangeBuffer> {
+        self.captures.get_mut(space)
+    }
+
+    pub fn end_capture(&mut self, space: &Space) {
+        self.captures.remove(space);
+    }
+
+    pub fn reserve(&mut self, bytes: usize) {
+        self.reserved_bytes += bytes;
+    }
+
+    pub fn end_reservations(&mut self) {
+        self.reserved_bytes = 0;
+    }
+
+    /// `migrating` are the objects that are being copied, in order.
+    pub fn validate<'k>(&self, migrating: impl Iterator<Item = &'k ObjectKey>) {
+        assert!(
+            self.captures.keys().cloned().eq(migrating.map(Space::from)),
+            "each transfer has a capture"
+        );
+        self.captures.values().for_each(ChangeBuffer::validate);
+    }
+}
+
+pub struct Txn<'a> {
+    pub cx: &'a mut Context,
+    pub outputs: &'a mut Outputs,
+    pub shard: ShardId,
+    pub state: &'a mut TxnState,
+    log: Leader<'a>,
+}
+
+impl<'a> Txn<'a> {
+    pub fn new(
+        cx: &'a mut Context,
+        outputs: &'a mut Outputs,
+        shard: ShardId,
+        state: &'a mut TxnState,
+        log: Leader<'a>,
+    ) -> Self {
+        Self { cx, outputs, shard, state, log }
+    }
+
+    pub fn log(&self) -> &Leader<'a> {
+        &self.log
+    }
+
+    pub fn outputs_and_log(&mut self) -> (&mut Outputs, &Leader<'a>) {
+        (self.outputs, &self.log)
+    }
+
+    /// With uncommitted writes.
+    pub fn space(&self, space: &Space) -> SpaceView {
+        self.log.space(space)
+    }
+
+    pub fn read<T: DeserializeOwned>(&self, space: &Space, row: &[u8]) -> Option<T> {
+        self.space(space).read(row)
+    }
+
+    /// Returns the index of the open entry.
+    pub fn write(&mut self, space: &Space, patch: Patch) -> LogIndex {
+        if let Some(changes) = self.state.capture(space) {
+            changes.note(&patch);
+        }
+        self.log.write(space, patch)
+    }
+
+    pub fn put(&mut self, space: &Space, row: Bytes, value: &impl Serialize) -> LogIndex {
+        self.write(space, Patch::default().with(row, value))
+    }
+
+    pub fn remove(&mut self, space: &Space, row: Bytes) -> LogIndex {
+        self.write(space, Patch::default().remove(row))
+    }
+
+    /// Once this is committed, all that [`Self::space`] shows now is durable.
+    pub fn last_write(&self, space: &Space) -> LogIndex {
+        self.log.last_write(space)
+    }
+
+    /// Once this is committed, so is all that this shard knows of where the object is.
+    pub fn last_write_about(&self, key: &ObjectKey) -> LogIndex {
+        let spaces = [&key.into(), &slot_space(Slot::of(key)), &VERSION_FLOOR];
+        spaces.into_iter().map(|space| self.last_write(space)).fold(LogIndex(0), LogIndex::max)
+    }
+
+    /// Any number of records and slow turns can come in one batch, whether the log has room or not.
+    pub fn is_entry_full(&self) -> bool {
+        self.log.open_bytes() + self.state.reserved_bytes >= FULL_ENTRY_BYTES
+    }
+
+    /// The least version that the shard gives, since the last restore.
+    pub fn version_floor(&self) -> Version {
+        self.state.version_floor
+    }
+
+    pub fn raise_version_floor(&mut self, floor: Version) {
+        if floor > self.state.version_floor {
+            self.state.version_floor = floor;
+            self.put(&VERSION_FLOOR, Bytes::new(), &floor);
+        }
+    }
+
+    /// The slot's floor if this shard holds it, and otherwise the way towards it.
+    pub fn floor(&self, slot: Slot) -> Result<Floor, Location> {
+        let floor = floor_in(&self.space(&slot_space(slot)), slot, self.shard, &self.cx.map)?;
+        // A slot that moves must carry the restore's floor, since its new shard may have joined
+        // later.
+        Ok(Floor { version: floor.version.max(self.version_floor()), ..floor })
+    }
+
+    pub fn holds_slot(&self, slot: Slot) -> bool {
+        self.floor(slot).is_ok()
+    }
+
+    pub fn site(&self) -> SiteId {
+        self.cx.map.shard_site(self.shard)
+    }
+
+    /// The site where a request came in, unless this node's map is too old to know it.
+    pub fn origin(&self, delivery: &Delivery) -> Option<SiteId> {
+        self.cx.map.find_node(delivery.reply_to.gateway).map(|node| node.site)
+    }
+
+    /// Zero if this node's map is too old to know the shard.
+    fn round_trip_to(&self, peer: ShardId) -> Duration {
+        let map = &self.cx.map;
+        let round_trip = map.has_shard(peer).then(|| map.rtt(self.site(), map.shard_site(peer)));
+        round_trip.unwrap_or_default()
+    }
+
+    /// How long to wait for another shard to commit and answer before sending again.
+    pub fn resend_timeout(&self, peer: ShardId) -> Duration {
+        self.round_trip_to(peer).mul_f32(1.5) + Duration::from_millis(100)
+    }
+
+    pub fn try_shortcut(&mut self, index: LogIndex, gateway: NodeId) -> bool {
+        self.log.try_shortcut(self.cx, index, gateway)
+    }
+
+    pub fn count_request(&mut self, site: SiteId, writes: bool) {
+        self.log.count_request(self.cx, site, writes);
+    }
+
+    pub fn keep_log_after(&mut self, index: Option<LogIndex>) {
+        self.log.keep_log_after(index);
+    }
+
+    pub fn confine(&mut self, sites: Option<Vec<SiteId>>) {
+        self.log.confine(sites);
+    }
+}

@@ -1,0 +1,71 @@
+//! A candidate's count of the votes, or the pre-votes, that it has been granted.
+
+use std::collections::BTreeMap;
+
+use roost_types::Context;
+use roost_types::ids::{Incarnation, NodeId};
+use roost_types::time::Instant;
+use roost_types::wire::raft::{Incarnations, SenderInfo, Trust, VoteRound};
+
+use crate::member::Member;
+use crate::roster;
+use crate::timing::SILENCE;
+
+pub struct Campaign {
+    round: VoteRound,
+    /// Includes the candidate's own, unless it is empty.
+    votes: BTreeMap<NodeId, GrantedVote>,
+}
+
+struct GrantedVote {
+    incarnation: Incarnation,
+    trust: Trust,
+    at: Instant,
+}
+
+/// How an election was won.
+pub enum Mandate {
+    Quorum,
+    /// By all of these. Nothing commits until each has synced the term's first entry.
+    Recovery(Incarnations),
+}
+
+impl Campaign {
+    pub fn new(round: VoteRound) -> Self {
+        Self { round, votes: BTreeMap::new() }
+    }
+
+    pub fn round(&self) -> VoteRound {
+        self.round
+    }
+
+    pub fn on_granted(&mut self, cx: &Context, member: &Member, from: SenderInfo, trust: Trust) {
+        let now = cx.now.instant;
+        self.votes.retain(|_, vote| now - vote.at < SILENCE);
+        let vote = |incarnation, trust| GrantedVote { incarnation, trust, at: now };
+        self.votes.insert(from.node, vote(from.incarnation, trust));
+        self.votes.insert(cx.me, vote(cx.incarnation, member.trust()));
+    }
+
+    /// `None` unless the votes so far are enough.
+    pub fn mandate(&self, cx: &Context, member: &Member) -> Option<Mandate> {
+        let state = &member.state;
+        let trust = |node| self.votes.get(&node).map(|vote| vote.trust);
+        let is_confirmed = |node| trust(node) == Some(Trust::Confirmed);
+        if member.is_confirmed() && state.log().membership().has_quorum(is_confirmed) {
+            return Some(Mandate::Quorum);
+        }
+
+        let is_lost = |node| roster::is_lost(&cx.map, node);
+        if state.has_lost_too_much(|node| is_lost(node) || trust(node) == Some(Trust::Blank)) {
+            return None;
+        }
+        let needed = state.electorate().into_iter().filter(|&node| !is_lost(node));
+        let voters = needed.map(|node| Some((node, self.votes.get(&node)?.incarnation)));
+        voters.collect::<Option<_>>().map(Mandate::Recovery)
+    }
+
+    pub fn validate(&self, me: NodeId) {
+        assert!(self.votes.is_empty() || self.votes.contains_key(&me), "it votes for itself");
+    }
+}

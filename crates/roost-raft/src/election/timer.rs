@@ -1,0 +1,92 @@
+//! When a member that does not lead next stands for election. Safety does not depend on it.
+
+use std::time::Duration;
+
+use roost_types::Context;
+use roost_types::ids::NodeId;
+use roost_types::time::Instant;
+
+use crate::host::{Host, LONGEST_PAUSE};
+use crate::member::Member;
+use crate::timing::{PRE_VOTE_AHEAD, RENEWAL_GAP, SLACK};
+
+/// Added to the wait for a vote, since starting again costs a term. It covers a link that has
+/// turned slow.
+const VOTE_SLACK: Duration = Duration::from_millis(250);
+
+/// More than a failover takes. Later attempts go together with those of the node's other shards.
+const LONE_ATTEMPTS: u32 = 8;
+
+/// A node that avoids leading first lets so many timeouts pass, in case another can win.
+const RELUCTANT_ATTEMPTS: u32 = 4;
+
+/// How long a candidate waits for votes, at least.
+pub fn vote_time(cx: &Context, member: &Member) -> Duration {
+    member.exchange_time(cx) + VOTE_SLACK
+}
+
+#[derive(Default)]
+pub struct ElectionTimer {
+    at: Instant,
+    /// Timeouts since it last knew a leader.
+    attempts: u32,
+    /// The leader has been given more time since it was last heard.
+    is_extended: bool,
+}
+
+impl ElectionTimer {
+    pub fn at(&self) -> Instant {
+        self.at
+    }
+
+    pub fn set(&mut self, at: Instant) {
+        self.at = at;
+    }
+
+    /// Fires after `from`, once those ahead in the succession have had their chance.
+    pub fn await_turn(
+        &mut self,
+        cx: &Context,
+        member: &Member,
+        from: Instant,
+        former_leader: Option<NodeId>,
+    ) {
+        let ahead = member.succession(cx).into_iter().take_while(|&node| node != cx.me);
+        let rank = ahead.filter(|&node| Some(node) != former_leader).count() as u32;
+        // Even the first waits a little, for the promises of those who heard the leader later.
+        self.at = from + SLACK + member.exchange_time(cx) * rank;
+    }
+
+    /// It has heard a leader, and made it a promise that ends at `promised_until`.
+    pub fn on_leader(&mut self, promised_until: Instant) {
+        *self = Self { at: promised_until - PRE_VOTE_AHEAD, ..Self::default() };
+    }
+
+    pub fn on_elected(&mut self) {
+        self.attempts = 0;
+    }
+
+    /// Gives the leader more time, once, if the timer fires late: whatever held this node up may
+    /// have held the leader up too. Returns whether it did.
+    pub fn extend_if_late(&mut self, now: Instant) -> bool {
+        let extends = now - self.at > PRE_VOTE_AHEAD && !self.is_extended;
+        if extends {
+            (self.is_extended, self.at) = (true, now + RENEWAL_GAP);
+        }
+        extends
+    }
+
+    /// Counts a timeout and sets the next. Returns whether the member should try to be elected.
+    pub fn on_timeout(&mut self, cx: &mut Context, host: &mut Host, member: &Member) -> bool {
+        self.attempts += 1;
+        let is_prompt = |voter| !host.pre_votes.is_late(cx.now.instant, voter);
+        let has_prompt_quorum = member.state.log().membership().has_quorum(is_prompt);
+        self.at = if self.attempts > LONE_ATTEMPTS || !has_prompt_quorum {
+            host.pre_votes.together_at(cx)
+        } else {
+            let pause = (member.exchange_time(cx) * (1 + self.attempts)).min(LONGEST_PAUSE);
+            cx.now.instant + pause.mul_f32(1.0 + cx.random.f32())
+        };
+        !host.avoids_leading() || self.attempts >= RELUCTANT_ATTEMPTS
+    }
+}

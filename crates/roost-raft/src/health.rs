@@ -1,0 +1,150 @@
+//! Whether a node can take part in its shards. One that cannot falls silent, and they treat it as
+//! dead. One that can is also healthy while it keeps up with its shards and they can commit.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use roost_storage::Storage;
+use roost_types::Context;
+use roost_types::ids::ShardId;
+use roost_types::time::Instant;
+
+use crate::member::Member;
+use crate::replica::Replica;
+use crate::replication::Follower;
+use crate::roster;
+use crate::timing::{CHECKPOINT_TIMEOUT, DISK_TIMEOUT, HEARTBEAT, LONGEST_CHECKPOINT};
+
+/// A handover leaves a shard without a leader for a few round trips, and fails no request. It must
+/// not make a load balancer drop all five members at once.
+const HANDOVER_GRACE: Duration = HEARTBEAT.saturating_mul(3);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unhealthy {
+    #[error("this node takes no part in its shards, because {0}")]
+    Failed(Fault),
+    #[error("this node is not yet confirmed and caught up in all its shards")]
+    CatchingUp,
+    #[error("this node hears the leader of one of its shards, but is not heard")]
+    Mute,
+    #[error("a shard of this node cannot commit; `roost status` says why")]
+    ShardStopped,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    #[error("its disk is hung: a write to the log has not finished in {DISK_TIMEOUT:?}")]
+    Log,
+    #[error("its disk is hung: a checkpoint has held up writes for {CHECKPOINT_TIMEOUT:?}")]
+    Backlog,
+    #[error("its disk is hung: a checkpoint has not finished in {LONGEST_CHECKPOINT:?}")]
+    Checkpoint,
+    #[error("it has been declared lost or removed, and is fenced for good")]
+    Fenced,
+    #[error("it is stopping")]
+    Stopping,
+}
+
+#[derive(Default)]
+pub struct Health {
+    fault: Option<Fault>,
+    /// A disk that was empty does not know its shards until their leaders have had time to call.
+    knows_shards_at: Instant,
+    /// Since when checkpoints have been behind.
+    behind_since: Option<Instant>,
+    /// The last heartbeat at which the node was caught up in all its shards, and they served.
+    shards_well_at: Option<Instant>,
+}
+
+impl Health {
+    pub fn new(knows_shards_at: Instant) -> Self {
+        Self { knows_shards_at, ..Self::default() }
+    }
+
+    pub fn fault(&self) -> Option<Fault> {
+        self.fault
+    }
+
+    /// The node falls silent for good. Returns whether it had no fault until now.
+    pub fn on_stop(&mut self) -> bool {
+        self.fault.replace(Fault::Stopping).is_none()
+    }
+
+    /// Brings `fault` up to date.
+    pub fn has_just_failed(&mut self, cx: &Context, storage: &Storage) -> bool {
+        if self.fault == Some(Fault::Stopping) {
+            return false;
+        }
+        let now = cx.now.instant;
+        self.behind_since = storage.is_behind().then(|| self.behind_since.unwrap_or(now));
+        let has_lasted = |since: Option<Instant>, span| since.is_some_and(|it| now - it >= span);
+        let fault = if roster::is_lost(&cx.map, cx.me) {
+            Some(Fault::Fenced)
+        } else if has_lasted(storage.syncing_since(), DISK_TIMEOUT) {
+            Some(Fault::Log)
+        } else if has_lasted(storage.checkpointing_since(), LONGEST_CHECKPOINT) {
+            Some(Fault::Checkpoint)
+        } else {
+            has_lasted(self.behind_since, CHECKPOINT_TIMEOUT).then_some(Fault::Backlog)
+        };
+        let was_well = std::mem::replace(&mut self.fault, fault).is_none();
+        match fault {
+            Some(fault) if was_well => tracing::error!("this node stands aside, because {fault}"),
+            None if !was_well => tracing::info!("the disk works again"),
+            _ => {}
+        }
+        was_well && fault.is_some()
+    }
+
+    pub fn is_confirmed(&self, cx: &Context, replicas: &BTreeMap<ShardId, Replica>) -> bool {
+        self.fault.is_none()
+            && cx.now.instant >= self.knows_shards_at
+            && counted(cx, replicas).all(|replica| replica.member().is_readable())
+    }
+
+    pub fn check(
+        &self,
+        cx: &Context,
+        replicas: &BTreeMap<ShardId, Replica>,
+    ) -> Result<(), Unhealthy> {
+        if let Some(fault) = self.fault {
+            Err(Unhealthy::Failed(fault))
+        } else if !self.is_confirmed(cx, replicas) {
+            Err(Unhealthy::CatchingUp)
+        } else if self.shards_well_at.is_some_and(|at| cx.now.instant - at < HANDOVER_GRACE) {
+            Ok(())
+        } else {
+            check_shards(cx, replicas)
+        }
+    }
+
+    /// Called at each heartbeat.
+    pub fn sample(&mut self, cx: &Context, replicas: &BTreeMap<ShardId, Replica>) {
+        if check_shards(cx, replicas).is_ok() {
+            self.shards_well_at = Some(cx.now.instant);
+        }
+    }
+}
+
+fn check_shards(cx: &Context, replicas: &BTreeMap<ShardId, Replica>) -> Result<(), Unhealthy> {
+    if counted(cx, replicas).filter_map(Replica::follower).any(Follower::is_mute) {
+        Err(Unhealthy::Mute)
+    } else if !counted(cx, replicas).all(|replica| replica.is_caught_up(cx.now.instant)) {
+        Err(Unhealthy::CatchingUp)
+    } else if !counted(cx, replicas).all(|replica| replica.is_served(cx.now.instant)) {
+        Err(Unhealthy::ShardStopped)
+    } else {
+        Ok(())
+    }
+}
+
+/// The shards that count towards the node's health. One that waits for another node to join does
+/// not, or a node that is added and never started would make its neighbours look ill. Nor does one
+/// in which it stands in for a sibling, whose clients have nowhere else to go in the site.
+fn counted<'a>(
+    cx: &Context,
+    replicas: &'a BTreeMap<ShardId, Replica>,
+) -> impl Iterator<Item = &'a Replica> {
+    let counts = |it: &Member| !it.awaits_its_anchor(cx) && !it.stands_in();
+    replicas.values().filter(move |replica| replica.is_member() && counts(replica.member()))
+}

@@ -1,0 +1,153 @@
+//! A shard as the owner of its objects sees it.
+
+use roost_storage::{Patch, Space, SpaceView, Storage};
+use roost_types::Context;
+use roost_types::ids::{LogIndex, NodeId, SiteId, Term};
+use roost_types::time::Instant;
+use roost_types::wire::raft::{Condition, Payload};
+
+use super::Leadership;
+use crate::host::{Host, Peers};
+use crate::member::Member;
+use crate::membership::Confinement;
+use crate::replication::Forecast;
+use crate::roster;
+
+/// The most that may be written and not yet committed, give or take a turn.
+const UNCOMMITTED_BYTES: u64 = 2 << 20;
+
+/// Exists only while the leader serves.
+pub struct Leader<'a> {
+    leadership: &'a mut Leadership,
+    member: &'a Member,
+    storage: &'a mut Storage,
+    peers: &'a Peers,
+}
+
+impl<'a> Leader<'a> {
+    pub(crate) fn of(
+        leadership: &'a mut Leadership,
+        member: &'a Member,
+        host: &'a mut Host,
+    ) -> Option<Self> {
+        let Host { storage, peers, .. } = host;
+        leadership.lease.is_serving().then_some(Self { leadership, member, storage, peers })
+    }
+
+    pub fn term(&self) -> Term {
+        self.member.state.term()
+    }
+
+    /// With uncommitted writes.
+    pub fn space(&self, space: &Space) -> SpaceView {
+        self.storage.latest(self.member.state.shard, space)
+    }
+
+    /// Adds to the open entry and returns its index. Visible in [`Self::space`] at once.
+    pub fn write(&mut self, space: &Space, patch: Patch) -> LogIndex {
+        self.leadership.wake();
+        *self.leadership.open_bytes.get_or_insert(0) += (space.0.len() + patch.size()) as u64;
+        let index = self.member.state.log().last_index().next();
+        self.storage.stage(self.member.state.shard, index, space, patch);
+        index
+    }
+
+    /// Once this is committed, all that [`Self::space`] shows now is durable.
+    pub fn last_write(&self, space: &Space) -> LogIndex {
+        self.storage.staged_index(self.member.state.shard, space).unwrap_or(self.committed())
+    }
+
+    /// A gateway may already know of later commits. So the rows as of this index are sure to be the
+    /// latest only up to [`current_at`](crate::Shards::current_at).
+    pub fn committed(&self) -> LogIndex {
+        self.member.state.commit()
+    }
+
+    /// The leader's own copy is synced through here.
+    pub fn synced(&self) -> LogIndex {
+        self.member.state.durable()
+    }
+
+    /// Has followers tell the gateway when they have synced the entry, if that would save time.
+    pub fn try_shortcut(&mut self, cx: &Context, index: LogIndex, gateway: NodeId) -> bool {
+        self.leadership.wake();
+        let Leadership { shortcuts, fanout, followers, .. } = self.leadership;
+        let forecast = Forecast { cx, peers: self.peers, followers, state: &self.member.state };
+        shortcuts.try_add(&forecast, fanout, index, gateway)
+    }
+
+    /// Counts a request that came in at `site`. The counts decide who should lead, and how short
+    /// the promises should be.
+    pub fn count_request(&mut self, cx: &Context, site: SiteId, writes: bool) {
+        self.leadership.lease.on_request(cx.now.instant);
+        let home = cx.map.shard_site(self.member.state.shard);
+        self.leadership.needs_review |= self.leadership.siting.on_request(cx, home, site, writes);
+    }
+
+    /// `Some` if a reply that rests on the entry may go to the gateway now, as a provisional one.
+    /// The gateway is then told when the entry commits.
+    pub fn condition(&self, me: NodeId, index: LogIndex, gateway: NodeId) -> Option<Condition> {
+        self.leadership.shortcuts.condition(me, self.member, index, gateway)
+    }
+
+    /// Whether no other leader can have committed anything by `now`.
+    pub fn holds_lease(&self, now: Instant) -> bool {
+        self.leadership.lease.is_held(now)
+    }
+
+    /// False while too much is uncommitted, while the lead is about to be handed over, and while a
+    /// member must catch up. The owner then starts no turns, so that the log drains.
+    pub fn has_room(&self) -> bool {
+        let log = self.member.state.log();
+        let sealed = log.bytes_between(self.committed(), log.last_index());
+        let open = self.open_bytes() as u64;
+        sealed + open < UNCOMMITTED_BYTES
+            && self.leadership.handover.is_none()
+            && self.leadership.throttle.admits(open)
+            && !self.storage.is_behind()
+    }
+
+    /// Has all members keep the log after this entry, up to a backlog of it. It is not stored.
+    pub fn keep_log_after(&mut self, index: Option<LogIndex>) {
+        self.leadership.kept_after = index;
+    }
+
+    /// What each sealed entry after `index` did to the space, if the log reaches back so far.
+    pub fn changes_after(&self, index: LogIndex, space: &Space) -> Option<Vec<Patch>> {
+        let log = self.member.state.log();
+        log.position(index)?;
+        let entries = log.entries_after(index, u64::MAX).into_iter();
+        let patches = entries.filter_map(|entry| match entry.payload {
+            Payload::Writes(writes) => writes.patch_of(space),
+            Payload::Members(_) => None,
+        });
+        Some(patches.collect())
+    }
+
+    /// The size of what has been written to the open entry.
+    pub fn open_bytes(&self) -> usize {
+        self.leadership.open_bytes.unwrap_or(0) as usize
+    }
+
+    /// The sites of all members, learners included. A member that the map lacks is given a site
+    /// that the map lacks too, which no confinement allows.
+    pub fn member_sites(&self, cx: &Context) -> Vec<SiteId> {
+        let members = self.member.state.log().membership().nodes();
+        members.map(|node| roster::site(&cx.map, node).unwrap_or(SiteId(u16::MAX))).collect()
+    }
+
+    /// The members that hold a current copy, and those that are silent, behind or being filled.
+    pub fn current_and_lagging(&self, now: Instant) -> (Vec<NodeId>, Vec<NodeId>) {
+        let (log, followers) = (self.member.state.log(), &self.leadership.followers);
+        log.membership().nodes().partition(|&node| followers.has_current_copy(node, now, log))
+    }
+
+    /// Keeps repair from adding a member outside `sites`. `None` allows any. It is not stored, so the
+    /// owner sets it when it starts to lead, before the next tick, and when confined objects come or go.
+    pub fn confine(&mut self, sites: Option<Vec<SiteId>>) {
+        let last = self.member.state.log().last_index();
+        let is_open = self.leadership.open_bytes.is_some();
+        self.leadership.confinement =
+            Confinement::new(sites, if is_open { last.next() } else { last });
+    }
+}

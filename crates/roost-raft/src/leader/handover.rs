@@ -1,0 +1,117 @@
+//! Passing the lead to a member that is better placed or does not limp, with a pause of a few round trips.
+//!
+//! The leader stops taking turns and waits until everything is committed and its successor has it all.
+//! Only then does it step down, so no request's outcome is left in doubt, and a handover that
+//! stalls before that point costs neither the term nor the lease.
+
+use std::time::Duration;
+
+use roost_types::Context;
+use roost_types::ids::NodeId;
+use roost_types::time::{Instant, backoff};
+
+use super::siting::Siting;
+use crate::host::Host;
+use crate::log::PersistentState;
+use crate::member::Member;
+use crate::replication::Followers;
+
+/// How long a successor must have been eligible. It doubles with each handover that follows another.
+const FIRST_WAIT: Duration = Duration::from_millis(400);
+const LONGEST_WAIT: Duration = Duration::from_secs(30);
+
+/// A handover because of slow links or a limp waits this part as long, counted from the last one.
+const URGENT_SPEEDUP: u32 = 16;
+
+/// After this long, earlier handovers are not held against the next.
+const MEMORY: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy)]
+pub struct Handover {
+    successor: NodeId,
+    pub deadline: Instant,
+}
+
+/// Keeps a member that comes and goes from stalling the shard each time.
+#[derive(Default)]
+pub struct HandoverBackoff {
+    last_tried: Instant,
+    tries: u32,
+}
+
+impl HandoverBackoff {
+    fn recent_tries(&self, now: Instant) -> u32 {
+        if now - self.last_tried < MEMORY { self.tries } else { 0 }
+    }
+
+    fn wait(&self, now: Instant) -> Duration {
+        backoff(FIRST_WAIT, self.recent_tries(now), LONGEST_WAIT)
+    }
+
+    fn allows(&self, now: Instant, eligible_since: Instant) -> bool {
+        now - eligible_since.max(self.last_tried) >= self.wait(now)
+    }
+
+    /// Requests are late until the handover, so the wait is short. It only keeps two members that
+    /// disagree from passing the lead back and forth.
+    fn allows_urgent(&self, now: Instant) -> bool {
+        self.tries == 0 || now - self.last_tried >= self.wait(now) / URGENT_SPEEDUP
+    }
+
+    /// Each try takes the next successor, in case the last is behind a slow link.
+    fn next_of<'a>(
+        &self,
+        now: Instant,
+        successors: impl Iterator<Item = &'a NodeId>,
+    ) -> Option<NodeId> {
+        let successors: Vec<_> = successors.collect();
+        let position = (self.recent_tries(now) as usize).checked_rem(successors.len())?;
+        Some(*successors[position])
+    }
+
+    fn on_try(&mut self, now: Instant) {
+        *self = Self { last_tried: now, tries: self.recent_tries(now) + 1 };
+    }
+}
+
+impl Handover {
+    /// Begins one if this node must go or limps, if slow links make another member the better
+    /// leader, or else if an eligible member is ahead of it in the succession.
+    pub fn begin(
+        cx: &Context,
+        host: &Host,
+        member: &Member,
+        followers: &Followers,
+        siting: &Siting,
+        backoff: &mut HandoverBackoff,
+    ) -> Option<Self> {
+        let (now, order) = (cx.now.instant, member.succession(cx));
+        let eligible_since = |node| followers.get(node)?.eligible_since;
+        let is_eligible = |&node: &NodeId| eligible_since(node).is_some();
+        let next_eligible = || backoff.next_of(now, order.iter().filter(|node| is_eligible(node)));
+        let successor = if host.draining || !order.contains(&cx.me) {
+            let is_able =
+                |&&node: &&NodeId| followers.get(node).is_some_and(|it| it.able_since.is_some());
+            next_eligible().or_else(|| backoff.next_of(now, order.iter().filter(is_able)))
+        } else if host.peers.is_limping() {
+            next_eligible().filter(|_| backoff.allows_urgent(now))
+        } else if let Some(best) =
+            siting.best_placed(cx, order.iter().filter(|&it| *it == cx.me || is_eligible(it)))
+        {
+            Some(best).filter(|best| is_eligible(best) && backoff.allows_urgent(now))
+        } else {
+            let mut ahead = order.iter().take_while(|&&node| node != cx.me);
+            let (first, since) = ahead.find_map(|&node| Some((node, eligible_since(node)?)))?;
+            backoff.allows(now, since).then_some(first)
+        }?;
+        backoff.on_try(now);
+        Some(Self { successor, deadline: now + member.exchange_time(cx) * 2 })
+    }
+
+    /// The successor, once it has the whole log and all of that is committed.
+    pub fn ready(self, state: &PersistentState, followers: &Followers) -> Option<NodeId> {
+        let (last, it) = (state.log().last_index(), followers.get(self.successor)?);
+        (state.commit() == last && it.matched == last && it.confirmed && !it.draining)
+            .then_some(it.node)
+    }
+}

@@ -1,0 +1,401 @@
+//! Leading a shard for one term: what is committed, and when to give up.
+//!
+//! A [`Leadership`] puts the parts of [replication](super::replication) and of
+//! [membership](super::membership) in order. The owner of the shard's objects sees it as a [`Leader`].
+
+mod handle;
+mod handover;
+mod siting;
+
+use std::sync::Arc;
+
+use roost_types::Context;
+use roost_types::bugs::Bug;
+use roost_types::ids::{LogIndex, NodeId};
+use roost_types::time::Instant;
+use roost_types::wire::raft::{
+    AppendReject, AppendReply, Incarnations, LogEntry, Membership, Payload, PromiseLength, QUORUM,
+    Rpc, SenderInfo,
+};
+
+pub use self::handle::Leader;
+use self::handover::Handover;
+pub use self::handover::HandoverBackoff;
+use self::siting::Siting;
+use crate::election::Mandate;
+use crate::host::{Host, ShardEvent};
+use crate::log::{PersistentState, StateChange};
+use crate::member::Member;
+use crate::membership::{Confinement, Repair, StandIns, direct_stand_ins};
+use crate::replication::{
+    AppendSender, DueTimers, Fanout, FollowerProgress, Followers, Forecast, Lease, Shortcuts,
+    WriteThrottle,
+};
+use crate::timing::LONGEST_LAG;
+
+/// The leader must give up the lead.
+#[derive(Clone, Copy)]
+pub struct StepDown {
+    pub successor: Option<NodeId>,
+    why: &'static str,
+}
+
+impl StepDown {
+    pub fn because(why: &'static str) -> Self {
+        Self { successor: None, why }
+    }
+}
+
+#[derive(Default)]
+pub struct Leadership {
+    /// The term's first entry. Earlier ones commit only along with it.
+    first: LogIndex,
+    /// Until `first` commits, in a recovery: who must sync it.
+    recovery: Option<Incarnations>,
+    followers: Followers,
+    fanout: Fanout,
+    shortcuts: Shortcuts,
+    lease: Lease,
+    throttle: WriteThrottle,
+    confinement: Confinement,
+    handover: Option<Handover>,
+    siting: Siting,
+    /// The size of what the owner has written since the last flush, if it has.
+    open_bytes: Option<u64>,
+    /// The owner needs the log after this entry, and so would the next leader's.
+    kept_after: Option<LogIndex>,
+    /// Something has happened that should not wait for the next heartbeat to be acted on.
+    needs_review: bool,
+    /// All members should hear at once that a membership has committed, or that the shard serves.
+    needs_broadcast: bool,
+    /// Flushes skip this leader until then, unless it is [woken](Self::wake).
+    idle_until: Option<Instant>,
+}
+
+impl Leadership {
+    /// Appends the term's first entry. `promise` is what the last leader asked for.
+    pub fn begin(
+        cx: &mut Context,
+        host: &mut Host,
+        member: &mut Member,
+        mandate: Mandate,
+        promise: PromiseLength,
+    ) -> Self {
+        let recovery = match mandate {
+            Mandate::Quorum => None,
+            Mandate::Recovery(voters) => Some(voters),
+        };
+        let state = &member.state;
+        let mut membership = Membership::clone(state.log().membership());
+        membership.incarnations.extend(recovery.iter().flatten());
+        let (shard, term, is_recovery) = (state.shard, state.term(), recovery.is_some());
+        tracing::debug!(%shard, %term, is_recovery, "elected");
+        cx.counters.elections += 1;
+
+        let (first, lease) = (state.log().last_index().next(), Lease::new(cx.now.instant, promise));
+        let mut leadership = Self { first, recovery, lease, ..Self::default() };
+        leadership.append_members(cx, host, member, membership);
+        leadership
+    }
+
+    /// Frees the followers from their promises, and tells the owner if it knew that it led.
+    pub fn end(&self, host: &mut Host, member: &Member, StepDown { successor, why }: StepDown) {
+        let (shard, term) = (member.state.shard, member.state.term());
+        tracing::info!(%shard, %term, why, "stepping down");
+        for follower in self.followers.iter() {
+            member.send(host, follower.node, Rpc::Release { term, successor });
+        }
+        if self.lease.is_serving() {
+            host.storage.discard_staged(shard);
+            match host.events.iter().position(|&it| it == ShardEvent::Leading { shard, term }) {
+                Some(unseen) => drop(host.events.remove(unseen)),
+                None => {
+                    let committed = member.state.commit();
+                    host.events.push_back(ShardEvent::SteppedDown { shard, committed });
+                }
+            }
+        }
+    }
+
+    pub fn on_reply(
+        &mut self,
+        cx: &mut Context,
+        host: &mut Host,
+        member: &mut Member,
+        from: SenderInfo,
+        reply: AppendReply,
+    ) -> Result<(), StepDown> {
+        let voted = self.recovery.as_ref().and_then(|voters| voters.get(&from.node));
+        if voted.is_some_and(|&incarnation| incarnation != from.incarnation) {
+            return Err(StepDown::because("a member restarted during recovery"));
+        }
+        if let Some(is_news) = self.followers.on_reply(cx, host, &mut member.state, from, &reply) {
+            self.needs_review |= is_news;
+            self.advance_commit(cx, host, member);
+        }
+        Ok(())
+    }
+
+    pub fn on_reject(
+        &mut self,
+        cx: &mut Context,
+        host: &Host,
+        member: &Member,
+        from: SenderInfo,
+        reject: AppendReject,
+    ) {
+        self.followers.on_reject(cx, &host.storage, &member.state, from.node, reject);
+    }
+
+    pub fn advance_commit(&mut self, cx: &Context, host: &mut Host, member: &mut Member) {
+        let index = self.synced_by_enough(cx, member);
+        if index >= self.first && index > member.state.commit() {
+            let has_members = member.commit_through(cx, host, index);
+            self.fanout.on_commit(&member.state);
+            if self.recovery.take().is_some() {
+                self.lease.on_support(cx.now.instant);
+            }
+            self.needs_review |= has_members;
+            self.needs_broadcast |= has_members;
+        }
+        if member.state.backed() < member.state.commit() {
+            let stand_ins = StandIns { cx, state: &member.state, followers: &self.followers };
+            let backed = stand_ins.backed_index(member.is_confirmed(), self.recovery.as_ref());
+            member.state.advance_backed(backed);
+            self.needs_review |= member.state.log().membership().is_joint();
+        }
+        self.renew_lease(cx, host, member);
+    }
+
+    /// The last entry that enough members have synced for it to be committed.
+    fn synced_by_enough(&self, cx: &Context, member: &Member) -> LogIndex {
+        let synced = |node| match self.followers.get(node) {
+            Some(follower) => (follower.matched, follower.confirmed),
+            None if node == cx.me => (member.state.durable(), member.is_confirmed()),
+            None => (LogIndex::default(), false),
+        };
+        if let Some(voters) = &self.recovery {
+            let is_synced = voters.keys().all(|&node| synced(node).0 >= self.first);
+            let is_done = is_synced || Bug::OneRoundRecovery.is_planted();
+            return if is_done { self.first } else { LogIndex::default() };
+        }
+        let quorum = if Bug::QuorumOfTwo.is_planted() { 2 } else { QUORUM };
+        member.state.log().membership().reached_by(quorum, |node| match synced(node) {
+            (matched, true) => matched,
+            (_, false) => LogIndex::default(),
+        })
+    }
+
+    /// Also starts to serve, once the lease is held and the rows are current.
+    fn renew_lease(&mut self, cx: &Context, host: &mut Host, member: &Member) {
+        self.lease.renew(cx, member, &self.followers, self.recovery.as_ref());
+        if member.state.commit() >= self.first && self.lease.start_serving(cx.now.instant) {
+            self.needs_broadcast = true;
+            let (shard, term) = (member.state.shard, member.state.term());
+            tracing::debug!(%shard, %term, "serving");
+            host.events.push_back(ShardEvent::Leading { shard, term });
+        }
+    }
+
+    fn append(
+        &mut self,
+        cx: &Context,
+        host: &mut Host,
+        state: &mut PersistentState,
+        payload: Payload,
+    ) {
+        assert!(self.open_bytes.is_none(), "the open entry has the next index");
+        let forecast = Forecast { cx, peers: &host.peers, followers: &self.followers, state };
+        let steered = self.shortcuts.on_append(&forecast);
+        let wanted = self.fanout.on_append(cx, &host.peers, &self.followers, state.log(), steered);
+        let (after, commit) = (state.log().last_index(), state.commit());
+        let entries = vec![LogEntry { term: state.term(), payload }];
+        state.record_by(&mut host.storage, StateChange::Entries { after, entries, commit }, wanted);
+    }
+
+    fn append_members(
+        &mut self,
+        cx: &Context,
+        host: &mut Host,
+        member: &mut Member,
+        next: Membership,
+    ) {
+        let recovering = self.recovery.iter().flat_map(|voters| voters.keys().copied());
+        let nodes: Vec<_> = next.nodes().chain(recovering).filter(|&it| it != cx.me).collect();
+        self.followers.set_nodes(cx.now.instant, member.state.log(), &nodes);
+        self.append(cx, host, &mut member.state, Payload::Members(Arc::new(next)));
+        self.renew_lease(cx, host, member);
+    }
+
+    pub fn tick(&mut self, cx: &mut Context, member: &Member) -> Result<(), StepDown> {
+        self.throttle.review(cx, &self.followers, member.state.log());
+        let is_supported = self.lease.is_supported(cx.now.instant);
+        if is_supported { Ok(()) } else { Err(StepDown::because("too few members answer")) }
+    }
+
+    /// Ends the batch: seals the open entry, reviews the members and the lead, and sends.
+    pub fn flush(
+        &mut self,
+        cx: &mut Context,
+        host: &mut Host,
+        member: &mut Member,
+        backoff: &mut HandoverBackoff,
+        mut due: DueTimers,
+    ) -> Result<(), StepDown> {
+        if self.idle_until.is_some() {
+            return Ok(());
+        }
+        let needs_review = std::mem::take(&mut self.needs_review) || due.heartbeat;
+        due.broadcast |= std::mem::take(&mut self.needs_broadcast);
+        if self.open_bytes.take().is_some() {
+            let payload =
+                Payload::Writes(host.storage.seal(member.state.shard).unwrap_or_default());
+            cx.counters.entries += 1;
+            self.lease.on_request(cx.now.instant);
+            self.followers.on_written(cx, member.state.log(), payload.bytes() as usize);
+            self.append(cx, host, &mut member.state, payload);
+        }
+        if needs_review {
+            self.review_members(cx, host, member);
+            self.followers.review_eligibility(cx.now.instant, member.state.log());
+            if self.may_reconfigure(&member.state) {
+                self.handover =
+                    Handover::begin(cx, host, member, &self.followers, &self.siting, backoff);
+            }
+        }
+        self.replicate(cx, host, member, due);
+        if let Some(successor) =
+            self.handover.and_then(|it| it.ready(&member.state, &self.followers))
+        {
+            return Err(StepDown { successor: Some(successor), why: "handing over" });
+        }
+        self.handover.take_if(|handover| cx.now.instant >= handover.deadline);
+        self.idle_until = self.is_steady().then(|| self.next_timer(&member.state));
+        Ok(())
+    }
+
+    /// Changes of the members and of the leader go one at a time.
+    fn may_reconfigure(&self, state: &PersistentState) -> bool {
+        self.lease.is_serving() && state.is_settled() && self.handover.is_none()
+    }
+
+    fn review_members(&mut self, cx: &Context, host: &mut Host, member: &mut Member) {
+        let repair = Repair::review(cx, host, &member.state, &self.followers, &self.confinement);
+        let may_replace = self.may_reconfigure(&member.state);
+        let next = self.recovery.is_none().then(|| repair.next_membership(host, may_replace));
+        let findings = repair.findings;
+        if let Some(membership) = next.flatten() {
+            self.append_members(cx, host, member, membership);
+        }
+        direct_stand_ins(cx, &member.state, &mut self.followers, &findings);
+    }
+
+    fn replicate(
+        &mut self,
+        cx: &mut Context,
+        host: &mut Host,
+        member: &mut Member,
+        due: DueTimers,
+    ) {
+        // Until it serves, the owner has had no chance to say what it needs.
+        let base = member.state.log().base_index();
+        let kept = if self.lease.is_serving() { self.kept_after } else { Some(base) };
+        let (floor, needed) = self.followers.trim_log(cx, &mut member.state, kept);
+
+        let (state, followers) = (&member.state, &self.followers);
+        let eager =
+            self.fanout.recipients(cx, &host.peers, followers, state, self.handover.is_some());
+        let heartbeats = self.lease.plan_heartbeats(cx, host, followers, state.log(), due);
+        let sender = AppendSender {
+            member,
+            now: cx.now.instant,
+            due,
+            eager,
+            heartbeats,
+            stand_in_limit: StandIns { cx, state, followers }.limit(self.first),
+            floor,
+            needed,
+            serves: self.can_commit(cx.now.instant, state),
+        };
+        sender.replicate(cx, host, &mut self.followers);
+        self.shortcuts.flush(cx, host, member, &self.followers, eager);
+    }
+
+    /// Something has happened that the next flush must see.
+    pub fn wake(&mut self) {
+        self.idle_until = None;
+    }
+
+    /// Decides whether the coming flush skips it. With `is_due`, one of the node's timers is.
+    pub fn plan_flush(&mut self, now: Instant, is_due: bool) {
+        self.idle_until =
+            self.idle_until.filter(|&until| !is_due && now < until && self.is_steady());
+    }
+
+    pub fn wake_at(&self, state: &PersistentState) -> Instant {
+        self.idle_until.filter(|_| self.is_steady()).unwrap_or_else(|| self.next_timer(state))
+    }
+
+    /// Whether it only replicates, so that nothing but its own inputs and timers can give it work.
+    fn is_steady(&self) -> bool {
+        let is_changing = self.needs_review || self.needs_broadcast || self.handover.is_some();
+        let is_copying = self.followers.iter().any(FollowerProgress::is_being_copied);
+        self.lease.is_serving() && !is_changing && !is_copying && self.throttle.wake_at().is_none()
+    }
+
+    fn next_timer(&self, state: &PersistentState) -> Instant {
+        if self.open_bytes.is_some() || self.needs_review || self.needs_broadcast {
+            return Instant::default();
+        }
+        let handover = self.handover.map(|handover| handover.deadline);
+        let timers = [
+            self.followers.wake_at(state),
+            self.fanout.wake_at(),
+            self.throttle.wake_at(),
+            handover,
+        ];
+        timers.into_iter().flatten().fold(self.lease.wake_at(), Instant::min)
+    }
+
+    pub fn lease(&self) -> &Lease {
+        &self.lease
+    }
+
+    /// Until a quorum answers a new heartbeat.
+    pub fn forfeit_lease(&mut self) {
+        self.lease.forfeit();
+    }
+
+    pub fn followers(&self) -> &Followers {
+        &self.followers
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.recovery.is_some()
+    }
+
+    /// Whether a write that was made now would soon commit. The lease does not show that: a member
+    /// that is behind still answers heartbeats, though no write can count on it.
+    pub fn can_commit(&self, now: Instant, state: &PersistentState) -> bool {
+        let is_current = |node| self.followers.has_current_copy(node, now, state.log());
+        self.lease.is_held(now)
+            && state.log().membership().has_quorum(is_current)
+            && self.fanout.oldest_sent_at().is_none_or(|at| now - at < LONGEST_LAG)
+    }
+
+    /// The latest moment at which no gateway can have known of a commit that this leader does not.
+    pub fn ahead_of_gateways_at(&self, now: Instant, commit: LogIndex) -> Instant {
+        self.fanout.oldest_sent_at().filter(|_| self.shortcuts.any_after(commit)).unwrap_or(now)
+    }
+
+    pub fn validate(&self, me: NodeId, state: &PersistentState) {
+        assert_eq!(state.log().last().term, state.term(), "a leader's log ends in its own term");
+        let has_committed = state.commit() >= self.first;
+        assert!(has_committed || !self.lease.is_serving(), "it serves rows that may be stale");
+        assert!(!has_committed || self.recovery.is_none(), "a recovery ends with its entry");
+        assert!(self.lease.is_serving() || self.open_bytes.is_none(), "only the owner writes");
+        self.followers.validate(me, state.log());
+        self.fanout.validate(state, self.first);
+        self.shortcuts.validate(state.log());
+    }
+}

@@ -1,0 +1,142 @@
+//! Which member should lead while links nearby are slow.
+//!
+//! When a leader's best way to its gateways leaves the metro, no path is quick enough, but another
+//! member may be within reach of them all. Handing it the lead copies nothing. Members are ranked by
+//! the share of the shard's requests that would be late, by the [distances](roost_types::cluster::Distances)
+//! that they all know, so the new leader sees as well as the old one why it should stay.
+
+use std::time::Duration;
+
+use roost_types::Context;
+use roost_types::cluster::MEMBERS;
+use roost_types::ids::{NodeId, SiteId};
+use roost_types::wire::raft::QUORUM;
+use smallvec::SmallVec;
+
+use crate::roster;
+
+/// A request that spends `SAFE` on the network is answered within 10 ms. One that spends `LATE` is
+/// not, since jitter, a disk and a handler take time too.
+const SAFE: Duration = Duration::from_micros(7500);
+const LATE: Duration = Duration::from_micros(9500);
+
+/// A handover must spare this share of the requests. It and the handover back each hold requests
+/// up for 25 ms, and a fault may last no more than a second.
+const MARGIN: f32 = 0.05;
+
+/// Fewer requests do not say where the users are.
+const SAMPLE: f32 = 12.0;
+/// The counts are halved at this many.
+const MEMORY: f32 = 512.0;
+
+/// Where a leader's requests have lately come in, of those that it could answer in time.
+#[derive(Default)]
+pub struct Siting {
+    gateways: SmallVec<[GatewayLoad; 8]>,
+    /// The sum of their counts.
+    requests: f32,
+    /// [`Distances::changes`](roost_types::cluster::Distances::changes), when a review was last asked for.
+    reviewed: u64,
+}
+
+#[derive(Clone, Copy)]
+struct GatewayLoad {
+    site: SiteId,
+    reads: f32,
+    writes: f32,
+}
+
+impl Siting {
+    /// Which of the `eligible` members, given in the order of succession, should lead out of turn,
+    /// if any. It may be this node.
+    pub fn best_placed<'a>(
+        &self,
+        cx: &Context,
+        eligible: impl Iterator<Item = &'a NodeId>,
+    ) -> Option<NodeId> {
+        let sited = |&node| Some((node, roster::site(&cx.map, node)?));
+        let (nodes, sites): (SmallVec<[_; MEMBERS]>, SmallVec<[_; MEMBERS]>) =
+            eligible.filter_map(sited).unzip();
+        let best = self.best_site(cx, &sites)?;
+        let position = sites.iter().position(|&site| site == best);
+        Some(position.filter(|_| best != cx.site()).map_or(cx.me, |it| nodes[it]))
+    }
+
+    /// Returns whether it is time to ask who is [best placed](Self::best_placed), ahead of the next heartbeat.
+    pub fn on_request(&mut self, cx: &Context, home: SiteId, site: SiteId, writes: bool) -> bool {
+        if cx.map.rtt(home, site) >= LATE {
+            return false;
+        }
+        let position = self.gateways.iter().position(|it| it.site == site).unwrap_or_else(|| {
+            self.gateways.push(GatewayLoad { site, reads: 0.0, writes: 0.0 });
+            self.gateways.len() - 1
+        });
+        let gateway = &mut self.gateways[position];
+        *(if writes { &mut gateway.writes } else { &mut gateway.reads }) += 1.0;
+        self.requests += 1.0;
+        if self.requests >= MEMORY {
+            self.requests /= 2.0;
+            for gateway in &mut self.gateways {
+                (gateway.reads, gateway.writes) = (gateway.reads / 2.0, gateway.writes / 2.0);
+            }
+        }
+        let changes = cx.distances.changes();
+        self.requests >= SAMPLE && std::mem::replace(&mut self.reviewed, changes) != changes
+    }
+
+    /// Of the `members` that can commit, in the order of succession, the one that should lead if
+    /// slow links have harmed the first. It may be this node's own site.
+    fn best_site(&self, cx: &Context, members: &[SiteId]) -> Option<SiteId> {
+        let (&home, here) = (members.first()?, cx.site());
+        // A queue that is still draining looks like slow links, and an election would add to it.
+        if cx.distances.is_calm() || cx.must_spare_network() || members.len() < QUORUM {
+            return None;
+        }
+        let late = |leader| self.late_share(leader, members, |a, b| cx.measured_rtt(a, b));
+        let harm = late(home) - self.late_share(home, members, |a, b| cx.map.rtt(a, b));
+        if harm < if home == here { MARGIN } else { MARGIN / 2.0 } {
+            return None;
+        }
+        if self.requests < SAMPLE {
+            return Some(here);
+        }
+        let cost = |site| late(site) + if site == here { 0.0 } else { MARGIN };
+        let trusted = members.iter().filter(|&&it| it == here || !cx.distances.doubts(&cx.map, it));
+        let costs = trusted.map(|&site| (cost(site), site));
+        costs.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, site)| site)
+    }
+
+    /// A new leader has counted nothing, so each member's site counts as one write.
+    fn late_share(
+        &self,
+        leader: SiteId,
+        members: &[SiteId],
+        rtt: impl Fn(SiteId, SiteId) -> Duration,
+    ) -> f32 {
+        let assumed = members.iter().map(|&site| GatewayLoad { site, reads: 0.0, writes: 1.0 });
+        let late = |GatewayLoad { site, reads, writes }| {
+            reads * risk(rtt(site, leader)) + writes * risk(write_time(site, leader, members, &rtt))
+        };
+        let late: f32 = self.gateways.iter().copied().chain(assumed).map(late).sum();
+        late / (self.requests + members.len() as f32)
+    }
+}
+
+/// To the leader, and back by way of the two followers that are best placed for the gateway.
+fn write_time(
+    gateway: SiteId,
+    leader: SiteId,
+    members: &[SiteId],
+    rtt: impl Fn(SiteId, SiteId) -> Duration,
+) -> Duration {
+    let followers = members.iter().filter(|&&site| site != leader);
+    let mut ways: SmallVec<[_; MEMBERS]> =
+        followers.map(|&follower| rtt(leader, follower) + rtt(follower, gateway)).collect();
+    ways.sort_unstable();
+    let direct = rtt(gateway, leader);
+    ways.get(QUORUM - 2).map_or(LATE, |&back| (direct + back.max(direct)) / 2)
+}
+
+fn risk(time: Duration) -> f32 {
+    time.saturating_sub(SAFE).div_duration_f32(LATE - SAFE).min(1.0)
+}

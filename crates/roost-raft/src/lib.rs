@@ -1,0 +1,435 @@
+//! The replicated logs and leases of the shards that a node is a member of.
+//!
+//! An entry is committed once members in three of five sites have synced it, and from then on it is
+//! in the log of every later leader. That holds through any loss or delay of messages, any crash,
+//! and up to two members at once that return with an old or empty disk. A leader that
+//! [holds its lease](Leader::holds_lease) has everything that is committed in its log.
+//!
+//! The protocol is Raft, with these additions:
+//!
+//! - A restarted member counts only once it is *confirmed*: by the log, or by those who saw it stop
+//!   cleanly. When too few are confirmed, all five *recover* in two rounds.
+//! - Followers *promise* not to vote for a while, which makes the lease.
+//! - Entries go first to the fastest two followers, who also tell a nearby gateway what they have
+//!   synced. That *shortcut* saves it a hop.
+//! - A shard picks its own leader and members.
+//! - A silent voter's sibling may *stand in* for it with only the log.
+//!
+//! Each module uses only those above it in this list:
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `timing`, `roster` | Timeouts and promises; what follows from the cluster map |
+//! | `log` | The log, and the rest of the persistent state |
+//! | `host` | What a node's shards share: the disk, the outbox, and what it knows of its peers |
+//! | `member` | What holds in every role: confirmation, clean stops and removal |
+//! | `election`, `catch_up` | Votes and timers; copies for members that the log cannot reach |
+//! | `replication` | Followers' progress, the lease, and following a leader |
+//! | `membership` | Repair and stand-ins |
+//! | `leader` | One term of leading: commits and handovers |
+//! | `replica` | Changes of role |
+//! | `health`, `stop`, `status` | The node as a whole |
+
+mod catch_up;
+mod election;
+mod health;
+mod host;
+mod leader;
+mod log;
+mod member;
+mod membership;
+mod replica;
+mod replication;
+mod roster;
+mod status;
+mod stop;
+#[cfg(test)]
+mod tests;
+mod timing;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_storage::{Damage, Disk, DiskEvent, Storage};
+use roost_types::Context;
+use roost_types::bugs::Bug;
+use roost_types::ids::{LogIndex, NodeId, ShardId, Term};
+use roost_types::time::Instant;
+pub use roost_types::wire::raft::{CommitNews, Condition, EntryId, Holding, ShardMessage};
+use roost_types::wire::raft::{LogBase, LogPosition, Membership, PromiseLength, Rpc, SenderInfo};
+
+use self::health::Health;
+pub use self::health::Unhealthy;
+use self::host::Host;
+pub use self::host::{Outputs, ShardEvent};
+pub use self::leader::Leader;
+use self::leader::Leadership;
+pub use self::log::founding_preamble;
+use self::log::{Logged, PersistentState, StateChange, preamble, restore};
+use self::replica::Replica;
+use self::replication::DueTimers;
+pub use self::status::{ShardRole, ShardStatus, Status};
+use self::stop::{Stop, carry_receipts_over};
+use self::timing::{HEARTBEAT, HEARTBEATS_PER_BROADCAST, SILENCE};
+
+pub struct Shards {
+    replicas: BTreeMap<ShardId, Replica>,
+    host: Host,
+    /// Shards with lower ids are never founded here: if this disk lacks one, it has lost it.
+    known_shards: u32,
+    heartbeat_at: Instant,
+    /// Heartbeats since the last broadcast.
+    heartbeats: u32,
+    /// The last pause of the monotonic clock that has been acted on.
+    paused_at: Option<Instant>,
+    health: Health,
+    stop: Option<Stop>,
+}
+
+impl Shards {
+    pub fn open(cx: &mut Context, disk: Disk) -> Result<Self, Damage> {
+        let now = cx.now.instant;
+        let (mut storage, replay) = Storage::open(&mut cx.random, disk)?;
+        let restored = restore(&mut storage, replay)?;
+        let mut shards = Self {
+            replicas: BTreeMap::new(),
+            host: Host::new(cx.me, storage, now),
+            known_shards: restored.known_shards.unwrap_or(0),
+            heartbeat_at: now,
+            heartbeats: 0,
+            paused_at: None,
+            health: Health::new(if restored.known_shards.is_some() { now } else { now + SILENCE }),
+            stop: None,
+        };
+        for (shard, state) in restored.states {
+            if !cx.map.has_shard(shard) {
+                return Err(Damage(format!("it holds shard {shard}, which the cluster lacks")));
+            }
+            shards.replicas.insert(shard, Replica::new(cx, &shards.host, state));
+        }
+        shards.join_as_founder(cx, restored.known_shards.is_some());
+        Ok(shards)
+    }
+
+    pub fn on_message(&mut self, cx: &mut Context, from: NodeId, message: ShardMessage) {
+        if let Some(stop) = self.stop.as_mut().filter(|stop| stop.is_silent()) {
+            return message.messages.into_iter().for_each(|part| stop.on_message(cx, from, part));
+        }
+        if self.health.fault().is_some() || from == cx.me || !roster::is_present(&cx.map, from) {
+            return;
+        }
+        let sender = SenderInfo {
+            node: from,
+            incarnation: message.from.incarnation,
+            sent: message.from.at,
+            sent_after: message.echo.filter(|it| it.incarnation == cx.incarnation).map(|it| it.at),
+        };
+        if let Some(echoed) = sender.sent_after {
+            cx.clock.hear(from, message.clock, echoed);
+            cx.now = cx.clock.now();
+        }
+        self.check_pause(cx);
+        let host = &mut self.host;
+        host.peers.on_message(cx.now.instant, sender);
+        if message.ping {
+            host.outbox.answer_ping(from);
+        }
+        for part in message.messages {
+            let shard = part.shard;
+            let takes_us_for_member =
+                matches!(part.body, Rpc::AppendEntries(_) | Rpc::RequestVote(_));
+            if takes_us_for_member && shard.0 < self.known_shards {
+                let blank = || Replica::new(cx, host, PersistentState::blank(shard));
+                self.replicas.entry(shard).or_insert_with(blank);
+            }
+            if let Some(replica) = self.replicas.get_mut(&shard) {
+                replica.on_message(cx, host, sender, part);
+            }
+        }
+    }
+
+    pub fn on_disk(&mut self, cx: &mut Context, event: DiskEvent) {
+        self.host.storage.on_disk(cx.now.instant, event);
+        self.replicas.values_mut().for_each(|replica| replica.on_synced(cx, &mut self.host));
+    }
+
+    /// `cx.map` has changed.
+    pub fn on_map(&mut self, cx: &mut Context) {
+        self.join_as_founder(cx, true);
+    }
+
+    /// Hands over every shard that this node leads, and from now on avoids leading any.
+    pub fn drain(&mut self, cx: &Context) {
+        self.host.draining = true;
+        self.heartbeat_at = cx.now.instant;
+        self.replicas.values_mut().for_each(Replica::owe_ack);
+    }
+
+    /// Lets the node lead again.
+    pub fn undrain(&mut self) {
+        self.host.draining = false;
+        self.replicas.values_mut().for_each(Replica::owe_ack);
+    }
+
+    /// For the simulator: leaders ask for promises of about this length, however busy they are.
+    pub fn force_promises(&mut self, length: Option<Duration>) {
+        self.host.forced_promise = length.map(PromiseLength::of);
+    }
+
+    /// Acts on timeouts. Called on every flush, so it is cheap when none is due.
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.check_pause(cx);
+        if self.health.has_just_failed(cx, &self.host.storage) {
+            self.replicas
+                .values_mut()
+                .for_each(|it| it.withdraw(cx, &mut self.host, "the node has failed"));
+        }
+        self.advance_stop(cx);
+        if self.health.fault().is_none() {
+            self.replicas.values_mut().for_each(|replica| replica.tick(cx, &mut self.host));
+        }
+    }
+
+    /// Leases may have run out while the monotonic clock stood still, so new ones are asked for.
+    fn check_pause(&mut self, cx: &Context) {
+        if self.paused_at != cx.clock.paused_at() {
+            self.paused_at = cx.clock.paused_at();
+            self.heartbeat_at = cx.now.instant + Duration::from_micros(1);
+            self.leaderships().for_each(Leadership::forfeit_lease);
+        }
+    }
+
+    /// Decides which leaders the [flush](Self::flush) that must follow skips.
+    pub fn plan_flush(&mut self, cx: &Context) {
+        let (now, host) = (cx.now.instant, &self.host);
+        let is_due = self.heartbeat_at <= now || host.lazy_at.is_some_and(|at| at <= now);
+        self.leaderships().for_each(|leadership| leadership.plan_flush(now, is_due));
+    }
+
+    /// Seals the open entries, sends them, and starts the group commit. Nothing else
+    /// seals, so all writes to a shard between two flushes are in one atomic entry.
+    pub fn flush(&mut self, cx: &mut Context) {
+        let (now, host) = (cx.now.instant, &mut self.host);
+        let lazy = host.lazy_at.take_if(|at| *at <= now).is_some();
+        let heartbeat = self.heartbeat_at <= now;
+        if heartbeat {
+            (self.heartbeat_at, self.heartbeats) =
+                (now + HEARTBEAT, (self.heartbeats + 1) % HEARTBEATS_PER_BROADCAST);
+        }
+        let due = DueTimers { heartbeat, broadcast: heartbeat && self.heartbeats == 0, lazy };
+        self.replicas.values_mut().for_each(|replica| replica.flush(cx, host, due));
+        host.outbox.flush(cx, &host.peers, host.storage.synced());
+        if host.storage.wants_checkpoint(now) {
+            let states = self.replicas.values().map(|replica| &replica.member().state);
+            host.storage.checkpoint(
+                cx.now.instant,
+                &mut cx.random,
+                preamble(self.known_shards, states),
+            );
+            for replica in self.replicas.values_mut() {
+                carry_receipts_over(&mut self.stop, &mut host.storage, replica);
+            }
+        }
+        self.host.storage.flush(cx.now.instant);
+        if heartbeat {
+            self.host.peers.review(now);
+            self.health.sample(cx, &self.replicas);
+        }
+    }
+
+    pub fn wake_at(&self) -> Instant {
+        if !self.host.outbox.is_empty() {
+            return Instant::default();
+        }
+        let replicas = self.replicas.values().filter(|_| self.health.fault().is_none());
+        let storage = &self.host.storage;
+        let timers = [self.host.lazy_at, storage.sync_due_at(), storage.checkpoint_due_at()];
+        let stop = self.stop.as_ref().and_then(Stop::wake_at);
+        let timers = timers.into_iter().flatten().chain(stop).fold(self.heartbeat_at, Instant::min);
+        replicas.map(Replica::wake_at).fold(timers, Instant::min)
+    }
+
+    pub fn outputs(&mut self) -> &mut Outputs {
+        &mut self.host.outbox.outputs
+    }
+
+    pub fn poll_event(&mut self) -> Option<ShardEvent> {
+        self.host.events.pop_front()
+    }
+
+    /// `Some` from [`ShardEvent::Leading`] until [`ShardEvent::SteppedDown`].
+    pub fn leader(&mut self, shard: ShardId) -> Option<Leader<'_>> {
+        self.replicas.get_mut(&shard)?.handle(&mut self.host)
+    }
+
+    /// Whether [`Self::leader`] would be `Some`.
+    pub fn leads(&self, shard: ShardId) -> bool {
+        self.replicas
+            .get(&shard)
+            .and_then(Replica::leadership)
+            .is_some_and(|it| it.lease().is_serving())
+    }
+
+    /// As [`Leader::holds_lease`].
+    pub fn holds_lease(&self, shard: ShardId, now: Instant) -> bool {
+        let leadership = self.replicas.get(&shard).and_then(Replica::leadership);
+        leadership.is_some_and(|leadership| leadership.lease().is_held(now))
+    }
+
+    /// If this node holds the lease: the latest moment at which its committed rows were sure to have
+    /// every write that had been answered. It is `now` unless an entry with a shortcut is in flight.
+    pub fn current_at(&self, shard: ShardId, now: Instant) -> Option<Instant> {
+        let replica = self.replicas.get(&shard)?;
+        let leadership = replica.leadership().filter(|it| it.lease().is_held(now))?;
+        let at = leadership.ahead_of_gateways_at(now, replica.member().state.commit());
+        Some(if Bug::UndatedProof.is_planted() { now } else { at })
+    }
+
+    /// Who leads, or is being handed the lead, as far as this node knows as a member. It may be
+    /// this node, a few milliseconds before it [`leads`](Self::leads).
+    pub fn leader_hint(&self, shard: ShardId) -> Option<NodeId> {
+        self.replicas.get(&shard)?.leader(self.host.me)
+    }
+
+    /// The shards in which this node is a confirmed member with whole, if lagging, state.
+    pub fn readable(&self) -> impl Iterator<Item = ShardId> {
+        self.replicas
+            .values()
+            .map(Replica::member)
+            .filter(|it| it.is_readable())
+            .map(|it| it.state.shard)
+    }
+
+    /// The entry as of which the committed rows stand, if the shard is readable here.
+    pub fn applied(&self, shard: ShardId) -> Option<LogIndex> {
+        let replica = self.replicas.get(&shard).filter(|replica| replica.member().is_readable())?;
+        Some(replica.member().state.commit())
+    }
+
+    /// The term in which the [applied](Self::applied) entry was made.
+    pub fn applied_term(&self, shard: ShardId) -> Option<Term> {
+        let position =
+            self.replicas.get(&shard)?.member().state.log().position(self.applied(shard)?)?;
+        Some(position.term)
+    }
+
+    pub fn storage(&self) -> &Storage {
+        &self.host.storage
+    }
+
+    pub fn storage_mut(&mut self) -> &mut Storage {
+        &mut self.host.storage
+    }
+
+    /// Whether every shard that is anchored here can commit.
+    pub fn anchored_serve(&self, cx: &Context) -> bool {
+        let mut anchored = cx.map.shard_ids().filter(|&shard| cx.map.shard(shard).anchor == cx.me);
+        anchored.all(|shard| self.is_served(shard, cx.now.instant))
+    }
+
+    /// Whether this node is a member of the shard, and its leader, here or elsewhere, can commit.
+    pub fn is_served(&self, shard: ShardId, now: Instant) -> bool {
+        self.replicas.get(&shard).is_some_and(|replica| replica.is_served(now))
+    }
+
+    /// Whether the node leads no shard, and is not about to.
+    pub fn leads_nothing(&self) -> bool {
+        self.members().all(|replica| replica.leader(self.host.me) != Some(self.host.me))
+    }
+
+    pub fn status(&self, cx: &Context) -> Status {
+        Status {
+            fault: self.health.fault().map(|fault| fault.to_string()),
+            draining: self.host.draining,
+            limping: self.limps(),
+            shards: self
+                .members()
+                .map(|replica| ShardStatus::of(cx, &self.host, replica))
+                .collect(),
+        }
+    }
+
+    /// The shards of which this node holds the log, but not all the rows.
+    pub fn log_only(&self) -> impl Iterator<Item = ShardId> {
+        let states = self.replicas.values().map(|replica| &replica.member().state);
+        states.filter(|it| it.holding() == Holding::LogOnly).map(|it| it.shard)
+    }
+
+    /// Whether the node's votes and acks count in all its shards. Its disk is then known to be good.
+    pub fn is_confirmed(&self, cx: &Context) -> bool {
+        self.health.is_confirmed(cx, &self.replicas)
+    }
+
+    /// `Ok` while the node is confirmed and caught up in all its shards, and they can commit.
+    pub fn check_health(&self, cx: &Context) -> Result<(), Unhealthy> {
+        self.health.check(cx, &self.replicas)
+    }
+
+    pub fn healthy(&self, cx: &Context) -> bool {
+        self.check_health(cx).is_ok()
+    }
+
+    /// Whether most of the node's leaders find that it keeps them waiting again and again.
+    pub fn limps(&self) -> bool {
+        self.host.peers.is_limping()
+    }
+
+    /// Ends the node's part in its shards for good. It should run on until it [has
+    /// stopped](Self::has_stopped).
+    pub fn stop(&mut self, cx: &Context) {
+        self.stop.get_or_insert(Stop::begin(cx.now.instant));
+        self.advance_stop(cx);
+    }
+
+    fn advance_stop(&mut self, cx: &Context) {
+        if let Some(stop) = &mut self.stop {
+            stop.advance(cx, &mut self.host, &mut self.health, &mut self.replicas);
+        }
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.stop.is_some()
+    }
+
+    pub fn has_stopped(&self) -> bool {
+        matches!(self.stop, Some(Stop::Logged(seq)) if seq <= self.host.storage.synced())
+    }
+
+    /// Panics if any part has broken an invariant. Tests and the simulator call it.
+    pub fn validate(&self) {
+        self.replicas.values().for_each(|replica| replica.validate(self.host.me));
+    }
+
+    fn leaderships(&mut self) -> impl Iterator<Item = &mut Leadership> {
+        self.replicas.values_mut().filter_map(Replica::leadership_mut)
+    }
+
+    fn members(&self) -> impl Iterator<Item = &Replica> {
+        self.replicas.values().filter(|replica| replica.is_member())
+    }
+
+    /// Takes up the shards that are new to this disk and name this node as a founder. A founder
+    /// starts with an empty log, and the shard comes to life by an ordinary recovery.
+    fn join_as_founder(&mut self, cx: &Context, may_found: bool) {
+        let storage = &mut self.host.storage;
+        let mut states = Vec::new();
+        for shard in cx.map.shard_ids().skip(self.known_shards as usize) {
+            let founders = &cx.map.shard(shard).founders;
+            if founders.contains(&cx.me) && !self.replicas.contains_key(&shard) {
+                let state = states.push_mut(PersistentState::blank(shard));
+                let membership = Arc::new(Membership::of(founders));
+                let base = LogBase { position: LogPosition::default(), membership };
+                let holding = if may_found { Holding::Whole } else { Holding::Blank };
+                state.record(storage, StateChange::Reset { base, holding });
+            }
+        }
+        if (self.known_shards as usize) < cx.map.shards.len() {
+            self.known_shards = cx.map.shards.len() as u32;
+            storage.log(&Logged::<StateChange>::KnownShards(self.known_shards));
+        }
+        for state in states {
+            self.replicas.insert(state.shard, Replica::new(cx, &self.host, state));
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! From a node's shards to its disk and back.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use roost_storage::{Damage, Replay, Storage};
+use roost_types::codec;
+use roost_types::ids::ShardId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::state::{Logged, PersistentState, SavedState};
+
+/// Sums up every record before a checkpoint.
+#[derive(Default, Serialize, Deserialize)]
+struct Preamble {
+    known_shards: u32,
+    states: Vec<(ShardId, SavedState)>,
+}
+
+/// The checkpoint of a node that has never run. It is all that tells such a disk from an empty one,
+/// and lets the node found the shards that name it as a founder.
+pub fn founding_preamble() -> Bytes {
+    codec::encode(&Preamble::default())
+}
+
+pub fn preamble<'a>(known_shards: u32, states: impl Iterator<Item = &'a PersistentState>) -> Bytes {
+    let states = states.map(|state| (state.shard, state.save())).collect();
+    codec::encode(&Preamble { known_shards, states })
+}
+
+#[derive(Default)]
+pub struct Restored {
+    /// `None` on an empty disk.
+    pub known_shards: Option<u32>,
+    pub states: BTreeMap<ShardId, PersistentState>,
+}
+
+pub fn restore(storage: &mut Storage, replay: Replay) -> Result<Restored, Damage> {
+    let mut restored = Restored::default();
+    if let Some(bytes) = replay.preamble {
+        let Preamble { known_shards, states } = decode(&bytes)?;
+        restored.known_shards = Some(known_shards);
+        for (shard, saved) in states {
+            restored.states.insert(shard, PersistentState::restore(shard, saved));
+        }
+    }
+    for bytes in replay.records {
+        match decode(&bytes)? {
+            Logged::Shard(shard, record) => {
+                let state =
+                    restored.states.entry(shard).or_insert_with(|| PersistentState::blank(shard));
+                state.replay(storage, record);
+            }
+            Logged::KnownShards(count) => restored.known_shards = Some(count),
+        }
+    }
+    Ok(restored)
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Damage> {
+    codec::decode(bytes).map_err(|error| Damage(format!("a shard's record is unreadable: {error}")))
+}

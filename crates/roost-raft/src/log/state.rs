@@ -1,0 +1,403 @@
+//! What a member keeps of a shard across restarts.
+//!
+//! Every change is a [`StateChange`], which is logged and then applied by the same code that
+//! replays it after a crash.
+
+use std::collections::VecDeque;
+
+use roost_storage::{RecordSeq, Storage, WriteSet};
+use roost_types::bugs::Bug;
+use roost_types::ids::{LogIndex, NodeId, ShardId, Term};
+use roost_types::time::Instant;
+use roost_types::wire::raft::{CopyCursor, Holding, LogBase, LogEntry, Payload, QUORUM, RowKey};
+use serde::{Deserialize, Serialize};
+
+use super::Log;
+use super::witness::{StopReceipts, WitnessedStops};
+
+/// How much of the applied log a checkpoint keeps. Without it, a follower that was a moment behind
+/// at a power cut would need a whole copy.
+const SAVED_TAIL_BYTES: u64 = 256 << 10;
+
+#[derive(Serialize, Deserialize)]
+pub enum StateChange {
+    Term(Term),
+    /// Replaces whatever follows `after`.
+    Entries {
+        after: LogIndex,
+        entries: Vec<LogEntry>,
+        commit: LogIndex,
+    },
+    Commit(LogIndex),
+    /// Drops the log and all rows.
+    Reset {
+        base: LogBase,
+        holding: Holding,
+    },
+    /// Part of a copy that cannot be resumed. Only disks of format 1 have these.
+    Chunk {
+        rows: WriteSet,
+        is_last: bool,
+    },
+    /// Entries that follow the commit and join it, and rows as of the last. They complete the copy up
+    /// to `next`, or else all of it.
+    Piece {
+        entries: Vec<LogEntry>,
+        rows: WriteSet,
+        next: Option<RowKey>,
+    },
+    /// A member with part of a copy becomes a stand-in.
+    TakeLog,
+    /// Follows all that an incarnation logged, if it stopped cleanly.
+    Stopped(StopReceipts),
+}
+
+/// What the shards put in the write-ahead log.
+#[derive(Serialize, Deserialize)]
+pub enum Logged<R = StateChange> {
+    Shard(ShardId, R),
+    /// Shards with lower ids are never to be founded on this disk again.
+    KnownShards(u32),
+}
+
+/// A persistent state in a checkpoint, beside rows that are applied through `commit`.
+#[derive(Serialize, Deserialize)]
+pub struct SavedState {
+    term: Term,
+    holding: SavedHolding,
+    base: LogBase,
+    entries: Vec<LogEntry>,
+    commit: LogIndex,
+}
+
+/// Encodes as [`Holding`] does, but for a copy that can be resumed.
+#[derive(Serialize, Deserialize)]
+enum SavedHolding {
+    Blank,
+    Partial,
+    Whole,
+    Tombstone,
+    PartialUpTo(CopyCursor),
+    LogOnly(CopyCursor),
+}
+
+pub struct PersistentState {
+    pub shard: ShardId,
+    /// Votes are not kept: a member that has restarted takes this term's vote as spent.
+    term: Term,
+    holding: Holding,
+    /// Only while rows are missing. It stands at `commit`.
+    cursor: Option<CopyCursor>,
+    log: Log,
+    /// Also the last entry applied. Between the log's base and its end.
+    commit: LogIndex,
+    /// Between the log's base and `commit`.
+    backed: LogIndex,
+    /// The log is synced through here.
+    durable: LogIndex,
+    /// What `durable` becomes as each record is synced. Both parts rise.
+    syncing: VecDeque<(RecordSeq, LogIndex)>,
+    /// Of this disk's last clean stop. Empty once the rows have been dropped.
+    receipts: StopReceipts,
+    /// Not kept across restarts. It sees every membership that the log takes, or else is emptied.
+    pub witnessed: WitnessedStops,
+}
+
+impl PersistentState {
+    pub fn blank(shard: ShardId) -> Self {
+        Self {
+            shard,
+            term: Term::default(),
+            holding: Holding::Blank,
+            cursor: None,
+            log: Log::default(),
+            commit: LogIndex::default(),
+            backed: LogIndex::default(),
+            durable: LogIndex::default(),
+            syncing: VecDeque::new(),
+            receipts: StopReceipts::new(),
+            witnessed: WitnessedStops::default(),
+        }
+    }
+
+    pub fn restore(shard: ShardId, saved: SavedState) -> Self {
+        let SavedState { term, holding, base, entries, commit } = saved;
+        let mut log = Log::after(base);
+        entries.into_iter().for_each(|entry| log.push(entry));
+        let (holding, cursor) = match holding {
+            SavedHolding::Blank => (Holding::Blank, None),
+            SavedHolding::Partial => (Holding::Partial, None),
+            SavedHolding::PartialUpTo(cursor) => (Holding::Partial, Some(cursor)),
+            SavedHolding::LogOnly(cursor) => (Holding::LogOnly, Some(cursor)),
+            SavedHolding::Whole => (Holding::Whole, None),
+            SavedHolding::Tombstone => (Holding::Tombstone, None),
+        };
+        let (backed, durable) = (log.base_index(), log.last_index());
+        Self { term, holding, cursor, commit, backed, durable, log, ..Self::blank(shard) }
+    }
+
+    pub fn save(&self) -> SavedState {
+        let from = self.log.index_within(SAVED_TAIL_BYTES, self.commit).min(self.backed);
+        SavedState {
+            term: self.term,
+            holding: match (self.holding, self.cursor.clone()) {
+                (Holding::Blank, _) => SavedHolding::Blank,
+                (Holding::Partial, None) => SavedHolding::Partial,
+                (Holding::Partial, Some(cursor)) => SavedHolding::PartialUpTo(cursor),
+                (Holding::LogOnly, it) => SavedHolding::LogOnly(it.expect("it lacks rows")),
+                (Holding::Whole, _) => SavedHolding::Whole,
+                (Holding::Tombstone, _) => SavedHolding::Tombstone,
+            },
+            base: self.log.base_at(from),
+            entries: self.log.entries_after(from, u64::MAX),
+            commit: self.commit,
+        }
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    pub fn holding(&self) -> Holding {
+        self.holding
+    }
+
+    pub fn cursor(&self) -> Option<&CopyCursor> {
+        self.cursor.as_ref()
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.holding == Holding::Whole
+    }
+
+    /// Whether it takes a leader's entries before they are committed.
+    pub fn takes_entries(&self) -> bool {
+        matches!(self.holding, Holding::Whole | Holding::LogOnly)
+    }
+
+    pub fn receipts(&self) -> &StopReceipts {
+        &self.receipts
+    }
+
+    /// A committed entry that three whole members have synced. It is the commit, unless a stand-in
+    /// has helped with that. No member drops the log after it, and no copy starts later.
+    pub fn backed(&self) -> LogIndex {
+        self.backed
+    }
+
+    pub fn advance_backed(&mut self, index: LogIndex) {
+        self.backed = self.backed.max(index.min(self.commit));
+    }
+
+    pub fn backed_base(&self) -> LogBase {
+        self.log.base_at(self.backed)
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.log
+    }
+
+    pub fn commit(&self) -> LogIndex {
+        self.commit
+    }
+
+    /// Whether the membership in force is committed.
+    pub fn is_settled(&self) -> bool {
+        self.log.membership_index() <= self.commit
+    }
+
+    pub fn committed_base(&self) -> LogBase {
+        self.log.base_at(self.commit)
+    }
+
+    pub fn durable(&self) -> LogIndex {
+        if Bug::ReplyBeforeSync.is_planted() { self.log.last_index() } else { self.durable }
+    }
+
+    /// Whom a recovery must hear from: the voters of the committed membership and of every later
+    /// one.
+    pub fn electorate(&self) -> Vec<NodeId> {
+        let mut nodes: Vec<_> = self.sides().flatten().copied().collect();
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes
+    }
+
+    /// The sets of five that make up the electorate.
+    pub fn sides(&self) -> impl Iterator<Item = &[NodeId]> {
+        self.log.memberships_from(self.commit).flat_map(|membership| membership.sides())
+    }
+
+    /// Whether a committed entry may have been on none but the disks that are gone.
+    pub fn has_lost_too_much(&self, is_gone: impl Fn(NodeId) -> bool) -> bool {
+        self.sides().any(|side| side.iter().filter(|&&node| is_gone(node)).count() >= QUORUM)
+    }
+
+    /// Logs the change and applies it.
+    pub fn record(&mut self, storage: &mut Storage, record: StateChange) -> RecordSeq {
+        self.record_by(storage, record, Instant::default())
+    }
+
+    /// As [`Self::record`], for one that need not be durable before it is `wanted`.
+    pub fn record_by(
+        &mut self,
+        storage: &mut Storage,
+        record: StateChange,
+        wanted: Instant,
+    ) -> RecordSeq {
+        let seq = storage.log_by(&Logged::Shard(self.shard, &record), wanted);
+        let extends_log = matches!(
+            record,
+            StateChange::Entries { .. } | StateChange::Piece { .. } | StateChange::TakeLog
+        );
+        self.apply(storage, record);
+        if extends_log && self.takes_entries() {
+            self.syncing.push_back((seq, self.log.last_index()));
+        }
+        seq
+    }
+
+    pub fn replay(&mut self, storage: &mut Storage, record: StateChange) {
+        self.apply(storage, record);
+        self.durable = self.log.last_index();
+    }
+
+    pub fn on_synced(&mut self, synced: RecordSeq) {
+        while let Some((_, index)) = self.syncing.pop_front_if(|(seq, _)| *seq <= synced) {
+            self.durable = index;
+        }
+    }
+
+    /// Adds a leader's entries, which follow `prev`, in place of any that differ from them.
+    pub fn merge(&mut self, storage: &mut Storage, prev: LogIndex, mut entries: Vec<LogEntry>) {
+        let after = self.log.agrees_through(prev, &entries);
+        entries.drain(..(after.0 - prev.0) as usize);
+        if !entries.is_empty() {
+            self.record(storage, StateChange::Entries { after, entries, commit: self.commit });
+        }
+    }
+
+    /// Applies the log through `index`. Returns whether a membership was among the entries.
+    pub fn commit_through(&mut self, storage: &mut Storage, index: LogIndex) -> bool {
+        let has_members = self.apply_through(storage, index);
+        if has_members {
+            // Or a recovery might wait for a member whose removal it did not know to be committed.
+            self.record(storage, StateChange::Commit(index));
+        }
+        has_members
+    }
+
+    /// Forgets applied entries through `floor`, and those beyond a `share` of the backlog. Entries
+    /// after `needed` stay until they are a whole backlog old, and those that are not backed stay.
+    pub fn trim(
+        &mut self,
+        floor: LogIndex,
+        needed: Option<LogIndex>,
+        backlog: usize,
+        share: usize,
+    ) {
+        let within = |bytes| self.log.index_within(bytes as u64, self.commit);
+        let spared = needed.map_or(self.commit, |needed| needed.max(within(backlog)));
+        self.log.trim(floor.max(within(backlog / share)).min(spared).min(self.backed));
+    }
+
+    pub fn validate(&self) {
+        self.log.validate();
+        let (base, last) = (self.log.base_index(), self.log.last_index());
+        assert!([base, self.backed, self.commit, last].is_sorted(), "shard {}", self.shard);
+        assert!(self.log.last().term <= self.term, "its log is ahead of its term");
+        let syncing = self.syncing.iter().map(|&(_, index)| index);
+        assert!([self.durable].into_iter().chain(syncing).chain([last]).is_sorted());
+        match (self.holding, &self.cursor) {
+            (Holding::Partial | Holding::LogOnly, Some(it)) => {
+                assert_eq!(it.applied.index, self.commit)
+            }
+            (Holding::LogOnly, None) | (_, Some(_)) => {
+                panic!("{:?} has the wrong cursor", self.holding)
+            }
+            (_, None) => {}
+        }
+    }
+
+    fn apply(&mut self, storage: &mut Storage, record: StateChange) {
+        match record {
+            StateChange::Term(term) => self.term = term,
+            StateChange::Entries { after, entries, commit } => {
+                self.truncate(after);
+                self.extend(entries);
+                self.apply_through(storage, commit);
+            }
+            StateChange::Commit(index) => drop(self.apply_through(storage, index)),
+            StateChange::Reset { base, holding } => {
+                storage.clear_shard(self.shard);
+                let cursor =
+                    (holding == Holding::Partial).then(|| CopyCursor::start(base.position));
+                let (term, commit, log) = (self.term, base.position.index, Log::after(base));
+                *self = Self { term, holding, cursor, commit, log, ..Self::blank(self.shard) };
+                self.backed = commit;
+            }
+            StateChange::Chunk { rows, is_last } => {
+                self.cursor = None;
+                self.install(storage, &rows, is_last);
+            }
+            StateChange::Piece { entries, rows, next } => {
+                let cursor = self.cursor.take().expect("a piece continues a copy");
+                let last = LogIndex(self.commit.0 + entries.len() as u64);
+                self.extend(entries);
+                self.apply_through(storage, last);
+                self.install(storage, &rows, next.is_none());
+                let (since, applied) = (cursor.since, self.committed_base().position);
+                self.cursor =
+                    next.map(|next| CopyCursor { since, applied, next: next.max(cursor.next) });
+            }
+            StateChange::TakeLog => {
+                assert!(self.cursor.is_some(), "only a member that lacks rows stands in");
+                self.holding = Holding::LogOnly;
+            }
+            StateChange::Stopped(receipts) => self.receipts = receipts,
+        }
+    }
+
+    fn extend(&mut self, entries: Vec<LogEntry>) {
+        for entry in entries {
+            if let Payload::Members(membership) = &entry.payload {
+                self.witnessed.observe(membership);
+            }
+            self.log.push(entry);
+        }
+    }
+
+    fn install(&mut self, storage: &mut Storage, rows: &WriteSet, is_last: bool) {
+        assert!(matches!(self.holding, Holding::Partial | Holding::LogOnly));
+        storage.install(self.shard, self.commit, rows);
+        if is_last {
+            // It acknowledges nothing as a whole member before these rows are synced.
+            (self.holding, self.durable) = (Holding::Whole, LogIndex::default());
+            self.syncing.clear();
+        }
+    }
+
+    fn truncate(&mut self, after: LogIndex) {
+        assert!(after >= self.commit, "shard {} would lose committed entries", self.shard);
+        if after < self.log.last_index() {
+            self.log.truncate(after);
+            self.durable = self.durable.min(after);
+            self.syncing.iter_mut().for_each(|(_, index)| *index = after.min(*index));
+        }
+    }
+
+    fn apply_through(&mut self, storage: &mut Storage, index: LogIndex) -> bool {
+        let mut has_members = false;
+        while self.commit < index {
+            self.commit = self.commit.next();
+            match &self.log.entry(self.commit).expect("only logged entries commit").payload {
+                Payload::Writes(writes) => storage.apply(self.shard, self.commit, writes),
+                Payload::Members(_) => has_members = true,
+            }
+        }
+        if let Some(cursor) = &mut self.cursor {
+            cursor.applied = self.log.position(self.commit).expect("the commit is in the log");
+        }
+        has_members
+    }
+}

@@ -1,0 +1,64 @@
+//! Whether this incarnation is known to have all that any earlier one acknowledged.
+//!
+//! A node cannot tell that its disk is old, so every start is unconfirmed, and its votes and acks
+//! count only towards a recovery. Either the log or the witnesses of a clean stop confirm it.
+
+use roost_types::Context;
+use roost_types::bugs::Bug;
+use roost_types::ids::{LogIndex, NodeId};
+
+use crate::log::{PersistentState, vouchers_needed};
+
+pub enum Confirmation {
+    Pending {
+        /// The entry that named this incarnation is committed, and lies at or before this index.
+        named_by: Option<LogIndex>,
+        /// The witnesses of the last clean stop that have vouched for this incarnation.
+        vouchers: Vec<NodeId>,
+    },
+    Confirmed,
+}
+
+impl Confirmation {
+    pub const NONE: Self = Self::Pending { named_by: None, vouchers: Vec::new() };
+
+    pub fn new() -> Self {
+        if Bug::UnconfirmedVote.is_planted() { Self::Confirmed } else { Self::NONE }
+    }
+
+    /// The entry that names this incarnation was made after every earlier incarnation had ended,
+    /// and was committed without this one. So the log through it holds all that they helped to
+    /// commit, and no election that they voted in can still be won.
+    pub fn check_log(&mut self, cx: &Context, state: &PersistentState) {
+        let Self::Pending { named_by, .. } = self else { return };
+        let membership = state.log().membership_at(state.commit());
+        // A stand-in may rely on the rows that a voter had, so a voter must have them again.
+        let needs_rows = membership.is_voter(cx.me) && !Bug::ConfirmedWithoutRows.is_planted();
+        let has_enough = if needs_rows { state.is_whole() } else { state.takes_entries() };
+        let is_named = has_enough && membership.incarnations.get(&cx.me) == Some(&cx.incarnation);
+        *named_by = is_named.then(|| named_by.unwrap_or(state.commit()));
+        if named_by.is_some_and(|index| index <= state.durable()) {
+            tracing::debug!(shard = %state.shard, "confirmed");
+            *self = Self::Confirmed;
+        }
+    }
+
+    pub fn on_vouched(&mut self, state: &PersistentState, witness: NodeId) {
+        let Self::Pending { vouchers, .. } = self else { return };
+        if !state.receipts().contains_key(&witness) || vouchers.contains(&witness) {
+            return;
+        }
+        vouchers.push(witness);
+        if vouchers.len() >= vouchers_needed(state.receipts().len()) {
+            assert!(state.is_whole(), "receipts are dropped with the rows");
+            tracing::info!(shard = %state.shard, "confirmed by the witnesses of a clean stop");
+            *self = Self::Confirmed;
+        }
+    }
+
+    pub fn validate(&self, state: &PersistentState) {
+        if let Self::Pending { named_by, .. } = self {
+            assert!(*named_by <= Some(state.commit()), "only a committed entry confirms");
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! What a member of a shard has and does in every role: its persistent state, whether it is
+//! confirmed, and the messages that tell others about either.
+
+mod confirmation;
+mod removal;
+mod tail;
+mod vouching;
+
+use std::time::Duration;
+
+use roost_storage::RecordSeq;
+use roost_types::Context;
+use roost_types::bugs::Bug;
+use roost_types::ids::{LogIndex, NodeId, Term};
+use roost_types::wire::raft::{Holding, RaftMessage, Rpc, Trust};
+
+use self::confirmation::Confirmation;
+use crate::host::Host;
+use crate::log::{PersistentState, StateChange};
+use crate::roster;
+use crate::timing::SLACK;
+
+pub struct Member {
+    pub state: PersistentState,
+    confirmation: Confirmation,
+    /// The current term is durable once this record is.
+    term_record: RecordSeq,
+}
+
+impl Member {
+    pub fn new(state: PersistentState) -> Self {
+        Self { state, confirmation: Confirmation::new(), term_record: RecordSeq::default() }
+    }
+
+    pub fn is_confirmed(&self) -> bool {
+        matches!(self.confirmation, Confirmation::Confirmed)
+    }
+
+    /// Whether it counts as a member, but lacks rows.
+    pub fn stands_in(&self) -> bool {
+        self.is_confirmed() && self.state.holding() == Holding::LogOnly
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.is_confirmed() && self.state.is_whole()
+    }
+
+    pub fn trust(&self) -> Trust {
+        match (self.is_confirmed(), self.state.holding()) {
+            (true, _) => Trust::Confirmed,
+            (false, Holding::Blank) => Trust::Blank,
+            (false, _) => Trust::Unconfirmed,
+        }
+    }
+
+    pub fn can_stand(&self, cx: &Context) -> bool {
+        let has_rows = self.state.is_whole() || Bug::LeaderWithoutRows.is_planted();
+        has_rows && self.state.sides().any(|side| side.contains(&cx.me))
+    }
+
+    pub fn succession(&self, cx: &Context) -> Vec<NodeId> {
+        roster::succession(&cx.map, self.state.shard, &self.state.log().membership().voters)
+    }
+
+    /// How long it should take to ask every voter and hear back.
+    pub fn exchange_time(&self, cx: &Context) -> Duration {
+        let voters = self.state.log().membership().voters.iter();
+        let rtts = voters.map(|&node| roster::direct_rtt(&cx.map, cx.me, node));
+        SLACK + rtts.max().unwrap_or_default()
+    }
+
+    /// Whether the shard is of a node that has been added, and cannot begin until that node runs.
+    pub fn awaits_its_anchor(&self, cx: &Context) -> bool {
+        let shard = cx.map.shards.get(self.state.shard.0 as usize);
+        shard.is_some_and(|shard| shard.anchor != cx.me && cx.map.is_joining(shard.anchor))
+    }
+
+    pub fn send(&self, host: &mut Host, to: NodeId, body: Rpc) {
+        host.outbox.send(to, self.message(body));
+    }
+
+    /// Sends once the current term is on disk, so that a restart cannot vote in it again.
+    pub fn send_once_synced(&self, host: &mut Host, to: NodeId, body: Rpc) {
+        host.outbox.send_once_synced(self.term_record, to, self.message(body));
+    }
+
+    fn message(&self, body: Rpc) -> RaftMessage {
+        RaftMessage { shard: self.state.shard, term: self.state.term(), body }
+    }
+
+    pub fn enter_term(&mut self, host: &mut Host, term: Term) {
+        assert!(term > self.state.term(), "shard {} would go back a term", self.state.shard);
+        self.term_record = self.state.record(&mut host.storage, StateChange::Term(term));
+    }
+
+    /// Returns whether more of the log is durable now.
+    pub fn on_synced(&mut self, cx: &Context, synced: RecordSeq) -> bool {
+        let was_durable = self.state.durable();
+        self.state.on_synced(synced);
+        let has_advanced = self.state.durable() != was_durable;
+        if has_advanced {
+            self.confirmation.check_log(cx, &self.state);
+        }
+        has_advanced
+    }
+
+    /// Applies the log through `index`. Returns whether a membership was among the entries.
+    pub fn commit_through(&mut self, cx: &Context, host: &mut Host, index: LogIndex) -> bool {
+        let has_members = self.state.commit_through(&mut host.storage, index);
+        self.confirmation.check_log(cx, &self.state);
+        has_members
+    }
+
+    pub fn validate(&self) {
+        self.state.validate();
+        self.confirmation.validate(&self.state);
+    }
+}

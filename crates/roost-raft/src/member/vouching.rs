@@ -1,0 +1,77 @@
+//! A member's part in [clean stops](crate::stop): its own, and those that it witnesses.
+
+use roost_types::Context;
+use roost_types::ids::NodeId;
+use roost_types::wire::raft::{Rpc, SenderInfo, StopMessage, StopReceipt};
+
+use super::Member;
+use crate::host::Host;
+use crate::timing::PROMISE;
+
+impl Member {
+    /// Tells the other voters that this member is stopping. Returns false if they could not
+    /// witness that.
+    pub fn announce_stop(&self, host: &mut Host) -> bool {
+        let Some(voters) = self.steady_voters(host.me) else { return false };
+        let me = host.me;
+        for &voter in voters.iter().filter(|&&voter| voter != me) {
+            self.send(host, voter, Rpc::Stop(StopMessage::Stopping { voters: voters.to_vec() }));
+        }
+        true
+    }
+
+    /// Called while it knows no leader. It first waits out what the stopped incarnation promised.
+    pub fn ask_for_vouchers(&self, cx: &Context, host: &mut Host) {
+        if !self.is_confirmed() && cx.now.instant >= host.started + PROMISE {
+            for (&witness, &receipt) in self.state.receipts() {
+                self.send(host, witness, Rpc::Stop(StopMessage::Resuming(receipt)));
+            }
+        }
+    }
+
+    pub fn on_stop_message(
+        &mut self,
+        cx: &mut Context,
+        host: &mut Host,
+        from: SenderInfo,
+        message: StopMessage,
+    ) {
+        let answer = match message {
+            StopMessage::Stopping { voters } => self.witness(cx, from, &voters),
+            StopMessage::Resuming(receipt) => {
+                let vouches = self.state.witnessed.vouch(from.node, from.incarnation, receipt);
+                vouches.then_some(StopMessage::Vouched(from.incarnation))
+            }
+            StopMessage::Vouched(incarnation) if incarnation == cx.incarnation => {
+                return self.confirmation.on_vouched(&self.state, from.node);
+            }
+            StopMessage::Vouched(_) | StopMessage::Witnessed(..) => None,
+        };
+        if let Some(answer) = answer {
+            self.send(host, from.node, Rpc::Stop(answer));
+        }
+    }
+
+    /// An unconfirmed member may have forgotten a change of voters, and so is no witness.
+    fn witness(
+        &mut self,
+        cx: &mut Context,
+        of: SenderInfo,
+        voters: &[NodeId],
+    ) -> Option<StopMessage> {
+        let is_steady = self.steady_voters(cx.me) == Some(voters);
+        if !self.is_confirmed() || !is_steady || !voters.contains(&of.node) {
+            return None;
+        }
+        let receipt = StopReceipt(cx.random.u64(..));
+        let membership = self.state.log().membership().clone();
+        self.state.witnessed.add(of.node, of.incarnation, receipt, &membership);
+        Some(StopMessage::Witnessed(of.incarnation, receipt))
+    }
+
+    /// The five voters, if this member is one and the log shows no change of them under way.
+    fn steady_voters(&self, me: NodeId) -> Option<&[NodeId]> {
+        let voters = &self.state.log().membership().voters[..];
+        (voters.contains(&me) && self.state.sides().all(|side| side == voters)).then_some(voters)
+    }
+}

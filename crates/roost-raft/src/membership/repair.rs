@@ -1,0 +1,240 @@
+//! Confirming members that have restarted, and replacing members.
+//!
+//! One rule covers a dead member, a node that returns and a changed map. The shard should have a
+//! working node in each of the five sites nearest its anchor, and moves towards that one member at
+//! a time: a learner, then a joint membership, then the new one. A [stand-in](super::stand_in) goes
+//! the same way, and goes first.
+
+use roost_types::Context;
+use roost_types::bugs::Bug;
+use roost_types::cluster::{ClusterMap, MEMBERS};
+use roost_types::ids::{LogIndex, NodeId, SiteId};
+use roost_types::wire::raft::Membership;
+
+use super::stand_in::{SilentMembers, StandIns, Substitution};
+use crate::host::{Host, Reachability};
+use crate::log::PersistentState;
+use crate::replication::{FollowerProgress, Followers};
+use crate::roster;
+use crate::timing::REPAIR_GRACE;
+
+enum RepairPlan {
+    Keep,
+    /// It is not yet known whether a voter or a wanted node answers.
+    Wait,
+    Swap {
+        incoming: NodeId,
+        outgoing: NodeId,
+    },
+}
+
+/// The only sites in which members may be added.
+#[derive(Default)]
+pub struct Confinement {
+    /// `None` allows any.
+    sites: Option<Vec<SiteId>>,
+    /// Until this entry commits, a new member's copy would hold rows that `sites` ignores.
+    as_of: LogIndex,
+}
+
+impl Confinement {
+    pub fn new(sites: Option<Vec<SiteId>>, as_of: LogIndex) -> Self {
+        Self { sites, as_of }
+    }
+
+    fn allows(&self, site: SiteId) -> bool {
+        self.sites.as_ref().is_none_or(|sites| sites.contains(&site))
+    }
+}
+
+/// One review of a shard's members.
+pub struct Repair<'a> {
+    cx: &'a Context,
+    state: &'a PersistentState,
+    followers: &'a Followers,
+    confinement: &'a Confinement,
+    pub findings: SilentMembers,
+}
+
+impl<'a> Repair<'a> {
+    pub fn review(
+        cx: &'a Context,
+        host: &mut Host,
+        state: &'a PersistentState,
+        followers: &'a Followers,
+        confinement: &'a Confinement,
+    ) -> Self {
+        let now = cx.now.instant;
+        // Silence is counted across terms, or a shard whose leaders kept changing would never be repaired.
+        let silent = followers.iter().filter(|it| it.is_silent(now));
+        let overdue = silent.filter(|it| {
+            host.peers.missed_for(now, it.node, it.heard.quiet_for(now)) >= REPAIR_GRACE
+        });
+        let overdue = overdue.map(|it| it.node).collect();
+        let wanted =
+            StandIns { cx, state, followers }.wanted(host, |site| confinement.allows(site));
+        Self { cx, state, followers, confinement, findings: SilentMembers { overdue, wanted } }
+    }
+
+    /// What the leader should append now, if anything.
+    pub fn next_membership(&self, host: &mut Host, may_replace: bool) -> Option<Membership> {
+        let may_replace = may_replace && self.confinement.as_of <= self.state.commit();
+        self.confirmation().or_else(|| may_replace.then(|| self.replacement(host))?)
+    }
+
+    /// The membership that names the incarnations that are waiting for it, if any are.
+    fn confirmation(&self) -> Option<Membership> {
+        let current = self.state.log().membership();
+        let waiting = self.followers.iter().filter(|follower| !follower.confirmed);
+        let mut unnamed = waiting
+            .filter_map(|follower| Some((follower.node, follower.incarnation()?)))
+            .filter(|(node, incarnation)| current.incarnations.get(node) != Some(incarnation))
+            .peekable();
+        unnamed.peek()?;
+        let mut next = Membership::clone(current);
+        next.incarnations.extend(unnamed);
+        Some(next)
+    }
+
+    /// The next step of a replacement. The last step must have committed.
+    fn replacement(&self, host: &mut Host) -> Option<Membership> {
+        let Self { cx, state, followers, .. } = *self;
+        let (log, current) = (state.log(), state.log().membership());
+        if current.is_joint() {
+            // The outgoing voter drops its rows, which a stand-in's log may need until then.
+            let is_backed = state.backed() >= log.membership_index();
+            return (is_backed || Bug::EarlyEndOfJoint.is_planted())
+                .then(|| current.leaving_joint());
+        }
+        if !self.may_change_voters() {
+            return None;
+        }
+        let stand_ins = StandIns { cx, state, followers };
+        if let Some(wanted) = self.findings.wanted {
+            return stand_ins.next_step(wanted);
+        }
+        let is_up_to_date =
+            |node| followers.get(node).is_some_and(|it| it.is_up_to_date(cx.now.instant, log));
+        let substitution = stand_ins.current();
+        let plan = match (substitution, self.plan(host, substitution.map(|it| it.missed))) {
+            (Some(Substitution { stand_in, missed }), _) if stand_ins.has_returned(missed) => {
+                RepairPlan::Swap { incoming: missed, outgoing: stand_in }
+            }
+            // Only the loss of a copy is worth dropping a member that may return without needing one.
+            (Some(_), RepairPlan::Swap { outgoing, .. }) if !self.has_failed(outgoing) => {
+                RepairPlan::Wait
+            }
+            (Some(_), RepairPlan::Keep) => RepairPlan::Wait,
+            (_, plan) => plan,
+        };
+        match plan {
+            RepairPlan::Wait => None,
+            RepairPlan::Keep => current.learner.map(|_| current.with_learner(None)),
+            RepairPlan::Swap { incoming, .. } if current.learner != Some(incoming) => {
+                Some(current.with_learner(Some(incoming)))
+            }
+            RepairPlan::Swap { incoming, .. } if !is_up_to_date(incoming) => None,
+            RepairPlan::Swap { incoming, outgoing } => {
+                let (new, old) = (roster::name(&cx.map, incoming), roster::name(&cx.map, outgoing));
+                tracing::info!(shard = %self.state.shard, new, old, "replacing a member");
+                Some(current.promoting_learner(outgoing))
+            }
+        }
+    }
+
+    /// Whether a change of voters could commit without the members that are known to have stopped.
+    /// One that could not would only make the witnesses forget them.
+    fn may_change_voters(&self) -> bool {
+        let runs = |it: &FollowerProgress| {
+            !it.is_silent(self.cx.now.instant)
+                && !self.state.witnessed.has_stopped(it.node, it.incarnation())
+        };
+        self.state.log().membership().has_quorum(|node| self.followers.get(node).is_none_or(runs))
+    }
+
+    fn has_failed(&self, voter: NodeId) -> bool {
+        !roster::is_active(&self.cx.map, voter) || self.findings.overdue.contains(&voter)
+    }
+
+    /// The member that made way for a stand-in is `missed`. It returns by another rule, and must not
+    /// keep other repairs undecided meanwhile.
+    fn plan(&self, host: &mut Host, missed: Option<NodeId>) -> RepairPlan {
+        let (map, now) = (&*self.cx.map, self.cx.now.instant);
+        let voters = &self.state.log().membership().voters;
+        if voters.iter().any(|&voter| roster::site(map, voter).is_none()) {
+            return RepairPlan::Wait; // Our map is older than the log.
+        }
+        let has_failed = |voter| self.has_failed(voter);
+        let mut reach = |node| {
+            let is_allowed = self.confinement.allows(map.node(node).site);
+            if voters.contains(&node) {
+                if has_failed(node) { Reachability::Down } else { Reachability::Up }
+            } else if node == self.cx.me
+                || missed == Some(node)
+                || !is_allowed
+                || !roster::is_active(map, node)
+            {
+                Reachability::Down
+            } else {
+                host.peers.reach(now, &mut host.outbox, node)
+            }
+        };
+
+        let anchor = map.shard(self.state.shard).anchor;
+        let home = map.node(anchor).site;
+        let sites = std::iter::once(home).chain(map.site(home).nearest.iter().copied());
+        let wanted: Vec<_> = sites
+            .filter_map(|site| best_in_site(map, anchor, site, voters, &mut reach))
+            .take(MEMBERS)
+            .collect();
+        if wanted.iter().any(|&(_, reach)| reach == Reachability::Unknown) {
+            return RepairPlan::Wait;
+        }
+
+        let is_wanted = |node| wanted.iter().any(|&(wanted, _)| wanted == node);
+        let swap = |incoming| {
+            let unwanted = voters.iter().copied().filter(|&voter| !is_wanted(voter));
+            let outgoing = unwanted.max_by_key(|&voter| {
+                let shares_site = map.node(voter).site == map.node(incoming).site;
+                (shares_site, has_failed(voter), roster::rtt(map, anchor, voter))
+            })?;
+            Some((incoming, outgoing))
+        };
+        let swaps = wanted.iter().filter(|(node, _)| !voters.contains(node));
+        // Restoring a lost copy comes before moving a good one.
+        let first = swaps.filter_map(|&(node, _)| swap(node)).min_by_key(|it| !has_failed(it.1));
+        let is_in_doubt = |&voter: &NodeId| {
+            !has_failed(voter) && self.followers.get(voter).is_some_and(|it| !it.has_answered())
+        };
+        match first {
+            Some((incoming, outgoing)) => RepairPlan::Swap { incoming, outgoing },
+            // An earlier leader may have given that voter up, and its learner must not be dropped.
+            None if voters.iter().any(is_in_doubt) => RepairPlan::Wait,
+            None => RepairPlan::Keep,
+        }
+    }
+}
+
+/// The anchor's counterpart in the site, or else the voter that is there, or else any sibling.
+fn best_in_site(
+    map: &ClusterMap,
+    anchor: NodeId,
+    site: SiteId,
+    voters: &[NodeId],
+    reach: &mut impl FnMut(NodeId) -> Reachability,
+) -> Option<(NodeId, Reachability)> {
+    let is_home = map.node(anchor).site == site;
+    let counterpart = if is_home { Some(anchor) } else { map.counterpart(anchor, site) };
+    let voter = voters.iter().copied().find(|&voter| map.node(voter).site == site);
+    let siblings = map.site(site).nodes.iter().copied();
+    let mut undecided = None;
+    // All are asked at once, so a dead site is found out in one wait and not one for each node.
+    for node in counterpart.into_iter().chain(voter).chain(siblings) {
+        match reach(node) {
+            Reachability::Up => return undecided.or(Some((node, Reachability::Up))),
+            Reachability::Unknown => undecided = undecided.or(Some((node, Reachability::Unknown))),
+            Reachability::Down => {}
+        }
+    }
+    undecided
+}

@@ -1,0 +1,225 @@
+//! Restoring a near quorum at once: a silent voter's sibling *stands in* for it with only the log.
+//!
+//! A stand-in starts from a [backed](PersistentState::backed) entry, is confirmed as a
+//! learner, and enters by a joint change like any voter. It then votes, promises and helps to
+//! commit, but it neither leads nor answers reads until it has been copied the rows too.
+//!
+//! The voter that it replaces stays on as the learner. If that returns within
+//! [`REPAIR_GRACE`](crate::timing::REPAIR_GRACE) the two change places again, and no row is copied.
+//!
+//! An entry that a stand-in helped to commit survives any two losses. One of the three members that
+//! synced it is left, and so is one of the three whole members that hold the backed entry. Nobody
+//! drops the log after that entry, so the first can bring the second up to date with a `LogTail`.
+
+use std::time::Duration;
+
+use roost_types::Context;
+use roost_types::bugs::Bug;
+use roost_types::ids::{LogIndex, NodeId, SiteId};
+use roost_types::time::Instant;
+use roost_types::wire::raft::{Holding, Incarnations, Membership, QUORUM};
+
+use crate::host::Host;
+use crate::log::PersistentState;
+use crate::replication::{FollowerProgress, Followers};
+use crate::roster;
+
+/// A voter that has left an entry unanswered for this long is missed. A false alarm costs a few
+/// entries and no copy.
+const MISSED_AFTER: Duration = Duration::from_millis(400);
+
+/// A stand-in must shorten the round trip of a commit by this much.
+const LEAST_GAIN: Duration = Duration::from_millis(5);
+
+/// A stand-in takes at most this part of [a backlog](roost_storage::copier::Limits::backlog_bytes) beyond
+/// the backed entry, since every member keeps that much in memory and in its checkpoints.
+const UNBACKED_SHARE: usize = 8;
+
+#[derive(Clone, Copy)]
+pub struct Substitution {
+    pub stand_in: NodeId,
+    pub missed: NodeId,
+}
+
+fn is_missed(follower: &FollowerProgress, now: Instant) -> bool {
+    follower.is_silent(now)
+        || follower.waited(now).min(follower.heard.quiet_for(now)) >= MISSED_AFTER
+}
+
+/// What a review found of the members that do not answer.
+pub struct SilentMembers {
+    /// Silent for long enough to be replaced.
+    pub overdue: Vec<NodeId>,
+    pub wanted: Option<Substitution>,
+}
+
+/// A leader's view of its shard, for decisions about stand-ins.
+#[derive(Clone, Copy)]
+pub struct StandIns<'a> {
+    pub cx: &'a Context,
+    pub state: &'a PersistentState,
+    pub followers: &'a Followers,
+}
+
+impl StandIns<'_> {
+    /// Whether three whole members pass the test, the leader among them. They are of the latest
+    /// five voters, or the one that made way for a stand-in if that has caught up.
+    fn has_three_copies(self, counts: impl Fn(&FollowerProgress) -> bool) -> bool {
+        let Self { state, followers, .. } = self;
+        let is_current = |&node: &NodeId| {
+            followers.get(node).is_some_and(|it| it.matched_whole >= state.backed())
+        };
+        let returned = self.current().map(|it| it.missed).filter(is_current);
+        let members = state.log().membership().voters.iter().copied().chain(returned);
+        members.filter(|&node| followers.get(node).is_none_or(&counts)).count() >= QUORUM
+    }
+
+    /// The last entry that may be sent to a member that holds only the log. What it is not sent it
+    /// cannot help to commit, whether by an ack or by a report to a gateway. `first` is the term's
+    /// first entry.
+    pub fn limit(self, first: LogIndex) -> LogIndex {
+        let Self { cx, state, followers } = self;
+        if !followers.iter().any(FollowerProgress::is_log_only) {
+            return LogIndex::default();
+        }
+        // A stand-in's log begins at an entry that was backed, in this term or before it, and older
+        // rows are of no use to it. So it also waits for an incoming voter that lags.
+        let latest_base = state.backed().max(first);
+        let backs = |it: &FollowerProgress| {
+            let joins_on = it.matched >= latest_base || Bug::EarlyEndOfJoint.is_planted();
+            it.holding == Holding::Whole && joins_on && !it.is_silent(cx.now.instant)
+        };
+        if !self.has_three_copies(backs) && !Bug::StandInWithoutCopies.is_planted() {
+            return LogIndex::default();
+        }
+        let most_bytes = (cx.scheduler.limits.backlog_bytes / UNBACKED_SHARE) as u64;
+        state.log().index_reaching(state.backed(), most_bytes)
+    }
+
+    /// The last committed entry that three whole voters have synced. While a change of voters may
+    /// still be undone, that holds for both sides.
+    pub fn backed_index(self, is_confirmed: bool, recovery: Option<&Incarnations>) -> LogIndex {
+        let Self { cx, state, followers } = self;
+        // Members in a recovery are unconfirmed. With no stand-in, no log needs another's rows.
+        let is_plain_recovery = recovery.is_some_and(|voters| {
+            let mut voters = voters.keys().filter_map(|&node| followers.get(node));
+            voters.all(|it| it.has_answered() && !it.is_log_only())
+        });
+        if is_plain_recovery || Bug::UnbackedLog.is_planted() {
+            return state.commit();
+        }
+        let synced = |node| match followers.get(node) {
+            Some(follower) => follower.matched_whole,
+            None if node == cx.me && is_confirmed => state.durable(),
+            None => LogIndex::default(),
+        };
+        let (log, commit) = (state.log(), state.commit());
+        let backed = match log.membership() {
+            joint if joint.is_joint() && log.membership_at(commit).is_joint() => {
+                Membership::of(&joint.voters).reached_by(QUORUM, synced)
+            }
+            membership => membership.reached_by(QUORUM, synced),
+        };
+        backed.min(commit)
+    }
+
+    /// The voter that holds only the log, and the member that it stands in for if that is still
+    /// the learner.
+    pub fn current(self) -> Option<Substitution> {
+        let (map, missed) = (&*self.cx.map, self.state.log().membership().learner?);
+        let is_sibling = |&node: &NodeId| roster::site(map, node) == roster::site(map, missed);
+        let stand_in = self.log_only_voter().filter(is_sibling)?;
+        roster::is_active(map, missed).then_some(Substitution { stand_in, missed })
+    }
+
+    fn log_only_voter(self) -> Option<NodeId> {
+        let mut voters = self.state.log().membership().voters.iter().copied();
+        voters.find(|&node| self.followers.get(node).is_some_and(FollowerProgress::is_log_only))
+    }
+
+    /// The stand-in that would make commits quickest, if any would be worth it.
+    pub fn wanted(
+        self,
+        host: &mut Host,
+        is_allowed: impl Fn(SiteId) -> bool,
+    ) -> Option<Substitution> {
+        let Self { cx, state, followers } = self;
+        let (map, now, membership) = (&*cx.map, cx.now.instant, state.log().membership());
+        let voters = membership.voters.iter().filter_map(|&node| followers.get(node));
+        let (missed, present): (Vec<_>, Vec<_>) = voters.partition(|it| is_missed(it, now));
+        let is_whole = |it: &FollowerProgress| it.holding == Holding::Whole && !is_missed(it, now);
+        if missed.is_empty() || self.log_only_voter().is_some() || !self.has_three_copies(is_whole)
+        {
+            return None;
+        }
+
+        let commit_rtt = |extra: Option<NodeId>| {
+            let nodes = present.iter().map(|it| it.node).chain(extra);
+            let mut rtts: Vec<_> = nodes.map(|node| roster::rtt(map, cx.me, node)).collect();
+            rtts.sort_unstable();
+            rtts.get(QUORUM - 2).copied().unwrap_or(Duration::MAX)
+        };
+        let mut answers = |node| match followers.get(node) {
+            Some(learner) => !is_missed(learner, now) && !learner.draining,
+            None => node != cx.me && host.peers.answers(now, &mut host.outbox, node),
+        };
+        let mut choices = Vec::new();
+        for missed in missed.iter().map(|it| it.node) {
+            let site = roster::site(map, missed)?;
+            if is_allowed(site) && commit_rtt(Some(missed)) + LEAST_GAIN <= commit_rtt(None) {
+                let siblings = map.site(site).nodes.iter().copied();
+                let able = siblings.filter(|&it| it != missed && roster::is_active(map, it));
+                let able = able.filter(|&node| answers(node));
+                choices.extend(able.map(|stand_in| Substitution { stand_in, missed }));
+            }
+        }
+        let is_new = |node| membership.learner != Some(node);
+        choices.into_iter().min_by_key(|it| (is_new(it.stand_in), commit_rtt(Some(it.missed))))
+    }
+
+    /// Whether the member that made way for a stand-in could take its place again.
+    pub fn has_returned(self, missed: NodeId) -> bool {
+        let (now, log) = (self.cx.now.instant, self.state.log());
+        self.followers
+            .get(missed)
+            .is_some_and(|it| it.is_up_to_date(now, log) && !is_missed(it, now))
+    }
+
+    /// The next membership on the way to a substitution, if the shard is ready for it.
+    pub fn next_step(self, Substitution { stand_in, missed }: Substitution) -> Option<Membership> {
+        let Self { cx, state, followers } = self;
+        let current = state.log().membership();
+        if current.learner != Some(stand_in) {
+            return Some(current.with_learner(Some(stand_in)));
+        }
+        followers.get(stand_in).filter(|it| it.keeps_up(cx.now.instant, state.log()))?;
+        let (new, old) = (roster::name(&cx.map, stand_in), roster::name(&cx.map, missed));
+        tracing::info!(shard = %state.shard, new, old, "standing in for a silent member");
+        let next = current.promoting_learner(missed).with_learner(Some(missed));
+        Some(if Bug::StandInWithoutJoint.is_planted() { next.leaving_joint() } else { next })
+    }
+}
+
+/// Decides which member is to take the log without the rows, and which now needs them too.
+pub fn direct_stand_ins(
+    cx: &Context,
+    state: &PersistentState,
+    followers: &mut Followers,
+    silent: &SilentMembers,
+) {
+    let (stand_ins, membership) = (StandIns { cx, state, followers }, state.log().membership());
+    // A new leader gives its followers time to answer.
+    let has_copies = stand_ins.has_three_copies(|it| {
+        !it.is_silent(cx.now.instant) && (!it.has_answered() || it.holding == Holding::Whole)
+    });
+    let brief = stand_ins.current().filter(|it| has_copies && !silent.overdue.contains(&it.missed));
+    followers.direct_stand_ins(silent.wanted.map(|it| it.stand_in), |follower| {
+        // One that has restarted is confirmed only once it is whole.
+        let is_brief = follower.confirmed && brief.is_some_and(|it| it.stand_in == follower.node);
+        // A learner that is no longer wanted is dropped as soon as the membership is settled.
+        let stays = membership.voters.contains(&follower.node)
+            || (!has_copies && membership.is_voter(follower.node))
+            || (state.is_settled() && membership.learner == Some(follower.node));
+        stays && !is_brief
+    });
+}

@@ -1,0 +1,262 @@
+//! The changes of role that an [election](crate::election) brings.
+
+use roost_types::Context;
+use roost_types::bugs::Bug;
+use roost_types::ids::{NodeId, Term};
+use roost_types::time::Instant;
+use roost_types::wire::raft::{
+    Holding, LogTail, RequestVote, Rpc, SenderInfo, Trust, VoteReply, VoteRound,
+};
+
+use super::{Replica, Role};
+use crate::election::{Campaign, vote_time};
+use crate::host::Host;
+use crate::leader::{Leadership, StepDown};
+use crate::roster;
+use crate::timing::{PRE_VOTE_AHEAD, SLACK};
+
+impl Replica {
+    pub(super) fn on_timeout(&mut self, cx: &mut Context, host: &mut Host) {
+        self.member.ask_for_vouchers(cx, host);
+        if self.member.state.holding() == Holding::Tombstone {
+            self.role = Role::LEADERLESS;
+            return self.timer.set(Instant(u64::MAX));
+        }
+        let is_willing = self.timer.on_timeout(cx, host, &self.member);
+        let is_soon_free = !self.is_bound_at(cx.now.instant + PRE_VOTE_AHEAD);
+        if self.member.can_stand(cx) && is_willing && is_soon_free {
+            if self.is_bound_at(cx.now.instant) {
+                self.early.wait_until(self.voter.free_at(&self.member));
+            }
+            self.campaign(cx, host, VoteRound::PreVote);
+        } else {
+            self.role = Role::LEADERLESS;
+        }
+        self.member.ask_members(cx, host, self.is_pre_voting());
+    }
+
+    /// Whether a lease may then rest on this member's not voting.
+    fn is_bound_at(&self, at: Instant) -> bool {
+        let is_bound = at < self.voter.free_at(&self.member) || self.leadership().is_some();
+        is_bound && !Bug::VoteDuringLease.is_planted()
+    }
+
+    fn campaign(&mut self, cx: &mut Context, host: &mut Host, round: VoteRound) {
+        if round == VoteRound::Vote {
+            let term = self.member.state.term().next();
+            self.enter_term(cx, host, term);
+            assert!(self.voter.vote(), "a new term has a new vote");
+            // Two who split a vote must not try again in step.
+            let wait = vote_time(cx, &self.member).mul_f32(1.0 + cx.random.f32() / 2.0);
+            self.timer.set(cx.now.instant + wait);
+            tracing::debug!(shard = %self.member.state.shard, %term, "standing");
+        }
+        // Pre-votes add up, so they can succeed over links that are slower than the retries.
+        if round == VoteRound::Vote || !self.is_pre_voting() {
+            self.role = Role::Campaigning(Campaign::new(round));
+        }
+        let state = &self.member.state;
+        let request = RequestVote {
+            round,
+            last: state.log().last(),
+            confirmed: self.member.is_confirmed(),
+            is_settled: state.is_settled(),
+            released: self.voter.released(),
+        };
+        for voter in state.electorate().into_iter().filter(|&voter| voter != cx.me) {
+            self.member.send_once_synced(host, voter, Rpc::RequestVote(request.clone()));
+        }
+    }
+
+    pub(super) fn on_request_vote(
+        &mut self,
+        cx: &Context,
+        host: &mut Host,
+        from: SenderInfo,
+        is_current: bool,
+        request: RequestVote,
+    ) {
+        if self.follower().is_none() {
+            self.member.offer_tail(host, from.node, request.last);
+        }
+        self.member.tell_of_members(host, from.node, request.is_settled);
+        self.voter.on_release(request.released);
+        if self.follower().is_some() && request.released >= self.member.state.term() {
+            self.await_successor(cx, None, self.leader(cx.me));
+        }
+        let (round, is_bound) = (request.round, self.is_bound_at(cx.now.instant));
+        let granted = !is_bound
+            && match round {
+                VoteRound::PreVote => self.grant_pre_vote(cx, host, from.node, &request),
+                VoteRound::Vote => is_current && self.grant_vote(cx, from.node, &request),
+            };
+        if is_bound && round == VoteRound::PreVote && self.leadership().is_none() {
+            self.early.keep(from, request, self.voter.free_at(&self.member));
+        }
+        let (candidate, trust) = (from.incarnation, self.member.trust());
+        let reply = VoteReply { round, candidate, granted, is_deferred: false, trust };
+        self.member.send_once_synced(host, from.node, Rpc::VoteReply(reply));
+    }
+
+    /// Also waits for a candidate that is granted the pre-vote, and hurries to stand in place of
+    /// one that is not.
+    fn grant_pre_vote(
+        &mut self,
+        cx: &Context,
+        host: &Host,
+        candidate: NodeId,
+        request: &RequestVote,
+    ) -> bool {
+        let (now, member) = (cx.now.instant, &self.member);
+        let (last, order) = (member.state.log().last(), member.succession(cx));
+        let is_ahead = order.iter().find(|&&it| it == cx.me || it == candidate) == Some(&cx.me);
+        // A recovery needs every vote, so all must agree on one of two equal candidates.
+        let is_recovery = !(member.is_confirmed() && request.confirmed);
+        let wins_tie = is_recovery && is_ahead && member.can_stand(cx) && !host.avoids_leading();
+        let granted = request.last > last || (request.last == last && !wins_tie);
+        let is_late = host.pre_votes.is_late(now, candidate);
+        if granted && (request.confirmed || !member.is_confirmed()) {
+            self.timer.set(self.timer.at().max(now + member.exchange_time(cx)));
+            if request.last == last && !is_ahead && self.is_pre_voting() {
+                self.role = Role::LEADERLESS;
+            }
+        } else if !granted && self.leader(cx.me).is_none() && !is_late {
+            let rank = order.iter().take_while(|&&node| node != cx.me).count();
+            self.timer.set(self.timer.at().min(now + SLACK / 4 * (1 + rank as u32)));
+        }
+        granted
+    }
+
+    fn grant_vote(&mut self, cx: &Context, candidate: NodeId, request: &RequestVote) -> bool {
+        let granted = request.last >= self.member.state.log().last() && self.voter.vote();
+        if granted {
+            self.role = Role::Waiting { successor: Some(candidate) };
+            let decided_by = cx.now.instant + vote_time(cx, &self.member);
+            self.timer.await_turn(cx, &self.member, decided_by, None);
+        }
+        granted
+    }
+
+    /// The promise has ended, so it backs the best of the candidates that it had to refuse.
+    pub(super) fn answer_early_pre_votes(&mut self, cx: &mut Context, host: &mut Host) {
+        let now = cx.now.instant;
+        match self.early.take_best(cx, &self.member, self.is_pre_voting()) {
+            _ if self.is_bound_at(now) => {}
+            Some((from, request)) if self.grant_pre_vote(cx, host, from.node, &request) => {
+                // The candidate's own promise may end that much later.
+                let decided_by = now + PRE_VOTE_AHEAD + self.member.exchange_time(cx);
+                self.timer.set(self.timer.at().max(decided_by));
+                self.role = Role::LEADERLESS;
+                let (round, candidate, trust) =
+                    (request.round, from.incarnation, self.member.trust());
+                let reply = VoteReply { round, candidate, granted: true, is_deferred: true, trust };
+                self.member.send_once_synced(host, from.node, Rpc::VoteReply(reply));
+            }
+            _ => self.count_votes(cx, host),
+        }
+    }
+
+    pub(super) fn on_vote_reply(
+        &mut self,
+        cx: &mut Context,
+        host: &mut Host,
+        from: SenderInfo,
+        is_current: bool,
+        reply: VoteReply,
+    ) {
+        let now = cx.now.instant;
+        self.blank_members.retain(|&node| node != from.node);
+        self.blank_members.extend((reply.trust == Trust::Blank).then_some(from.node));
+        // A deferred reply says nothing of the link, but the refusal before it did.
+        if !reply.is_deferred {
+            let is_late = |asked| now - asked > vote_time(cx, &self.member) * 3 / 2;
+            host.pre_votes.on_vote_reply(now, from.node, from.sent_after.is_some_and(is_late));
+        }
+        let Role::Campaigning(campaign) = &mut self.role else { return };
+        let is_ours = reply.round == campaign.round() && reply.candidate == cx.incarnation;
+        let counts = match reply.round {
+            VoteRound::Vote => is_current,
+            // The vote would come as late, after the candidate had given up, and only cost a term.
+            VoteRound::PreVote => !host.pre_votes.is_late(now, from.node),
+        };
+        if is_ours && reply.granted && counts {
+            campaign.on_granted(cx, &self.member, from, reply.trust);
+            self.count_votes(cx, host);
+        }
+    }
+
+    /// Goes on from the pre-vote to the vote, or takes the lead, if enough have been granted.
+    fn count_votes(&mut self, cx: &mut Context, host: &mut Host) {
+        let Role::Campaigning(campaign) = &self.role else { return };
+        let Some(mandate) = campaign.mandate(cx, &self.member) else { return };
+        match campaign.round() {
+            // To stand is to vote for oneself, which has to wait for the promise to end.
+            VoteRound::PreVote if self.is_bound_at(cx.now.instant) => {}
+            VoteRound::PreVote => {
+                cx.counters.failovers += 1;
+                self.campaign(cx, host, VoteRound::Vote);
+            }
+            VoteRound::Vote => {
+                self.timer.on_elected();
+                let promise = self.voter.last_promise();
+                let leadership = Leadership::begin(cx, host, &mut self.member, mandate, promise);
+                self.role = Role::Leading(Box::new(leadership));
+            }
+        }
+    }
+
+    pub(super) fn on_release(
+        &mut self,
+        cx: &mut Context,
+        host: &mut Host,
+        leader: NodeId,
+        term: Term,
+        successor: Option<NodeId>,
+    ) {
+        self.voter.on_release(term);
+        let own_term = self.member.state.term();
+        let has_moved_on = term < own_term && self.leader(cx.me).is_some();
+        if has_moved_on || term < self.voter.released() {
+            return;
+        }
+        let successor = successor.filter(|&node| roster::is_present(&cx.map, node));
+        let can_take_over =
+            self.member.is_confirmed() && self.member.can_stand(cx) && !host.draining;
+        if successor == Some(cx.me) && can_take_over && term == own_term {
+            self.campaign(cx, host, VoteRound::Vote);
+        } else {
+            self.await_successor(cx, successor.filter(|&node| node != cx.me), Some(leader));
+        }
+    }
+
+    /// If it leads: gives up the lead and the lease for the rest of the term.
+    pub(super) fn step_down(&mut self, cx: &Context, host: &mut Host, step: StepDown) {
+        if let Role::Leading(leadership) = &self.role {
+            leadership.end(host, &self.member, step);
+            self.voter.on_release(self.member.state.term());
+            self.await_successor(cx, step.successor, None);
+        }
+    }
+
+    /// The leader has released its followers, so there is no promise to wait out. The member only
+    /// gives the successor time to win.
+    fn await_successor(&mut self, cx: &Context, successor: Option<NodeId>, leader: Option<NodeId>) {
+        self.role = Role::Waiting { successor };
+        let decided_by = cx.now.instant + self.member.exchange_time(cx);
+        self.timer.await_turn(cx, &self.member, decided_by, leader);
+    }
+
+    /// Takes the entries that a stand-in has and this candidate lacks, and then tries again.
+    pub(super) fn on_tail(&mut self, cx: &Context, host: &mut Host, tail: LogTail) {
+        let agreed = self.member.agreement_with(&tail).filter(|_| self.is_pre_voting());
+        let Some(agreed) = agreed else { return };
+        if agreed < self.member.state.log().last_index() {
+            // This term's leader may have been told of the entries that go, and would never ask again.
+            self.enter_term(cx, host, self.member.state.term().next());
+        }
+        self.member.state.merge(&mut host.storage, tail.prev.index, tail.entries);
+        if self.member.state.log().last() == tail.last {
+            self.timer.set(cx.now.instant);
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Which followers get a new entry at once. A commit needs only two of the four.
+//!
+//! An entry goes to the two that have lately been fastest, and the others get it in a later batch.
+//! An entry with a [shortcut](super::shortcut) goes to the two that are best placed for its
+//! gateways. If the commit is late, everyone gets everything, and the follower that was late is no
+//! longer among the fastest.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use roost_types::Context;
+use roost_types::ids::{LogIndex, NodeId};
+use roost_types::time::Instant;
+
+use super::followers::{Followers, Pair};
+use crate::host::Peers;
+use crate::log::{Log, PersistentState};
+
+/// Followers that were slow may be quick again, and must not then wait for their leader's disk.
+const LATEST_OWN_SYNC: Duration = Duration::from_millis(3);
+
+/// An entry that is not yet committed.
+#[derive(Clone, Copy)]
+pub struct InFlight {
+    pub sent_at: Instant,
+    /// Who got it first, unless everyone did.
+    pub pair: Option<Pair>,
+    /// The pair was chosen for gateways, and may not be the fastest.
+    is_steered: bool,
+}
+
+impl InFlight {
+    fn steered_to(&self) -> Option<Pair> {
+        self.pair.filter(|_| self.is_steered)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Recipients {
+    Nobody,
+    Two(Pair),
+    Everyone,
+}
+
+impl Recipients {
+    pub fn includes(self, node: NodeId) -> bool {
+        match self {
+            Self::Nobody => false,
+            Self::Two(nodes) => nodes.contains(&node),
+            Self::Everyone => true,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Fanout {
+    /// One for each uncommitted entry of this term, oldest first.
+    uncommitted: VecDeque<InFlight>,
+    /// When to stop relying on two followers alone.
+    hedge_at: Option<Instant>,
+}
+
+impl Fanout {
+    /// Notes that an entry is about to be appended, and returns when the leader's own copy is
+    /// needed: not before enough followers have answered. On a busy node it shares a sync with some
+    /// other shard's entry before that.
+    pub fn on_append(
+        &mut self,
+        cx: &Context,
+        peers: &Peers,
+        followers: &Followers,
+        log: &Log,
+        steered: Option<Pair>,
+    ) -> Instant {
+        let (now, pair) = (cx.now.instant, steered.or_else(|| followers.fastest(cx, peers, log)));
+        self.uncommitted.push_back(InFlight { sent_at: now, pair, is_steered: steered.is_some() });
+        let wait = pair.map_or(Duration::ZERO, |[.., slower]| peers.latency(cx, slower));
+        now + wait.min(LATEST_OWN_SYNC)
+    }
+
+    /// The commit has reached an entry of this term.
+    pub fn on_commit(&mut self, state: &PersistentState) {
+        let still_uncommitted = (state.log().last_index().0 - state.commit().0) as usize;
+        self.uncommitted.drain(..self.uncommitted.len() - still_uncommitted);
+    }
+
+    /// Who gets new entries now. Also sets the time at which that becomes everyone.
+    pub fn recipients(
+        &mut self,
+        cx: &mut Context,
+        peers: &Peers,
+        followers: &Followers,
+        state: &PersistentState,
+        is_handing_over: bool,
+    ) -> Recipients {
+        let was_on_time = self.hedge_at.take().is_some();
+        if !state.is_settled() || is_handing_over {
+            return Recipients::Everyone;
+        }
+        let Some(&oldest) = self.uncommitted.front() else { return Recipients::Nobody };
+        let Some(fastest) = followers.fastest(cx, peers, state.log()) else {
+            return Recipients::Everyone;
+        };
+        let [.., slower] = oldest.steered_to().unwrap_or(fastest);
+        let hedge_at = oldest.sent_at + peers.ack_timeout(cx, slower);
+        if cx.now.instant >= hedge_at {
+            cx.counters.late_commits += u64::from(was_on_time);
+            return Recipients::Everyone;
+        }
+        self.hedge_at = Some(hedge_at);
+        Recipients::Two(self.uncommitted.back().and_then(InFlight::steered_to).unwrap_or(fastest))
+    }
+
+    /// For an entry after the commit of a leader that serves. `None` if it is the open one.
+    pub fn in_flight(&self, index: LogIndex, commit: LogIndex) -> Option<InFlight> {
+        self.uncommitted.get((index.0 - commit.0 - 1) as usize).copied()
+    }
+
+    pub fn oldest_sent_at(&self) -> Option<Instant> {
+        self.uncommitted.front().map(|oldest| oldest.sent_at)
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        self.hedge_at
+    }
+
+    /// `first` is the term's first entry.
+    pub fn validate(&self, state: &PersistentState, first: LogIndex) {
+        let uncommitted = state.log().last_index().next().0 - state.commit().next().max(first).0;
+        assert_eq!(self.uncommitted.len() as u64, uncommitted, "one for each uncommitted entry");
+    }
+}

@@ -1,0 +1,213 @@
+//! Following one leader for one term: taking its entries, and saying what is synced.
+
+use roost_storage::Storage;
+use roost_storage::copier::Pass;
+use roost_types::Context;
+use roost_types::bugs::Bug;
+use roost_types::ids::{LogIndex, NodeId};
+use roost_types::time::Instant;
+use roost_types::wire::raft::{
+    AppendEntries, AppendKind, AppendReject, AppendReply, EntryId, FollowerHas, Holding,
+    LeaseGrant, LogEntry, LogPosition, Piece, PromiseLength, Rpc, SenderInfo,
+};
+
+use super::shortcut::OwedReports;
+use crate::catch_up::{PieceOutcome, start_copy, take_piece};
+use crate::host::Host;
+use crate::log::{PersistentState, StateChange};
+use crate::member::Member;
+use crate::timing::LONGEST_LAG;
+
+/// A follower keeps this part of [a backlog](roost_storage::copier::Limits::backlog_bytes) of applied log
+/// for others, in case it comes to lead.
+const KEPT_SHARE: usize = 32;
+
+pub struct Follower {
+    leader: NodeId,
+    /// In answer to the latest of the leader's messages that has arrived.
+    grant: LeaseGrant,
+    /// The log is known to be the leader's through here.
+    verified: LogIndex,
+    /// The highest that the leader has announced, which may be beyond `verified`.
+    commit: LogIndex,
+    /// Whether the leader could commit when it last spoke.
+    is_served: bool,
+    /// Whether the leader heard this member when it last spoke.
+    is_heard: bool,
+    /// When it last had all that the leader had announced as committed.
+    caught_up_at: Option<Instant>,
+    /// The pass of the last piece of a copy, if that had to be dropped.
+    missed: Option<Pass>,
+    owed: OwedReports,
+    /// What the last ack said was stored, missed and confirmed. Any change makes another ack due,
+    /// and so does `None`.
+    acked: Option<(FollowerHas, Option<Pass>, bool)>,
+}
+
+impl Follower {
+    pub fn new(leader: NodeId, state: &PersistentState) -> Self {
+        let last = state.log().last();
+        Self {
+            leader,
+            grant: LeaseGrant { asked_at: Instant::default(), length: PromiseLength::SHORTEST },
+            verified: if last.term == state.term() { last.index } else { state.commit() },
+            commit: LogIndex::default(),
+            is_served: false,
+            is_heard: true,
+            caught_up_at: None,
+            missed: None,
+            owed: OwedReports::default(),
+            acked: None,
+        }
+    }
+
+    /// The member must have made the promise that it asks for, since the next ack says so.
+    pub fn on_append(
+        &mut self,
+        cx: &Context,
+        host: &mut Host,
+        member: &mut Member,
+        from: SenderInfo,
+        append: AppendEntries,
+    ) {
+        host.peers.on_verdict(cx.now.instant, from.node, append.limps);
+        let (state, storage) = (&mut member.state, &mut host.storage);
+        match append.kind {
+            AppendKind::Heartbeat => self.owe_ack(),
+            AppendKind::Commit => {}
+            AppendKind::Entries { prev, entries } => {
+                self.on_entries(host, member, from, prev, entries)
+            }
+            AppendKind::Copy(pass, piece) => self.on_piece(state, storage, pass, *piece),
+            AppendKind::StandIn(base) => {
+                self.verified = start_copy(state, storage, base).unwrap_or(self.verified);
+                if state.holding() == Holding::Partial {
+                    state.record(storage, StateChange::TakeLog);
+                }
+            }
+        }
+
+        if from.sent >= self.grant.asked_at {
+            self.grant = LeaseGrant { asked_at: from.sent, length: append.promise };
+            (self.is_served, self.is_heard) = (append.serves, append.hears);
+        }
+        self.commit = self.commit.max(append.commit);
+        if member.state.is_whole() || (member.state.takes_entries() && !append.copies) {
+            if self.verified >= self.commit {
+                self.caught_up_at = Some(cx.now.instant);
+            }
+            member.commit_through(cx, host, self.commit.min(self.verified));
+        }
+        member.state.advance_backed(append.backed);
+        member.state.trim(
+            append.floor,
+            append.needed,
+            cx.scheduler.limits.backlog_bytes,
+            KEPT_SHARE,
+        );
+    }
+
+    fn on_entries(
+        &mut self,
+        host: &mut Host,
+        member: &mut Member,
+        from: SenderInfo,
+        prev: LogPosition,
+        entries: Vec<LogEntry>,
+    ) {
+        let (state, log) = (&member.state, member.state.log());
+        if !state.takes_entries() {
+            return self.owe_ack();
+        }
+        if !log.contains(prev) {
+            self.owe_ack();
+            let hint = match log.position(prev.index) {
+                Some(ours) => log.index_before(ours.term).max(state.commit()),
+                None => log.last_index(),
+            };
+            let reject = AppendReject { prev: prev.index, hint, sent: from.sent };
+            return member.send(host, from.node, Rpc::AppendReject(reject));
+        }
+        let end = LogIndex(prev.index.0 + entries.len() as u64);
+        if end <= state.durable() {
+            self.owe_ack(); // The leader would not ask if it had our last one.
+        }
+        member.state.merge(&mut host.storage, prev.index, entries);
+        self.verified = self.verified.max(end);
+    }
+
+    fn on_piece(
+        &mut self,
+        state: &mut PersistentState,
+        storage: &mut Storage,
+        pass: Pass,
+        mut piece: Piece,
+    ) {
+        self.owe_ack();
+        if let Some(base) = piece.base.take() {
+            self.verified = start_copy(state, storage, base).unwrap_or(self.verified);
+        }
+        match take_piece(state, storage, piece) {
+            PieceOutcome::Taken(last) => {
+                (self.verified, self.missed) = (self.verified.max(last), None)
+            }
+            PieceOutcome::Repeated => {}
+            PieceOutcome::Dropped => self.missed = Some(pass),
+        }
+    }
+
+    pub fn owe_ack(&mut self) {
+        self.acked = None;
+    }
+
+    pub fn owe_report(&mut self, index: LogIndex, gateway: NodeId) {
+        self.owed.add(index, gateway);
+    }
+
+    /// Sends one ack for the whole batch, if it has anything to say. Gateways that wait are told
+    /// the same, if the ack would count.
+    pub fn flush(&mut self, cx: &mut Context, host: &mut Host, member: &Member) {
+        let (state, confirmed) = (&member.state, member.is_confirmed());
+        let synced = self.verified.min(state.durable());
+        if state.takes_entries() && (confirmed || Bug::UnconfirmedReport.is_planted()) {
+            let index = if Bug::ReportBeforeSync.is_planted() { self.verified } else { synced };
+            self.owed.send(cx, host, EntryId { shard: state.shard, term: state.term(), index });
+        }
+
+        let has = match state.cursor().cloned().map(Box::new) {
+            Some(cursor) if state.takes_entries() => FollowerHas::LogAndPart(synced, cursor),
+            Some(cursor) => FollowerHas::Part(cursor),
+            None if state.is_whole() => FollowerHas::Log(synced),
+            None => FollowerHas::Nothing,
+        };
+        let news = (has, self.missed.filter(|_| !host.storage.is_behind()), confirmed);
+        if self.acked.as_ref() != Some(&news) {
+            let (has, missed, _) = self.acked.insert(news).clone();
+            let (grant, draining, limping) = (self.grant, host.draining, host.peers.is_limping());
+            let reply = AppendReply { grant, confirmed, draining, limping, has, missed };
+            member.send(host, self.leader, Rpc::AppendReply(reply));
+        }
+    }
+
+    pub fn leader(&self) -> NodeId {
+        self.leader
+    }
+
+    pub fn is_served(&self) -> bool {
+        self.is_served
+    }
+
+    /// Whether the leader does not hear this member, which can then pass on no call.
+    pub fn is_mute(&self) -> bool {
+        !self.is_heard
+    }
+
+    pub fn is_caught_up(&self, now: Instant) -> bool {
+        self.caught_up_at.is_some_and(|at| now - at < LONGEST_LAG)
+    }
+
+    pub fn validate(&self, me: NodeId, state: &PersistentState) {
+        assert_ne!(self.leader, me, "it follows itself");
+        assert!(self.verified <= state.log().last_index(), "it would ack an entry that it lacks");
+    }
+}

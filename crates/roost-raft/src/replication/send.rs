@@ -1,0 +1,127 @@
+//! Sends each follower what it is due in one flush: entries, pieces of a copy, or a heartbeat.
+
+use roost_types::Context;
+use roost_types::ids::LogIndex;
+use roost_types::time::Instant;
+use roost_types::wire::raft::{APPEND_BYTES, AppendEntries, AppendKind, Rpc};
+
+use super::fanout::Recipients;
+use super::followers::Followers;
+use super::lease::Heartbeats;
+use super::progress::FollowerProgress;
+use crate::catch_up::CopySender;
+use crate::host::Host;
+use crate::member::Member;
+use crate::timing::{LAZY_DELAY, REPAIR_GRACE};
+
+/// The node's timers that are due in this flush.
+#[derive(Clone, Copy)]
+pub struct DueTimers {
+    pub heartbeat: bool,
+    /// The heartbeat goes to all followers.
+    pub broadcast: bool,
+    /// Followers that the commits did not need get what they lack.
+    pub lazy: bool,
+}
+
+/// What a leader has decided for one flush.
+pub struct AppendSender<'a> {
+    pub member: &'a Member,
+    pub now: Instant,
+    pub due: DueTimers,
+    /// Who gets new entries at once.
+    pub eager: Recipients,
+    pub heartbeats: Heartbeats,
+    /// No append to a member that holds only the log begins after this entry.
+    pub stand_in_limit: LogIndex,
+    /// These go in every [`AppendEntries`].
+    pub floor: LogIndex,
+    pub needed: Option<LogIndex>,
+    pub serves: bool,
+}
+
+impl AppendSender<'_> {
+    pub fn replicate(&self, cx: &mut Context, host: &mut Host, followers: &mut Followers) {
+        let (now, state, log) = (self.now, &self.member.state, self.member.state.log());
+        for follower in followers.iter_mut() {
+            if std::mem::take(&mut follower.needs_base) {
+                follower.resume_after(now, state.backed());
+                self.send(host, follower, AppendKind::StandIn(state.backed_base()));
+            }
+            self.send_pieces(cx, host, follower);
+            if follower.sent < log.base_index() && follower.takes_entries() {
+                // It may have more than we know. If not, it rejects the append and gets a copy.
+                follower.resume_after(now, log.base_index());
+            }
+            let is_eager = self.eager.includes(follower.node) || !follower.confirmed;
+            let backlog = log.bytes_between(follower.sent, log.last_index());
+            if is_eager || self.due.lazy || backlog >= APPEND_BYTES {
+                self.send_entries(host, follower);
+            }
+            // Links lose little, so a retry sends no entries. A follower that lacks some rejects it.
+            if follower.take_retry(now) && !follower.is_silent(now) {
+                let prev = log.position(follower.sent).expect("it is within the log");
+                self.send(host, follower, AppendKind::Entries { prev, entries: Vec::new() });
+            }
+
+            let lacks_commit = |follower: &FollowerProgress| follower.told_commit < state.commit();
+            let is_listening = !follower.is_silent(now) && follower.takes_entries();
+            // While entries flow, the next one brings the commit index.
+            let is_idle = now - follower.told_at >= LAZY_DELAY / 2;
+            if self.heartbeats.include(cx, &host.peers, follower) {
+                self.send(host, follower, AppendKind::Heartbeat);
+            } else if self.due.lazy && is_listening && is_idle && lacks_commit(follower) {
+                self.send(host, follower, AppendKind::Commit);
+            }
+            if is_listening && (lacks_commit(follower) || follower.sent < log.last_index()) {
+                host.lazy_at.get_or_insert(now + LAZY_DELAY);
+            }
+        }
+    }
+
+    /// Sends as much of the log as the follower's window allows.
+    fn send_entries(&self, host: &mut Host, follower: &mut FollowerProgress) {
+        let log = self.member.state.log();
+        let limit = if follower.is_log_only() { self.stand_in_limit } else { log.last_index() };
+        while follower.sent < limit && follower.is_open(self.now, log) {
+            let entries = log.entries_after(follower.sent, APPEND_BYTES);
+            let prev = log.position(follower.sent).expect("sending resumes within the log");
+            follower.on_sent(self.now, LogIndex(prev.index.0 + entries.len() as u64));
+            self.send(host, follower, AppendKind::Entries { prev, entries });
+        }
+    }
+
+    fn send_pieces(&self, cx: &mut Context, host: &mut Host, follower: &mut FollowerProgress) {
+        let state = &self.member.state;
+        follower.copy.take_if(|copy| copy.is_left_behind(state.log()));
+        if follower.heard.quiet_for(self.now) >= REPAIR_GRACE {
+            follower.copy.iter_mut().for_each(CopySender::pause);
+        }
+        while let Some(copy) = &mut follower.copy
+            && let Some((pass, piece)) = copy.poll(cx, state, &host.storage)
+        {
+            self.send(host, follower, AppendKind::Copy(pass, Box::new(piece)));
+        }
+    }
+
+    fn send(&self, host: &mut Host, follower: &mut FollowerProgress, kind: AppendKind) {
+        let state = &self.member.state;
+        (follower.told_commit, follower.told_at) = (state.commit(), self.now);
+        if kind.is_question() {
+            host.peers.on_question(self.now, follower.node);
+        }
+        let append = AppendEntries {
+            promise: self.heartbeats.promise,
+            commit: state.commit(),
+            backed: state.backed(),
+            floor: self.floor,
+            needed: self.needed,
+            serves: self.serves,
+            hears: !follower.is_silent(self.now),
+            limps: host.peers.limps(follower.node),
+            copies: follower.is_being_copied(),
+            kind,
+        };
+        self.member.send(host, follower.node, Rpc::AppendEntries(append));
+    }
+}

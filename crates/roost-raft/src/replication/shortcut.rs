@@ -1,0 +1,278 @@
+//! Commit in three hops: followers tell a gateway themselves that they have synced an entry.
+//!
+//! The leader sends its reply as a provisional one once its own copy is synced, and the gateway
+//! holds that until two followers have reported. So a client may learn of a commit before the
+//! leader does. When the leader does learn, it tells the gateway too, in case a report was lost.
+//! If one of the two is late, the other followers are asked as well.
+//!
+//! A shortcut costs packets, so it is taken only where it saves time. Safety rests on what a
+//! [`Condition`] and a report say, and not on who is asked.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use roost_types::Context;
+use roost_types::cluster::MEMBERS;
+use roost_types::ids::{LogIndex, NodeId};
+use roost_types::wire::raft::{CommitNews, Condition, EntryId, Rpc};
+use smallvec::SmallVec;
+
+use super::fanout::{Fanout, Recipients};
+use super::followers::{Followers, Pair};
+use super::progress::FollowerProgress;
+use crate::host::{Host, Peers, TYPICAL_SYNC};
+use crate::log::{Log, PersistentState};
+use crate::member::Member;
+use crate::roster;
+
+/// Beyond this round trip the gain is a small part of the whole, and reports would need long links.
+const FAR: Duration = Duration::from_millis(20);
+
+/// Less than this is lost in the jitter, and not worth two more packets.
+const LEAST_GAIN: Duration = Duration::from_micros(250);
+
+/// The most that a follower owes at once. Beyond it, gateways wait for the leader's word.
+const MAX_OWED: usize = 4096;
+
+/// A leader's shortcuts, each until its gateway has been told of the commit.
+#[derive(Default)]
+pub struct Shortcuts {
+    /// The gateways that are to have one for the open entry.
+    for_open_entry: Vec<NodeId>,
+    /// Sorted by index.
+    sealed: VecDeque<Shortcut>,
+}
+
+struct Shortcut {
+    index: LogIndex,
+    gateway: NodeId,
+    /// The followers that the entry went to first.
+    reporters: Pair,
+    /// The reporters, and the other followers too once the commit is late.
+    asked: SmallVec<[NodeId; MEMBERS]>,
+}
+
+/// Times the ways to a gateway, from the moment at which an entry is sent.
+pub struct Forecast<'a> {
+    pub cx: &'a Context,
+    pub peers: &'a Peers,
+    pub followers: &'a Followers,
+    pub state: &'a PersistentState,
+}
+
+impl Forecast<'_> {
+    fn one_way(&self, from: NodeId, to: NodeId) -> Duration {
+        let map = &self.cx.map;
+        let sites = roster::site(map, from).zip(roster::site(map, to));
+        sites.map_or_else(|| roster::rtt(map, from, to), |(a, b)| self.cx.measured_rtt(a, b)) / 2
+    }
+
+    fn commit(&self, pair: Pair) -> Duration {
+        pair.map(|node| self.peers.latency(self.cx, node)).into_iter().max().unwrap_or_default()
+    }
+
+    fn by_leader(&self, pair: Pair, gateway: NodeId) -> Duration {
+        self.commit(pair) + self.one_way(self.cx.me, gateway)
+    }
+
+    fn by_shortcut(&self, pair: Pair, gateway: NodeId) -> Duration {
+        let synced =
+            |node| self.peers.latency(self.cx, node).saturating_sub(self.one_way(node, self.cx.me));
+        let reports = pair.map(|node| synced(node) + self.one_way(node, gateway));
+        reports.into_iter().fold(TYPICAL_SYNC + self.one_way(self.cx.me, gateway), Duration::max)
+    }
+
+    /// How long the longest of the waits is, from a request's leaving its gateway. Those who wait
+    /// at the leader count too, since any later read of the entry will.
+    fn longest_wait(&self, pair: Pair, gateways: &[NodeId]) -> Duration {
+        let wait = |&gateway| self.one_way(gateway, self.cx.me) + self.by_shortcut(pair, gateway);
+        gateways.iter().map(wait).fold(self.commit(pair), Duration::max)
+    }
+
+    /// The two followers that make the longest wait shortest.
+    fn best_pair(&self, gateways: &[NodeId]) -> Option<Pair> {
+        let Self { cx, peers, followers, state } = *self;
+        let fastest = followers.fastest(cx, peers, state.log())?;
+        // One whose ack is overdue is passed over, whatever its usual latency.
+        let is_prompt =
+            |&(latency, node): &(Duration, NodeId)| latency <= peers.ack_timeout(cx, node);
+        let ranked = followers.ranked(cx, peers, state.log()).into_iter();
+        let able: SmallVec<[_; MEMBERS]> = ranked.filter(is_prompt).map(|it| it.1).collect();
+        let pairs = (0..able.len()).flat_map(|b| (0..b).map(move |a| (a, b)));
+        let pairs = [fastest].into_iter().chain(pairs.map(|(a, b)| [able[a], able[b]]));
+        pairs.min_by_key(|&pair| self.longest_wait(pair, gateways))
+    }
+}
+
+impl Shortcuts {
+    /// Takes a shortcut to the gateway for the entry, open or sealed, if that would save time.
+    pub fn try_add(
+        &mut self,
+        forecast: &Forecast,
+        fanout: &Fanout,
+        index: LogIndex,
+        gateway: NodeId,
+    ) -> bool {
+        let Forecast { cx, peers, followers, state } = *forecast;
+        let is_near = || gateway != cx.me && roster::rtt(&cx.map, cx.me, gateway) <= FAR;
+        if index <= state.commit() || state.log().membership().is_joint() || !is_near() {
+            return false;
+        }
+        let sealed = fanout.in_flight(index, state.commit());
+        let is_taken = match sealed {
+            Some(_) => self.has(index, gateway),
+            None => self.for_open_entry.contains(&gateway),
+        };
+        if is_taken {
+            return true;
+        }
+
+        let (usual, age) = match sealed {
+            Some(entry) => (entry.pair, cx.now.instant - entry.sent_at),
+            None => (followers.fastest(cx, peers, state.log()), Duration::ZERO),
+        };
+        let Some(usual) = usual else { return false };
+        // The fastest followers may be far from the gateway, and an open entry can go to others.
+        let pair =
+            sealed.is_none().then(|| forecast.best_pair(&[gateway])).flatten().unwrap_or(usual);
+        // Followers that have had the entry for a while have synced it, but must still be asked.
+        let by_shortcut = forecast.by_shortcut(pair, gateway) + age.saturating_sub(TYPICAL_SYNC);
+        if by_shortcut + LEAST_GAIN > forecast.by_leader(usual, gateway) {
+            return false;
+        }
+        match sealed {
+            Some(_) => self.add(index, gateway, pair),
+            None => self.for_open_entry.push(gateway),
+        }
+        true
+    }
+
+    /// Chooses the followers for the entry that is about to be appended, if gateways are to hear
+    /// from them.
+    pub fn on_append(&mut self, forecast: &Forecast) -> Option<Pair> {
+        if self.for_open_entry.is_empty() {
+            return None;
+        }
+        let gateways = std::mem::take(&mut self.for_open_entry);
+        let (pair, index) =
+            (forecast.best_pair(&gateways)?, forecast.state.log().last_index().next());
+        gateways.into_iter().for_each(|gateway| self.add(index, gateway, pair));
+        Some(pair)
+    }
+
+    /// What a reply that rests on the entry must wait for at the gateway, if it may be sent now.
+    pub fn condition(
+        &self,
+        me: NodeId,
+        member: &Member,
+        index: LogIndex,
+        gateway: NodeId,
+    ) -> Option<Condition> {
+        let (state, membership) = (&member.state, member.state.log().membership());
+        let is_pending = state.commit() < index && index <= state.durable();
+        if !is_pending
+            || !member.is_confirmed()
+            || membership.is_joint()
+            || !self.has(index, gateway)
+        {
+            return None;
+        }
+        let is_own = state.log().entry(index).is_some_and(|entry| entry.term == state.term());
+        assert!(is_own, "an earlier term's entry never commits by a count of copies");
+        let entry = EntryId { shard: state.shard, term: state.term(), index };
+        Some(Condition { entry, leader: me, voters: membership.voters[..].try_into().ok()? })
+    }
+
+    /// Whether any entry after this one has a shortcut.
+    pub fn any_after(&self, index: LogIndex) -> bool {
+        self.sealed.back().is_some_and(|last| last.index > index)
+    }
+
+    /// Tells gateways of commits, and asks for reports: of every follower, if all get the entries.
+    pub fn flush(
+        &mut self,
+        cx: &mut Context,
+        host: &mut Host,
+        member: &Member,
+        followers: &Followers,
+        recipients: Recipients,
+    ) {
+        let (state, is_late) = (&member.state, matches!(recipients, Recipients::Everyone));
+        self.announce_commit(host, state, followers);
+        for shortcut in self.sealed.iter_mut().filter(|it| is_late || it.asked.is_empty()) {
+            let Shortcut { index, gateway, reporters, .. } = *shortcut;
+            if shortcut.asked.is_empty() && index > state.durable() {
+                // The provisional reply should arrive no later than the reports.
+                let forecast = Forecast { cx, peers: &host.peers, followers, state };
+                let spare =
+                    forecast.by_shortcut(reporters, gateway) - forecast.one_way(cx.me, gateway);
+                host.storage.hurry(cx.now.instant + spare);
+            }
+            for &FollowerProgress { node, confirmed, .. } in followers.iter() {
+                let is_wanted = reporters.contains(&node) || (is_late && confirmed);
+                if is_wanted && !shortcut.asked.contains(&node) {
+                    shortcut.asked.push(node);
+                    member.send(host, node, Rpc::Report { index, gateway });
+                }
+            }
+        }
+    }
+
+    /// A gateway awaits the news if too few of those who were asked to report have the entry.
+    fn announce_commit(&mut self, host: &mut Host, state: &PersistentState, followers: &Followers) {
+        let entry = EntryId { shard: state.shard, term: state.term(), index: state.commit() };
+        let mut gateways = SmallVec::<[(NodeId, bool); 8]>::new();
+        while let Some(done) = self.sealed.pop_front_if(|it| it.index <= entry.index) {
+            let has_synced =
+                |&node: &NodeId| followers.get(node).is_some_and(|it| it.matched >= done.index);
+            let is_short =
+                done.asked.iter().filter(|node| has_synced(node)).count() < done.reporters.len();
+            match gateways.iter_mut().find(|(gateway, _)| *gateway == done.gateway) {
+                Some((_, is_awaited)) => *is_awaited |= is_short,
+                None => gateways.push((done.gateway, is_short)),
+            }
+        }
+        for (gateway, is_awaited) in gateways {
+            let news = CommitNews::Committed { entry, is_awaited };
+            host.outbox.outputs.commit_news.push((gateway, news));
+        }
+    }
+
+    pub fn validate(&self, log: &Log) {
+        assert!(self.sealed.iter().map(|it| it.index).chain([log.last_index()]).is_sorted());
+    }
+
+    fn has(&self, index: LogIndex, gateway: NodeId) -> bool {
+        let from = self.sealed.partition_point(|it| it.index < index);
+        self.sealed.range(from..).take_while(|it| it.index == index).any(|it| it.gateway == gateway)
+    }
+
+    fn add(&mut self, index: LogIndex, gateway: NodeId, reporters: Pair) {
+        let place = self.sealed.partition_point(|it| it.index <= index);
+        self.sealed.insert(place, Shortcut { index, gateway, reporters, asked: SmallVec::new() });
+    }
+}
+
+/// The reports that a follower owes. They end with the term in which they were asked for.
+#[derive(Default)]
+pub struct OwedReports(Vec<(NodeId, LogIndex)>);
+
+impl OwedReports {
+    pub fn add(&mut self, index: LogIndex, gateway: NodeId) {
+        if self.0.len() < MAX_OWED {
+            self.0.push((gateway, index));
+        }
+    }
+
+    /// Sends one report to each gateway that waits for no more than `synced`.
+    pub fn send(&mut self, cx: &Context, host: &mut Host, synced: EntryId) {
+        let mut told = SmallVec::<[NodeId; 8]>::new();
+        for (gateway, _) in self.0.extract_if(.., |(_, index)| *index <= synced.index) {
+            if !told.contains(&gateway) {
+                told.push(gateway);
+                let news = CommitNews::Synced { entry: synced, member: cx.me };
+                host.outbox.outputs.commit_news.push((gateway, news));
+            }
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! What a node can tell an operator about its shards.
+
+use roost_types::Context;
+use roost_types::ids::{LogIndex, NodeId, ShardId, Term};
+use roost_types::wire::raft::{Holding, QUORUM};
+use serde::{Deserialize, Serialize};
+
+use crate::host::Host;
+use crate::replica::{Replica, Role};
+use crate::replication::FollowerProgress;
+use crate::roster;
+use crate::timing::REPAIR_GRACE;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// Why the node takes no part in any shard, if it does not.
+    pub fault: Option<String>,
+    pub draining: bool,
+    /// It keeps its shards' leaders waiting again and again, so it leads only where no other can.
+    #[serde(default)]
+    pub limping: bool,
+    pub shards: Vec<ShardStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub shard: ShardId,
+    pub role: ShardRole,
+    pub term: Term,
+    pub leader: Option<NodeId>,
+    /// Whether the shard can commit, as far as this member knows.
+    pub serving: bool,
+    pub confirmed: bool,
+    /// This member is unconfirmed, or lacks committed entries.
+    #[serde(default)]
+    pub catching_up: bool,
+    /// The shard is of a node that has been added and has yet to join, so it holds nothing.
+    #[serde(default)]
+    pub awaits_anchor: bool,
+    pub holding: Holding,
+    /// The log holds the entries after this one.
+    #[serde(default)]
+    pub base: LogIndex,
+    /// Three whole members hold the log through here.
+    #[serde(default)]
+    pub backed: LogIndex,
+    pub commit: LogIndex,
+    pub last: LogIndex,
+    /// Voters, and any learner or outgoing voter.
+    pub members: Vec<NodeId>,
+    /// The five voters. While one is being replaced, the five from before follow.
+    #[serde(default)]
+    pub voters: Vec<Vec<NodeId>>,
+    /// The members that it does not hear from. Only a leader knows while there is one.
+    pub waits_for: Vec<NodeId>,
+    /// The members that answer but hold no current copy. Only a leader knows.
+    #[serde(default)]
+    pub lagging: Vec<NodeId>,
+    /// Those of them that hold the log, and so may help to commit, but lack the rows.
+    #[serde(default)]
+    pub stand_ins: Vec<NodeId>,
+    /// What is wrong and what to do about it, if anything is.
+    pub advice: Option<String>,
+}
+
+impl ShardStatus {
+    /// The members that hold a current copy, if this is a leader's status.
+    pub fn copies(&self) -> Vec<NodeId> {
+        let is_current =
+            |node: &NodeId| !self.waits_for.contains(node) && !self.lagging.contains(node);
+        self.members.iter().copied().filter(is_current).collect()
+    }
+
+    /// Whether these members alone could commit.
+    pub fn is_quorum(&self, members: &[NodeId]) -> bool {
+        let count = |side: &[NodeId]| side.iter().filter(|voter| members.contains(voter)).count();
+        self.voters.iter().all(|side| count(side) >= QUORUM)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ShardRole {
+    Leader,
+    /// Elected by all members, and waiting for each to sync the recovery's entry.
+    Recovering,
+    Follower,
+    /// Knows of no leader.
+    Waiting,
+}
+
+impl ShardStatus {
+    pub(super) fn of(cx: &Context, host: &Host, replica: &Replica) -> Self {
+        let (now, member, state) = (cx.now.instant, replica.member(), &replica.member().state);
+        let followers = |test: &dyn Fn(&FollowerProgress) -> bool| {
+            let all = replica.leadership().into_iter().flat_map(|it| it.followers().iter());
+            all.filter(|it| test(it)).map(|it| it.node).collect()
+        };
+        let role = match replica.role() {
+            Role::Leading(leadership) if leadership.is_recovering() => ShardRole::Recovering,
+            Role::Leading(_) => ShardRole::Leader,
+            Role::Following(_) => ShardRole::Follower,
+            Role::Waiting { .. } | Role::Campaigning(_) => ShardRole::Waiting,
+        };
+        // Members with no leader all call each other too often to seem silent.
+        let is_missing = |&node: &NodeId| {
+            node != cx.me && host.peers.is_silent(now, node) && !roster::is_lost(&cx.map, node)
+        };
+        let mut status = Self {
+            shard: state.shard,
+            role,
+            term: state.term(),
+            leader: replica.leader(cx.me),
+            serving: replica.is_served(now),
+            confirmed: member.is_confirmed(),
+            catching_up: !replica.is_caught_up(now),
+            awaits_anchor: member.awaits_its_anchor(cx),
+            holding: state.holding(),
+            base: state.log().base_index(),
+            backed: state.backed(),
+            commit: state.commit(),
+            last: state.log().last_index(),
+            members: state.log().membership().nodes().collect(),
+            voters: state.log().membership().sides().map(<[_]>::to_vec).collect(),
+            waits_for: match role {
+                ShardRole::Waiting => state.electorate().into_iter().filter(is_missing).collect(),
+                _ => followers(&|it| it.is_silent(now)),
+            },
+            lagging: followers(&|it| !it.is_silent(now) && !it.is_up_to_date(now, state.log())),
+            stand_ins: followers(&|it| !it.is_silent(now) && it.is_log_only()),
+            advice: None,
+        };
+        status.advice = status.advise(cx, replica);
+        status
+    }
+
+    fn advise(&self, cx: &Context, replica: &Replica) -> Option<String> {
+        let Self { role, waits_for: missing, lagging, .. } = self;
+        let state = &replica.member().state;
+        let names = |nodes: &[NodeId]| {
+            nodes.iter().map(|&node| roster::name(&cx.map, node)).collect::<Vec<_>>().join(" ")
+        };
+        let is_gone =
+            |node| replica.blank_members().contains(&node) || roster::is_lost(&cx.map, node);
+        let absent = names(missing);
+        Some(match role {
+            ShardRole::Follower if replica.member().stands_in() => {
+                "stands in for a silent sibling, with the log but not all the rows".into()
+            }
+            ShardRole::Follower if self.catching_up => "catching up with the leader".into(),
+            ShardRole::Follower => return None,
+            ShardRole::Leader if !self.is_quorum(&self.copies()) => format!(
+                "cannot commit until more of {} answer and have caught up",
+                names(&[&missing[..], lagging].concat())
+            ),
+            ShardRole::Leader if !self.serving => "has a leader, but does not commit".into(),
+            ShardRole::Leader if missing.is_empty() && lagging.is_empty() => return None,
+            ShardRole::Leader if !missing.is_empty() && !self.stand_ins.is_empty() => format!(
+                "serves without {absent}, while {} stands in with the log but not all the rows",
+                names(&self.stand_ins)
+            ),
+            ShardRole::Leader if missing.is_empty() => {
+                format!("serves while it brings {} up to date", names(lagging))
+            }
+            ShardRole::Leader => format!(
+                "serves without {absent}, and replaces a member that is silent for {} s if \
+                 another node can take its place",
+                REPAIR_GRACE.as_secs()
+            ),
+            ShardRole::Recovering => "recovering: every member must sync the recovered log".into(),
+            ShardRole::Waiting if state.holding() == Holding::Blank => {
+                "has no data here, and waits for a leader to send a copy".into()
+            }
+            ShardRole::Waiting if state.has_lost_too_much(is_gone) => {
+                let gone: Vec<_> =
+                    state.electorate().into_iter().filter(|&it| is_gone(it)).collect();
+                format!(
+                    "cannot recover, because the disks of {} are empty, damaged or lost, and \
+                     acknowledged writes may be on no other: put one of those disks back, or what \
+                     it set aside",
+                    names(&gone)
+                )
+            }
+            ShardRole::Waiting if missing.is_empty() => "choosing a leader".into(),
+            ShardRole::Waiting
+                if state.has_lost_too_much(|it| is_gone(it) || missing.contains(&it)) =>
+            {
+                format!(
+                    "waits for {absent}: start or reconnect them; too few copies remain without them"
+                )
+            }
+            ShardRole::Waiting => format!(
+                "waits for {absent}: start or reconnect them, or if they will never return, run \
+                 `roost declare-lost {absent}`"
+            ),
+        })
+    }
+}

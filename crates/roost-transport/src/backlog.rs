@@ -1,0 +1,54 @@
+//! How long this node's own packets queue, whichever link they take.
+//!
+//! A full network or a busy thread delays every round trip, and a slow link only its own. So the
+//! least lateness among the last few sites heard from is the node's. Every packet tells it to the
+//! peer, and both ends allow for it: otherwise hundreds of peers would each find their link slow,
+//! and send their second copies and probes to a node that is already behind.
+
+use std::time::Duration;
+
+use roost_types::cluster::MEMBERS;
+use roost_types::ids::SiteId;
+use roost_types::time::Instant;
+
+use super::congestion::Congestion;
+
+/// More than have slow links to one site together.
+const SITES: usize = 6;
+/// A node with no clients may hear only the other members of its shards.
+const SITES_FOR_CONGESTION: usize = MEMBERS - 1;
+/// Bounds the time that it can add to noticing a death.
+pub(super) const MAX_DELAY: Duration = Duration::from_millis(250);
+/// An older round trip says nothing of the queue that there is now.
+const RECENT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    /// One for each site, the latest first.
+    trips: [Option<Trip>; SITES],
+    pub delay: Duration,
+    pub congestion: Congestion,
+}
+
+#[derive(Clone, Copy)]
+struct Trip {
+    site: SiteId,
+    ended: Instant,
+    late: Duration,
+}
+
+impl Backlog {
+    pub fn on_round_trip(&mut self, now: Instant, site: SiteId, late: Duration) {
+        let replaced = self.trips.iter().position(|trip| trip.is_some_and(|it| it.site == site));
+        self.trips[..=replaced.unwrap_or(SITES - 1)].rotate_right(1);
+        self.trips[0] = Some(Trip { site, ended: now, late });
+        let recent = self.trips.iter().flatten().filter(|trip| now - trip.ended < RECENT);
+        let sites = recent.clone().count();
+        let least = recent.map(|trip| trip.late).fold(late, Duration::min);
+        if sites >= SITES_FOR_CONGESTION {
+            self.congestion.on_backlog(now, least);
+        }
+        let least = if sites == SITES { least } else { Duration::ZERO };
+        self.delay = least.max(self.congestion.excess(now)).min(MAX_DELAY);
+    }
+}

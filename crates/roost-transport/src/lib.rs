@@ -1,0 +1,445 @@
+//! Carries envelopes to a neighbouring node, at most once, by the quickest path that works.
+//!
+//! All that goes to a peer in one flush is one numbered parcel, and replication leaves beside it.
+//! Both take the link's next hop, which starts as the map's best path. If an acknowledgement is
+//! overdue, they are sent by a rival path too, and the quicker one is kept. The far end drops
+//! repeats, so an owner never sees a hedge. A peer that no path reaches falls silent, which is how
+//! the post learns of a death.
+
+mod backlog;
+mod budget;
+mod congestion;
+mod pacer;
+mod peer;
+mod receipts;
+mod reporter;
+mod rtt;
+mod selector;
+mod table;
+#[cfg(test)]
+mod tests;
+mod trial;
+mod unacked;
+mod window;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use roost_types::Context;
+use roost_types::cluster::{LinkReport, NodeState};
+use roost_types::collections::{Map, Set};
+use roost_types::ids::NodeId;
+use roost_types::time::Instant;
+use roost_types::wire::PeerMessage;
+use roost_types::wire::envelope::Envelope;
+use roost_types::wire::packet::{Epoch, Intent, Path, RouteMessage};
+use roost_types::wire::raft::ShardMessage;
+use serde::{Deserialize, Serialize};
+
+use backlog::Backlog;
+use congestion::HARMLESS;
+use pacer::LinkPacer;
+pub use pacer::addressees;
+use peer::Link;
+use reporter::Reporter;
+use selector::{PathSelector, Shared};
+use table::PathTable;
+
+/// How long a link is reported after its last use.
+const REPORTED_FOR: Duration = Duration::from_secs(5);
+
+/// Messages for the network, each with the node that it goes to first.
+type Outgoing = Vec<(NodeId, PeerMessage)>;
+
+/// A peer has fallen silent, or has restarted.
+pub struct Break {
+    pub peer: NodeId,
+    /// Sent to it, and perhaps lost.
+    pub in_doubt: Vec<Envelope>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LinkHealth {
+    pub peer: NodeId,
+    pub state: LinkState,
+    /// By the map.
+    pub expected: Duration,
+    /// As last measured, by the path in use.
+    pub round_trip: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LinkState {
+    Healthy,
+    /// Slow, and no third site is quicker.
+    Slow,
+    /// Its planned path is slow or cut, so it is carried through this node.
+    Detoured(NodeId),
+    Silent,
+}
+
+impl LinkState {
+    fn of(cx: &Context, link: &Link) -> Self {
+        let PathSelector { table, path, .. } = link.selector;
+        match path.relay().filter(|_| path != table.planned(cx)) {
+            _ if link.is_silent => Self::Silent,
+            Some(relay) => Self::Detoured(relay),
+            None if link.rtt.path_delay() > HARMLESS => Self::Slow,
+            None => Self::Healthy,
+        }
+    }
+}
+
+pub struct Links {
+    epoch: Epoch,
+    /// Never forgotten, because each remembers which parcels have arrived.
+    links: Map<NodeId, Entry>,
+    /// Those whose entry `is_touched`.
+    touched: Vec<NodeId>,
+    timers: BTreeSet<(Instant, NodeId)>,
+    breaks: VecDeque<Break>,
+    /// Silent peers that have been heard again.
+    returns: VecDeque<NodeId>,
+    shared: Shared,
+    backlog: Backlog,
+    pacer: LinkPacer,
+    reporter: Reporter,
+    outgoing: Outgoing,
+    /// Empty between flushes, and kept for its capacity.
+    spare: Outgoing,
+    intent: Intent,
+}
+
+struct Entry {
+    link: Link,
+    /// Needs the next flush.
+    is_touched: bool,
+    has_ride: bool,
+    /// As `shared` has them.
+    is_gone: bool,
+    is_detoured: bool,
+    /// Its place in `timers`.
+    timer: Option<Instant>,
+}
+
+impl Links {
+    pub fn new(cx: &mut Context) -> Self {
+        Self {
+            epoch: Epoch(cx.random.u64(..)),
+            links: Map::default(),
+            touched: Vec::new(),
+            timers: BTreeSet::new(),
+            breaks: VecDeque::new(),
+            returns: VecDeque::new(),
+            shared: Shared::default(),
+            backlog: Backlog::default(),
+            pacer: LinkPacer::default(),
+            reporter: Reporter::default(),
+            outgoing: Vec::new(),
+            spare: Vec::new(),
+            intent: Intent::default(),
+        }
+    }
+
+    /// The envelope may wait as long as `patience` for a packet to ride on.
+    pub fn send(&mut self, cx: &Context, peer: NodeId, envelope: Envelope, patience: Duration) {
+        let (Entry { link, .. }, out) = self.touch_to_send(cx, peer);
+        link.send(cx, out, envelope, patience);
+    }
+
+    /// It leaves in the next flush, round a slow link if it may.
+    pub fn replicate(&mut self, peer: NodeId, message: ShardMessage) {
+        self.outgoing.push((peer, PeerMessage::Shard(message)));
+    }
+
+    /// Whether a letter should avoid the peer. Asking keeps it probed.
+    pub fn shuns(&mut self, cx: &Context, peer: NodeId) -> bool {
+        let is_gone = self.links.get(&peer).is_some_and(|entry| entry.link.is_gone());
+        if is_gone {
+            self.touch(cx, peer).link.used_at = Some(cx.now.instant);
+        }
+        is_gone
+    }
+
+    pub fn is_suspect(&self, cx: &Context, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|entry| entry.link.is_suspect(cx))
+    }
+
+    pub fn is_troubled(&self, cx: &Context, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|it| LinkState::of(cx, &it.link) != LinkState::Healthy)
+    }
+
+    pub fn is_silent(&self, peer: NodeId) -> bool {
+        self.links.get(&peer).is_some_and(|entry| entry.link.is_silent)
+    }
+
+    /// From now on every packet says that this node is about to stop. Returns whom to tell.
+    pub fn say_farewell(&mut self) -> Vec<NodeId> {
+        self.set_leaving(true);
+        let alive = self.links.iter().filter(|(_, entry)| !entry.link.is_silent);
+        alive.map(|(&peer, _)| peer).collect()
+    }
+
+    pub fn set_leaving(&mut self, is_leaving: bool) {
+        self.intent.set_leaving(is_leaving);
+        self.links.values_mut().for_each(|entry| entry.link.intent = self.intent);
+    }
+
+    /// Relays the packet, appends its envelopes to `to`, or returns the replication that it carries.
+    pub fn on_message(
+        &mut self,
+        cx: &mut Context,
+        packet: RouteMessage,
+        to: &mut VecDeque<Envelope>,
+    ) -> Option<(NodeId, ShardMessage)> {
+        let is_known = |node| cx.map.has_node(node) && cx.map.node(node).state != NodeState::Gone;
+        let (from, ends) = (packet.from, [packet.from, packet.to]);
+        let is_third = |relay| cx.map.has_node(relay) && !ends.contains(&relay);
+        let relay = packet.path.relay();
+        if !ends.into_iter().chain(relay).all(is_known) || !packet.relays().all(is_third) {
+            return None;
+        }
+        if packet.to == cx.me && from != cx.me {
+            return self.receive(cx, packet, to).map(|message| (from, message));
+        }
+        if packet.to != cx.me && from != cx.me && relay.is_some() {
+            self.relay(cx, packet);
+        }
+        None
+    }
+
+    pub fn on_round_trip(&mut self, cx: &Context, peer: NodeId, sent: Instant) {
+        if cx.map.has_node(peer) {
+            let (table, now) = (PathTable::new(cx, peer), cx.now.instant);
+            let late =
+                (now - sent).saturating_sub(table.rtt(cx, Path::Direct) + table.tolerance(cx));
+            self.backlog.on_round_trip(now, table.site, late);
+        }
+    }
+
+    pub fn on_link_down(&mut self, cx: &Context, peer: NodeId) {
+        if cx.map.has_node(peer) {
+            let in_doubt = self.touch(cx, peer).link.on_down(cx.now.instant);
+            self.note_break(peer, in_doubt);
+        }
+    }
+
+    pub fn next_break(&mut self) -> Option<Break> {
+        self.breaks.pop_front()
+    }
+
+    pub fn next_return(&mut self) -> Option<NodeId> {
+        self.returns.pop_front()
+    }
+
+    /// What a [tick](Self::tick) has to tell other nodes of this one's slow links.
+    pub fn drain_reports(&mut self) -> impl Iterator<Item = (NodeId, LinkReport)> {
+        self.reporter.unsent.drain(..)
+    }
+
+    pub fn drain_outgoing(&mut self) -> impl Iterator<Item = (NodeId, PeerMessage)> {
+        self.outgoing.drain(..)
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        while let Some(&(at, peer)) = self.timers.first()
+            && at <= cx.now.instant
+        {
+            self.timers.pop_first();
+            self.touch(cx, peer).timer = None;
+            let link = &mut self.links.get_mut(&peer).expect("only links have timers").link;
+            let in_doubt = link.tick(cx, &mut self.outgoing, &mut self.shared);
+            self.note_break(peer, in_doubt);
+        }
+        cx.distances.tick(cx.now.instant);
+        self.reporter.tick(cx, &mut self.shared.budget);
+    }
+
+    pub fn flush(&mut self, cx: &mut Context) {
+        self.route_replication(cx);
+        self.pacer.hold_and_release(cx, &mut self.outgoing);
+        self.find_rides(cx);
+        let is_network_full = !self.backlog.congestion.excess(cx.now.instant).is_zero();
+        let mut next = 0;
+        while let Some(&peer) = self.touched.get(next) {
+            self.review_relay(cx, peer);
+            self.flush_link(cx, peer, is_network_full);
+            while let Some(relay) = self.shared.missed.pop() {
+                self.shuns(cx, relay);
+            }
+            next += 1;
+        }
+        self.touched.clear();
+        if is_network_full {
+            // What goes by a relay waits here, for less long than a link would.
+            self.pacer.hold_and_release(cx, &mut self.outgoing);
+        }
+        self.begin_pauses(cx);
+    }
+
+    pub fn wake_at(&self) -> Option<Instant> {
+        let timer = self.timers.first().map(|&(at, _)| at);
+        [timer, self.pacer.wake_at(), self.reporter.wake_at()].into_iter().flatten().min()
+    }
+
+    pub fn health(&self, cx: &Context) -> Vec<LinkHealth> {
+        let mut health: Vec<_> = (self.links.iter())
+            .filter(|(_, entry)| entry.link.was_used_within(cx.now.instant, REPORTED_FOR))
+            .map(|(&peer, Entry { link, .. })| {
+                let (expected, round_trip) =
+                    (link.selector.table.distance(cx), link.rtt.round_trip);
+                LinkHealth { peer, state: LinkState::of(cx, link), expected, round_trip }
+            })
+            .collect();
+        health.sort_by_key(|link| link.peer);
+        health
+    }
+
+    fn receive(
+        &mut self,
+        cx: &mut Context,
+        packet: RouteMessage,
+        to: &mut VecDeque<Envelope>,
+    ) -> Option<ShardMessage> {
+        let peer = packet.from;
+        self.touch(cx, peer);
+        let link = &mut self.links.get_mut(&peer).expect("just touched").link;
+        let (was_silent, was_unheard) = (link.is_silent, link.is_unheard(cx.now.instant));
+        let in_doubt = link.meet(cx.now.instant, packet.from_epoch, packet.path);
+        let carried = link.receive(
+            cx,
+            &mut self.outgoing,
+            packet,
+            to,
+            &mut self.backlog,
+            &mut self.shared.budget,
+        );
+        if was_unheard && link.is_silent {
+            link.nudge(cx.now.instant); // Only an acknowledgement ends the silence.
+        } else if was_silent && !link.is_silent {
+            self.returns.push_back(peer);
+        }
+        self.note_break(peer, in_doubt);
+        carried
+    }
+
+    /// The relay that the sender chose uses its own next hop, since the links to a site are often
+    /// slow together. That next one sends direct, so no packet goes in circles.
+    fn relay(&mut self, cx: &mut Context, packet: RouteMessage) {
+        cx.counters.relayed += 1;
+        if self.intent.is_leaving() {
+            self.touch(cx, packet.from).link.nudge(cx.now.instant);
+        }
+        let link = self.links.get(&packet.to).filter(|_| packet.path == Path::Relay(cx.me));
+        let next = link.and_then(|entry| entry.link.selector.path.relay());
+        let next = next.filter(|&next| next != packet.from).unwrap_or(packet.to);
+        self.outgoing.push((next, PeerMessage::Route(packet)));
+    }
+
+    fn note_break(&mut self, peer: NodeId, in_doubt: Option<Vec<Envelope>>) {
+        self.breaks.extend(in_doubt.map(|in_doubt| Break { peer, in_doubt }));
+    }
+
+    /// Sends the shards' messages by their links.
+    fn route_replication(&mut self, cx: &Context) {
+        let mut unsorted = std::mem::replace(&mut self.outgoing, std::mem::take(&mut self.spare));
+        for (peer, message) in unsorted.drain(..) {
+            match message {
+                PeerMessage::Shard(message) if message.may_detour() => {
+                    let (Entry { link, .. }, out) = self.touch_to_send(cx, peer);
+                    link.replicate(cx, out, message);
+                }
+                message => self.outgoing.push((peer, message)),
+            }
+        }
+        self.spare = unsorted;
+    }
+
+    /// Tells the other links whether the peer is fit to relay for them.
+    fn review_relay(&mut self, cx: &Context, peer: NodeId) {
+        let entry = self.links.get_mut(&peer).expect("only links are touched");
+        let (is_gone, is_detoured) =
+            (entry.link.is_gone(), entry.link.selector.path != Path::Direct);
+        let note =
+            |set: &mut Set<NodeId>, is_in| if is_in { set.insert(peer) } else { set.remove(&peer) };
+        if std::mem::replace(&mut entry.is_detoured, is_detoured) != is_detoured {
+            note(&mut self.shared.detoured, is_detoured);
+        }
+        if std::mem::replace(&mut entry.is_gone, is_gone) != is_gone {
+            note(&mut self.shared.gone, is_gone);
+            let relies = |entry: &Entry| is_gone && entry.link.selector.path == Path::Relay(peer);
+            let stranded = self.links.iter().filter(|(_, entry)| relies(entry));
+            for other in stranded.map(|(&other, _)| other).collect::<Vec<_>>() {
+                self.touch(cx, other);
+                let link = &mut self.links.get_mut(&other).expect("just touched").link;
+                link.reroute(cx, &mut self.outgoing, &self.shared);
+            }
+        }
+    }
+
+    fn flush_link(&mut self, cx: &mut Context, peer: NodeId, is_network_full: bool) {
+        let entry = self.links.get_mut(&peer).expect("only links are touched");
+        let PathSelector { table, path, .. } = entry.link.selector;
+        self.reporter.note(cx.now.instant, peer, entry.link.slow_rtt(cx));
+        // A detour is late enough as it is.
+        let is_paced = path == Path::Direct || !is_network_full && path == table.planned(cx);
+        // A paused link's parcel stays open, so that round trips do not count the pause.
+        let pause_ends =
+            self.pacer.pause_ends(cx, path.relay().unwrap_or(peer)).filter(|_| is_paced);
+        if pause_ends.is_none() {
+            entry.link.flush(cx, &mut self.outgoing, entry.has_ride, &mut self.shared);
+        }
+        (entry.is_touched, entry.has_ride) = (false, false);
+        let timer = pause_ends.or_else(|| entry.link.wake_at(cx));
+        if timer != entry.timer {
+            if let Some(at) = std::mem::replace(&mut entry.timer, timer) {
+                self.timers.remove(&(at, peer));
+            }
+            self.timers.extend(timer.map(|at| (at, peer)));
+        }
+    }
+
+    /// Lets acknowledgements and patient envelopes share the packets that this flush sends anyway.
+    fn find_rides(&mut self, cx: &Context) {
+        if self.timers.is_empty() && self.touched.is_empty() {
+            return;
+        }
+        for position in 0..self.outgoing.len() {
+            let (peer, _) = self.outgoing[position];
+            if self.links.get(&peer).is_some_and(|entry| entry.link.wants_ride()) {
+                self.touch(cx, peer).has_ride = true;
+            }
+        }
+    }
+
+    /// The packet that begins a pause tells the backlog, so that the peer allows for the pause.
+    fn begin_pauses(&mut self, cx: &mut Context) {
+        let excess = self.backlog.congestion.excess(cx.now.instant);
+        cx.congested_at = (!excess.is_zero()).then_some(cx.now.instant).or(cx.congested_at);
+        for peer in self.pacer.begin_pauses(cx, &mut self.outgoing, excess) {
+            if let Some(Entry { link, .. }) = self.links.get_mut(&peer) {
+                link.tell_backlog(cx, &mut self.outgoing, self.backlog.delay);
+            }
+        }
+    }
+
+    fn touch(&mut self, cx: &Context, peer: NodeId) -> &mut Entry {
+        self.touch_to_send(cx, peer).0
+    }
+
+    fn touch_to_send(&mut self, cx: &Context, peer: NodeId) -> (&mut Entry, &mut Outgoing) {
+        let entry = self.links.entry(peer).or_insert_with(|| Entry {
+            link: Link::new(PathSelector::new(cx, peer, &self.shared), self.epoch, self.intent),
+            is_touched: false,
+            has_ride: false,
+            is_gone: false,
+            is_detoured: false,
+            timer: None,
+        });
+        entry.link.rtt.own_backlog = self.backlog.delay;
+        if !std::mem::replace(&mut entry.is_touched, true) {
+            self.touched.push(peer);
+        }
+        (entry, &mut self.outgoing)
+    }
+}

@@ -1,0 +1,74 @@
+//! What every layer of a node shares. It holds no outputs: each layer keeps its own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roost_sdk::runtime::Classes;
+
+use crate::Counters;
+use crate::background::Scheduler;
+use crate::cluster::{ClusterMap, Distances};
+use crate::ids::{Incarnation, NodeId, SiteId};
+use crate::time::{ClusterClock, Instant, Now};
+
+const SPARE_NETWORK_FOR: Duration = Duration::from_secs(5);
+
+pub struct Context {
+    pub me: NodeId,
+    pub incarnation: Incarnation,
+    /// As [`clock`](Self::clock) last gave it.
+    pub now: Now,
+    pub clock: ClusterClock,
+    pub map: Arc<ClusterMap>,
+    pub classes: Arc<dyn Classes>,
+    pub random: fastrand::Rng,
+    pub counters: Counters,
+    pub scheduler: Scheduler,
+    /// When this node's network was last found full.
+    pub congested_at: Option<Instant>,
+    pub distances: Distances,
+}
+
+impl Context {
+    pub fn new(
+        me: NodeId,
+        incarnation: Incarnation,
+        now: Now,
+        map: Arc<ClusterMap>,
+        classes: Arc<dyn Classes>,
+    ) -> Self {
+        Self {
+            me,
+            incarnation,
+            now,
+            clock: ClusterClock::new(now),
+            map,
+            classes,
+            random: fastrand::Rng::with_seed(incarnation.0 as u64),
+            counters: Counters::default(),
+            scheduler: Scheduler::default(),
+            congested_at: None,
+            distances: Distances::default(),
+        }
+    }
+
+    /// Takes a new reading of the machine's clocks.
+    pub fn advance(&mut self, machine: Now) {
+        self.clock.advance(machine);
+        self.now = self.clock.now();
+    }
+
+    /// Whether work that only saves time later should wait, since the network has lately been full.
+    pub fn must_spare_network(&self) -> bool {
+        self.congested_at.is_some_and(|at| self.now.instant - at < SPARE_NETWORK_FOR)
+    }
+
+    pub fn site(&self) -> SiteId {
+        self.map.node(self.me).site
+    }
+
+    /// The round trip between two sites as it is now, round any slow link nearby.
+    pub fn measured_rtt(&self, a: SiteId, b: SiteId) -> Duration {
+        self.distances.rtt(&self.map, a, b)
+    }
+}

@@ -1,0 +1,291 @@
+//! What a client asks of an object, and what comes back.
+
+mod admin;
+
+use std::borrow::Cow;
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_sdk::runtime::{Call, Caller, Failure};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+pub use self::admin::{FailedOrder, FileId, Page, PageNumber};
+use crate::ids::{ChannelSeq, MoveNumber, NodeId, ObjectKey, ShardId, SiteId, Version};
+use crate::time::Timestamp;
+use crate::trace::TraceId;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    pub object: ObjectKey,
+    pub operation: Operation,
+    pub caller: Caller,
+    pub key: Option<IdempotencyKey>,
+    /// Where to put the object if this request creates it. The default is the caller's site.
+    pub birth_site: Option<SiteId>,
+    /// Boxed, since most requests have none.
+    pub trace: Option<Box<TraceId>>,
+}
+
+impl Request {
+    /// With nothing that is optional.
+    pub fn new(object: ObjectKey, operation: Operation, caller: Caller) -> Self {
+        Self { object, operation, caller, key: None, birth_site: None, trace: None }
+    }
+
+    pub fn flow(&self) -> Flow {
+        Flow(match &self.caller {
+            Caller::User(name) => xxh3_64(name.as_bytes()),
+            Caller::Server(name) => {
+                let read = self.operation.call().filter(|_| !self.operation.writes());
+                let seed = read.map_or(1, |call| xxh3_64(call.method.as_bytes()));
+                xxh3_64_with_seed(name.as_bytes(), seed)
+            }
+            Caller::Object(_) | Caller::Itself => 0,
+        })
+    }
+}
+
+/// Requests that get one share of a busy object's time: those of one user. A server speaks for many
+/// users, so it has a flow for each method that it reads, and one for all its writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Flow(u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// A linearizable call of a read-only method.
+    Read(Call),
+    /// A call of a read-only method that a copy may answer, from `min_version` or later.
+    SnapshotRead {
+        call: Call,
+        min_version: Version,
+    },
+    Write(Call),
+    Delete,
+    /// Answered once the object is where the placement wants it.
+    Place(Placement),
+    /// Answered with the JSON of an `Inspection`.
+    Inspect,
+    Import(Box<Page>, PageNumber, FileId),
+    Failed(FailedOrder),
+}
+
+impl Operation {
+    /// Whether running it twice could differ from running it once.
+    pub fn writes(&self) -> bool {
+        matches!(self, Self::Write(_) | Self::Delete | Self::Place(_) | Self::Import(..))
+            || matches!(self, Self::Failed(order) if order.writes())
+    }
+
+    pub fn payload_bytes(&self) -> usize {
+        match self {
+            Self::Import(page, ..) => page.bytes(),
+            _ => self.call().map_or(0, |call| call.args.len()),
+        }
+    }
+
+    /// The method that it runs, if any.
+    pub fn call(&self) -> Option<&Call> {
+        match self {
+            Self::Read(call) | Self::SnapshotRead { call, .. } | Self::Write(call) => Some(call),
+            _ => None,
+        }
+    }
+}
+
+/// A change to where an object may be. Whatever is `None` stays as it is.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Placement {
+    pub site: Option<SiteId>,
+    pub pin: Option<bool>,
+    /// The only sites that may hold a copy. Empty lifts the confinement.
+    pub confine: Option<Vec<SiteId>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdempotencyKey {
+    pub text: String,
+    /// A higher number reuses the key for a new write, so a session needs only one record.
+    pub sequence: u64,
+}
+
+impl IdempotencyKey {
+    /// What tells it from other keys. The IETF's draft writes a key as a quoted string, and most
+    /// clients write it bare, so `"k1"` and `k1` have one name. A key that is quoted twice keeps
+    /// its quotes, since release 0.1.0 stored `k1` under the name `"k1"`.
+    pub fn name(&self) -> Cow<'_, str> {
+        unquoted(&self.text)
+            .filter(|name| unquoted(name).is_none())
+            .map_or(Cow::Borrowed(&self.text), Cow::Owned)
+    }
+}
+
+/// `None` unless all of `text` is one quoted string, with only `\"` and `\\` for escapes.
+fn unquoted(text: &str) -> Option<String> {
+    let mut characters = text.strip_prefix('"')?.strip_suffix('"')?.chars();
+    let mut content = String::with_capacity(text.len());
+    while let Some(character) = characters.next() {
+        content.push(match character {
+            '\\' => characters.next().filter(|escaped| matches!(escaped, '"' | '\\'))?,
+            '"' => return None,
+            plain => plain,
+        });
+    }
+    Some(content)
+}
+
+/// What an object said.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answer {
+    /// JSON on success.
+    pub result: Result<Bytes, Failure>,
+    pub version: Version,
+}
+
+/// Why a request got no answer from its object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Problem {
+    Overloaded,
+    /// No owner answered in time.
+    Unavailable,
+    /// The idempotency key was first used with another method or other arguments.
+    KeyReused,
+    /// The key has moved on to a higher sequence number, and this write's answer is forgotten.
+    KeySuperseded,
+    /// The owner's build of the app lacks the class or the method, or the object's schema.
+    OldBuild,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// No copy of the request was applied, and none ever will be.
+    NotApplied,
+    Unknown,
+}
+
+/// A gateway's final word to its client.
+#[derive(Clone, Debug)]
+pub struct Response {
+    pub answer: Result<Answer, (Problem, Outcome)>,
+    pub owner: Option<SiteId>,
+    pub timing: Timing,
+}
+
+impl Response {
+    /// For a request that got no answer from its object.
+    pub fn failed(problem: Problem, outcome: Outcome) -> Self {
+        Self { answer: Err((problem, outcome)), owner: None, timing: Timing::default() }
+    }
+}
+
+/// Where a request's time went at the node that answered it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Timing {
+    pub queue: Duration,
+    pub turn: Duration,
+    pub commit: Duration,
+}
+
+/// One copy of a request, on its way from a gateway to the owner.
+///
+/// A shard that the object has left may pass it on. It is still one copy, with one [`Reply`] at
+/// most.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delivery {
+    pub request: Request,
+    pub reply_to: ReplyTo,
+    /// On every write without an idempotency key, and the same on each copy of it.
+    pub attempt: Option<AttemptId>,
+    /// Another copy was sent before this one and may still run, so even a refusal is recorded,
+    /// and it does not count as demand.
+    pub has_twin: bool,
+    /// From the [`Location`] that the copy was sent to.
+    pub via: Option<Via>,
+    /// How often shards have passed it on.
+    pub forwards: u8,
+    /// The gateway's site could commit when it was sent, so an object may be sent there unasked.
+    pub site_commits: bool,
+    /// It went to the registrar by a troubled link, so that is further away than the map says.
+    pub is_delayed: bool,
+}
+
+impl Delivery {
+    /// The only copy of its request, before anything is known of its way.
+    pub fn first(request: Request, reply_to: ReplyTo) -> Self {
+        Self {
+            request,
+            reply_to,
+            attempt: None,
+            has_twin: false,
+            via: None,
+            forwards: 0,
+            site_commits: false,
+            is_delayed: false,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplyTo {
+    pub gateway: NodeId,
+    /// The gateway's name for the copy. It must not repeat across the gateway's restarts.
+    pub copy: u64,
+}
+
+/// Lets an owner apply a write once, however many copies arrive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttemptId {
+    /// The gateway's time, in its [`Era`](crate::time::Era). It decides only when the id may be forgotten.
+    pub stamp: Timestamp,
+    /// Counts up from a random start in each incarnation of a gateway.
+    pub nonce: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reply {
+    pub copy: u64,
+    pub verdict: Verdict,
+    pub timing: Timing,
+}
+
+/// What became of one copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Verdict {
+    Answered {
+        answer: Answer,
+        /// The answer is committed against the key or attempt id, so it holds for every copy.
+        /// If not, this copy changed nothing, but a twin still may.
+        recorded: bool,
+        /// `None` if the object does not exist.
+        location: Option<Location>,
+    },
+    /// This copy was not applied. The object is, or was, there; with `None`, ask its registrar.
+    Elsewhere(Option<Location>),
+    /// This copy was not applied, since the node does not lead the shard. It names who might.
+    NotLeader { shard: ShardId, leader: Option<NodeId> },
+    /// This copy was not applied, since its stamp is too far from the shard's time to tell it
+    /// from a repeat. If no other copy can have run, stamp it anew with that time.
+    BadStamp { shard_time: Timestamp },
+    /// This copy was not applied.
+    Declined(Problem),
+    /// This copy was not applied, since its flow wants more than its share of the object's time.
+    OverShare,
+    /// The leader lost its place before this copy's turn was committed. It may yet be.
+    Unknown { shard: ShardId },
+}
+
+/// Where an object is or was: a hint, never authority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Location {
+    pub shard: ShardId,
+    pub move_number: MoveNumber,
+    /// Set while the object may still be on its way there.
+    pub via: Option<Via>,
+}
+
+/// The channel record that carries an object. A request that outruns it waits for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Via {
+    pub from: ShardId,
+    pub seq: ChannelSeq,
+}

@@ -1,0 +1,27 @@
+//! All that one call of tenant code reads, so that it can run without the node.
+
+use std::sync::Arc;
+
+use roost_sdk::runtime::{Call, Caller, Rows};
+
+use crate::ids::{ObjectKey, Version};
+use crate::time::Timestamp;
+
+pub struct PreparedTurn<T> {
+    pub object: ObjectKey,
+    pub call: Call,
+    pub caller: Caller,
+    pub time: Timestamp,
+    pub version: Version,
+    pub schema: Option<u32>,
+    pub rows: Arc<dyn Rows>,
+    /// Goes back with the result to the layer that asked for the turn.
+    pub ticket: T,
+}
+
+impl<T> PreparedTurn<T> {
+    pub fn map_ticket<U>(self, convert: impl FnOnce(T) -> U) -> PreparedTurn<U> {
+        let Self { object, call, caller, time, version, schema, rows, ticket } = self;
+        PreparedTurn { object, call, caller, time, version, schema, rows, ticket: convert(ticket) }
+    }
+}

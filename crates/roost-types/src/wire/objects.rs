@@ -1,0 +1,135 @@
+//! What one shard's leader says to another's.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Pass, Priority};
+use crate::ids::{ChannelSeq, MoveNumber, ObjectKey, ShardId};
+use crate::request::{Answer, AttemptId};
+use crate::rows::{Patch, row_cost};
+
+/// May be lost, repeated or reordered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardLetter {
+    pub from: ShardId,
+    /// At least that of every entry of the sender that the message speaks of.
+    pub epoch: Epoch,
+    pub body: OwnerPayload,
+}
+
+impl ShardLetter {
+    pub fn priority(&self) -> Priority {
+        match self.body {
+            OwnerPayload::Chunk { .. } => Priority::Bulk,
+            OwnerPayload::Records { .. }
+            | OwnerPayload::Received(_)
+            | OwnerPayload::Progress { .. } => Priority::Request,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum OwnerPayload {
+    /// Encoded `ChannelRecord`s with consecutive numbers.
+    Records {
+        first: ChannelSeq,
+        records: Vec<Bytes>,
+    },
+    /// Every record up to this one is committed at the receiver.
+    Received(ChannelSeq),
+    /// Bulk data goes beside the channel, so that it holds no record up.
+    Chunk {
+        object: ObjectKey,
+        transfer: TransferId,
+        number: u32,
+        pass: Pass,
+        chunk: MigrationChunk,
+    },
+    Progress {
+        object: ObjectKey,
+        transfer: TransferId,
+        progress: ChunkAck,
+    },
+}
+
+/// Names a cut. Each export draws its own, above every shard's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Epoch(pub u64);
+
+impl Epoch {
+    /// The name of the view that the shard's members keep of the cut.
+    pub fn pin(self) -> Bytes {
+        Bytes::copy_from_slice(&self.0.to_be_bytes())
+    }
+}
+
+/// Of two transfers of one object to one shard, the later has the higher id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TransferId {
+    pub move_number: MoveNumber,
+    pub invitation: ChannelSeq,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ChunkAck {
+    /// This many chunks are committed.
+    Stored {
+        count: u32,
+        /// A chunk of this pass came out of turn, and was dropped.
+        missed: Option<Pass>,
+    },
+    Refused,
+}
+
+/// Some of an object's rows, and attempts that were made on it.
+///
+/// It never holds the header, which would make the object live where it arrives.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MigrationChunk {
+    pub patch: Patch,
+    pub attempts: Vec<Attempt>,
+}
+
+impl MigrationChunk {
+    pub fn bytes(&self) -> usize {
+        let rows = self.patch.rows.iter().map(|(key, value)| row_cost(key, value.as_ref()));
+        rows.chain(self.attempts.iter().map(Attempt::bytes)).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.patch.cleared.is_empty() && self.patch.rows.is_empty() && self.attempts.is_empty()
+    }
+
+    /// Takes out about `budget` bytes. Cleared prefixes go first, or they would drop later rows.
+    pub fn split_off(&mut self, budget: usize) -> Self {
+        let mut part = Self::default();
+        part.patch.cleared = std::mem::take(&mut self.patch.cleared);
+        let mut bytes = 0;
+        while bytes < budget {
+            if let Some((key, value)) = self.patch.rows.pop_first() {
+                bytes += row_cost(&key, value.as_ref());
+                part.patch.rows.insert(key, value);
+            } else if let Some(attempt) = self.attempts.pop() {
+                bytes += attempt.bytes();
+                part.attempts.push(attempt);
+            } else {
+                break;
+            }
+        }
+        part
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Attempt {
+    /// The hash of the object's key. It only groups attempts, whose ids are unique anyway.
+    pub object: u64,
+    pub id: AttemptId,
+    pub answer: Answer,
+}
+
+impl Attempt {
+    pub fn bytes(&self) -> usize {
+        48 + self.answer.result.as_ref().map_or(0, Bytes::len)
+    }
+}

@@ -1,0 +1,346 @@
+//! What copies and their sources say to each other.
+//!
+//! A version names one committed state of an object, wherever the object is and whoever leads its
+//! shard. So rows are true whoever sends them and however late, and only proofs can grow old.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use roost_sdk::runtime::{Call, Caller};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId, Version};
+use crate::request::{Answer, Location};
+use crate::rows::{Page, Patch};
+use crate::time::Instant;
+use crate::wire::{Address, Priority};
+
+/// Larger updates go behind requests.
+const SMALL_UPDATE_BYTES: usize = 16 << 10;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SnapshotLetter {
+    /// Between a leader and a holder, or either and their distributor.
+    Bundle(Bundle),
+    /// To the shard that a shared object has moved to.
+    Shared(ObjectKey),
+    /// From a node that wants a copy of its own, to a holder.
+    Subscribe(Box<Subscribe>),
+    /// From a holder to such a node.
+    News {
+        object: ObjectKey,
+        news: News,
+    },
+    /// From a gateway to its region's holder.
+    Read(Box<RegionalRead>),
+    Answer {
+        id: u64,
+        answer: RegionalAnswer,
+    },
+    /// From a member of the shard to its leader, with objects that it has been asked for.
+    AskCommitted {
+        from: NodeId,
+        stamp: Stamp,
+        read: Vec<ObjectKey>,
+    },
+    /// The proof is of the rows as of `index`.
+    Committed {
+        shard: ShardId,
+        index: LogIndex,
+        proof: Proof,
+    },
+}
+
+impl SnapshotLetter {
+    pub fn priority(&self) -> Priority {
+        let is_bulk = match self {
+            Self::News { news, .. } => news.is_bulk(),
+            Self::Bundle(bundle) => bundle.letters.iter().any(StreamLetter::is_bulk),
+            _ => false,
+        };
+        if is_bulk { Priority::Bulk } else { Priority::Request }
+    }
+
+    /// Whether its receiver notices its loss, so that it needs no acknowledgement.
+    pub fn is_expendable(&self) -> bool {
+        match self {
+            Self::News { .. } | Self::Committed { .. } | Self::Answer { .. } => true,
+            Self::Bundle(bundle) => {
+                bundle.letters.iter().all(|letter| matches!(letter, StreamLetter::Batch(_)))
+            }
+            Self::Shared(_) | Self::Subscribe(_) | Self::Read(_) | Self::AskCommitted { .. } => {
+                false
+            }
+        }
+    }
+
+    /// Whether it is always answered.
+    pub fn is_question(&self) -> bool {
+        matches!(self, Self::Subscribe(_) | Self::Read(_))
+    }
+}
+
+/// Letters that share one hop of their way.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Bundle {
+    pub letters: Vec<StreamLetter>,
+}
+
+/// What a shard's leader and a holder say to each other.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StreamLetter {
+    Renewal(Renewal),
+    Batch(Batch),
+}
+
+impl StreamLetter {
+    pub fn destination(&self) -> Address {
+        match self {
+            Self::Renewal(renewal) => Address::Shard(renewal.shard),
+            Self::Batch(batch) => Address::Node(batch.holder),
+        }
+    }
+
+    /// Whether somebody is waiting for it, so that a distributor must not hold it back.
+    pub fn is_urgent(&self) -> bool {
+        match self {
+            Self::Renewal(renewal) => renewal.is_urgent,
+            Self::Batch(batch) => batch.is_urgent,
+        }
+    }
+
+    fn is_bulk(&self) -> bool {
+        matches!(self, Self::Batch(batch) if batch.entries.iter().any(|it| it.news.is_bulk()))
+    }
+}
+
+/// Begins or renews a holder's stream from one shard.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Renewal {
+    pub shard: ShardId,
+    pub holder: NodeId,
+    /// The way back. The holder names itself to do without one.
+    pub distributor: NodeId,
+    pub stamp: Stamp,
+    /// The holder is to get the shared objects of these classes. Sorted.
+    pub classes: Vec<ClassHash>,
+    /// For more copies of shared objects.
+    pub has_room: bool,
+    /// Every object that the holder has asked for by name, has refused, or has lost track of.
+    pub items: Vec<Item>,
+    /// The items are all that the holder has from this shard.
+    pub is_inventory: bool,
+    pub is_urgent: bool,
+}
+
+/// What a subscriber has of one object, and wants.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Item {
+    pub object: ObjectKey,
+    /// Set if it asks for the object by name, for a copy of up to this size. Zero refuses one.
+    pub budget_bytes: Option<usize>,
+    /// A leader has told it so. That is how a new leader learns of it.
+    pub is_shared: bool,
+    pub position: Option<Position>,
+    /// An update went missing, so the next must go on from `position`.
+    pub is_lost: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    pub shard: ShardId,
+    pub holder: NodeId,
+    pub entries: Vec<Entry>,
+    pub seal: Seal,
+    pub is_urgent: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub object: ObjectKey,
+    pub news: News,
+    /// If not, the holder keeps it only for as long as it asks for it by name.
+    pub is_shared: bool,
+}
+
+/// What a batch says of the objects that it does not name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Seal {
+    Nothing,
+    /// The proof is of all the holder's whole copies from the shard, if they have this digest.
+    Proved {
+        digest: Digest,
+        proof: Proof,
+        next_in: Duration,
+    },
+    /// The sender does not know what the holder has, or no longer leads.
+    SendInventory,
+}
+
+/// Of a set of objects and their versions, in any order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest(u64);
+
+impl Digest {
+    /// The stamp's random `start` keeps anyone from choosing ids whose hashes cancel.
+    pub fn add(&mut self, stamp: Stamp, object: &ObjectKey, version: Version) {
+        let of_object = xxh3_64_with_seed(object.as_bytes(), stamp.start);
+        self.0 = self.0.wrapping_add(xxh3_64_with_seed(&version.0.to_le_bytes(), of_object));
+    }
+}
+
+/// A snapshot read that its gateway could not answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RegionalRead {
+    pub gateway: NodeId,
+    pub id: u64,
+    pub object: ObjectKey,
+    pub call: Call,
+    pub caller: Caller,
+    pub min_version: Version,
+    pub follows_owner: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RegionalAnswer {
+    Answered(Answer, Origin),
+    /// With where the holder's copy says that it is.
+    AskOwner(Option<Location>),
+}
+
+/// Where an answer's object lives, as far as the node that answered knows.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Origin {
+    pub owner: Option<SiteId>,
+    pub location: Location,
+}
+
+/// Some state, or any later one, may be served for `fresh_for` after `stamp`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Proof {
+    pub stamp: Stamp,
+    pub fresh_for: Duration,
+}
+
+/// A moment on the asker's own clock, which the answer echoes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Stamp {
+    /// Tells this start of the asker from earlier ones, whose clocks were other clocks.
+    pub start: u64,
+    pub at: Instant,
+}
+
+/// Begins or renews a subscription to one object, and is always answered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Subscribe {
+    pub from: NodeId,
+    pub stamp: Stamp,
+    pub item: Item,
+    /// Spares the holder the search for the object.
+    pub location: Option<Location>,
+}
+
+/// How much of an object a copy has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Position {
+    pub version: Version,
+    /// The key at which the next page begins. `None` once the copy is whole.
+    pub unread: Option<Bytes>,
+    pub held_bytes: usize,
+    /// Unless empty, it lets pages leave out the rows that the copy has already.
+    pub outline: VecDeque<Chunk>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum News {
+    Rows(Box<Update>),
+    /// The next shard to ask.
+    Elsewhere(Location),
+    /// The sender lacks the changes since the copy's version, and wants its outline.
+    SendOutline,
+    /// The object's registrar has no such object, and will speak up if it is born.
+    Unborn,
+    /// The shard knows nothing of the object, and will speak up if it arrives.
+    Unknown,
+    /// Only these sites may hold a copy, and the subscriber's or its holder's is not among them.
+    Confined(Vec<SiteId>),
+    /// The sender has no whole state to give, for now.
+    Waiting,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Update {
+    pub head: Head,
+    /// They lead to `head` from what the subscriber was sent before.
+    pub steps: Vec<Arc<Step>>,
+    /// How far the subscriber's pages should have come. The empty key starts a copy afresh.
+    pub unread: Option<Bytes>,
+    /// Rows from `unread` on, as of `head`.
+    pub page: Option<Arc<Page>>,
+    /// Parts of the page's span that it leaves out, since the copy has them.
+    pub kept: Vec<Chunk>,
+    /// Of `head`.
+    pub proof: Proof,
+}
+
+impl News {
+    /// Steps that lie between pages must not overtake them.
+    fn is_bulk(&self) -> bool {
+        let Self::Rows(update) = self else { return false };
+        let steps = update.steps.iter().map(|step| step.bytes);
+        let bytes: usize = steps.chain(update.page.as_ref().map(|page| page.bytes)).sum();
+        bytes > SMALL_UPDATE_BYTES || update.unread.as_ref().is_some_and(|key| !key.is_empty())
+    }
+}
+
+/// A committed version of an object, and what goes with it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    pub version: Version,
+    pub schema: Option<u32>,
+    pub confined_to: Vec<SiteId>,
+    pub location: Location,
+    pub owner: SiteId,
+}
+
+/// Every row that was written after `from`, as of `to`. It brings any version between to `to`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Step {
+    pub from: Version,
+    pub to: Version,
+    pub changes: Patch,
+    pub bytes: usize,
+}
+
+pub fn may_hold(confined_to: &[SiteId], site: SiteId) -> bool {
+    confined_to.is_empty() || confined_to.contains(&site)
+}
+
+/// A span of a copy's rows, and their hash.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    pub start: Bytes,
+    /// Where the next begins, unless this is the last.
+    pub end: Option<Bytes>,
+    pub hash: u64,
+}
+
+impl Chunk {
+    pub fn contains(&self, key: &Bytes) -> bool {
+        self.start <= *key && self.end.as_ref().is_none_or(|end| key < end)
+    }
+}
+
+/// Of a tenant and one of its classes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ClassHash(u32);
+
+impl ClassHash {
+    pub fn of(object: &ObjectKey) -> Self {
+        let key = object.as_bytes();
+        Self(xxh3_64(&key[..key.len() - object.id().len()]) as u32)
+    }
+}
