@@ -9,10 +9,13 @@ use roost_core::collections::Map;
 use roost_core::ids::{LogIndex, MoveNumber, NodeId, ObjectKey, ShardId, Term, Version};
 use roost_sdk::runtime::{Direction, Rows};
 
-use crate::Sim;
+use crate::{PATROL_PERIOD, Sim};
 
 /// Following an object costs a read in every shard, so large stories follow only their first few.
 const MAX_FOLLOWED: usize = 10;
+
+/// Validating reads every object in memory, so a node with more than this is validated less often.
+const VALIDATED_PER_PATROL: usize = 200;
 
 /// The promises hold with this many old, empty or damaged disks in a shard.
 const MAX_BAD_DISKS: usize = 2;
@@ -71,9 +74,12 @@ impl Invariants {
 impl Sim {
     pub(crate) fn assert_invariants(&mut self) {
         self.assert_gateways_answer_in_time();
+        let patrol = self.now.div_duration_f64(PATROL_PERIOD) as usize;
         for node in self.nodes().filter_map(|id| self.core(id)) {
             node.shards().validate();
-            node.owners().validate(node.shards());
+            if patrol.is_multiple_of(1 + node.owners().live_objects() / VALIDATED_PER_PATROL) {
+                node.owners().validate(node.shards());
+            }
         }
         self.assert_logs_agree();
         self.assert_stand_ins_are_backed();
