@@ -79,6 +79,8 @@ impl Sim {
             node.shards().validate();
             if patrol.is_multiple_of(1 + node.owners().live_objects() / VALIDATED_PER_PATROL) {
                 node.owners().validate(node.shards());
+                node.router().validate();
+                node.snapshots().validate();
             }
         }
         self.assert_logs_agree();

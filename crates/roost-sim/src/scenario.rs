@@ -124,8 +124,6 @@ fn far_readers(sim: &mut Sim, mut traffic: Traffic) {
     (traffic.mix.snapshots, traffic.mix.bulky, traffic.max_gap) = (0.9, 0.0, ms(60));
     traffic.run_for(sim, secs(3));
     storm(sim, &mut traffic);
-    sim.nodes().filter_map(|id| sim.core(id)).for_each(|core| core.snapshots().validate());
-    sim.nodes().filter_map(|id| sim.core(id)).for_each(|core| core.router().validate());
 }
 
 /// Members fail and a log moves, while it is written faster than it can be copied or nearly so.

@@ -282,6 +282,17 @@ impl Links {
         [timer, self.pacer.wake_at(), self.reporter.wake_at()].into_iter().flatten().min()
     }
 
+    pub fn validate(&self) {
+        let timers = self.links.iter().filter_map(|(&peer, entry)| Some((entry.timer?, peer)));
+        assert_eq!(self.timers, timers.collect());
+        for (peer, entry) in &self.links {
+            assert_eq!(entry.is_touched, self.touched.contains(peer));
+            assert_eq!(entry.is_gone, self.shared.gone.contains(peer));
+            assert_eq!(entry.is_detoured, self.shared.detoured.contains(peer));
+            entry.link.validate();
+        }
+    }
+
     pub fn health(&self, cx: &Context) -> Vec<LinkHealth> {
         let mut health: Vec<_> = (self.links.iter())
             .filter(|(_, entry)| entry.link.was_used_within(cx.now.instant, REPORTED_FOR))

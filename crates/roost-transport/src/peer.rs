@@ -350,6 +350,11 @@ impl Link {
             .min()
     }
 
+    pub fn validate(&self) {
+        assert!(self.last_acked.0 <= self.last_sent.0);
+        self.unacked.validate(self.last_acked.0 + 1..=self.last_sent.0);
+    }
+
     /// The round trip that the map promises, out by this end's path and back by the peer's.
     fn expected(&self, cx: &Context) -> Duration {
         let PathSelector { table, path, .. } = self.selector;

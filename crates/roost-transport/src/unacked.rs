@@ -1,6 +1,7 @@
 //! The parcels that a link has sent and may have to send again.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -71,6 +72,13 @@ impl Unacked {
     /// Those that may be sent again, oldest first.
     pub fn repeatable(&self) -> impl Iterator<Item = &Sent> {
         self.parcels.items().iter().map(|(sent, _)| sent).filter(|sent| !sent.is_cold)
+    }
+
+    pub fn validate(&self, unacked: RangeInclusive<u64>) {
+        let kept = self.parcels.items().iter().map(|(sent, _)| sent.seq);
+        let watched = self.watched.iter().map(|watched| watched.seq);
+        assert!(kept.clone().is_sorted() && watched.clone().is_sorted());
+        assert!(kept.chain(watched).all(|seq| unacked.contains(&seq)));
     }
 
     /// Forgets all, and returns the envelopes that they held.

@@ -40,13 +40,23 @@ impl Backlog {
         !self.waiting.is_empty() && self.pace < FULL_PACE
     }
 
+    pub fn is_queued(&self, errand: u64) -> bool {
+        self.waiting.contains_key(&errand)
+    }
+
+    pub fn validate(&self, is_pending: impl Fn(u64) -> bool) {
+        assert_eq!(self.pace, self.in_flight.values().map(|pace| pace.0).sum::<u32>());
+        let is_held_up = !self.in_flight.keys().all(|&errand| is_pending(errand));
+        assert!(!is_held_up, "a request that has ended holds up the backlog");
+    }
+
     /// The oldest, if it may go now.
     pub fn pop(&mut self) -> Option<(u64, Pace)> {
         self.is_ready().then(|| self.waiting.pop_first())?
     }
 
     pub fn on_sent(&mut self, errand: u64, pace: Pace) {
-        self.in_flight.insert(errand, pace);
+        assert!(self.in_flight.insert(errand, pace).is_none(), "its pace would count twice");
         self.pace += pace.0;
     }
 

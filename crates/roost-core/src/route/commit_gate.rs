@@ -80,6 +80,14 @@ impl CommitGate {
         }
     }
 
+    pub fn validate(&self) {
+        for progress in self.terms.values() {
+            assert!(progress.held.iter().is_sorted_by_key(|held| held.condition.entry.index));
+            let first = progress.held.front();
+            assert!(first.is_none_or(|it| !progress.is_met(&it.condition)), "a reply is overdue");
+        }
+    }
+
     fn progress(&mut self, now: Instant, shard: ShardId, term: Term) -> &mut Progress {
         let term = if Bug::ReportsOfAnyTerm.is_planted() { Term::default() } else { term };
         let progress = self.terms.entry((shard, term)).or_default();

@@ -49,7 +49,7 @@ impl Errands {
 
     /// For an errand that was taken, and goes on waiting as it was.
     pub fn put_back(&mut self, id: u64, errand: Errand) {
-        self.waiting.insert(id, errand);
+        assert!(self.waiting.insert(id, errand).is_none(), "a client would get no response");
     }
 
     /// Moves the errands that are `wanted` to the backlog.
@@ -97,6 +97,17 @@ impl Errands {
 
     pub fn wake_at(&self) -> Option<Instant> {
         if self.backlog.is_ready() { Some(Instant::default()) } else { self.sweep_at }
+    }
+
+    /// Returns the memory that they pin.
+    pub fn validate(&self) -> usize {
+        self.backlog.validate(|id| self.waiting.contains_key(&id));
+        assert!(self.waiting.is_empty() || self.sweep_at.is_some(), "nothing would time out");
+        for (&id, errand) in &self.waiting {
+            assert!(errand.due <= errand.deadline, "a request waits beyond its deadline");
+            assert!(errand.stage != Stage::InBacklog || self.backlog.is_queued(id));
+        }
+        self.waiting.values().map(Errand::bytes).sum()
     }
 
     fn is_at(&self, id: u64, stage: Stage) -> bool {

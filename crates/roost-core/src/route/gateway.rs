@@ -182,6 +182,11 @@ impl Gateway {
         self.errands.wake_at().into_iter().chain(self.locations.directory.wake_at()).min()
     }
 
+    pub fn validate(&self) {
+        assert_eq!(self.errands.validate(), self.bytes, "a request was dropped with no response");
+        self.locations.directory.validate();
+    }
+
     /// Takes whatever hints a verdict holds.
     fn learn(&mut self, cx: &mut Context, post: &mut Post, errand: &mut Errand, verdict: &Verdict) {
         let (now, object) = (cx.now.instant, &errand.request.object);

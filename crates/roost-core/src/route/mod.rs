@@ -233,7 +233,9 @@ impl Router {
     ///
     /// If its parts disagree.
     pub fn validate(&self) {
-        self.gateway.locations.directory.validate();
+        self.gateway.validate();
+        self.commit_gate.validate();
+        self.post.validate();
     }
 
     /// The links that have lately carried letters, by peer.

@@ -144,6 +144,12 @@ impl Post {
         held.chain(self.links.wake_at()).chain(self.leaders.wake_at()).min()
     }
 
+    pub fn validate(&self) {
+        assert!(self.held.len() <= MAX_HELD);
+        assert!(self.held.iter().all(|held| held.envelope.to == Address::Shard(held.shard)));
+        self.links.validate();
+    }
+
     /// Whether a search for the shard's leader is on.
     pub fn is_lost(&self, shard: ShardId) -> bool {
         self.leaders.is_lost(shard)

@@ -85,6 +85,10 @@ impl Bundles {
         self.wake_at = self.waiting.values().map(|waiting| waiting.due).min();
     }
 
+    pub fn validate(&self) {
+        assert!(self.waiting.values().all(|it| self.wake_at.is_some_and(|at| at <= it.due)));
+    }
+
     pub fn wake_at(&self) -> Option<Instant> {
         self.wake_at
     }

@@ -47,6 +47,11 @@ impl LocalCopy {
         self.bytes + self.rows.0.len() * ROW_OVERHEAD_BYTES + COPY_OVERHEAD_BYTES
     }
 
+    pub fn validate(&self) {
+        let sizes = self.rows.0.iter().map(|(key, value)| key.len() + value.len());
+        assert_eq!(self.bytes, sizes.sum::<usize>());
+    }
+
     pub fn is_whole(&self) -> bool {
         self.unread.is_none()
     }

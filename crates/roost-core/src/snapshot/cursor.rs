@@ -29,6 +29,8 @@ pub struct History {
 impl History {
     pub fn record(&mut self, now: Instant, step: Arc<Step>) {
         self.trim(now);
+        let last = self.steps.back().map_or(step.from, |(_, last)| last.to);
+        assert!(step.from <= last, "a subscriber would miss the changes after {last:?}");
         self.bytes += step.bytes;
         self.steps.push_back((now, step));
     }
@@ -40,6 +42,11 @@ impl History {
             self.bytes -= step.bytes;
             self.steps.pop_front();
         }
+    }
+
+    pub fn validate(&self, offered: Option<Version>) {
+        assert_eq!(self.bytes, self.steps.iter().map(|(_, step)| step.bytes).sum::<usize>());
+        assert!(self.steps.back().is_none_or(|(_, last)| Some(last.to) == offered));
     }
 
     fn steps_after(&self, version: Version) -> Vec<Arc<Step>> {

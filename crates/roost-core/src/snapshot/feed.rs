@@ -7,7 +7,7 @@ use std::time::Duration;
 use roost_sdk::runtime::Rows;
 use roost_storage::copier::{Page, RoundRobin};
 use roost_types::Context;
-use roost_types::ids::{NodeId, ObjectKey, SiteId};
+use roost_types::ids::{NodeId, ObjectKey, SiteId, Version};
 use roost_types::time::Instant;
 use roost_types::wire::snapshot::{Head, News, SnapshotLetter, Step, Subscribe, may_hold};
 use roost_types::wire::{Address, Letter};
@@ -59,6 +59,10 @@ impl Feed {
         } else {
             self.history.record(now, step.clone());
         }
+    }
+
+    pub fn validate(&self, offered: Option<Version>) {
+        self.history.validate(offered);
     }
 
     /// For when the version on offer changes other than by a step.

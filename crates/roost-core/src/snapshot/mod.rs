@@ -291,7 +291,11 @@ impl Snapshots {
     ///
     /// If its parts disagree.
     pub fn validate(&self) {
+        self.reads.validate();
+        self.watches.validate();
         self.subscriptions.validate();
+        self.publisher.validate();
+        self.bundles.validate();
     }
 
     pub fn census(&self) -> Census {

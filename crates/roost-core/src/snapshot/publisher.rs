@@ -333,6 +333,14 @@ impl Publisher {
         fed.map(|(holder, _)| holder).collect::<BTreeSet<_>>().len()
     }
 
+    pub fn validate(&self) {
+        for Published { sources, outflows, .. } in self.shards.values() {
+            sources.validate();
+            let is_timed = |it: &Outflow| self.beat_at.is_some_and(|at| at <= it.beat_at);
+            assert!(outflows.values().all(is_timed), "a stream would miss its beat");
+        }
+    }
+
     pub fn wake_at(&self) -> Option<Instant> {
         let push = self.push_due.then_some(self.next_push_at);
         let prompt = self.prompt_due.then_some(self.next_prompt_at);

@@ -127,6 +127,15 @@ impl Reads {
         pop_due(&mut self.ask_deadlines, now).and_then(|id| self.take_asked(id))
     }
 
+    pub fn validate(&self) {
+        let asked = self.asked.iter().map(|(&id, &(deadline, _))| (deadline, id));
+        assert_eq!(self.ask_deadlines, asked.collect());
+        for read in self.held.values().flatten() {
+            let deadline = read.wait_until.map(|at| (at, read.question.object.clone()));
+            assert!(deadline.is_some_and(|it| self.deadlines.contains(&it)), "it is held for ever");
+        }
+    }
+
     pub fn wake_at(&self) -> Option<Instant> {
         let ready = self.ready.front().map(|_| Instant::default());
         let held = self.deadlines.first().map(|&(at, _)| at);

@@ -90,6 +90,13 @@ impl Sources {
         shared.map(|(object, _)| object)
     }
 
+    pub fn validate(&self) {
+        for Source { head, revision, history, .. } in self.by_object.values() {
+            assert!((1..=self.last_revision).contains(revision));
+            history.validate(head.as_ref().ok().map(|head| head.version));
+        }
+    }
+
     /// Forgets the objects that are neither shared nor in a stream, or with no `now` all of them.
     pub fn sweep(&mut self, now: Option<Instant>, shards: &mut Shards) {
         self.by_object.retain(|object, source| {

@@ -408,6 +408,8 @@ impl Subscriptions {
             let inflow = subscription.stream.map(|shard| self.inflows.get(shard));
             let is_listed = inflow.map(|it| it.is_some_and(|it| it.members.contains(object)));
             assert!(is_listed.unwrap_or(subscription.is_named), "nothing reviews {object:?}");
+            subscription.copy.iter().for_each(|copy| copy.validate());
+            subscription.feed.validate(subscription.copy.as_ref().map(|copy| copy.head.version));
         }
         let streamed = self.by_object.values().filter(|it| it.stream.is_some()).count();
         assert_eq!(self.inflows.validate(), streamed, "each member has a subscription");

@@ -213,6 +213,16 @@ impl Watches {
         }
     }
 
+    pub fn validate(&self) {
+        let to_check: BTreeSet<_> = self.to_check.iter().collect();
+        let polled = self.polls.values().map(|(client, _)| client);
+        let polling: BTreeSet<_> = polled.chain(&self.to_poll).collect();
+        for (client, watcher) in &self.watchers {
+            assert!(!watcher.is_due || to_check.contains(client), "it is never checked again");
+            assert!(watcher.polling_since.is_none() || polling.contains(client), "a poll was lost");
+        }
+    }
+
     pub fn has_work(&self) -> bool {
         !self.to_check.is_empty() || (!self.to_poll.is_empty() && self.polls.len() < MAX_POLLS)
     }
