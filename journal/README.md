@@ -45,6 +45,8 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [many-watchers](many-watchers.md) | Watchers are woken in slices, and share one copy of each update |
 | [trace-ids](trace-ids.md) | A client's id follows its request into the logs, and the alerts for latency |
 | **The node** | |
+| [wire-versions](wire-versions.md) | One wire version is in force for the whole cluster, so a release works beside the next |
+| [libraries](libraries.md) | Which plumbing comes from libraries, and why the rest does not |
 | [links](links.md) | Links are served ahead of clients, on one connection for each pair |
 | [hung-handlers](hung-handlers.md) | A handler that hangs loses its thread, and costs no lease |
 | [membership](membership.md) | Changes to the cluster are a log of amendments, carried by the links |

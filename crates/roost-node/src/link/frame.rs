@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub const HEADER_BYTES: usize = 4;
 
 /// `M` is a reference on the way out.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub enum Frame<M = PeerMessage> {
     Message(M),
     /// A newer charter. It goes ahead of any message that could name what it adds.

@@ -38,7 +38,7 @@ const MAX_HELLO_BYTES: u32 = 1 << 20;
 type Schemas = BTreeMap<String, u32>;
 
 /// Follows the [`WireVersions`]. Bytes after its end are ignored, so a later release may add some.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Hello {
     pub edition: Edition,
     schemas: Schemas,

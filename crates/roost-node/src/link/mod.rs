@@ -7,6 +7,8 @@ mod connect;
 mod connection;
 mod faults;
 mod frame;
+#[cfg(test)]
+mod golden;
 mod handshake;
 #[cfg(feature = "next-release")]
 mod next_release;
