@@ -27,7 +27,7 @@ impl Owner<'_> {
         match body {
             OwnerPayload::Records { first, records } => self.on_records(from, first, records),
             OwnerPayload::Received(seq) => {
-                self.state.channels.on_received(&mut self.txn, from, seq)
+                self.state.channels.on_received(self.txn.cx.now.instant, from, seq)
             }
             OwnerPayload::Chunk { object, transfer, number, pass, chunk } => {
                 self.migrations().on_chunk(from, object, transfer, (number, pass), chunk)

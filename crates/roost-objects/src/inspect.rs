@@ -191,7 +191,7 @@ impl Owner<'_> {
             unsent_messages: header.unsent,
             moving_to: transfer.map(|it| self.shard_site_name(it.destination.shard)),
             move_progress: transfer.map(|it| MoveProgress {
-                copied_bytes: it.copied_bytes(),
+                copied_bytes: it.copied_bytes,
                 slows_writes: it.is_slowing(),
             }),
             move_given_up: self.node.budget.abort_reason(&object.key).map(|why| why.to_string()),

@@ -19,7 +19,7 @@ use super::directory::{Bulletins, Standing, StraySlots, send_slot};
 use super::gates::{InputGate, OutputGate, disown};
 use super::migration::{MigrationBudget, MigrationState, Migrations};
 use super::object::{Alarms, Life, Object, Objects, RunQueue, save};
-use super::rows::{Header, Presence};
+use super::rows::{ALARMS, Header, Presence};
 use super::tasks::{FailedCounts, TaskState, Tasks};
 use super::txn::{Outputs, Txn};
 
@@ -150,6 +150,7 @@ impl LeaderState {
     /// `view` shows the shard's rows, with uncommitted writes.
     pub fn validate(&self, view: impl Fn(&Space) -> SpaceView) {
         self.objects.validate(&view);
+        self.objects.iter().for_each(|object| Alarms::validate(&view(&ALARMS), object));
         self.input.validate(self.objects.iter().map(|object| &object.waiting));
         self.output.validate();
         self.attempts.validate();

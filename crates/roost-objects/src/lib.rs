@@ -91,8 +91,8 @@ impl Owners {
         match event {
             ShardEvent::Leading { shard, term } => {
                 if let Some(log) = shards.leader(shard).filter(|log| log.term() == term) {
-                    self.leaders
-                        .insert(shard, (TxnState::load(&log), LeaderState::load(&log, cx.now)));
+                    let state = LeaderState::load(&log, cx.now);
+                    self.leaders.insert(shard, (TxnState::load(&log), state));
                 }
                 if let Some(mut owner) = self.owner(cx, shards, shard) {
                     owner.migrations().inherit_transfers();
@@ -102,13 +102,8 @@ impl Owners {
             }
             ShardEvent::SteppedDown { shard, committed } => {
                 if let Some((_, state)) = self.leaders.remove(&shard) {
-                    state.end(
-                        &mut self.outputs,
-                        cx.now.instant,
-                        shard,
-                        committed,
-                        shards.leader_hint(shard),
-                    );
+                    let leader = shards.leader_hint(shard);
+                    state.end(&mut self.outputs, cx.now.instant, shard, committed, leader);
                 }
             }
         }
@@ -281,6 +276,8 @@ impl Owners {
 
     /// Panics if an invariant of any part is broken. For the simulator, between batches.
     pub fn validate(&self, shards: &Shards) {
+        self.shared.bulletins.validate();
+        self.shared.log_ages.validate();
         for (&shard, (txn, state)) in &self.leaders {
             txn.validate(state.migrations.keys());
             state.validate(|space| shards.storage().latest(shard, space));

@@ -86,49 +86,7 @@ impl Channels {
         self.bytes += bytes;
         self.outbound.entry(peer).or_default().window.push(queued, bytes);
     }
-}
 
-impl Outbound {
-    /// The next committed records that the window allows.
-    fn next_message(&mut self, committed: LogIndex) -> Option<OwnerPayload> {
-        let limit = if self.timeouts == 0 { WINDOW_BYTES } else { 1 };
-        let first = self.window.unsent().filter(|_| self.window.sent_bytes() < Some(limit))?.seq;
-        let (mut records, mut bytes) = (Vec::new(), 0);
-        while let Some((queued, size)) =
-            self.window.send_if(|it| it.index <= committed && bytes < MESSAGE_BYTES)
-        {
-            bytes += size;
-            records.push(queued.record.clone());
-        }
-        (!records.is_empty()).then_some(OwnerPayload::Records { first, records })
-    }
-}
-
-fn outbox_row(peer: ShardId, seq: ChannelSeq) -> Bytes {
-    row(&[&u64::from(peer.0).to_be_bytes(), &seq.0.to_be_bytes()])
-}
-
-/// The receiver and the number of the record in this row of the outbox.
-pub fn outbox_position(row: &[u8]) -> (ShardId, ChannelSeq) {
-    (ShardId(number(row) as u32), ChannelSeq(number(&row[8..])))
-}
-
-/// The last record that the shard has acted on, from each that has sent it any.
-pub fn last_received(shard: &ShardView) -> BTreeMap<ShardId, ChannelSeq> {
-    let peer = |row: &[u8]| u32::from_be_bytes(*row.last_chunk().expect("it ends with a shard"));
-    let rows = shard.space(&CHANNELS).under(RECEIVED, None, usize::MAX);
-    rows.iter().map(|(row, last)| (ShardId(peer(row)), decode(last))).collect()
-}
-
-fn sent_row(peer: ShardId) -> Bytes {
-    row(&[b"s", &peer.0.to_be_bytes()])
-}
-
-fn received_row(peer: ShardId) -> Bytes {
-    row(&[RECEIVED, &peer.0.to_be_bytes()])
-}
-
-impl Channels {
     /// Detours reorder messages. Keeping a few saves waiting for them to be sent again.
     fn keep_ahead(&mut self, peer: ShardId, first: ChannelSeq, records: Vec<Bytes>) {
         if self.ahead_bytes < WINDOW_BYTES && !self.ahead.contains_key(&(peer, first)) {
@@ -144,28 +102,7 @@ impl Channels {
         self.ahead_bytes -= records.iter().map(Bytes::len).sum::<usize>();
         Some((key.1, records))
     }
-}
 
-/// Records from one shard that are being acted on.
-pub struct InboundRecords {
-    peer: ShardId,
-    /// The number of `records[0]`, which is at most one after `last`.
-    first: ChannelSeq,
-    records: Vec<Bytes>,
-    /// The last that has been acted on.
-    pub last: ChannelSeq,
-}
-
-/// Whether the shard has acted on that record.
-pub fn has_received(txn: &Txn<'_>, via: Via) -> bool {
-    last_received_from(txn, via.from) >= via.seq
-}
-
-pub fn last_received_from(txn: &Txn<'_>, peer: ShardId) -> ChannelSeq {
-    txn.read(&CHANNELS, &received_row(peer)).unwrap_or_default()
-}
-
-impl Channels {
     pub fn load(log: &Leader<'_>) -> Self {
         let mut channels = Self::default();
         for (row, record) in log.space(&OUTBOX).under(b"", None, usize::MAX) {
@@ -201,7 +138,6 @@ impl Channels {
                 outbound.resend_at = Some(now + timeout.min(LONGEST_RESEND));
             }
         }
-
         let is_due = |(since, _): &mut (Instant, _)| {
             txn.log().open_bytes() > 0 || now - *since >= TRIM_AFTER
         };
@@ -210,15 +146,14 @@ impl Channels {
         }
     }
 
-    pub fn on_received(&mut self, txn: &mut Txn<'_>, peer: ShardId, through: ChannelSeq) {
+    pub fn on_received(&mut self, now: Instant, peer: ShardId, through: ChannelSeq) {
         let Some(outbound) = self.outbound.get_mut(&peer) else { return };
         while let Some(OutboxEntry { seq, record, .. }) =
             outbound.window.pop_if(|queued| queued.seq <= through)
         {
             self.bytes -= record.len();
             (outbound.resend_at, outbound.timeouts) = (None, 0);
-            let (_, spent) =
-                self.spent.get_or_insert_with(|| (txn.cx.now.instant, Patch::default()));
+            let (_, spent) = self.spent.get_or_insert_with(|| (now, Patch::default()));
             spent.rows.insert(outbox_row(peer, seq), None);
         }
         if outbound.window.items().is_empty() {
@@ -273,4 +208,63 @@ impl Channels {
         assert_eq!(self.bytes, bytes);
         assert_eq!(self.ahead_bytes, self.ahead.values().flatten().map(Bytes::len).sum::<usize>());
     }
+}
+
+impl Outbound {
+    /// The next committed records that the window allows.
+    fn next_message(&mut self, committed: LogIndex) -> Option<OwnerPayload> {
+        let limit = if self.timeouts == 0 { WINDOW_BYTES } else { 1 };
+        let first = self.window.unsent().filter(|_| self.window.sent_bytes() < Some(limit))?.seq;
+        let (mut records, mut bytes) = (Vec::new(), 0);
+        while let Some((queued, size)) =
+            self.window.send_if(|it| it.index <= committed && bytes < MESSAGE_BYTES)
+        {
+            bytes += size;
+            records.push(queued.record.clone());
+        }
+        (!records.is_empty()).then_some(OwnerPayload::Records { first, records })
+    }
+}
+
+fn outbox_row(peer: ShardId, seq: ChannelSeq) -> Bytes {
+    row(&[&u64::from(peer.0).to_be_bytes(), &seq.0.to_be_bytes()])
+}
+
+/// The receiver and the number of the record in this row of the outbox.
+pub fn outbox_position(row: &[u8]) -> (ShardId, ChannelSeq) {
+    (ShardId(number(row) as u32), ChannelSeq(number(&row[8..])))
+}
+
+/// The last record that the shard has acted on, from each that has sent it any.
+pub fn last_received(shard: &ShardView) -> BTreeMap<ShardId, ChannelSeq> {
+    let peer = |row: &[u8]| u32::from_be_bytes(*row.last_chunk().expect("it ends with a shard"));
+    let rows = shard.space(&CHANNELS).under(RECEIVED, None, usize::MAX);
+    rows.iter().map(|(row, last)| (ShardId(peer(row)), decode(last))).collect()
+}
+
+fn sent_row(peer: ShardId) -> Bytes {
+    row(&[b"s", &peer.0.to_be_bytes()])
+}
+
+fn received_row(peer: ShardId) -> Bytes {
+    row(&[RECEIVED, &peer.0.to_be_bytes()])
+}
+
+/// Records from one shard that are being acted on.
+pub struct InboundRecords {
+    peer: ShardId,
+    /// The number of `records[0]`, which is at most one after `last`.
+    first: ChannelSeq,
+    records: Vec<Bytes>,
+    /// The last that has been acted on.
+    pub last: ChannelSeq,
+}
+
+/// Whether the shard has acted on that record.
+pub fn has_received(txn: &Txn<'_>, via: Via) -> bool {
+    last_received_from(txn, via.from) >= via.seq
+}
+
+fn last_received_from(txn: &Txn<'_>, peer: ShardId) -> ChannelSeq {
+    txn.read(&CHANNELS, &received_row(peer)).unwrap_or_default()
 }

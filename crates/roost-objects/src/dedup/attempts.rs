@@ -99,7 +99,7 @@ impl Attempts {
 
     pub fn remember(&mut self, txn: &mut Txn<'_>, attempt: Attempt) {
         self.answers.insert((attempt.object, attempt.id), attempt.answer.clone());
-        txn.state.reserve(attempt.bytes());
+        txn.state.unsealed_bytes += attempt.bytes();
         self.open.push(attempt);
     }
 
@@ -148,7 +148,7 @@ impl Attempts {
         let mut patch = Patch::default();
         if !self.open.is_empty() {
             let open = std::mem::take(&mut self.open);
-            txn.state.end_reservations();
+            txn.state.unsealed_bytes = 0;
             let number = self.sealed.back().map_or(0, |batch| batch.number + 1);
             let encoded = codec::encode(&open);
             patch.rows.insert(row(&[&number.to_be_bytes()]), Some(encoded.clone()));

@@ -46,6 +46,12 @@ impl LogAges {
         }
     }
 
+    pub fn validate(&self) {
+        assert!(
+            self.notes.values().all(|it| it.iter().is_sorted_by(|a, b| a.0 < b.0 && a.1 < b.1))
+        );
+    }
+
     /// The last entry that is known to be [`MIN_LIFETIME`] old.
     pub fn old_through(&self, shard: ShardId, now: Instant) -> Option<LogIndex> {
         let old = self.notes.get(&shard)?.iter().take_while(|&&(at, _)| now - at >= MIN_LIFETIME);

@@ -71,6 +71,11 @@ impl Bulletins {
         unsent.push(change);
     }
 
+    pub fn validate(&self) {
+        assert!(self.turns.iter().all(|node| self.unsent.contains_key(node)));
+        assert_eq!(self.turns.len(), self.unsent.len(), "a bulletin would never be sent");
+    }
+
     pub fn wake_at(&self) -> Option<Instant> {
         (!self.turns.is_empty()).then_some(self.next_at)
     }
@@ -83,9 +88,7 @@ impl Bulletins {
         let changes = self.unsent.remove(&to).expect("it has a turn");
         out.post(Address::Node(to), Letter::Residents(ResidentsLetter::Bulletin(changes)));
     }
-}
 
-impl Bulletins {
     /// Lists an object that has come here, and tells the neighbours and every region.
     ///
     /// Members find it in their replicas, so they are told only if it `has_moved`: their hints may

@@ -48,14 +48,10 @@ impl HeldReply {
 }
 
 impl HeldOutput {
+    /// A verdict that no turn produced, such as where the object went.
     pub fn hint(to: ReplyTo, verdict: Verdict) -> Self {
-        Self::Reply(HeldReply {
-            to,
-            verdict,
-            logged: false,
-            timing: Timing::default(),
-            since: None,
-        })
+        let timing = Timing::default();
+        Self::Reply(HeldReply { to, verdict, logged: false, timing, since: None })
     }
 
     fn needs_lease(&self) -> bool {
@@ -221,9 +217,7 @@ pub fn disown(out: &mut Outputs, shard: ShardId, leader: Option<NodeId>, to: Rep
 
 #[cfg(test)]
 mod tests {
-
     use super::*;
-
     use roost_types::ids::{Term, Version};
     use roost_types::request::Answer;
     use roost_types::wire::raft::EntryId;
@@ -255,6 +249,9 @@ mod tests {
             Letter::Provisional(..) => "provisional",
             Letter::Reply(Reply { verdict: Verdict::Answered { .. }, .. }) => "answer",
             Letter::Reply(Reply { verdict: Verdict::Unknown { .. }, .. }) => "unknown",
+            Letter::Reply(Reply { verdict: Verdict::NotLeader { .. }, .. }) => "not leader",
+
+            Letter::Shard(message) if message.epoch == SENDER.1 => "message",
             other => panic!("{other:?}"),
         };
         out.letters.drain(..).map(kind).collect()
@@ -303,5 +300,49 @@ mod tests {
             gate.close(&mut out, NOW, SENDER, committed, None);
             assert_eq!(sent(&mut out), letters);
         }
+    }
+
+    fn message() -> HeldOutput {
+        HeldOutput::Message(ShardId(1), OwnerPayload::Received(Default::default()))
+    }
+
+    fn redirect() -> HeldOutput {
+        HeldOutput::hint(ReplyTo { gateway: NodeId(1), copy: 0 }, Verdict::Elsewhere(None))
+    }
+
+    #[test]
+    fn each_output_waits_for_its_own_entry_in_whatever_order_they_were_held() {
+        let (mut gate, mut out) = gate_with_answer(true);
+        gate.send_provisional(&mut out, NOW, ENTRY, true, |_, _| None);
+        gate.hold(ENTRY.next(), message());
+        gate.hold(BEFORE, message());
+        gate.validate();
+        for (committed, released) in [
+            (LogIndex(5), &[][..]),
+            (BEFORE, &["message"]),
+            (ENTRY, &["answer"]),
+            (ENTRY.next(), &["message"]),
+        ] {
+            gate.release(&mut out, NOW, SENDER, committed, true);
+            assert_eq!(sent(&mut out), released);
+        }
+    }
+
+    #[test]
+    fn a_reply_that_waits_for_the_lease_holds_up_nothing_else() {
+        let (mut gate, mut out) = (OutputGate::default(), Outputs::default());
+        gate.hold(BEFORE, redirect());
+        gate.hold(ENTRY, message());
+        gate.release(&mut out, NOW, SENDER, ENTRY, false);
+        gate.validate();
+        assert_eq!(sent(&mut out), ["message"]);
+    }
+
+    #[test]
+    fn a_leader_that_steps_down_reveals_nothing_uncommitted_and_no_read() {
+        let (mut gate, mut out) = gate_with_answer(false);
+        gate.hold(ENTRY.next(), message());
+        gate.close(&mut out, NOW, SENDER, ENTRY, None);
+        assert_eq!(sent(&mut out), ["not leader"]);
     }
 }

@@ -19,7 +19,7 @@ use crate::object::{Life, Object, disarm, receipts};
 use crate::placement::{Evidence, Hysteresis};
 use crate::rows::{Floor, HEADER_ROW, Header, HeaderRow, PAST_MOVES_ROW, PatchExt, RowsExt};
 
-/// How long a pointer spares gateways with stale caches the way to the registrar.
+/// For this long, a gateway with a stale cache is forwarded without a trip to the registrar.
 const POINTER_LIFETIME: Duration = Duration::from_secs(60);
 
 /// An object of less than this may move in one record.
@@ -70,11 +70,8 @@ impl Migrations<'_, '_> {
     pub(super) fn depart_newborn(&mut self, object: &mut Object, destination: Destination) {
         let rows = self.txn.space(&object.space).under(b"", None, usize::MAX);
         let attempts = self.attempts.of(&object.key, None).collect();
-        self.depart_whole(
-            object,
-            destination,
-            MigrationChunk { patch: Patch::of_rows(rows), attempts },
-        );
+        let chunk = MigrationChunk { patch: Patch::of_rows(rows), attempts };
+        self.depart_whole(object, destination, chunk);
     }
 
     /// Moves the object with no copy beforehand, and says so, if one small record holds it.
@@ -107,14 +104,9 @@ impl Migrations<'_, '_> {
         goes
     }
 
-    fn depart_whole(
-        &mut self,
-        object: &mut Object,
-        destination: Destination,
-        mut chunk: MigrationChunk,
-    ) {
+    fn depart_whole(&mut self, object: &mut Object, to: Destination, mut chunk: MigrationChunk) {
         chunk.patch.rows.remove(HEADER_ROW);
-        self.depart(object, destination, None, chunk);
+        self.depart(object, to, None, chunk);
     }
 
     pub(super) fn depart(
@@ -170,7 +162,6 @@ impl Migrations<'_, '_> {
     fn vacate(&mut self, object: &mut Object, location: Location, leaves_pointer: bool) {
         set_confinement(self.txn, object, Vec::new());
         unlist_resident(self.txn, &object.key);
-
         object.life = Life::Left(location);
         let mut patch = Patch::clearing(b"");
         if leaves_pointer {
@@ -193,7 +184,6 @@ impl Migrations<'_, '_> {
     /// Stores an arriving object's rows. Returns its header, and what to save with that.
     pub fn on_arrival(&mut self, from: ShardId, handoff: Handoff) -> (Header, Patch) {
         let Handoff { object: key, mut header, transfer, chunk, horizon, reason } = handoff;
-
         match transfer {
             Some(transfer) => self.accept_staged_copy(&key, transfer),
             None => self.discard_staged_copy(&key),
@@ -222,13 +212,9 @@ impl Migrations<'_, '_> {
         (header, patch)
     }
 
-    pub(super) fn store_chunk(
-        &mut self,
-        key: &ObjectKey,
-        MigrationChunk { patch, attempts }: MigrationChunk,
-    ) {
-        self.txn.write(&key.into(), patch);
-        for attempt in attempts {
+    pub(super) fn store_chunk(&mut self, key: &ObjectKey, chunk: MigrationChunk) {
+        self.txn.write(&key.into(), chunk.patch);
+        for attempt in chunk.attempts {
             self.attempts.remember(self.txn, attempt);
         }
     }

@@ -62,13 +62,13 @@ pub struct Transfer {
     copier: Copier<NumberedChunk>,
     chunks_read: u32,
     /// What the target has committed, and the last mark among that which is in no bookmark.
-    pub(super) copied_bytes: u64,
+    pub copied_bytes: u64,
     pub(super) stored_mark: Option<ResumePoint>,
     /// The log after this entry is needed to go on from the last bookmark.
     pub(super) bookmarked: Option<LogIndex>,
     pub(super) bookmark_at: Instant,
     backpressure: Backpressure,
-    /// How much of the source's changes `backpressure` has been told of.
+    /// How much of the captured changes `backpressure` has been told of.
     charged_bytes: usize,
     is_slowing: bool,
     wake_at: Instant,
@@ -81,10 +81,6 @@ impl Transfer {
 
     pub fn is_slowing(&self) -> bool {
         self.is_slowing
-    }
-
-    pub fn copied_bytes(&self) -> u64 {
-        self.copied_bytes
     }
 
     /// Until its first bookmark, a transfer keeps the log for the mark that will be in it.
@@ -106,15 +102,10 @@ impl Transfer {
         self.backpressure.closed_until(now, limits)
     }
 
-    fn abort_reason(
-        &self,
-        now: Instant,
-        limits: Limits,
-        changed_bytes: usize,
-    ) -> Option<AbortReason> {
+    fn abort_reason(&self, now: Instant, limits: Limits, changed: usize) -> Option<AbortReason> {
         let timeout = if self.copied_bytes == 0 { FIRST_STALL } else { STALL };
-        // Timers and messages are never slowed, and nobody is for the sake of demand.
-        let is_outrun = changed_bytes > limits.backlog_bytes
+        // Only callers can be slowed, and only for a move that a person asked for.
+        let is_outrun = changed > limits.backlog_bytes
             || (self.is_slowing && self.destination.reason != MoveReason::Order);
         let has_stalled = self.copier.stalled_for(now) > timeout;
         has_stalled.then_some(AbortReason::Stalled).or(is_outrun.then_some(AbortReason::Outrun))
@@ -126,19 +117,18 @@ impl Migrations<'_, '_> {
     pub(super) fn begin_transfer(&mut self, object: &Object, destination: Destination) {
         self.abort_transfer(&object.key);
         let move_number = object.header.move_number;
-        let invitation = Invitation {
-            object: object.key.clone(),
+        let Destination { confined_to, reason, .. } = destination.clone();
+        let object = object.key.clone();
+        let invitation = ChannelRecord::Invite(Invitation {
+            object: object.clone(),
             move_number,
-            confined_to: destination.confined_to.clone(),
-            reason: destination.reason,
-        };
-        let seq = self
-            .channels
-            .send_record(self.txn, destination.shard, &ChannelRecord::Invite(invitation))
-            .seq;
+            confined_to,
+            reason,
+        });
+        let via = self.channels.send_record(self.txn, destination.shard, &invitation);
         let reader = ChunkReader::new(Phase::Rows { start: Bytes::new() });
-        let id = TransferId { move_number, invitation: seq };
-        self.open_transfer(&object.key, id, destination, reader);
+        let id = TransferId { move_number, invitation: via.seq };
+        self.open_transfer(&object, id, destination, reader);
     }
 
     pub(super) fn open_transfer(
@@ -267,24 +257,19 @@ impl Migrations<'_, '_> {
 
     /// There is always a first chunk, even if empty, since its answer is the target's consent.
     fn send_chunks(&mut self, key: &ObjectKey, transfer: &mut Transfer) {
-        let Transfer { reader, copier, chunks_read, id, .. } = transfer;
-        let (now, target, space) =
-            (self.txn.cx.now.instant, transfer.destination.shard, key.into());
+        let Transfer { reader, copier, chunks_read, id, destination, .. } = transfer;
+        let (now, target, space) = (self.txn.cx.now.instant, destination.shard, key.into());
         if !self.channels.is_acknowledged(target, id.invitation) {
             return;
         }
+        let committed = self.txn.log().committed();
         loop {
-            let rows =
-                reader.has_more().then(|| (self.txn.space(&space), self.txn.log().committed()));
-            let (changes, attempts) = (changes(self.txn.state, key), &*self.attempts);
-            let read = rows.map(|(rows, committed)| {
-                let (reader, chunks_read) = (&mut *reader, &mut *chunks_read);
-                move |limits| {
-                    let (chunk, weight) = reader.read(key, rows, changes, attempts, limits);
-                    let mark = changes.is_empty().then(|| reader.mark(committed));
-                    *chunks_read += 1;
-                    (NumberedChunk { number: *chunks_read - 1, chunk, mark }, weight)
-                }
+            let (rows, changes) = (self.txn.space(&space), changes(self.txn.state, key));
+            let read = reader.has_more().then_some(|limits| {
+                let (chunk, weight) = reader.read(key, rows, changes, self.attempts, limits);
+                let mark = changes.is_empty().then(|| reader.mark(committed));
+                *chunks_read += 1;
+                (NumberedChunk { number: *chunks_read - 1, chunk, mark }, weight)
             });
             let Some((pass, NumberedChunk { number, chunk, .. })) =
                 copier.poll(now, &mut self.txn.cx.scheduler, read)

@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 use roost_raft::Leader;
+use roost_storage::SpaceView;
 use roost_types::background::{Job, OBJECT_COST};
 use roost_types::ids::ObjectKey;
 use roost_types::time::{Timestamp, earliest};
@@ -41,17 +42,7 @@ impl Alarms {
     pub fn rewind(&mut self) {
         (self.rung_through, self.next) = (None, Some(Timestamp(0)));
     }
-}
 
-fn alarm_row(at: Timestamp, object: &ObjectKey) -> Bytes {
-    row(&[&at.0.to_be_bytes(), object.as_bytes()])
-}
-
-pub fn object_of_alarm(row: &Bytes) -> ObjectKey {
-    ObjectKey::try_from(row.slice(8..)).expect("an alarm's row ends with a key")
-}
-
-impl Alarms {
     /// Keeps the object's alarm no later than its next work. One that is too early is left alone,
     /// so that pushing an expiry back on every write costs nothing.
     pub(super) fn arm(&mut self, txn: &mut Txn<'_>, object: &mut Object) {
@@ -72,7 +63,6 @@ impl Alarms {
 
     pub fn set_alarm(&mut self, txn: &mut Txn<'_>, at: Timestamp, object: &ObjectKey) {
         let row = alarm_row(at, object);
-
         // An alarm that is due already need not ring: its object is checked out, and will be
         // queued.
         if at > txn.cx.now.wall {
@@ -81,6 +71,12 @@ impl Alarms {
         }
         txn.put(&ALARMS, row, &());
         self.survey.note_alarm_set(txn);
+    }
+
+    /// Whether the object's header and the index agree.
+    pub fn validate(index: &SpaceView, Object { key, header, .. }: &Object) {
+        let is_indexed = |at| index.read::<()>(&alarm_row(at, key)).is_some();
+        assert!(header.alarm.is_none_or(is_indexed), "the alarm of {key:?} would never ring");
     }
 
     /// The next few alarms that are due: the time and the row of each.
@@ -100,6 +96,14 @@ impl Alarms {
         }
         due
     }
+}
+
+fn alarm_row(at: Timestamp, object: &ObjectKey) -> Bytes {
+    row(&[&at.0.to_be_bytes(), object.as_bytes()])
+}
+
+pub fn object_of_alarm(row: &Bytes) -> ObjectKey {
+    ObjectKey::try_from(row.slice(8..)).expect("an alarm's row ends with a key")
 }
 
 pub fn disarm(txn: &mut Txn<'_>, object: &mut Object) {

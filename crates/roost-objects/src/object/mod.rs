@@ -32,10 +32,10 @@ use crate::gates::FairQueue;
 use crate::placement::Demand;
 use crate::rows::{Header, TaskId};
 
-/// The odd timer among an object's requests is part of its load. A run of this length is not.
+/// Requests that wait behind timers for this long are not shed, since they are not the overload.
 const LONG_RUN_OF_TIMERS: Duration = Duration::from_millis(2);
 
-/// Outlasts the shell's attempts, so that they need not go with it.
+/// An empty object stays until its attempts have expired, so they need not go to its registrar.
 const RETIRE_AFTER: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,7 +61,7 @@ pub struct Object {
     pub class_schema: Option<u32>,
     pub expire_after: Option<Duration>,
     pub waiting: FairQueue,
-    /// A turn that may write is out, so the input gate is shut.
+    /// A turn that may write is running, so no other may start.
     pub running: bool,
     /// Where it waits for a turn.
     queued: Option<RunQueue>,

@@ -31,8 +31,8 @@ const FULL_ENTRY_BYTES: usize = MAX_FRAME_BYTES / 4;
 pub struct TxnState {
     /// One for each object that is being copied to another shard.
     captures: BTreeMap<Space, ChangeBuffer>,
-    /// What will be added to the open entry as it is sealed.
-    reserved_bytes: usize,
+    /// The size of the attempts that will be added to the open entry as it is sealed.
+    pub unsealed_bytes: usize,
     /// As stored. Every write needs it.
     version_floor: Version,
 }
@@ -40,7 +40,7 @@ pub struct TxnState {
 impl TxnState {
     pub fn load(log: &Leader<'_>) -> Self {
         let version_floor = version_floor(&log.space(&VERSION_FLOOR));
-        Self { captures: BTreeMap::new(), reserved_bytes: 0, version_floor }
+        Self { captures: BTreeMap::new(), unsealed_bytes: 0, version_floor }
     }
 
     pub fn start_capture(&mut self, space: Space) -> &mut ChangeBuffer {
@@ -56,14 +56,6 @@ impl TxnState {
         self.captures.remove(space);
     }
 
-    pub fn reserve(&mut self, bytes: usize) {
-        self.reserved_bytes += bytes;
-    }
-
-    pub fn end_reservations(&mut self) {
-        self.reserved_bytes = 0;
-    }
-
     /// `migrating` are the objects that are being copied, in order.
     pub fn validate<'k>(&self, migrating: impl Iterator<Item = &'k ObjectKey>) {
         assert!(
@@ -74,6 +66,7 @@ impl TxnState {
     }
 }
 
+/// Lives for one input. The log is private, so every write passes [`Self::write`].
 pub struct Txn<'a> {
     pub cx: &'a mut Context,
     pub outputs: &'a mut Outputs,
@@ -139,7 +132,7 @@ impl<'a> Txn<'a> {
 
     /// Any number of records and slow turns can come in one batch, whether the log has room or not.
     pub fn is_entry_full(&self) -> bool {
-        self.log.open_bytes() + self.state.reserved_bytes >= FULL_ENTRY_BYTES
+        self.log.open_bytes() + self.state.unsealed_bytes >= FULL_ENTRY_BYTES
     }
 
     /// The least version that the shard gives, since the last restore.
@@ -175,16 +168,12 @@ impl<'a> Txn<'a> {
         self.cx.map.find_node(delivery.reply_to.gateway).map(|node| node.site)
     }
 
-    /// Zero if this node's map is too old to know the shard.
-    fn round_trip_to(&self, peer: ShardId) -> Duration {
-        let map = &self.cx.map;
-        let round_trip = map.has_shard(peer).then(|| map.rtt(self.site(), map.shard_site(peer)));
-        round_trip.unwrap_or_default()
-    }
-
     /// How long to wait for another shard to commit and answer before sending again.
     pub fn resend_timeout(&self, peer: ShardId) -> Duration {
-        self.round_trip_to(peer).mul_f32(1.5) + Duration::from_millis(100)
+        let map = &self.cx.map;
+        // This node's map may be too old to know the shard.
+        let round_trip = map.has_shard(peer).then(|| map.rtt(self.site(), map.shard_site(peer)));
+        round_trip.unwrap_or_default().mul_f32(1.5) + Duration::from_millis(100)
     }
 
     pub fn try_shortcut(&mut self, index: LogIndex, gateway: NodeId) -> bool {
