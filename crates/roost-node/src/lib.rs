@@ -7,6 +7,7 @@
 
 pub mod admin;
 mod build;
+mod clients;
 mod clock;
 pub mod config;
 pub mod disk;
@@ -18,6 +19,7 @@ mod link;
 pub mod log_queue;
 mod metrics;
 mod net;
+mod random;
 mod renewal;
 mod run;
 mod side_thread;

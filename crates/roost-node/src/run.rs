@@ -10,7 +10,6 @@ use roost_core::ids::Incarnation;
 use roost_core::io::Input;
 use roost_core::{Node, Start};
 use roost_sdk::App;
-use rustix::rand::{GetRandomFlags, getrandom};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::field::display;
 
@@ -18,6 +17,7 @@ use crate::build::Build;
 use crate::config::NodeFolder;
 use crate::disk::{self, Disks};
 use crate::driver::{self, Driver, Event, Inbox};
+use crate::random::random;
 use crate::{Handle, admin, clock, http, link, net, renewal};
 
 /// How many client tasks run between two polls of the driver, at most.
@@ -131,13 +131,6 @@ fn open_core(
         opened => opened,
     };
     Ok((core.context("cannot start from an empty disk")?, disks))
-}
-
-/// Bits that nobody can guess, and that no other process will draw.
-pub(crate) fn random() -> u128 {
-    let mut bytes = [0; 16];
-    getrandom(&mut bytes, GetRandomFlags::empty()).expect("the kernel has a generator");
-    u128::from_le_bytes(bytes)
 }
 
 async fn wake_on_new_charters(node: Handle) {

@@ -17,7 +17,7 @@ use super::catalog::Name;
 use super::ledger::SYSTEM_TENANT;
 use super::own_request;
 use crate::Handle;
-use crate::http::Problem;
+use crate::clients::Problem;
 
 /// Enough to hide an ocean's round trip, and few enough to leave the node to its clients.
 const OBJECTS_AT_ONCE: usize = 128;

@@ -13,8 +13,8 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 use crate::Handle;
+use crate::clients::Problem;
 use crate::config::{Amendment, Charter};
-use crate::http::Problem;
 
 /// No tenant's name starts with an underscore.
 pub const SYSTEM_TENANT: &str = "_roost";

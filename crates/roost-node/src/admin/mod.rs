@@ -30,8 +30,8 @@ pub(crate) use self::drains::Drains;
 pub use self::ledger::INVITATION_LIFE;
 pub use self::report::NodeReport;
 use crate::Handle;
-use crate::config::{Amendment, Charter};
-use crate::http::{Methods, Problem, Response, json, parse, public_key};
+use crate::clients::{Methods, Problem, Response, json, parse};
+use crate::config::{Amendment, Charter, public_key};
 
 /// An amendment to the charter that has `after` of them.
 #[derive(Serialize, Deserialize)]

@@ -9,9 +9,11 @@ pub mod files;
 mod folder;
 mod settings;
 mod tls;
+mod token_key;
 
 pub use authority::{Authority, Identity, expiry_of};
 pub use charter::{Addresses, Amendment, Charter, DEFAULT_TENANT, Edition, Mode, Quota, TokenKey};
 pub use folder::{CHARTER_FILE, FAULTS_FILE, NodeFolder};
 pub use settings::{Https, Settings};
 pub use tls::Tls;
+pub(crate) use token_key::public_key;

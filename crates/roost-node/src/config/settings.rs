@@ -7,7 +7,6 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::files;
-use crate::http::Limits;
 
 const FILE: &str = "node.toml";
 
@@ -120,6 +119,29 @@ fn is_as_browsers_send_it(origin: &str) -> bool {
     };
     let is_plain = |byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9') || b"-_.:[]".contains(&byte);
     !host.is_empty() && host.bytes().all(is_plain) && !host.ends_with(default_port)
+}
+
+/// What clients may ask of one node. Those for each caller apply where callers have tokens.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub connections: usize,
+    pub user_requests_per_second: u32,
+    pub server_requests_per_second: u32,
+    pub user_watches: usize,
+    pub server_watches: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            connections: 100_000,
+            user_requests_per_second: 100,
+            server_requests_per_second: 200_000,
+            user_watches: 100,
+            server_watches: 100_000,
+        }
+    }
 }
 
 #[cfg(test)]

@@ -7,35 +7,11 @@ use http::header::AUTHORIZATION;
 use http::request::Parts;
 use parking_lot::Mutex;
 use roost_sdk::runtime::Caller;
-use serde::{Deserialize, Serialize};
 
-use super::Problem;
 use super::rate::Rates;
 use super::token::{Grant, Identity, Tokens};
+use crate::clients::Problem;
 use crate::{Handle, clock};
-
-/// What clients may ask of one node. Those for each caller apply where callers have tokens.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Limits {
-    pub connections: usize,
-    pub user_requests_per_second: u32,
-    pub server_requests_per_second: u32,
-    pub user_watches: usize,
-    pub server_watches: usize,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self {
-            connections: 100_000,
-            user_requests_per_second: 100,
-            server_requests_per_second: 200_000,
-            user_watches: 100,
-            server_watches: 100_000,
-        }
-    }
-}
 
 pub struct Gate {
     open: Grant,

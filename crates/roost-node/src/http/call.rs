@@ -9,12 +9,11 @@ use roost_core::request::{IdempotencyKey, Operation, Outcome, Request, Timing};
 use roost_sdk::limits::IDEMPOTENCY_KEY_BYTES;
 use roost_sdk::runtime::{Access, Call, Caller, Classes, Failure};
 
+use super::Clients;
 use super::admission::RetryAfter;
-use super::budget::SMALL_BODY_BYTES;
 use super::call_log::Traced;
-use super::connections::Place;
 use super::intake::PORTION_BYTES;
-use super::{Clients, Problem};
+use crate::clients::{Place, Problem, SMALL_BODY_BYTES};
 use crate::metrics::Kind;
 use crate::{Handle, clock};
 
@@ -127,7 +126,7 @@ pub fn wants_snapshot(read: Option<&str>) -> Result<bool, Problem> {
 /// A fresh id whose object is born in this site.
 pub fn mint_id(node: &Handle) -> String {
     let map = node.map();
-    format!("{:032x}@{}", crate::run::random(), map.site_of(node.me()).name)
+    format!("{:032x}@{}", crate::random::random(), map.site_of(node.me()).name)
 }
 
 pub struct Ended {
@@ -208,14 +207,6 @@ fn busy(node: &Handle, request: &Request, RetryAfter(seconds): RetryAfter) -> Pr
         .with_retry_after(seconds);
     node.shared().clients.log.on_refused(request, &problem);
     problem
-}
-
-/// Appends `"result":…,"version":N`.
-pub fn write_success(out: &mut Vec<u8>, result: &[u8], version: Version) {
-    out.extend_from_slice(b"\"result\":");
-    out.extend_from_slice(result);
-    out.extend_from_slice(b",\"version\":");
-    out.extend_from_slice(itoa::Buffer::new().format(version.0).as_bytes());
 }
 
 /// Counts large bytes against the node's memory while they last. With none left they are refused,

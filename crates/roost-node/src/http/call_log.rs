@@ -13,8 +13,8 @@ use roost_core::request::{Request, Timing};
 use roost_core::time::Instant;
 use roost_core::trace::TraceId;
 
-use super::Problem;
 use super::call::Ended;
+use crate::clients::Problem;
 use crate::clock;
 
 static TRACEPARENT: HeaderName = HeaderName::from_static("traceparent");

@@ -12,7 +12,7 @@ use tokio_tungstenite::tungstenite::Error;
 use tokio_tungstenite::tungstenite::protocol::CloseFrame;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
-use super::Problem;
+use crate::clients::Problem;
 
 const CLOSES_WITHIN: Duration = Duration::from_secs(1);
 

@@ -14,8 +14,8 @@ use http::request::Parts;
 use http::uri::Authority;
 use http::{HeaderValue, Method, StatusCode};
 
-use super::{Problem, Response, response};
 use crate::Handle;
+use crate::clients::{Problem, Response, response};
 
 /// The request's origin, if it has one and that is allowed.
 pub fn check(node: &Handle, request: &Parts) -> Result<Option<HeaderValue>, Problem> {

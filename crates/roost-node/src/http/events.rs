@@ -18,7 +18,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 use super::routes::Exchange;
 use super::token::Grant;
 use super::watching::Watching;
-use super::{Place, Problem, Response, reply};
+use crate::clients::{Place, Problem, Response, reply};
 use crate::watch::News;
 use crate::{Handle, clock};
 

@@ -4,8 +4,8 @@
 use roost_core::shard::Unhealthy;
 
 use super::call;
-use super::reply::Problem;
 use crate::Handle;
+use crate::clients::Problem;
 
 pub fn check(node: &Handle) -> Result<(), Problem> {
     if !node.shared().build.is_admitted() {

@@ -20,8 +20,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
-use super::budget::Budget;
-use super::connections::Place;
+use crate::clients::{Budget, Place};
 
 /// About a hundred small calls.
 pub const PORTION_BYTES: usize = 16 << 10;
@@ -142,7 +141,7 @@ mod tests {
     use tokio::io::AsyncReadExt;
 
     use super::*;
-    use crate::http::connections::Connections;
+    use crate::clients::Connections;
 
     fn intake_of(flood: &[u8], memory_bytes: usize) -> Intake<&[u8]> {
         Intake::new(flood, Connections::new(1).admit().unwrap(), Budget::new(memory_bytes))

@@ -5,20 +5,16 @@
 
 mod access;
 mod admission;
-mod budget;
 mod call;
 mod call_log;
 mod closing;
-mod connections;
 mod cors;
 mod edge;
 mod events;
-pub(crate) mod health;
+mod health;
 mod intake;
-mod methods;
 mod objects;
 mod rate;
-mod reply;
 mod routes;
 mod server;
 mod signatures;
@@ -27,16 +23,9 @@ mod token;
 mod upload;
 mod watching;
 
-pub use access::Limits;
-pub(crate) use budget::{Budget, SMALL_BODY_BYTES, Share};
-pub(crate) use call::write_success;
-pub(crate) use connections::{Connections, Place};
-pub(crate) use methods::Methods;
-pub(crate) use objects::parse;
-pub use reply::{Problem, Response, json, response};
 pub(crate) use server::serve;
-pub(crate) use token::public_key;
 
+use crate::clients::{Budget, Connections};
 use crate::config::NodeFolder;
 
 const MAX_CALLS: usize = 50_000;

@@ -17,8 +17,9 @@ use super::call::{self, Ended};
 use super::routes::Exchange;
 use super::token::Grant;
 use super::upload::MAX_BODY_BYTES;
-use super::{Problem, Response, access, call_log, events, response};
+use super::{access, call_log, events};
 use crate::Handle;
+use crate::clients::{Problem, Response, content, parse, response, write_success};
 
 pub const CALLS: &str = "/v1/objects/";
 pub const PLACEMENTS: &str = "/v1/placement/";
@@ -130,18 +131,6 @@ fn arguments(body: Bytes) -> Result<Bytes, Problem> {
     Ok(body.slice_ref(parse::<&RawValue>(&body)?.get().as_bytes()))
 }
 
-/// Without the byte-order mark and the blanks that an editor may have saved with it.
-fn content(body: &[u8]) -> &[u8] {
-    body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body).trim_ascii()
-}
-
-pub fn parse<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Problem> {
-    serde_json::from_slice(content(body)).map_err(|why| match why.is_data() {
-        true => Problem::new(422, "bad_arguments", why),
-        false => Problem::new(400, "bad_json", why),
-    })
-}
-
 fn text<'a>(headers: &'a HeaderMap, name: &HeaderName) -> Result<Option<&'a str>, Problem> {
     let text = headers.get(name).map(|value| str::from_utf8(value.as_bytes())).transpose();
     text.map_err(|_| Problem::new(400, "bad_header", format!("{name} is not UTF-8")))
@@ -196,7 +185,7 @@ fn reply(node: &Handle, ended: Ended, wrote: bool) -> Response {
     let body = ended.result.and_then(|(result, version)| {
         let mut body = Vec::with_capacity(result.len() + 48);
         body.push(b'{');
-        call::write_success(&mut body, &result, version);
+        write_success(&mut body, &result, version);
         body.push(b'}');
         call::hold(node, body, wrote)
     });

@@ -6,14 +6,11 @@ use http::{Method, Request};
 use hyper::body::Incoming;
 use serde_json::json as object;
 
-use super::connections::Place;
 use super::server::MAX_HEAD_BYTES;
 use super::token::Grant;
 use super::upload::{MAX_BODY_BYTES, Upload};
-use super::{
-    Methods, Problem, Response, access, call, cors, edge, events, health, json, objects, reply,
-    response, socket,
-};
+use super::{access, call, cors, edge, events, health, objects, socket};
+use crate::clients::{Methods, Place, Problem, Response, json, parse, reply, response};
 use crate::driver::Event;
 use crate::link::{self, Faults};
 use crate::{Handle, admin, metrics};
@@ -172,7 +169,7 @@ async fn set_faults(exchange: &mut Exchange) -> Result<Response, Problem> {
         return Err(Problem::not_found());
     }
     exchange.require(Method::PUT)?;
-    let change: Faults = objects::parse(&exchange.body(MAX_BODY_BYTES).await?)?;
+    let change: Faults = parse(&exchange.body(MAX_BODY_BYTES).await?)?;
     change.check(&node.map()).map_err(|why| Problem::new(422, "bad_faults", why))?;
     let in_force = {
         let mut in_force = node.shared().faults.lock();

@@ -15,9 +15,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::connections::Place;
 use super::intake::Intake;
 use super::routes;
+use crate::clients::Place;
 use crate::workers::Socket;
 use crate::{Handle, clock, net};
 

@@ -28,12 +28,12 @@ use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 
 use super::call::{self, Ended};
 use super::closing::{self, Ending, Socket};
-use super::connections::Place;
 use super::routes::Exchange;
 use super::token::Grant;
 use super::upload::MAX_BODY_BYTES;
 use super::watching::Watching;
-use super::{Problem, Response, access, events, objects, response};
+use super::{access, events, objects};
+use crate::clients::{Place, Problem, Response, parse, response, write_success};
 use crate::watch::News;
 use crate::{Handle, clock};
 
@@ -226,8 +226,8 @@ impl Session {
             id: u64,
         }
 
-        let command: Command<'_> = objects::parse(frame)
-            .map_err(|problem| (objects::parse(frame).ok().map(|OnlyId { id }| id), problem))?;
+        let command: Command<'_> =
+            parse(frame).map_err(|problem| (parse(frame).ok().map(|OnlyId { id }| id), problem))?;
         let id = command.id;
         let done = match command.op {
             Op::Call if command.key.is_some() => {
@@ -327,7 +327,7 @@ fn answer_frame(node: &Handle, id: u64, ended: Ended, wrote: bool) -> Result<Byt
     frame.extend_from_slice(b"{\"id\":");
     frame.extend_from_slice(itoa::Buffer::new().format(id).as_bytes());
     frame.push(b',');
-    call::write_success(&mut frame, &result, version);
+    write_success(&mut frame, &result, version);
     if let Some(owner) = ended.owner {
         frame.extend_from_slice(b",\"owner\":");
         serde_json::to_writer(&mut frame, &node.map().site(owner).name).expect("it is a string");

@@ -4,16 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use jsonwebtoken::errors::ErrorKind;
-use jsonwebtoken::jwk::{AlgorithmParameters, EllipticCurve, Jwk};
-use jsonwebtoken::{Algorithm, DecodingKey, Validation};
+use jsonwebtoken::{Algorithm, Validation};
 use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
 use roost_core::time::Timestamp;
 use roost_sdk::runtime::Caller;
 use serde::Deserialize;
 
-use super::{Problem, signatures};
-use crate::config::{Charter, DEFAULT_TENANT, TokenKey};
+use super::signatures;
+use crate::clients::Problem;
+use crate::config::{Charter, DEFAULT_TENANT, TokenKey, public_key};
 
 /// The name that Roost goes by in `aud`, unless the token's key gives it another.
 const DEFAULT_AUDIENCE: &str = "roost";
@@ -206,20 +206,6 @@ fn explain(key: &TokenKey, error: &jsonwebtoken::errors::Error) -> Problem {
 /// Saturates at both ends.
 fn timestamp(seconds: f64) -> Timestamp {
     Timestamp((seconds * 1000.0) as u64)
-}
-
-/// The key decides the algorithm. A token's own header never does.
-pub fn public_key(key: &TokenKey) -> anyhow::Result<(DecodingKey, Algorithm)> {
-    let jwk = Jwk::deserialize(&key.jwk)?;
-    let algorithm = match &jwk.algorithm {
-        AlgorithmParameters::OctetKeyPair(_) => Algorithm::EdDSA,
-        AlgorithmParameters::EllipticCurve(key) if key.curve == EllipticCurve::P256 => {
-            Algorithm::ES256
-        }
-        AlgorithmParameters::RSA(_) => Algorithm::RS256,
-        _ => anyhow::bail!("its key is not for EdDSA, ES256 or RS256"),
-    };
-    Ok((DecodingKey::from_jwk(&jwk)?, algorithm))
 }
 
 fn bad_token(why: impl std::fmt::Display) -> Problem {

@@ -7,8 +7,7 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
 
-use super::Problem;
-use super::budget::{Budget, SMALL_BODY_BYTES};
+use crate::clients::{Budget, Problem, SMALL_BODY_BYTES};
 
 pub const MAX_BODY_BYTES: usize = 2 << 20;
 const ARRIVES_WITHIN: Duration = Duration::from_secs(30);

@@ -8,8 +8,8 @@ use roost_sdk::runtime::{Call, Caller};
 
 use super::access::WatchPermit;
 use super::token::Grant;
-use super::{Place, Problem};
 use crate::Handle;
+use crate::clients::{Place, Problem};
 use crate::watch::{News, Watcher};
 
 const STARTS_WITHIN: Duration = Duration::from_millis(4500);

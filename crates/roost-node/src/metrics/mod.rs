@@ -157,7 +157,8 @@ fn core(page: &mut Page, node: &Handle) {
 }
 
 fn shards(page: &mut Page, node: &Handle) {
-    let is_healthy = crate::http::health::check(node).is_ok();
+    let is_healthy = node.shared().build.is_admitted()
+        && node.with_node(|core| core.shards().healthy(core.context()));
     page.gauge("roost_healthy", "1 while /healthz is 200.", u32::from(is_healthy));
     let status = node.with_node(|core| core.shards().status(core.context()));
     let help = "1 while this node keeps others waiting so often that it is not to lead.";

@@ -39,7 +39,7 @@ pub fn stream(
 }
 
 /// Holds `guard` for as long as a streamed body lasts.
-pub(super) fn keep_until_sent(response: Response, guard: impl Send + 'static) -> Response {
+pub fn keep_until_sent(response: Response, guard: impl Send + 'static) -> Response {
     response.map(|body| match body {
         Either::Right(stream) => {
             let guarded = stream.map_frame(move |frame| {
@@ -54,7 +54,7 @@ pub(super) fn keep_until_sent(response: Response, guard: impl Send + 'static) ->
 
 /// A cache may keep a reply that says nothing, and would answer later reads with it. Only an edge
 /// handler can know that this is safe.
-pub(super) fn forbid_caching_by_default(response: &mut Response) {
+pub fn forbid_caching_by_default(response: &mut Response) {
     let headers = response.headers_mut();
     if !headers.contains_key(EXPIRES) {
         headers.entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
@@ -62,7 +62,7 @@ pub(super) fn forbid_caching_by_default(response: &mut Response) {
 }
 
 /// The answer to a `HEAD`. Over HTTP/2 hyper would send the body, which clients take for an error.
-pub(super) fn without_body(mut response: Response) -> Response {
+pub fn without_body(mut response: Response) -> Response {
     if let Some(length) = response.body().size_hint().exact() {
         response.headers_mut().entry(CONTENT_LENGTH).or_insert(length.into());
     }
@@ -114,12 +114,12 @@ impl Problem {
         Self::new(404, "not_found", "there is nothing at this path")
     }
 
-    pub(super) fn wrong_method(allowed: &str) -> Self {
+    pub fn wrong_method(allowed: &str) -> Self {
         let detail = format!("this path takes {allowed}");
         Self { allowed: Some(allowed.into()), ..Self::new(405, "wrong_method", detail) }
     }
 
-    pub(super) fn not_read_only() -> Self {
+    pub fn not_read_only() -> Self {
         let detail = "this method writes, so it cannot be read or watched";
         Self { allowed: Some("POST".into()), ..Self::new(405, "not_read_only", detail) }
     }
@@ -137,14 +137,14 @@ impl Problem {
     }
 
     #[must_use]
-    pub(super) fn with_retry_after(self, seconds: u8) -> Self {
+    pub fn with_retry_after(self, seconds: u8) -> Self {
         Self { retry_after: Some(seconds).filter(|&seconds| seconds > 1), ..self }
     }
 
     /// An earlier send under the same key may have applied, and a refusal that depends on the
     /// moment, or on this node's build, cannot rule that out.
     #[must_use]
-    pub(super) fn for_keyed_write(self) -> Self {
+    pub fn for_keyed_write(self) -> Self {
         if self.retryable || matches!(self.status, 401 | 404 | 408) || self.code == "no_such_tenant"
         {
             self.with_outcome(Outcome::Unknown)
@@ -225,4 +225,12 @@ impl From<Problem> for Response {
         }
         response
     }
+}
+
+/// Appends `"result":…,"version":N`.
+pub fn write_success(out: &mut Vec<u8>, result: &[u8], version: Version) {
+    out.extend_from_slice(b"\"result\":");
+    out.extend_from_slice(result);
+    out.extend_from_slice(b",\"version\":");
+    out.extend_from_slice(itoa::Buffer::new().format(version.0).as_bytes());
 }
