@@ -2,7 +2,7 @@
 
 use roost_sdk::{Caller, List, Refusal, State, Turn, class, data};
 
-use crate::DEFAULT_PAGE;
+use crate::page::DEFAULT_PAGE;
 
 /// Without it, a few huge posts would make `recent` too large for everyone.
 const MAX_USER_POST_BYTES: usize = 4_000;

@@ -4,6 +4,7 @@ pub mod cart;
 pub mod chat;
 pub mod checkout;
 pub mod log;
+mod page;
 pub mod payments;
 pub mod queue;
 pub mod register;
@@ -13,9 +14,6 @@ mod shop;
 use roost_sdk::App;
 
 use crate::payments::PaymentServer;
-
-/// How many entries a paged read returns unless it is told otherwise.
-const DEFAULT_PAGE: usize = 10_000;
 
 /// The shop, charging cards at the server that `LARKSPUR_PAYMENT_URL` names.
 pub fn app() -> App {

@@ -2,7 +2,7 @@
 
 use roost_sdk::{Json, List, State, class};
 
-use crate::DEFAULT_PAGE;
+use crate::page::DEFAULT_PAGE;
 
 #[derive(State)]
 pub struct Log {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use roost_sdk::{Cell, Class, State, Table, Turn, class, data};
 
-use crate::DEFAULT_PAGE;
+use crate::page::DEFAULT_PAGE;
 
 #[derive(State)]
 pub struct Queue {

@@ -10,30 +10,15 @@
 mod api;
 mod history;
 mod keys;
+mod limits;
 mod model;
 mod order;
 mod replay;
 mod report;
 
-use std::time::Duration;
-
 pub use history::{Call, Class, Counts, History, Micros, Mode, Operation, Outcome, Reply, Seat};
+pub use limits::Limits;
 pub use report::{Promise, Report, Violation};
-
-/// The bounds that a history is held to.
-#[derive(Clone, Copy, Debug)]
-pub struct Limits {
-    /// How far a snapshot read may lag.
-    pub staleness: Duration,
-    /// How far the servers' wall clocks may differ, which is how early a hold may lapse.
-    pub clock_error: Duration,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self { staleness: Duration::from_secs(2), clock_error: Duration::from_millis(250) }
-    }
-}
 
 /// Checks every object, and reports the first violation in each.
 pub fn check(history: &History, limits: Limits) -> Report {

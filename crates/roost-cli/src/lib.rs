@@ -163,11 +163,6 @@ fn raise_file_limit() {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
-fn nodes_per_site() -> impl clap::builder::TypedValueParser<Value = u16> {
-    // A site has 240 slots to a group, so a node past the sixtieth would get none for its shards.
-    clap::value_parser!(u16).range(1..=60)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

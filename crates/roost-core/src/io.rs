@@ -1,4 +1,4 @@
-//! Everything that passes between a node and its driver, and between nodes.
+//! Everything that passes between a node and its driver.
 
 use std::sync::Arc;
 

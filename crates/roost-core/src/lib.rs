@@ -1,16 +1,17 @@
 //! Roost's decisions, with no I/O, clock or randomness of their own.
 //!
 //! A driver, either a real node or the simulator, feeds a [`Node`] with [`io::Input`]s and acts
-//! on its [`io::Output`]s. From the bottom up:
+//! on its [`io::Output`]s. The node alone routes between the layers, each of which is a crate that
+//! keeps its own outputs. From the bottom up:
 //!
-//! - [`storage`]: rows in layers, the write-ahead log and checkpoints.
-//! - [`background`]: one budget for all the work that no caller waits for.
-//! - [`copier`]: paced, resumable copies of rows that go on changing.
+//! - [`roost_types`]: ids, time, the cluster's map, requests and every [`wire`] message.
+//! - [`storage`]: rows in layers, the write-ahead log, checkpoints, and the [`copier`].
 //! - [`shard`]: one replicated log and one lease for each shard.
+//! - [`roost_transport`]: paths, retransmission and failure detection between two nodes.
 //! - [`owner`]: what a shard's leader does with it: objects, the directory and moves.
-//! - [`placement`]: when an object should move, and where.
-//! - [`snapshot`]: copies that answer reads away from the owner.
-//! - [`route`]: getting a request to its object and the answer back.
+//!
+//! This crate adds the gateway ([`route`]) and the read replicas ([`snapshot`]). It re-exports what
+//! a driver needs of the layers below, so a driver depends on it alone.
 
 pub mod cadence;
 pub mod io;

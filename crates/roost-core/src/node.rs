@@ -266,6 +266,6 @@ impl Node {
 
 /// Called after each step of the owners, so that letters leave in the order in which they were made.
 fn collect(owners: &mut Owners, out: &mut Outbox) {
-    owners.outputs.letters.drain(..).for_each(|(to, letter)| out.post(to, letter));
+    owners.outputs.drain_letters().for_each(|(to, letter)| out.post(to, letter));
     out.pass_on(owners.outputs.effects.drain(..).map(Output::RunEffect));
 }

@@ -6,6 +6,7 @@
 //!
 //! Each folder owns its state, and may use only those listed before it:
 //!
+//! - [`placement`]: when an object should move, and where.
 //! - `rows`: the stored formats.
 //! - `messages`: what leaders send each other.
 //! - `txn`: reads, and the only way to write.
@@ -50,7 +51,6 @@ use roost_sdk::runtime::{Completion, Failure};
 use roost_types::ids::ShardId;
 use roost_types::request::Delivery;
 use roost_types::time::Instant;
-use roost_types::wire::{Address, Letter};
 use roost_types::{Context, PreparedTurn};
 
 use self::dedup::record_log_age;
@@ -165,7 +165,7 @@ impl Owners {
         let (map, here) = (cx.map.clone(), cx.site());
         for &site in map.site(here).nearest.iter().take_while(|&&site| map.is_nearby(here, site)) {
             for &node in &map.site(site).nodes {
-                self.outputs.post(Address::Node(node), Letter::Load(report));
+                self.outputs.tell_load(node, report);
             }
         }
     }

@@ -1,5 +1,6 @@
 //! Work in the outside world, which a turn records and a handler later performs.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -11,7 +12,6 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::Failure;
-use crate::app::panic_message;
 use crate::call::to_json;
 use crate::limits::RESULT_BYTES;
 
@@ -66,6 +66,11 @@ fn encode_output(output: &impl Serialize) -> Result<Bytes, EffectError> {
         json if json.len() <= RESULT_BYTES => Ok(json),
         _ => Err(format!("an effect may return at most {RESULT_BYTES} bytes").into()),
     }
+}
+
+pub(crate) fn panic_message(panic: &(dyn Any + Send)) -> String {
+    let text = panic.downcast_ref::<String>().map(String::as_str);
+    text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("the handler panicked").to_owned()
 }
 
 #[cfg(test)]

@@ -13,7 +13,7 @@ use roost_sdk::{Caller, Cell, Refusal, State, Table, Timestamp, Turn, class, dat
 
 use self::claim::{Claim, held_by, locked_by};
 use self::lapses::Lapse;
-use crate::DEFAULT_PAGE;
+use crate::page::DEFAULT_PAGE;
 
 /// Servers choose freely, but a user must not keep a hall to themselves.
 const MAX_USER_HOLD: Duration = Duration::from_mins(10);

@@ -4,6 +4,7 @@ mod aimed;
 mod audience;
 mod background;
 mod chaos;
+mod crowd;
 mod demand;
 mod drift;
 mod far_reads;
@@ -25,6 +26,7 @@ pub use self::aimed::Aimed;
 pub use self::audience::Audience;
 pub use self::background::{KeyExpiry, MassDelete, MassLapse};
 pub use self::chaos::Chaos;
+use self::crowd::{Crowd, WRITE_SHARE, zipf};
 pub use self::demand::Demand;
 pub use self::drift::Drift;
 pub use self::far_reads::FarReads;
@@ -39,45 +41,9 @@ pub use self::surge::Surge;
 pub use self::watchers::Watchers;
 use crate::analysis::{History, Study};
 use crate::job::{Job, Object};
-use crate::world::{Geography, Site, pick};
+use crate::world::{Geography, Site};
 
-const OVERSEAS_SHARE: f64 = 0.1;
-const BETWEEN_SHARE: f64 = 0.1;
-/// The longest round trip within a metro.
-const METRO_MS: f64 = 4.5;
-const WRITE_SHARE: f64 = 0.25;
 const MAX_CONTINENTS: usize = 5;
-
-/// Where a sale's buyers enter: in its home metro, except for a tenth who are overseas, and a tenth
-/// in between if there are such sites.
-struct Crowd {
-    metro: Vec<Site>,
-    between: Vec<Site>,
-    overseas: Vec<Site>,
-}
-
-impl Crowd {
-    fn around(map: &Geography, home: Site) -> Self {
-        Self { metro: map.metro(home), between: Vec::new(), overseas: map.overseas(home).to_vec() }
-    }
-
-    /// Its metro also has the sites that are near only through a third.
-    fn at_every_distance(map: &Geography, home: Site) -> Self {
-        let overseas = map.overseas(home).to_vec();
-        let others = map.sites().filter(|site| !overseas.contains(site));
-        let (metro, between) = others.partition(|&site| map.relayed_ms(site, home) <= METRO_MS);
-        Self { metro, between, overseas }
-    }
-
-    fn site(&self, rng: &mut Rng) -> Site {
-        let sites = match rng.f64() {
-            draw if draw < OVERSEAS_SHARE => &self.overseas,
-            draw if draw > 1.0 - BETWEEN_SHARE && !self.between.is_empty() => &self.between,
-            _ => &self.metro,
-        };
-        pick(sites, rng)
-    }
-}
 
 /// Reports one family of objects under the first name, and all others under the second.
 struct ByFamily {
@@ -112,10 +78,4 @@ fn register(family: char, number: u32, home: Site) -> (Object, Job) {
 /// A put of `value`, which must be new to its register, or else a get.
 fn put_or_get(value: u64, rng: &mut Rng) -> Call {
     if rng.f64() < WRITE_SHARE { Call::Put { value } } else { Call::Get }
-}
-
-/// A rank in `first..end`, the chance of each about proportional to `1 / (rank + 1)`.
-fn zipf(first: u32, end: u32, rng: &mut Rng) -> u32 {
-    let (low, high) = (f64::from(first) + 0.5, f64::from(end) + 0.5);
-    ((low * (high / low).powf(rng.f64()) - 0.5) as u32).clamp(first, end - 1)
 }

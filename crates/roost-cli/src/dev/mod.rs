@@ -30,7 +30,7 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     topology: Option<PathBuf>,
     /// How many nodes each site has [default: 1]
-    #[arg(long, value_name = "N", value_parser = crate::nodes_per_site())]
+    #[arg(long, value_name = "N", value_parser = crate::founding::init::nodes_per_site())]
     nodes_per_site: Option<u16>,
     /// Where the cluster keeps its data. The same folder resumes
     #[arg(long, default_value = DEFAULT_DIR)]

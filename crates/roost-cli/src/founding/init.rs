@@ -29,7 +29,7 @@ pub struct Args {
     hosts: Vec<Host>,
     /// With --hosts, how many nodes each site has
     #[arg(long, value_name = "N", default_value_t = 1, conflicts_with_all = ["node", "nodes"])]
-    #[arg(value_parser = crate::nodes_per_site())]
+    #[arg(value_parser = nodes_per_site())]
     nodes_per_site: u16,
     /// Emulate the topology's links, allow `roost fault`, and ask for no tokens
     #[arg(long)]
@@ -96,4 +96,9 @@ fn hosts_by_site(topology: &Topology, machines: &[Machine]) -> Result<Vec<Vec<Ho
         ensure!(!hosts.is_empty(), "the site {} has no node", site.name);
     }
     Ok(hosts)
+}
+
+pub fn nodes_per_site() -> impl clap::builder::TypedValueParser<Value = u16> {
+    // A site has 240 slots to a group, so a node past the sixtieth would get none for its shards.
+    clap::value_parser!(u16).range(1..=60)
 }

@@ -6,7 +6,7 @@
 //! - The `directory` tells it where an object is that it has never asked for.
 //! - The `commit_gate` holds a provisional reply until its entry is committed.
 //! - The `post` carries a letter to a node or to a shard's leader, and a request at most once.
-//! - A `link` carries the post between two nodes, and goes round when the direct way is slow.
+//! - [`roost_transport`] carries those between two nodes, and goes round a slow link.
 
 mod backlog;
 mod commit_gate;

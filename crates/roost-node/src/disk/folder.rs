@@ -7,8 +7,6 @@ use std::path::{Path, PathBuf};
 
 use roost_core::codec::{DISK_FORMAT, OLDEST_DISK_FORMAT};
 
-use super::DiskError;
-
 const FORMAT: &str = "format";
 const FORMAT_PREFIX: &str = "roost disk format ";
 const LOG: &str = "log";
@@ -25,6 +23,23 @@ pub(super) const SHRINK_BYTES: u64 = 2 << 20;
 
 /// `EX_IOERR` of sysexits.h.
 const FAILED_DISK_EXIT_CODE: i32 = 74;
+
+/// Why a data folder cannot be used. It has not been changed.
+#[derive(Debug, thiserror::Error)]
+pub enum DiskError {
+    #[error("{} is in use by another process", .0.display())]
+    Locked(PathBuf),
+    #[error(
+        "{} has disk format {found}, and this version of Roost knows only formats \
+         {OLDEST_DISK_FORMAT} to {DISK_FORMAT}",
+        .path.display()
+    )]
+    UnknownFormat { path: PathBuf, found: u64 },
+    #[error("{} already holds data, so it cannot found a cluster", .0.display())]
+    NotEmpty(PathBuf),
+    #[error("cannot use {}: {cause}", .path.display())]
+    Io { path: PathBuf, cause: io::Error },
+}
 
 /// A data folder that no other process is using and that is of no unknown format.
 pub struct Folder {

@@ -16,14 +16,14 @@ mod usage;
 mod worker;
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use roost_core::codec::{DISK_FORMAT, OLDEST_DISK_FORMAT};
 use roost_core::storage::{Append, Checkpoint, Disk, DiskEvent, DiskTask};
 
+pub use self::folder::DiskError;
 use self::folder::Folder;
 use self::segments::Segments;
 pub use self::store::{Effort, Store, Tidied};
@@ -41,23 +41,6 @@ const CHECKPOINT_BYTES: u64 = 32 << 20;
 /// of it to the rows.
 const MIN_CHECKPOINTS_PER_DISK: u64 = 64;
 const MIN_CHECKPOINT_BYTES: u64 = 1 << 20;
-
-/// Why a data folder cannot be used. It has not been changed.
-#[derive(Debug, thiserror::Error)]
-pub enum DiskError {
-    #[error("{} is in use by another process", .0.display())]
-    Locked(PathBuf),
-    #[error(
-        "{} has disk format {found}, and this version of Roost knows only formats \
-         {OLDEST_DISK_FORMAT} to {DISK_FORMAT}",
-        .path.display()
-    )]
-    UnknownFormat { path: PathBuf, found: u64 },
-    #[error("{} already holds data, so it cannot found a cluster", .0.display())]
-    NotEmpty(PathBuf),
-    #[error("cannot use {}: {cause}", .path.display())]
-    Io { path: PathBuf, cause: io::Error },
-}
 
 /// Writes a founding disk into a folder that holds no data yet.
 pub fn found(path: &Path, preamble: Bytes) -> Result<(), DiskError> {

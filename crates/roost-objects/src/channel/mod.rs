@@ -15,7 +15,6 @@ use roost_types::collections::SendWindow;
 use roost_types::ids::{ChannelSeq, LogIndex, ShardId};
 use roost_types::request::Via;
 use roost_types::time::Instant;
-use roost_types::wire::{Address, Letter};
 
 use crate::messages::{ChannelRecord, Epoch, OwnerPayload, ShardLetter};
 use crate::rows::{CHANNELS, OUTBOX, RowsExt, decode, number, row};
@@ -131,7 +130,7 @@ impl Channels {
             }
             while let Some(body) = outbound.next_message(committed) {
                 let message = ShardLetter { from: txn.shard, epoch, body };
-                txn.outputs.post(Address::Shard(peer), Letter::Shard(message));
+                txn.outputs.tell_leader(peer, message);
             }
             if outbound.window.sent_bytes().is_some() && outbound.resend_at.is_none() {
                 let timeout = txn.resend_timeout(peer) * (outbound.timeouts + 1);

@@ -15,7 +15,6 @@ use roost_types::cluster::Slot;
 use roost_types::collections::Map;
 use roost_types::ids::{MoveNumber, NodeId, ObjectKey, ShardId, SiteId};
 use roost_types::time::Instant;
-use roost_types::wire::{Address, Letter};
 
 use crate::messages::{Change, ResidentsLetter};
 use crate::object::Object;
@@ -86,7 +85,7 @@ impl Bulletins {
         let pace = if cx.must_spare_network() { SPARING_PACE } else { BULLETIN_PACE };
         self.next_at = cx.now.instant + pace;
         let changes = self.unsent.remove(&to).expect("it has a turn");
-        out.post(Address::Node(to), Letter::Residents(ResidentsLetter::Bulletin(changes)));
+        out.tell_residents(to, ResidentsLetter::Bulletin(changes));
     }
 
     /// Lists an object that has come here, and tells the neighbours and every region.
@@ -140,7 +139,7 @@ pub fn unlist_resident(txn: &mut Txn<'_>, key: &ObjectKey) {
 
 fn publish(txn: &mut Txn<'_>, change: Change, region: Option<SiteId>) {
     let letter = ResidentsLetter::Publish { change, region };
-    txn.outputs.post(Address::Node(txn.cx.me), Letter::Residents(letter));
+    txn.outputs.tell_residents(txn.cx.me, letter);
 }
 
 pub fn change(txn: &Txn<'_>, key: &ObjectKey, arrived_by: Option<MoveNumber>) -> Change {

@@ -12,7 +12,6 @@ use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId};
 use roost_types::request::{Delivery, Location, Reply, ReplyTo, Timing, Verdict};
 use roost_types::time::Instant;
 use roost_types::wire::raft::Condition;
-use roost_types::wire::{Address, Letter};
 
 use crate::messages::{Epoch, OwnerPayload, ShardLetter};
 use crate::txn::{EffectRun, Outputs};
@@ -61,18 +60,15 @@ impl HeldOutput {
     fn send(self, out: &mut Outputs, now: Instant, (from, epoch): (ShardId, Epoch)) {
         match self {
             Self::Reply(held) => {
-                let to = Address::Node(held.to.gateway);
-                out.post(to, Letter::Reply(held.into_reply(now)));
+                out.reply(held.to.gateway, held.into_reply(now), None);
             }
             Self::Provisional(_) => {}
-            Self::Forward(shard, delivery) => {
-                out.post(Address::Shard(shard), Letter::Delivery(*delivery))
-            }
+            Self::Forward(shard, delivery) => out.forward(shard, *delivery),
             Self::Message(to, body) => {
-                out.post(Address::Shard(to), Letter::Shard(ShardLetter { from, epoch, body }));
+                out.tell_leader(to, ShardLetter { from, epoch, body });
             }
             Self::Located(gateway, object, location) => {
-                out.post(Address::Node(gateway), Letter::Located(object, location));
+                out.tell_location(gateway, object, location);
             }
             Self::Effect(run) => out.effects.push(run),
         }
@@ -131,7 +127,7 @@ impl OutputGate {
                 Some(condition) => {
                     sent += 1;
                     let reply = held.into_reply(now);
-                    out.post(Address::Node(to.gateway), Letter::Provisional(condition, reply));
+                    out.reply(to.gateway, reply, Some(condition));
                     insert(&mut self.held, index, HeldOutput::Provisional(to));
                 }
                 None => insert(&mut self.held, index, HeldOutput::Reply(held)),
@@ -217,6 +213,9 @@ pub fn disown(out: &mut Outputs, shard: ShardId, leader: Option<NodeId>, to: Rep
 
 #[cfg(test)]
 mod tests {
+
+    use roost_types::wire::Letter;
+
     use super::*;
     use roost_types::ids::{Term, Version};
     use roost_types::request::Answer;
@@ -254,7 +253,7 @@ mod tests {
             Letter::Shard(message) if message.epoch == SENDER.1 => "message",
             other => panic!("{other:?}"),
         };
-        out.letters.drain(..).map(kind).collect()
+        out.drain_letters().map(kind).collect()
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! What one shard's leader says to another's.
 //!
-//! A [`ChannelRecord`] waits in its sender's rows, so it is also part of the disk format.
+//! A [`ChannelRecord`] waits in its sender's rows, so it is part of the disk format. On the wire
+//! it is only bytes, in a [`ShardLetter`].
 
 mod mail;
 mod migration;

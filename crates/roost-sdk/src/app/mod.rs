@@ -4,7 +4,6 @@
 mod openapi;
 mod query;
 
-use std::any::Any;
 use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
@@ -15,7 +14,7 @@ use futures_util::future::BoxFuture;
 
 use crate::class::{ClassDefinition, MethodDefinition};
 use crate::edge::{self, Edge, Objects, Route, Router};
-use crate::effect::EffectHandlers;
+use crate::effect::{EffectHandlers, panic_message};
 use crate::runtime::{self, ClassInfo, Classes, Completion, Invocation, MethodInfo};
 use crate::shape::{ClassShape, Manifest, UnknownMembers};
 use crate::state::{Draft, WatchedRows};
@@ -210,9 +209,4 @@ fn run_turn(
     }
     let result = (method.run)(invocation, &draft)?;
     Ok(Completion { result, changes: draft.take_changes() })
-}
-
-pub(crate) fn panic_message(panic: &(dyn Any + Send)) -> String {
-    let text = panic.downcast_ref::<String>().map(String::as_str);
-    text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("the handler panicked").to_owned()
 }

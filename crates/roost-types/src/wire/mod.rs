@@ -8,6 +8,7 @@
 //! The [encoding](crate::codec) is positional, so a change to any type here, or to the
 //! [requests](crate::request) and [rows](crate::rows) that it carries, changes the wire's format.
 
+mod common;
 pub mod envelope;
 pub mod objects;
 pub mod packet;
@@ -19,13 +20,14 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::common::{Address, Pass, Priority};
 use self::objects::ShardLetter;
 use self::packet::RouteMessage;
 use self::raft::{CommitNews, Condition, ShardMessage};
 use self::residents::ResidentsLetter;
 use self::snapshot::SnapshotLetter;
 use crate::cluster::LinkReport;
-use crate::ids::{NodeId, ObjectKey, ShardId};
+use crate::ids::{NodeId, ObjectKey};
 use crate::request::{Delivery, Location, Reply, Verdict};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,23 +90,3 @@ pub struct LoadReport {
     pub node: NodeId,
     pub wait: Duration,
 }
-
-/// A link sends its queues in this order, and sheds from the last first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Priority {
-    Lease,
-    Request,
-    Bulk,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Address {
-    Node(NodeId),
-    /// Whichever node leads the shard.
-    Shard(ShardId),
-}
-
-/// Counts the times that a stream has gone back. A piece carries it and a report of a gap echoes
-/// it, so that the many reports of one gap send the stream back once.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pass(pub u32);
