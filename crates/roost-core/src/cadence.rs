@@ -2,7 +2,7 @@
 //!
 //! Most of what a batch costs does not depend on what it holds: a packet to each peer, a write to
 //! each client, a sync, and the wake-ups around those. Left alone, a node makes batches as fast as
-//! it can and fills its thread at a third of the load that it could serve. So packets are rationed,
+//! it can and fills its thread at a third of the load that it could serve. So packets are limited,
 //! and a busy node rests for those of each batch before it takes in more. Nothing is dropped.
 //!
 //! Packets are the measure because they are what other nodes and the network pay for. Reads that a

@@ -84,7 +84,7 @@ impl Node {
                 shards.on_message(cx, from, message);
             }
             Input::Peer(_, PeerMessage::Route(message)) => {
-                if let Some((from, message)) = router.on_message(cx, message) {
+                if let Some((from, message)) = router.on_datagram(cx, message) {
                     shards.on_message(cx, from, message);
                 }
             }

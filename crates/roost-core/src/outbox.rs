@@ -24,9 +24,9 @@ impl Outbox {
         self.letters.push_back((to, letter));
     }
 
-    /// Tells a gateway what became of one copy of its request.
+    /// Tells a gateway what became of one try of its request.
     pub fn post_verdict(&mut self, to: ReplyTo, verdict: Verdict) {
-        self.post(Address::Node(to.gateway), Letter::verdict(to.copy, verdict));
+        self.post(Address::Node(to.gateway), Letter::verdict(to.try_id, verdict));
     }
 
     pub fn respond(&mut self, client: ClientId, response: Response) {

@@ -21,7 +21,7 @@ use super::migration::{MigrationBudget, MigrationState, Migrations};
 use super::object::{Alarms, Life, Object, Objects, RunQueue, save};
 use super::rows::{ALARMS, Header, Presence};
 use super::tasks::{FailedCounts, TaskState, Tasks};
-use super::txn::{Outputs, Txn};
+use super::txn::{OwnerOutputs, Txn};
 
 /// Chores such as evicting idle objects have no timer, and are done by a flush this often at least,
 /// if there is one.
@@ -134,7 +134,7 @@ impl LeaderState {
     /// Tells every waiting request what is known of it.
     pub fn end(
         self,
-        out: &mut Outputs,
+        out: &mut OwnerOutputs,
         now: Instant,
         shard: ShardId,
         committed: LogIndex,

@@ -58,7 +58,7 @@ pub use self::directory::{Standing, directory_entry, locate, predates_restore, r
 use self::gates::disown;
 pub use self::inspect::{HotObject, Inspection};
 use self::leader::{LeaderState, NodeShared, Owner};
-pub use self::messages::{Change, EffectTicket, FailedOrder, ResidentsLetter, ShardLetter};
+pub use self::messages::{EffectTicket, FailedOrder, LocationChange, ResidentsLetter, ShardLetter};
 use self::migration::publish_confinement;
 pub use self::object::RESERVATION_LIFETIME;
 use self::object::RunQueue;
@@ -67,7 +67,7 @@ pub use self::tasks::{
     EFFECT_TIMEOUT, FailedCounts, FailedPage, FailedReport, objects_with_failed_work,
 };
 pub use self::turns::OwnerTicket;
-pub use self::txn::{EffectRun, Outputs};
+pub use self::txn::{EffectRun, OwnerOutputs};
 use self::txn::{Txn, TxnState};
 use crate::placement::{Load, LoadReport};
 
@@ -79,7 +79,7 @@ const BACKGROUND_FIRST_EVERY: u64 = 8;
 pub struct Owners {
     leaders: BTreeMap<ShardId, (TxnState, LeaderState)>,
     shared: NodeShared,
-    pub outputs: Outputs,
+    pub outputs: OwnerOutputs,
     /// For each queue, the shard that had its last turn. The next goes to the one after it.
     last_served: [ShardId; RunQueue::ALL.len()],
     /// How often a turn has been asked for.

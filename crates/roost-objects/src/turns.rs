@@ -410,7 +410,7 @@ impl Owner<'_> {
         let request = &delivery.request;
         let answer =
             Answer { result, version: serving.reads_version.unwrap_or(object.header.version) };
-        let may_repeat = request.key.is_some() || delivery.has_twin;
+        let may_repeat = request.key.is_some() || delivery.has_open_try;
         let recorded = request.operation.writes() && (applied.is_some() || may_repeat);
         let logged = recorded || applied.is_some();
         let was_unborn = object.life == Life::Unborn;

@@ -62,7 +62,7 @@ use roost_types::wire::raft::{LogBase, LogPosition, Membership, PromiseLength, R
 use self::health::Health;
 pub use self::health::Unhealthy;
 use self::host::Host;
-pub use self::host::{Outputs, ShardEvent};
+pub use self::host::{RaftOutputs, ShardEvent};
 pub use self::leader::Leader;
 use self::leader::Leadership;
 pub use self::log::founding_preamble;
@@ -250,7 +250,7 @@ impl Shards {
         replicas.map(Replica::wake_at).fold(timers, Instant::min)
     }
 
-    pub fn outputs(&mut self) -> &mut Outputs {
+    pub fn outputs(&mut self) -> &mut RaftOutputs {
         &mut self.host.outbox.outputs
     }
 

@@ -1,14 +1,14 @@
 //! Lets a member that stopped cleanly count again without a quorum's help.
 //!
 //! 1. A confirmed member falls silent for good, and tells the other voters that it is stopping.
-//! 2. Each that is confirmed, and knows the same five voters, becomes a witness
+//! 2. Each that is confirmed, and knows the same five voters, becomes an attester
 //!    and sends a receipt.
 //! 3. The member syncs the receipts after all else that it has logged. A disk that holds them
 //!    therefore holds its last term, and every entry that it acknowledged.
-//! 4. The next incarnation shows the receipts, and is confirmed once enough witnesses vouch.
+//! 4. The next incarnation shows the receipts, and is confirmed once enough attesters vouch.
 //!
 //! A copy of that disk holds the receipts too. But it is old only if some later incarnation has
-//! counted, and then one of any sufficient group of witnesses has vouched for that one, or has the
+//! counted, and then one of any sufficient group of attesters has vouched for that one, or has the
 //! entry that confirmed it.
 
 use std::collections::BTreeMap;
@@ -27,7 +27,7 @@ use crate::log::StopReceipts;
 use crate::member::Member;
 use crate::replica::Replica;
 
-/// How long a stop waits for changes of voters to end, since nobody can witness it during one.
+/// How long a stop waits for changes of voters to end, since nobody can attest it during one.
 const CHANGE_WAIT: Duration = Duration::from_millis(400);
 
 /// How long it then waits for the voters that have yet to answer.
@@ -67,9 +67,9 @@ impl Stop {
             let was_well = health.on_stop();
             replicas.values_mut().for_each(|it| it.withdraw(cx, host, "the node is stopping"));
             let members = replicas.values().map(Replica::member);
-            let witnessed =
+            let attested =
                 members.filter(|it| was_well && it.is_readable() && it.announce_stop(host));
-            let receipts = witnessed.map(|it| (it.state.shard, StopReceipts::new())).collect();
+            let receipts = attested.map(|it| (it.state.shard, StopReceipts::new())).collect();
             *self = Self::Gathering { until: now + RECEIPT_WAIT, receipts };
         }
         if let Self::Gathering { until, receipts } = self
@@ -86,7 +86,7 @@ impl Stop {
 
     pub fn on_message(&mut self, cx: &Context, from: NodeId, message: RaftMessage) {
         if let Self::Gathering { receipts, .. } = self
-            && let Rpc::Stop(StopMessage::Witnessed(incarnation, receipt)) = message.body
+            && let Rpc::Stop(StopMessage::Attested(incarnation, receipt)) = message.body
             && let Some(receipts) = receipts.get_mut(&message.shard)
             && incarnation == cx.incarnation
         {

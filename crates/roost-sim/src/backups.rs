@@ -6,8 +6,8 @@ use roost_core::codec;
 use roost_core::ids::{ObjectKey, ShardId, Version};
 use roost_core::io::Input;
 use roost_core::owner::backup::{
-    Answer, Epoch, Export, Exported, FileId, Filter, Order, Page, PageNumber, Query, Status,
-    floor_for_restore,
+    CutAnswer, CutStatus, Epoch, Export, Exported, FileId, Filter, ObjectPage, Order, PageNumber,
+    Query, floor_for_restore,
 };
 use roost_core::request::Operation;
 use roost_core::time::Timestamp;
@@ -23,7 +23,7 @@ pub struct Backup {
     pub id: FileId,
     pub time: Timestamp,
     pub version_floor: Version,
-    pub objects: BTreeMap<ObjectKey, Vec<Page>>,
+    pub objects: BTreeMap<ObjectKey, Vec<ObjectPage>>,
 }
 
 fn idle(sim: &mut Sim) {
@@ -64,7 +64,7 @@ impl Sim {
         meanwhile: Meanwhile<'_>,
     ) -> Option<Backup> {
         let mut export = Export::new(self.map.shard_ids(), Filter::default());
-        let mut objects = BTreeMap::<_, Vec<Page>>::new();
+        let mut objects = BTreeMap::<_, Vec<ObjectPage>>::new();
         loop {
             for shard in self.map.shard_ids() {
                 while let Some(query) = export.query(shard) {
@@ -98,7 +98,7 @@ impl Sim {
         epoch: Epoch,
         query: Query,
         meanwhile: Meanwhile<'_>,
-    ) -> Option<Answer> {
+    ) -> Option<CutAnswer> {
         let give_up = self.now + secs(5);
         while self.now < give_up {
             let id = self.any_node();
@@ -112,12 +112,12 @@ impl Sim {
     }
 
     /// Gives the order to every shard, each at its own time, until all have obeyed.
-    fn order(&mut self, order: Order, meanwhile: Meanwhile<'_>) -> Vec<Status> {
+    fn order(&mut self, order: Order, meanwhile: Meanwhile<'_>) -> Vec<CutStatus> {
         let (began, mut obeyed) = (self.now, BTreeMap::new());
         loop {
             for (shard, id) in self.leases().collect::<Vec<_>>() {
                 let storage = self.core(id).expect("it holds a lease").shards().storage();
-                let status = Status::of(&storage.shard_view(shard));
+                let status = CutStatus::of(&storage.shard_view(shard));
                 if status.has_obeyed(order) {
                     obeyed.insert(shard, status);
                 } else if self.dice.bool() {
@@ -144,11 +144,11 @@ impl Sim {
         for (object, pages) in &backup.objects {
             let mut number = first;
             let is_taken = pages.iter().all(|page| {
-                let (page, this) = (Page { last: false, ..page.clone() }, number);
+                let (page, this) = (ObjectPage { last: false, ..page.clone() }, number);
                 number = number.next();
                 self.import_page(backup.id, object, page, this).is_ok()
             });
-            let ending = Page { first: false, last: true, rows: Vec::new(), ..pages[0] };
+            let ending = ObjectPage { first: false, last: true, rows: Vec::new(), ..pages[0] };
             endings.extend(is_taken.then_some((object, ending, number)));
         }
         self.dice.shuffle(&mut endings);
@@ -163,7 +163,7 @@ impl Sim {
         &mut self,
         file: FileId,
         object: &ObjectKey,
-        page: Page,
+        page: ObjectPage,
         number: PageNumber,
     ) -> Result<(), Failure> {
         let request = plain_request(object, Operation::Import(page.into(), number, file));

@@ -1,26 +1,27 @@
-//! What keeps a node's second copies and probes from making its trouble worse.
+//! Limits a node's hedges and probes, so that they cannot make congestion worse.
 //!
 //! On a busy machine every process is late now and then, and behind a full network every link is.
 //! Taking that for slow links would add packets just where there is no room for them.
 
 use std::time::Duration;
 
-use roost_types::ration::Ration;
 use roost_types::time::Instant;
+use roost_types::token_bucket::TokenBucket;
 
-/// Races are earned by watched parcels, and a few by time, so that a quiet node has some.
+/// The bucket earns one race in this time, so that a quiet node has some. A busy one earns more, by
+/// the packets that it sends.
 pub(super) const RACE_COST: Duration = Duration::from_millis(100);
-const PARCELS_PER_RACE: u32 = 50;
+const PACKETS_PER_RACE: u32 = 50;
 /// A queue that is just beginning looks like slow links, and a larger burst would complete it.
 const MAX_RACES: u32 = 12;
 
 /// Shared by all of a node's links.
 #[derive(Default)]
-pub(super) struct HedgeBudget(Ration);
+pub(super) struct HedgeBudget(TokenBucket);
 
 impl HedgeBudget {
-    pub fn on_parcel(&mut self) {
-        self.0.credit(RACE_COST / PARCELS_PER_RACE);
+    pub fn on_packet(&mut self) {
+        self.0.credit(RACE_COST / PACKETS_PER_RACE);
     }
 
     pub fn allows_hedge(&mut self, now: Instant) -> bool {
@@ -38,13 +39,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn however_much_is_overdue_extras_stay_a_small_share_of_parcels() {
+    fn however_much_is_overdue_extras_stay_a_small_share_of_packets() {
         let (mut budget, mut extras) = (HedgeBudget::default(), 0);
         for millis in 0..10_000 {
             let now = Instant(0) + Duration::from_millis(millis);
-            budget.on_parcel();
+            budget.on_packet();
             extras += u32::from(budget.allows_probe(now)) + u32::from(budget.allows_hedge(now));
         }
-        assert!((300..400).contains(&extras), "{extras} for 10,000 parcels in 10 s");
+        assert!((300..400).contains(&extras), "{extras} for 10,000 packets in 10 s");
     }
 }

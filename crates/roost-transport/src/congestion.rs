@@ -1,17 +1,19 @@
-//! Tells a network that is full from a hiccup, and from one that is merely slower than its map.
+//! Detects congestion, and tells it from a brief stall and from a network that is just slower than
+//! its map.
 
 use std::time::Duration;
 
 use roost_types::time::Instant;
 
-use super::backlog::MAX_DELAY;
+use super::queue_delay::MAX_DELAY;
 use super::rtt::Lateness;
 
 /// A queue up to this long threatens no lease.
 pub(super) const HARMLESS: Duration = Duration::from_millis(20);
 /// After a hiccup all that was in flight is late, but the next round trips are not.
 const STANDING: Duration = Duration::from_millis(50);
-/// A queue empties now and then. A delay that never lets up is excused at this pace.
+/// A real queue empties now and then. A delay that never does is taken into the baseline, at this
+/// rate.
 const EXCUSED_PER_SECOND: Duration = Duration::from_millis(5);
 const MAX_EXCUSED: Duration = Duration::from_millis(200);
 

@@ -1,17 +1,17 @@
 //! Carries envelopes to a neighbouring node, at most once, by the quickest path that works.
 //!
-//! All that goes to a peer in one flush is one numbered parcel, and replication leaves beside it.
+//! All that goes to a peer in one flush is one numbered packet, and replication leaves beside it.
 //! Both take the link's next hop, which starts as the map's best path. If an acknowledgement is
 //! overdue, they are sent by a rival path too, and the quicker one is kept. The far end drops
 //! repeats, so an owner never sees a hedge. A peer that no path reaches falls silent, which is how
-//! the post learns of a death.
+//! the dispatcher learns of a death.
 
-mod backlog;
+mod acks;
 mod budget;
 mod congestion;
 mod pacer;
 mod peer;
-mod receipts;
+mod queue_delay;
 mod reporter;
 mod rtt;
 mod selector;
@@ -32,17 +32,17 @@ use roost_types::ids::NodeId;
 use roost_types::time::Instant;
 use roost_types::wire::PeerMessage;
 use roost_types::wire::envelope::Envelope;
-use roost_types::wire::packet::{Epoch, Intent, Path, RouteMessage};
+use roost_types::wire::packet::{Datagram, Intent, Path, StartId};
 use roost_types::wire::raft::ShardMessage;
 use serde::{Deserialize, Serialize};
 
-use backlog::Backlog;
 use congestion::HARMLESS;
 use pacer::LinkPacer;
 pub use pacer::addressees;
 use peer::Link;
+use queue_delay::QueueDelay;
 use reporter::Reporter;
-use selector::{PathSelector, Shared};
+use selector::{PathSelector, SelectorContext};
 use table::PathTable;
 
 /// How long a link is reported after its last use.
@@ -91,17 +91,17 @@ impl LinkState {
 }
 
 pub struct Links {
-    epoch: Epoch,
-    /// Never forgotten, because each remembers which parcels have arrived.
-    links: Map<NodeId, Entry>,
+    start: StartId,
+    /// Never forgotten, because each remembers which packets have arrived.
+    links: Map<NodeId, LinkEntry>,
     /// Those whose entry `is_touched`.
     touched: Vec<NodeId>,
     timers: BTreeSet<(Instant, NodeId)>,
     breaks: VecDeque<Break>,
     /// Silent peers that have been heard again.
     returns: VecDeque<NodeId>,
-    shared: Shared,
-    backlog: Backlog,
+    shared: SelectorContext,
+    backlog: QueueDelay,
     pacer: LinkPacer,
     reporter: Reporter,
     outgoing: Outgoing,
@@ -110,7 +110,7 @@ pub struct Links {
     intent: Intent,
 }
 
-struct Entry {
+struct LinkEntry {
     link: Link,
     /// Needs the next flush.
     is_touched: bool,
@@ -125,14 +125,14 @@ struct Entry {
 impl Links {
     pub fn new(cx: &mut Context) -> Self {
         Self {
-            epoch: Epoch(cx.random.u64(..)),
+            start: StartId(cx.random.u64(..)),
             links: Map::default(),
             touched: Vec::new(),
             timers: BTreeSet::new(),
             breaks: VecDeque::new(),
             returns: VecDeque::new(),
-            shared: Shared::default(),
-            backlog: Backlog::default(),
+            shared: SelectorContext::default(),
+            backlog: QueueDelay::default(),
             pacer: LinkPacer::default(),
             reporter: Reporter::default(),
             outgoing: Vec::new(),
@@ -141,10 +141,10 @@ impl Links {
         }
     }
 
-    /// The envelope may wait as long as `patience` for a packet to ride on.
-    pub fn send(&mut self, cx: &Context, peer: NodeId, envelope: Envelope, patience: Duration) {
-        let (Entry { link, .. }, out) = self.touch_to_send(cx, peer);
-        link.send(cx, out, envelope, patience);
+    /// The envelope may wait as long as `max_delay` for a datagram to ride on.
+    pub fn send(&mut self, cx: &Context, peer: NodeId, envelope: Envelope, max_delay: Duration) {
+        let (LinkEntry { link, .. }, out) = self.touch_to_send(cx, peer);
+        link.send(cx, out, envelope, max_delay);
     }
 
     /// It leaves in the next flush, round a slow link if it may.
@@ -152,8 +152,9 @@ impl Links {
         self.outgoing.push((peer, PeerMessage::Shard(message)));
     }
 
-    /// Whether a letter should avoid the peer. Asking keeps it probed.
-    pub fn shuns(&mut self, cx: &Context, peer: NodeId) -> bool {
+    /// Whether the peer is silent or leaving. The call counts as a use, so the link goes on being
+    /// probed.
+    pub fn should_avoid(&mut self, cx: &Context, peer: NodeId) -> bool {
         let is_gone = self.links.get(&peer).is_some_and(|entry| entry.link.is_gone());
         if is_gone {
             self.touch(cx, peer).link.used_at = Some(cx.now.instant);
@@ -173,8 +174,8 @@ impl Links {
         self.links.get(&peer).is_some_and(|entry| entry.link.is_silent)
     }
 
-    /// From now on every packet says that this node is about to stop. Returns whom to tell.
-    pub fn say_farewell(&mut self) -> Vec<NodeId> {
+    /// From now on every datagram says that this node is about to stop. Returns whom to tell.
+    pub fn announce_drain(&mut self) -> Vec<NodeId> {
         self.set_leaving(true);
         let alive = self.links.iter().filter(|(_, entry)| !entry.link.is_silent);
         alive.map(|(&peer, _)| peer).collect()
@@ -185,25 +186,26 @@ impl Links {
         self.links.values_mut().for_each(|entry| entry.link.intent = self.intent);
     }
 
-    /// Relays the packet, appends its envelopes to `to`, or returns the replication that it carries.
-    pub fn on_message(
+    /// Relays the datagram, appends its envelopes to `to`, or returns the replication that it
+    /// carries.
+    pub fn on_datagram(
         &mut self,
         cx: &mut Context,
-        packet: RouteMessage,
+        datagram: Datagram,
         to: &mut VecDeque<Envelope>,
     ) -> Option<(NodeId, ShardMessage)> {
         let is_known = |node| cx.map.has_node(node) && cx.map.node(node).state != NodeState::Gone;
-        let (from, ends) = (packet.from, [packet.from, packet.to]);
+        let (from, ends) = (datagram.from, [datagram.from, datagram.to]);
         let is_third = |relay| cx.map.has_node(relay) && !ends.contains(&relay);
-        let relay = packet.path.relay();
-        if !ends.into_iter().chain(relay).all(is_known) || !packet.relays().all(is_third) {
+        let relay = datagram.path.relay();
+        if !ends.into_iter().chain(relay).all(is_known) || !datagram.relays().all(is_third) {
             return None;
         }
-        if packet.to == cx.me && from != cx.me {
-            return self.receive(cx, packet, to).map(|message| (from, message));
+        if datagram.to == cx.me && from != cx.me {
+            return self.receive(cx, datagram, to).map(|message| (from, message));
         }
-        if packet.to != cx.me && from != cx.me && relay.is_some() {
-            self.relay(cx, packet);
+        if datagram.to != cx.me && from != cx.me && relay.is_some() {
+            self.relay(cx, datagram);
         }
         None
     }
@@ -265,7 +267,7 @@ impl Links {
             self.review_relay(cx, peer);
             self.flush_link(cx, peer, is_network_full);
             while let Some(relay) = self.shared.missed.pop() {
-                self.shuns(cx, relay);
+                self.should_avoid(cx, relay);
             }
             next += 1;
         }
@@ -296,7 +298,7 @@ impl Links {
     pub fn health(&self, cx: &Context) -> Vec<LinkHealth> {
         let mut health: Vec<_> = (self.links.iter())
             .filter(|(_, entry)| entry.link.was_used_within(cx.now.instant, REPORTED_FOR))
-            .map(|(&peer, Entry { link, .. })| {
+            .map(|(&peer, LinkEntry { link, .. })| {
                 let (expected, round_trip) =
                     (link.selector.table.distance(cx), link.rtt.round_trip);
                 LinkHealth { peer, state: LinkState::of(cx, link), expected, round_trip }
@@ -309,18 +311,18 @@ impl Links {
     fn receive(
         &mut self,
         cx: &mut Context,
-        packet: RouteMessage,
+        datagram: Datagram,
         to: &mut VecDeque<Envelope>,
     ) -> Option<ShardMessage> {
-        let peer = packet.from;
+        let peer = datagram.from;
         self.touch(cx, peer);
         let link = &mut self.links.get_mut(&peer).expect("just touched").link;
         let (was_silent, was_unheard) = (link.is_silent, link.is_unheard(cx.now.instant));
-        let in_doubt = link.meet(cx.now.instant, packet.from_epoch, packet.path);
+        let in_doubt = link.note_start(cx.now.instant, datagram.from_start, datagram.path);
         let carried = link.receive(
             cx,
             &mut self.outgoing,
-            packet,
+            datagram,
             to,
             &mut self.backlog,
             &mut self.shared.budget,
@@ -335,16 +337,16 @@ impl Links {
     }
 
     /// The relay that the sender chose uses its own next hop, since the links to a site are often
-    /// slow together. That next one sends direct, so no packet goes in circles.
-    fn relay(&mut self, cx: &mut Context, packet: RouteMessage) {
+    /// slow together. That next one sends direct, so no datagram goes in circles.
+    fn relay(&mut self, cx: &mut Context, datagram: Datagram) {
         cx.counters.relayed += 1;
         if self.intent.is_leaving() {
-            self.touch(cx, packet.from).link.nudge(cx.now.instant);
+            self.touch(cx, datagram.from).link.nudge(cx.now.instant);
         }
-        let link = self.links.get(&packet.to).filter(|_| packet.path == Path::Relay(cx.me));
+        let link = self.links.get(&datagram.to).filter(|_| datagram.path == Path::Relay(cx.me));
         let next = link.and_then(|entry| entry.link.selector.path.relay());
-        let next = next.filter(|&next| next != packet.from).unwrap_or(packet.to);
-        self.outgoing.push((next, PeerMessage::Route(packet)));
+        let next = next.filter(|&next| next != datagram.from).unwrap_or(datagram.to);
+        self.outgoing.push((next, PeerMessage::Route(datagram)));
     }
 
     fn note_break(&mut self, peer: NodeId, in_doubt: Option<Vec<Envelope>>) {
@@ -357,7 +359,7 @@ impl Links {
         for (peer, message) in unsorted.drain(..) {
             match message {
                 PeerMessage::Shard(message) if message.may_detour() => {
-                    let (Entry { link, .. }, out) = self.touch_to_send(cx, peer);
+                    let (LinkEntry { link, .. }, out) = self.touch_to_send(cx, peer);
                     link.replicate(cx, out, message);
                 }
                 message => self.outgoing.push((peer, message)),
@@ -378,7 +380,8 @@ impl Links {
         }
         if std::mem::replace(&mut entry.is_gone, is_gone) != is_gone {
             note(&mut self.shared.gone, is_gone);
-            let relies = |entry: &Entry| is_gone && entry.link.selector.path == Path::Relay(peer);
+            let relies =
+                |entry: &LinkEntry| is_gone && entry.link.selector.path == Path::Relay(peer);
             let stranded = self.links.iter().filter(|(_, entry)| relies(entry));
             for other in stranded.map(|(&other, _)| other).collect::<Vec<_>>() {
                 self.touch(cx, other);
@@ -394,7 +397,7 @@ impl Links {
         self.reporter.note(cx.now.instant, peer, entry.link.slow_rtt(cx));
         // A detour is late enough as it is.
         let is_paced = path == Path::Direct || !is_network_full && path == table.planned(cx);
-        // A paused link's parcel stays open, so that round trips do not count the pause.
+        // A paused link's packet stays open, so that round trips do not count the pause.
         let pause_ends =
             self.pacer.pause_ends(cx, path.relay().unwrap_or(peer)).filter(|_| is_paced);
         if pause_ends.is_none() {
@@ -410,7 +413,7 @@ impl Links {
         }
     }
 
-    /// Lets acknowledgements and patient envelopes share the packets that this flush sends anyway.
+    /// Piggybacks acknowledgements and delayed envelopes on what this flush sends anyway.
     fn find_rides(&mut self, cx: &Context) {
         if self.timers.is_empty() && self.touched.is_empty() {
             return;
@@ -423,24 +426,24 @@ impl Links {
         }
     }
 
-    /// The packet that begins a pause tells the backlog, so that the peer allows for the pause.
+    /// The datagram that begins a pause tells the backlog, so that the peer allows for the pause.
     fn begin_pauses(&mut self, cx: &mut Context) {
         let excess = self.backlog.congestion.excess(cx.now.instant);
         cx.congested_at = (!excess.is_zero()).then_some(cx.now.instant).or(cx.congested_at);
         for peer in self.pacer.begin_pauses(cx, &mut self.outgoing, excess) {
-            if let Some(Entry { link, .. }) = self.links.get_mut(&peer) {
+            if let Some(LinkEntry { link, .. }) = self.links.get_mut(&peer) {
                 link.tell_backlog(cx, &mut self.outgoing, self.backlog.delay);
             }
         }
     }
 
-    fn touch(&mut self, cx: &Context, peer: NodeId) -> &mut Entry {
+    fn touch(&mut self, cx: &Context, peer: NodeId) -> &mut LinkEntry {
         self.touch_to_send(cx, peer).0
     }
 
-    fn touch_to_send(&mut self, cx: &Context, peer: NodeId) -> (&mut Entry, &mut Outgoing) {
-        let entry = self.links.entry(peer).or_insert_with(|| Entry {
-            link: Link::new(PathSelector::new(cx, peer, &self.shared), self.epoch, self.intent),
+    fn touch_to_send(&mut self, cx: &Context, peer: NodeId) -> (&mut LinkEntry, &mut Outgoing) {
+        let entry = self.links.entry(peer).or_insert_with(|| LinkEntry {
+            link: Link::new(PathSelector::new(cx, peer, &self.shared), self.start, self.intent),
             is_touched: false,
             has_ride: false,
             is_gone: false,

@@ -18,12 +18,13 @@ use super::Outgoing;
 
 /// A pause is this many times the queue's excess, so that the queue settles well within a lease.
 pub(super) const GAIN: u32 = 3;
-/// Members and relays are a few nearby nodes, so their packets are few even at this.
+/// The longest pause for replication or a detour. Those go to a few nearby nodes, so they add few
+/// packets.
 const LONGEST_IF_PRESSING: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct LinkPacer {
-    links: Map<NodeId, Pace>,
+    links: Map<NodeId, PacedLink>,
     /// Exactly the peers for which something is held.
     waiting: Vec<NodeId>,
     /// When the first of those may send, as of the last flush.
@@ -31,7 +32,7 @@ pub(super) struct LinkPacer {
 }
 
 #[derive(Default)]
-struct Pace {
+struct PacedLink {
     sent_at: Instant,
     paused_until: Instant,
     held: Vec<PeerMessage>,
@@ -96,7 +97,7 @@ impl LinkPacer {
     }
 }
 
-impl Pace {
+impl PacedLink {
     fn hold(&mut self, message: PeerMessage) {
         if is_pressing(&message) {
             self.paused_until = self.paused_until.min(self.sent_at + LONGEST_IF_PRESSING);
@@ -122,6 +123,6 @@ pub fn addressees(of_messages: impl Iterator<Item = NodeId>) -> SmallVec<[NodeId
 fn is_pressing(message: &PeerMessage) -> bool {
     match message {
         PeerMessage::Shard(_) => true,
-        PeerMessage::Route(packet) => packet.path != Path::Direct,
+        PeerMessage::Route(datagram) => datagram.path != Path::Direct,
     }
 }

@@ -1,4 +1,4 @@
-//! This node's end of one link: numbered parcels out, acknowledgements back.
+//! This node's end of one link: numbered packets out, acknowledgements back.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -6,39 +6,42 @@ use std::time::Duration;
 
 use roost_types::time::{Instant, Liveness};
 use roost_types::wire::envelope::Envelope;
-use roost_types::wire::packet::{Ack, Body, Epoch, Intent, Parcel, Path, RouteMessage, Urgency};
+use roost_types::wire::packet::{
+    Ack, Datagram, DatagramBody, Intent, Packet, Path, StartId, Urgency,
+};
 use roost_types::wire::raft::ShardMessage;
 use roost_types::wire::{PeerMessage, Priority};
 use roost_types::{Context, codec};
 
 use super::Outgoing;
-use super::backlog::Backlog;
+use super::acks::AckTracker;
 use super::budget::{HedgeBudget, RACE_COST};
-use super::receipts::Receipts;
+use super::queue_delay::QueueDelay;
 use super::rtt::RttEstimator;
-use super::selector::{PathSelector, Shared};
+use super::selector::{PathSelector, SelectorContext};
 use super::trial::Trial;
 use super::unacked::{PEER_WATCHES_FOR, Sent, Unacked};
 
-/// A parcel is closed once it is this large.
-const PARCEL_BYTES: usize = 64 << 10;
-/// How long an acknowledgement waits for a packet to ride on, on a short link and on a long one.
+/// A packet is closed once it is this large.
+const PACKET_BYTES: usize = 64 << 10;
+/// How long an acknowledgement waits for a datagram to ride on, on a short link and on a long one.
 const NEAR_ACK_DELAY: Duration = Duration::from_millis(3);
 const FAR_ACK_DELAY: Duration = Duration::from_millis(30);
-/// Replies are not watched, so their asker checks a link that is quiet this long while it waits.
-const REPLY_PATIENCE: Duration = Duration::from_millis(10);
+/// Replies have no timers of their own. So a node that awaits one probes the link if it is quiet
+/// for this long.
+const PROBE_FOR_REPLY_AFTER: Duration = Duration::from_millis(10);
 /// A nearby peer that is this late has most likely stopped, since a slow link is soon gone round.
 const SUSPICION: Duration = Duration::from_millis(15);
-/// Beyond any slow link, and well within an election.
+/// A peer is given up after this. It is longer than any slow link, and shorter than an election.
 const SILENCE: Duration = Duration::from_millis(300);
-/// A peer that went while in use is probed this long, so its connection is open when it is needed.
-/// So is a slow link, since traffic keeps off it until it is seen to heal.
+/// For this long after its last use, a link that is silent or slow is still probed. Traffic avoids
+/// it, so nothing else would show that it has healed.
 const AWAITED: Duration = Duration::from_secs(30);
 
 pub(super) struct Link {
-    my_epoch: Epoch,
-    peer_epoch: Option<Epoch>,
-    /// This node's, which every packet says.
+    my_start: StartId,
+    peer_start: Option<StartId>,
+    /// This node's, which every datagram says.
     pub intent: Intent,
     /// The latest that the peer has said.
     peer_intent: Intent,
@@ -50,34 +53,34 @@ pub(super) struct Link {
     pub is_silent: bool,
     /// When a letter or a shard last needed it.
     pub used_at: Option<Instant>,
-    outbox: Option<OpenParcel>,
+    outbox: Option<OpenPacket>,
     last_sent: (u64, Instant),
     last_acked: (u64, Instant),
     unacked: Unacked,
     heard: Liveness<{ SILENCE.as_millis() }>,
     /// Requests sent less replies received. Too many if some were passed on and answered elsewhere.
     unanswered: usize,
-    receipts: Receipts,
+    acks: AckTracker,
 }
 
 /// It may hold nothing, to learn whether the peer is there.
 #[derive(Default)]
-struct OpenParcel {
+struct OpenPacket {
     envelopes: Vec<Envelope>,
     /// Has left already, and is kept for a second copy.
     replication: Vec<ShardMessage>,
     bytes: usize,
-    /// Whatever its envelopes are.
+    /// It needs a prompt acknowledgement, even if none of its envelopes does.
     is_watched: bool,
-    /// When it leaves without a ride.
+    /// When it leaves, unless other traffic to the peer takes it along sooner.
     due: Instant,
 }
 
 impl Link {
-    pub fn new(selector: PathSelector, my_epoch: Epoch, intent: Intent) -> Self {
+    pub fn new(selector: PathSelector, my_start: StartId, intent: Intent) -> Self {
         Self {
-            my_epoch,
-            peer_epoch: None,
+            my_start,
+            peer_start: None,
             intent,
             peer_intent: Intent::default(),
             return_path: selector.path,
@@ -91,7 +94,7 @@ impl Link {
             unacked: Unacked::default(),
             heard: Liveness::default(),
             unanswered: 0,
-            receipts: Receipts::default(),
+            acks: AckTracker::default(),
         }
     }
 
@@ -100,7 +103,7 @@ impl Link {
         cx: &Context,
         out: &mut Outgoing,
         envelope: Envelope,
-        patience: Duration,
+        max_delay: Duration,
     ) {
         let now = cx.now.instant;
         // Reports of slow links would otherwise keep themselves going.
@@ -108,19 +111,25 @@ impl Link {
             self.used_at = Some(now);
         }
         if envelope.is_bulk() {
-            self.open_parcel(now + patience).is_watched = true;
-            return self.emit(cx, out, self.selector.path, None, Body::Bulk(Box::new(envelope)));
+            self.open_packet(now + max_delay).is_watched = true;
+            return self.emit(
+                cx,
+                out,
+                self.selector.path,
+                None,
+                DatagramBody::Bulk(Box::new(envelope)),
+            );
         }
         self.unanswered += usize::from(envelope.is_request());
-        let parcel = self.open_parcel(now + patience);
-        parcel.bytes += codec::encoded_len(&envelope);
-        parcel.envelopes.push(envelope);
-        if parcel.bytes >= PARCEL_BYTES {
-            self.close_parcel(cx, out, self.selector.rival());
+        let packet = self.open_packet(now + max_delay);
+        packet.bytes += codec::encoded_len(&envelope);
+        packet.envelopes.push(envelope);
+        if packet.bytes >= PACKET_BYTES {
+            self.close_packet(cx, out, self.selector.rival());
         }
     }
 
-    /// Sends a shard's message by the link's path, with a parcel beside it that watches the link.
+    /// Sends a shard's message by the link's path, with a packet beside it that watches the link.
     pub fn replicate(&mut self, cx: &Context, out: &mut Outgoing, message: ShardMessage) {
         let (now, bytes) = (cx.now.instant, message.load_bytes());
         if !self.is_silent {
@@ -129,11 +138,11 @@ impl Link {
         // Heartbeats leave in bursts, which a narrow network makes late. Hedging those would fill
         // it, so they are watched only where they depend on a relay.
         let matters = message.priority() == Priority::Request || self.selector.path != Path::Direct;
-        let parcel = self.open_parcel(now);
-        parcel.is_watched |= matters && message.is_question();
-        if parcel.bytes + bytes < PARCEL_BYTES {
-            parcel.bytes += bytes;
-            parcel.replication.push(message.clone());
+        let packet = self.open_packet(now);
+        packet.is_watched |= matters && message.is_question();
+        if packet.bytes + bytes < PACKET_BYTES {
+            packet.bytes += bytes;
+            packet.replication.push(message.clone());
             self.selector
                 .rival()
                 .into_iter()
@@ -141,43 +150,43 @@ impl Link {
         }
         let PathSelector { table, path, .. } = self.selector;
         if path != Path::Direct && table.suits_replication(cx, path) {
-            self.emit(cx, out, path, None, Body::Shard(Box::new(message)));
+            self.emit(cx, out, path, None, DatagramBody::Shard(Box::new(message)));
         } else {
             out.push((table.peer, PeerMessage::Shard(message)));
         }
     }
 
-    /// Sends a watched parcel in the next flush, if only an empty one.
+    /// Sends a watched packet in the next flush, if only an empty one.
     pub fn nudge(&mut self, now: Instant) {
-        self.open_parcel(now).is_watched = true;
+        self.open_packet(now).is_watched = true;
     }
 
     pub fn tell_backlog(&mut self, cx: &Context, out: &mut Outgoing, backlog: Duration) {
         self.rtt.own_backlog = backlog;
-        self.emit(cx, out, Path::Direct, None, Body::Empty);
+        self.emit(cx, out, Path::Direct, None, DatagramBody::Empty);
     }
 
-    /// With `has_ride`, a packet is going to the peer anyway.
+    /// With `has_ride`, a datagram is going to the peer anyway.
     pub fn flush(
         &mut self,
         cx: &mut Context,
         out: &mut Outgoing,
         has_ride: bool,
-        shared: &mut Shared,
+        shared: &mut SelectorContext,
     ) {
         let now = cx.now.instant;
         if self.selector.rival().is_some() && self.rtt.is_congested() {
             self.selector.postpone_hedge(now);
         }
         let has_ride = has_ride && self.selector.path == Path::Direct;
-        if self.outbox.as_ref().is_some_and(|parcel| has_ride || parcel.due <= now) {
+        if self.outbox.as_ref().is_some_and(|packet| has_ride || packet.due <= now) {
             let rival = self.selector.rival().or_else(|| self.probe(cx, shared));
-            if self.close_parcel(cx, out, rival) {
-                shared.budget.on_parcel();
+            if self.close_packet(cx, out, rival) {
+                shared.budget.on_packet();
             }
         }
-        if self.receipts.due().is_some_and(|due| has_ride || due <= now) {
-            self.race(cx, out, self.selector.rival(), Body::Empty);
+        if self.acks.due().is_some_and(|due| has_ride || due <= now) {
+            self.race(cx, out, self.selector.rival(), DatagramBody::Empty);
         }
     }
 
@@ -185,8 +194,8 @@ impl Link {
         self.used_at.is_some_and(|at| now < at + span)
     }
 
-    /// Whether a packet that came `now` would be the first since the peer was given up. One that is
-    /// heard all along, but hears nothing, is not back.
+    /// Whether a datagram that came `now` would be the first since the peer was given up. One that
+    /// is heard all along, but hears nothing, is not back.
     pub fn is_unheard(&self, now: Instant) -> bool {
         self.is_silent && self.heard.is_silent(now)
     }
@@ -215,28 +224,34 @@ impl Link {
     /// Behind a full network every link looks slow.
     fn is_worth_checking(&self, cx: &Context) -> bool {
         self.selector.table.is_short(cx)
-            && self.peer_epoch.is_some()
+            && self.peer_start.is_some()
             && self.was_used_within(cx.now.instant, AWAITED)
             && !(self.is_gone() || self.rtt.is_congested() || cx.must_spare_network())
     }
 
-    /// A parcel that is waiting to leave will do for it.
+    /// When to send a packet just for the trial. `None` if one is about to leave anyway.
     fn trial_at(&self, cx: &Context) -> Option<Instant> {
         self.selector.trial_at(cx).filter(|_| self.outbox.is_none() && self.is_worth_checking(cx))
     }
 
     pub fn wants_ride(&self) -> bool {
-        self.receipts.due().is_some() || self.outbox.is_some()
+        self.acks.due().is_some() || self.outbox.is_some()
     }
 
-    /// Notes which start of the peer a packet is from. If it had been another, returns what may be
-    /// lost. Starts have no order, so a late packet from an earlier one counts as a restart too.
-    pub fn meet(&mut self, now: Instant, epoch: Epoch, path: Path) -> Option<Vec<Envelope>> {
-        let former = self.peer_epoch.replace(epoch);
-        if former == Some(epoch) {
+    /// Notes which start of the peer a datagram is from. If it had been another, returns what may
+    /// be lost. Starts have no order, so a late datagram from an earlier one counts as a restart
+    /// too.
+    pub fn note_start(
+        &mut self,
+        now: Instant,
+        start: StartId,
+        path: Path,
+    ) -> Option<Vec<Envelope>> {
+        let former = self.peer_start.replace(start);
+        if former == Some(start) {
             return None;
         }
-        self.receipts.owe_nothing();
+        self.acks.owe_nothing();
         self.peer_intent = Intent::default();
         if std::mem::take(&mut self.is_silent) {
             self.take(now, path);
@@ -246,38 +261,41 @@ impl Link {
         former.map(|_| self.unacked.give_up())
     }
 
-    /// Appends the packet's envelopes to `to`, or returns the replication that it carries.
+    /// Appends the datagram's envelopes to `to`, or returns the replication that it carries.
     pub fn receive(
         &mut self,
         cx: &mut Context,
         out: &mut Outgoing,
-        packet: RouteMessage,
+        datagram: Datagram,
         to: &mut VecDeque<Envelope>,
-        backlog: &mut Backlog,
+        backlog: &mut QueueDelay,
         budget: &mut HedgeBudget,
     ) -> Option<ShardMessage> {
-        let RouteMessage { from_epoch, intent, to_epoch, path, ack, body, .. } = packet;
+        let Datagram { from_start, intent, to_start, path, ack, body, .. } = datagram;
         self.peer_intent = self.peer_intent.max(intent);
         self.heard.hear(cx.now.instant);
-        let is_for_me = to_epoch.is_none_or(|epoch| epoch == self.my_epoch);
+        let is_for_me = to_start.is_none_or(|start| start == self.my_start);
         let unheard = self.last_acked.0 + 1..=self.last_sent.0;
         let ack = ack.filter(|ack| is_for_me && unheard.contains(&ack.seq));
-        // A copy that lost its race is old news, so only a fresh packet can end a backlog.
+        // A duplicate that lost its race may be old, so only a new acknowledgement lowers the
+        // figure.
         let least = if ack.is_some() { Duration::ZERO } else { self.rtt.peer_backlog };
-        self.rtt.peer_backlog = Duration::from_millis(packet.backlog_millis.into()).max(least);
+        self.rtt.peer_backlog = Duration::from_millis(datagram.backlog_millis.into()).max(least);
         if let Some(ack) = ack {
             self.on_ack(cx, out, ack, path, backlog);
         }
         match body {
-            Body::Empty => {}
-            Body::Shard(message) => return Some(*message),
-            // Any packet tells the peer of this epoch, and the answer to a parcel confirms it.
+            DatagramBody::Empty => {}
+            DatagramBody::Shard(message) => return Some(*message),
+            // Any datagram tells the peer of this start, and the answer to a packet confirms it.
             _ if !is_for_me => {
                 self.nudge(cx.now.instant);
-                self.close_parcel(cx, out, Some(path).filter(|&path| path != self.selector.path));
+                self.close_packet(cx, out, Some(path).filter(|&path| path != self.selector.path));
             }
-            Body::Bulk(envelope) => to.push_back(*envelope),
-            Body::Parcel(parcel) => self.on_parcel(cx, out, from_epoch, path, parcel, to, budget),
+            DatagramBody::Bulk(envelope) => to.push_back(*envelope),
+            DatagramBody::Packet(packet) => {
+                self.on_packet(cx, out, from_start, path, packet, to, budget)
+            }
         }
         None
     }
@@ -287,15 +305,15 @@ impl Link {
         if self.selector.path != Path::Direct {
             return None;
         }
-        self.peer_epoch = None;
+        self.peer_start = None;
         // Even a silent link may be hedging, if it still heard the peer.
         self.selector.postpone_hedge(now);
-        self.receipts.owe_nothing();
+        self.acks.owe_nothing();
         (!self.is_silent).then(|| self.fall_silent(now))
     }
 
     /// Leaves a relay that has gone, without waiting to find that out.
-    pub fn reroute(&mut self, cx: &Context, out: &mut Outgoing, shared: &Shared) {
+    pub fn reroute(&mut self, cx: &Context, out: &mut Outgoing, shared: &SelectorContext) {
         self.take(cx.now.instant, PathSelector::best(cx, self.selector.table, shared));
         self.resend(cx, out, self.selector.path);
     }
@@ -305,7 +323,7 @@ impl Link {
         &mut self,
         cx: &mut Context,
         out: &mut Outgoing,
-        shared: &mut Shared,
+        shared: &mut SelectorContext,
     ) -> Option<Vec<Envelope>> {
         let now = cx.now.instant;
         let is_due = |at: Option<Instant>| at.is_some_and(|at| at <= now);
@@ -340,14 +358,10 @@ impl Link {
     }
 
     pub fn wake_at(&self, cx: &Context) -> Option<Instant> {
-        let parcel_due = self.outbox.as_ref().map(|parcel| parcel.due);
+        let packet_due = self.outbox.as_ref().map(|packet| packet.due);
         let watches =
             [self.hedge_at(cx), self.silent_at(cx), self.doubt_at(cx), self.search_at(cx)];
-        [parcel_due, self.receipts.due(), self.trial_at(cx)]
-            .into_iter()
-            .chain(watches)
-            .flatten()
-            .min()
+        [packet_due, self.acks.due(), self.trial_at(cx)].into_iter().chain(watches).flatten().min()
     }
 
     pub fn validate(&self) {
@@ -396,7 +410,7 @@ impl Link {
             || self.selector.table.is_short(cx) && !self.rtt.is_congested() && !self.is_silent;
         let heard_at =
             self.heard.last().filter(|_| self.unanswered > 0 && is_idle && may_help())?;
-        Some(heard_at + REPLY_PATIENCE)
+        Some(heard_at + PROBE_FOR_REPLY_AFTER)
     }
 
     /// When to look for a peer that is gone, to which no letter goes that could be a probe.
@@ -405,7 +419,7 @@ impl Link {
         self.was_used_within(at, AWAITED).then_some(at)
     }
 
-    fn search(&mut self, cx: &mut Context, out: &mut Outgoing, shared: &mut Shared) {
+    fn search(&mut self, cx: &mut Context, out: &mut Outgoing, shared: &mut SelectorContext) {
         let rival = self.selector.search(cx, shared);
         let now = cx.now.instant;
         if shared.budget.allows_probe(now) {
@@ -413,13 +427,13 @@ impl Link {
             let rival = rival.filter(|_| is_wanted && shared.budget.allows_probe(now));
             cx.counters.probes += 1 + u64::from(rival.is_some());
             let urgency = rival.map_or(Urgency::Prompt, |rival| Urgency::Hedge { rival });
-            let parcel = self.number(now, urgency, rival, Arc::default());
-            self.race(cx, out, rival, Body::Parcel(parcel));
+            let packet = self.number(now, urgency, rival, Arc::default());
+            self.race(cx, out, rival, DatagramBody::Packet(packet));
         }
     }
 
-    fn probe(&mut self, cx: &mut Context, shared: &mut Shared) -> Option<Path> {
-        let is_able = self.peer_epoch.is_some() && !self.is_gone();
+    fn probe(&mut self, cx: &mut Context, shared: &mut SelectorContext) -> Option<Path> {
+        let is_able = self.peer_start.is_some() && !self.is_gone();
         let delay = if self.rtt.is_congested() { Duration::ZERO } else { self.rtt.path_delay() };
         let rival =
             is_able.then(|| self.selector.probe(cx, self.last_sent.0 + 1, delay, shared))??;
@@ -427,7 +441,7 @@ impl Link {
         Some(rival)
     }
 
-    /// Sends all that is unacknowledged by the rival, and starts a race with an empty parcel.
+    /// Sends all that is unacknowledged by the rival, and starts a race with an empty packet.
     fn hedge(
         &mut self,
         cx: &mut Context,
@@ -436,38 +450,38 @@ impl Link {
         urgency: fn(Path) -> Urgency,
     ) {
         if self.outbox.is_some() && rival.is_some() {
-            self.close_parcel(cx, out, self.selector.rival());
+            self.close_packet(cx, out, self.selector.rival());
         }
         self.selector.hedge(cx.now.instant, rival, self.last_sent.0 + 1);
         if let Some(rival) = rival {
             cx.counters.hedges += 1;
             self.resend(cx, out, rival);
-            self.dispatch(cx, out, OpenParcel::default(), urgency(rival), Some(rival));
+            self.dispatch(cx, out, OpenPacket::default(), urgency(rival), Some(rival));
         }
     }
 
-    fn on_parcel(
+    fn on_packet(
         &mut self,
         cx: &mut Context,
         out: &mut Outgoing,
-        epoch: Epoch,
+        start: StartId,
         path: Path,
-        Parcel { seq, urgency, is_raced, envelopes }: Parcel,
+        Packet { seq, urgency, is_raced, envelopes }: Packet,
         to: &mut VecDeque<Envelope>,
         budget: &mut HedgeBudget,
     ) {
         let (now, table) = (cx.now.instant, self.selector.table);
         let is_planned = table.came_as_planned(cx, path);
         if is_planned {
-            self.receipts.on_planned_path(seq);
+            self.acks.on_planned_path(seq);
         }
         if is_raced {
-            // A detour costs packets, so the planned path need only be nearly as quick.
+            // A detour costs datagrams, so the planned path need only be nearly as quick.
             let handicap = is_planned.then(|| table.tolerance(cx));
-            self.receipts.judge(now, seq, path, handicap);
+            self.acks.judge(now, seq, path, handicap);
         }
-        let was_acknowledged = self.receipts.due().is_none();
-        if !self.receipts.admit(now, epoch, seq, self.ack_delay(cx, urgency)) {
+        let was_acknowledged = self.acks.due().is_none();
+        if !self.acks.admit(now, start, seq, self.ack_delay(cx, urgency)) {
             return;
         }
         let replies = envelopes.iter().filter(|it| it.is_reply()).count();
@@ -491,7 +505,7 @@ impl Link {
         out: &mut Outgoing,
         ack: Ack,
         path: Path,
-        backlog: &mut Backlog,
+        backlog: &mut QueueDelay,
     ) {
         let (now, Ack { seq, winner, .. }) = (cx.now.instant, ack);
         (self.last_acked, self.return_path, self.is_silent) = ((seq, now), path, false);
@@ -508,12 +522,12 @@ impl Link {
         self.unacked.acknowledge(seq);
     }
 
-    fn measure(&mut self, cx: &Context, ack: Ack, backlog: &mut Backlog) {
+    fn measure(&mut self, cx: &Context, ack: Ack, backlog: &mut QueueDelay) {
         let (now, table, expected) = (cx.now.instant, self.selector.table, self.expected(cx));
         if let Some(first) = self.unacked.first_watched().filter(|first| first.seq <= ack.seq) {
             self.rtt.on_late_ack(now, now - (first.due + expected));
         }
-        // Behind the longest queues links fall silent, and give their parcels up.
+        // Behind the longest queues links fall silent, and give their packets up.
         let latest = (ack.seq == self.last_sent.0).then_some(self.last_sent.1);
         let waited = Duration::from_micros(ack.waited_micros.into());
         // One that has long waited for a ride tells of the network as it was then.
@@ -527,23 +541,23 @@ impl Link {
         }
     }
 
-    /// The parcel that is being filled, which now leaves by `due`.
-    fn open_parcel(&mut self, due: Instant) -> &mut OpenParcel {
-        let parcel = self.outbox.get_or_insert_with(|| OpenParcel { due, ..Default::default() });
-        parcel.due = parcel.due.min(due);
-        parcel
+    /// The packet that is being filled, which now leaves by `due`.
+    fn open_packet(&mut self, due: Instant) -> &mut OpenPacket {
+        let packet = self.outbox.get_or_insert_with(|| OpenPacket { due, ..Default::default() });
+        packet.due = packet.due.min(due);
+        packet
     }
 
-    /// Returns whether the parcel is watched.
-    fn close_parcel(&mut self, cx: &Context, out: &mut Outgoing, rival: Option<Path>) -> bool {
-        let Some(parcel) = self.outbox.take() else { return false };
+    /// Returns whether the packet needs a prompt acknowledgement.
+    fn close_packet(&mut self, cx: &Context, out: &mut Outgoing, rival: Option<Path>) -> bool {
+        let Some(packet) = self.outbox.take() else { return false };
         let peer_watches = self.heard.quiet_for(cx.now.instant) < PEER_WATCHES_FOR;
-        let is_watched = |it: &Envelope| it.is_question() || !(peer_watches || it.is_hearsay());
-        let is_watched = parcel.is_watched || parcel.envelopes.iter().any(is_watched);
+        let is_watched = |it: &Envelope| it.is_question() || !(peer_watches || it.is_expendable());
+        let is_watched = packet.is_watched || packet.envelopes.iter().any(is_watched);
         self.dispatch(
             cx,
             out,
-            parcel,
+            packet,
             if is_watched { Urgency::Prompt } else { Urgency::Lazy },
             rival,
         );
@@ -554,19 +568,19 @@ impl Link {
         &mut self,
         cx: &Context,
         out: &mut Outgoing,
-        OpenParcel { envelopes, replication, bytes, .. }: OpenParcel,
+        OpenPacket { envelopes, replication, bytes, .. }: OpenPacket,
         urgency: Urgency,
         rival: Option<Path>,
     ) {
-        let (at, is_cold) = (cx.now.instant, self.peer_epoch.is_none());
+        let (at, is_cold) = (cx.now.instant, self.peer_start.is_none());
         assert!(!is_cold || rival.is_none() || envelopes.is_empty(), "two starts could get it");
-        let parcel = self.number(at, urgency, rival, Arc::new(envelopes));
+        let packet = self.number(at, urgency, rival, Arc::new(envelopes));
         if !self.is_silent && (urgency != Urgency::Lazy || self.selector.table.is_short(cx)) {
-            let (seq, envelopes) = (parcel.seq, Arc::clone(&parcel.envelopes));
+            let (seq, envelopes) = (packet.seq, Arc::clone(&packet.envelopes));
             let due = self.ack_delay(cx, urgency).map(|delay| at + delay);
             self.unacked.push(Sent { seq, at, is_cold, envelopes, replication }, bytes, due);
         }
-        self.race(cx, out, rival, Body::Parcel(parcel));
+        self.race(cx, out, rival, DatagramBody::Packet(packet));
     }
 
     fn number(
@@ -575,23 +589,23 @@ impl Link {
         urgency: Urgency,
         rival: Option<Path>,
         envelopes: Arc<Vec<Envelope>>,
-    ) -> Parcel {
+    ) -> Packet {
         self.last_sent = (self.last_sent.0 + 1, now);
-        Parcel { seq: self.last_sent.0, urgency, is_raced: rival.is_some(), envelopes }
+        Packet { seq: self.last_sent.0, urgency, is_raced: rival.is_some(), envelopes }
     }
 
     fn resend(&self, cx: &Context, out: &mut Outgoing, path: Path) {
         for Sent { seq, envelopes, replication, .. } in self.unacked.repeatable() {
             replication.iter().for_each(|message| self.repeat(cx, out, path, message));
             let (seq, envelopes) = (*seq, Arc::clone(envelopes));
-            let parcel = Parcel { seq, urgency: Urgency::Prompt, is_raced: false, envelopes };
-            self.emit(cx, out, path, None, Body::Parcel(parcel));
+            let packet = Packet { seq, urgency: Urgency::Prompt, is_raced: false, envelopes };
+            self.emit(cx, out, path, None, DatagramBody::Packet(packet));
         }
     }
 
     fn repeat(&self, cx: &Context, out: &mut Outgoing, path: Path, message: &ShardMessage) {
         if self.selector.table.suits_replication(cx, path) {
-            self.emit(cx, out, path, None, Body::Shard(Box::new(message.clone())));
+            self.emit(cx, out, path, None, DatagramBody::Shard(Box::new(message.clone())));
         }
     }
 
@@ -607,27 +621,34 @@ impl Link {
     }
 
     /// Sends by the path and by any rival, with the acknowledgement that is owed.
-    fn race(&mut self, cx: &Context, out: &mut Outgoing, rival: Option<Path>, body: Body) {
-        let ack = self.receipts.take_ack(cx.now.instant);
+    fn race(&mut self, cx: &Context, out: &mut Outgoing, rival: Option<Path>, body: DatagramBody) {
+        let ack = self.acks.take_ack(cx.now.instant);
         if let Some(rival) = rival {
             self.emit(cx, out, rival, ack, body.clone());
         }
         self.emit(cx, out, self.selector.path, ack, body);
     }
 
-    fn emit(&self, cx: &Context, out: &mut Outgoing, path: Path, ack: Option<Ack>, body: Body) {
+    fn emit(
+        &self,
+        cx: &Context,
+        out: &mut Outgoing,
+        path: Path,
+        ack: Option<Ack>,
+        body: DatagramBody,
+    ) {
         let peer = self.selector.table.peer;
-        let packet = RouteMessage {
+        let datagram = Datagram {
             from: cx.me,
-            from_epoch: self.my_epoch,
+            from_start: self.my_start,
             intent: self.intent,
             backlog_millis: self.rtt.own_backlog.as_millis().try_into().unwrap_or(u8::MAX),
             to: peer,
-            to_epoch: self.peer_epoch,
+            to_start: self.peer_start,
             path,
             ack,
             body,
         };
-        out.push((path.relay().unwrap_or(peer), PeerMessage::Route(packet)));
+        out.push((path.relay().unwrap_or(peer), PeerMessage::Route(datagram)));
     }
 }

@@ -14,12 +14,12 @@ use super::budget::{HedgeBudget, RACE_COST};
 #[derive(Default)]
 pub(super) struct Reporter {
     /// The links that are slow, or whose healing is yet to be told.
-    links: BTreeMap<NodeId, Report>,
+    links: BTreeMap<NodeId, DueReport>,
     /// Each with the node that is to hear of it.
     pub unsent: Vec<(NodeId, LinkReport)>,
 }
 
-struct Report {
+struct DueReport {
     rtt: Option<Duration>,
     due: Instant,
 }
@@ -28,7 +28,7 @@ impl Reporter {
     /// With `None`, the link is not slow.
     pub fn note(&mut self, now: Instant, peer: NodeId, rtt: Option<Duration>) {
         if self.links.get(&peer).and_then(|report| report.rtt) != rtt {
-            self.links.insert(peer, Report { rtt, due: now });
+            self.links.insert(peer, DueReport { rtt, due: now });
         }
     }
 
@@ -36,7 +36,7 @@ impl Reporter {
     /// are often slow together. The one for the slow link's own peer is that link's next probe.
     pub fn tick(&mut self, cx: &Context, budget: &mut HedgeBudget) {
         let now = cx.now.instant;
-        self.links.retain(|&to, Report { rtt, due }| {
+        self.links.retain(|&to, DueReport { rtt, due }| {
             if now < *due {
                 return true;
             }

@@ -1,4 +1,5 @@
-//! How much later than the map says a link's acknowledgements come, and whose fault that is.
+//! Measures how late a link's acknowledgements are, and how much of that is due to the path rather
+//! than to a queue at either end.
 
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ const MIN_SLACK: Duration = Duration::from_micros(500);
 /// A standing delay rises by this part of the way to each later sample, as TCP's estimate does.
 const SMOOTHING: u32 = 8;
 
-/// A peak that fades.
+/// A maximum that decays exponentially.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Lateness<const HALF_LIFE_MILLIS: u64 = 200> {
     peak: Duration,

@@ -1,10 +1,11 @@
 //! Chooses a link's next hop. It starts on the planned path, and only a race changes it.
 //!
-//! In a race one parcel leaves by the path and by a rival at the same moment, and the peer says
+//! In a race one packet leaves by the path and by a rival at the same moment, and the peer says
 //! which copy came first. That needs no clock, and each direction is judged by itself.
 //!
-//! - A **hedge** races every parcel until the peer has answered. An overdue acknowledgement starts it.
-//! - A **probe** races one parcel now and then, while some other path should be quicker.
+//! - A **hedge** races every packet until the peer has answered. An overdue acknowledgement starts
+//!   it.
+//! - A **probe** races one packet now and then, while some other path should be quicker.
 
 use std::time::Duration;
 
@@ -25,11 +26,11 @@ const MAX_RIVALS: usize = 6;
 const FIRST_GAP: Duration = Duration::from_millis(10);
 const LAST_GAP: Duration = Duration::from_millis(500);
 /// A busy link does not wait for the gap.
-const PARCELS_PER_PROBE: u32 = 16;
+const PACKETS_PER_PROBE: u32 = 16;
 
 /// What all of a node's selectors draw on.
 #[derive(Default)]
-pub(super) struct Shared {
+pub(super) struct SelectorContext {
     pub budget: HedgeBudget,
     /// Peers that cannot relay.
     pub gone: Set<NodeId>,
@@ -39,7 +40,7 @@ pub(super) struct Shared {
     pub missed: Vec<NodeId>,
 }
 
-impl Shared {
+impl SelectorContext {
     pub fn allows(&self, path: Path) -> bool {
         path.relay()
             .is_none_or(|relay| !self.gone.contains(&relay) && !self.detoured.contains(&relay))
@@ -50,7 +51,7 @@ pub(super) struct PathSelector {
     pub table: PathTable,
     pub path: Path,
     hedge: Option<Hedge>,
-    /// Races of earlier parcels no longer count.
+    /// Races of earlier packets no longer count.
     judged_from: u64,
     /// Nothing is overdue by a path before it was taken, nor while the budget is spent.
     pub waits_from: Instant,
@@ -69,11 +70,11 @@ struct Probes {
     /// Since the path was taken.
     count: u32,
     last_at: Instant,
-    parcels_since: u32,
+    packets_since: u32,
 }
 
 impl PathSelector {
-    pub fn new(cx: &Context, peer: NodeId, shared: &Shared) -> Self {
+    pub fn new(cx: &Context, peer: NodeId, shared: &SelectorContext) -> Self {
         let (table, probes) = (PathTable::new(cx, peer), Probes::default());
         let path = Self::best(cx, table, shared);
         let (waits_from, trial) = (cx.now.instant, Trial::Idle);
@@ -81,7 +82,7 @@ impl PathSelector {
     }
 
     /// The planned path, or if its relay is unfit the shortest other.
-    pub fn best(cx: &Context, table: PathTable, shared: &Shared) -> Path {
+    pub fn best(cx: &Context, table: PathTable, shared: &SelectorContext) -> Path {
         let planned = Some(table.planned(cx)).filter(|&path| shared.allows(path));
         let other = || table.all(cx).into_iter().find(|&path| shared.allows(path));
         planned.or_else(other).unwrap_or(Path::Direct)
@@ -98,7 +99,7 @@ impl PathSelector {
 
     /// The rival for a hedge that is due: the shortest that is untried. But paths that are shorter
     /// than a detour have lost to it, so they come after the next longer one.
-    pub fn next_rival(&self, cx: &Context, shared: &Shared) -> Option<Path> {
+    pub fn next_rival(&self, cx: &Context, shared: &SelectorContext) -> Option<Path> {
         let tried = self.hedge.as_ref().map_or(&[][..], |hedge| &hedge.tried);
         if tried.len() >= MAX_RIVALS {
             return None;
@@ -112,7 +113,7 @@ impl PathSelector {
         longer.or(paths.first().copied())
     }
 
-    /// Begins a hedge with the parcel `seq`, or gives it another rival.
+    /// Begins a hedge with the packet `seq`, or gives it another rival.
     pub fn hedge(&mut self, now: Instant, rival: Option<Path>, seq: u64) {
         if self.hedge.is_none() {
             self.judged_from = seq;
@@ -137,14 +138,14 @@ impl PathSelector {
         (winner.path != self.path).then_some(winner.path)
     }
 
-    /// Changes the path. Only races from the parcel `seq` on can change it again.
+    /// Changes the path. Only races from the packet `seq` on can change it again.
     pub fn take(&mut self, now: Instant, path: Path, seq: u64) {
         tracing::debug!(peer = %self.table.peer, ?path, "a link changes its path");
         (self.path, self.hedge, self.judged_from, self.waits_from) = (path, None, seq, now);
         self.probes = Probes { last_at: now, ..Probes::default() };
     }
 
-    /// When a short link that has left its planned path needs a parcel for its [`Trial`].
+    /// When a short link that has left its planned path needs a packet for its [`Trial`].
     pub fn trial_at(&self, cx: &Context) -> Option<Instant> {
         let is_untried = self.probes.count == 0 && self.trial == Trial::Idle;
         let at = self.trial.chase_at().or_else(|| is_untried.then(|| self.probe_at()))?;
@@ -160,25 +161,25 @@ impl PathSelector {
         self.probes.last_at + backoff(FIRST_GAP, self.probes.count, LAST_GAP)
     }
 
-    /// The rival for the parcel `seq`, which is leaving, if it is to be a probe. The path takes
+    /// The rival for the packet `seq`, which is leaving, if it is to be a probe. The path takes
     /// `delay` longer than the map says.
     pub fn probe(
         &mut self,
         cx: &Context,
         seq: u64,
         delay: Duration,
-        shared: &mut Shared,
+        shared: &mut SelectorContext,
     ) -> Option<Path> {
         let (now, table, planned) = (cx.now.instant, self.table, self.table.planned(cx));
         if self.path == planned {
             self.trial = Trial::Idle;
         }
-        self.trial.on_parcel(now, seq);
+        self.trial.on_packet(now, seq);
         if self.path == planned && delay <= table.tolerance(cx) {
             return None;
         }
-        self.probes.parcels_since += 1;
-        if self.probes.parcels_since < PARCELS_PER_PROBE && now < self.probe_at() {
+        self.probes.packets_since += 1;
+        if self.probes.packets_since < PACKETS_PER_PROBE && now < self.probe_at() {
             return None;
         }
         // A detour costs more than the probes that end it, so those are never held back.
@@ -200,7 +201,7 @@ impl PathSelector {
 
     /// The rival for a probe of a peer that no path has reached. A cut may take in a whole region,
     /// so the ranks that are tried are 0, 1, 3, 7, 15 and so on.
-    pub fn search(&mut self, cx: &Context, shared: &Shared) -> Option<Path> {
+    pub fn search(&mut self, cx: &Context, shared: &SelectorContext) -> Option<Path> {
         let rank = (1_usize << (self.count_probe(cx.now.instant) % 10)) - 1;
         let mut paths = self.table.all(cx);
         paths.retain(|&path| path != self.path && shared.allows(path));
@@ -210,7 +211,7 @@ impl PathSelector {
     /// Returns how many came before it.
     fn count_probe(&mut self, now: Instant) -> u32 {
         let count = self.probes.count;
-        self.probes = Probes { count: count.wrapping_add(1), last_at: now, parcels_since: 0 };
+        self.probes = Probes { count: count.wrapping_add(1), last_at: now, packets_since: 0 };
         count
     }
 }

@@ -30,7 +30,8 @@ impl PathTable {
         relay.and_then(|site| cx.map.counterpart(cx.me, site)).map_or(Path::Direct, Path::Relay)
     }
 
-    /// Whether a packet from the peer came by its planned path, whose relay may be in another lane.
+    /// Whether a datagram from the peer came by its planned path, whose relay may be in another
+    /// lane.
     pub fn came_as_planned(self, cx: &Context, path: Path) -> bool {
         path.relay().map(|relay| cx.map.node(relay).site) == cx.map.relay(cx.site(), self.site)
     }
@@ -69,7 +70,8 @@ impl PathTable {
         self.joins_sites(cx) && self.distance(cx) <= LONGEST_SHORT
     }
 
-    /// A leader that reaches its members only across an ocean had better lose its lease.
+    /// Replication takes no long detour: a leader that needed one would keep its lease and be slow,
+    /// where another member could do better.
     pub fn suits_replication(self, cx: &Context, path: Path) -> bool {
         path == Path::Direct || self.rtt(cx, path) <= self.distance(cx) + 2 * LONGEST_SHORT
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use roost_types::cluster::{ClusterMap, Topology};
 use roost_types::ids::{Incarnation, ShardId, SiteId};
 use roost_types::wire::Address;
-use roost_types::wire::envelope::{Content, Note};
+use roost_types::wire::envelope::{Content, LeaderLookup};
 
 use super::*;
 
@@ -21,11 +21,11 @@ struct World {
     map: Arc<ClusterMap>,
     now: Instant,
     nodes: Vec<(Context, Links)>,
-    in_flight: BTreeMap<(Instant, usize), (NodeId, RouteMessage)>,
-    packets: usize,
+    in_flight: BTreeMap<(Instant, usize), (NodeId, Datagram)>,
+    datagrams: usize,
     /// One-way delays that differ from the map's. `None` is a cut.
     delays: Map<(NodeId, NodeId), Option<Duration>>,
-    repeats_packets: bool,
+    repeats_datagrams: bool,
     /// For each envelope, when it was sent and how long each of its arrivals took.
     journeys: Vec<(Instant, Vec<Duration>)>,
     breaks: Vec<(NodeId, Instant)>,
@@ -40,9 +40,9 @@ impl World {
             now: Instant::default(),
             nodes: Vec::new(),
             in_flight: BTreeMap::new(),
-            packets: 0,
+            datagrams: 0,
             delays: Map::default(),
-            repeats_packets: false,
+            repeats_datagrams: false,
             journeys: Vec::new(),
             breaks: Vec::new(),
         };
@@ -77,8 +77,9 @@ impl World {
     }
 
     fn send(&mut self, origin: NodeId, target: NodeId) {
-        let note = Note::WhoLeads { shard: ShardId(self.journeys.len() as u32), asker: origin };
-        let (to, content) = (Address::Node(target), Content::Note(note));
+        let lookup =
+            LeaderLookup::WhoLeads { shard: ShardId(self.journeys.len() as u32), asker: origin };
+        let (to, content) = (Address::Node(target), Content::Lookup(lookup));
         let envelope = Envelope { origin, to, target, hops: 1, from_leader: false, content };
         self.journeys.push((self.now, Vec::new()));
         let (cx, links) = &mut self.nodes[origin.0 as usize];
@@ -96,8 +97,8 @@ impl World {
             self.now = self.now + STEP;
             self.nodes.iter_mut().for_each(|(cx, _)| cx.now.instant = self.now);
             while let Some(first) = self.in_flight.first_entry().filter(|e| e.key().0 <= self.now) {
-                let (to, packet) = first.remove();
-                self.deliver(to, packet);
+                let (to, datagram) = first.remove();
+                self.deliver(to, datagram);
             }
         }
     }
@@ -114,23 +115,23 @@ impl World {
         links.flush(cx);
         assert!(links.wake_at().is_none_or(|at| at >= self.now), "a timer was left overdue");
         for (to, message) in links.drain_outgoing() {
-            let PeerMessage::Route(packet) = message else { unreachable!() };
+            let PeerMessage::Route(datagram) = message else { unreachable!() };
             let usual = self.map.rtt(SiteId(cx.me.0 as u16), SiteId(to.0 as u16)) / 2;
             let Some(delay) = self.delays.get(&(cx.me, to)).copied().unwrap_or(Some(usual)) else {
                 continue;
             };
-            for _ in 0..=u8::from(self.repeats_packets) {
-                self.packets += 1;
-                self.in_flight.insert((self.now + delay, self.packets), (to, packet.clone()));
+            for _ in 0..=u8::from(self.repeats_datagrams) {
+                self.datagrams += 1;
+                self.in_flight.insert((self.now + delay, self.datagrams), (to, datagram.clone()));
             }
         }
     }
 
-    fn deliver(&mut self, to: NodeId, packet: RouteMessage) {
+    fn deliver(&mut self, to: NodeId, datagram: Datagram) {
         let ((cx, links), mut arrived) = (&mut self.nodes[to.0 as usize], VecDeque::new());
-        links.on_message(cx, packet, &mut arrived);
+        links.on_datagram(cx, datagram, &mut arrived);
         for envelope in arrived {
-            let Content::Note(Note::WhoLeads { shard, .. }) = envelope.content else {
+            let Content::Lookup(LeaderLookup::WhoLeads { shard, .. }) = envelope.content else {
                 unreachable!()
             };
             let (sent_at, took) = &mut self.journeys[shard.0 as usize];
@@ -154,14 +155,17 @@ impl World {
 #[test]
 fn a_healthy_link_is_neither_probed_nor_hedged() {
     let mut world = World::new();
-    let before = world.packets;
+    let before = world.datagrams;
     world.stream(300);
     assert!(world.times().iter().all(|&time| time < 2 * MS));
-    assert!(world.packets - before <= 400, "a parcel each, and an acknowledgement for every three");
+    assert!(
+        world.datagrams - before <= 400,
+        "a packet each, and an acknowledgement for every three"
+    );
 }
 
 #[test]
-fn parcels_caught_by_a_link_turning_slow_go_round_and_the_rest_follow() {
+fn packets_caught_by_a_link_turning_slow_go_round_and_the_rest_follow() {
     let mut world = World::new();
     world.set_delay(A, B, Some(100 * MS));
     world.stream(200);
@@ -249,16 +253,16 @@ fn an_unused_link_is_not_probed() {
     world.set_delay(A, B, Some(100 * MS));
     world.stream(20);
     world.run_for(1200 * MS);
-    let before = world.packets;
+    let before = world.datagrams;
     world.run_for(1000 * MS);
-    assert_eq!(world.packets, before);
+    assert_eq!(world.datagrams, before);
 }
 
 #[test]
 fn a_one_way_cut_loses_and_repeats_nothing() {
     for cut in [(A, B), (B, A)] {
         let mut world = World::new();
-        world.repeats_packets = true;
+        world.repeats_datagrams = true;
         world.delays.insert(cut, None);
         world.stream(500);
         assert!(world.times().iter().all(|&time| time < 9 * MS));

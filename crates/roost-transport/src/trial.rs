@@ -1,8 +1,8 @@
 //! Tells a planned path that is really slow from one that has only lost a race.
 //!
 //! Jitter, a lost packet or a busy peer can each make a link take a detour. So a probe of the planned
-//! path is given a head start, and the path is slow only if a parcel that leaves later by the detour
-//! still arrives first. A busy peer is as late for both.
+//! path is given a head start, and the path is slow only if a packet that leaves later by the
+//! detour still arrives first. A busy peer is as late for both.
 
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ const HEAD_START: Duration = Duration::from_millis(20);
 pub(super) enum Trial {
     #[default]
     Idle,
-    /// The parcel `probe` has left by the planned path.
+    /// The packet `probe` has left by the planned path.
     Begun { probe: u64, at: Instant },
     /// And `chaser` by the detour, once the head start was over.
     Chased { probe: u64, chaser: u64 },
@@ -31,13 +31,13 @@ impl Trial {
         }
     }
 
-    /// When a parcel should leave, to be the chaser.
+    /// When a packet should leave, to be the chaser.
     pub fn chase_at(self) -> Option<Instant> {
         let Self::Begun { at, .. } = self else { return None };
         Some(at + HEAD_START)
     }
 
-    pub fn on_parcel(&mut self, now: Instant, seq: u64) {
+    pub fn on_packet(&mut self, now: Instant, seq: u64) {
         if let Self::Begun { probe, at } = *self
             && now >= at + HEAD_START
         {
@@ -59,11 +59,11 @@ impl Trial {
 mod tests {
     use super::*;
 
-    /// Parcel 5 is the probe, and parcel 6 leaves so much later and is acknowledged.
+    /// Packet 5 is the probe, and packet 6 leaves so much later and is acknowledged.
     fn trial(after: Duration, planned_lag: u64) -> Trial {
         let (mut trial, now) = (Trial::Idle, Instant(0));
         trial.on_probe(now, 5);
-        trial.on_parcel(now + after, 6);
+        trial.on_packet(now + after, 6);
         trial.on_ack(Ack { seq: 6, planned_lag, waited_micros: 0, winner: None });
         trial
     }

@@ -1,4 +1,4 @@
-//! The parcels that a link has sent and may have to send again.
+//! The packets that a link has sent and may have to send again.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -18,21 +18,21 @@ pub(super) const PEER_WATCHES_FOR: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub(super) struct Unacked {
     /// Both by rising `seq`.
-    parcels: SendWindow<Sent>,
+    packets: SendWindow<Sent>,
     watched: VecDeque<Watched>,
 }
 
 pub(super) struct Sent {
     pub seq: u64,
     pub at: Instant,
-    /// It went to an unknown epoch, which could not tell a second copy from the first.
+    /// It went to an unknown start, which could not tell a second copy from the first.
     pub is_cold: bool,
     pub envelopes: Arc<Vec<Envelope>>,
     /// What left beside it.
     pub replication: Vec<ShardMessage>,
 }
 
-/// A parcel whose acknowledgement is waited for.
+/// A packet is *watched* if it has a timer: a late acknowledgement then starts a hedge.
 #[derive(Clone, Copy)]
 pub(super) struct Watched {
     pub seq: u64,
@@ -45,13 +45,13 @@ impl Unacked {
     pub fn push(&mut self, sent: Sent, bytes: usize, due: Option<Instant>) {
         let (now, Sent { seq, is_cold, .. }) = (sent.at, &sent);
         self.watched.extend(due.map(|due| Watched { seq: *seq, due, is_cold: *is_cold }));
-        self.parcels.push(sent, bytes);
+        self.packets.push(sent, bytes);
         let first_watched = self.first_watched().map_or(u64::MAX, |first| first.seq);
         let is_spent = |old: &Sent| old.seq < first_watched && now - old.at > PEER_WATCHES_FOR;
-        while self.parcels.bytes() > MAX_BYTES {
-            self.parcels.pop_if(|_| true);
+        while self.packets.bytes() > MAX_BYTES {
+            self.packets.pop_if(|_| true);
         }
-        while self.parcels.pop_if(is_spent).is_some() {}
+        while self.packets.pop_if(is_spent).is_some() {}
     }
 
     pub fn first_watched(&self) -> Option<Watched> {
@@ -59,23 +59,23 @@ impl Unacked {
     }
 
     pub fn sent_at(&self, seq: u64) -> Option<Instant> {
-        let parcels = self.parcels.items();
-        Some(parcels[parcels.binary_search_by_key(&seq, |(sent, _)| sent.seq).ok()?].0.at)
+        let packets = self.packets.items();
+        Some(packets[packets.binary_search_by_key(&seq, |(sent, _)| sent.seq).ok()?].0.at)
     }
 
     /// Forgets all up to `seq`.
     pub fn acknowledge(&mut self, seq: u64) {
         while self.watched.pop_front_if(|watched| watched.seq <= seq).is_some() {}
-        while self.parcels.pop_if(|sent| sent.seq <= seq).is_some() {}
+        while self.packets.pop_if(|sent| sent.seq <= seq).is_some() {}
     }
 
     /// Those that may be sent again, oldest first.
     pub fn repeatable(&self) -> impl Iterator<Item = &Sent> {
-        self.parcels.items().iter().map(|(sent, _)| sent).filter(|sent| !sent.is_cold)
+        self.packets.items().iter().map(|(sent, _)| sent).filter(|sent| !sent.is_cold)
     }
 
     pub fn validate(&self, unacked: RangeInclusive<u64>) {
-        let kept = self.parcels.items().iter().map(|(sent, _)| sent.seq);
+        let kept = self.packets.items().iter().map(|(sent, _)| sent.seq);
         let watched = self.watched.iter().map(|watched| watched.seq);
         assert!(kept.clone().is_sorted() && watched.clone().is_sorted());
         assert!(kept.chain(watched).all(|seq| unacked.contains(&seq)));
@@ -83,8 +83,8 @@ impl Unacked {
 
     /// Forgets all, and returns the envelopes that they held.
     pub fn give_up(&mut self) -> Vec<Envelope> {
-        let Self { mut parcels, .. } = std::mem::take(self);
-        std::iter::from_fn(|| parcels.pop_if(|_| true))
+        let Self { mut packets, .. } = std::mem::take(self);
+        std::iter::from_fn(|| packets.pop_if(|_| true))
             .flat_map(|sent| Arc::unwrap_or_clone(sent.envelopes))
             .collect()
     }

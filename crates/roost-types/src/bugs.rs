@@ -19,7 +19,7 @@ pub enum Bug {
     OneRoundRecovery,
     /// A reply leaves before the writes that its turn saw are committed.
     OpenOutputGate,
-    /// An owner applies every copy of a request that a gateway sent twice.
+    /// An owner applies every try of a request that a gateway sent twice.
     ForgottenAttempts,
     /// An owner applies every retry under an idempotency key.
     ForgottenKeys,
@@ -59,9 +59,9 @@ pub enum Bug {
     LeaderWithoutRows,
     /// A stand-in does not give its log to a candidate that lacks it.
     WithheldTail,
-    /// A witness of a clean stop vouches for every incarnation that shows its receipt.
+    /// An attester of a clean stop vouches for every incarnation that shows its receipt.
     VouchTwice,
-    /// A witness vouches though its log shows that another incarnation came first.
+    /// An attester vouches though its log shows that another incarnation came first.
     VouchDespiteLog,
     OneVoucher,
 }

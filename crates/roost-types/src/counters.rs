@@ -61,9 +61,9 @@ counters! {
     pub writers_slowed: u64,
     /// Messages to other members of shards. Each covers every shard that the two share.
     pub shard_messages: u64,
-    /// Copies of requests that this gateway sent after their first.
+    /// Tries of requests that this gateway sent after their first.
     pub retries: u64,
-    /// Times that a link sent its overdue parcels by a second path.
+    /// Times that a link sent its overdue packets by a second path.
     pub hedges: u64,
     /// Probes of links that are slow, detoured or silent.
     pub probes: u64,

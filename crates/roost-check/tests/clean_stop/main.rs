@@ -1,4 +1,4 @@
-//! Checks exhaustively, within small bounds, that witnesses never confirm an old disk.
+//! Checks exhaustively, within small bounds, that attesters never confirm an old disk.
 //!
 //! With all its rules the protocol keeps that promise. Without any one of them it does not.
 
@@ -9,7 +9,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use crate::shard::{Shard, Step};
 
 const SOUND: &str = "a member that counts has all that its earlier incarnations acknowledged";
-const USEFUL: &str = "two witnesses confirm a member with no entry committed";
+const USEFUL: &str = "two attesters confirm a member with no entry committed";
 const HARMLESS_COPY: &str = "a copy of the disk is vouched for, when nothing has counted since";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,10 +20,10 @@ enum Rule {
     ConfirmedStopper,
     /// It does not ask while its log shows a change of voters.
     SteadyStopper,
-    /// Only a confirmed member is a witness.
-    ConfirmedWitness,
+    /// Only a confirmed member is an attester.
+    ConfirmedAttester,
     /// It is none if its log shows a change of voters.
-    SteadyWitness,
+    SteadyAttester,
     /// It gives a fresh receipt each time that it hears of a stop.
     FreshReceipt,
     /// It vouches for one incarnation only.
@@ -34,10 +34,10 @@ enum Rule {
     ForgetOnChange,
     /// It forgets the stop when it restarts.
     ForgetOnRestart,
-    /// More than half of the stop's witnesses must vouch.
-    MostWitnesses,
+    /// More than half of the stop's attesters must vouch.
+    MostAttesters,
     /// And at least two.
-    TwoWitnesses,
+    TwoAttesters,
 }
 
 #[derive(Clone, Copy)]
@@ -105,13 +105,13 @@ fn assert_safe(bounds: Bounds) {
 }
 
 #[test]
-fn witnesses_never_confirm_an_old_disk() {
+fn attesters_never_confirm_an_old_disk() {
     assert_safe(ALL);
 }
 
 #[test]
 #[ignore = "takes minutes"]
-fn witnesses_never_confirm_an_old_disk_after_two_stops() {
+fn attesters_never_confirm_an_old_disk_after_two_stops() {
     assert_safe(Bounds { stops: 2, ..ALL });
 }
 
@@ -121,15 +121,15 @@ fn every_rule_is_needed() {
         (Rule::Silent, LEAST),
         (Rule::ConfirmedStopper, LEAST),
         (Rule::SteadyStopper, MEMBERS),
-        (Rule::ConfirmedWitness, ALL),
-        (Rule::SteadyWitness, MEMBERS),
+        (Rule::ConfirmedAttester, ALL),
+        (Rule::SteadyAttester, MEMBERS),
         (Rule::FreshReceipt, LEAST),
         (Rule::Once, LEAST),
         (Rule::NamedComesFirst, LEAST),
         (Rule::ForgetOnChange, MEMBERS),
         (Rule::ForgetOnRestart, Bounds { peer_restarts: 1, ..LEAST }),
-        (Rule::MostWitnesses, LEAST),
-        (Rule::TwoWitnesses, LEAST),
+        (Rule::MostAttesters, LEAST),
+        (Rule::TwoAttesters, LEAST),
     ] {
         let checker = Protocol { bounds, broken: Some(rule) }.checker();
         let checker = checker.finish_when(HasDiscoveries::AnyOf([SOUND].into())).spawn_bfs().join();

@@ -44,7 +44,7 @@ struct Peer {
     is_confirmed: bool,
     log_length: usize,
     /// The stop that it remembers, and the only incarnation for which it may vouch.
-    witnessed: Option<(Receipt, Option<Incarnation>)>,
+    attested: Option<(Receipt, Option<Incarnation>)>,
     /// What the member has from this peer: in memory, on its disk, and on the copy of that.
     gathered: Option<Receipt>,
     on_disk: Option<Receipt>,
@@ -92,7 +92,7 @@ pub enum Step {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PeerStep {
     TakeEntry,
-    Witness,
+    Attester,
     Vouch,
     RestartWithOldDisk,
     /// It has caught up.
@@ -102,7 +102,7 @@ pub enum PeerStep {
 impl Step {
     pub fn all() -> impl Iterator<Item = Self> {
         use PeerStep as P;
-        let of_peer = [P::TakeEntry, P::Witness, P::Vouch, P::RestartWithOldDisk, P::Confirm];
+        let of_peer = [P::TakeEntry, P::Attester, P::Vouch, P::RestartWithOldDisk, P::Confirm];
         let of_peers = (0..PEERS).flat_map(move |peer| of_peer.map(|step| Self::Peer(peer, step)));
         let restarts = [false, true].map(|on_copy| Self::Restart { on_copy });
         let of_log = [Self::Name, Self::ChangeVoters, Self::Commit];
@@ -216,7 +216,7 @@ impl Shard {
         for peer in &mut self.peers {
             // A stop whose receipt the member has nowhere is as good as forgotten.
             let shown = [peer.gathered, peer.on_disk, peer.on_copy];
-            peer.witnessed.take_if(|(receipt, _)| !shown.contains(&Some(*receipt)));
+            peer.attested.take_if(|(receipt, _)| !shown.contains(&Some(*receipt)));
         }
         self.peers.sort_unstable();
         Some(())
@@ -243,41 +243,41 @@ impl Shard {
     }
 
     fn count_vouchers(&mut self, protocol: Protocol) {
-        let witnesses = self.peers.iter().filter(|peer| peer.on_disk.is_some()).count();
-        let most = if protocol.keeps(Rule::MostWitnesses) { witnesses / 2 + 1 } else { 1 };
-        let least = if protocol.keeps(Rule::TwoWitnesses) { 2 } else { 1 };
+        let attesters = self.peers.iter().filter(|peer| peer.on_disk.is_some()).count();
+        let most = if protocol.keeps(Rule::MostAttesters) { attesters / 2 + 1 } else { 1 };
+        let least = if protocol.keeps(Rule::TwoAttesters) { 2 } else { 1 };
         self.is_confirmed |= self.vouchers() >= most.max(least);
     }
 
     fn after(&mut self, mut peer: Peer, step: PeerStep, protocol: Protocol) -> Option<Peer> {
-        let forget_if = |rule, peer: &mut Peer| peer.witnessed.take_if(|_| protocol.keeps(rule));
+        let forget_if = |rule, peer: &mut Peer| peer.attested.take_if(|_| protocol.keeps(rule));
         match step {
             PeerStep::TakeEntry => {
-                match (*self.log.get(peer.log_length)?, &mut peer.witnessed) {
+                match (*self.log.get(peer.log_length)?, &mut peer.attested) {
                     (Entry::ChangesVoters, _) => _ = forget_if(Rule::ForgetOnChange, &mut peer),
                     (Entry::Names(named), Some((receipt, successor)))
                         if named != receipt.stopped && protocol.keeps(Rule::NamedComesFirst) =>
                     {
                         let is_first = *successor.get_or_insert(named) == named;
-                        peer.witnessed.take_if(|_| !is_first);
+                        peer.attested.take_if(|_| !is_first);
                     }
                     (Entry::Names(_), _) => {}
                 }
                 peer.log_length += 1;
             }
-            PeerStep::Witness => {
+            PeerStep::Attester => {
                 let stopped = self.announced?;
-                require(peer.is_confirmed || !protocol.keeps(Rule::ConfirmedWitness))?;
-                require(self.is_steady(peer.log_length) || !protocol.keeps(Rule::SteadyWitness))?;
+                require(peer.is_confirmed || !protocol.keeps(Rule::ConfirmedAttester))?;
+                require(self.is_steady(peer.log_length) || !protocol.keeps(Rule::SteadyAttester))?;
                 let is_heard = self.phase == Phase::Gathering;
                 let is_late = !is_heard && protocol.keeps(Rule::FreshReceipt);
                 let receipt = Receipt { stopped, is_late };
-                peer.witnessed = Some((receipt, None));
+                peer.attested = Some((receipt, None));
                 peer.gathered = is_heard.then_some(receipt);
             }
             PeerStep::Vouch => {
                 require(self.phase == Phase::Running && !self.is_confirmed)?;
-                let (receipt, successor) = peer.witnessed.as_mut()?;
+                let (receipt, successor) = peer.attested.as_mut()?;
                 require(peer.on_disk == Some(*receipt))?;
                 let first = match protocol.keeps(Rule::Once) {
                     true => *successor.get_or_insert(self.incarnation),
@@ -292,7 +292,7 @@ impl Shard {
                 (peer.is_confirmed, peer.log_length) = (false, 0);
                 forget_if(Rule::ForgetOnRestart, &mut peer);
                 // Were the stop kept on its disk, that might be from before it vouched.
-                peer.witnessed.iter_mut().for_each(|(_, successor)| *successor = None);
+                peer.attested.iter_mut().for_each(|(_, successor)| *successor = None);
             }
             PeerStep::Confirm => {
                 require(!peer.is_confirmed && peer.log_length == self.log.len())?;

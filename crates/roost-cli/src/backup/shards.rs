@@ -8,7 +8,7 @@ use anyhow::{Result, anyhow};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_client::{Client, Method};
 use roost_core::ids::{NodeId, ShardId};
-use roost_core::owner::backup::{Answer, Epoch, Order, Query, Status};
+use roost_core::owner::backup::{CutAnswer, CutStatus, Epoch, Order, Query};
 use roost_core::time::Timestamp;
 use roost_node::admin::cuts::{OrderDone, Packed, Reading};
 use serde::Serialize;
@@ -62,7 +62,7 @@ impl Shards {
 
     /// Each shard's status, and the time by the median of their leaders' clocks, which neither one
     /// wrong clock nor this machine's can move.
-    pub async fn report(&self) -> Result<(Vec<Status>, Timestamp)> {
+    pub async fn report(&self) -> Result<(Vec<CutStatus>, Timestamp)> {
         let ask = async |shard| {
             let obeyed: OrderDone = self.call(shard, ORDER_PATH, &(shard, Order::Report)).await?;
             anyhow::Ok((obeyed, Instant::now()))
@@ -75,7 +75,7 @@ impl Shards {
         Ok((reports.into_iter().map(|(it, _)| it.status).collect(), times[times.len() / 2]))
     }
 
-    pub async fn read(&self, shard: ShardId, epoch: Epoch, query: Query) -> Result<Answer> {
+    pub async fn read(&self, shard: ShardId, epoch: Epoch, query: Query) -> Result<CutAnswer> {
         let reading = Reading { shard, epoch, query: Packed(query) };
         self.call(shard, "/v1/admin/backup/read", &reading).await.map(|Packed(answer)| answer)
     }

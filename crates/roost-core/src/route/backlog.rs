@@ -1,4 +1,4 @@
-//! Lets the requests that a failure held up go as fast as they are answered.
+//! Paces the requests that a failure held up: the next leaves when an earlier one is answered.
 //!
 //! Sent all at once, a second's worth would stand in every queue of the nodes that took over, ahead of
 //! the requests for those nodes' own objects.
@@ -11,17 +11,17 @@ use roost_types::cluster::MEMBERS;
 use roost_types::collections::Map;
 use roost_types::ids::ShardId;
 
-/// Requests a second, while each takes no longer than it must. Any queue on the way lowers it.
+/// The rate of release, in requests a second, if none meets a queue. Any queue slows it.
 /// It is twice a gateway's peak, so a backlog clears in half the time that it took to gather.
 const FULL_PACE: u32 = 16_000;
 /// What a write takes beyond the network.
 const WORK: Duration = Duration::from_millis(1);
 
-/// How many such requests a second could go one after the other.
+/// The inverse of a request's expected round trip: the rate that it adds while in flight.
 #[derive(Clone, Copy)]
 pub(super) struct Pace(u32);
 
-/// Errands, by name.
+/// Holds requests by their ids.
 #[derive(Default)]
 pub(super) struct Backlog {
     waiting: BTreeMap<u64, Pace>,
@@ -31,22 +31,22 @@ pub(super) struct Backlog {
 }
 
 impl Backlog {
-    pub fn push(&mut self, errand: u64, pace: Pace) {
-        self.on_landed(errand);
-        self.waiting.insert(errand, pace);
+    pub fn push(&mut self, id: u64, pace: Pace) {
+        self.on_ended(id);
+        self.waiting.insert(id, pace);
     }
 
     pub fn is_ready(&self) -> bool {
         !self.waiting.is_empty() && self.pace < FULL_PACE
     }
 
-    pub fn is_queued(&self, errand: u64) -> bool {
-        self.waiting.contains_key(&errand)
+    pub fn is_queued(&self, id: u64) -> bool {
+        self.waiting.contains_key(&id)
     }
 
     pub fn validate(&self, is_pending: impl Fn(u64) -> bool) {
         assert_eq!(self.pace, self.in_flight.values().map(|pace| pace.0).sum::<u32>());
-        let is_held_up = !self.in_flight.keys().all(|&errand| is_pending(errand));
+        let is_held_up = !self.in_flight.keys().all(|&id| is_pending(id));
         assert!(!is_held_up, "a request that has ended holds up the backlog");
     }
 
@@ -55,14 +55,14 @@ impl Backlog {
         self.is_ready().then(|| self.waiting.pop_first())?
     }
 
-    pub fn on_sent(&mut self, errand: u64, pace: Pace) {
-        assert!(self.in_flight.insert(errand, pace).is_none(), "its pace would count twice");
+    pub fn on_sent(&mut self, id: u64, pace: Pace) {
+        assert!(self.in_flight.insert(id, pace).is_none(), "its pace would count twice");
         self.pace += pace.0;
     }
 
-    /// The errand's copy has a verdict, or has been given up.
-    pub fn on_landed(&mut self, errand: u64) {
-        self.pace -= self.in_flight.remove(&errand).map_or(0, |pace| pace.0);
+    /// The request's try has a verdict, or has been given up.
+    pub fn on_ended(&mut self, id: u64) {
+        self.pace -= self.in_flight.remove(&id).map_or(0, |pace| pace.0);
     }
 }
 

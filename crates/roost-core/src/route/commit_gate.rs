@@ -22,22 +22,22 @@ const KEPT_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct CommitGate {
-    terms: Map<(ShardId, Term), Progress>,
+    terms: Map<(ShardId, Term), TermProgress>,
     sweep_at: Instant,
 }
 
 /// What is known of the log of one term's leader. No index in it falls.
 #[derive(Default)]
-struct Progress {
+struct TermProgress {
     committed: LogIndex,
     /// One for each member.
     synced: SmallVec<[(NodeId, LogIndex); MEMBERS]>,
     /// Sorted by index.
-    held: VecDeque<Held>,
+    held: VecDeque<ProvisionalReply>,
     heard_at: Instant,
 }
 
-struct Held {
+struct ProvisionalReply {
     condition: Condition,
     reply: Reply,
     since: Instant,
@@ -55,7 +55,7 @@ impl CommitGate {
         let progress = self.progress(now, entry.shard, entry.term);
         progress.on_synced(condition.leader, entry.index);
         let place = progress.held.partition_point(|it| it.condition.entry.index <= entry.index);
-        progress.held.insert(place, Held { condition, reply, since: now });
+        progress.held.insert(place, ProvisionalReply { condition, reply, since: now });
         std::iter::from_fn(move || progress.release(now))
     }
 
@@ -88,7 +88,7 @@ impl CommitGate {
         }
     }
 
-    fn progress(&mut self, now: Instant, shard: ShardId, term: Term) -> &mut Progress {
+    fn progress(&mut self, now: Instant, shard: ShardId, term: Term) -> &mut TermProgress {
         let term = if Bug::ReportsOfAnyTerm.is_planted() { Term::default() } else { term };
         let progress = self.terms.entry((shard, term)).or_default();
         progress.heard_at = now;
@@ -96,7 +96,7 @@ impl CommitGate {
     }
 }
 
-impl Progress {
+impl TermProgress {
     fn on_synced(&mut self, member: NodeId, index: LogIndex) {
         match self.synced.iter_mut().find(|(known, _)| *known == member) {
             Some((_, through)) => *through = index.max(*through),
@@ -113,7 +113,7 @@ impl Progress {
 
     fn release(&mut self, now: Instant) -> Option<Reply> {
         self.held.front().filter(|held| self.is_met(&held.condition))?;
-        let Held { mut reply, since, .. } = self.held.pop_front()?;
+        let ProvisionalReply { mut reply, since, .. } = self.held.pop_front()?;
         reply.timing.commit += now - since;
         Some(reply)
     }
@@ -132,22 +132,22 @@ mod tests {
         EntryId { shard: ShardId(0), term: Term(term), index: LogIndex(index) }
     }
 
-    /// Node 0 leads nodes 1 to 4. The reply's copy is named for its entry's index.
+    /// Node 0 leads nodes 1 to 4. The reply's try is named for its entry's index.
     fn provisional(gate: &mut CommitGate, entry: EntryId) -> Vec<u64> {
         let condition = Condition { entry, leader: NodeId(0), voters: [0, 1, 2, 3, 4].map(NodeId) };
-        let (copy, verdict) = (entry.index.0, Verdict::Elsewhere(None));
-        let reply = Reply { copy, verdict, timing: Timing::default() };
-        gate.on_provisional(NOW, condition, reply).map(|reply| reply.copy).collect()
+        let (try_id, verdict) = (entry.index.0, Verdict::Elsewhere(None));
+        let reply = Reply { try_id, verdict, timing: Timing::default() };
+        gate.on_provisional(NOW, condition, reply).map(|reply| reply.try_id).collect()
     }
 
     fn synced(gate: &mut CommitGate, member: u32, entry: EntryId) -> Vec<u64> {
         let news = CommitNews::Synced { entry, member: NodeId(member) };
-        gate.on_news(NOW, news).map(|reply| reply.copy).collect()
+        gate.on_news(NOW, news).map(|reply| reply.try_id).collect()
     }
 
     fn committed(gate: &mut CommitGate, entry: EntryId) -> Vec<u64> {
         let news = CommitNews::Committed { entry, is_awaited: false };
-        gate.on_news(NOW, news).map(|reply| reply.copy).collect()
+        gate.on_news(NOW, news).map(|reply| reply.try_id).collect()
     }
 
     #[test]

@@ -1,7 +1,7 @@
-//! Sees each client's request through: finds its object, retries, and responds once within 5 s.
+//! Takes each client's request to its object, retries it, and responds once, within 5 s.
 //!
-//! Requests for a shard that has lost its leader wait here, unsent, until the post has found the
-//! next. So a failover costs each request a copy or two, however long it takes.
+//! Requests for a shard that has lost its leader wait here, unsent, until the dispatcher has found
+//! the next. So a failover costs each request a try or two, however long it takes.
 
 use std::time::Duration;
 
@@ -16,36 +16,38 @@ use roost_types::request::{
 use roost_types::time::{Era, Instant, Timestamp, backoff};
 use roost_types::wire::{Address, Letter};
 
-use super::errand::{COPY_BITS, Errand, Next, Stage};
-use super::errands::Errands;
+use super::dispatcher::Dispatcher;
 use super::lanes::goes_by;
 use super::locations::Locations;
-use super::post::Post;
+use super::pending::{Next, PendingRequest, Stage, TRY_BITS};
+use super::request_table::RequestTable;
 use super::throttle::Throttles;
 use crate::io::ClientId;
 use crate::outbox::Outbox;
 
 /// Leaves room within the promised 5 s for a slow clock and a busy node.
 const DEADLINE: Duration = Duration::from_millis(4400);
-/// How long a first copy may take beyond the network. Links notice most losses sooner.
-const PATIENCE: Duration = Duration::from_millis(500);
-/// After this much of it the shard may have lost its leader. The next is not yet elected by then.
-const DOUBT: Duration = Duration::from_millis(150);
+/// The timeout of a first try, beyond its round trips. Links notice most losses sooner.
+const TRY_TIMEOUT: Duration = Duration::from_millis(500);
+/// A try that is this late makes the gateway ask who leads the shard. That is sooner than an
+/// election ends, so the winner finds the question waiting.
+const INQUIRE_AFTER: Duration = Duration::from_millis(150);
 /// Enough to follow a stale hint, a move and a change of leader without a pause.
 const PROMPT_RESENDS: u32 = 4;
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
 const LAST_BACKOFF: Duration = Duration::from_millis(160);
-/// From the backlog. Those that only go on to wait for a leader are not paced, but take time too.
+/// Bounds the work of one tick, since requests that leave the backlog only to be parked are not
+/// paced.
 const MAX_RELEASED_AT_ONCE: usize = 64;
 /// About 60,000 small requests. Those for a shard with no leader may take half.
 const MAX_BYTES: usize = 64 << 20;
 
 pub(super) struct Gateway {
     pub locations: Locations,
-    errands: Errands,
+    requests: RequestTable,
     bytes: usize,
     /// Both start at random, so that they do not repeat after a restart.
-    last_errand: u64,
+    last_id: u64,
     last_nonce: u64,
     /// How far, in milliseconds, the clocks of shards that refused a stamp are ahead of this one.
     skews: Map<ShardId, i64>,
@@ -56,9 +58,9 @@ impl Gateway {
     pub fn new(cx: &mut Context) -> Self {
         Self {
             locations: Locations::default(),
-            errands: Errands::default(),
+            requests: RequestTable::default(),
             bytes: 0,
-            last_errand: cx.random.u64(..) << COPY_BITS,
+            last_id: cx.random.u64(..) << TRY_BITS,
             last_nonce: cx.random.u64(..),
             skews: Map::default(),
             throttles: Throttles::default(),
@@ -70,19 +72,19 @@ impl Gateway {
         cx: &mut Context,
         out: &mut Outbox,
         shards: &Shards,
-        post: &mut Post,
+        dispatcher: &mut Dispatcher,
         client: ClientId,
         request: Request,
     ) {
         let now = cx.now.instant;
-        let errand = Errand::new(client, request, now + DEADLINE);
-        self.bytes += errand.bytes();
-        if self.bytes > MAX_BYTES || !self.throttles.admit(now, &errand.request) {
+        let pending = PendingRequest::new(client, request, now + DEADLINE);
+        self.bytes += pending.bytes();
+        if self.bytes > MAX_BYTES || !self.throttles.admit(now, &pending.request) {
             cx.counters.shed += 1;
-            return self.fail(out, errand, Problem::Overloaded);
+            return self.fail(out, pending, Problem::Overloaded);
         }
-        self.last_errand = self.last_errand.wrapping_add(1 << COPY_BITS);
-        self.send(cx, out, shards, post, self.last_errand, errand);
+        self.last_id = self.last_id.wrapping_add(1 << TRY_BITS);
+        self.send(cx, out, shards, dispatcher, self.last_id, pending);
     }
 
     pub fn on_reply(
@@ -90,192 +92,220 @@ impl Gateway {
         cx: &mut Context,
         out: &mut Outbox,
         shards: &Shards,
-        post: &mut Post,
+        dispatcher: &mut Dispatcher,
         reply: Reply,
     ) {
-        let id = reply.copy >> COPY_BITS << COPY_BITS;
-        let Some(mut errand) = self.errands.take(id) else {
+        let id = reply.try_id >> TRY_BITS << TRY_BITS;
+        let Some(mut pending) = self.requests.take(id) else {
             return;
         };
-        self.learn(cx, post, &mut errand, &reply.verdict);
-        // A copy that was passed on may have met a lost shard which this gateway would not pick.
+        self.learn(cx, dispatcher, &mut pending, &reply.verdict);
+        // A try that was passed on may have met a lost shard which this gateway would not pick.
         let leaderless = match reply.verdict {
-            Verdict::NotLeader { shard, leader: None } if shard != errand.shard => Some(shard),
+            Verdict::NotLeader { shard, leader: None } if shard != pending.shard => Some(shard),
             _ => None,
         };
-        let leaderless = leaderless.filter(|&shard| post.is_lost(shard));
-        match errand.on_verdict((reply.copy - id) as u32, reply.verdict) {
+        let leaderless = leaderless.filter(|&shard| dispatcher.is_lost(shard));
+        match pending.on_verdict((reply.try_id - id) as u32, reply.verdict) {
             Next::Answer(answer, location) => {
-                let owner = location.and_then(|at| post.leading_site(cx, shards, at.shard));
+                let owner = location.and_then(|at| dispatcher.leading_site(cx, shards, at.shard));
                 self.respond(
                     out,
-                    errand,
+                    pending,
                     Response { answer: Ok(answer), owner, timing: reply.timing },
                 );
             }
-            Next::Fail(problem) => self.fail(out, errand, problem),
-            Next::Wait => self.errands.put_back(id, errand),
+            Next::Fail(problem) => self.fail(out, pending, problem),
+            Next::Wait => self.requests.put_back(id, pending),
             Next::Resend => {
-                errand.setbacks += 1;
-                match (leaderless, errand.setbacks.checked_sub(PROMPT_RESENDS + 1)) {
+                pending.setbacks += 1;
+                match (leaderless, pending.setbacks.checked_sub(PROMPT_RESENDS + 1)) {
                     (Some(shard), None) => {
-                        errand.shard = shard;
-                        self.park(cx, out, post, id, errand);
+                        pending.shard = shard;
+                        self.park(cx, out, dispatcher, id, pending);
                     }
-                    (None, None) => self.send(cx, out, shards, post, id, errand),
+                    (None, None) => self.send(cx, out, shards, dispatcher, id, pending),
                     (_, Some(extra)) => {
                         let pause = backoff(FIRST_BACKOFF, extra, LAST_BACKOFF);
-                        self.errands.wait(cx, id, errand, Stage::BackingOff, pause);
+                        self.requests.wait(cx, id, pending, Stage::BackingOff, pause);
                     }
                 }
             }
         }
     }
 
-    /// Lines up what waited for the leader, and what its predecessor never answered.
+    /// Queues for another try the requests that waited for this leader, and those that the last one
+    /// never answered.
     pub fn on_leader_found(&mut self, cx: &mut Context, shard: ShardId, is_new: bool) {
-        self.errands.line_up(cx, |_, errand| match errand.stage {
-            Stage::Parked => errand.shard == shard,
-            Stage::Awaiting | Stage::BackingOff => is_new && errand.shard == shard,
+        self.requests.requeue(cx, |_, pending| match pending.stage {
+            Stage::Parked => pending.shard == shard,
+            Stage::Awaiting | Stage::BackingOff => is_new && pending.shard == shard,
             Stage::InBacklog => false,
         });
     }
 
-    /// Lines up what may have been lost with `peer`.
-    pub fn on_break(&mut self, cx: &mut Context, shards: &Shards, post: &Post, peer: NodeId) {
-        self.errands.line_up(cx, |cx, errand| {
-            let by_holder = errand.holder.map(|holder| goes_by(cx, holder, peer));
-            errand.stage == Stage::Awaiting
-                && by_holder.unwrap_or_else(|| post.relies_on(cx, shards, errand.shard, peer))
+    /// Queues for another try the requests that may have been lost with `peer`.
+    pub fn on_break(
+        &mut self,
+        cx: &mut Context,
+        shards: &Shards,
+        dispatcher: &Dispatcher,
+        peer: NodeId,
+    ) {
+        self.requests.requeue(cx, |cx, pending| {
+            let by_holder = pending.holder.map(|holder| goes_by(cx, holder, peer));
+            pending.stage == Stage::Awaiting
+                && by_holder
+                    .unwrap_or_else(|| dispatcher.relies_on(cx, shards, pending.shard, peer))
         });
     }
 
-    pub fn tick(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards, post: &mut Post) {
-        self.locations.directory.tick(cx, out, shards, |cx, node| post.is_responsive(cx, node));
+    pub fn tick(
+        &mut self,
+        cx: &mut Context,
+        out: &mut Outbox,
+        shards: &Shards,
+        dispatcher: &mut Dispatcher,
+    ) {
+        self.locations
+            .directory
+            .tick(cx, out, shards, |cx, node| dispatcher.is_responsive(cx, node));
         for _ in 0..MAX_RELEASED_AT_ONCE {
-            let Some((id, errand, pace)) = self.errands.release() else { break };
-            self.send(cx, out, shards, post, id, errand);
-            self.errands.on_released(id, pace);
+            let Some((id, pending, pace)) = self.requests.release() else { break };
+            self.send(cx, out, shards, dispatcher, id, pending);
+            self.requests.on_released(id, pace);
         }
         let now = cx.now.instant;
-        for (id, mut errand) in self.errands.take_due(now) {
-            match errand.stage {
-                _ if errand.deadline <= now => self.fail(out, errand, Problem::Unavailable),
-                Stage::Parked if post.is_lost(errand.shard) => self.park(cx, out, post, id, errand),
-                Stage::Awaiting if let Some(grace) = errand.grace.take() => {
-                    post.inquire(cx, shards, errand.shard);
-                    self.errands.wait(cx, id, errand, Stage::Awaiting, grace);
+        for (id, mut pending) in self.requests.take_due(now) {
+            match pending.stage {
+                _ if pending.deadline <= now => self.fail(out, pending, Problem::Unavailable),
+                Stage::Parked if dispatcher.is_lost(pending.shard) => {
+                    self.park(cx, out, dispatcher, id, pending)
                 }
-                // The copy is most likely still in the object's queue, which a twin would lengthen.
-                Stage::Awaiting if self.throttles.is_overloaded(now, &errand.request) => {
-                    self.errands.wait(cx, id, errand, Stage::Awaiting, PATIENCE);
+                Stage::Awaiting if let Some(grace) = pending.grace.take() => {
+                    dispatcher.inquire(cx, shards, pending.shard);
+                    self.requests.wait(cx, id, pending, Stage::Awaiting, grace);
+                }
+                // The try is most likely still in the object's queue, which another try would
+                // lengthen.
+                Stage::Awaiting if self.throttles.is_overloaded(now, &pending.request) => {
+                    self.requests.wait(cx, id, pending, Stage::Awaiting, TRY_TIMEOUT);
                 }
                 stage => {
-                    errand.timeouts += u32::from(stage == Stage::Awaiting);
-                    self.send(cx, out, shards, post, id, errand);
+                    pending.timeouts += u32::from(stage == Stage::Awaiting);
+                    self.send(cx, out, shards, dispatcher, id, pending);
                 }
             }
         }
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.errands.wake_at().into_iter().chain(self.locations.directory.wake_at()).min()
+        self.requests.wake_at().into_iter().chain(self.locations.directory.wake_at()).min()
     }
 
     pub fn validate(&self) {
-        assert_eq!(self.errands.validate(), self.bytes, "a request was dropped with no response");
+        assert_eq!(self.requests.validate(), self.bytes, "a request was dropped with no response");
         self.locations.directory.validate();
     }
 
     /// Takes whatever hints a verdict holds.
-    fn learn(&mut self, cx: &mut Context, post: &mut Post, errand: &mut Errand, verdict: &Verdict) {
-        let (now, object) = (cx.now.instant, &errand.request.object);
+    fn learn(
+        &mut self,
+        cx: &mut Context,
+        dispatcher: &mut Dispatcher,
+        pending: &mut PendingRequest,
+        verdict: &Verdict,
+    ) {
+        let (now, object) = (cx.now.instant, &pending.request.object);
         match *verdict {
             Verdict::Answered { location, .. } => {
                 self.locations.learn(cx, object, location);
-                self.throttles.on_accepted(&errand.request);
+                self.throttles.on_accepted(&pending.request);
             }
             Verdict::Elsewhere(location) => {
-                // The way to a slot has no move number, and would lose to the hint that led astray.
+                // Forget the old hint first: a pointer to a slot has no move number, so it would
+                // not replace it.
                 self.locations.learn(cx, object, None);
                 self.locations.learn(cx, object, location);
-                errand.misled_by = location.is_none().then_some(errand.shard);
+                pending.misled_by = location.is_none().then_some(pending.shard);
             }
             Verdict::NotLeader { shard, leader: Some(leader) } => {
-                post.learn_leader(cx, shard, leader);
+                dispatcher.learn_leader(cx, shard, leader);
             }
-            Verdict::NotLeader { shard, leader: None } => post.search(cx, shard),
+            Verdict::NotLeader { shard, leader: None } => dispatcher.search(cx, shard),
             Verdict::BadStamp { shard_time } => {
                 let (era, time) = Era::split(shard_time);
                 cx.clock.learn_era(era);
-                self.skews.insert(errand.shard, time.0.wrapping_sub(cx.now.wall.0) as i64);
+                self.skews.insert(pending.shard, time.0.wrapping_sub(cx.now.wall.0) as i64);
             }
             Verdict::Declined(Problem::Overloaded) => self.throttles.on_overloaded(now, object),
-            Verdict::OverShare => self.throttles.on_over_share(now, &errand.request),
+            Verdict::OverShare => self.throttles.on_over_share(now, &pending.request),
             Verdict::Declined(_) | Verdict::Unknown { .. } => {}
         }
     }
 
-    /// Sends the next copy to where the object is likeliest to be.
+    /// Sends the next try to where the object is likeliest to be.
     fn send(
         &mut self,
         cx: &mut Context,
         out: &mut Outbox,
         shards: &Shards,
-        post: &mut Post,
+        dispatcher: &mut Dispatcher,
         id: u64,
-        mut errand: Errand,
+        mut pending: PendingRequest,
     ) {
-        let object = &errand.request.object;
+        let object = &pending.request.object;
         let registrar = || cx.map.registrar(Slot::of(object));
-        let location = locate(&mut self.locations, cx, shards, post, &errand);
+        let location = locate(&mut self.locations, cx, shards, dispatcher, &pending);
         let shard = location.map_or_else(registrar, |at| at.shard);
-        errand.shard = shard;
-        let may_try_holder =
-            location.is_none() && errand.tried_holder.is_none_or(|it| !post.is_responsive(cx, it));
-        errand.holder = may_try_holder.then(|| self.holder(cx, post, object, shard)).flatten();
-        errand.tried_holder = errand.holder.or(errand.tried_holder);
-        if errand.holder.is_none() && post.is_lost(shard) && !shards.leads(shard) {
-            return self.park(cx, out, post, id, errand);
+        pending.shard = shard;
+        let may_try_holder = location.is_none()
+            && pending.tried_holder.is_none_or(|it| !dispatcher.is_responsive(cx, it));
+        pending.holder =
+            may_try_holder.then(|| self.holder(cx, dispatcher, object, shard)).flatten();
+        pending.tried_holder = pending.holder.or(pending.tried_holder);
+        if pending.holder.is_none() && dispatcher.is_lost(shard) && !shards.leads(shard) {
+            return self.park(cx, out, dispatcher, id, pending);
         }
-        let first = ReplyTo { gateway: cx.me, copy: id };
-        let Some(mut delivery) = errand.copy(first, self.stamp(cx, shard)) else {
-            return self.fail(out, errand, Problem::Unavailable);
+        let first = ReplyTo { gateway: cx.me, try_id: id };
+        let Some(mut delivery) = pending.next_try(first, self.stamp(cx, shard)) else {
+            return self.fail(out, pending, Problem::Unavailable);
         };
         cx.counters.retries += u64::from(delivery.reply_to != first);
         delivery.via = location.and_then(|at| at.via);
-        delivery.is_delayed = location.is_none() && post.is_delayed(cx, shard);
+        delivery.is_delayed = location.is_none() && dispatcher.is_delayed(cx, shard);
         let own_shards = &cx.map.site(cx.site()).shards;
         delivery.site_commits = cx.map.shard_site(shard) != cx.site()
             && own_shards.iter().any(|&own| shards.is_served(own, cx.now.instant));
         out.post(
-            errand.holder.map_or(Address::Shard(shard), Address::Node),
+            pending.holder.map_or(Address::Shard(shard), Address::Node),
             Letter::Delivery(delivery),
         );
         let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(shard));
-        let patience = backoff(PATIENCE, errand.timeouts, 4 * PATIENCE) + 2 * round_trip;
-        let doubt = DOUBT + round_trip;
-        errand.grace = Some(patience - doubt);
-        self.errands.wait(cx, id, errand, Stage::Awaiting, doubt);
+        let timeout = backoff(TRY_TIMEOUT, pending.timeouts, 4 * TRY_TIMEOUT) + 2 * round_trip;
+        let inquire_after = INQUIRE_AFTER + round_trip;
+        pending.grace = Some(timeout - inquire_after);
+        self.requests.wait(cx, id, pending, Stage::Awaiting, inquire_after);
     }
 
     /// The holder by which to send a request that would otherwise go to its registrar.
     fn holder(
         &mut self,
         cx: &Context,
-        post: &mut Post,
+        dispatcher: &mut Dispatcher,
         object: &ObjectKey,
         registrar: ShardId,
     ) -> Option<NodeId> {
         let directory = &mut self.locations.directory;
-        if !post.is_lost(registrar) {
+        if !dispatcher.is_lost(registrar) {
             let holder = directory.holder_before(cx, object, registrar);
-            return holder.filter(|&holder| post.is_responsive(cx, holder));
+            return holder.filter(|&holder| dispatcher.is_responsive(cx, holder));
         }
         // Any region's is quicker than an election. But an id that names the lost site is most
         // likely in that very shard, and all of them would try in vain.
         let holders = Slot::of(object).is_plain().then(|| directory.holders(cx, object))?;
-        let holder = holders.into_iter().find(|&it| it == cx.me || post.is_responsive(cx, it));
+        let holder =
+            holders.into_iter().find(|&it| it == cx.me || dispatcher.is_responsive(cx, it));
         holder.filter(|&holder| holder != cx.me)
     }
 
@@ -288,22 +318,29 @@ impl Gateway {
         }
     }
 
-    fn park(&mut self, cx: &Context, out: &mut Outbox, post: &mut Post, id: u64, errand: Errand) {
-        post.search(cx, errand.shard);
+    fn park(
+        &mut self,
+        cx: &Context,
+        out: &mut Outbox,
+        dispatcher: &mut Dispatcher,
+        id: u64,
+        pending: PendingRequest,
+    ) {
+        dispatcher.search(cx, pending.shard);
         if self.bytes > MAX_BYTES / 2 {
-            return self.fail(out, errand, Problem::Unavailable);
+            return self.fail(out, pending, Problem::Unavailable);
         }
-        self.errands.wait(cx, id, errand, Stage::Parked, PATIENCE);
+        self.requests.wait(cx, id, pending, Stage::Parked, TRY_TIMEOUT);
     }
 
-    fn fail(&mut self, out: &mut Outbox, errand: Errand, problem: Problem) {
-        let response = Response::failed(errand.cause_of(problem), errand.outcome(problem));
-        self.respond(out, errand, response);
+    fn fail(&mut self, out: &mut Outbox, pending: PendingRequest, problem: Problem) {
+        let response = Response::failed(pending.cause_of(problem), pending.outcome(problem));
+        self.respond(out, pending, response);
     }
 
-    fn respond(&mut self, out: &mut Outbox, errand: Errand, response: Response) {
-        self.bytes -= errand.bytes();
-        out.respond(errand.client, response);
+    fn respond(&mut self, out: &mut Outbox, pending: PendingRequest, response: Response) {
+        self.bytes -= pending.bytes();
+        out.respond(pending.client, response);
     }
 }
 
@@ -312,26 +349,30 @@ fn locate(
     locations: &mut Locations,
     cx: &Context,
     shards: &Shards,
-    post: &Post,
-    errand: &Errand,
+    dispatcher: &Dispatcher,
+    pending: &PendingRequest,
 ) -> Option<Location> {
-    let object = &errand.request.object;
+    let object = &pending.request.object;
     // An id that names this site is most likely at its registrar, which is on the way if not.
     let is_local = |slot: Slot| {
         let registrar = cx.map.registrar(slot);
-        !slot.is_plain() && cx.map.shard_site(registrar) == cx.site() && !post.is_lost(registrar)
+        !slot.is_plain()
+            && cx.map.shard_site(registrar) == cx.site()
+            && !dispatcher.is_lost(registrar)
     };
     let hint = match locations.cached(object) {
         None if !is_local(Slot::of(object)) => locations.find(cx, shards, object),
         cached => cached,
     };
     // A stale hint to a lost shard would cost an election and not a hop.
-    let is_doubtful = |at: Location| post.is_lost(at.shard) || errand.misled_by == Some(at.shard);
+    let is_doubtful =
+        |at: Location| dispatcher.is_lost(at.shard) || pending.misled_by == Some(at.shard);
     let location = match hint {
         Some(at) if is_doubtful(at) => locations.refresh(cx, shards, object).or(hint),
         hint => hint,
     };
     // A replica that lags could mislead for ever, so in the end only the registrar is asked.
-    location
-        .filter(|at| errand.misled_by.is_none_or(|shard| at.shard != shard && errand.setbacks < 2))
+    location.filter(|at| {
+        pending.misled_by.is_none_or(|shard| at.shard != shard && pending.setbacks < 2)
+    })
 }

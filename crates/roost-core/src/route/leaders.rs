@@ -1,6 +1,6 @@
 //! Who leads each shard, as far as this node has heard, and the search for leaders that are lost.
 //!
-//! A search costs a few notes for each shard, however many requests wait for it. Those who are
+//! A search costs a few messages for each shard, however many requests wait for it. Those who are
 //! asked remember the question, so the winner of an election answers the moment that it leads.
 //!
 //! A leader that dies with its connections open is replaced before a link can tell it from a slow
@@ -14,11 +14,11 @@ use roost_types::Context;
 use roost_types::cluster::{ClusterMap, MEMBERS, ShardInfo};
 use roost_types::collections::Map;
 use roost_types::ids::{NodeId, ShardId};
-use roost_types::ration::Ration;
 use roost_types::time::{Instant, backoff};
-use roost_types::wire::envelope::Note;
+use roost_types::token_bucket::TokenBucket;
+use roost_types::wire::envelope::LeaderLookup;
 
-/// Asking again only makes up for lost notes, so the gap doubles twice.
+/// A question is repeated only in case it was lost, so the gap grows, to four times this.
 const FIRST_ASK_GAP: Duration = Duration::from_millis(400);
 /// How long a search outlives the last letter or request that needed it.
 const SEARCH_LINGERS: Duration = Duration::from_secs(2);
@@ -27,7 +27,7 @@ const QUESTION_LASTS: Duration = Duration::from_secs(3);
 const INQUIRY_GAP: Duration = Duration::from_secs(2);
 /// Repair picks members beyond the nearest, so each round of a search asks more, up to this many.
 const MAX_ASKED: usize = 16;
-/// Full rounds are rationed to five a second, after a burst that covers a few lost sites.
+/// Full rounds are limited to five a second, after a burst that covers a few lost sites.
 const ROUND_COST: Duration = Duration::from_millis(200);
 const BURST_ROUNDS: u32 = 48;
 
@@ -35,13 +35,13 @@ const BURST_ROUNDS: u32 = 48;
 pub(super) struct Leaders {
     heard: Map<ShardId, NodeId>,
     searches: BTreeMap<ShardId, Search>,
-    full_rounds: Ration,
-    /// Of asking for every lost shard at once, when a cut may have healed.
-    rushes: Ration,
+    full_rounds: TokenBucket,
+    /// Limits how often it asks about every lost shard at once, when a partition may have healed.
+    bulk_rounds: TokenBucket,
     /// When each was made, until another leader is heard of.
     inquiries: Map<ShardId, Instant>,
-    /// Apart from the searches', which an overload's many late answers must not use up.
-    inquiry_rounds: Ration,
+    /// A separate budget, so that the many late answers of an overload cannot starve searches.
+    inquiry_rounds: TokenBucket,
     /// Others' searches, for shards that this node may come to lead.
     questions: BTreeMap<ShardId, Question>,
 }
@@ -108,7 +108,7 @@ impl Leaders {
     /// A silent peer answers again, so a cut may have healed. Returns whom to ask now about which
     /// shard: the peer about those that it may lead, and now and then the others' last leaders.
     pub fn on_return(&mut self, cx: &Context, peer: NodeId) -> Vec<(NodeId, ShardId)> {
-        let asks_all = self.rushes.spend(cx.now.instant, FIRST_ASK_GAP, FIRST_ASK_GAP);
+        let asks_all = self.bulk_rounds.spend(cx.now.instant, FIRST_ASK_GAP, FIRST_ASK_GAP);
         let mut questions = Vec::new();
         for &shard in self.searches.keys() {
             let last = self.last_leader(cx, shard);
@@ -143,20 +143,20 @@ impl Leaders {
     }
 
     /// Returns the questions and answers that are due, with whom they are for.
-    pub fn tick(&mut self, cx: &Context, shards: &Shards) -> Vec<(NodeId, Note)> {
+    pub fn tick(&mut self, cx: &Context, shards: &Shards) -> Vec<(NodeId, LeaderLookup)> {
         let (me, now) = (cx.me, cx.now.instant);
-        let mut notes = Vec::new();
+        let mut lookups = Vec::new();
         self.questions.retain(|&shard, question| {
             let leads = shards.leads(shard);
             if leads {
-                let answer = |&asker| (asker, Note::Leads { shard, leader: me });
-                notes.extend(question.askers.iter().map(answer));
+                let answer = |&asker| (asker, LeaderLookup::Leads { shard, leader: me });
+                lookups.extend(question.askers.iter().map(answer));
             }
             !leads && now < question.until
         });
         self.searches.retain(|&shard, search| {
             if shards.leads(shard) {
-                notes.push((me, Note::Leads { shard, leader: me }));
+                lookups.push((me, LeaderLookup::Leads { shard, leader: me }));
             } else if search.ask_at <= now {
                 let known = self.heard.get(&shard).copied().into_iter();
                 let known = known.chain(shards.leader_hint(shard));
@@ -171,15 +171,15 @@ impl Leaders {
                     let one = if search.rounds % 2 == 0 { Some(last) } else { other };
                     nodes.retain(|&node| Some(node) == one);
                 }
-                let question = |node| (node, Note::WhoLeads { shard, asker: me });
-                notes.extend(nodes.into_iter().map(question));
+                let question = |node| (node, LeaderLookup::WhoLeads { shard, asker: me });
+                lookups.extend(nodes.into_iter().map(question));
                 search.ask_at =
                     now + backoff(FIRST_ASK_GAP, search.rounds as u32, 4 * FIRST_ASK_GAP);
                 search.rounds += 1;
             }
             now < search.wanted_until
         });
-        notes
+        lookups
     }
 
     pub fn wake_at(&self) -> Option<Instant> {

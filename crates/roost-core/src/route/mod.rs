@@ -2,23 +2,24 @@
 //!
 //! Everything here but the `commit_gate` is a hint. A wrong one costs hops or time, and never a right answer.
 //!
-//! - The `gateway` sees a client's request through, however many copies that takes.
+//! - The `gateway` retries a client's request until it has an answer or its time is up.
 //! - The `directory` tells it where an object is that it has never asked for.
 //! - The `commit_gate` holds a provisional reply until its entry is committed.
-//! - The `post` carries a letter to a node or to a shard's leader, and a request at most once.
+//! - The `dispatcher` carries a letter to a node or to a shard's leader, and a request at most
+//!   once.
 //! - [`roost_transport`] carries those between two nodes, and goes round a slow link.
 
 mod backlog;
 mod commit_gate;
 mod directory;
-mod errand;
-mod errands;
-mod farewell;
+mod dispatcher;
+mod drain;
 mod gateway;
 mod lanes;
 mod leaders;
 mod locations;
-mod post;
+mod pending;
+mod request_table;
 mod throttle;
 
 use roost_raft::Shards;
@@ -28,7 +29,7 @@ use roost_types::cluster::Slot;
 use roost_types::ids::{NodeId, ObjectKey, ShardId, SiteId};
 use roost_types::request::{Delivery, Location, Reply, Request};
 use roost_types::time::Instant;
-use roost_types::wire::packet::RouteMessage;
+use roost_types::wire::packet::Datagram;
 use roost_types::wire::raft::{CommitNews, Condition, ShardMessage};
 use roost_types::wire::residents::ResidentsLetter;
 use roost_types::wire::{Address, Letter, PeerMessage};
@@ -36,19 +37,23 @@ use roost_types::wire::{Address, Letter, PeerMessage};
 use crate::io::ClientId;
 use crate::outbox::Outbox;
 use commit_gate::CommitGate;
-use farewell::Farewell;
+use dispatcher::{Dispatcher, Inbound};
+use drain::DrainState;
 use gateway::Gateway;
-use post::{Arrival, Post};
 
 pub struct Router {
     gateway: Gateway,
     commit_gate: CommitGate,
-    post: Post,
+    dispatcher: Dispatcher,
 }
 
 impl Router {
     pub fn new(cx: &mut Context) -> Self {
-        Self { gateway: Gateway::new(cx), commit_gate: CommitGate::default(), post: Post::new(cx) }
+        Self {
+            gateway: Gateway::new(cx),
+            commit_gate: CommitGate::default(),
+            dispatcher: Dispatcher::new(cx),
+        }
     }
 
     /// Acts as the request's gateway, and responds to the client exactly once.
@@ -60,11 +65,11 @@ impl Router {
         client: ClientId,
         request: Request,
     ) {
-        self.gateway.on_request(cx, out, shards, &mut self.post, client, request);
+        self.gateway.on_request(cx, out, shards, &mut self.dispatcher, client, request);
     }
 
     pub fn on_reply(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards, reply: Reply) {
-        self.gateway.on_reply(cx, out, shards, &mut self.post, reply);
+        self.gateway.on_reply(cx, out, shards, &mut self.dispatcher, reply);
     }
 
     pub fn on_provisional(
@@ -76,7 +81,7 @@ impl Router {
         reply: Reply,
     ) {
         for reply in self.commit_gate.on_provisional(cx.now.instant, condition, reply) {
-            self.gateway.on_reply(cx, out, shards, &mut self.post, reply);
+            self.gateway.on_reply(cx, out, shards, &mut self.dispatcher, reply);
         }
     }
 
@@ -88,11 +93,12 @@ impl Router {
         news: CommitNews,
     ) {
         for reply in self.commit_gate.on_news(cx.now.instant, news) {
-            self.gateway.on_reply(cx, out, shards, &mut self.post, reply);
+            self.gateway.on_reply(cx, out, shards, &mut self.dispatcher, reply);
         }
     }
 
-    /// Passes on, as the object's holder, a request whose gateway knew no better way.
+    /// Forwards a request that was sent here because this node holds the object's hint for its
+    /// region.
     pub fn on_cold_request(
         &mut self,
         cx: &Context,
@@ -118,39 +124,39 @@ impl Router {
     }
 
     /// Returns any replication that came by a detour, and its sender.
-    pub fn on_message(
+    pub fn on_datagram(
         &mut self,
         cx: &mut Context,
-        message: RouteMessage,
+        message: Datagram,
     ) -> Option<(NodeId, ShardMessage)> {
-        self.post.on_message(cx, message)
+        self.dispatcher.on_datagram(cx, message)
     }
 
-    /// The peer has answered what was `sent` outside any parcel. With no leaders, little else tells
-    /// how full the network is.
+    /// Takes a round-trip sample from Raft's own messages. While shards have no leaders, those are
+    /// nearly the only measure of congestion.
     pub fn on_round_trip(&mut self, cx: &Context, peer: NodeId, sent: Instant) {
-        self.post.links.on_round_trip(cx, peer, sent);
+        self.dispatcher.links.on_round_trip(cx, peer, sent);
     }
 
     pub fn on_link_down(&mut self, cx: &Context, peer: NodeId) {
-        self.post.links.on_link_down(cx, peer);
+        self.dispatcher.links.on_link_down(cx, peer);
     }
 
     /// Once this node leads nothing, steers the cluster's letters away from it.
     pub fn drain(&mut self) {
-        if self.post.farewell == Farewell::Staying {
-            self.post.farewell = Farewell::Draining;
+        if self.dispatcher.drain_state == DrainState::Serving {
+            self.dispatcher.drain_state = DrainState::Draining;
         }
     }
 
     /// Peers learn of it from this node's next packet, which their probes draw.
     pub fn undrain(&mut self) {
-        self.post.take_back_farewell();
+        self.dispatcher.undrain();
     }
 
     /// Whether, after a drain, no other node still sends by way of this one.
     pub fn may_stop(&self, now: Instant) -> bool {
-        self.post.farewell.is_over(now)
+        self.dispatcher.drain_state.is_over(now)
     }
 
     /// Sends posted and relayed letters on their way, and returns the next that is for this node
@@ -161,41 +167,41 @@ impl Router {
         out: &mut Outbox,
         shards: &Shards,
     ) -> Option<(Address, Letter)> {
-        let Self { gateway, post, .. } = self;
+        let Self { gateway, dispatcher, .. } = self;
         loop {
-            match post.next_arrival(cx, out, shards)? {
-                Arrival::Letter(to, letter) => return Some((to, letter)),
-                Arrival::LeaderFound { shard, is_new } => {
+            match dispatcher.next_arrival(cx, out, shards)? {
+                Inbound::Letter(to, letter) => return Some((to, letter)),
+                Inbound::LeaderFound { shard, is_new } => {
                     gateway.on_leader_found(cx, shard, is_new);
                 }
-                Arrival::Break(peer) => gateway.on_break(cx, shards, post, peer),
+                Inbound::Break(peer) => gateway.on_break(cx, shards, dispatcher, peer),
             }
         }
     }
 
     /// Acts on timeouts. Called on every flush, so it is cheap when none is due.
     pub fn tick(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards) {
-        self.post.tick(cx, out, shards);
+        self.dispatcher.tick(cx, out, shards);
         self.commit_gate.tick(cx.now.instant);
-        self.gateway.tick(cx, out, shards, &mut self.post);
+        self.gateway.tick(cx, out, shards, &mut self.dispatcher);
     }
 
     /// It leaves in the next flush.
     pub fn replicate(&mut self, peer: NodeId, message: ShardMessage) {
-        self.post.links.replicate(peer, message);
+        self.dispatcher.links.replicate(peer, message);
     }
 
     pub fn drain_outgoing(&mut self) -> impl Iterator<Item = (NodeId, PeerMessage)> {
-        self.post.links.drain_outgoing()
+        self.dispatcher.links.drain_outgoing()
     }
 
     /// Sends whatever was held back to fill a batch.
     pub fn flush(&mut self, cx: &mut Context) {
-        self.post.links.flush(cx);
+        self.dispatcher.links.flush(cx);
     }
 
     pub fn wake_at(&self) -> Option<Instant> {
-        self.gateway.wake_at().into_iter().chain(self.post.wake_at()).min()
+        self.gateway.wake_at().into_iter().chain(self.dispatcher.wake_at()).min()
     }
 
     /// Where the object was last seen, by a reply or in this node's replicas. With `None`, ask its
@@ -216,12 +222,12 @@ impl Router {
 
     /// The site that leads the shard, as far as this node knows.
     pub fn leading_site(&self, cx: &Context, shards: &Shards, shard: ShardId) -> Option<SiteId> {
-        self.post.leading_site(cx, shards, shard)
+        self.dispatcher.leading_site(cx, shards, shard)
     }
 
-    /// Whether the node is fit to be chosen where others would do as well.
+    /// Whether the node seems healthy, for choosing among nodes that could all do a job.
     pub fn is_responsive(&mut self, cx: &Context, node: NodeId) -> bool {
-        self.post.is_responsive(cx, node)
+        self.dispatcher.is_responsive(cx, node)
     }
 
     /// How many objects are in this node's part of the directory.
@@ -235,11 +241,11 @@ impl Router {
     pub fn validate(&self) {
         self.gateway.validate();
         self.commit_gate.validate();
-        self.post.validate();
+        self.dispatcher.validate();
     }
 
     /// The links that have lately carried letters, by peer.
     pub fn link_health(&self, cx: &Context) -> Vec<LinkHealth> {
-        self.post.links.health(cx)
+        self.dispatcher.links.health(cx)
     }
 }

@@ -13,12 +13,12 @@ const MAX_LIMITS: usize = 4096;
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
 /// The hash of an object, and one of its flows or all of them.
-type Scope = (u64, Option<Flow>);
+type LimitKey = (u64, Option<Flow>);
 
 #[derive(Default)]
 pub(super) struct Throttles {
     /// Empty unless something has lately been declined.
-    limits: Map<Scope, AdaptiveLimit<Instant>>,
+    limits: Map<LimitKey, AdaptiveLimit<Instant>>,
     swept: Instant,
 }
 
@@ -47,7 +47,7 @@ impl Throttles {
         self.on_refused(now, (request.object.stable_hash(), Some(request.flow())));
     }
 
-    fn on_refused(&mut self, now: Instant, scope: Scope) {
+    fn on_refused(&mut self, now: Instant, scope: LimitKey) {
         if self.limits.len() >= MAX_LIMITS {
             self.limits.clear();
         }
@@ -55,7 +55,7 @@ impl Throttles {
     }
 
     /// The flow comes first, so that what it is refused takes nothing from the others.
-    fn scopes(&self, request: &Request) -> impl Iterator<Item = Scope> + use<> {
+    fn scopes(&self, request: &Request) -> impl Iterator<Item = LimitKey> + use<> {
         let scopes = (!self.limits.is_empty()).then(|| {
             let object = request.object.stable_hash();
             [(object, Some(request.flow())), (object, None)]

@@ -13,7 +13,7 @@ use roost_types::{Context, PreparedTurn};
 
 use super::Snapshots;
 use super::reads::{Read, Reader};
-use super::turns::{Asker, SnapshotTicket, State, can_run};
+use super::turns::{Asker, ServableState, SnapshotTicket, can_run};
 use crate::io::Watch;
 use crate::outbox::Outbox;
 use crate::route::Router;
@@ -22,7 +22,8 @@ use crate::route::Router;
 const HOLDER_ADVANTAGE: Duration = Duration::from_millis(4);
 
 impl Snapshots {
-    /// On its way it deals with the reads that need no turn here.
+    /// The next read that needs a turn. Those before it are answered from the cache, held or
+    /// forwarded.
     pub(super) fn next_read_turn(
         &mut self,
         cx: &mut Context,
@@ -32,7 +33,7 @@ impl Snapshots {
     ) -> Option<PreparedTurn<SnapshotTicket>> {
         while let Some(read) = self.reads.pop() {
             let object = &read.question.object;
-            let may_run = |state: &State| can_run(cx, &read.question, state.schema);
+            let may_run = |state: &ServableState| can_run(cx, &read.question, state.schema);
             let (state, holder) = self.find(cx, shards, router, &read);
             let location = state.as_ref().map(|state| state.origin.location);
             let unanswered = match state.filter(may_run) {
@@ -45,7 +46,7 @@ impl Snapshots {
                     respond(cx, out, read.reader, answer, state.origin, Timing::default());
                     None
                 }
-                Some(State { origin, .. }) => {
+                Some(ServableState { origin, .. }) => {
                     let live =
                         self.subscriptions.get(object).filter(|it| it.live_copy(cx).is_some());
                     match origin.owner.zip(live) {
@@ -78,11 +79,11 @@ impl Snapshots {
         shards: &Shards,
         router: &mut Router,
         read: &Read,
-    ) -> (Option<State>, Option<NodeId>) {
+    ) -> (Option<ServableState>, Option<NodeId>) {
         let object = &read.question.object;
         let subscription = self.subscriptions.get(object);
         let is_holder = subscription.as_ref().is_some_and(|it| it.is_shared);
-        let copy = subscription.and_then(|it| it.usable_copy(cx).map(State::from));
+        let copy = subscription.and_then(|it| it.usable_copy(cx).map(ServableState::from));
         let location = match &copy {
             Some(state) => Some(state.origin.location),
             None => router.locate(cx, shards, object),

@@ -29,12 +29,12 @@ const MAX_LETTERS: usize = 256;
 #[derive(Default)]
 pub struct Bundles {
     /// By the order of their addresses.
-    waiting: BTreeMap<(bool, u32), Waiting>,
+    waiting: BTreeMap<(bool, u32), OpenBundle>,
     /// No later than any of them is due.
     wake_at: Option<Instant>,
 }
 
-struct Waiting {
+struct OpenBundle {
     to: Address,
     due: Instant,
     bundle: Bundle,
@@ -66,7 +66,7 @@ impl Bundles {
             Address::Node(node) => (false, node.0),
             Address::Shard(shard) => (true, shard.0),
         };
-        let new = || Waiting { to, due, bundle: Bundle::default() };
+        let new = || OpenBundle { to, due, bundle: Bundle::default() };
         let waiting = self.waiting.entry(order).or_insert_with(new);
         waiting.bundle.letters.push(letter);
         let is_full = waiting.bundle.letters.len() >= MAX_LETTERS;
@@ -79,7 +79,8 @@ impl Bundles {
         if self.wake_at.is_none_or(|at| now < at) {
             return;
         }
-        for (_, Waiting { to, bundle, .. }) in self.waiting.extract_if(.., |_, it| it.due <= now) {
+        for (_, OpenBundle { to, bundle, .. }) in self.waiting.extract_if(.., |_, it| it.due <= now)
+        {
             out.post(to, Letter::Snapshot(SnapshotLetter::Bundle(bundle)));
         }
         self.wake_at = self.waiting.values().map(|waiting| waiting.due).min();

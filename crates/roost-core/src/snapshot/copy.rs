@@ -1,6 +1,6 @@
 //! One object's rows, away from its shard.
 //!
-//! A copy fills page by page while steps keep it current, so every row that it holds is as of its
+//! A copy fills page by page while deltas keep it current, so every row that it holds is as of its
 //! version, and the object is never held still for it.
 
 use std::collections::VecDeque;
@@ -12,7 +12,7 @@ use roost_storage::MemoryStore;
 use roost_storage::copier::Page;
 use roost_types::Context;
 use roost_types::time::Instant;
-use roost_types::wire::snapshot::{Chunk, Head, Position, Step, Update};
+use roost_types::wire::snapshot::{Delta, Head, Position, RangeHash, Update};
 
 use super::freshness::{is_fresh, proof_ends};
 use super::outline;
@@ -60,32 +60,32 @@ impl LocalCopy {
         self.is_whole() && is_fresh(cx, self.fresh_until)
     }
 
-    pub fn outline(&self, page_bytes: usize) -> VecDeque<Chunk> {
+    pub fn outline(&self, page_bytes: usize) -> VecDeque<RangeHash> {
         outline::of(&self.rows, self.bytes, page_bytes)
     }
 
-    pub fn position(&self, outline: VecDeque<Chunk>) -> Position {
+    pub fn position(&self, outline: VecDeque<RangeHash>) -> Position {
         let (version, unread) = (self.head.version, self.unread.clone());
         Position { version, unread, held_bytes: self.bytes, outline }
     }
 
-    /// Returns whether the step was the next one.
-    pub fn take_step(&mut self, step: &Step) -> bool {
-        if !(step.from..step.to).contains(&self.head.version) {
+    /// Returns whether the delta was the next one.
+    pub fn take_delta(&mut self, delta: &Delta) -> bool {
+        if !(delta.from..delta.to).contains(&self.head.version) {
             return false;
         }
-        for prefix in &step.changes.cleared {
+        for prefix in &delta.changes.cleared {
             let rest =
                 self.rows.0.range::<[u8], _>((Bound::Included(&prefix[..]), Bound::Unbounded));
             let doomed = rest.map(|(key, _)| key).take_while(|key| key.starts_with(prefix));
             doomed.cloned().collect::<Vec<_>>().iter().for_each(|key| self.set(key, None));
         }
-        step.changes.rows.iter().for_each(|(key, value)| self.set(key, value.as_deref()));
-        self.head.version = step.to;
+        delta.changes.rows.iter().for_each(|(key, value)| self.set(key, value.as_deref()));
+        self.head.version = delta.to;
         true
     }
 
-    /// Takes the rest of an update, after its steps. Returns false if an earlier one went missing.
+    /// Takes the rest of an update, after its deltas. Returns false if an earlier one went missing.
     pub fn catch_up(&mut self, cx: &Context, update: Update) -> bool {
         let Update { head, unread, page, kept, proof, .. } = update;
         if self.head.version < head.version {
@@ -103,9 +103,9 @@ impl LocalCopy {
 
     /// Makes the page's span hold its rows, the kept chunks and nothing else. Returns false if a
     /// chunk is not as the sender thought.
-    fn take_page(&mut self, start: &Bytes, page: &Page, kept: &[Chunk]) -> bool {
+    fn take_page(&mut self, start: &Bytes, page: &Page, kept: &[RangeHash]) -> bool {
         let from = |start: &Bytes| self.rows.0.range(start.clone()..);
-        let is_right = |chunk: &Chunk| {
+        let is_right = |chunk: &RangeHash| {
             outline::matches(chunk, from(&chunk.start).take_while(|(key, _)| chunk.contains(key)))
         };
         if !kept.iter().all(is_right) {

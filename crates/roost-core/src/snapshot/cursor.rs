@@ -11,7 +11,7 @@ use bytes::Bytes;
 use roost_storage::copier::{Limits, Page};
 use roost_types::ids::Version;
 use roost_types::time::Instant;
-use roost_types::wire::snapshot::{Head, News, Position, Proof, Step, Update};
+use roost_types::wire::snapshot::{Delta, Head, News, Position, Proof, Update};
 
 use super::outline;
 
@@ -19,51 +19,51 @@ use super::outline;
 const HISTORY_AGE: Duration = Duration::from_secs(3);
 const HISTORY_BYTES: usize = 4 << 20;
 
-/// An object's latest steps: without gaps, and ending at the version on offer.
+/// An object's latest deltas: without gaps, and ending at the version on offer.
 #[derive(Default)]
 pub struct History {
-    steps: VecDeque<(Instant, Arc<Step>)>,
+    deltas: VecDeque<(Instant, Arc<Delta>)>,
     bytes: usize,
 }
 
 impl History {
-    pub fn record(&mut self, now: Instant, step: Arc<Step>) {
+    pub fn record(&mut self, now: Instant, delta: Arc<Delta>) {
         self.trim(now);
-        let last = self.steps.back().map_or(step.from, |(_, last)| last.to);
-        assert!(step.from <= last, "a subscriber would miss the changes after {last:?}");
-        self.bytes += step.bytes;
-        self.steps.push_back((now, step));
+        let last = self.deltas.back().map_or(delta.from, |(_, last)| last.to);
+        assert!(delta.from <= last, "a subscriber would miss the changes after {last:?}");
+        self.bytes += delta.bytes;
+        self.deltas.push_back((now, delta));
     }
 
     pub fn trim(&mut self, now: Instant) {
-        while let Some((at, step)) = self.steps.front()
+        while let Some((at, delta)) = self.deltas.front()
             && (now - *at > HISTORY_AGE || self.bytes > HISTORY_BYTES)
         {
-            self.bytes -= step.bytes;
-            self.steps.pop_front();
+            self.bytes -= delta.bytes;
+            self.deltas.pop_front();
         }
     }
 
     pub fn validate(&self, offered: Option<Version>) {
-        assert_eq!(self.bytes, self.steps.iter().map(|(_, step)| step.bytes).sum::<usize>());
-        assert!(self.steps.back().is_none_or(|(_, last)| Some(last.to) == offered));
+        assert_eq!(self.bytes, self.deltas.iter().map(|(_, delta)| delta.bytes).sum::<usize>());
+        assert!(self.deltas.back().is_none_or(|(_, last)| Some(last.to) == offered));
     }
 
-    fn steps_after(&self, version: Version) -> Vec<Arc<Step>> {
-        let first = self.steps.partition_point(|(_, step)| step.to <= version);
-        self.steps.range(first..).map(|(_, step)| step.clone()).collect()
+    fn deltas_after(&self, version: Version) -> Vec<Arc<Delta>> {
+        let first = self.deltas.partition_point(|(_, delta)| delta.to <= version);
+        self.deltas.range(first..).map(|(_, delta)| delta.clone()).collect()
     }
 }
 
 #[derive(Default)]
-pub struct Cursor {
+pub struct SubscriberCursor {
     /// What the subscriber has if every update so far arrives. Its size is an upper bound.
     pub position: Option<Position>,
     /// It is sent no more pages than this.
     pub budget_bytes: usize,
 }
 
-impl Cursor {
+impl SubscriberCursor {
     pub fn wanted_page(&self) -> Option<&Bytes> {
         let position = self.position.as_ref()?;
         position.unread.as_ref().filter(|_| position.held_bytes < self.budget_bytes)
@@ -83,13 +83,13 @@ impl Cursor {
         proof: Proof,
         read_page: impl FnOnce(&Bytes) -> Option<Arc<Page>>,
     ) -> News {
-        let oldest = history.steps.front().map_or(head.version, |(_, step)| step.from);
+        let oldest = history.deltas.front().map_or(head.version, |(_, delta)| delta.from);
         let mut position = match self.position.take() {
             Some(position) if position.version >= oldest => position,
             Some(large)
                 if large.held_bytes > limits.small_copy_bytes() && large.outline.is_empty() =>
             {
-                // It is held still, so that no page is sent before the outline comes.
+                // Marked as whole for now, so that no page is sent before the outline comes.
                 self.position = Some(Position { unread: None, ..large });
                 return News::SendOutline;
             }
@@ -100,10 +100,10 @@ impl Cursor {
                 outline: behind.map(|it| it.outline).unwrap_or_default(),
             },
         };
-        let steps = history.steps_after(position.version);
+        let deltas = history.deltas_after(position.version);
         position.version = position.version.max(head.version);
         if position.unread.is_none() {
-            let grown: usize = steps.iter().map(|step| step.bytes).sum();
+            let grown: usize = deltas.iter().map(|delta| delta.bytes).sum();
             position.held_bytes = position.held_bytes.saturating_add(grown);
         }
         let unread = position.unread.clone();
@@ -120,6 +120,6 @@ impl Cursor {
         }
         self.position = Some(position);
         let kept = kept.unwrap_or_default();
-        News::Rows(Box::new(Update { head: head.clone(), steps, unread, page, kept, proof }))
+        News::Rows(Box::new(Update { head: head.clone(), deltas, unread, page, kept, proof }))
     }
 }

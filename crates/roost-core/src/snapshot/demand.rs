@@ -1,4 +1,6 @@
 //! Whether an object is read enough here to be worth a copy, and how large a copy.
+//!
+//! Reads and watches earn the copy a *budget* in bytes. It is dropped if it costs more.
 
 use std::time::Duration;
 
@@ -15,7 +17,7 @@ const SMOOTHING: Duration = Duration::from_secs(3);
 /// It stops asking below this many reads a second.
 const MIN_READ_RATE: f64 = 0.5;
 
-/// What each read a second pays for, and what being watched does.
+/// The budget that one read a second earns, and that being watched does.
 const BYTES_PER_READ_RATE: f64 = 256.0 * 1024.0;
 const BYTES_FOR_WATCHES: usize = 16 << 20;
 
@@ -55,16 +57,20 @@ impl Candidates {
     }
 }
 
-/// What one subscription earns and costs.
-pub struct Demand {
-    pub reads: Rate,
-    pub changed_bytes: Rate,
+/// The rates of one subscription's reads and changes, which give its budget and its cost.
+pub struct ReadDemand {
+    pub reads: SmoothedRate,
+    pub changed_bytes: SmoothedRate,
     sampled_at: Instant,
 }
 
-impl Demand {
+impl ReadDemand {
     pub fn new(now: Instant) -> Self {
-        Self { reads: Rate::default(), changed_bytes: Rate::default(), sampled_at: now }
+        Self {
+            reads: SmoothedRate::default(),
+            changed_bytes: SmoothedRate::default(),
+            sampled_at: now,
+        }
     }
 
     /// Counts the reads that made the object a candidate.
@@ -93,12 +99,12 @@ impl Demand {
 }
 
 #[derive(Default)]
-pub struct Rate {
+pub struct SmoothedRate {
     per_second: f64,
     unsampled: usize,
 }
 
-impl Rate {
+impl SmoothedRate {
     pub fn add(&mut self, count: usize) {
         self.unsampled += count;
     }

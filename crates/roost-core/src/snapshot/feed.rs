@@ -9,10 +9,10 @@ use roost_storage::copier::{Page, RoundRobin};
 use roost_types::Context;
 use roost_types::ids::{NodeId, ObjectKey, SiteId, Version};
 use roost_types::time::Instant;
-use roost_types::wire::snapshot::{Head, News, SnapshotLetter, Step, Subscribe, may_hold};
+use roost_types::wire::snapshot::{Delta, Head, News, SnapshotLetter, Subscribe, may_hold};
 use roost_types::wire::{Address, Letter};
 
-use super::cursor::{Cursor, History};
+use super::cursor::{History, SubscriberCursor};
 use super::freshness::Echo;
 use crate::outbox::Outbox;
 
@@ -36,7 +36,7 @@ struct Subscriber {
     node: NodeId,
     site: SiteId,
     echo: Echo,
-    cursor: Cursor,
+    cursor: SubscriberCursor,
 }
 
 impl Feed {
@@ -53,11 +53,11 @@ impl Feed {
         self.history.trim(now);
     }
 
-    pub fn record(&mut self, now: Instant, step: &Arc<Step>) {
+    pub fn record(&mut self, now: Instant, delta: &Arc<Delta>) {
         if self.is_empty() {
             self.forget_history();
         } else {
-            self.history.record(now, step.clone());
+            self.history.record(now, delta.clone());
         }
     }
 
@@ -65,7 +65,7 @@ impl Feed {
         self.history.validate(offered);
     }
 
-    /// For when the version on offer changes other than by a step.
+    /// For when the version on offer changes other than by a delta.
     pub fn forget_history(&mut self) {
         self.history = History::default();
     }
@@ -78,7 +78,7 @@ impl Feed {
         let known = known.and_then(|known| self.subscribers.remove(known));
         let sent = known.filter(|known| !item.is_lost && known.echo.stamp.start == stamp.start);
         let position = sent.and_then(|known| known.cursor.position).or(item.position);
-        let cursor = Cursor { position, budget_bytes: item.budget_bytes.unwrap_or(0) };
+        let cursor = SubscriberCursor { position, budget_bytes: item.budget_bytes.unwrap_or(0) };
         let echo = Echo { stamp, heard_at: cx.now.instant };
         self.subscribers.push_back(Subscriber { node, site, echo, cursor });
         self.send(cx, out, &item.object, offer, None, |subscriber| subscriber.node == node);

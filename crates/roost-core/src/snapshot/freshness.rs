@@ -22,8 +22,9 @@ pub const FRESH_FOR: Duration = Duration::from_millis(1750);
 /// Of a follower's proof, and of a subscription to one object.
 const RENEW_EVERY: Duration = Duration::from_millis(400);
 
-/// A node's beats fall in this many phases, this far apart. They are the same for every period, so
-/// a beat shares its packets with one that is twice as quick.
+/// A *beat* is a tick of a periodic timer. A node spreads its beats over this many phases, this far
+/// apart. The phases are the same for every period, so timers whose periods are multiples of each
+/// other fire together and share packets.
 const PHASES: u64 = 5;
 const PHASE: Duration = Duration::from_millis(140);
 
@@ -31,7 +32,7 @@ pub fn stamp_now(cx: &Context) -> Stamp {
     Stamp { start: start(cx), at: cx.now.instant }
 }
 
-/// A stamp at the node that answers it.
+/// A peer's stamp and when it arrived here, from which proofs for that peer are made.
 #[derive(Clone, Copy)]
 pub struct Echo {
     pub stamp: Stamp,

@@ -1,7 +1,8 @@
 //! A holder's end of its streams: which objects come from each shard, and when to renew.
 //!
 //! A stream whose proofs stop, or do not match, is mended by an *inventory* of what the holder has.
-//! That is the one answer to a lost batch, a lost distributor, a new leader and a leader's restart.
+//! That one mechanism recovers from a lost batch, a lost distributor, a new leader and a leader's
+//! restart.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,7 +15,8 @@ use roost_types::wire::snapshot::Stamp;
 
 use super::bundles::DISTRIBUTE_EVERY;
 
-/// A proof loses a tenth of its stamp's age.
+/// A proof is shortened by a tenth of its stamp's age, to allow for clock drift, so stamps are
+/// renewed this often.
 const RENEW_EVERY: Duration = Duration::from_secs(3);
 /// A holder renews with every shard, about this many at a time.
 const SHARDS_PER_PHASE: usize = 64;
@@ -26,7 +28,7 @@ const RENEWAL_GAP: Duration = Duration::from_millis(10);
 const INVENTORY_GAP: Duration = Duration::from_millis(200);
 
 /// How late a proof may be. It doubles with each inventory that goes unanswered.
-const PATIENCE: Duration = Duration::from_millis(300);
+const PROOF_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct Inflows {
@@ -55,7 +57,7 @@ pub struct Inflow {
 }
 
 /// The renewal that is due.
-pub struct Due {
+pub struct DueRenewal {
     pub shard: ShardId,
     pub is_inventory: bool,
     pub is_urgent: bool,
@@ -88,7 +90,8 @@ impl Inflow {
     }
 
     pub fn on_proved(&mut self, now: Instant, next_in: Duration) {
-        (self.proof_by, self.silences) = (Some(now + next_in + DISTRIBUTE_EVERY + PATIENCE), 0);
+        (self.proof_by, self.silences) =
+            (Some(now + next_in + DISTRIBUTE_EVERY + PROOF_TIMEOUT), 0);
     }
 
     pub fn on_mismatch(&mut self, now: Instant, stamp: Stamp) {
@@ -134,17 +137,23 @@ impl Inflows {
     }
 
     /// The caller sends the renewal, and then calls [`Self::on_renewed`].
-    pub fn pop_due(&mut self, now: Instant) -> Option<Due> {
+    pub fn pop_due(&mut self, now: Instant) -> Option<DueRenewal> {
         let shard = pop_due(&mut self.timers, now)?;
         let inflow = &self.by_shard[&shard];
         let is_overdue = !inflow.members.is_empty() && inflow.proof_by.is_some_and(|at| at <= now);
         let (is_inventory, is_urgent) =
             (is_overdue || !inflow.is_known, is_overdue || inflow.is_urgent);
-        Some(Due { shard, is_inventory, is_urgent, is_overdue })
+        Some(DueRenewal { shard, is_inventory, is_urgent, is_overdue })
     }
 
     /// The stream ends here unless it `has_classes` or members.
-    pub fn on_renewed(&mut self, cx: &Context, due: &Due, regions: &Regions, has_classes: bool) {
+    pub fn on_renewed(
+        &mut self,
+        cx: &Context,
+        due: &DueRenewal,
+        regions: &Regions,
+        has_classes: bool,
+    ) {
         let (now, shard) = (cx.now.instant, due.shard);
         if !has_classes && self.by_shard[&shard].members.is_empty() {
             let ended = self.by_shard.remove(&shard).expect("it was due");
@@ -158,10 +167,10 @@ impl Inflows {
                 inflow.told_at = now;
             }
             if due.is_inventory {
-                let patience = backoff(PATIENCE, inflow.silences, RENEW_EVERY);
+                let timeout = backoff(PROOF_TIMEOUT, inflow.silences, RENEW_EVERY);
                 let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(shard));
                 inflow.silences += u32::from(due.is_overdue);
-                (inflow.inventory_at, inflow.proof_by) = (now, Some(now + round_trip + patience));
+                (inflow.inventory_at, inflow.proof_by) = (now, Some(now + round_trip + timeout));
             }
         });
     }

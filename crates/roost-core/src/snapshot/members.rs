@@ -19,7 +19,7 @@ use roost_types::wire::snapshot::{Origin, SnapshotLetter, Stamp};
 use roost_types::wire::{Address, Letter};
 
 use super::freshness::{Echo, is_fresh, next_renewal, own_proof, stamp_now};
-use super::turns::State;
+use super::turns::ServableState;
 use crate::outbox::Outbox;
 use crate::route::Router;
 
@@ -31,11 +31,11 @@ const MAX_REPORTED: usize = 128;
 
 #[derive(Default)]
 pub struct Members {
-    warm: Map<ShardId, Warm>,
+    warm: Map<ShardId, FollowerProofs>,
 }
 
 #[derive(Default)]
-struct Warm {
+struct FollowerProofs {
     read_at: Instant,
     renew_at: Instant,
     /// Since the last renewal. The leader sees no other sign that these are used here.
@@ -54,7 +54,7 @@ impl Members {
         router: &Router,
         shard: ShardId,
         object: &ObjectKey,
-    ) -> Option<State> {
+    ) -> Option<ServableState> {
         let applied = shards.applied(shard)?;
         let is_proved = if shards.leads(shard) {
             cx.now.instant < own_proof(cx, shards, shard)
@@ -69,7 +69,7 @@ impl Members {
         let committed = |space: &Space| shards.storage().committed(shard, space);
         let rows = is_proved.then(|| committed(&object.into()))?;
         let Presence::Here(header) = Presence::of(&rows) else { return None };
-        (!header.importing && !predates_restore(&header, committed)).then(|| State {
+        (!header.importing && !predates_restore(&header, committed)).then(|| ServableState {
             version: header.version,
             schema: header.schema,
             origin: Origin {

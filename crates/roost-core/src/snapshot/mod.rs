@@ -6,9 +6,9 @@
 //! region. If neither can prove itself fresh the router takes it to the owner, so nothing here has
 //! to work for a read to succeed.
 //!
-//! A leader's `publisher` sends each holder one stream for each shard, from an `outflow` to an
-//! `inflow`, in `bundles` that a region shares. A holder's `feed` passes single objects on to the
-//! nodes that watch them or read them often.
+//! A leader's `publisher` sends each holder one stream of changes for each shard. Its ends are an
+//! `outflow` and an `inflow`, and a region's streams share packets in `bundles`. A holder's `feed`
+//! passes single objects on to the nodes that watch them or read them often.
 
 mod answering;
 mod bundles;
@@ -48,7 +48,7 @@ use self::members::Members;
 use self::publisher::Publisher;
 use self::reads::{Read, Reader, Reads};
 use self::sharing::LastSeen;
-use self::subscriptions::{Subscriptions, Ways};
+use self::subscriptions::{NodeParts, Subscriptions};
 pub(crate) use self::turns::SnapshotTicket;
 use self::turns::Turns;
 use self::watches::Watches;
@@ -63,7 +63,7 @@ const JUST_ASKED: Duration = Duration::from_millis(600);
 pub struct Snapshots {
     reads: Reads,
     watches: Watches,
-    /// Reads and watches take turns in turn, so neither starves the other.
+    /// Flips at each turn, so that reads and watches cannot starve each other.
     watches_go_first: bool,
     turns: Turns,
     members: Members,
@@ -79,7 +79,7 @@ pub struct Snapshots {
 
 /// What a node holds for snapshot reads, beyond the shards that it is a member of.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Census {
+pub struct SnapshotStats {
     pub whole_copies: usize,
     /// The memory of all copies, with those that are still filling.
     pub bytes: usize,
@@ -201,8 +201,8 @@ impl Snapshots {
             match letter {
                 _ if letter.destination() != to => self.bundles.distribute(cx, letter),
                 StreamLetter::Renewal(renewal) => {
-                    let ways = (&self.regions, &mut self.bundles);
-                    self.publisher.on_renewal(cx, shards, ways, renewal);
+                    let parts = (&self.regions, &mut self.bundles);
+                    self.publisher.on_renewal(cx, shards, parts, renewal);
                 }
                 StreamLetter::Batch(batch) => {
                     batch.entries.iter().for_each(|entry| self.reads.release(&entry.object));
@@ -258,8 +258,9 @@ impl Snapshots {
             self.publisher.on_use(cx, shards, &self.regions, (shard, &object), cx.site());
         }
         self.publisher.flush(cx, out, shards, &mut self.bundles);
-        let mut ways = Ways { shards, router, regions: &self.regions, bundles: &mut self.bundles };
-        self.subscriptions.flush(cx, out, &mut ways, &mut self.watches);
+        let mut parts =
+            NodeParts { shards, router, regions: &self.regions, bundles: &mut self.bundles };
+        self.subscriptions.flush(cx, out, &mut parts, &mut self.watches);
         self.bundles.flush(cx, out);
         self.watches.start_polls(cx, out, shards, router);
     }
@@ -298,9 +299,9 @@ impl Snapshots {
         self.bundles.validate();
     }
 
-    pub fn census(&self) -> Census {
-        let (whole_copies, bytes) = self.subscriptions.census();
-        Census { whole_copies, bytes, subscribers: self.publisher.holders() }
+    pub fn stats(&self) -> SnapshotStats {
+        let (whole_copies, bytes) = self.subscriptions.stats();
+        SnapshotStats { whole_copies, bytes, subscribers: self.publisher.holders() }
     }
 }
 

@@ -15,13 +15,14 @@ use roost_types::Context;
 use roost_types::ids::{NodeId, ObjectKey, SiteId};
 use roost_types::time::Instant;
 use roost_types::wire::snapshot::{
-    Batch, ClassHash, Digest, Entry, Item, News, Position, Proof, Renewal, Seal, may_hold,
+    ClassHash, InventoryItem, News, ObjectNews, Position, Proof, Renewal, Seal, StreamBatch,
+    VersionDigest, may_hold,
 };
 
-use super::cursor::Cursor;
+use super::cursor::SubscriberCursor;
 use super::demand::{SHARED_BYTES, push_interval};
 use super::freshness::{Echo, next_beat, own_proof};
-use super::source::{Source, Sources};
+use super::source::{PublishedObject, PublishedObjects};
 
 /// A proof must last until the next arrives. Of its 1,750 ms, up to 400 go on the round trip, 300
 /// on the age of the stamp and 200 at the distributor.
@@ -34,13 +35,13 @@ pub struct Outflow {
     site: SiteId,
     pub distributor: NodeId,
     pub echo: Echo,
-    /// Empty until an inventory has come, lest the holder be sent what it has.
+    /// Empty until an inventory has come, so that the holder is not sent what it already has.
     pub classes: Vec<ClassHash>,
     has_inventory: bool,
     has_room: bool,
     /// As of the last renewal. The map decides which objects are this holder's.
     map_version: u64,
-    taps: BTreeMap<ObjectKey, Tap>,
+    streamed_objects: BTreeMap<ObjectKey, StreamedObject>,
     pub beat_at: Instant,
     /// The pages of shared objects that it may be sent until the next beat.
     credit_bytes: usize,
@@ -48,17 +49,17 @@ pub struct Outflow {
 
 /// One object of a stream.
 #[derive(Default)]
-struct Tap {
-    cursor: Cursor,
-    /// As in [`Item::budget_bytes`].
+struct StreamedObject {
+    cursor: SubscriberCursor,
+    /// As in [`InventoryItem::budget_bytes`].
     asked_bytes: Option<usize>,
     is_shared: bool,
-    /// The source's, when the holder was last told of it. Zero if it is to be told anyway.
+    /// The source's revision when the holder was last told of it. Zero forces it to be told.
     revision: u64,
     pushed_at: Instant,
 }
 
-impl Tap {
+impl StreamedObject {
     fn is_wanted(&self) -> bool {
         self.asked_bytes.is_some_and(|bytes| bytes > 0)
     }
@@ -87,9 +88,9 @@ pub struct Renewed {
     pub newly_shared: Vec<ObjectKey>,
 }
 
-/// A batch in the making.
-struct Draft {
-    entries: Vec<Entry>,
+/// A batch that is being filled.
+struct OpenBatch {
+    entries: Vec<ObjectNews>,
     proof: Proof,
     /// For pages.
     spare_bytes: usize,
@@ -107,7 +108,7 @@ impl Outflow {
             has_inventory: false,
             has_room: false,
             map_version: cx.map.version,
-            taps: BTreeMap::new(),
+            streamed_objects: BTreeMap::new(),
             beat_at: cx.now.instant,
             credit_bytes: 0,
         }
@@ -117,7 +118,7 @@ impl Outflow {
         &mut self,
         cx: &Context,
         shards: &mut Shards,
-        sources: &mut Sources,
+        sources: &mut PublishedObjects,
         renewal: Renewal,
     ) -> Renewed {
         let Renewal { distributor, stamp, classes, has_room, items, is_inventory, .. } = renewal;
@@ -125,7 +126,7 @@ impl Outflow {
         self.echo = Echo { stamp, heard_at: cx.now.instant };
         if is_inventory {
             self.has_inventory = true;
-            self.taps.clear();
+            self.streamed_objects.clear();
         }
         let has_new_map =
             std::mem::replace(&mut self.map_version, cx.map.version) != cx.map.version;
@@ -135,7 +136,7 @@ impl Outflow {
         }
         let needs_answer =
             !self.has_inventory || items.iter().any(|item| item.is_lost || is_inventory);
-        self.taps.values_mut().for_each(|tap| tap.asked_bytes = None);
+        self.streamed_objects.values_mut().for_each(|streamed| streamed.asked_bytes = None);
         let mut newly_shared = Vec::new();
         for item in items {
             let source = sources.current(cx, shards, &item.object);
@@ -145,25 +146,25 @@ impl Outflow {
             }
             self.take_item(source, item);
         }
-        self.taps.retain(|_, tap| {
-            tap.update_budget();
-            tap.is_shared || tap.asked_bytes.is_some() || tap.revision == 0
+        self.streamed_objects.retain(|_, streamed| {
+            streamed.update_budget();
+            streamed.is_shared || streamed.asked_bytes.is_some() || streamed.revision == 0
         });
         Renewed { needs_answer, needs_review, newly_shared }
     }
 
-    fn take_item(&mut self, source: &mut Source, item: Item) {
-        let is_new = !self.taps.contains_key(&item.object);
-        let tap = self.taps.entry(item.object).or_default();
-        tap.asked_bytes = item.budget_bytes;
+    fn take_item(&mut self, source: &mut PublishedObject, item: InventoryItem) {
+        let is_new = !self.streamed_objects.contains_key(&item.object);
+        let streamed = self.streamed_objects.entry(item.object).or_default();
+        streamed.asked_bytes = item.budget_bytes;
         if is_new || item.is_lost {
-            (tap.cursor.position, tap.revision) = (item.position, 0);
-            tap.is_shared |= item.is_shared;
+            (streamed.cursor.position, streamed.revision) = (item.position, 0);
+            streamed.is_shared |= item.is_shared;
         }
-        if tap.is_refused() {
-            tap.cursor.position = None;
+        if streamed.is_refused() {
+            streamed.cursor.position = None;
         }
-        if tap.is_wanted() {
+        if streamed.is_wanted() {
             source.wanted_by.insert(self.holder);
         }
     }
@@ -171,10 +172,10 @@ impl Outflow {
     /// Adds a shared object that is this holder's to hold, if its region reads the class.
     pub fn enrol(&mut self, object: &ObjectKey) {
         if self.classes.binary_search(&ClassHash::of(object)).is_ok() {
-            let tap = self.taps.entry(object.clone()).or_default();
-            if !std::mem::replace(&mut tap.is_shared, true) {
-                tap.revision = 0;
-                tap.update_budget();
+            let streamed = self.streamed_objects.entry(object.clone()).or_default();
+            if !std::mem::replace(&mut streamed.is_shared, true) {
+                streamed.revision = 0;
+                streamed.update_budget();
             }
         }
     }
@@ -183,44 +184,51 @@ impl Outflow {
     pub fn review(
         &mut self,
         now: Instant,
-        sources: &Sources,
+        sources: &PublishedObjects,
         is_its_own: impl Fn(&ObjectKey) -> bool,
     ) {
-        for (_, tap) in self.taps.iter_mut().filter(|(it, tap)| tap.is_shared && !is_its_own(it)) {
-            (tap.is_shared, tap.revision) = (false, 0);
+        for (_, streamed) in self
+            .streamed_objects
+            .iter_mut()
+            .filter(|(it, streamed)| streamed.is_shared && !is_its_own(it))
+        {
+            (streamed.is_shared, streamed.revision) = (false, 0);
         }
         sources.shared(now).filter(|it| is_its_own(it)).for_each(|it| self.enrol(it));
     }
 
     pub fn is_empty(&self) -> bool {
-        self.taps.is_empty()
+        self.streamed_objects.is_empty()
     }
 
     pub fn has(&self, object: &ObjectKey) -> bool {
-        self.taps.contains_key(object)
+        self.streamed_objects.contains_key(object)
     }
 
     /// Whether the holder must itself turn to the object's next owner: because it asks for the
     /// object by name, or has a copy that is worth mending. Any other is simply sent it again.
     pub fn must_follow(&self, cx: &Context, object: &ObjectKey) -> bool {
         let is_large = |it: &Position| it.held_bytes > cx.scheduler.limits.small_copy_bytes();
-        let tap = self.taps.get(object);
-        tap.is_some_and(|tap| tap.is_wanted() || tap.cursor.position.as_ref().is_some_and(is_large))
+        let streamed = self.streamed_objects.get(object);
+        streamed.is_some_and(|streamed| {
+            streamed.is_wanted() || streamed.cursor.position.as_ref().is_some_and(is_large)
+        })
     }
 
     /// When a change may next be pushed, if the holder asks for the object by name.
     pub fn next_push(&self, object: &ObjectKey) -> Option<Instant> {
-        let tap = self.taps.get(object).filter(|tap| tap.is_wanted())?;
-        Some(tap.pushed_at + push_interval(tap.asked_bytes?))
+        let streamed = self.streamed_objects.get(object).filter(|streamed| streamed.is_wanted())?;
+        Some(streamed.pushed_at + push_interval(streamed.asked_bytes?))
     }
 
     pub fn wants_pages(&self) -> bool {
-        self.taps.values().any(|tap| self.may_page(tap))
+        self.streamed_objects.values().any(|streamed| self.may_page(streamed))
     }
 
-    fn may_page(&self, tap: &Tap) -> bool {
-        let wants_one = tap.cursor.wanted_page().is_some() || (tap.is_unopened() && self.has_room);
-        wants_one && (tap.is_wanted() || self.credit_bytes > 0)
+    fn may_page(&self, streamed: &StreamedObject) -> bool {
+        let wants_one =
+            streamed.cursor.wanted_page().is_some() || (streamed.is_unopened() && self.has_room);
+        wants_one && (streamed.is_wanted() || self.credit_bytes > 0)
     }
 
     /// Sets the next beat, and gives the holder its share of pages until then. Every shard may be
@@ -246,7 +254,11 @@ impl Outflow {
     }
 
     fn period(&self) -> Duration {
-        if self.taps.values().any(Tap::is_wanted) { QUICK_BEAT } else { BEAT }
+        if self.streamed_objects.values().any(StreamedObject::is_wanted) {
+            QUICK_BEAT
+        } else {
+            BEAT
+        }
     }
 
     /// All the news, with a proof.
@@ -254,21 +266,24 @@ impl Outflow {
         &mut self,
         cx: &Context,
         shards: &mut Shards,
-        sources: &mut Sources,
+        sources: &mut PublishedObjects,
         is_urgent: bool,
-    ) -> Batch {
+    ) -> StreamBatch {
         let mut draft =
             self.draft(cx, shards, sources, cx.scheduler.limits.small_copy_bytes(), is_urgent);
-        let (mut digest, mut taps) = (Digest::default(), std::mem::take(&mut self.taps));
-        taps.retain(|object, tap| {
-            let stays = self.add_news(cx, shards, sources, &mut draft, object, tap);
+        let (mut digest, mut streamed_objects) =
+            (VersionDigest::default(), std::mem::take(&mut self.streamed_objects));
+        streamed_objects.retain(|object, streamed| {
+            let stays = self.add_news(cx, shards, sources, &mut draft, object, streamed);
             let head = sources.get(object).and_then(|source| source.head.as_ref().ok());
-            if let Some(head) = head.filter(|head| stays && tap.cursor.is_whole_at(head.version)) {
+            if let Some(head) =
+                head.filter(|head| stays && streamed.cursor.is_whole_at(head.version))
+            {
                 digest.add(self.echo.stamp, object, head.version);
             }
             stays
         });
-        self.taps = taps;
+        self.streamed_objects = streamed_objects;
         let seal = match self.has_inventory {
             true => {
                 Seal::Proved { digest, proof: draft.proof, next_in: self.beat_at - cx.now.instant }
@@ -283,9 +298,9 @@ impl Outflow {
         &mut self,
         cx: &Context,
         shards: &mut Shards,
-        sources: &mut Sources,
+        sources: &mut PublishedObjects,
         objects: &[ObjectKey],
-    ) -> Option<Batch> {
+    ) -> Option<StreamBatch> {
         self.partial_batch(cx, shards, sources, objects, 0).map(|(batch, _)| batch)
     }
 
@@ -294,10 +309,13 @@ impl Outflow {
         &mut self,
         cx: &Context,
         shards: &mut Shards,
-        sources: &mut Sources,
-    ) -> Option<(Batch, usize)> {
-        let mut filling: Vec<_> = self.taps.iter().filter(|(_, tap)| self.may_page(tap)).collect();
-        filling.sort_by_key(|(_, tap)| (!tap.is_wanted(), tap.cursor.position.is_none()));
+        sources: &mut PublishedObjects,
+    ) -> Option<(StreamBatch, usize)> {
+        let mut filling: Vec<_> =
+            self.streamed_objects.iter().filter(|(_, streamed)| self.may_page(streamed)).collect();
+        filling.sort_by_key(|(_, streamed)| {
+            (!streamed.is_wanted(), streamed.cursor.position.is_none())
+        });
         let objects: Vec<_> = filling.into_iter().map(|(object, _)| object.clone()).collect();
         self.partial_batch(cx, shards, sources, &objects, cx.scheduler.limits.page_bytes)
     }
@@ -306,16 +324,16 @@ impl Outflow {
         &mut self,
         cx: &Context,
         shards: &mut Shards,
-        sources: &mut Sources,
+        sources: &mut PublishedObjects,
         objects: &[ObjectKey],
         page_bytes: usize,
-    ) -> Option<(Batch, usize)> {
+    ) -> Option<(StreamBatch, usize)> {
         let mut draft = self.draft(cx, shards, sources, page_bytes, true);
         for object in objects {
-            if let Some(mut tap) = self.taps.remove(object)
-                && self.add_news(cx, shards, sources, &mut draft, object, &mut tap)
+            if let Some(mut streamed) = self.streamed_objects.remove(object)
+                && self.add_news(cx, shards, sources, &mut draft, object, &mut streamed)
             {
-                self.taps.insert(object.clone(), tap);
+                self.streamed_objects.insert(object.clone(), streamed);
             }
         }
         let cost = page_bytes - draft.spare_bytes;
@@ -325,54 +343,54 @@ impl Outflow {
 
     pub fn batch(
         &self,
-        sources: &Sources,
-        entries: Vec<Entry>,
+        sources: &PublishedObjects,
+        entries: Vec<ObjectNews>,
         seal: Seal,
         is_urgent: bool,
-    ) -> Batch {
-        Batch { shard: sources.shard, holder: self.holder, entries, seal, is_urgent }
+    ) -> StreamBatch {
+        StreamBatch { shard: sources.shard, holder: self.holder, entries, seal, is_urgent }
     }
 
     fn draft(
         &self,
         cx: &Context,
         shards: &Shards,
-        sources: &Sources,
+        sources: &PublishedObjects,
         page_bytes: usize,
         is_urgent: bool,
-    ) -> Draft {
+    ) -> OpenBatch {
         let proof = self.echo.proof(own_proof(cx, shards, sources.shard));
-        Draft { entries: Vec::new(), proof, spare_bytes: page_bytes, is_urgent }
+        OpenBatch { entries: Vec::new(), proof, spare_bytes: page_bytes, is_urgent }
     }
 
-    /// Adds whatever the holder has yet to hear of the object. Returns whether the tap stays.
+    /// Adds whatever the holder has yet to hear of the object. Returns whether the object stays.
     fn add_news(
         &mut self,
         cx: &Context,
         shards: &mut Shards,
-        sources: &mut Sources,
-        draft: &mut Draft,
+        sources: &mut PublishedObjects,
+        draft: &mut OpenBatch,
         object: &ObjectKey,
-        tap: &mut Tap,
+        streamed: &mut StreamedObject,
     ) -> bool {
         let (shard, now) = (sources.shard, cx.now.instant);
         let source = sources.current(cx, shards, object);
         source.used_at = now;
-        let is_unopened = tap.is_unopened();
-        if tap.is_shared && source.head.is_ok() && !self.still_shares(now, source, object) {
-            (tap.is_shared, tap.revision) = (false, 0);
+        let is_unopened = streamed.is_unopened();
+        if streamed.is_shared && source.head.is_ok() && !self.still_shares(now, source, object) {
+            (streamed.is_shared, streamed.revision) = (false, 0);
         }
-        let may_page = draft.spare_bytes > 0 && self.may_page(tap);
-        let is_fed = tap.is_shared || tap.is_wanted();
-        let has_news = tap.revision != source.revision || (may_page && source.head.is_ok());
-        if !has_news || (is_fed && tap.is_refused() && source.head.is_ok()) {
+        let may_page = draft.spare_bytes > 0 && self.may_page(streamed);
+        let is_fed = streamed.is_shared || streamed.is_wanted();
+        let has_news = streamed.revision != source.revision || (may_page && source.head.is_ok());
+        if !has_news || (is_fed && streamed.is_refused() && source.head.is_ok()) {
             return true;
         }
         let news = match &source.head {
             Err(_) if is_unopened => return false,
             Err(news) => news.clone(),
             Ok(head) if !may_hold(&head.confined_to, self.site) => {
-                tap.cursor.position = None;
+                streamed.cursor.position = None;
                 News::Confined(head.confined_to.clone())
             }
             Ok(_) if !is_fed => News::Waiting,
@@ -380,8 +398,8 @@ impl Outflow {
             Ok(head) => {
                 // A distributor may be outside the confinement, so it must not keep these rows.
                 draft.is_urgent |= !head.confined_to.is_empty();
-                let is_paced = !tap.is_wanted();
-                tap.cursor.advance(
+                let is_paced = !streamed.is_wanted();
+                streamed.cursor.advance(
                     cx.scheduler.limits,
                     &source.history,
                     head,
@@ -401,15 +419,19 @@ impl Outflow {
         };
         let stays = match news {
             News::Elsewhere(_) => false,
-            News::Confined(_) => tap.is_wanted(),
+            News::Confined(_) => streamed.is_wanted(),
             _ => is_fed,
         };
-        (tap.revision, tap.pushed_at) = (source.revision, now);
-        draft.entries.push(Entry { object: object.clone(), news, is_shared: tap.is_shared });
+        (streamed.revision, streamed.pushed_at) = (source.revision, now);
+        draft.entries.push(ObjectNews {
+            object: object.clone(),
+            news,
+            is_shared: streamed.is_shared,
+        });
         stays
     }
 
-    fn still_shares(&self, now: Instant, source: &Source, object: &ObjectKey) -> bool {
+    fn still_shares(&self, now: Instant, source: &PublishedObject, object: &ObjectKey) -> bool {
         let is_read = || self.classes.binary_search(&ClassHash::of(object)).is_ok();
         now < source.shared_until && (!self.has_inventory || is_read())
     }

@@ -10,14 +10,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roost_storage::MemoryStore;
 use roost_storage::copier::Page;
-use roost_types::wire::snapshot::Chunk;
+use roost_types::wire::snapshot::RangeHash;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A chunk that lies across two pages is sent, so a page must have many.
 const CHUNKS_PER_PAGE: usize = 64;
 const MAX_CHUNKS: usize = 4096;
 
-pub fn matches<'a>(chunk: &Chunk, rows: impl Iterator<Item = (&'a Bytes, &'a Bytes)>) -> bool {
+pub fn matches<'a>(chunk: &RangeHash, rows: impl Iterator<Item = (&'a Bytes, &'a Bytes)>) -> bool {
     rows.fold(0, |hash, (key, value)| with_row(hash, key, value)) == chunk.hash
 }
 
@@ -26,9 +26,9 @@ fn with_row(hash: u64, key: &[u8], value: &[u8]) -> u64 {
 }
 
 /// Chunks that cover every key, in order. `bytes` is the size of the rows.
-pub fn of(rows: &MemoryStore, bytes: usize, page_bytes: usize) -> VecDeque<Chunk> {
+pub fn of(rows: &MemoryStore, bytes: usize, page_bytes: usize) -> VecDeque<RangeHash> {
     let chunk_bytes = (bytes / MAX_CHUNKS).max(page_bytes / CHUNKS_PER_PAGE).max(1);
-    let starting = |start| Chunk { start, end: None, hash: 0 };
+    let starting = |start| RangeHash { start, end: None, hash: 0 };
     let (mut chunks, mut open, mut open_bytes) = (VecDeque::new(), starting(Bytes::new()), 0);
     for (key, value) in &rows.0 {
         if open_bytes >= chunk_bytes {
@@ -48,13 +48,13 @@ pub fn of(rows: &MemoryStore, bytes: usize, page_bytes: usize) -> VecDeque<Chunk
 pub fn thin(
     page: Arc<Page>,
     start: &Bytes,
-    outline: &mut VecDeque<Chunk>,
-) -> (Arc<Page>, Vec<Chunk>) {
-    let ends_within = |chunk: &mut Chunk| match (&chunk.end, &page.next) {
+    outline: &mut VecDeque<RangeHash>,
+) -> (Arc<Page>, Vec<RangeHash>) {
+    let ends_within = |chunk: &mut RangeHash| match (&chunk.end, &page.next) {
         (_, None) => true,
         (end, Some(next)) => end.as_ref().is_some_and(|end| end <= next),
     };
-    let is_right = |chunk: &Chunk| {
+    let is_right = |chunk: &RangeHash| {
         let first = page.rows.partition_point(|(key, _)| *key < chunk.start);
         let rows = page.rows[first..].iter().map(|(key, value)| (key, value));
         chunk.start >= *start && matches(chunk, rows.take_while(|(key, _)| chunk.contains(key)))

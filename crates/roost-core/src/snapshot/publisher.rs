@@ -17,7 +17,7 @@ use roost_types::cluster::Regions;
 use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId};
 use roost_types::time::{Instant, earliest};
 use roost_types::wire::snapshot::{
-    Batch, ClassHash, News, Renewal, Seal, SnapshotLetter, StreamLetter,
+    ClassHash, News, Renewal, Seal, SnapshotLetter, StreamBatch, StreamLetter,
 };
 use roost_types::wire::{Address, Letter};
 
@@ -26,7 +26,7 @@ use super::demand::PUSH_EVERY;
 use super::outflow::Outflow;
 use super::reads::PROMPT_DELAY;
 use super::sharing::LastSeen;
-use super::source::Sources;
+use super::source::PublishedObjects;
 use crate::outbox::Outbox;
 
 /// A stream outlasts one lost renewal.
@@ -45,7 +45,7 @@ const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Publisher {
-    shards: BTreeMap<ShardId, Published>,
+    shards: BTreeMap<ShardId, PublishedShard>,
     last_user: LastSeen<SiteId, { 1 << 16 }>,
     /// No later than any stream's beat.
     beat_at: Option<Instant>,
@@ -54,7 +54,7 @@ pub struct Publisher {
     next_push_at: Instant,
     /// From the last push until then.
     push_wait: Duration,
-    prompts: Vec<Prompt>,
+    prompts: Vec<PromptPush>,
     next_prompt_at: Instant,
     /// A prompt is waiting only for `next_prompt_at`.
     prompt_due: bool,
@@ -63,14 +63,14 @@ pub struct Publisher {
 }
 
 /// One shard that this node leads.
-struct Published {
-    sources: Sources,
+struct PublishedShard {
+    sources: PublishedObjects,
     outflows: BTreeMap<NodeId, Outflow>,
     /// Since the last push.
     changed: BTreeSet<ObjectKey>,
 }
 
-struct Prompt {
+struct PromptPush {
     shard: ShardId,
     holder: NodeId,
     object: ObjectKey,
@@ -91,9 +91,9 @@ impl Publisher {
             return;
         }
         self.note_changes(shards);
-        let Published { sources, outflows, .. } =
-            self.shards.entry(shard).or_insert_with(|| Published {
-                sources: Sources::new(shard),
+        let PublishedShard { sources, outflows, .. } =
+            self.shards.entry(shard).or_insert_with(|| PublishedShard {
+                sources: PublishedObjects::new(shard),
                 outflows: BTreeMap::new(),
                 changed: BTreeSet::new(),
             });
@@ -136,7 +136,9 @@ impl Publisher {
         if self.last_user.replace(object, site).is_none_or(|last| last == site) {
             return;
         }
-        let Some(Published { sources, outflows, .. }) = self.shards.get_mut(&shard) else { return };
+        let Some(PublishedShard { sources, outflows, .. }) = self.shards.get_mut(&shard) else {
+            return;
+        };
         let now = cx.now.instant;
         if let Some(shared) = sources.get(object).filter(|source| now < source.shared_until) {
             shared.share(now);
@@ -161,7 +163,7 @@ impl Publisher {
         regions: &Regions,
         (shard, object): (ShardId, &ObjectKey),
     ) {
-        if let Some(Published { sources, outflows, .. }) = self.shards.get_mut(&shard) {
+        if let Some(PublishedShard { sources, outflows, .. }) = self.shards.get_mut(&shard) {
             sources.current(cx, shards, object).share(cx.now.instant);
             enrol(cx, regions, outflows, object);
         }
@@ -181,7 +183,7 @@ impl Publisher {
             && let Some(holder) = regions.holder(&cx.map, site, object)
             && published.outflows.get(&holder).is_some_and(|outflow| outflow.has(object))
         {
-            self.prompts.push(Prompt { shard, holder, object: object.clone(), awaits: None });
+            self.prompts.push(PromptPush { shard, holder, object: object.clone(), awaits: None });
         }
     }
 
@@ -236,7 +238,7 @@ impl Publisher {
         if is_due {
             self.sweep_at = now + SWEEP_EVERY;
         }
-        self.shards.retain(|&shard, Published { sources, outflows, .. }| {
+        self.shards.retain(|&shard, PublishedShard { sources, outflows, .. }| {
             if !shards.leads(shard) {
                 for outflow in std::mem::take(outflows).values().filter(|it| !it.is_empty()) {
                     let batch = outflow.batch(sources, Vec::new(), Seal::SendInventory, true);
@@ -257,7 +259,7 @@ impl Publisher {
 
     fn beat(&mut self, cx: &Context, shards: &mut Shards, bundles: &mut Bundles) {
         self.beat_at = None;
-        for (&shard, Published { sources, outflows, .. }) in &mut self.shards {
+        for (&shard, PublishedShard { sources, outflows, .. }) in &mut self.shards {
             for (&holder, outflow) in outflows {
                 if outflow.beat_at <= cx.now.instant {
                     outflow.begin_beat(cx);
@@ -304,7 +306,7 @@ impl Publisher {
     }
 
     fn prompt(&mut self, cx: &Context, shards: &mut Shards, bundles: &mut Bundles) {
-        let is_committed = |prompt: &mut Prompt| {
+        let is_committed = |prompt: &mut PromptPush| {
             let staged = shards.storage().staged_index(prompt.shard, &Space::from(&prompt.object));
             prompt.awaits = prompt.awaits.or(staged);
             staged.is_none() || prompt.awaits <= shards.applied(prompt.shard)
@@ -315,8 +317,8 @@ impl Publisher {
         }
         self.prompt_due = false;
         let ready: Vec<_> = self.prompts.extract_if(.., is_committed).collect();
-        for Prompt { shard, holder, object, .. } in ready {
-            if let Some(Published { sources, outflows, .. }) = self.shards.get_mut(&shard)
+        for PromptPush { shard, holder, object, .. } in ready {
+            if let Some(PublishedShard { sources, outflows, .. }) = self.shards.get_mut(&shard)
                 && let Some(outflow) = outflows.get_mut(&holder)
                 && let Some(batch) = outflow.push(cx, shards, sources, &[object])
             {
@@ -334,7 +336,7 @@ impl Publisher {
     }
 
     pub fn validate(&self) {
-        for Published { sources, outflows, .. } in self.shards.values() {
+        for PublishedShard { sources, outflows, .. } in self.shards.values() {
             sources.validate();
             let is_timed = |it: &Outflow| self.beat_at.is_some_and(|at| at <= it.beat_at);
             assert!(outflows.values().all(is_timed), "a stream would miss its beat");
@@ -348,7 +350,7 @@ impl Publisher {
     }
 }
 
-impl Published {
+impl PublishedShard {
     /// The changed objects that each holder is to be pushed now. Those that it is to be pushed
     /// later stay changed.
     fn take_due(
@@ -397,6 +399,6 @@ fn enrol(
     }
 }
 
-fn send(cx: &Context, bundles: &mut Bundles, outflow: &Outflow, batch: Batch) {
+fn send(cx: &Context, bundles: &mut Bundles, outflow: &Outflow, batch: StreamBatch) {
     bundles.send(cx, outflow.distributor, StreamLetter::Batch(batch));
 }

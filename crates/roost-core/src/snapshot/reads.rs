@@ -23,7 +23,7 @@ pub const PROMPT_DELAY: Duration = Duration::from_millis(30);
 /// No read waits longer for a copy, so a gateway can tell when its holder has failed it.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// How much longer than that and the round trip it gives a holder.
-const HOLDER_PATIENCE: Duration = Duration::from_millis(20);
+const HOLDER_SLACK: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy)]
 pub enum Reader {
@@ -77,7 +77,7 @@ impl Reads {
             let is_known = cx.map.has_site(owner);
             let round_trip = if is_known { cx.map.rtt(cx.site(), owner) } else { Duration::ZERO };
             let is_quicker = |&wait: &Duration| wait < round_trip && wait <= LONGEST_WAIT;
-            // News of the version has already made the journey that the update makes.
+            // The client has heard of the version, so the update is due no later than a push is.
             let waits = push_interval.map(|interval| interval + PROMPT_DELAY).into_iter();
             let waits = waits.chain(read.follows_owner.then_some(PROMPT_DELAY));
             now + waits.filter(is_quicker).max().unwrap_or_default()
@@ -111,7 +111,7 @@ impl Reads {
             RegionalRead { gateway: cx.me, id, object, call, caller, min_version, follows_owner };
         out.post(Address::Node(holder), Letter::Snapshot(SnapshotLetter::Read(Box::new(ask))));
         let round_trip = cx.map.rtt(cx.site(), cx.map.node(holder).site);
-        let deadline = cx.now.instant + round_trip + LONGEST_WAIT + HOLDER_PATIENCE;
+        let deadline = cx.now.instant + round_trip + LONGEST_WAIT + HOLDER_SLACK;
         self.ask_deadlines.insert((deadline, id));
         self.asked.insert(id, (deadline, read));
     }

@@ -12,24 +12,25 @@ use roost_types::collections::Map;
 use roost_types::ids::{MoveNumber, NodeId, ObjectKey, ShardId, Version};
 use roost_types::request::Location;
 use roost_types::time::Instant;
-use roost_types::wire::snapshot::{Head, News, Step};
+use roost_types::wire::snapshot::{Delta, Head, News};
 
 use super::cursor::History;
 
 /// An object stays shared for this long after it was last used from two sites in turn.
 const SHARED_FOR: Duration = Duration::from_secs(300);
 
-/// Every stream looks at all its objects on each beat, so by now none has this one.
+/// Every stream looks at all its objects on each beat, so one that is unused this long is in no
+/// stream.
 const UNUSED_FOR: Duration = Duration::from_secs(3);
 
 /// Those of one shard.
-pub struct Sources {
+pub struct PublishedObjects {
     pub shard: ShardId,
-    by_object: Map<ObjectKey, Source>,
+    by_object: Map<ObjectKey, PublishedObject>,
     last_revision: u64,
 }
 
-pub struct Source {
+pub struct PublishedObject {
     /// The committed version, or else what there is to say of the object.
     pub head: Result<Head, News>,
     /// Changes whenever holders need to hear of `head`. Never zero.
@@ -48,13 +49,13 @@ pub struct Source {
     pub used_at: Instant,
 }
 
-impl Sources {
+impl PublishedObjects {
     pub fn new(shard: ShardId) -> Self {
         Self { shard, by_object: Map::default(), last_revision: 0 }
     }
 
     /// As it was last read.
-    pub fn get(&mut self, object: &ObjectKey) -> Option<&mut Source> {
+    pub fn get(&mut self, object: &ObjectKey) -> Option<&mut PublishedObject> {
         self.by_object.get_mut(object)
     }
 
@@ -64,11 +65,11 @@ impl Sources {
         cx: &Context,
         shards: &mut Shards,
         object: &ObjectKey,
-    ) -> &mut Source {
+    ) -> &mut PublishedObject {
         let shard = self.shard;
         let source = self.by_object.entry(object.clone()).or_insert_with(|| {
             shards.storage_mut().tracker().track(shard, Space::from(object), DATA_PREFIX);
-            Source::unread(cx.now.instant)
+            PublishedObject::unread(cx.now.instant)
         });
         // What is said of an absent or empty object also depends on rows that are not tracked.
         let is_settled = source.head.as_ref().is_ok_and(|head| head.schema.is_some());
@@ -79,7 +80,7 @@ impl Sources {
         source
     }
 
-    pub fn on_touched(&mut self, object: &ObjectKey) -> Option<&Source> {
+    pub fn on_touched(&mut self, object: &ObjectKey) -> Option<&PublishedObject> {
         let source = self.by_object.get_mut(object)?;
         source.is_stale = true;
         Some(source)
@@ -91,7 +92,7 @@ impl Sources {
     }
 
     pub fn validate(&self) {
-        for Source { head, revision, history, .. } in self.by_object.values() {
+        for PublishedObject { head, revision, history, .. } in self.by_object.values() {
             assert!((1..=self.last_revision).contains(revision));
             history.validate(head.as_ref().ok().map(|head| head.version));
         }
@@ -111,7 +112,7 @@ impl Sources {
     }
 }
 
-impl Source {
+impl PublishedObject {
     fn unread(now: Instant) -> Self {
         Self {
             head: Err(News::Waiting),
@@ -146,8 +147,8 @@ impl Source {
         match (std::mem::replace(&mut self.tracked_from, at), at) {
             (before, now) if before == now => {}
             (Some((from, stay)), Some((to, same_stay))) if stay == same_stay => {
-                let step = Step { from, to, bytes: changes.size(), changes };
-                self.history.record(cx.now.instant, Arc::new(step));
+                let delta = Delta { from, to, bytes: changes.size(), changes };
+                self.history.record(cx.now.instant, Arc::new(delta));
             }
             // It has been away, and what was written to it there is unknown here.
             _ => self.history = History::default(),

@@ -8,10 +8,10 @@ use roost_types::cluster::Slot;
 use roost_types::ids::{ObjectKey, ShardId, SiteId, Version};
 use roost_types::request::Location;
 use roost_types::time::Instant;
-use roost_types::wire::snapshot::{Item, News, Update, may_hold};
+use roost_types::wire::snapshot::{InventoryItem, News, Update, may_hold};
 
 use super::copy::LocalCopy;
-use super::demand::{Demand, SHARED_BYTES, push_interval};
+use super::demand::{ReadDemand, SHARED_BYTES, push_interval};
 use super::feed::{Feed, Offer};
 use super::freshness::unless_paused;
 use crate::io::ClientId;
@@ -36,13 +36,14 @@ const LARGE_COPY_BYTES: usize = 64 << 10;
 pub struct Subscription {
     pub object: ObjectKey,
     pub copy: Option<LocalCopy>,
-    pub demand: Demand,
+    pub demand: ReadDemand,
     pub watchers: BTreeSet<ClientId>,
     /// Those for whom this node is the holder.
     pub feed: Feed,
     /// The shard whose stream feeds it. With `None`, a holder does.
     pub stream: Option<ShardId>,
-    /// The node asks for it by name, since it is watched, or read often here or by subscribers.
+    /// The node *asks for it by name*: it subscribes to this one object, since that is watched or
+    /// often read. Otherwise it only takes what its leader sends unasked.
     pub is_named: bool,
     /// Its leader sends it unasked.
     pub is_shared: bool,
@@ -70,7 +71,7 @@ impl Subscription {
         Self {
             object,
             copy: None,
-            demand: Demand::new(now),
+            demand: ReadDemand::new(now),
             watchers: BTreeSet::new(),
             feed: Feed::default(),
             stream: None,
@@ -92,7 +93,8 @@ impl Subscription {
         self.demand.is_read() || !self.watchers.is_empty() || !self.feed.is_empty()
     }
 
-    /// One that refuses a shared object stays, to go on refusing it.
+    /// A subscription with no copy is kept if it refuses a shared object, or the leader would send
+    /// that again.
     pub fn is_needed(&self) -> bool {
         self.is_named || (self.is_shared && (self.copy.is_some() || self.is_refusing()))
     }
@@ -143,7 +145,7 @@ impl Subscription {
         self.feed.expire(now);
         let Some(copy) = &self.copy else { return };
         let cost = self.demand.cost_bytes(copy.bytes);
-        // What is already here has been paid for, so it takes more to drop a copy than to deny one.
+        // A whole copy has already been transferred, so it is kept up to a higher cost.
         let limit = self.budget_bytes().saturating_mul(if copy.is_whole() { 4 } else { 1 });
         if cost >= limit || copy.memory_bytes() > room_bytes {
             self.needs_bytes = cost.saturating_mul(2);
@@ -160,14 +162,14 @@ impl Subscription {
     }
 
     /// What to tell whoever feeds it.
-    pub fn item(&mut self, cx: &Context, room_bytes: usize) -> Item {
+    pub fn item(&mut self, cx: &Context, room_bytes: usize) -> InventoryItem {
         self.asked_bytes = self.ask(room_bytes);
         let owes_outline = std::mem::take(&mut self.owes_outline);
         let position = self.copy.as_ref().map(|copy| {
             let outline = owes_outline.then(|| copy.outline(cx.scheduler.limits.page_bytes));
             copy.position(outline.unwrap_or_default())
         });
-        Item {
+        InventoryItem {
             object: self.object.clone(),
             budget_bytes: self.asked_bytes,
             is_shared: self.is_shared,
@@ -242,9 +244,9 @@ impl Subscription {
             self.copy = Some(LocalCopy::empty(update.head.clone()));
         }
         let Some(copy) = &mut self.copy else { return false };
-        for step in update.steps.iter().filter(|step| copy.take_step(step)) {
-            self.demand.changed_bytes.add(step.bytes);
-            self.feed.record(cx.now.instant, step);
+        for delta in update.deltas.iter().filter(|delta| copy.take_delta(delta)) {
+            self.demand.changed_bytes.add(delta.bytes);
+            self.feed.record(cx.now.instant, delta);
         }
         if starts_afresh && copy.head.version < update.head.version {
             copy.restart(update.head.clone());

@@ -16,15 +16,15 @@ use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::Location;
 use roost_types::time::{Instant, pop_due};
 use roost_types::wire::snapshot::{
-    Batch, ClassHash, Digest, Entry, News, Proof, Renewal, Seal, SnapshotLetter, StreamLetter,
-    Subscribe, may_hold,
+    ClassHash, News, ObjectNews, Proof, Renewal, Seal, SnapshotLetter, StreamBatch, StreamLetter,
+    Subscribe, VersionDigest, may_hold,
 };
 use roost_types::wire::{Address, Letter};
 
 use super::bundles::Bundles;
 use super::demand::Candidates;
 use super::freshness::{next_renewal, proof_ends, stamp_now};
-use super::inflow::{Due, Inflows};
+use super::inflow::{DueRenewal, Inflows};
 use super::sharing::Interest;
 use super::subscription::Subscription;
 use super::watches::Watches;
@@ -46,8 +46,8 @@ pub struct Subscriptions {
     held_bytes: usize,
 }
 
-/// What it takes to choose whom to ask, and to reach them.
-pub struct Ways<'a> {
+/// The other parts of the node that a subscription needs, to choose its source and send to it.
+pub struct NodeParts<'a> {
     pub shards: &'a Shards,
     pub router: &'a mut Router,
     pub regions: &'a Regions,
@@ -123,9 +123,9 @@ impl Subscriptions {
         cx: &Context,
         out: &mut Outbox,
         watches: &mut Watches,
-        batch: Batch,
+        batch: StreamBatch,
     ) {
-        let (Batch { shard, entries, seal, .. }, now) = (batch, cx.now.instant);
+        let (StreamBatch { shard, entries, seal, .. }, now) = (batch, cx.now.instant);
         if self.inflows.get(shard).is_none() {
             return;
         }
@@ -146,9 +146,9 @@ impl Subscriptions {
         out: &mut Outbox,
         watches: &mut Watches,
         shard: ShardId,
-        entry: Entry,
+        entry: ObjectNews,
     ) {
-        let (Entry { object, news, is_shared }, now) = (entry, cx.now.instant);
+        let (ObjectNews { object, news, is_shared }, now) = (entry, cx.now.instant);
         let known = self.by_object.get(&object);
         if known.is_none_or(|subscription| subscription.stream != Some(shard)) {
             // Only a shard that has the object may draw it into its stream, and not by old rows.
@@ -165,10 +165,10 @@ impl Subscriptions {
         self.take_news(cx, out, watches, &object, news);
     }
 
-    /// Gives the proof to all the stream's current copies, if they are just those that it is of.
-    fn prove(&mut self, cx: &Context, shard: ShardId, digest: Digest, proof: Proof) -> bool {
+    /// Extends the freshness of the stream's current copies, if their digest matches the leader's.
+    fn prove(&mut self, cx: &Context, shard: ShardId, digest: VersionDigest, proof: Proof) -> bool {
         let Some(inflow) = self.inflows.get(shard) else { return false };
-        let mut own = Digest::default();
+        let mut own = VersionDigest::default();
         for object in &inflow.members {
             if let Some(version) = self.by_object[object].current_version() {
                 own.add(proof.stamp, object, version);
@@ -271,7 +271,7 @@ impl Subscriptions {
         &mut self,
         cx: &mut Context,
         out: &mut Outbox,
-        ways: &mut Ways,
+        parts: &mut NodeParts,
         watches: &mut Watches,
     ) {
         let now = cx.now.instant;
@@ -279,10 +279,10 @@ impl Subscriptions {
             self.review_named(cx, out, watches, object);
         }
         while let Some(object) = self.urgent.pop_first() {
-            self.renew(cx, out, ways, &object);
+            self.renew(cx, out, parts, &object);
         }
         while let Some(due) = self.inflows.pop_due(now) {
-            self.renew_stream(cx, out, ways, watches, &due);
+            self.renew_stream(cx, out, parts, watches, &due);
         }
         while let Some(object) = self.pages.begin_turn(now, &mut cx.scheduler) {
             let cost = self.by_object.get_mut(&object).and_then(|subscription| {
@@ -317,11 +317,11 @@ impl Subscriptions {
     }
 
     /// Chooses who feeds the subscription, and lets them know whatever they need to.
-    fn renew(&mut self, cx: &Context, out: &mut Outbox, ways: &mut Ways, object: &ObjectKey) {
+    fn renew(&mut self, cx: &Context, out: &mut Outbox, parts: &mut NodeParts, object: &ObjectKey) {
         let Some(subscription) = self.by_object.get(object) else { return };
         let (now, shard) = (cx.now.instant, subscription.shard(cx));
         let room_bytes = self.room_beside(cx, subscription);
-        let holder = choose_holder(cx, ways, subscription);
+        let holder = choose_holder(cx, parts, subscription);
         self.attach(now, object, holder.is_none().then_some(shard));
         let subscription = self.by_object.get_mut(object).expect("it was just attached");
         match holder {
@@ -343,11 +343,11 @@ impl Subscriptions {
         &mut self,
         cx: &Context,
         out: &mut Outbox,
-        ways: &mut Ways,
+        parts: &mut NodeParts,
         watches: &mut Watches,
-        due: &Due,
+        due: &DueRenewal,
     ) {
-        let &Due { shard, is_inventory, is_urgent, is_overdue } = due;
+        let &DueRenewal { shard, is_inventory, is_urgent, is_overdue } = due;
         let members = self.inflows.get(shard).map(|inflow| inflow.members.clone());
         let mut items = Vec::new();
         for object in members.unwrap_or_default() {
@@ -366,11 +366,11 @@ impl Subscriptions {
             }
         }
         let anchor = cx.map.shard(shard).anchor;
-        let distributors: Vec<_> = ways.regions.distributors(&cx.map, cx.site(), anchor).collect();
-        let is_fit = |&node: &NodeId| node == cx.me || ways.router.is_responsive(cx, node);
+        let distributors: Vec<_> = parts.regions.distributors(&cx.map, cx.site(), anchor).collect();
+        let is_fit = |&node: &NodeId| node == cx.me || parts.router.is_responsive(cx, node);
         let distributor = distributors.into_iter().find(is_fit).filter(|_| !is_overdue);
         let (holder, classes) = (cx.me, self.interest.classes(cx.now.instant));
-        self.inflows.on_renewed(cx, due, ways.regions, !classes.is_empty());
+        self.inflows.on_renewed(cx, due, parts.regions, !classes.is_empty());
         let renewal = Renewal {
             shard,
             holder,
@@ -383,7 +383,7 @@ impl Subscriptions {
             is_inventory,
             is_urgent,
         };
-        ways.bundles.send(cx, renewal.distributor, StreamLetter::Renewal(renewal));
+        parts.bundles.send(cx, renewal.distributor, StreamLetter::Renewal(renewal));
     }
 
     fn room_beside(&self, cx: &Context, subscription: &Subscription) -> usize {
@@ -416,7 +416,7 @@ impl Subscriptions {
     }
 
     /// How many whole copies there are, and the bytes of all copies.
-    pub fn census(&self) -> (usize, usize) {
+    pub fn stats(&self) -> (usize, usize) {
         let copies = self.by_object.values().filter_map(|subscription| subscription.copy.as_ref());
         (copies.filter(|copy| copy.is_whole()).count(), self.held_bytes)
     }
@@ -424,17 +424,21 @@ impl Subscriptions {
 
 /// The node to subscribe to, or `None` to be fed by the leader. The owner's own site is spared
 /// feeding a region.
-fn choose_holder(cx: &Context, ways: &mut Ways, subscription: &Subscription) -> Option<NodeId> {
+fn choose_holder(
+    cx: &Context,
+    parts: &mut NodeParts,
+    subscription: &Subscription,
+) -> Option<NodeId> {
     let shard = subscription.shard(cx);
-    if subscription.is_shared || !subscription.feed.is_empty() || ways.shards.leads(shard) {
+    if subscription.is_shared || !subscription.feed.is_empty() || parts.shards.leads(shard) {
         return None;
     }
     let will_do = |node| {
         let site = cx.map.node(node).site;
         site != cx.map.shard_site(shard)
             && may_hold(&subscription.confined_to, site)
-            && (node == cx.me || ways.router.is_responsive(cx, node))
+            && (node == cx.me || parts.router.is_responsive(cx, node))
     };
-    let holder = ways.regions.holder_among(&cx.map, cx.site(), &subscription.object, will_do);
+    let holder = parts.regions.holder_among(&cx.map, cx.site(), &subscription.object, will_do);
     holder.filter(|&node| node != cx.me)
 }

@@ -1,6 +1,7 @@
 //! Running read-only methods on a committed state, for reads and watches alike.
 //!
-//! One version always gives one answer, so a call that many make runs once for each version.
+//! A call's answer depends only on the version, so it is cached, and a popular call runs once for
+//! each version.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,14 +26,14 @@ const ANSWER_OVERHEAD_BYTES: usize = 400;
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 
 /// A committed version of an object that is fresh enough to serve.
-pub struct State {
+pub struct ServableState {
     pub version: Version,
     pub schema: Option<u32>,
     pub origin: Origin,
     pub rows: Arc<dyn Rows>,
 }
 
-impl From<&LocalCopy> for State {
+impl From<&LocalCopy> for ServableState {
     fn from(LocalCopy { head, rows, .. }: &LocalCopy) -> Self {
         Self {
             version: head.version,
@@ -75,7 +76,7 @@ impl Turns {
         self.answers.get(question).filter(|answer| answer.version == version).cloned()
     }
 
-    /// One hanging handler is enough for an object.
+    /// An object gets no second turn while one runs, so a handler that hangs ties up one thread.
     pub fn is_running(&self, object: &ObjectKey) -> bool {
         self.running.iter().any(|running| running.question.object == *object)
     }
@@ -85,10 +86,10 @@ impl Turns {
         cx: &Context,
         asker: Asker,
         question: Watch,
-        state: State,
+        state: ServableState,
     ) -> PreparedTurn<SnapshotTicket> {
         let Watch { object, call, caller } = question.clone();
-        let State { version, schema, origin, rows } = state;
+        let ServableState { version, schema, origin, rows } = state;
         self.started += 1;
         let (ticket, asker, since) = (self.started, Some(asker), cx.now.instant);
         self.running.push(Running { ticket, asker, question, version, origin, since });

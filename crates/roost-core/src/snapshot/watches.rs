@@ -15,7 +15,7 @@ use roost_types::time::Instant;
 use roost_types::{Context, PreparedTurn};
 
 use super::subscriptions::Subscriptions;
-use super::turns::{Asker, SnapshotTicket, State, Turns, can_run};
+use super::turns::{Asker, ServableState, SnapshotTicket, Turns, can_run};
 use crate::io::{ClientId, Watch};
 use crate::outbox::Outbox;
 use crate::route::Router;
@@ -122,7 +122,7 @@ impl Watches {
                         cx,
                         Asker::Watcher(client),
                         question,
-                        State::from(copy),
+                        ServableState::from(copy),
                     ));
                 }
                 continue;

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::SiteId;
-use roost_core::owner::backup::{Exported, FileId, Page, PageNumber, is_work};
+use roost_core::owner::backup::{Exported, FileId, ObjectPage, PageNumber, is_work};
 use roost_core::request::{Operation, Placement, Request};
 use roost_sdk::limits::{RESULT_BYTES, WRITE_BYTES};
 use serde::{Deserialize, Serialize};
@@ -36,7 +36,7 @@ pub struct Record {
     pub confined_to: Vec<String>,
     /// With its keys and values in base64.
     #[serde(flatten)]
-    pub page: Page<String>,
+    pub page: ObjectPage<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,7 +79,7 @@ impl Record {
     /// A deleted object may still have messages to send and effects to finish. One that has not is
     /// worth keeping only for where it must be once it is written.
     fn is_void(&self) -> bool {
-        let Page { schema, first, last, .. } = self.page;
+        let ObjectPage { schema, first, last, .. } = self.page;
         schema.is_none() && first && last && !self.has_work() && !self.is_constrained()
     }
 
@@ -130,11 +130,11 @@ async fn import_one(
     // outside its confinement, and an object that is not imported is not placed either.
     if page.first {
         let placement = placement(&map, record, site)?;
-        let claim = Page { last: false, rows: Vec::new(), ..page };
+        let claim = ObjectPage { last: false, rows: Vec::new(), ..page };
         ask(Operation::Import(claim.into(), number, file)).await?;
         ask(Operation::Place(placement)).await?;
     }
-    ask(Operation::Import(Page { first: false, ..page }.into(), number.next(), file)).await
+    ask(Operation::Import(ObjectPage { first: false, ..page }.into(), number.next(), file)).await
 }
 
 fn placement(

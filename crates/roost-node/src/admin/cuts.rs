@@ -9,7 +9,7 @@ use roost_core::background::Job;
 use roost_core::codec;
 use roost_core::ids::ShardId;
 use roost_core::io::Input;
-use roost_core::owner::backup::{Epoch, Order, Query, Status};
+use roost_core::owner::backup::{CutStatus, Epoch, Order, Query};
 use roost_core::time::Timestamp;
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -28,7 +28,7 @@ static READING: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 #[derive(Serialize, Deserialize)]
 pub struct OrderDone {
-    pub status: Status,
+    pub status: CutStatus,
     /// The leader's wall clock.
     pub time: Timestamp,
 }
@@ -67,7 +67,7 @@ pub(super) async fn order(
             let (status, time) = node.with_node(|core| {
                 let view =
                     core.shards().leads(shard).then(|| core.shards().storage().shard_view(shard));
-                (view.as_ref().map(Status::of), core.context().now.wall)
+                (view.as_ref().map(CutStatus::of), core.context().now.wall)
             });
             match status? {
                 status if status.has_obeyed(order) => return Some(OrderDone { status, time }),

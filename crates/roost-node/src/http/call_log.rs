@@ -8,9 +8,9 @@ use std::time::Duration;
 use http::{HeaderMap, HeaderName};
 use parking_lot::Mutex;
 use roost_core::ids::ObjectKey;
-use roost_core::ration::Ration;
 use roost_core::request::{Request, Timing};
 use roost_core::time::Instant;
+use roost_core::token_bucket::TokenBucket;
 use roost_core::trace::TraceId;
 
 use super::call::Ended;
@@ -52,7 +52,7 @@ pub struct CallLog([Mutex<Lines>; 3]);
 
 #[derive(Default)]
 struct Lines {
-    ration: Ration,
+    bucket: TokenBucket,
     /// Since the last line.
     omitted: u64,
 }
@@ -112,7 +112,7 @@ fn is_failure(problem: &Problem) -> bool {
 impl Lines {
     /// If a line may be written: how many were omitted before it.
     fn take(&mut self, now: Instant) -> Option<u64> {
-        if self.ration.spend(now, LINE_COST, BURST) {
+        if self.bucket.spend(now, LINE_COST, BURST) {
             return Some(std::mem::take(&mut self.omitted));
         }
         self.omitted += 1;

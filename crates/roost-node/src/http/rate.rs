@@ -4,34 +4,34 @@ use std::hash::Hash;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use roost_core::ration::Ration;
 use roost_core::time::Instant;
+use roost_core::token_bucket::TokenBucket;
 
 const BURST: Duration = Duration::from_secs(1);
 
 pub struct Rates<K> {
     /// A bucket that is full can be dropped, since a missing one counts as full.
-    rations: HashMap<K, Ration>,
+    buckets: HashMap<K, TokenBucket>,
     prune_at_len: usize,
 }
 
 impl<K> Default for Rates<K> {
     fn default() -> Self {
-        Self { rations: HashMap::default(), prune_at_len: 0 }
+        Self { buckets: HashMap::default(), prune_at_len: 0 }
     }
 }
 
 impl<K: Clone + Eq + Hash> Rates<K> {
     pub fn admit(&mut self, key: &K, per_second: u32, now: Instant) -> bool {
         let Some(cost) = Duration::from_secs(1).checked_div(per_second) else { return false };
-        if let Some(ration) = self.rations.get_mut(key) {
-            return ration.spend(now, cost, BURST);
+        if let Some(bucket) = self.buckets.get_mut(key) {
+            return bucket.spend(now, cost, BURST);
         }
-        if self.rations.len() >= self.prune_at_len {
-            self.rations.retain(|_, ration| !ration.is_full(now));
-            self.prune_at_len = 1024.max(2 * self.rations.len());
+        if self.buckets.len() >= self.prune_at_len {
+            self.buckets.retain(|_, bucket| !bucket.is_full(now));
+            self.prune_at_len = 1024.max(2 * self.buckets.len());
         }
-        self.rations.entry(key.clone()).or_default().spend(now, cost, BURST)
+        self.buckets.entry(key.clone()).or_default().spend(now, cost, BURST)
     }
 }
 
@@ -54,6 +54,6 @@ mod tests {
         for caller in 0..100_000 {
             assert!(rates.admit(&caller, 100, Instant(0) + Duration::from_millis(caller)));
         }
-        assert!(rates.rations.len() <= 1024);
+        assert!(rates.buckets.len() <= 1024);
     }
 }

@@ -17,10 +17,10 @@ use roost_types::bugs::Bug;
 use roost_types::codec;
 use roost_types::ids::{ChannelSeq, ObjectKey, ShardId, SiteId, Version};
 
-use super::reading::{Answer, CutItem, Filter, Part, Query};
+use super::reading::{CutAnswer, CutItem, Filter, Part, Query};
 use super::{PAGE_BYTES, is_portable};
 use crate::dedup::export_key;
-use crate::messages::{Handoff, Mail, MailContents, MailItem, Page};
+use crate::messages::{Handoff, Mail, MailContents, MailItem, ObjectPage};
 use crate::rows::{Header, row};
 use crate::tasks::unsent_prefix;
 
@@ -34,7 +34,7 @@ pub struct Exported {
     pub shard: ShardId,
     pub pinned: bool,
     pub confined_to: Vec<SiteId>,
-    pub page: Page,
+    pub page: ObjectPage,
 }
 
 /// An object's rows were not whole at the cut.
@@ -129,7 +129,7 @@ impl Export {
     pub fn on_answer(
         &mut self,
         shard: ShardId,
-        Answer { found, rest }: Answer,
+        CutAnswer { found, rest }: CutAnswer,
     ) -> Result<Vec<Exported>, PartlyImported> {
         let (unread, ends_part) = (&mut self.progress(shard).unread, rest.is_none());
         unread.pop_front();
@@ -216,7 +216,7 @@ impl Export {
         let count = pages.len();
         let export = |(position, rows)| {
             let (first, last) = (begins && position == 0, are_last && position + 1 == count);
-            let page = Page { version, schema, time, serial, first, last, rows };
+            let page = ObjectPage { version, schema, time, serial, first, last, rows };
             let (object, confined_to) = (object.clone(), header.confined_to.clone());
             Exported { object, shard, pinned, confined_to, page }
         };

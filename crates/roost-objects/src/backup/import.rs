@@ -15,7 +15,7 @@ use roost_types::time::Timestamp;
 use super::PORTABLE;
 use super::floor::MAX_RESTORED_VERSION;
 use crate::dedup::{KeyRecord, import_key};
-use crate::messages::{MailItem, Page, PageNumber};
+use crate::messages::{MailItem, ObjectPage, PageNumber};
 use crate::object::{Applied, Object, raise_version, receipts, rise_to_floor};
 use crate::rows::{
     AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, FileId, Header, IMPORT_ROW, KEY,
@@ -52,7 +52,7 @@ fn restored(row: &[u8], value: &Bytes, lineage: impl FnOnce() -> Lineage) -> Opt
     }
 }
 
-fn check_page(page: &Page) -> Result<(), Failure> {
+fn check_page(page: &ObjectPage) -> Result<(), Failure> {
     if !page.rows.iter().all(|(row, value)| is_well_formed(row, value)) {
         Err(Failure::BadArguments("the page has a row that no export would".to_owned()))
     } else if page.version.0.max(page.serial) > MAX_RESTORED_VERSION.0 {
@@ -83,7 +83,7 @@ fn is_well_formed(row: &[u8], value: &[u8]) -> bool {
     }
 }
 
-fn count_imported_rows(header: &mut Header, page: &Page, wall: Timestamp) {
+fn count_imported_rows(header: &mut Header, page: &ObjectPage, wall: Timestamp) {
     let count = |prefix| page.rows.iter().filter(|(row, _)| row.starts_with(prefix)).count() as u32;
     header.unsent += count(UNSENT);
     header.awaited += count(AWAITED);
@@ -96,7 +96,7 @@ fn count_imported_rows(header: &mut Header, page: &Page, wall: Timestamp) {
 pub(crate) fn import(
     tasks: &mut Tasks<'_, '_>,
     object: &mut Object,
-    page: &Page,
+    page: &ObjectPage,
     number: PageNumber,
     file: FileId,
 ) -> (Result<(), Failure>, Option<Applied>) {
@@ -138,7 +138,7 @@ pub(crate) fn import(
     (Ok(()), Some(Applied { patch, filled: page.last }))
 }
 
-fn take_page(tasks: &mut Tasks<'_, '_>, object: &mut Object, page: &Page, file: FileId) {
+fn take_page(tasks: &mut Tasks<'_, '_>, object: &mut Object, page: &ObjectPage, file: FileId) {
     object.header.importing = !page.last;
     let mut patch = Patch::default();
     for (row, value) in &page.rows {
@@ -166,7 +166,7 @@ fn take_page(tasks: &mut Tasks<'_, '_>, object: &mut Object, page: &Page, file: 
     }
 }
 
-fn raise_restored_version(txn: &Txn<'_>, object: &mut Object, page: &Page) {
+fn raise_restored_version(txn: &Txn<'_>, object: &mut Object, page: &ObjectPage) {
     raise_version(txn, object);
     object.header.version = object.header.version.max(Version(page.version.0 + RESTORE_GAP));
 }

@@ -18,10 +18,10 @@ pub use self::export::{Export, Exported, PartlyImported};
 pub use self::floor::floor_for_restore;
 pub(crate) use self::import::{discard_import, import};
 pub use self::listing::registered;
-pub use self::orders::{Order, Status};
-pub use self::reading::{Answer, Filter, Query};
+pub use self::orders::{CutStatus, Order};
+pub use self::reading::{CutAnswer, Filter, Query};
 pub use crate::directory::SlotTraffic;
-pub use crate::messages::{Epoch, Page, PageNumber};
+pub use crate::messages::{Epoch, ObjectPage, PageNumber};
 pub use crate::rows::FileId;
 use crate::rows::{
     AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, KEY, KEY_GENERATION, TASK, TIMER,

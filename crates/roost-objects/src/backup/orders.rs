@@ -1,7 +1,7 @@
 //! What an export or an import asks of a shard's leader.
 //!
 //! An order may be lost or repeated. Whoever gives it repeats it until the shard's committed
-//! [`Status`] shows that it has been obeyed.
+//! [`CutStatus`] shows that it has been obeyed.
 
 use roost_storage::{PINS, ShardView};
 use roost_types::ids::Version;
@@ -26,7 +26,7 @@ pub enum Order {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Status {
+pub struct CutStatus {
     pub epoch: Epoch,
     planned: Vec<Epoch>,
     /// The cuts that can be read.
@@ -34,7 +34,7 @@ pub struct Status {
     pub version_floor: Version,
 }
 
-impl Status {
+impl CutStatus {
     pub fn of(shard: &ShardView) -> Self {
         let CutSchedule { epoch, planned } = CutSchedule::of(shard);
         let pins = shard.space(&PINS).under(b"", None, usize::MAX);

@@ -70,7 +70,7 @@ pub(super) enum Part {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Answer {
+pub struct CutAnswer {
     pub(super) found: Vec<CutItem>,
     /// The rest of the same part.
     pub(super) rest: Option<Part>,
@@ -86,24 +86,27 @@ pub(super) enum CutItem {
 }
 
 impl Query {
-    pub fn answer(self, cut: &ShardView) -> Answer {
+    pub fn answer(self, cut: &ShardView) -> CutAnswer {
         match self.0 {
             Part::Numbers => {
                 let version_floor = version_floor(&cut.space(&VERSION_FLOOR));
                 let found = vec![CutItem::Numbers { received: last_received(cut), version_floor }];
-                Answer { found, rest: None }
+                CutAnswer { found, rest: None }
             }
             Part::Outbox { received, after } => read_outbox(cut, received, after.as_deref()),
             Part::HeldMail { after } => {
                 let page = cut.space(&HELD_MAIL).page(b"", after.as_deref(), ANSWER_BYTES);
                 let found = page.rows.iter().map(|(_, it)| CutItem::Mail(decode(it))).collect();
-                Answer { found, rest: page.more_after.map(|it| Part::HeldMail { after: Some(it) }) }
+                CutAnswer {
+                    found,
+                    rest: page.more_after.map(|it| Part::HeldMail { after: Some(it) }),
+                }
             }
             Part::Objects { filter, from, after } => read_objects(cut, filter, from, after),
             Part::Staged { object, after } => {
                 let page = portable_page(&cut.space(&(&object).into()), after.as_deref());
                 let rest = page.more_after.map(|it| Part::Staged { object, after: Some(it) });
-                Answer { found: vec![CutItem::Staged(page.rows)], rest }
+                CutAnswer { found: vec![CutItem::Staged(page.rows)], rest }
             }
         }
     }
@@ -113,7 +116,7 @@ fn read_outbox(
     cut: &ShardView,
     received: BTreeMap<ShardId, ChannelSeq>,
     after: Option<&[u8]>,
-) -> Answer {
+) -> CutAnswer {
     let Stride { rows, more_after } = cut.space(&OUTBOX).page(b"", after, ANSWER_BYTES);
     let in_transit = |(row, record): &(Bytes, Bytes)| {
         let (to, seq) = outbox_position(row);
@@ -125,7 +128,7 @@ fn read_outbox(
         }
     };
     let found = rows.iter().filter_map(in_transit).collect();
-    Answer { found, rest: more_after.map(|it| Part::Outbox { received, after: Some(it) }) }
+    CutAnswer { found, rest: more_after.map(|it| Part::Outbox { received, after: Some(it) }) }
 }
 
 fn read_objects(
@@ -133,12 +136,12 @@ fn read_objects(
     filter: Filter,
     mut from: Bound<Space>,
     mut after: Option<Bytes>,
-) -> Answer {
+) -> CutAnswer {
     let (mut found, mut bytes) = (Vec::new(), 0);
     while bytes < ANSWER_BYTES {
         let next = cut.next_known_space(from.as_ref());
         let Some(object) = next.and_then(|space| ObjectKey::try_from(space.0).ok()) else {
-            return Answer { found, rest: None };
+            return CutAnswer { found, rest: None };
         };
         let space = Space::from(&object);
         let view = cut.space(&space);
@@ -162,7 +165,7 @@ fn read_objects(
         }
         from = if after.is_some() { Bound::Included(space) } else { Bound::Excluded(space) };
     }
-    Answer { found, rest: Some(Part::Objects { filter, from, after }) }
+    CutAnswer { found, rest: Some(Part::Objects { filter, from, after }) }
 }
 
 fn portable_page(space: &SpaceView, after: Option<&[u8]>) -> Stride {

@@ -16,10 +16,10 @@ use roost_types::collections::Map;
 use roost_types::ids::{MoveNumber, NodeId, ObjectKey, ShardId, SiteId};
 use roost_types::time::Instant;
 
-use crate::messages::{Change, ResidentsLetter};
+use crate::messages::{LocationChange, ResidentsLetter};
 use crate::object::Object;
 use crate::rows::{RESIDENTS, RowsExt, number, row};
-use crate::txn::{Outputs, Txn};
+use crate::txn::{OwnerOutputs, Txn};
 
 /// A node sends its neighbours their bulletins in turn, one in this time. So they cost 200 packets
 /// a second at most, and never a burst, however many neighbours and arrivals there are.
@@ -55,14 +55,14 @@ fn resident_row(hash: u64) -> Bytes {
 /// The arrivals at all the shards that one node leads, which its neighbours have yet to hear of.
 #[derive(Default)]
 pub struct Bulletins {
-    unsent: Map<NodeId, Vec<Change>>,
+    unsent: Map<NodeId, Vec<LocationChange>>,
     /// The keys of `unsent`, longest waiting first.
     turns: VecDeque<NodeId>,
     next_at: Instant,
 }
 
 impl Bulletins {
-    fn add(&mut self, to: NodeId, change: Change) {
+    fn add(&mut self, to: NodeId, change: LocationChange) {
         let unsent = self.unsent.entry(to).or_insert_with(|| {
             self.turns.push_back(to);
             Vec::new()
@@ -80,7 +80,7 @@ impl Bulletins {
     }
 
     /// An arrival need not be committed first, since a hint may be wrong.
-    pub fn flush(&mut self, cx: &Context, out: &mut Outputs) {
+    pub fn flush(&mut self, cx: &Context, out: &mut OwnerOutputs) {
         let Some(to) = self.turns.pop_front_if(|_| self.next_at <= cx.now.instant) else { return };
         let pace = if cx.must_spare_network() { SPARING_PACE } else { BULLETIN_PACE };
         self.next_at = cx.now.instant + pace;
@@ -137,13 +137,13 @@ pub fn unlist_resident(txn: &mut Txn<'_>, key: &ObjectKey) {
     }
 }
 
-fn publish(txn: &mut Txn<'_>, change: Change, region: Option<SiteId>) {
+fn publish(txn: &mut Txn<'_>, change: LocationChange, region: Option<SiteId>) {
     let letter = ResidentsLetter::Publish { change, region };
     txn.outputs.tell_residents(txn.cx.me, letter);
 }
 
-pub fn change(txn: &Txn<'_>, key: &ObjectKey, arrived_by: Option<MoveNumber>) -> Change {
-    Change { object: key.stable_hash(), shard: txn.shard, arrived_by }
+pub fn change(txn: &Txn<'_>, key: &ObjectKey, arrived_by: Option<MoveNumber>) -> LocationChange {
+    LocationChange { object: key.stable_hash(), shard: txn.shard, arrived_by }
 }
 
 fn is_its_registrar(txn: &Txn<'_>, key: &ObjectKey) -> bool {

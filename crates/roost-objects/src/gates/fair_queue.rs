@@ -307,7 +307,7 @@ mod tests {
         fn ask(&mut self, user: &str) {
             let object = ObjectKey::new("t", "chat", "c").unwrap();
             let request = Request::new(object, Operation::Delete, Caller::User(user.to_owned()));
-            let delivery = Delivery::first(request, ReplyTo { gateway: NodeId(0), copy: 0 });
+            let delivery = Delivery::first(request, ReplyTo { gateway: NodeId(0), try_id: 0 });
             self.shed(Some(&delivery));
             self.queue.push(WaitingRequest { delivery, since: self.now });
         }

@@ -145,7 +145,7 @@ mod tests {
         let call = Call { method: String::new(), args: vec![0; (64 << 10) - 512].into() };
         let object = ObjectKey::new("t", "hall", "h").unwrap();
         let request = Request::new(object, Operation::Write(call), Caller::User(user.to_owned()));
-        Delivery::first(request, ReplyTo { gateway: NodeId(0), copy: 0 })
+        Delivery::first(request, ReplyTo { gateway: NodeId(0), try_id: 0 })
     }
 
     fn behind_record(seq: u64) -> Delivery {

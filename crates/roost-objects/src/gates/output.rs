@@ -14,7 +14,7 @@ use roost_types::time::Instant;
 use roost_types::wire::raft::Condition;
 
 use crate::messages::{Epoch, OwnerPayload, ShardLetter};
-use crate::txn::{EffectRun, Outputs};
+use crate::txn::{EffectRun, OwnerOutputs};
 
 pub enum HeldOutput {
     Reply(HeldReply),
@@ -39,7 +39,7 @@ impl HeldReply {
     fn into_reply(self, now: Instant) -> Reply {
         let commit = self.since.map(|since| now - since).unwrap_or_default();
         Reply {
-            copy: self.to.copy,
+            try_id: self.to.try_id,
             verdict: self.verdict,
             timing: Timing { commit, ..self.timing },
         }
@@ -57,7 +57,7 @@ impl HeldOutput {
         matches!(self, Self::Reply(reply) if !reply.logged)
     }
 
-    fn send(self, out: &mut Outputs, now: Instant, (from, epoch): (ShardId, Epoch)) {
+    fn send(self, out: &mut OwnerOutputs, now: Instant, (from, epoch): (ShardId, Epoch)) {
         match self {
             Self::Reply(held) => {
                 out.reply(held.to.gateway, held.into_reply(now), None);
@@ -114,7 +114,7 @@ impl OutputGate {
     /// [`Self::release`].
     pub fn send_provisional(
         &mut self,
-        out: &mut Outputs,
+        out: &mut OwnerOutputs,
         now: Instant,
         through: LogIndex,
         leased: bool,
@@ -140,7 +140,7 @@ impl OutputGate {
     /// precedes the messages that were held when it was made.
     pub fn release(
         &mut self,
-        out: &mut Outputs,
+        out: &mut OwnerOutputs,
         now: Instant,
         sender: (ShardId, Epoch),
         committed: LogIndex,
@@ -168,7 +168,7 @@ impl OutputGate {
     /// known.
     pub fn close(
         mut self,
-        out: &mut Outputs,
+        out: &mut OwnerOutputs,
         now: Instant,
         (shard, epoch): (ShardId, Epoch),
         committed: LogIndex,
@@ -207,7 +207,7 @@ fn insert<T>(queue: &mut VecDeque<(LogIndex, T)>, until: LogIndex, item: T) {
 }
 
 /// Tells a gateway that its try changed nothing, and to look for the leader.
-pub fn disown(out: &mut Outputs, shard: ShardId, leader: Option<NodeId>, to: ReplyTo) {
+pub fn disown(out: &mut OwnerOutputs, shard: ShardId, leader: Option<NodeId>, to: ReplyTo) {
     out.post_verdict(to, Verdict::NotLeader { shard, leader });
 }
 
@@ -228,14 +228,14 @@ mod tests {
     const BEFORE: LogIndex = LogIndex(6);
 
     /// A gate that holds one answer, which rests on [`ENTRY`] and has a shortcut.
-    fn gate_with_answer(logged: bool) -> (OutputGate, Outputs) {
+    fn gate_with_answer(logged: bool) -> (OutputGate, OwnerOutputs) {
         let answer = Answer { result: Ok(Default::default()), version: Version(1) };
         let verdict = Verdict::Answered { answer, recorded: logged, location: None };
-        let (to, timing) = (ReplyTo { gateway: NodeId(1), copy: 0 }, Timing::default());
+        let (to, timing) = (ReplyTo { gateway: NodeId(1), try_id: 0 }, Timing::default());
         let mut gate = OutputGate::default();
         gate.hold(ENTRY, HeldOutput::Reply(HeldReply { to, verdict, logged, timing, since: None }));
         gate.take_shortcuts(|_, _| true);
-        (gate, Outputs::default())
+        (gate, OwnerOutputs::default())
     }
 
     fn condition(index: LogIndex, _: NodeId) -> Option<Condition> {
@@ -243,7 +243,7 @@ mod tests {
         Some(Condition { entry, leader: NodeId(0), voters: [0, 1, 2, 3, 4].map(NodeId) })
     }
 
-    fn sent(out: &mut Outputs) -> Vec<&'static str> {
+    fn sent(out: &mut OwnerOutputs) -> Vec<&'static str> {
         let kind = |(_, letter)| match letter {
             Letter::Provisional(..) => "provisional",
             Letter::Reply(Reply { verdict: Verdict::Answered { .. }, .. }) => "answer",
@@ -306,7 +306,7 @@ mod tests {
     }
 
     fn redirect() -> HeldOutput {
-        HeldOutput::hint(ReplyTo { gateway: NodeId(1), copy: 0 }, Verdict::Elsewhere(None))
+        HeldOutput::hint(ReplyTo { gateway: NodeId(1), try_id: 0 }, Verdict::Elsewhere(None))
     }
 
     #[test]
@@ -329,7 +329,7 @@ mod tests {
 
     #[test]
     fn a_reply_that_waits_for_the_lease_holds_up_nothing_else() {
-        let (mut gate, mut out) = (OutputGate::default(), Outputs::default());
+        let (mut gate, mut out) = (OutputGate::default(), OwnerOutputs::default());
         gate.hold(BEFORE, redirect());
         gate.hold(ENTRY, message());
         gate.release(&mut out, NOW, SENDER, ENTRY, false);

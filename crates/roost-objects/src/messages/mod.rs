@@ -8,10 +8,10 @@ mod migration;
 
 use roost_types::ids::ObjectKey;
 use roost_types::request::Location;
-pub use roost_types::request::{FailedOrder, Page, PageNumber};
+pub use roost_types::request::{FailedOrder, ObjectPage, PageNumber};
 use roost_types::time::Timestamp;
 pub use roost_types::wire::objects::{Epoch, OwnerPayload, ShardLetter};
-pub use roost_types::wire::residents::{Change, ResidentsLetter};
+pub use roost_types::wire::residents::{LocationChange, ResidentsLetter};
 use serde::{Deserialize, Serialize};
 
 pub use self::mail::{EffectTicket, Mail, MailContents, MailItem, MailSender};

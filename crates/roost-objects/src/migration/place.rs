@@ -44,7 +44,7 @@ impl Migrations<'_, '_> {
             return;
         }
         // A retry must not count as more demand.
-        if header.pinned || is_set_up || delivery.has_twin {
+        if header.pinned || is_set_up || delivery.has_open_try {
             return object.demand.note_bystander(origin);
         }
         let map = &*self.txn.cx.map;

@@ -13,8 +13,8 @@ use std::time::Duration;
 
 use roost_sdk::runtime::Rows;
 use roost_storage::Patch;
-use roost_types::ration::Ration;
 use roost_types::time::Instant;
+use roost_types::token_bucket::TokenBucket;
 use serde::{Deserialize, Serialize};
 
 use super::Object;
@@ -65,7 +65,7 @@ impl Reservation {
 /// The reservations that one node may write for callers who only read: 1,000 times a second, or at
 /// once.
 #[derive(Default)]
-pub struct Allowance(Ration);
+pub struct Allowance(TokenBucket);
 
 impl Allowance {
     /// Returns whether there was any left.

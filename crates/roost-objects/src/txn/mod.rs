@@ -20,7 +20,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use self::capture::ChangeBuffer;
-pub use self::outputs::{EffectRun, Outputs};
+pub use self::outputs::{EffectRun, OwnerOutputs};
 use crate::rows::{Floor, PatchExt, RowsExt, VERSION_FLOOR, floor_in, slot_space, version_floor};
 
 /// An entry travels whole, so one that outgrew a frame would stop its shard for good. The rest of
@@ -69,7 +69,7 @@ impl TxnState {
 /// Lives for one input. The log is private, so every write passes [`Self::write`].
 pub struct Txn<'a> {
     pub cx: &'a mut Context,
-    pub outputs: &'a mut Outputs,
+    pub outputs: &'a mut OwnerOutputs,
     pub shard: ShardId,
     pub state: &'a mut TxnState,
     log: Leader<'a>,
@@ -78,7 +78,7 @@ pub struct Txn<'a> {
 impl<'a> Txn<'a> {
     pub fn new(
         cx: &'a mut Context,
-        outputs: &'a mut Outputs,
+        outputs: &'a mut OwnerOutputs,
         shard: ShardId,
         state: &'a mut TxnState,
         log: Leader<'a>,
@@ -90,7 +90,7 @@ impl<'a> Txn<'a> {
         &self.log
     }
 
-    pub fn outputs_and_log(&mut self) -> (&mut Outputs, &Leader<'a>) {
+    pub fn outputs_and_log(&mut self) -> (&mut OwnerOutputs, &Leader<'a>) {
         (self.outputs, &self.log)
     }
 

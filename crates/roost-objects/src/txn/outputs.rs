@@ -13,12 +13,12 @@ use crate::messages::EffectTicket;
 
 /// The node takes these after each call. There is a method for each message that a leader may send.
 #[derive(Default)]
-pub struct Outputs {
+pub struct OwnerOutputs {
     letters: Vec<(Address, Letter)>,
     pub effects: Vec<EffectRun>,
 }
 
-impl Outputs {
+impl OwnerOutputs {
     pub fn drain_letters(&mut self) -> impl Iterator<Item = (Address, Letter)> {
         self.letters.drain(..)
     }
@@ -34,7 +34,7 @@ impl Outputs {
 
     /// Tells a gateway what became of one try of its request.
     pub(crate) fn post_verdict(&mut self, to: ReplyTo, verdict: Verdict) {
-        self.letters.push((Address::Node(to.gateway), Letter::verdict(to.copy, verdict)));
+        self.letters.push((Address::Node(to.gateway), Letter::verdict(to.try_id, verdict)));
     }
 
     pub(crate) fn forward(&mut self, shard: ShardId, delivery: Delivery) {

@@ -12,8 +12,8 @@ use roost_types::ids::{LogIndex, NodeId, ShardId, Term};
 use roost_types::time::Instant;
 use roost_types::wire::raft::PromiseLength;
 
-use self::outbox::Outbox;
-pub use self::outbox::Outputs;
+use self::outbox::RaftOutbox;
+pub use self::outbox::RaftOutputs;
 pub use self::peers::{Peers, Reachability, TYPICAL_SYNC};
 pub use self::pre_votes::LONGEST_PAUSE;
 use self::pre_votes::PreVotePacer;
@@ -29,7 +29,7 @@ pub enum ShardEvent {
 pub struct Host {
     pub me: NodeId,
     pub storage: Storage,
-    pub outbox: Outbox,
+    pub outbox: RaftOutbox,
     pub peers: Peers,
     pub events: VecDeque<ShardEvent>,
     pub pre_votes: PreVotePacer,
@@ -48,7 +48,7 @@ impl Host {
         Self {
             me,
             storage,
-            outbox: Outbox::default(),
+            outbox: RaftOutbox::default(),
             peers: Peers::default(),
             events: VecDeque::new(),
             pre_votes: PreVotePacer::default(),

@@ -17,7 +17,7 @@ const MESSAGE_BYTES: u64 = 256 << 10;
 
 /// What a [flush](crate::Shards::flush) leaves for the node to send.
 #[derive(Default)]
-pub struct Outputs {
+pub struct RaftOutputs {
     /// For other members.
     pub messages: Vec<(NodeId, ShardMessage)>,
     /// For gateways.
@@ -25,15 +25,15 @@ pub struct Outputs {
 }
 
 #[derive(Default)]
-pub struct Outbox {
-    pub outputs: Outputs,
+pub struct RaftOutbox {
+    pub outputs: RaftOutputs,
     /// A node has few peers, so this is searched from end to end.
-    outgoing: Vec<Outgoing>,
+    outgoing: Vec<OpenMessage>,
     /// Each waits for its record to be synced.
     held: VecDeque<(RecordSeq, NodeId, RaftMessage)>,
 }
 
-struct Outgoing {
+struct OpenMessage {
     to: NodeId,
     priority: Priority,
     ping: bool,
@@ -41,7 +41,7 @@ struct Outgoing {
     bytes: u64,
 }
 
-impl Outbox {
+impl RaftOutbox {
     pub fn send(&mut self, to: NodeId, message: RaftMessage) {
         let outgoing = self.open(to, message.body.priority());
         outgoing.bytes += message.body.load_bytes();
@@ -69,7 +69,7 @@ impl Outbox {
             self.send(to, message);
         }
         let from = SendStamp { incarnation: cx.incarnation, at: cx.now.instant };
-        for Outgoing { to, ping, messages, .. } in self.outgoing.drain(..) {
+        for OpenMessage { to, ping, messages, .. } in self.outgoing.drain(..) {
             if roster::is_present(&cx.map, to) {
                 let (echo, held) = peers.last_stamp(cx.now.instant, to).unzip();
                 let clock = cx.clock.report(held.unwrap_or_default());
@@ -80,13 +80,13 @@ impl Outbox {
         }
     }
 
-    fn open(&mut self, to: NodeId, priority: Priority) -> &mut Outgoing {
+    fn open(&mut self, to: NodeId, priority: Priority) -> &mut OpenMessage {
         let fits =
-            |it: &Outgoing| (it.to, it.priority) == (to, priority) && it.bytes < MESSAGE_BYTES;
+            |it: &OpenMessage| (it.to, it.priority) == (to, priority) && it.bytes < MESSAGE_BYTES;
         let found = self.outgoing.iter().position(fits);
         match found {
             Some(position) => &mut self.outgoing[position],
-            None => self.outgoing.push_mut(Outgoing {
+            None => self.outgoing.push_mut(OpenMessage {
                 to,
                 priority,
                 ping: false,

@@ -9,7 +9,7 @@ use roost_types::time::{Instant, Liveness};
 use roost_types::wire::raft::{SendStamp, SenderInfo};
 
 use super::lapses::{Lapses, is_majority};
-use super::outbox::Outbox;
+use super::outbox::RaftOutbox;
 use crate::roster;
 
 const PING_INTERVAL: Duration = Duration::from_millis(600);
@@ -173,14 +173,14 @@ impl Peers {
     }
 
     /// Whether the node has answered a recent ping. Unlike [`Self::reach`], it asks for no probation.
-    pub fn answers(&mut self, now: Instant, outbox: &mut Outbox, node: NodeId) -> bool {
+    pub fn answers(&mut self, now: Instant, outbox: &mut RaftOutbox, node: NodeId) -> bool {
         self.reach(now, outbox, node);
         let Peer { answering, pinged, .. } = self.peers[&node];
         answering.last() >= pinged.since() && answering.quiet_for(now) < 2 * PING_INTERVAL
     }
 
     /// Whether the node hears and answers. It is pinged for as long as somebody keeps asking.
-    pub fn reach(&mut self, now: Instant, outbox: &mut Outbox, node: NodeId) -> Reachability {
+    pub fn reach(&mut self, now: Instant, outbox: &mut RaftOutbox, node: NodeId) -> Reachability {
         let peer = self.peers.entry(node).or_default();
         if peer.pinged.quiet_for(now) >= PING_INTERVAL {
             peer.pinged.hear(now);

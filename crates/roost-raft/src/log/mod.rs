@@ -1,9 +1,9 @@
 //! What a member stores: the [`Log`] as it is held in memory, and the [`PersistentState`] around
 //! it. Nothing here sends a message or reads a clock.
 
+mod attester;
 mod checkpoint;
 mod state;
-mod witness;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -11,9 +11,9 @@ use std::sync::Arc;
 use roost_types::ids::{LogIndex, Term};
 use roost_types::wire::raft::{LogBase, LogEntry, LogPosition, Membership, Payload};
 
+pub use self::attester::{StopReceipts, vouchers_needed};
 pub use self::checkpoint::{founding_preamble, preamble, restore};
 pub use self::state::{Logged, PersistentState, StateChange};
-pub use self::witness::{StopReceipts, vouchers_needed};
 
 #[derive(Default)]
 pub struct Log {

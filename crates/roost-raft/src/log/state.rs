@@ -13,7 +13,7 @@ use roost_types::wire::raft::{CopyCursor, Holding, LogBase, LogEntry, Payload, Q
 use serde::{Deserialize, Serialize};
 
 use super::Log;
-use super::witness::{StopReceipts, WitnessedStops};
+use super::attester::{AttestedStops, StopReceipts};
 
 /// How much of the applied log a checkpoint keeps. Without it, a follower that was a moment behind
 /// at a power cut would need a whole copy.
@@ -100,7 +100,7 @@ pub struct PersistentState {
     /// Of this disk's last clean stop. Empty once the rows have been dropped.
     receipts: StopReceipts,
     /// Not kept across restarts. It sees every membership that the log takes, or else is emptied.
-    pub witnessed: WitnessedStops,
+    pub attested: AttestedStops,
 }
 
 impl PersistentState {
@@ -116,7 +116,7 @@ impl PersistentState {
             durable: LogIndex::default(),
             syncing: VecDeque::new(),
             receipts: StopReceipts::new(),
-            witnessed: WitnessedStops::default(),
+            attested: AttestedStops::default(),
         }
     }
 
@@ -361,7 +361,7 @@ impl PersistentState {
     fn extend(&mut self, entries: Vec<LogEntry>) {
         for entry in entries {
             if let Payload::Members(membership) = &entry.payload {
-                self.witnessed.observe(membership);
+                self.attested.observe(membership);
             }
             self.log.push(entry);
         }

@@ -1,7 +1,7 @@
 //! Whether this incarnation is known to have all that any earlier one acknowledged.
 //!
 //! A node cannot tell that its disk is old, so every start is unconfirmed, and its votes and acks
-//! count only towards a recovery. Either the log or the witnesses of a clean stop confirm it.
+//! count only towards a recovery. Either the log or the attesters of a clean stop confirm it.
 
 use roost_types::Context;
 use roost_types::bugs::Bug;
@@ -13,7 +13,7 @@ pub enum Confirmation {
     Pending {
         /// The entry that named this incarnation is committed, and lies at or before this index.
         named_by: Option<LogIndex>,
-        /// The witnesses of the last clean stop that have vouched for this incarnation.
+        /// The attesters of the last clean stop that have vouched for this incarnation.
         vouchers: Vec<NodeId>,
     },
     Confirmed,
@@ -43,15 +43,15 @@ impl Confirmation {
         }
     }
 
-    pub fn on_vouched(&mut self, state: &PersistentState, witness: NodeId) {
+    pub fn on_vouched(&mut self, state: &PersistentState, attester: NodeId) {
         let Self::Pending { vouchers, .. } = self else { return };
-        if !state.receipts().contains_key(&witness) || vouchers.contains(&witness) {
+        if !state.receipts().contains_key(&attester) || vouchers.contains(&attester) {
             return;
         }
-        vouchers.push(witness);
+        vouchers.push(attester);
         if vouchers.len() >= vouchers_needed(state.receipts().len()) {
             assert!(state.is_whole(), "receipts are dropped with the rows");
-            tracing::info!(shard = %state.shard, "confirmed by the witnesses of a clean stop");
+            tracing::info!(shard = %state.shard, "confirmed by the attesters of a clean stop");
             *self = Self::Confirmed;
         }
     }

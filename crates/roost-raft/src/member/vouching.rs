@@ -1,4 +1,4 @@
-//! A member's part in [clean stops](crate::stop): its own, and those that it witnesses.
+//! A member's part in [clean stops](crate::stop): its own, and those that it attests.
 
 use roost_types::Context;
 use roost_types::ids::NodeId;
@@ -10,7 +10,7 @@ use crate::timing::PROMISE;
 
 impl Member {
     /// Tells the other voters that this member is stopping. Returns false if they could not
-    /// witness that.
+    /// attest that.
     pub fn announce_stop(&self, host: &mut Host) -> bool {
         let Some(voters) = self.steady_voters(host.me) else { return false };
         let me = host.me;
@@ -23,8 +23,8 @@ impl Member {
     /// Called while it knows no leader. It first waits out what the stopped incarnation promised.
     pub fn ask_for_vouchers(&self, cx: &Context, host: &mut Host) {
         if !self.is_confirmed() && cx.now.instant >= host.started + PROMISE {
-            for (&witness, &receipt) in self.state.receipts() {
-                self.send(host, witness, Rpc::Stop(StopMessage::Resuming(receipt)));
+            for (&attester, &receipt) in self.state.receipts() {
+                self.send(host, attester, Rpc::Stop(StopMessage::Resuming(receipt)));
             }
         }
     }
@@ -37,23 +37,23 @@ impl Member {
         message: StopMessage,
     ) {
         let answer = match message {
-            StopMessage::Stopping { voters } => self.witness(cx, from, &voters),
+            StopMessage::Stopping { voters } => self.attester(cx, from, &voters),
             StopMessage::Resuming(receipt) => {
-                let vouches = self.state.witnessed.vouch(from.node, from.incarnation, receipt);
+                let vouches = self.state.attested.vouch(from.node, from.incarnation, receipt);
                 vouches.then_some(StopMessage::Vouched(from.incarnation))
             }
             StopMessage::Vouched(incarnation) if incarnation == cx.incarnation => {
                 return self.confirmation.on_vouched(&self.state, from.node);
             }
-            StopMessage::Vouched(_) | StopMessage::Witnessed(..) => None,
+            StopMessage::Vouched(_) | StopMessage::Attested(..) => None,
         };
         if let Some(answer) = answer {
             self.send(host, from.node, Rpc::Stop(answer));
         }
     }
 
-    /// An unconfirmed member may have forgotten a change of voters, and so is no witness.
-    fn witness(
+    /// An unconfirmed member may have forgotten a change of voters, and so is no attester.
+    fn attester(
         &mut self,
         cx: &mut Context,
         of: SenderInfo,
@@ -65,8 +65,8 @@ impl Member {
         }
         let receipt = StopReceipt(cx.random.u64(..));
         let membership = self.state.log().membership().clone();
-        self.state.witnessed.add(of.node, of.incarnation, receipt, &membership);
-        Some(StopMessage::Witnessed(of.incarnation, receipt))
+        self.state.attested.add(of.node, of.incarnation, receipt, &membership);
+        Some(StopMessage::Attested(of.incarnation, receipt))
     }
 
     /// The five voters, if this member is one and the log shows no change of them under way.

@@ -143,11 +143,11 @@ impl<'a> Repair<'a> {
     }
 
     /// Whether a change of voters could commit without the members that are known to have stopped.
-    /// One that could not would only make the witnesses forget them.
+    /// One that could not would only make the attesters forget them.
     fn may_change_voters(&self) -> bool {
         let runs = |it: &FollowerProgress| {
             !it.is_silent(self.cx.now.instant)
-                && !self.state.witnessed.has_stopped(it.node, it.incarnation())
+                && !self.state.attested.has_stopped(it.node, it.incarnation())
         };
         self.state.log().membership().has_quorum(|node| self.followers.get(node).is_none_or(runs))
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use roost_core::cluster::Slot;
 use roost_core::ids::{ObjectKey, Version};
-use roost_core::owner::backup::{CUT_LIFETIME, FileId, Page, PageNumber};
+use roost_core::owner::backup::{CUT_LIFETIME, FileId, ObjectPage, PageNumber};
 use roost_core::request::{Operation, Placement, Problem};
 use roost_sdk::{Failure, Timestamp};
 use roost_sim::diarist::Note;
@@ -22,7 +22,7 @@ const RETIREMENT: Duration = secs(90);
 fn import(
     sim: &mut Sim,
     object: &ObjectKey,
-    page: Page,
+    page: ObjectPage,
     run: u64,
     index: usize,
 ) -> Result<(), Failure> {
@@ -60,9 +60,9 @@ fn cluster_with_large_log() -> (Sim, ObjectKey) {
     (sim, log)
 }
 
-fn empty_page() -> Page {
+fn empty_page() -> ObjectPage {
     let (version, time, rows) = (Version(1), Timestamp(0), Vec::new());
-    Page { version, schema: None, time, serial: 0, first: true, last: true, rows }
+    ObjectPage { version, schema: None, time, serial: 0, first: true, last: true, rows }
 }
 
 /// Set `ROOST_RESTORES` for more seeds.
@@ -168,7 +168,8 @@ fn mail_is_resumed_once_after_an_import_that_stopped_and_began_again() {
     let backup = Backup { id: FileId(1), ..sim.export() };
 
     let mut sim = successor(sim);
-    import(&mut sim, &ann, Page { last: false, ..backup.objects[&ann][0].clone() }, 1, 0).unwrap();
+    import(&mut sim, &ann, ObjectPage { last: false, ..backup.objects[&ann][0].clone() }, 1, 0)
+        .unwrap();
     sim.run_for(secs(3));
     assert_eq!(sim.diary(gateway, "bob@lon1").unwrap().len(), 0);
     sim.import(&backup);
@@ -308,7 +309,7 @@ fn the_import_of_a_pinned_object_can_be_run_again_after_it_stopped() {
 fn mail_waits_for_an_import_without_writing_and_outlives_the_owner() {
     let (mut sim, bob) = (Sim::new(Seed(7)), diarist_key("bob@lon1"));
     let owner = sim.node("lon1");
-    import(&mut sim, &bob, Page { last: false, ..empty_page() }, 1, 0).unwrap();
+    import(&mut sim, &bob, ObjectPage { last: false, ..empty_page() }, 1, 0).unwrap();
     for sender in ["ann@nyc1", "ann@nyc1", "cat@nyc2"] {
         sim.begin_task(sim.node("nyc1"), sender, Task::Send { to: bob.id().to_owned() });
     }
@@ -321,14 +322,14 @@ fn mail_waits_for_an_import_without_writing_and_outlives_the_owner() {
     assert_eq!(last_entry(&sim), before);
 
     sim.destroy(owner);
-    import(&mut sim, &bob, Page { first: false, ..empty_page() }, 1, 1).unwrap();
+    import(&mut sim, &bob, ObjectPage { first: false, ..empty_page() }, 1, 1).unwrap();
     assert_eq!(sim.finish().get("messages delivered"), 3);
 }
 
 #[test]
 fn an_object_of_a_newer_schema_is_left_untouched_and_its_calls_may_be_retried() {
     let (mut sim, newer) = (Sim::new(Seed(7)), object_key("log", "newer"));
-    import(&mut sim, &newer, Page { schema: Some(99), ..empty_page() }, 1, 0).unwrap();
+    import(&mut sim, &newer, ObjectPage { schema: Some(99), ..empty_page() }, 1, 0).unwrap();
     let imported = inspect(&mut sim, &newer).version;
 
     let response = sim.request(sim.node("nyc1"), keyed_append(&newer)).unwrap();
@@ -349,9 +350,9 @@ fn a_deleted_object_is_imported_once_even_if_it_is_pinned_or_its_id_has_had_a_lo
             place(&mut sim, &log, crate::raw::pinned(true)).result.unwrap();
         }
 
-        let deleted = Page { version: Version(4), serial, ..empty_page() };
+        let deleted = ObjectPage { version: Version(4), serial, ..empty_page() };
         let mut import = |run, index| {
-            let page = Page { first: index == 0, last: index == 1, ..deleted.clone() };
+            let page = ObjectPage { first: index == 0, last: index == 1, ..deleted.clone() };
             import(&mut sim, &log, page, run, index)
         };
         assert!(import(1, 0).is_ok() && import(1, 1).is_ok());
@@ -362,11 +363,11 @@ fn a_deleted_object_is_imported_once_even_if_it_is_pinned_or_its_id_has_had_a_lo
 #[test]
 fn an_import_refuses_what_would_stop_the_shard_that_stored_it() {
     let (mut sim, log) = (Sim::new(Seed(7)), object_key("log", "sales"));
-    let sound = Page { schema: Some(1), ..empty_page() };
+    let sound = ObjectPage { schema: Some(1), ..empty_page() };
     let pages = [
-        Page { rows: vec![(vec![b'd'; 1 << 16].into(), "1".into())], ..sound.clone() },
-        Page { version: Version(1 << 53), ..sound.clone() },
-        Page { serial: u64::MAX, ..sound },
+        ObjectPage { rows: vec![(vec![b'd'; 1 << 16].into(), "1".into())], ..sound.clone() },
+        ObjectPage { version: Version(1 << 53), ..sound.clone() },
+        ObjectPage { serial: u64::MAX, ..sound },
     ];
     for page in pages {
         let refusal = import(&mut sim, &log, page, 1, 0);

@@ -40,19 +40,19 @@ fn the_last_member_to_stop_brings_back_one_that_crashed() {
 }
 
 #[test]
-fn a_witness_that_has_restarted_vouches_for_nobody() {
+fn an_attester_that_has_restarted_vouches_for_nobody() {
     let (mut sim, register, _) = cluster_with_register();
-    let [first, second, gateway, witness, dead] = members(&sim);
+    let [first, second, gateway, attester, dead] = members(&sim);
     sim.crash(dead);
     sim.stop_cleanly(&[first, second]);
-    sim.restart(witness);
+    sim.restart(attester);
     [first, second].into_iter().for_each(|id| sim.start(id));
     assert_eq!(get(&mut sim, gateway, &register), None);
     sim.finish();
 }
 
 /// Leaves a write on the first three members alone, and gives the second its `stopped_disk` again.
-/// It may ask four witnesses. If it then counted, it and the last two would elect a leader.
+/// It may ask four attesters. If it then counted, it and the last two would elect a leader.
 fn return_with_old_disk(sim: &mut Sim, register: &Object, stopped_disk: MemoryDisk) {
     let [first, forgetful, third, behind, far_behind] = members(sim);
     sim.isolate(&[behind, far_behind]);
@@ -112,12 +112,12 @@ mod planted {
     const LOSS: &str = "committed entries";
 
     #[test]
-    fn a_witness_that_vouches_twice() {
+    fn an_attester_that_vouches_twice() {
         catches(Bug::VouchTwice, LOSS, vouched_for_before);
     }
 
     #[test]
-    fn a_witness_that_ignores_its_log() {
+    fn an_attester_that_ignores_its_log() {
         catches(Bug::VouchDespiteLog, LOSS, confirmed_by_the_log_before);
     }
 

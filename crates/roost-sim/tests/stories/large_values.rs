@@ -1,7 +1,7 @@
 //! Values that each keep within a turn's limits add up to nothing too large to send or restore.
 
 use roost_core::ids::{ObjectKey, Version};
-use roost_core::owner::backup::{FileId, Page, PageNumber};
+use roost_core::owner::backup::{FileId, ObjectPage, PageNumber};
 use roost_sdk::limits::ID_BYTES;
 use roost_sdk::{App, Cell, Class, Effect, Outcome, State, Timestamp, Turn, class, data};
 use roost_sim::{Flaw, Hazards, Seed, Sim, object_key, secs};
@@ -146,7 +146,7 @@ fn an_imported_object_may_await_any_number_of_receivers() {
     for index in 0..120 {
         let rows = (1000 * index..1000 * (index + 1)).map(awaited).collect();
         let (version, time, first, last) = (Version(1), Timestamp(0), index == 0, index == 119);
-        let page = Page { version, schema: Some(1), time, serial: 0, first, last, rows };
+        let page = ObjectPage { version, schema: Some(1), time, serial: 0, first, last, rows };
         sim.import_page(FileId(1), &printer, page, PageNumber { run: 1, index }).unwrap();
     }
     sim.run_for(secs(10));

@@ -6,11 +6,11 @@ use roost_core::background::Limits;
 use roost_core::cluster::Regions;
 use roost_core::ids::NodeId;
 use roost_core::request::Operation;
-use roost_core::snapshot::Census;
+use roost_core::snapshot::SnapshotStats;
 use roost_sim::{Ask, Call, Class, Object, Seed, Sim, metros, ms, plain_request, secs};
 
 use crate::raw::confine_to_nyc;
-use crate::snapshots::{census, keep_reading, read, warm};
+use crate::snapshots::{keep_reading, read, stats, warm};
 use crate::{holds, put, time_to_put};
 
 /// Far less than an ocean, and more than any round trip within a region.
@@ -27,7 +27,7 @@ fn metro(sim: &Sim, name: &str) -> Vec<NodeId> {
 }
 
 fn copies(sim: &Sim, nodes: &[NodeId]) -> usize {
-    nodes.iter().map(|&node| census(sim, node).whole_copies).sum()
+    nodes.iter().map(|&node| stats(sim, node).whole_copies).sum()
 }
 
 /// Registers with plain ids that live in New York, hold 1 and were written from two of its sites.
@@ -80,7 +80,7 @@ fn assert_region_holds(sim: &mut Sim, readers: &[NodeId], registers: &[Object], 
 fn the_first_far_read_of_a_shared_object_is_answered_in_the_readers_region() {
     let (mut sim, london, registers) = london_reads();
     assert_eq!(copies(&sim, &london), registers.len(), "one copy of each");
-    assert!(london.iter().all(|&node| census(&sim, node).whole_copies > 0), "on every node");
+    assert!(london.iter().all(|&node| stats(&sim, node).whole_copies > 0), "on every node");
     assert_eq!(copies(&sim, &metro(&sim, "sin")), 0, "and none where nobody reads");
     assert_region_holds(&mut sim, &london, &registers, 1);
 
@@ -110,7 +110,7 @@ fn an_object_that_one_site_uses_or_whose_class_no_region_reads_is_not_copied() {
 fn copies_go_when_their_region_stops_reading() {
     let (mut sim, _, _) = london_reads();
     sim.run_for(secs(70));
-    assert!(sim.nodes().all(|node| census(&sim, node) == Census::default()));
+    assert!(sim.nodes().all(|node| stats(&sim, node) == SnapshotStats::default()));
     sim.finish();
 }
 
@@ -174,7 +174,7 @@ fn london_holds_a_large_log() -> (Sim, Object, NodeId) {
     keep_reading(&mut sim, &[reader], &Ask::new(&log, END_OF_LOG), secs(1), secs(1));
     sim.call(sim.node("nyc1"), &log, END_OF_LOG);
     sim.run_for(secs(5));
-    assert_eq!(census(&sim, holder(&sim, reader, &log)).whole_copies, 1);
+    assert_eq!(stats(&sim, holder(&sim, reader, &log)).whole_copies, 1);
     (sim, log, reader)
 }
 
@@ -258,7 +258,7 @@ fn a_region_with_too_little_memory_holds_what_fits_and_reads_the_rest_from_their
     show_interest(&mut sim, &london);
     let registers = shared_registers(&mut sim, "price", 100);
     for (register, &reader) in registers.iter().zip(london.iter().cycle()) {
-        assert!(london.iter().all(|&node| census(&sim, node).bytes <= snapshot_bytes));
+        assert!(london.iter().all(|&node| stats(&sim, node).bytes <= snapshot_bytes));
         assert_eq!(read(&mut sim, reader, register, Call::Get).0, holds(1));
     }
     assert!(copies(&sim, &london) >= 15);
@@ -276,7 +276,7 @@ fn a_site_that_joins_a_region_takes_over_its_share_of_the_copies() {
     london.push(joining);
     show_interest(&mut sim, &london);
     sim.run_for(secs(2));
-    assert!(census(&sim, joining).whole_copies > 0);
+    assert!(stats(&sim, joining).whole_copies > 0);
     assert_eq!(copies(&sim, &london), registers.len(), "the old holders have let go");
     assert_region_holds(&mut sim, &london, &registers, 1);
     sim.finish();
@@ -331,8 +331,8 @@ fn the_owners_site_never_feeds_its_own_region() {
         let register = Object::new(Class::Register, &format!("r{number}@nyc1"));
         put(&mut sim, owner, &register, 1);
         keep_reading(&mut sim, &readers, &Ask::new(&register, Call::Get), ms(20), ms(400));
-        assert!(census(&sim, readers[0]).whole_copies > 0);
-        assert_eq!(census(&sim, owner).whole_copies, 0);
+        assert!(stats(&sim, readers[0]).whole_copies > 0);
+        assert_eq!(stats(&sim, owner).whole_copies, 0);
     }
     sim.finish();
 }
@@ -349,7 +349,7 @@ fn the_owner_feeds_one_node_in_each_region_however_many_read() {
     let before = turns(&sim);
     warm(&mut sim, &abroad, &register);
     assert_eq!(turns(&sim), before);
-    assert_eq!(census(&sim, owner).subscribers, 2);
+    assert_eq!(stats(&sim, owner).subscribers, 2);
     sim.finish();
 }
 
@@ -385,7 +385,7 @@ fn a_holder_that_is_lost_is_replaced_for_those_who_read_often() {
     assert_all_read_locally(&mut sim, &abroad, &register, 2);
     sim.run_for(secs(5));
     (0..2).for_each(|_| warm(&mut sim, &abroad, &register));
-    assert_eq!(census(&sim, owner).subscribers, 5, "one in each region");
+    assert_eq!(stats(&sim, owner).subscribers, 5, "one in each region");
     sim.finish();
 }
 
@@ -397,7 +397,7 @@ fn a_holder_that_was_only_slow_gets_its_region_back() {
     warm(&mut sim, &without(&abroad, slow), &register);
     sim.resume(slow);
     (0..2).for_each(|_| warm(&mut sim, &abroad, &register));
-    assert_eq!(census(&sim, owner).subscribers, 5, "one in each region");
+    assert_eq!(stats(&sim, owner).subscribers, 5, "one in each region");
     assert_all_read_locally(&mut sim, &abroad, &register, 1);
     sim.finish();
 }
@@ -413,8 +413,8 @@ fn an_object_that_moves_leaves_no_feed_behind() {
     sim.begin_move(sim.node("nyc1"), &register.key, sim.site("lon1"));
     (0..3).for_each(|_| warm(&mut sim, readers, &register));
     assert_all_read_locally(&mut sim, readers, &register, 1);
-    assert!(sim.nodes().take(5).all(|node| census(&sim, node) == Census::default()));
-    let feeds = |sim: &Sim| census(sim, sim.node("lon1")).subscribers;
+    assert!(sim.nodes().take(5).all(|node| stats(&sim, node) == SnapshotStats::default()));
+    let feeds = |sim: &Sim| stats(sim, sim.node("lon1")).subscribers;
     assert!(feeds(&sim) <= 6, "one in each region that has read lately, and itself");
     (0..35).for_each(|_| warm(&mut sim, readers, &register));
     assert_eq!(feeds(&sim), 4, "one in each region that still reads");

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use roost_core::ids::NodeId;
 use roost_core::request::Operation;
-use roost_core::snapshot::Census;
+use roost_core::snapshot::SnapshotStats;
 use roost_sim::{
     Ask, Call, Class, Flaw, Object, Reply, Seed, Sim, Traffic, metros, ms, plain_request, secs,
 };
@@ -13,8 +13,8 @@ use crate::raw::confine_to_nyc;
 use crate::regions::holder;
 use crate::{cluster_with_register, holds, put};
 
-pub fn census(sim: &Sim, node: NodeId) -> Census {
-    sim.core(node).unwrap().snapshots().census()
+pub fn stats(sim: &Sim, node: NodeId) -> SnapshotStats {
+    sim.core(node).unwrap().snapshots().stats()
 }
 
 /// The reply, and whether it came too soon to have left the node.
@@ -49,7 +49,7 @@ fn a_copy_appears_where_an_object_is_read_and_goes_when_reads_stop() {
     sim.run_for(secs(20));
     let holder = holder(&sim, far, &register);
     assert_ne!(holder, far);
-    let keeps_nothing = |sim: &Sim, node| census(sim, node) == Census::default();
+    let keeps_nothing = |sim: &Sim, node| stats(sim, node) == SnapshotStats::default();
     assert!(sim.others(&[holder, owner]).into_iter().all(|node| keeps_nothing(&sim, node)));
     sim.run_for(secs(50));
     assert!(sim.nodes().all(|node| keeps_nothing(&sim, node)));
@@ -62,7 +62,7 @@ fn a_follower_answers_without_a_copy() {
     let follower = sim.node("nyc3");
     warm(&mut sim, &[follower], &register);
     assert_eq!(read(&mut sim, follower, &register, Call::Get), (holds(1), true));
-    assert_eq!(census(&sim, follower).whole_copies, 0);
+    assert_eq!(stats(&sim, follower).whole_copies, 0);
     sim.finish();
 }
 
@@ -135,7 +135,7 @@ fn copies_stay_warm_through_a_move_and_the_loss_of_their_holder() {
     let reader = reader.expect("they are two");
     warm(&mut sim, &[reader], &register);
     let mut holders = sim.others(&[reader]);
-    holders.retain(|&node| census(&sim, node).whole_copies == 1);
+    holders.retain(|&node| stats(&sim, node).whole_copies == 1);
     assert_eq!(holders, [holder]);
 
     let sent_on =
@@ -158,7 +158,7 @@ fn a_confined_object_has_no_copy_outside_its_sites() {
     warm(&mut sim, &london, &register);
     confine_to_nyc(&mut sim, &register.key);
     warm(&mut sim, &london, &register);
-    assert!(london.iter().all(|&node| census(&sim, node).bytes == 0));
+    assert!(london.iter().all(|&node| stats(&sim, node).bytes == 0));
     assert_eq!(read(&mut sim, london[0], &register, Call::Get), (holds(1), false));
     sim.finish();
 }
@@ -197,11 +197,11 @@ fn a_large_object_is_copied_only_where_it_is_read_heavily() {
     let (mut sim, ask) = cluster_with_large_log();
     let (far, before) = (sim.node("lon3"), sim.bytes_sent());
     keep_reading(&mut sim, &[far], &ask, ms(250), secs(20));
-    assert!(sim.nodes().all(|node| census(&sim, node).bytes == 0));
+    assert!(sim.nodes().all(|node| stats(&sim, node).bytes == 0));
     assert!(sim.bytes_sent() - before < 3 << 20);
 
     keep_reading(&mut sim, &[far], &ask, ms(20), secs(4));
-    assert!(census(&sim, far).bytes > 3 << 20);
+    assert!(stats(&sim, far).bytes > 3 << 20);
     assert!(read(&mut sim, far, &ask.object, ask.call).1);
 }
 

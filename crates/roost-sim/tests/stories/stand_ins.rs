@@ -167,7 +167,7 @@ fn a_member_that_returns_serves_in_place_of_a_third_whole_one_without_waiting_fo
     metro.finish();
 }
 
-/// The first stop brings a stand-in, whose entry must not cost the second its witnesses.
+/// The first stop brings a stand-in, whose entry must not cost the second its attesters.
 #[test]
 fn two_clean_restarts_beside_a_dead_site_need_no_operator_however_they_are_timed() {
     for gap in (400..1300).step_by(50) {

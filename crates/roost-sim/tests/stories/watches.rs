@@ -91,7 +91,7 @@ fn a_watch_from_outside_an_objects_sites_works_without_a_copy() {
         put(&mut sim, owner, &register, value);
         assert_shows(&mut sim, watch, holds(value), PROMPTLY);
     }
-    assert_eq!(sim.core(far).unwrap().snapshots().census().bytes, 0);
+    assert_eq!(sim.core(far).unwrap().snapshots().stats().bytes, 0);
     sim.finish();
 }
 

@@ -35,7 +35,7 @@ pub enum MapChange {
     Retire(Vec<NodeId>),
     /// What one site has measured.
     RoundTrips { from: SiteId, rtt_micros: Vec<(SiteId, u32)> },
-    /// From here on, distances are those of the best paths. Founders and heirs follow from
+    /// From here on, distances are those of the best paths. Founders and new anchors follow from
     /// distances, so an upgraded node must apply all earlier changes as its peers once did.
     UseRelays,
     /// Every node has been seen to speak this version.
@@ -188,8 +188,9 @@ impl ClusterMap {
             let anchor = self.shard(shard).anchor;
             if !stays(&anchor) {
                 let site = self.site_in_service(self.node(anchor).site);
-                let heir = self.counterpart(anchor, site).expect("a site in service has nodes");
-                self.shards[shard.0 as usize].anchor = heir;
+                let successor =
+                    self.counterpart(anchor, site).expect("a site in service has nodes");
+                self.shards[shard.0 as usize].anchor = successor;
             }
         }
         Ok(())

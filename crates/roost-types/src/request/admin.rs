@@ -10,7 +10,7 @@ use crate::time::Timestamp;
 /// Some of an object's rows. Those that start with `DATA_PREFIX` are the tenant's; the rest are
 /// its timers, idempotency records, effects and unsent messages.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Page<T = Bytes> {
+pub struct ObjectPage<T = Bytes> {
     pub version: Version,
     /// `None` if the object is empty.
     pub schema: Option<u32>,
@@ -22,17 +22,17 @@ pub struct Page<T = Bytes> {
     pub rows: Vec<(T, T)>,
 }
 
-impl<T> Page<T> {
+impl<T> ObjectPage<T> {
     /// The same page with each key and value in another form.
-    pub fn recoded<U, E>(&self, recode: impl Fn(&T) -> Result<U, E>) -> Result<Page<U>, E> {
+    pub fn recoded<U, E>(&self, recode: impl Fn(&T) -> Result<U, E>) -> Result<ObjectPage<U>, E> {
         let &Self { version, schema, time, serial, first, last, .. } = self;
         let rows = self.rows.iter().map(|(key, value)| Ok((recode(key)?, recode(value)?)));
         let rows = rows.collect::<Result<_, E>>()?;
-        Ok(Page { version, schema, time, serial, first, last, rows })
+        Ok(ObjectPage { version, schema, time, serial, first, last, rows })
     }
 }
 
-impl Page {
+impl ObjectPage {
     pub fn bytes(&self) -> usize {
         self.rows.iter().map(|(row, value)| row_cost(row, Some(value))).sum()
     }

@@ -10,7 +10,7 @@ use roost_sdk::runtime::{Call, Caller, Failure};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-pub use self::admin::{FailedOrder, FileId, Page, PageNumber};
+pub use self::admin::{FailedOrder, FileId, ObjectPage, PageNumber};
 use crate::ids::{ChannelSeq, MoveNumber, NodeId, ObjectKey, ShardId, SiteId, Version};
 use crate::time::Timestamp;
 use crate::trace::TraceId;
@@ -66,7 +66,7 @@ pub enum Operation {
     Place(Placement),
     /// Answered with the JSON of an `Inspection`.
     Inspect,
-    Import(Box<Page>, PageNumber, FileId),
+    Import(Box<ObjectPage>, PageNumber, FileId),
     Failed(FailedOrder),
 }
 
@@ -158,12 +158,12 @@ pub enum Problem {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
-    /// No copy of the request was applied, and none ever will be.
+    /// No try of the request was applied, and none ever will be.
     NotApplied,
     Unknown,
 }
 
-/// A gateway's final word to its client.
+/// What a gateway answers its client.
 #[derive(Clone, Debug)]
 pub struct Response {
     pub answer: Result<Answer, (Problem, Outcome)>,
@@ -186,20 +186,20 @@ pub struct Timing {
     pub commit: Duration,
 }
 
-/// One copy of a request, on its way from a gateway to the owner.
+/// One try of a request, on its way from a gateway to the owner.
 ///
-/// A shard that the object has left may pass it on. It is still one copy, with one [`Reply`] at
+/// A shard that the object has left may pass it on. It is still one try, with one [`Reply`] at
 /// most.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Delivery {
     pub request: Request,
     pub reply_to: ReplyTo,
-    /// On every write without an idempotency key, and the same on each copy of it.
+    /// On every write without an idempotency key, and the same on each try of it.
     pub attempt: Option<AttemptId>,
-    /// Another copy was sent before this one and may still run, so even a refusal is recorded,
-    /// and it does not count as demand.
-    pub has_twin: bool,
-    /// From the [`Location`] that the copy was sent to.
+    /// An earlier try may still run. So even a refusal is recorded, and this one does not count as
+    /// demand.
+    pub has_open_try: bool,
+    /// From the [`Location`] that the try was sent to.
     pub via: Option<Via>,
     /// How often shards have passed it on.
     pub forwards: u8,
@@ -210,13 +210,13 @@ pub struct Delivery {
 }
 
 impl Delivery {
-    /// The only copy of its request, before anything is known of its way.
+    /// The only try of its request, before anything is known of its way.
     pub fn first(request: Request, reply_to: ReplyTo) -> Self {
         Self {
             request,
             reply_to,
             attempt: None,
-            has_twin: false,
+            has_open_try: false,
             via: None,
             forwards: 0,
             site_commits: false,
@@ -228,11 +228,11 @@ impl Delivery {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplyTo {
     pub gateway: NodeId,
-    /// The gateway's name for the copy. It must not repeat across the gateway's restarts.
-    pub copy: u64,
+    /// The gateway's name for the try. It must not repeat across the gateway's restarts.
+    pub try_id: u64,
 }
 
-/// Lets an owner apply a write once, however many copies arrive.
+/// Lets an owner apply a write once, however many tries arrive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttemptId {
     /// The gateway's time, in its [`Era`](crate::time::Era). It decides only when the id may be forgotten.
@@ -243,34 +243,34 @@ pub struct AttemptId {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reply {
-    pub copy: u64,
+    pub try_id: u64,
     pub verdict: Verdict,
     pub timing: Timing,
 }
 
-/// What became of one copy.
+/// What became of one try.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Verdict {
     Answered {
         answer: Answer,
-        /// The answer is committed against the key or attempt id, so it holds for every copy.
-        /// If not, this copy changed nothing, but a twin still may.
+        /// The answer is committed against the key or attempt id, so it holds for every try.
+        /// If not, this try changed nothing, but another still may.
         recorded: bool,
         /// `None` if the object does not exist.
         location: Option<Location>,
     },
-    /// This copy was not applied. The object is, or was, there; with `None`, ask its registrar.
+    /// This try was not applied. The object is, or was, there; with `None`, ask its registrar.
     Elsewhere(Option<Location>),
-    /// This copy was not applied, since the node does not lead the shard. It names who might.
+    /// This try was not applied, since the node does not lead the shard. It names who might.
     NotLeader { shard: ShardId, leader: Option<NodeId> },
-    /// This copy was not applied, since its stamp is too far from the shard's time to tell it
-    /// from a repeat. If no other copy can have run, stamp it anew with that time.
+    /// This try was not applied, since its stamp is too far from the shard's time to tell it
+    /// from a repeat. If no other try can have run, stamp it anew with that time.
     BadStamp { shard_time: Timestamp },
-    /// This copy was not applied.
+    /// This try was not applied.
     Declined(Problem),
-    /// This copy was not applied, since its flow wants more than its share of the object's time.
+    /// This try was not applied, since its flow wants more than its share of the object's time.
     OverShare,
-    /// The leader lost its place before this copy's turn was committed. It may yet be.
+    /// The leader lost its place before this try's turn was committed. It may yet be.
     Unknown { shard: ShardId },
 }
 

@@ -1,4 +1,4 @@
-//! What the post carries.
+//! What the dispatcher carries.
 
 use std::time::Duration;
 
@@ -25,12 +25,12 @@ pub struct Envelope {
 #[expect(clippy::large_enum_variant, reason = "nearly all are letters, which a box would slow")]
 pub enum Content {
     Letter(Letter),
-    Note(Note),
+    Lookup(LeaderLookup),
 }
 
 /// What routers tell each other.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Note {
+pub enum LeaderLookup {
     /// Answered only by the leader, at once or as soon as it is elected.
     WhoLeads {
         shard: ShardId,
@@ -66,33 +66,33 @@ impl Envelope {
     /// Whether an answer is likely to come back, on which an acknowledgement can ride.
     pub fn is_question(&self) -> bool {
         matches!(self.to, Address::Shard(_))
-            || matches!(self.content, Content::Note(Note::WhoLeads { .. }))
+            || matches!(self.content, Content::Lookup(LeaderLookup::WhoLeads { .. }))
             || matches!(&self.content, Content::Letter(Letter::Snapshot(it)) if it.is_question())
     }
 
-    /// Whether it is only a shortcut, which is not worth an acknowledgement.
-    pub fn is_hearsay(&self) -> bool {
+    /// Whether losing it costs only time, so that it is not worth an acknowledgement.
+    pub fn is_expendable(&self) -> bool {
         match &self.content {
             Content::Letter(Letter::Snapshot(letter)) => letter.is_expendable(),
             Content::Letter(Letter::CommitNews(news)) => !news.is_awaited(),
             Content::Letter(letter) => {
                 matches!(letter, Letter::Residents(_) | Letter::Load(_))
             }
-            Content::Note(_) => false,
+            Content::Lookup(_) => false,
         }
     }
 
-    /// Whether a second copy would do no harm.
+    /// Whether delivering it twice would do no harm.
     pub fn may_repeat(&self) -> bool {
         self.is_reply()
-            || matches!(self.content, Content::Note(_) | Content::Letter(Letter::CommitNews(_)))
+            || matches!(self.content, Content::Lookup(_) | Content::Letter(Letter::CommitNews(_)))
     }
 
-    /// How long it may wait for a packet to ride on, wherever it is going.
-    pub fn patience(&self) -> Duration {
+    /// How long it may be held back, to share a packet with others.
+    pub fn max_delay(&self) -> Duration {
         match &self.content {
-            Content::Letter(Letter::CommitNews(news)) => news.patience(),
-            Content::Letter(Letter::Residents(letter)) => letter.patience(),
+            Content::Letter(Letter::CommitNews(news)) => news.max_delay(),
+            Content::Letter(Letter::Residents(letter)) => letter.max_delay(),
             _ => Duration::ZERO,
         }
     }
@@ -100,7 +100,7 @@ impl Envelope {
     /// The leader that this envelope reveals to every node that it passes.
     pub fn leader(&self) -> Option<(ShardId, NodeId)> {
         match &self.content {
-            Content::Note(Note::Leads { shard, leader }) => Some((*shard, *leader)),
+            Content::Lookup(LeaderLookup::Leads { shard, leader }) => Some((*shard, *leader)),
             Content::Letter(letter) if self.from_leader => {
                 answering_shard(letter).map(|shard| (shard, self.origin))
             }

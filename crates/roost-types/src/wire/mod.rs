@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::common::{Address, Pass, Priority};
 use self::objects::ShardLetter;
-use self::packet::RouteMessage;
+use self::packet::Datagram;
 use self::raft::{CommitNews, Condition, ShardMessage};
 use self::residents::ResidentsLetter;
 use self::snapshot::SnapshotLetter;
@@ -34,7 +34,7 @@ use crate::request::{Delivery, Location, Reply, Verdict};
 pub enum PeerMessage {
     /// Between members of a shard, on their direct link. The router carries it round a slow one.
     Shard(ShardMessage),
-    Route(RouteMessage),
+    Route(Datagram),
 }
 
 impl PeerMessage {
@@ -79,8 +79,8 @@ impl Letter {
         }
     }
 
-    pub fn verdict(copy: u64, verdict: Verdict) -> Self {
-        Self::Reply(Reply { copy, verdict, timing: Default::default() })
+    pub fn verdict(try_id: u64, verdict: Verdict) -> Self {
+        Self::Reply(Reply { try_id, verdict, timing: Default::default() })
     }
 }
 

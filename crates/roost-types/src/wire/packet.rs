@@ -9,9 +9,9 @@ use crate::wire::Priority;
 use crate::wire::envelope::Envelope;
 use crate::wire::raft::ShardMessage;
 
-/// A short name for one start of one node.
+/// A random number that tells one start of a node from its others.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Epoch(pub u64);
+pub struct StartId(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Path {
@@ -21,7 +21,7 @@ pub enum Path {
 }
 
 /// Whether a node is about to stop. It counts the changes of mind since the node started, so that a
-/// late packet undoes none.
+/// late datagram undoes none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Intent(u32);
 
@@ -36,21 +36,22 @@ impl Intent {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RouteMessage {
+pub struct Datagram {
     pub from: NodeId,
-    pub from_epoch: Epoch,
+    pub from_start: StartId,
     pub intent: Intent,
-    /// How long the sender's packets queue.
+    /// How long the sender's datagrams queue.
     pub backlog_millis: u8,
     pub to: NodeId,
-    /// A node that has restarted cannot tell a repeat, so it refuses what was meant for its past.
-    pub to_epoch: Option<Epoch>,
+    /// A node that has restarted cannot detect duplicates, so it refuses what was sent to an
+    /// earlier start.
+    pub to_start: Option<StartId>,
     pub path: Path,
     pub ack: Option<Ack>,
-    pub body: Body,
+    pub body: DatagramBody,
 }
 
-/// Names the highest parcel that has arrived.
+/// Names the highest packet that has arrived.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Ack {
     pub seq: u64,
@@ -61,17 +62,17 @@ pub struct Ack {
     pub winner: Option<Winner>,
 }
 
-/// The path by which a raced parcel came first.
+/// The path by which a raced packet came first.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Winner {
     pub seq: u64,
     pub path: Path,
 }
 
-/// How long a parcel's acknowledgement may wait for a packet to ride on.
+/// How long a packet's acknowledgement may wait for a datagram to ride on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Urgency {
-    /// For ever: its sender does not watch it, since the peer's own parcels watch the link.
+    /// For ever. Its sender sets no timer, since the peer's own packets are testing the link.
     Lazy,
     Prompt,
     /// Not at all: an earlier one is overdue, so its sender is trying this path too.
@@ -81,7 +82,7 @@ pub enum Urgency {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Parcel {
+pub struct Packet {
     pub seq: u64,
     pub urgency: Urgency,
     /// It left by two paths at the same moment.
@@ -90,9 +91,9 @@ pub struct Parcel {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Body {
+pub enum DatagramBody {
     Empty,
-    Parcel(Parcel),
+    Packet(Packet),
     /// Neither numbered nor hedged: it may wait behind all else, and its sender repeats it.
     Bulk(Box<Envelope>),
     /// Replication by a relay, or its second copy. Shards take repeats in any order.
@@ -108,12 +109,12 @@ impl Path {
     }
 }
 
-impl RouteMessage {
+impl Datagram {
     /// Every relay that it names.
     pub fn relays(&self) -> impl Iterator<Item = NodeId> + use<> {
         let winner = self.ack.and_then(|ack| ack.winner).map(|winner| winner.path);
         let rival = match self.body {
-            Body::Parcel(Parcel { urgency: Urgency::Hedge { rival }, .. }) => Some(rival),
+            DatagramBody::Packet(Packet { urgency: Urgency::Hedge { rival }, .. }) => Some(rival),
             _ => None,
         };
         [Some(self.path), winner, rival].into_iter().flatten().filter_map(Path::relay)
@@ -121,8 +122,8 @@ impl RouteMessage {
 
     pub fn priority(&self) -> Priority {
         match &self.body {
-            Body::Bulk(_) => Priority::Bulk,
-            Body::Shard(message) => message.priority(),
+            DatagramBody::Bulk(_) => Priority::Bulk,
+            DatagramBody::Shard(message) => message.priority(),
             _ => Priority::Request,
         }
     }

@@ -24,20 +24,20 @@ pub enum ResidentsLetter {
         more_after: Option<u64>,
     },
     /// From a leader to a neighbour.
-    Bulletin(Vec<Change>),
+    Bulletin(Vec<LocationChange>),
     /// From a leader to its own router: for every region, or only for the one with this centre.
     Publish {
-        change: Change,
+        change: LocationChange,
         region: Option<SiteId>,
     },
     /// From a leader to a region's distributor.
-    ToRegion(Vec<Change>),
+    ToRegion(Vec<LocationChange>),
     /// From a distributor.
-    ToHolder(Vec<Change>),
+    ToHolder(Vec<LocationChange>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Change {
+pub struct LocationChange {
     pub object: u64,
     pub shard: ShardId,
     /// The move that brought it to the shard, or `None` if it has retired from there.
@@ -46,7 +46,7 @@ pub struct Change {
 
 impl ResidentsLetter {
     /// How long it may wait for a packet to ride on. Snapshot streams go the same ways this often.
-    pub fn patience(&self) -> Duration {
+    pub fn max_delay(&self) -> Duration {
         match self {
             Self::ToRegion(_) => Duration::from_millis(750),
             Self::ToHolder(_) => Duration::from_millis(250),

@@ -1,7 +1,8 @@
 //! What copies and their sources say to each other.
 //!
 //! A version names one committed state of an object, wherever the object is and whoever leads its
-//! shard. So rows are true whoever sends them and however late, and only proofs can grow old.
+//! shard. So rows are valid whoever sends them and however late. Only a proof of freshness can
+//! expire.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -93,7 +94,7 @@ pub struct Bundle {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StreamLetter {
     Renewal(Renewal),
-    Batch(Batch),
+    Batch(StreamBatch),
 }
 
 impl StreamLetter {
@@ -130,7 +131,7 @@ pub struct Renewal {
     /// For more copies of shared objects.
     pub has_room: bool,
     /// Every object that the holder has asked for by name, has refused, or has lost track of.
-    pub items: Vec<Item>,
+    pub items: Vec<InventoryItem>,
     /// The items are all that the holder has from this shard.
     pub is_inventory: bool,
     pub is_urgent: bool,
@@ -138,7 +139,7 @@ pub struct Renewal {
 
 /// What a subscriber has of one object, and wants.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Item {
+pub struct InventoryItem {
     pub object: ObjectKey,
     /// Set if it asks for the object by name, for a copy of up to this size. Zero refuses one.
     pub budget_bytes: Option<usize>,
@@ -150,16 +151,16 @@ pub struct Item {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Batch {
+pub struct StreamBatch {
     pub shard: ShardId,
     pub holder: NodeId,
-    pub entries: Vec<Entry>,
+    pub entries: Vec<ObjectNews>,
     pub seal: Seal,
     pub is_urgent: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Entry {
+pub struct ObjectNews {
     pub object: ObjectKey,
     pub news: News,
     /// If not, the holder keeps it only for as long as it asks for it by name.
@@ -172,7 +173,7 @@ pub enum Seal {
     Nothing,
     /// The proof is of all the holder's whole copies from the shard, if they have this digest.
     Proved {
-        digest: Digest,
+        digest: VersionDigest,
         proof: Proof,
         next_in: Duration,
     },
@@ -182,9 +183,9 @@ pub enum Seal {
 
 /// Of a set of objects and their versions, in any order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Digest(u64);
+pub struct VersionDigest(u64);
 
-impl Digest {
+impl VersionDigest {
     /// The stamp's random `start` keeps anyone from choosing ids whose hashes cancel.
     pub fn add(&mut self, stamp: Stamp, object: &ObjectKey, version: Version) {
         let of_object = xxh3_64_with_seed(object.as_bytes(), stamp.start);
@@ -238,7 +239,7 @@ pub struct Stamp {
 pub struct Subscribe {
     pub from: NodeId,
     pub stamp: Stamp,
-    pub item: Item,
+    pub item: InventoryItem,
     /// Spares the holder the search for the object.
     pub location: Option<Location>,
 }
@@ -251,7 +252,7 @@ pub struct Position {
     pub unread: Option<Bytes>,
     pub held_bytes: usize,
     /// Unless empty, it lets pages leave out the rows that the copy has already.
-    pub outline: VecDeque<Chunk>,
+    pub outline: VecDeque<RangeHash>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -275,23 +276,23 @@ pub enum News {
 pub struct Update {
     pub head: Head,
     /// They lead to `head` from what the subscriber was sent before.
-    pub steps: Vec<Arc<Step>>,
+    pub deltas: Vec<Arc<Delta>>,
     /// How far the subscriber's pages should have come. The empty key starts a copy afresh.
     pub unread: Option<Bytes>,
     /// Rows from `unread` on, as of `head`.
     pub page: Option<Arc<Page>>,
     /// Parts of the page's span that it leaves out, since the copy has them.
-    pub kept: Vec<Chunk>,
+    pub kept: Vec<RangeHash>,
     /// Of `head`.
     pub proof: Proof,
 }
 
 impl News {
-    /// Steps that lie between pages must not overtake them.
+    /// Deltas that lie between pages must not overtake them.
     fn is_bulk(&self) -> bool {
         let Self::Rows(update) = self else { return false };
-        let steps = update.steps.iter().map(|step| step.bytes);
-        let bytes: usize = steps.chain(update.page.as_ref().map(|page| page.bytes)).sum();
+        let deltas = update.deltas.iter().map(|delta| delta.bytes);
+        let bytes: usize = deltas.chain(update.page.as_ref().map(|page| page.bytes)).sum();
         bytes > SMALL_UPDATE_BYTES || update.unread.as_ref().is_some_and(|key| !key.is_empty())
     }
 }
@@ -308,7 +309,7 @@ pub struct Head {
 
 /// Every row that was written after `from`, as of `to`. It brings any version between to `to`.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Step {
+pub struct Delta {
     pub from: Version,
     pub to: Version,
     pub changes: Patch,
@@ -321,14 +322,14 @@ pub fn may_hold(confined_to: &[SiteId], site: SiteId) -> bool {
 
 /// A span of a copy's rows, and their hash.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Chunk {
+pub struct RangeHash {
     pub start: Bytes,
     /// Where the next begins, unless this is the last.
     pub end: Option<Bytes>,
     pub hash: u64,
 }
 
-impl Chunk {
+impl RangeHash {
     pub fn contains(&self, key: &Bytes) -> bool {
         self.start <= *key && self.end.as_ref().is_none_or(|end| key < end)
     }

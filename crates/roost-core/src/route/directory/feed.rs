@@ -11,7 +11,7 @@ use roost_types::Context;
 use roost_types::cluster::Regions;
 use roost_types::ids::{NodeId, SiteId};
 use roost_types::time::Instant;
-use roost_types::wire::residents::{Change, ResidentsLetter};
+use roost_types::wire::residents::{LocationChange, ResidentsLetter};
 use roost_types::wire::{Address, Letter};
 
 use crate::outbox::Outbox;
@@ -22,15 +22,15 @@ const SPARING_GATHER_FOR: Duration = Duration::from_secs(5);
 const MAX_GATHERED: usize = 4096;
 
 #[derive(Default)]
-pub struct Feed {
+pub struct HintFeed {
     /// Each with the one region that is to hear of it, unless all are.
-    gathered: Vec<(Change, Option<SiteId>)>,
+    gathered: Vec<(LocationChange, Option<SiteId>)>,
     /// Set while any are gathered.
     send_at: Option<Instant>,
 }
 
-impl Feed {
-    pub fn publish(&mut self, cx: &Context, change: Change, region: Option<SiteId>) {
+impl HintFeed {
+    pub fn publish(&mut self, cx: &Context, change: LocationChange, region: Option<SiteId>) {
         let wait = if cx.must_spare_network() { SPARING_GATHER_FOR } else { GATHER_FOR };
         self.send_at.get_or_insert(cx.now.instant + wait);
         if self.gathered.len() < MAX_GATHERED {
@@ -67,8 +67,8 @@ impl Feed {
     }
 }
 
-pub fn distribute(cx: &Context, out: &mut Outbox, regions: &Regions, changes: Vec<Change>) {
-    let mut parts = BTreeMap::<NodeId, Vec<Change>>::new();
+pub fn distribute(cx: &Context, out: &mut Outbox, regions: &Regions, changes: Vec<LocationChange>) {
+    let mut parts = BTreeMap::<NodeId, Vec<LocationChange>>::new();
     for change in changes {
         if let Some(holder) = regions.holder_of_hash(&cx.map, cx.site(), change.object) {
             parts.entry(holder).or_default().push(change);

@@ -21,7 +21,7 @@ use crate::outbox::Outbox;
 /// On average.
 const REFRESH_EVERY: Duration = Duration::from_secs(600);
 /// For a page. It doubles with each try.
-const PATIENCE: Duration = Duration::from_millis(500);
+const PAGE_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A node's shards have consecutive ids, so these many questions often share a packet.
 const FAR_PAGES_AT_ONCE: usize = 4;
@@ -29,7 +29,7 @@ const FAR_PAGES_EVERY: Duration = Duration::from_millis(50);
 
 /// How much of a shard's list this node keeps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-enum Scope {
+enum ListScope {
     #[default]
     Nothing,
     /// The objects that it holds for its region.
@@ -53,7 +53,7 @@ pub struct Fetches {
 
 #[derive(Default)]
 struct List {
-    scope: Scope,
+    scope: ListScope,
     /// The last that was completed. It wraps.
     round: u8,
     fetch: Option<Fetch>,
@@ -71,7 +71,7 @@ impl Fetches {
     /// The round that news of the shard belongs to, and whether the shard is near.
     pub fn round_of(&self, shard: ShardId) -> Option<(u8, bool)> {
         let list = self.lists.get(shard.0 as usize)?;
-        Some((list.round.wrapping_add(list.fetch.is_some().into()), list.scope == Scope::Whole))
+        Some((list.round.wrapping_add(list.fetch.is_some().into()), list.scope == ListScope::Whole))
     }
 
     pub fn is_current(&self, hint: Hint) -> bool {
@@ -103,9 +103,9 @@ impl Fetches {
             match list.scope {
                 // A member has the objects themselves.
                 _ if shards.applied(shard).is_some() => self.end_round(cx, shard),
-                Scope::Nothing => self.end_round(cx, shard),
-                Scope::Held => self.waiting.push_back(shard),
-                Scope::Whole => self.ask(cx, out, shard),
+                ListScope::Nothing => self.end_round(cx, shard),
+                ListScope::Held => self.waiting.push_back(shard),
+                ListScope::Whole => self.ask(cx, out, shard),
             }
         }
         if self.next_far_at <= now && !self.waiting.is_empty() {
@@ -146,12 +146,12 @@ impl Fetches {
             let is_other_lane = map.site_of(anchor).nodes.len() == map.site(here).nodes.len()
                 && map.counterpart(anchor, here) != Some(cx.me);
             let scope = match () {
-                () if near.contains(&map.shard_site(shard)) => Scope::Whole,
-                () if holders.contains(&cx.me) && !is_other_lane => Scope::Held,
-                () => Scope::Nothing,
+                () if near.contains(&map.shard_site(shard)) => ListScope::Whole,
+                () if holders.contains(&cx.me) && !is_other_lane => ListScope::Held,
+                () => ListScope::Nothing,
             };
             let list = &mut self.lists[shard.0 as usize];
-            let has_new_share = scope == Scope::Held && holders != self.holders;
+            let has_new_share = scope == ListScope::Held && holders != self.holders;
             if list.ask_at.is_none() || list.scope != scope || has_new_share {
                 (list.scope, list.fetch) = (scope, None);
                 self.schedule(shard, cx.now.instant);
@@ -166,12 +166,12 @@ impl Fetches {
         let Fetch { after, tries } = fetch.get_or_insert_default();
         let members = cx.map.candidates(cx.map.shard(shard).anchor).take(MEMBERS);
         let member = members.take(*tries as usize % MEMBERS + 1).last().expect("it has an anchor");
-        let only_held = *scope == Scope::Held;
+        let only_held = *scope == ListScope::Held;
         let letter = ResidentsLetter::Ask { shard, after: *after, asker: cx.me, only_held };
         out.post(Address::Node(member), Letter::Residents(letter));
-        let patience = backoff(PATIENCE, *tries, REFRESH_EVERY);
+        let timeout = backoff(PAGE_TIMEOUT, *tries, REFRESH_EVERY);
         *tries += 1;
-        self.schedule(shard, cx.now.instant + patience);
+        self.schedule(shard, cx.now.instant + timeout);
     }
 
     /// The next begins at random, so that lists which were fetched together do not stay together.

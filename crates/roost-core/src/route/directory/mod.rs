@@ -19,10 +19,10 @@ use roost_types::Context;
 use roost_types::cluster::Regions;
 use roost_types::ids::{MoveNumber, NodeId, ObjectKey, ShardId};
 use roost_types::time::Instant;
-use roost_types::wire::residents::{Change, ResidentsLetter};
+use roost_types::wire::residents::{LocationChange, ResidentsLetter};
 use roost_types::wire::{Address, Letter};
 
-use self::feed::Feed;
+use self::feed::HintFeed;
 use self::fetches::Fetches;
 use self::table::{BUCKETS, Hint, Table};
 use crate::outbox::Outbox;
@@ -38,7 +38,7 @@ pub(super) struct Directory {
     regions: Regions,
     table: Table,
     fetches: Fetches,
-    feed: Feed,
+    feed: HintFeed,
     next_pruned: usize,
     /// Not worth waking for, since heartbeats come more often.
     prune_at: Instant,
@@ -103,7 +103,7 @@ impl Directory {
             ResidentsLetter::Publish { change, region } => self.feed.publish(cx, change, region),
             ResidentsLetter::ToRegion(changes) => feed::distribute(cx, out, &self.regions, changes),
             ResidentsLetter::ToHolder(changes) | ResidentsLetter::Bulletin(changes) => {
-                for Change { object, shard, arrived_by } in changes {
+                for LocationChange { object, shard, arrived_by } in changes {
                     match arrived_by {
                         Some(_) if !self.insert(object, shard, arrived_by) => continue,
                         Some(_) => {}

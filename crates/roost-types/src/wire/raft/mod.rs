@@ -315,7 +315,7 @@ pub struct LogTail {
     pub last: LogPosition,
 }
 
-/// A witness's random name for one stop. Only the disk that was stopped can hold it.
+/// An attester's random name for one stop. Only the disk that was stopped can hold it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StopReceipt(pub u64);
 
@@ -325,7 +325,7 @@ pub enum StopMessage {
         voters: Vec<NodeId>,
     },
     /// The receipt is for the stop of this incarnation.
-    Witnessed(Incarnation, StopReceipt),
+    Attested(Incarnation, StopReceipt),
     Resuming(StopReceipt),
     Vouched(Incarnation),
 }
@@ -364,7 +364,7 @@ impl CommitNews {
     }
 
     /// How long it may wait for a packet to ride on.
-    pub fn patience(self) -> Duration {
+    pub fn max_delay(self) -> Duration {
         match self {
             Self::Committed { is_awaited: false, .. } => NEWS_DELAY,
             _ => Duration::ZERO,

@@ -3,15 +3,15 @@
 use std::time::Duration;
 
 use roost_types::time::Instant;
-use roost_types::wire::packet::{Ack, Epoch, Path, Winner};
+use roost_types::wire::packet::{Ack, Path, StartId, Winner};
 
 use super::window::Arrived;
 
 #[derive(Default)]
-pub(super) struct Receipts {
+pub(super) struct AckTracker {
     arrived: Arrived,
     owed: Option<Owed>,
-    /// The highest parcel that has come by the planned path, as a repeat or not.
+    /// The highest packet that has come by the planned path, as a repeat or not.
     planned_seq: u64,
     /// Of the latest race, and when it came.
     winner: Option<(Winner, Instant)>,
@@ -25,14 +25,20 @@ struct Owed {
     due: Option<Instant>,
 }
 
-impl Receipts {
-    /// Returns whether the parcel is new. Its acknowledgement may wait for `delay`, or for ever.
-    pub fn admit(&mut self, now: Instant, epoch: Epoch, seq: u64, delay: Option<Duration>) -> bool {
-        if !self.arrived.admit(epoch, seq) {
+impl AckTracker {
+    /// Returns whether the packet is new. Its acknowledgement may wait for `delay`, or for ever.
+    pub fn admit(
+        &mut self,
+        now: Instant,
+        start: StartId,
+        seq: u64,
+        delay: Option<Duration>,
+    ) -> bool {
+        if !self.arrived.admit(start, seq) {
             return false;
         }
         let due = self.due().into_iter().chain(delay.map(|delay| now + delay)).min();
-        if seq == self.arrived.highest(epoch) {
+        if seq == self.arrived.highest(start) {
             self.owed = Some(Owed { seq, arrived: now, due });
         } else if let Some(owed) = &mut self.owed {
             owed.due = due;
@@ -44,7 +50,7 @@ impl Receipts {
         self.planned_seq = self.planned_seq.max(seq);
     }
 
-    /// One copy of a raced parcel has come. It wins if it is the first, or within its `handicap`.
+    /// One copy of a raced packet has come. It wins if it is the first, or within its `handicap`.
     pub fn judge(&mut self, now: Instant, seq: u64, path: Path, handicap: Option<Duration>) {
         let wins = self.winner.is_none_or(|(winner, at)| {
             seq > winner.seq || seq == winner.seq && handicap.is_some_and(|it| now <= at + it)

@@ -1,4 +1,4 @@
-//! How long this node's own packets queue, whichever link they take.
+//! Estimates how long this node's own packets queue, whichever link they take.
 //!
 //! A full network or a busy thread delays every round trip, and a slow link only its own. So the
 //! least lateness among the last few sites heard from is the node's. Every packet tells it to the
@@ -13,7 +13,7 @@ use roost_types::time::Instant;
 
 use super::congestion::Congestion;
 
-/// More than have slow links to one site together.
+/// More sites than are likely to have slow links to this one at the same time.
 const SITES: usize = 6;
 /// A node with no clients may hear only the other members of its shards.
 const SITES_FOR_CONGESTION: usize = MEMBERS - 1;
@@ -23,7 +23,7 @@ pub(super) const MAX_DELAY: Duration = Duration::from_millis(250);
 const RECENT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct Backlog {
+pub(super) struct QueueDelay {
     /// One for each site, the latest first.
     trips: [Option<Trip>; SITES],
     pub delay: Duration,
@@ -37,7 +37,7 @@ struct Trip {
     late: Duration,
 }
 
-impl Backlog {
+impl QueueDelay {
     pub fn on_round_trip(&mut self, now: Instant, site: SiteId, late: Duration) {
         let replaced = self.trips.iter().position(|trip| trip.is_some_and(|it| it.site == site));
         self.trips[..=replaced.unwrap_or(SITES - 1)].rotate_right(1);

@@ -6,12 +6,12 @@ use crate::time::Instant;
 
 /// The default is full.
 #[derive(Clone, Copy, Default)]
-pub struct Ration {
+pub struct TokenBucket {
     /// When all that was spent will have been earned back.
     full_at: Instant,
 }
 
-impl Ration {
+impl TokenBucket {
     pub fn empty(now: Instant, capacity: Duration) -> Self {
         Self { full_at: now + capacity }
     }

@@ -13,26 +13,26 @@ const QUIET: Duration = Duration::from_millis(400);
 const LONGEST: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum Farewell {
+pub(super) enum DrainState {
     #[default]
-    Staying,
+    Serving,
     /// Waits for its shards to be handed over.
     Draining,
-    Said {
+    Announced {
         at: Instant,
         last_needed: Instant,
     },
 }
 
-impl Farewell {
+impl DrainState {
     /// A letter for another has come this way.
     pub fn on_needed(&mut self, now: Instant) {
-        if let Self::Said { last_needed, .. } = self {
+        if let Self::Announced { last_needed, .. } = self {
             *last_needed = now;
         }
     }
 
     pub fn is_over(self, now: Instant) -> bool {
-        matches!(self, Self::Said { at, last_needed } if now >= (last_needed + QUIET).min(at + LONGEST))
+        matches!(self, Self::Announced { at, last_needed } if now >= (last_needed + QUIET).min(at + LONGEST))
     }
 }

@@ -14,12 +14,12 @@ use roost_types::cluster::{MEMBERS, NodeState, Slot};
 use roost_types::ids::{NodeId, ShardId, SiteId};
 use roost_types::request::Verdict;
 use roost_types::time::Instant;
-use roost_types::wire::envelope::{Content, Envelope, Note, answering_shard};
-use roost_types::wire::packet::RouteMessage;
+use roost_types::wire::envelope::{Content, Envelope, LeaderLookup, answering_shard};
+use roost_types::wire::packet::Datagram;
 use roost_types::wire::raft::ShardMessage;
 use roost_types::wire::{Address, Letter};
 
-use super::farewell::Farewell;
+use super::drain::DrainState;
 use super::lanes::{goes_by, ways};
 use super::leaders::Leaders;
 use crate::outbox::Outbox;
@@ -32,9 +32,9 @@ const HOLD_LETTER: Duration = Duration::from_secs(1);
 /// Long enough for a handover to finish.
 const HOLD_REQUEST: Duration = Duration::from_millis(100);
 
-/// What the post has for the rest of its node.
+/// What the dispatcher has for the rest of its node.
 #[expect(clippy::large_enum_variant, reason = "nearly all are letters, which a box would slow")]
-pub(super) enum Arrival {
+pub(super) enum Inbound {
     Letter(Address, Letter),
     /// A search has ended, or an inquiry has found a new leader.
     LeaderFound {
@@ -45,75 +45,75 @@ pub(super) enum Arrival {
     Break(NodeId),
 }
 
-pub(super) struct Post {
+pub(super) struct Dispatcher {
     pub links: Links,
     leaders: Leaders,
-    unsorted: VecDeque<Envelope>,
-    arrivals: VecDeque<Arrival>,
-    held: Vec<Held>,
-    pub farewell: Farewell,
+    unrouted: VecDeque<Envelope>,
+    arrivals: VecDeque<Inbound>,
+    held: Vec<HeldEnvelope>,
+    pub drain_state: DrainState,
 }
 
-struct Held {
+struct HeldEnvelope {
     shard: ShardId,
     until: Instant,
     envelope: Envelope,
 }
 
-impl Post {
+impl Dispatcher {
     pub fn new(cx: &mut Context) -> Self {
         Self {
             links: Links::new(cx),
             leaders: Leaders::default(),
-            unsorted: VecDeque::new(),
+            unrouted: VecDeque::new(),
             arrivals: VecDeque::new(),
             held: Vec::new(),
-            farewell: Farewell::Staying,
+            drain_state: DrainState::Serving,
         }
     }
 
-    fn send_note(&mut self, cx: &Context, to: NodeId, note: Note) {
-        self.unsorted.push_back(seal(cx, Address::Node(to), Content::Note(note)));
+    fn send_lookup(&mut self, cx: &Context, to: NodeId, lookup: LeaderLookup) {
+        self.unrouted.push_back(address(cx, Address::Node(to), Content::Lookup(lookup)));
     }
 
-    pub fn on_message(
+    pub fn on_datagram(
         &mut self,
         cx: &mut Context,
-        message: RouteMessage,
+        message: Datagram,
     ) -> Option<(NodeId, ShardMessage)> {
-        self.links.on_message(cx, message, &mut self.unsorted)
+        self.links.on_datagram(cx, message, &mut self.unrouted)
     }
 
-    /// Sorts the post until something turns up for this node.
+    /// Routes waiting messages until it finds one for this node.
     pub fn next_arrival(
         &mut self,
         cx: &Context,
         out: &mut Outbox,
         shards: &Shards,
-    ) -> Option<Arrival> {
+    ) -> Option<Inbound> {
         while let Some(broken) = self.links.next_break() {
             self.on_break(cx, out, broken);
         }
         while let Some(peer) = self.links.next_return() {
             for (to, shard) in self.leaders.on_return(cx, peer) {
-                self.send_note(cx, to, Note::WhoLeads { shard, asker: cx.me });
+                self.send_lookup(cx, to, LeaderLookup::WhoLeads { shard, asker: cx.me });
             }
         }
         loop {
             if let Some(arrival) = self.arrivals.pop_front() {
                 return Some(arrival);
             }
-            if let Some(envelope) = self.unsorted.pop_front() {
-                self.sort(cx, out, shards, envelope);
+            if let Some(envelope) = self.unrouted.pop_front() {
+                self.route(cx, out, shards, envelope);
                 continue;
             }
             let (to, letter) = out.next_letter()?;
             if is_here(cx, shards, to) {
-                return Some(Arrival::Letter(to, letter));
+                return Some(Inbound::Letter(to, letter));
             }
             let from_leader = answering_shard(&letter).is_some_and(|shard| shards.leads(shard));
-            let envelope = Envelope { from_leader, ..seal(cx, to, Content::Letter(letter)) };
-            self.sort(cx, out, shards, envelope);
+            let envelope = Envelope { from_leader, ..address(cx, to, Content::Letter(letter)) };
+            self.route(cx, out, shards, envelope);
         }
     }
 
@@ -122,19 +122,19 @@ impl Post {
         for (to, report) in self.links.drain_reports() {
             out.post(Address::Node(to), Letter::Link(report));
         }
-        for (to, note) in self.leaders.tick(cx, shards) {
-            self.send_note(cx, to, note);
+        for (to, lookup) in self.leaders.tick(cx, shards) {
+            self.send_lookup(cx, to, lookup);
         }
         let now = cx.now.instant;
-        if self.farewell == Farewell::Draining && shards.leads_nothing() {
-            self.say_farewell(cx, shards);
+        if self.drain_state == DrainState::Draining && shards.leads_nothing() {
+            self.announce_drain(cx, shards);
         }
-        let is_over = |held: &mut Held| shards.leads(held.shard) || held.until <= now;
-        for Held { shard, envelope, .. } in self.held.extract_if(.., is_over) {
+        let is_over = |held: &mut HeldEnvelope| shards.leads(held.shard) || held.until <= now;
+        for HeldEnvelope { shard, envelope, .. } in self.held.extract_if(.., is_over) {
             if shards.leads(shard) {
-                self.unsorted.push_back(envelope);
+                self.unrouted.push_back(envelope);
             } else {
-                turn_back(out, shard, &envelope);
+                bounce(out, shard, &envelope);
             }
         }
     }
@@ -165,7 +165,7 @@ impl Post {
     pub fn inquire(&mut self, cx: &Context, shards: &Shards, shard: ShardId) {
         if cx.map.has_shard(shard) {
             for node in self.leaders.inquire(cx, shards, shard) {
-                self.send_note(cx, node, Note::WhoLeads { shard, asker: cx.me });
+                self.send_lookup(cx, node, LeaderLookup::WhoLeads { shard, asker: cx.me });
             }
         }
     }
@@ -176,8 +176,8 @@ impl Post {
             && let Some(is_new) = self.leaders.learn(cx, shard, leader)
         {
             let released = self.held.extract_if(.., |held| held.shard == shard);
-            self.unsorted.extend(released.map(|held| Envelope { target: leader, ..held.envelope }));
-            self.arrivals.push_back(Arrival::LeaderFound { shard, is_new });
+            self.unrouted.extend(released.map(|held| Envelope { target: leader, ..held.envelope }));
+            self.arrivals.push_back(Inbound::LeaderFound { shard, is_new });
         }
     }
 
@@ -199,11 +199,11 @@ impl Post {
         self.links.is_troubled(cx, cx.map.shard(shard).anchor)
     }
 
-    /// Gateways that sent by way of this node cannot see the break, so they are told. Nor can
-    /// they see that an answer was lost with its forwarder, so that takes the other way. What was
-    /// for the peer itself goes again if it still listens.
+    /// Deals with the envelopes that may have been lost with a peer. A request's gateway cannot see
+    /// the break, so it is told that the outcome is unknown. Anything that is safe to repeat is
+    /// routed again, unless it was for the peer itself and that is silent.
     fn on_break(&mut self, cx: &Context, out: &mut Outbox, Break { peer, in_doubt }: Break) {
-        self.arrivals.push_back(Arrival::Break(peer));
+        self.arrivals.push_back(Inbound::Break(peer));
         let is_listening = !self.links.is_silent(peer);
         for envelope in in_doubt {
             if let Address::Shard(shard) = envelope.to {
@@ -217,22 +217,24 @@ impl Post {
                 };
                 out.post_verdict(delivery.reply_to, verdict);
             } else if (is_listening || envelope.target != peer) && envelope.may_repeat() {
-                self.unsorted.push_back(envelope);
+                self.unrouted.push_back(envelope);
             }
         }
     }
 
-    pub fn take_back_farewell(&mut self) {
-        self.farewell = Farewell::Staying;
+    pub fn undrain(&mut self) {
+        self.drain_state = DrainState::Serving;
         self.links.set_leaving(false);
     }
 
-    fn say_farewell(&mut self, cx: &Context, shards: &Shards) {
-        self.farewell = Farewell::Said { at: cx.now.instant, last_needed: cx.now.instant };
-        let heir = |shard| Some(Note::Leads { shard, leader: shards.leader_hint(shard)? });
-        let heirs: Vec<_> = shards.readable().filter_map(heir).collect();
-        for peer in self.links.say_farewell() {
-            heirs.iter().for_each(|note| self.send_note(cx, peer, note.clone()));
+    fn announce_drain(&mut self, cx: &Context, shards: &Shards) {
+        self.drain_state =
+            DrainState::Announced { at: cx.now.instant, last_needed: cx.now.instant };
+        let successor =
+            |shard| Some(LeaderLookup::Leads { shard, leader: shards.leader_hint(shard)? });
+        let successors: Vec<_> = shards.readable().filter_map(successor).collect();
+        for peer in self.links.announce_drain() {
+            successors.iter().for_each(|lookup| self.send_lookup(cx, peer, lookup.clone()));
         }
     }
 
@@ -246,7 +248,7 @@ impl Post {
         guesses.into_iter().flatten().filter(|&node| node != cx.me && cx.map.has_node(node))
     }
 
-    fn sort(&mut self, cx: &Context, out: &mut Outbox, shards: &Shards, envelope: Envelope) {
+    fn route(&mut self, cx: &Context, out: &mut Outbox, shards: &Shards, envelope: Envelope) {
         if !envelope.fits(&cx.map) {
             return;
         }
@@ -254,14 +256,14 @@ impl Post {
             self.learn_leader(cx, shard, leader);
         }
         match envelope.to {
-            to if is_here(cx, shards, to) => self.open(cx, shards, envelope),
+            to if is_here(cx, shards, to) => self.deliver(cx, shards, envelope),
             Address::Node(_) => self.pass_on(cx, envelope),
             Address::Shard(shard) if envelope.hops >= MAX_HOPS => {
-                self.strand(cx, out, shard, envelope)
+                self.on_no_leader(cx, out, shard, envelope)
             }
             Address::Shard(shard) => {
                 if envelope.target == cx.me || self.is_dead(cx, envelope.target) {
-                    self.aim(cx, out, shards, shard, envelope);
+                    self.choose_target(cx, out, shards, shard, envelope);
                 } else {
                     self.pass_on(cx, envelope);
                 }
@@ -269,26 +271,26 @@ impl Post {
         }
     }
 
-    fn open(&mut self, cx: &Context, shards: &Shards, envelope: Envelope) {
+    fn deliver(&mut self, cx: &Context, shards: &Shards, envelope: Envelope) {
         let arrival = match envelope.content {
-            Content::Letter(letter) => Arrival::Letter(envelope.to, letter),
-            Content::Note(note @ Note::WhoLeads { shard, asker }) => {
+            Content::Letter(letter) => Inbound::Letter(envelope.to, letter),
+            Content::Lookup(lookup @ LeaderLookup::WhoLeads { shard, asker }) => {
                 if cx.map.has_shard(shard)
                     && let Some(leader) = self.leaders.on_question(cx, shards, shard, asker)
                     && asker == envelope.origin
                 {
-                    self.send_note(cx, leader, note);
+                    self.send_lookup(cx, leader, lookup);
                 }
                 return;
             }
-            Content::Note(Note::Stranded { shard }) => return self.search(cx, shard),
-            Content::Note(Note::Leads { .. }) => return,
+            Content::Lookup(LeaderLookup::Stranded { shard }) => return self.search(cx, shard),
+            Content::Lookup(LeaderLookup::Leads { .. }) => return,
         };
         self.arrivals.push_back(arrival);
     }
 
     /// Finds a target for an envelope that has none, or whose target proved wrong.
-    fn aim(
+    fn choose_target(
         &mut self,
         cx: &Context,
         out: &mut Outbox,
@@ -300,8 +302,8 @@ impl Post {
         if as_member == Some(cx.me) {
             return self.hold(cx, out, shard, envelope);
         }
-        // Hearsay could send an envelope in circles, so one who was taken for the leader passes it
-        // on only by what it knows as a member.
+        // Second-hand hints could form a loop. So a node that was mistaken for the leader forwards
+        // only to the leader that it knows as a member of the shard.
         let was_mistaken = envelope.hops > 0 && envelope.target == cx.me;
         let mut guesses: Vec<_> = self.others_who_may_lead(cx, shards, shard).collect();
         guesses.retain(|&node| !was_mistaken || Some(node) == as_member);
@@ -313,12 +315,12 @@ impl Post {
         let leader = staying.or_else(|| guesses.into_iter().find(is_leaving));
         let Some(leader) = leader else {
             if was_mistaken || self.is_lost(shard) {
-                return self.strand(cx, out, shard, envelope);
+                return self.on_no_leader(cx, out, shard, envelope);
             }
             return self.try_a_member(cx, out, shard, envelope);
         };
         if envelope.origin != cx.me {
-            self.send_note(cx, envelope.origin, Note::Leads { shard, leader });
+            self.send_lookup(cx, envelope.origin, LeaderLookup::Leads { shard, leader });
         }
         self.pass_on(cx, Envelope { target: leader, ..envelope });
     }
@@ -333,18 +335,18 @@ impl Post {
                 self.search(cx, shard);
                 self.pass_on(cx, Envelope { target, ..envelope });
             }
-            None => self.strand(cx, out, shard, envelope),
+            None => self.on_no_leader(cx, out, shard, envelope),
         }
     }
 
     /// Deals with an envelope for a shard whose leader is not to be found.
-    fn strand(&mut self, cx: &Context, out: &mut Outbox, shard: ShardId, envelope: Envelope) {
+    fn on_no_leader(&mut self, cx: &Context, out: &mut Outbox, shard: ShardId, envelope: Envelope) {
         self.search(cx, shard);
         // The origin chose the target, and may be a shard that is passing the request on.
         if envelope.origin != cx.me {
-            self.send_note(cx, envelope.origin, Note::Stranded { shard });
+            self.send_lookup(cx, envelope.origin, LeaderLookup::Stranded { shard });
         }
-        if !turn_back(out, shard, &envelope) {
+        if !bounce(out, shard, &envelope) {
             self.hold(cx, out, shard, Envelope { hops: 0, ..envelope });
         }
     }
@@ -352,9 +354,9 @@ impl Post {
     fn hold(&mut self, cx: &Context, out: &mut Outbox, shard: ShardId, envelope: Envelope) {
         let until = cx.now.instant + if envelope.is_request() { HOLD_REQUEST } else { HOLD_LETTER };
         if self.held.len() < MAX_HELD && !envelope.is_bulk() {
-            self.held.push(Held { shard, until, envelope });
+            self.held.push(HeldEnvelope { shard, until, envelope });
         } else {
-            turn_back(out, shard, &envelope);
+            bounce(out, shard, &envelope);
         }
     }
 
@@ -364,26 +366,25 @@ impl Post {
         }
         envelope.hops += 1;
         if envelope.origin != cx.me {
-            self.farewell.on_needed(cx.now.instant);
+            self.drain_state.on_needed(cx.now.instant);
         }
         let forwarder = ways(cx, &envelope).find(|&node| self.is_responsive(cx, node));
         let next = forwarder.unwrap_or(envelope.target);
-        let patience = envelope.patience();
-        self.links.send(cx, next, envelope, patience);
+        let max_delay = envelope.max_delay();
+        self.links.send(cx, next, envelope, max_delay);
     }
 
-    /// Whether to choose the node where others would do as well. A frozen one fails this long
-    /// before it counts as dead.
+    /// Whether the node seems healthy. A frozen one fails this test long before it counts as dead.
     pub fn is_responsive(&mut self, cx: &Context, node: NodeId) -> bool {
         !self.is_dead(cx, node) && !self.links.is_suspect(cx, node)
     }
 
     fn is_dead(&mut self, cx: &Context, node: NodeId) -> bool {
-        cx.map.node(node).state == NodeState::Gone || self.links.shuns(cx, node)
+        cx.map.node(node).state == NodeState::Gone || self.links.should_avoid(cx, node)
     }
 }
 
-fn seal(cx: &Context, to: Address, content: Content) -> Envelope {
+fn address(cx: &Context, to: Address, content: Content) -> Envelope {
     let target = match to {
         Address::Node(node) => node,
         Address::Shard(_) => cx.me,
@@ -399,7 +400,7 @@ fn is_here(cx: &Context, shards: &Shards, address: Address) -> bool {
 }
 
 /// If the envelope holds a request, tells its gateway that it was not applied.
-fn turn_back(out: &mut Outbox, shard: ShardId, envelope: &Envelope) -> bool {
+fn bounce(out: &mut Outbox, shard: ShardId, envelope: &Envelope) -> bool {
     give_verdict(out, envelope, Verdict::NotLeader { shard, leader: None })
 }
 
