@@ -25,7 +25,7 @@ and half as much code again.
 
 ## In the model
 
-`cargo run --release -p roost-core --example placement -- 101` replays traces over the thirty-site
+`cargo run --release -p roost-objects --example placement -- 101` replays traces over the thirty-site
 world. A move sends requests through both owners for a round trip, and a *large* object first takes two
 to prepare. *Hindsight* is the cheapest schedule by dynamic programming. Cells are mean latency, with
 moves in brackets.

@@ -171,7 +171,7 @@ impl Node {
     }
 
     fn hand_over(&mut self, outputs: &mut Vec<Output>) {
-        self.snapshots.end_batch(&mut self.cx, &mut self.out, &mut self.shards);
+        self.snapshots.end_batch(&self.cx, &mut self.out, &mut self.shards);
         self.out.hand_over(outputs);
         outputs.extend(self.router.drain_outgoing().map(|(to, message)| Output::Send(to, message)));
     }

@@ -294,7 +294,7 @@ impl Link {
             }
             DatagramBody::Bulk(envelope) => to.push_back(*envelope),
             DatagramBody::Packet(packet) => {
-                self.on_packet(cx, out, from_start, path, packet, to, budget)
+                self.on_packet(cx, out, (from_start, path), packet, to, budget)
             }
         }
         None
@@ -464,8 +464,7 @@ impl Link {
         &mut self,
         cx: &mut Context,
         out: &mut Outgoing,
-        start: StartId,
-        path: Path,
+        (start, path): (StartId, Path),
         Packet { seq, urgency, is_raced, envelopes }: Packet,
         to: &mut VecDeque<Envelope>,
         budget: &mut HedgeBudget,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::{MoveNumber, NodeId, ShardId, SiteId};
 
-/// Objects are named by [`ObjectKey::stable_hash`]. Any of these may be lost.
+/// Objects are named by their [hashes](crate::ids::ObjectKey::stable_hash). Any of these may be lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ResidentsLetter {
     /// To a member of the shard: which objects follow `after`?
