@@ -33,4 +33,4 @@ seeds passed. The other five were one fault in elections.
 - A read that misses every layer waits for the disk on the node's only thread. On a slow disk with
   cold data that delays other objects. A disk that hangs stops the node, which fails over.
 - Every write also writes the object's header.
-- The row keys in `owner/layout.rs` are part of the disk format.
+- The row keys in `roost-objects/src/rows/layout.rs` are part of the disk format.

@@ -1,9 +1,8 @@
 //! Where an id's life begins: in the site that first uses it, wherever its registrar is.
 //!
 //! A first write sends the new object there. A first call that leaves the id empty sends it there
-//! too, as a [`Reservation`](crate::object::Reservation), unless the registrar is near
-//! anyway. The id leaves in the log entry that registers it, and the reply says where it went, so
-//! only that one call crosses to the registrar.
+//! too, as a reservation, unless the registrar is near anyway. The id leaves in the log entry that
+//! registers it, and the reply says where it went, so only that one call crosses to the registrar.
 
 use std::time::Duration;
 
@@ -95,7 +94,7 @@ impl Migrations<'_, '_> {
         }
     }
 
-    /// Spends from the allowance if it says yes. A reservation turns a read into two commits,
+    /// Takes one from the node's allowance, if it can. A reservation turns a read into two commits,
     /// which a full network could not spare.
     fn may_reserve(&mut self) -> bool {
         !self.txn.cx.must_spare_network() && self.budget.allows_reservation(self.txn.cx.now.instant)

@@ -22,9 +22,7 @@ pub struct MigrationBudget {
     /// The last few objects whose latest move was given up, oldest first.
     aborts: VecDeque<(ObjectKey, AbortReason)>,
     rebalance_at: Instant,
-
     pub loads: Loads,
-
     reservations: Allowance,
 }
 
@@ -50,14 +48,14 @@ impl MigrationBudget {
     }
 
     /// Records why the object's move was given up, or with `None` that it succeeded.
-    pub fn note_outcome(&mut self, key: &ObjectKey, abort_reason: Option<AbortReason>) {
+    pub fn note_outcome(&mut self, key: &ObjectKey, why: Option<AbortReason>) {
         self.aborts.retain(|(object, _)| object != key);
-        self.aborts.extend(abort_reason.map(|abort_reason| (key.clone(), abort_reason)));
+        self.aborts.extend(why.map(|why| (key.clone(), why)));
         self.aborts.drain(..self.aborts.len().saturating_sub(MAX_TRANSFERS));
     }
 
     pub fn abort_reason(&self, key: &ObjectKey) -> Option<AbortReason> {
-        self.aborts.iter().find(|(object, _)| object == key).map(|&(_, abort_reason)| abort_reason)
+        self.aborts.iter().find(|(object, _)| object == key).map(|&(_, why)| why)
     }
 
     pub fn recount_transfers(&mut self, transfers: usize) {

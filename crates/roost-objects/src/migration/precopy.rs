@@ -1,6 +1,6 @@
 //! The source's side of a move: copies an object while it goes on serving.
 //!
-//! Its changes go beside its pages, through the [`copier`](crate::copier). When the target has
+//! Its changes go beside its pages, through the [`Copier`]. When the target has
 //! committed every chunk and little has changed since, the rest leaves with the object itself.
 //! If changes outrun the copy, a move that a person asked for slows the object's writers, and any
 //! other is given up.

@@ -62,8 +62,7 @@ impl Reservation {
     }
 }
 
-/// The reservations that one node may write for callers who only read: 1,000 times a second, or at
-/// once.
+/// The reservations that one node may write: 1,000 a second, in bursts of up to 1,000.
 #[derive(Default)]
 pub struct Allowance(TokenBucket);
 

@@ -1,8 +1,6 @@
-//! An object's durable task queue, in order of time: timers, messages received, results and effects
-//! to run.
+//! An object's durable task queue, in order of time: timers, messages, results and effects.
 //!
-//! A task leaves the task queue in the same log entry as its turn's changes, so it takes effect
-//! once.
+//! A task leaves the queue in the same log entry as its turn's changes, so it takes effect once.
 
 use std::time::Duration;
 
@@ -20,7 +18,7 @@ use super::failed::FailedWork;
 use crate::object::Object;
 use crate::rows::{Lineage, PatchExt, RowsExt, TASK, TIMER, TaskId, decode, row};
 
-/// A delete takes about a slice to remove these.
+/// Removing this many takes a delete about one slice of background work.
 const TIMERS_REMOVED_AT_ONCE: usize = 128;
 
 /// A task that runs this late may have been brought on by clocks that jumped.
@@ -109,8 +107,7 @@ impl Tasks<'_, '_> {
         object.header.next_task = earliest(object.header.next_task, id);
     }
 
-    /// Queues the task behind everything that is due already, whatever the clocks of earlier owners
-    /// said.
+    /// Queues the task behind everything that is due already, whatever earlier clocks said.
     pub fn schedule_now(
         &mut self,
         object: &mut Object,
