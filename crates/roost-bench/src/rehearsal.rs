@@ -14,7 +14,7 @@ use crate::analysis::{self, Analysis};
 use crate::engine::{ReadBack, Schedule, THOUGHT};
 use crate::faults::SLOW_RTT_MS;
 use crate::job::{Job, Sample};
-use crate::run::{Recorder, Tape, Window};
+use crate::run::{Recorder, SampleLog, Window};
 use crate::workloads::OnSale;
 use crate::world::{Geography, Site};
 
@@ -59,8 +59,8 @@ impl Rehearsal<'_> {
         let buyers = self.sale.buyers_in(map, self.rate, span, &mut rng);
         let busy = buyers.busy_sites();
         let mut plan = self.sale.plan_in(map, span, buyers.stream, &busy, &mut rng);
-        let (tape, mut read_back) = (Tape::new()?, ReadBack::default());
-        let mut clients = Clients::new(cluster, map, tape.recorder());
+        let (sample_log, mut read_back) = (SampleLog::new()?, ReadBack::default());
+        let mut clients = Clients::new(cluster, map, sample_log.recorder());
 
         let setup = plan.streams.iter().flat_map(|stream| stream.setup());
         clients.send_all(setup.inspect(|job| read_back.note(job)), self.rate * BULK_SPEED);
@@ -87,7 +87,7 @@ impl Rehearsal<'_> {
 
         let slow_links = &plan.slow_links;
         let analysis = Analysis { map, run: RUN, window, slow_links, clock_error: 0, usage: None };
-        analysis.of(tape.finish()?, None, self.history)
+        analysis.of(sample_log.finish()?, None, self.history)
     }
 }
 

@@ -1,16 +1,17 @@
 //! Spaces a busy node's batches, so that each carries more. A quiet node never waits.
 //!
 //! Most of what a batch costs does not depend on what it holds: a packet to each peer, a write to
-//! each client, a sync, and the wake-ups around those. Left alone, a node makes batches as fast as
-//! it can and fills its thread at a third of the load that it could serve. So packets are limited,
-//! and a busy node rests for those of each batch before it takes in more. Nothing is dropped.
+//! each client, a sync, and the wake-ups around those. Without pacing, a node makes many small
+//! batches, and its thread is full at a third of the load that it could serve. So the rate of
+//! packets is limited: after each batch a busy node rests, for longer the more packets it sent.
+//! Nothing is dropped.
 //!
 //! Packets are the measure because they are what other nodes and the network pay for. Reads that a
 //! node answers by itself send none, so a client that makes them one after another is never slowed.
 //!
-//! A rest gathers nothing from clients that each wait for their last answer. So where the network
-//! leaves the time, a batch also stays open for as long as each round brings requests, and reads are
-//! answered all along.
+//! Resting gains nothing with clients that each wait for their last answer before they send again.
+//! So where the network leaves the time, a batch also stays open for as long as each round brings
+//! requests, and reads are answered all along.
 
 use std::time::Duration;
 

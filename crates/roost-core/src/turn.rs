@@ -54,14 +54,14 @@ impl Turn {
             schema: self.0.schema,
             rows: self.0.rows,
         });
-        // A copy's reader may try again, since another build has what this one lacks.
+        // A snapshot read may be retried, since another build has what this one lacks.
         let is_for_another_build =
             matches!((&self.0.ticket, &result), (Ticket::Snapshot(_), Err(Failure::NoSuchMethod)));
         FinishedTurn { ticket: self.0.ticket, result: (!is_for_another_build).then_some(result) }
     }
 
-    /// A message has one try, and later ones may not pass it, so its turn must wait until it can
-    /// run.
+    /// A message's turn is never skipped: nobody would send it again, and later ones may not
+    /// overtake it.
     pub fn may_be_skipped(&self) -> bool {
         !matches!(&self.0.ticket, Ticket::Owner(ticket) if ticket.is_for_message())
     }

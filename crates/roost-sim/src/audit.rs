@@ -77,7 +77,7 @@ impl Sim {
         Some(serde_json::from_slice(&answer.result.expect("a diary")).expect("a list of notes"))
     }
 
-    /// Plays the outside world.
+    /// Acts as the outside service that an effect calls.
     pub(crate) fn run_effect(&mut self, id: NodeId, run: EffectRun) {
         let flaw = self.process(id).and_then(|process| process.flaw);
         if let Some(failure) = flaw.and_then(|flaw| flaw.failure(None, &run.name)) {
@@ -104,7 +104,7 @@ impl Sim {
         self.deliver_after(delay, id, Input::EffectDone(run.ticket, result).into());
     }
 
-    /// Says what is unfinished, and panics at what can never come right.
+    /// Returns what is still unfinished, and panics at any error that waiting cannot fix.
     pub(crate) fn audit_diaries(&mut self) -> Result<(), String> {
         let mut ledger = Ledger::default();
         for diarist in self.audit.diarists.clone() {

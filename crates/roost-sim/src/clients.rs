@@ -210,8 +210,8 @@ impl Sim {
                 self.tally.note("requests superseded");
                 ask.key.is_some_and(|(name, sequence)| self.clients.sequences[&name] > sequence)
             }
-            // If a copy of a write without a key is lost, and its stamp is too far off for the
-            // owner to tell a second copy from a repeat, the gateway can do no more.
+            // If a try of a write without a key is lost, and its stamp is too far off for the owner
+            // to deduplicate another, the gateway can do no more.
             Problem::Unavailable | Problem::Overloaded | Problem::OldBuild => {
                 let is_in_doubt = outcome == request::Outcome::Unknown && ask.key.is_none();
                 waiting.may_fail || (is_in_doubt && self.may_stamp_far_off())

@@ -1,5 +1,5 @@
-//! Moments that are worth a fault. Each lasts a millisecond or so, and a random time would hardly
-//! ever hit it.
+//! A *cue* is a moment at which to inject a fault. Each lasts a millisecond or so, and a random
+//! time would hardly ever hit it.
 
 use roost_core::cluster::MEMBERS;
 use roost_core::ids::NodeId;
@@ -21,7 +21,7 @@ pub enum Cue {
 }
 
 impl Cue {
-    /// Those that come without being brought about.
+    /// Those that occur in any run, with no fault to cause them.
     pub const COMMON: [Self; 4] = [Self::Write, Self::Candidacy, Self::Election, Self::Move];
 
     /// A number that rises when the moment comes to a node.

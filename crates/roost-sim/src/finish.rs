@@ -1,4 +1,5 @@
-//! The end of every story: once the faults stop, all must come right, and all must have been right.
+//! The end of every story: once the faults stop, the cluster must recover, and the whole history
+//! must pass its checks.
 
 use std::time::Duration;
 

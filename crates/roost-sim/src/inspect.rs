@@ -77,11 +77,6 @@ impl Sim {
         self.machines[id.0 as usize].packets
     }
 
-    /// How often a node has woken.
-    pub fn steps(&self) -> u64 {
-        self.steps
-    }
-
     /// How many links have carried a packet, counting each direction.
     pub fn links_used(&self) -> usize {
         self.network.links_used()

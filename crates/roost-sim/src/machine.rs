@@ -29,8 +29,8 @@ const TURNS_PER_STEP: usize = 64;
 /// They mostly take far less time than a heartbeat, which begins the count again.
 const MAX_IDLE_STEPS: u32 = 300;
 
-/// Messages that breed would fill the memory before any other check failed. A follower that catches
-/// up may be sent a third of this.
+/// A loop that multiplies messages would fill the memory before any other check failed. A follower
+/// that catches up may be sent a third of this.
 const MAX_PACKET_BYTES: usize = 64 << 20;
 
 pub struct Machine {

@@ -37,7 +37,8 @@ pub struct WallClocks {
     leaders_errors_ms: (i64, i64),
 }
 
-/// Adds jumps to some of a seed's faults. It has dice of its own, so the others stay as they were.
+/// Adds jumps to some of a seed's faults. It has its own random numbers, so the seed's other faults
+/// do not change.
 pub struct Jumps {
     dice: Dice,
     reach: Reach,

@@ -54,8 +54,8 @@ impl Staging {
         writes
     }
 
-    /// An entry with these edits of the space has been applied. They do no harm here, so they
-    /// are swept out in bulk, which spares a busy object a search for each.
+    /// An entry with these edits of the space has been applied. This layer now only repeats them,
+    /// so they are removed in bulk later, which saves a search for each.
     pub fn retire(&mut self, applied: LogIndex, space: &[u8], edits: Edits<'_>) {
         let Some(staged) = self.spaces.get_mut(space) else { return };
         staged.applied_edits += edits.count();

@@ -12,10 +12,6 @@ pub struct TokenBucket {
 }
 
 impl TokenBucket {
-    pub fn empty(now: Instant, capacity: Duration) -> Self {
-        Self { full_at: now + capacity }
-    }
-
     /// Returns whether there was enough.
     pub fn spend(&mut self, now: Instant, cost: Duration, capacity: Duration) -> bool {
         let full_at = self.full_at.max(now) + cost;

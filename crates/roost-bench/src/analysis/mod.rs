@@ -1,6 +1,7 @@
 //! Checks a run's samples and works out its figures, one object at a time.
 //!
-//! Memory follows the size of one part of the tape for each thread, not the length of the run.
+//! Memory follows the size of one part of the sample log for each thread, not the length of the
+//! run.
 
 mod cause;
 mod figures;
@@ -153,11 +154,11 @@ mod tests {
     use roost_check::{Call, Promise, Reply};
 
     use super::*;
-    use crate::run::Tape;
+    use crate::run::SampleLog;
 
     fn analyse(samples: &[Sample], clock_error: Micros) -> Outcome {
-        let tape = Tape::new().unwrap();
-        samples.iter().for_each(|sample| tape.recorder().record(sample));
+        let sample_log = SampleLog::new().unwrap();
+        samples.iter().for_each(|sample| sample_log.recorder().record(sample));
         let analysis = Analysis {
             map: &Geography::two_metros(),
             run: "test",
@@ -166,7 +167,7 @@ mod tests {
             clock_error,
             usage: None,
         };
-        analysis.of(tape.finish().unwrap(), None, None).unwrap()
+        analysis.of(sample_log.finish().unwrap(), None, None).unwrap()
     }
 
     #[test]

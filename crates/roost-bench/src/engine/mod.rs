@@ -1,10 +1,10 @@
 //! Carries out a plan in three phases: set the objects up, load them, and read them back.
 
 mod caller;
-mod crew;
 mod fleet;
 mod padding;
 mod schedule;
+mod senders;
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -19,9 +19,9 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use self::caller::THOUGHT;
-use self::crew::{Crew, Pace};
 use self::fleet::{Fleet, Terms};
 pub use self::schedule::{ReadBack, Schedule};
+use self::senders::{Pace, Senders};
 use crate::analysis::Analysis;
 use crate::costs::{self, SideCpu};
 use crate::faults::Network;
@@ -29,7 +29,7 @@ use crate::job::Job;
 use crate::options::Options;
 use crate::plan::{Brief, Plan, Workload};
 use crate::report::{Account, Observed, Report, Setting};
-use crate::run::{Run, Stage, Tape, Troubles, Window};
+use crate::run::{Run, SampleLog, Stage, Troubles, Window};
 use crate::world::World;
 
 /// Time for every generator to hear when the load starts.
@@ -84,16 +84,16 @@ struct Generator<'a> {
 
 impl Generator<'_> {
     fn carry_out(mut self, mut plan: Plan, rng: Rng, setting: Setting) -> Result<Option<Report>> {
-        let (run, tape) = (self.run.clone(), Tape::new()?);
-        let crew = Crew::new(self.options, &run, &tape, &plan);
+        let (run, sample_log) = (self.run.clone(), SampleLog::new()?);
+        let senders = Senders::new(self.options, &run, &sample_log, &plan);
         let (bulk, threads) = (
-            Crew { patience: BULK_PATIENCE, retries: true, holds_back: true, ..crew },
-            crew.threads,
+            Senders { patience: BULK_PATIENCE, retries: true, holds_back: true, ..senders },
+            senders.threads,
         );
 
         announce(self.options, &run, "setting the objects up");
         self.set_up(bulk, &plan)?;
-        let (observed, cpu) = self.load(crew, &mut plan, rng)?;
+        let (observed, cpu) = self.load(senders, &mut plan, rng)?;
         self.fleet.meet(&run.clock, 0)?;
         announce(self.options, &run, "reading the objects back");
         let jobs = std::mem::take(&mut self.read_back).into_jobs();
@@ -102,7 +102,8 @@ impl Generator<'_> {
 
         let troubles = run.live.troubles().clone();
         let own = Account { troubles, cpu, threads, clock_error: 0 };
-        let Some((account, parts)) = self.fleet.gather(&run.clock, own, tape.finish()?)? else {
+        let Some((account, parts)) = self.fleet.gather(&run.clock, own, sample_log.finish()?)?
+        else {
             return Ok(None);
         };
         announce(self.options, &run, "checking");
@@ -118,11 +119,11 @@ impl Generator<'_> {
         Ok(Some(Report::new(setting, observed, account, outcome)))
     }
 
-    fn set_up(&mut self, crew: Crew<'_>, plan: &Plan) -> Result<()> {
+    fn set_up(&mut self, senders: Senders<'_>, plan: &Plan) -> Result<()> {
         let jobs = plan.streams.iter().flat_map(|stream| stream.setup()).map(|job| (0, job));
-        let failed = |_: &(Micros, Job)| !crew.run.live.troubles().counts.is_empty();
+        let failed = |_: &(Micros, Job)| !senders.run.live.troubles().counts.is_empty();
         let jobs = jobs.take_while(|job| !failed(job));
-        crew.send(Pace::Bulk, noting(jobs, crew.run, &mut self.read_back))?;
+        senders.send(Pace::Bulk, noting(jobs, senders.run, &mut self.read_back))?;
         match &*self.run.live.troubles() {
             Troubles { unexpected: Some(error), .. } => bail!("cannot set the objects up: {error}"),
             Troubles { counts, .. } if counts.is_empty() => Ok(()),
@@ -131,23 +132,28 @@ impl Generator<'_> {
     }
 
     /// Also returns the CPU time that this machine spent outside the nodes.
-    fn load(&mut self, crew: Crew<'_>, plan: &mut Plan, rng: Rng) -> Result<(Observed, SideCpu)> {
+    fn load(
+        &mut self,
+        senders: Senders<'_>,
+        plan: &mut Plan,
+        rng: Rng,
+    ) -> Result<(Observed, SideCpu)> {
         let (warmup, seconds) = (f64::from(self.options.warmup), f64::from(self.options.seconds));
-        let (clock, lead_in) = (&crew.run.clock, HEAD_START + (warmup * 1e6) as Micros);
+        let (clock, lead_in) = (&senders.run.clock, HEAD_START + (warmup * 1e6) as Micros);
         let asked = self.options.start_at.map_or(0, |seconds| clock.at_unix(seconds));
         let start = self.fleet.meet(clock, asked.saturating_sub(lead_in))? + lead_in;
         let start_unix = clock.unix_of(start);
         announce(
             self.options,
-            crew.run,
+            senders.run,
             &format!("loading, and measuring from Unix time {start_unix:.1}"),
         );
         let window = Window { start, end: start + (seconds * 1e6) as Micros };
         let mut read_back = std::mem::take(&mut self.read_back);
         let jobs = Schedule::new(&mut plan.streams, -warmup, seconds, rng);
-        let jobs = noting(jobs.map(|(at, job)| (window.at(at), job)), crew.run, &mut read_back);
+        let jobs = noting(jobs.map(|(at, job)| (window.at(at), job)), senders.run, &mut read_back);
 
-        let (stage, leads) = (&Stage::new(crew.run, window), self.fleet.leads());
+        let (stage, leads) = (&Stage::new(senders.run, window), self.fleet.leads());
         let mut scripts: Vec<_> = plan.scripts.iter_mut().map(|script| script.run(stage)).collect();
         if leads {
             scripts.push(Box::pin(plan.slow_links.impose(stage)));
@@ -164,7 +170,7 @@ impl Generator<'_> {
             scripts.into_iter().collect::<Result<()>>().map(|()| (usage, cpu))
         };
         let (usage, cpu) =
-            self.alongside(|| crew.send(Pace::OpenLoop { end: window.end }, jobs), beside)?;
+            self.alongside(|| senders.send(Pace::OpenLoop { end: window.end }, jobs), beside)?;
         self.read_back = read_back;
         Ok((Observed { window, start_unix, usage, events: stage.take_events() }, cpu))
     }

@@ -1,16 +1,16 @@
-//! A run in progress: its clock, its live counts and the tape of its samples.
+//! A run in progress: its clock, its live counts and the sample log of its samples.
 
 mod clock;
 mod live;
+mod sample_log;
 mod stage;
-mod tape;
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 pub use self::clock::{Clock, Timer, Window};
 pub use self::live::{Live, Troubles};
+pub use self::sample_log::{Part, Recorder, SampleLog};
 pub use self::stage::{Event, Script, Stage};
-pub use self::tape::{Part, Recorder, Tape};
 use crate::world::{Site, World};
 
 const SESSIONS_PER_GENERATOR: u32 = 1 << 20;

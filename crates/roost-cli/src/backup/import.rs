@@ -1,5 +1,5 @@
-//! `roost import`: puts objects back. It overwrites none, and gives each id one turn with a file,
-//! so it can always be run again.
+//! `roost import`: puts objects back. It overwrites none, and imports a file into each id at most
+//! once, so it can always be run again.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -241,7 +241,7 @@ impl Import<'_> {
             Imported::Failed { detail, retryable: true } => {
                 bail!("cannot import {}: {detail}", record.name)
             }
-            // Stopping would leave all that wait for their endings unavailable.
+            // Stopping here would leave every object that waits for its last page unavailable.
             Imported::Failed { detail, retryable: false } => {
                 eprintln!("cannot import {}: {detail}", record.name);
                 self.refused.update(|count| count + 1);

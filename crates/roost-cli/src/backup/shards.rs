@@ -54,7 +54,7 @@ impl Shards {
         self.members.borrow().keys().copied().collect()
     }
 
-    /// Returns once every shard has obeyed.
+    /// Returns once every shard has committed the order.
     pub async fn order(&self, order: Order) -> Result<Vec<OrderDone>> {
         let give = async |shard| self.call(shard, ORDER_PATH, &(shard, order)).await;
         stream::iter(self.ids()).map(give).buffer_unordered(ORDERS_AT_ONCE).try_collect().await

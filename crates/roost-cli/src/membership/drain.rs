@@ -49,7 +49,7 @@ async fn require_dispensable(remote: &mut Remote, node: NodeId) -> Result<()> {
     let began = Instant::now();
     loop {
         let survey = Survey::take_afresh(remote).await;
-        // Of drains that are in each other's way, that of the highest node gives up first.
+        // If two drains block each other, that of the node with the higher id gives up first.
         let is_under_way = drained(&survey).any(|it| it == node);
         let rivals = drained(&survey).filter(|&it| is_under_way && it > node).count() as u32;
         match objection(remote, &survey, node) {

@@ -59,7 +59,7 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
         remote.amend(Amendment::Map(MapChange::Retire(nodes.clone()))).await?;
     }
     until_replaced(&remote, &nodes).await;
-    // A node that does not answer has no clients to let go of, and the fence deals with it.
+    // A node that does not answer is serving no clients, so fencing it is enough.
     join_all(nodes.iter().map(|&node| stop(&remote, node))).await;
     fence(&mut remote, &nodes).await?;
     super::update_listing(&remote).await?;

@@ -1,6 +1,7 @@
 //! Getting a request to its object and the answer back, and letters to shards and nodes.
 //!
-//! Everything here but the `commit_gate` is a hint. A wrong one costs hops or time, and never a right answer.
+//! All that is known here is a hint, but for the `commit_gate`. A wrong hint costs hops or time,
+//! and never causes a wrong answer.
 //!
 //! - The `gateway` retries a client's request until it has an answer or its time is up.
 //! - The `directory` tells it where an object is that it has never asked for.
@@ -149,7 +150,7 @@ impl Router {
         }
     }
 
-    /// Peers learn of it from this node's next packet, which their probes draw.
+    /// Peers keep probing a drained node, and learn of this from its answers.
     pub fn undrain(&mut self) {
         self.dispatcher.undrain();
     }

@@ -1,7 +1,8 @@
 //! Slows the writers of rows that are being copied, so that the copy ends.
 //!
-//! Each byte written is a debt, and each byte that the receiver takes pays half a byte. So in the
-//! long run changes get at most half of what the stream carries, and the rest of it is progress.
+//! Each byte written adds to a debt, and each byte that the receiver takes pays off half a byte.
+//! Writers wait while the debt is too high. So in the long run changes get at most half of what the
+//! stream carries, and the rest of it is progress.
 
 use std::time::Duration;
 

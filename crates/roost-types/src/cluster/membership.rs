@@ -206,8 +206,9 @@ impl ClusterMap {
         Ok(())
     }
 
-    /// Deals the nodes' own shards in turn, so that a slot's shard is on the slot's node. Shards
-    /// that a node inherited are left out: they get nothing new, and empty as objects move on.
+    /// Interleaves the nodes' own shards, so that a slot picks a shard on the same node that it
+    /// picks. Shards that a node inherited are left out: they get nothing new, and empty as objects
+    /// move on.
     fn set_service(&mut self, site: SiteId, mut nodes: Vec<NodeId>) {
         nodes.sort_by_key(|&node| self.node(node).lane);
         let own: Vec<Vec<_>> = nodes.iter().map(|&node| self.own_shards(node).collect()).collect();

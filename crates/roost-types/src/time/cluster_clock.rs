@@ -195,7 +195,8 @@ impl ClusterClock {
             self.offset_ms = offset_of(self.machine);
             return;
         }
-        // One peer may be the wrong one. But a clock that nobody has vouched for is no better.
+        // One peer that disagrees may itself be wrong. But one is enough to distrust a wall clock
+        // that was never confirmed.
         self.follows_wall &= contradicting < if self.is_sure { 2 } else { 1 };
         if !self.follows_wall {
             self.set_by_peers();

@@ -19,7 +19,7 @@ pub enum Address {
     Shard(ShardId),
 }
 
-/// Counts the times that a stream has gone back. A piece carries it and a report of a gap echoes
-/// it, so that the many reports of one gap send the stream back once.
+/// Counts the times that a stream has been rewound. Each piece carries it and each report of a gap
+/// echoes it, so the many reports of one gap rewind the stream only once.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pass(pub u32);

@@ -39,7 +39,7 @@ pub struct RoughBuyers {
     /// Those that are open, by popularity.
     sales: Vec<Sale>,
     /// What is still to happen, last first.
-    agenda: Vec<(f64, Step)>,
+    timeline: Vec<(f64, Step)>,
     /// Sales in their rush, each with its end, oldest first.
     rushes: VecDeque<(f64, Sale)>,
     visitors: Visitors,
@@ -74,7 +74,7 @@ impl RoughBuyers {
             ranking,
             crowds: map.sites().map(|home| Crowd::at_every_distance(map, home)).collect(),
             sales: (0..ranking.sales).map(sale).collect(),
-            agenda: openings(map, ranking, seconds, rng),
+            timeline: openings(map, ranking, seconds, rng),
             rushes: VecDeque::new(),
             visitors: Visitors::new(map.sites().len()),
             calls: Calls::new(map.sites().len()),
@@ -92,9 +92,9 @@ impl RoughBuyers {
     }
 
     /// Opens the sales that are due, and stops at an office's request.
-    fn follow_agenda(&mut self, at: f64) -> Option<Job> {
+    fn run_due_steps(&mut self, at: f64) -> Option<Job> {
         while self.rushes.pop_front_if(|(ends, _)| *ends <= at).is_some() {}
-        while let Some((_, step)) = self.agenda.pop_if(|(due, _)| *due <= at) {
+        while let Some((_, step)) = self.timeline.pop_if(|(due, _)| *due <= at) {
             match step {
                 Step::Send(job) => return Some(job),
                 Step::Open { sale, in_place_of } => {
@@ -152,7 +152,7 @@ impl Stream for RoughBuyers {
     }
 
     fn next(&mut self, at: f64, rng: &mut Rng) -> Option<Job> {
-        if let Some(job) = self.follow_agenda(at) {
+        if let Some(job) = self.run_due_steps(at) {
             return Some(job);
         }
         let object = match rng.f64() {

@@ -17,7 +17,7 @@ use super::caller::Caller;
 use crate::job::Job;
 use crate::options::Options;
 use crate::plan::Plan;
-use crate::run::{Recorder, Run, Tape, Timer};
+use crate::run::{Recorder, Run, SampleLog, Timer};
 use crate::world::Site;
 
 /// A rate at which a thread is mostly idle, and so sends on time.
@@ -41,9 +41,9 @@ pub enum Pace {
 }
 
 #[derive(Clone, Copy)]
-pub struct Crew<'a> {
+pub struct Senders<'a> {
     pub run: &'a Arc<Run>,
-    pub tape: &'a Tape,
+    pub sample_log: &'a SampleLog,
     pub threads: usize,
     pub clients_per_site: usize,
     pub protocol: Protocol,
@@ -62,9 +62,14 @@ struct Order {
     job: Job,
 }
 
-impl<'a> Crew<'a> {
+impl<'a> Senders<'a> {
     /// Enough threads and clients for this generator's share of the plan.
-    pub fn new(options: &'a Options, run: &'a Arc<Run>, tape: &'a Tape, plan: &Plan) -> Self {
+    pub fn new(
+        options: &'a Options,
+        run: &'a Arc<Run>,
+        sample_log: &'a SampleLog,
+        plan: &Plan,
+    ) -> Self {
         let (world, own_sites) = (&run.world, run.share.iter().flatten().count().max(1));
         let rate_at = |second| plan.streams.iter().map(|it| it.rate(f64::from(second))).sum();
         let highest = (0..options.seconds).map(rate_at).fold(0.0, f64::max) + plan.hidden_rate;
@@ -77,7 +82,7 @@ impl<'a> Crew<'a> {
         let clients = plan.clients_per_site.max(threads.div_ceil(own_sites));
         Self {
             run,
-            tape,
+            sample_log,
             threads,
             clients_per_site: clients.next_multiple_of(nodes_per_site),
             by_lane: options.by_lane.as_deref(),
@@ -94,7 +99,7 @@ impl<'a> Crew<'a> {
         std::thread::scope(|scope| {
             let start = |_| {
                 let (orders, inbox) = mpsc::channel(BATCHES_AHEAD);
-                let recorder = self.tape.recorder();
+                let recorder = self.sample_log.recorder();
                 (orders, scope.spawn(move || self.work(pace, inbox, recorder)))
             };
             let (outboxes, workers): (Vec<_>, Vec<_>) = (0..self.threads).map(start).unzip();
@@ -140,7 +145,7 @@ impl<'a> Crew<'a> {
         let tasks = tokio::task::LocalSet::new();
         tasks.block_on(&runtime, async {
             let worker = Worker {
-                crew: self,
+                senders: self,
                 timer: Timer::new()?,
                 recorder: Rc::new(RefCell::new(recorder)),
                 callers: HashMap::default(),
@@ -156,7 +161,7 @@ impl<'a> Crew<'a> {
 }
 
 struct Worker<'a> {
-    crew: &'a Crew<'a>,
+    senders: &'a Senders<'a>,
     timer: Timer,
     recorder: Rc<RefCell<Recorder>>,
     callers: HashMap<(Site, usize), Rc<Caller>>,
@@ -173,14 +178,14 @@ impl Worker<'_> {
         }
         self.calls.join_all().await;
         if let (Pace::OpenLoop { end }, false) = (pace, self.watches.is_empty()) {
-            tokio::time::sleep(self.crew.run.clock.until(end) + WATCH_GRACE).await;
+            tokio::time::sleep(self.senders.run.clock.until(end) + WATCH_GRACE).await;
         }
         self.watches.shutdown().await;
         Ok(())
     }
 
     async fn start(&mut self, pace: Pace, Order { mut due, nth, job }: Order) -> Result<()> {
-        let (caller, clock) = (self.caller(job.site, nth)?, &self.crew.run.clock);
+        let (caller, clock) = (self.caller(job.site, nth)?, &self.senders.run.clock);
         while self.calls.try_join_next().transpose()?.is_some() {}
         if pace != Pace::Bulk {
             self.timer.wait_until(clock, due).await?;
@@ -206,7 +211,7 @@ impl Worker<'_> {
         if let Some(caller) = self.callers.get(&(site, nth)) {
             return Ok(caller.clone());
         }
-        let Crew { run, protocol, patience, retries, holds_back, by_lane, .. } = *self.crew;
+        let Senders { run, protocol, patience, retries, holds_back, by_lane, .. } = *self.senders;
         let client = match by_lane {
             Some(tenant) => {
                 run.world.client_in(site, 0).by_lane(run.world.nodes_in(site).len(), tenant)
@@ -219,7 +224,7 @@ impl Worker<'_> {
             run: run.clone(),
             client: if retries { client } else { client.without_retries() }.build()?,
             session: run.new_session(),
-            fresh_keys: self.crew.fresh_keys,
+            fresh_keys: self.senders.fresh_keys,
             recorder: self.recorder.clone(),
         });
         self.callers.insert((site, nth), caller.clone());

@@ -16,12 +16,12 @@ const CHUNK_BYTES: usize = 8 << 10;
 const CHUNKS_WAITING: usize = 4_096;
 
 /// Writes on a thread of its own, so that a busy disk cannot delay a request.
-pub struct Tape {
+pub struct SampleLog {
     chunks: mpsc::SyncSender<(usize, Vec<u8>)>,
     writer: JoinHandle<io::Result<Vec<Part>>>,
 }
 
-impl Tape {
+impl SampleLog {
     pub fn new() -> Result<Self> {
         let parts = (0..PARTS).map(|_| tempfile::tempfile().map(Part));
         let mut parts = parts.collect::<io::Result<Vec<_>>>().context("cannot make a file")?;
@@ -59,7 +59,7 @@ impl Recorder {
     }
 
     fn flush(&mut self, part: usize) {
-        // If the writer has failed, `Tape::finish` says why.
+        // If the writer has failed, `SampleLog::finish` says why.
         let _ = self.chunks.send((part, std::mem::take(&mut self.filling[part])));
     }
 }
