@@ -81,3 +81,4 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [separate-machines](separate-machines.md) | Second copies get a budget: a congestion collapse, and what else only 240 real machines showed |
 | [replica-parts](replica-parts.md) | A replica is split into parts that own their state, at a cost in lines; one send window, backoff and failure detector, and what stays apart |
 | [owner-parts](owner-parts.md) | A shard's leader is split into layered parts, and two conventions become types, at a cost in lines |
+| [names](names.md) | Metaphors give way to the field's words, and which names had to stay |
