@@ -79,6 +79,7 @@ Entries describe their own day. The present is in [docs/](../docs).
 | [pacing](pacing.md) | Busy links send together, the simulator pays for its work, and why that saved packets but little CPU |
 | [threads](threads.md) | Clients move to worker threads when rounds grow long; the arrangements that lost, and what was deleted |
 | [separate-machines](separate-machines.md) | Second copies get a budget: a congestion collapse, and what else only 240 real machines showed |
+| [layers](layers.md) | The core becomes six crates that keep their own outputs, with one home for messages; what that cost |
 | [replica-parts](replica-parts.md) | A replica is split into parts that own their state, at a cost in lines; one send window, backoff and failure detector, and what stays apart |
 | [owner-parts](owner-parts.md) | A shard's leader is split into layered parts, and two conventions become types, at a cost in lines |
 | [names](names.md) | Metaphors give way to the field's words, and which names had to stay |
