@@ -21,7 +21,7 @@ use crate::link::FaultsInForce;
 use crate::metrics::Metrics;
 use crate::tenant::Tenant;
 use crate::watch::Watches;
-use crate::workers::{self, Workers};
+use crate::workers::{self, Asker, Workers};
 
 /// Cheap to clone, and usable from any thread.
 #[derive(Clone)]
@@ -103,7 +103,7 @@ impl Handle {
     /// Calls an object with this node as the gateway. No token or limit is checked. The request is
     /// on its way whether or not its response is awaited.
     pub fn request(&self, request: Request) -> impl Future<Output = Response> + Unpin + use<> {
-        let (client, response) = oneshot::channel();
+        let (client, response) = Asker::on_this_thread();
         if workers::is_worker_thread() {
             self.0.inbox.wait_for_room();
         }

@@ -5,15 +5,16 @@ use std::task::{Context, Poll, Waker};
 use parking_lot::{Condvar, Mutex};
 use roost_core::ids::NodeId;
 use roost_core::io::Input;
-use roost_core::request::{Request, Response};
+use roost_core::request::Request;
 use roost_core::turn::FinishedTurn;
 use tokio::sync::oneshot;
 
 use crate::link::Connection;
+use crate::workers::Asker;
 
 pub enum Event {
     Input(Input),
-    Request(Request, oneshot::Sender<Response>),
+    Request(Request, Asker),
     /// From a thread other than the driver's.
     Turn(FinishedTurn),
     Accepted(Box<Connection>),

@@ -26,15 +26,14 @@ use rest::Rest;
 use roost_core::Node;
 use roost_core::cadence::{Cadence, commit_rtt};
 use roost_core::io::{ClientId, Input, Output};
-use roost_core::request::Response;
 use roost_core::time::{Instant, Now};
 use roost_core::turn::Turn;
 pub use threads::drive;
-use tokio::sync::oneshot;
 pub use turns::Turns;
 
 use crate::clock::{self, Alarm};
 use crate::disk::Disks;
+use crate::workers::{Answers, Asker};
 use crate::{Handle, tenant};
 
 /// While turns wait, they get as long as the rest of the round took, within these bounds. With a
@@ -50,7 +49,8 @@ pub struct Driver {
     disks: Disks,
     alarm: Alarm,
     cores: Cores,
-    clients: HashMap<ClientId, oneshot::Sender<Response>>,
+    clients: HashMap<ClientId, Asker>,
+    answers: Answers,
     next_client: u64,
     cadence: Cadence,
     rest: Rest,
@@ -81,6 +81,7 @@ impl Driver {
             alarm: Alarm::new()?,
             cores: Cores::default(),
             clients: HashMap::default(),
+            answers: Answers::default(),
             next_client: 0,
             cadence: Cadence::default(),
             rest: Rest::default(),
@@ -199,14 +200,16 @@ impl Driver {
                 }
                 Output::Disk(task) => self.disks.submit(task),
                 Output::Respond(client, response) => {
-                    // The client may have gone.
-                    let _ = self.clients.remove(&client).map(|client| client.send(response));
+                    if let Some(asker) = self.clients.remove(&client) {
+                        self.answers.add(asker, response);
+                    }
                 }
                 Output::Update(watch, answer) => self.node.shared().watches.publish(watch, answer),
                 Output::Stalled(watch, is) => self.node.shared().watches.set_stalled(watch, is),
                 Output::RunEffect(effect) => tenant::run_effect(&self.node, effect),
             }
         }
+        self.answers.deliver(&self.node.shared().workers);
         self.node.shared().metrics.fsyncs.set(self.disks.fsyncs());
     }
 }

@@ -5,6 +5,7 @@
 //! more than it saves on a thread with time to spare, so a node starts with no workers, and open
 //! connections change threads as their number changes.
 
+mod answers;
 mod socket;
 
 use std::cell::Cell;
@@ -21,6 +22,7 @@ use rustix::process::Pid;
 use rustix::thread::gettid;
 use tokio::runtime;
 
+pub use self::answers::{Answers, Asker};
 pub use self::socket::Socket;
 use crate::side_thread;
 
