@@ -53,7 +53,7 @@ pub use self::pins::PINS;
 use self::pins::Pins;
 use self::schedule::Schedule;
 use self::staging::Staging;
-pub use self::store::StoreView;
+pub use self::store::{StoreView, space_prefix};
 pub use self::tracker::Tracker;
 pub use self::view::{ShardView, SpaceView};
 use self::wal::Wal;

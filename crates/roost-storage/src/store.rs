@@ -27,10 +27,15 @@ pub(super) fn row_key(shard: ShardId, space: &[u8], key: &[u8]) -> ShortKey {
     join(&[&shard.0.to_be_bytes(), space, &[0], key])
 }
 
+/// The start of `key` that all rows of its space share, if it is long enough to name one.
+pub fn space_prefix(key: &[u8]) -> Option<&[u8]> {
+    let name_bytes = key.get(size_of::<ShardId>()..)?.iter().position(|&byte| byte == 0)?;
+    Some(&key[..=size_of::<ShardId>() + name_bytes])
+}
+
 pub(super) fn space_of(row_key: &Bytes) -> Space {
-    let rest = row_key.slice(size_of::<ShardId>()..);
-    let end = rest.iter().position(|&byte| byte == 0).expect("a zero byte ends each space's name");
-    Space(rest.slice(..end))
+    let prefix = space_prefix(row_key).expect("a zero byte ends each space's name");
+    Space(row_key.slice(size_of::<ShardId>()..prefix.len() - 1))
 }
 
 /// Scans in pages that start at `expected` rows and grow, so that the cost follows what is used.

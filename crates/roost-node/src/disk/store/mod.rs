@@ -10,6 +10,7 @@ mod policy;
 mod recent;
 mod run;
 mod runs;
+mod space_filter;
 mod table;
 #[cfg(test)]
 mod tests;

@@ -11,6 +11,7 @@ use lsm_tree::{Result, Slice};
 use roost_core::storage::Span;
 use roost_sdk::runtime::KeyRange;
 
+use super::space_filter::SpaceHash;
 use super::table::{Entry, Table, bytes_of, key_of};
 
 /// The entries of a table from `first` to `last`. The table has both of these keys.
@@ -114,7 +115,10 @@ impl Run {
         &'a self,
         range: KeyRange<'a>,
     ) -> impl DoubleEndedIterator<Item = Result<(Entry, &'a Table)>> {
-        self.overlapping(range).iter().flat_map(move |extent| {
+        let space = SpaceHash::of_range(range);
+        let is_suspect =
+            move |it: &&Extent| space.is_none_or(|space| it.table.may_contain_space(space));
+        self.overlapping(range).iter().filter(is_suspect).flat_map(move |extent| {
             extent.entries(range).map(move |entry| Ok((entry?, &*extent.table)))
         })
     }

@@ -16,6 +16,7 @@ use lsm_tree::table::filter::standard_bloom;
 use lsm_tree::{Cache, Checksum, DescriptorTable, InternalValue, Result, SeqNo, Slice, TableId};
 use serde::{Deserialize, Serialize};
 
+use super::space_filter::{SpaceFilter, SpaceFilterBuilder, SpaceHash};
 use crate::disk::folder::{SHRINK_BYTES, sync_folder};
 
 /// For reads that follow each other through a block. The kernel's page cache does the rest.
@@ -76,6 +77,7 @@ pub(super) struct TableInfo {
 pub(super) struct Table {
     file: lsm_tree::Table,
     info: TableInfo,
+    spaces: Option<SpaceFilter>,
     /// Supersedes the figure in `info`. Only the store's thread uses it.
     dead_bytes: AtomicU64,
 }
@@ -116,6 +118,11 @@ impl Table {
     pub fn may_contain(&self, probe: Probe<'_>) -> bool {
         let filter = self.file.pinned_filter_block.as_ref();
         filter.is_none_or(|filter| filter.maybe_contains_hash(probe.hash).unwrap_or(true))
+    }
+
+    /// Reads no block.
+    pub fn may_contain_space(&self, space: SpaceHash) -> bool {
+        self.spaces.as_ref().is_none_or(|filter| filter.may_contain(space))
     }
 
     pub fn get(&self, probe: Probe<'_>) -> Result<Option<Entry>> {
@@ -160,7 +167,7 @@ impl Tables {
                 let why = format!("the file of table {} holds another table", info.id);
                 return Err(io::Error::new(ErrorKind::InvalidData, why).into());
             }
-            tables.hold(file, info);
+            tables.hold(file, info, None);
         }
         for file in fs::read_dir(&tables.folder)? {
             let Ok(id) = file?.file_name().to_string_lossy().parse::<TableId>() else { continue };
@@ -191,6 +198,7 @@ impl Tables {
             writer: if in_pieces { writer.use_partitioned_index() } else { writer },
             file: File::open(self.path(id))?,
             info: TableInfo { id, ..TableInfo::default() },
+            spaces: SpaceFilterBuilder::default(),
             synced_bytes: 0,
         })
     }
@@ -200,7 +208,7 @@ impl Tables {
         let file = table.writer.finish()?.map(|(id, _)| self.read(id)).transpose()?;
         Ok(file.map(|file| {
             let info = TableInfo { stamp: stamp_of(&file), ..table.info };
-            self.hold(file, info)
+            self.hold(file, info, Some(table.spaces.build()))
         }))
     }
 
@@ -229,8 +237,13 @@ impl Tables {
         lsm_tree::Table::recover(path, checksum, seqno, TREE, cache, descriptors, pin, pin)
     }
 
-    fn hold(&mut self, file: lsm_tree::Table, info: TableInfo) -> Arc<Table> {
-        let table = Arc::new(Table { file, info, dead_bytes: info.dead_bytes.into() });
+    fn hold(
+        &mut self,
+        file: lsm_tree::Table,
+        info: TableInfo,
+        spaces: Option<SpaceFilter>,
+    ) -> Arc<Table> {
+        let table = Arc::new(Table { file, info, spaces, dead_bytes: info.dead_bytes.into() });
         self.open.insert(info.id, table.clone());
         table
     }
@@ -245,6 +258,7 @@ pub(super) struct TableWriter {
     /// A second handle, since the writer itself syncs only at the end.
     file: File,
     info: TableInfo,
+    spaces: SpaceFilterBuilder,
     synced_bytes: u64,
 }
 
@@ -261,6 +275,7 @@ impl TableWriter {
         }
         self.info.bytes += bytes_of(&entry);
         self.info.largest_entry = self.info.largest_entry.max(bytes_of(&entry));
+        self.spaces.add(&entry.key.user_key);
         entry.key.seqno = 0;
         self.writer.write(entry)
     }

@@ -2,6 +2,7 @@
 
 mod model;
 mod space;
+mod space_filter;
 mod tombstones;
 mod upgrade;
 
