@@ -1,4 +1,4 @@
-//! Runtimes beside the driver's own.
+//! Threads and runtimes beside the driver's own.
 
 use std::future::pending;
 use std::{io, thread};
@@ -11,10 +11,15 @@ use tokio::runtime::{Builder, Handle};
 pub fn start(name: &str, builder: &mut Builder) -> io::Result<Handle> {
     let runtime = builder.build()?;
     let handle = runtime.handle().clone();
+    spawn(name, move || runtime.block_on(pending::<()>()))?;
+    Ok(handle)
+}
+
+pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
     thread::Builder::new().name(name.into()).spawn(move || {
         // It would inherit the one core that a busy driver keeps to.
         let _ = sched_getaffinity(Some(getpid())).and_then(|all| sched_setaffinity(None, &all));
-        runtime.block_on(pending::<()>());
+        work();
     })?;
-    Ok(handle)
+    Ok(())
 }

@@ -31,6 +31,12 @@ impl SpaceView {
         self
     }
 
+    /// Whether the space has had few writes since the last checkpoint, and none is uncommitted. Reads
+    /// will then mostly reach the store, and holding the view makes no write copy anything.
+    pub fn is_cold(&self) -> bool {
+        matches!(self.layers, [None, None | Some(Layer::Packed(_)), _])
+    }
+
     fn cursor(&self, depth: usize, span: Span, direction: Direction, limit: usize) -> Cursor<'_> {
         let beneath = move |span| self.cursor(depth + 1, span, direction, limit);
         match (self.layers.get(depth), &self.store) {

@@ -94,7 +94,9 @@ impl Turns {
         let (ticket, asker, since) = (self.started, Some(asker), cx.now.instant);
         self.running.push(Running { ticket, asker, question, version, origin, since });
         let ticket = SnapshotTicket(ticket);
-        PreparedTurn { object, call, caller, time: cx.now.wall, version, schema, rows, ticket }
+        // While it is out, other reads of the object go to the owner.
+        let (time, is_cold) = (cx.now.wall, false);
+        PreparedTurn { object, call, caller, time, version, schema, rows, is_cold, ticket }
     }
 
     pub fn finish(&mut self, ticket: SnapshotTicket) -> Running {

@@ -236,6 +236,7 @@ fn run_turns(node: &Handle, first: Turn, backlog: &mut Option<Instant>) -> bool 
         next = (now.instant < round_ends).then(|| core.next_turn(now)).flatten();
         started = now.instant;
     }
+    shared.turns.wake_helper();
     *backlog = Some(started).filter(|&now| now >= round_ends);
     true
 }

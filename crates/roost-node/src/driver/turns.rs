@@ -1,6 +1,8 @@
-//! Keeps slow handlers out of the node's way.
+//! Chooses the thread for each turn, and keeps slow handlers out of the node's way.
 //!
-//! A method whose turn held up the driver is *set aside*: its turns go to a few threads of its own
+//! Turns run on the driver. Once that is full, those that will wait for the store go to a *helper*.
+//!
+//! A method whose turn held up either thread is *set aside*: its turns go to a few threads of its own
 //! until none has been slow for a second. So each method can stall the node once, for two ticks of the watchdog,
 //! and tie up [`THREADS_PER_METHOD`] threads at most, however many objects it hangs on.
 
@@ -9,7 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 use foldhash::HashMap;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use roost_core::ids::ObjectKey;
 use roost_core::time::Instant;
 use roost_core::trace::TraceId;
@@ -18,7 +20,8 @@ use roost_sdk::runtime::Classes;
 
 use super::Event;
 use super::in_cluster::InCluster;
-use crate::{Handle, clock};
+use super::threads::exit_on_panic;
+use crate::{Handle, clock, side_thread};
 
 const WATCHDOG_TICK: Duration = Duration::from_millis(20);
 /// A turn that takes this long is counted and logged.
@@ -29,6 +32,8 @@ const STUCK_AFTER: Duration = Duration::from_secs(2);
 /// One quick turn does not show that a method has recovered: the next caller's may be slow again.
 const WELL_AFTER: Duration = Duration::from_secs(1);
 const MAX_HELD: usize = 4096;
+/// With more waiting, the helper is further behind than the driver.
+const MAX_COLD: usize = 256;
 const LOG_EVERY: Duration = Duration::from_secs(10);
 
 /// A class and one of its methods.
@@ -42,7 +47,7 @@ pub enum Ran {
     Here(FinishedTurn),
     /// It will reach the driver through its inbox.
     Aside,
-    /// As `Aside`, and this thread is the driver no more.
+    /// As `Aside`, and another thread has taken this one's place.
     Replaced,
 }
 
@@ -50,13 +55,16 @@ pub enum Ran {
 pub struct Turns {
     state: Mutex<State>,
     watchdog: Condvar,
+    helper: Condvar,
 }
 
 #[derive(Default)]
 struct State {
-    /// How many turns drivers have begun. The last of them is `running`.
-    begun: u64,
-    running: Option<(Method, Subject)>,
+    /// By [`Runner`].
+    watched: [Watched; 2],
+    /// For the helper, which starts on first use.
+    cold: VecDeque<(Method, Turn)>,
+    has_helper: bool,
     aside: HashMap<Method, Aside>,
     /// The tenant's turns, until the node's build is admitted. A few for each object at most.
     held: Vec<(Method, Turn)>,
@@ -66,6 +74,21 @@ struct State {
     stopped: bool,
 }
 
+/// The threads that the watchdog replaces if a turn holds them up.
+#[derive(Clone, Copy)]
+enum Runner {
+    Driver,
+    Helper,
+}
+
+#[derive(Default)]
+struct Watched {
+    /// How many turns it and those that it replaced have begun. The last of them is `running`.
+    begun: u64,
+    running: Option<(Method, Subject)>,
+}
+
+#[derive(Default)]
 struct Aside {
     threads: usize,
     /// A few for each object at most: one that may write, and the slow reads that it has overtaken.
@@ -98,20 +121,56 @@ impl Turns {
         if std::mem::take(&mut state.watchdog_asleep) {
             self.watchdog.notify_one();
         }
+        let is_full = node.shared().workers.leave_links_a_core();
+        if is_full && turn.is_cold() && state.cold.len() < MAX_COLD && state.start_helper(node) {
+            state.cold.push_back((method, turn));
+            return Ran::Aside;
+        }
+        self.run_watched(state, Runner::Driver, node, (method, turn), now)
+    }
+
+    /// Called by the driver after a round's turns, so that the helper wakes once for all of them.
+    pub fn wake_helper(&self) {
+        self.helper.notify_one();
+    }
+
+    fn help(&self, node: &Handle) {
+        loop {
+            let mut state = self.state.lock();
+            self.helper.wait_while(&mut state, |state| state.cold.is_empty() && !state.stopped);
+            let Some(next) = state.cold.pop_front() else { return };
+            match self.run_watched(state, Runner::Helper, node, next, clock::instant()) {
+                Ran::Here(finished) => node.shared().inbox.push(Event::Turn(finished)),
+                Ran::Aside => {}
+                Ran::Replaced => return,
+            }
+        }
+    }
+
+    fn run_watched(
+        &self,
+        mut state: MutexGuard<'_, State>,
+        runner: Runner,
+        node: &Handle,
+        (method, turn): (Method, Turn),
+        now: Instant,
+    ) -> Ran {
         if let Some(aside) = state.aside.get_mut(&method) {
             aside.push(node, method, turn);
             return Ran::Aside;
         }
-        state.begun += 1;
-        state.running = Some((method, subject_of(&turn)));
-        let mine = state.begun;
+        let watched = &mut state.watched[runner as usize];
+        watched.begun += 1;
+        watched.running = Some((method, subject_of(&turn)));
+        let mine = watched.begun;
         drop(state);
 
         let finished = turn.run(&InCluster(node));
 
         let took = clock::instant() - now;
         let mut state = self.state.lock();
-        let running = if state.begun == mine { state.running.take() } else { None };
+        let watched = &mut state.watched[runner as usize];
+        let running = if watched.begun == mine { watched.running.take() } else { None };
         if let Some((_, subject)) = running {
             if took >= SLOW {
                 state.note_slow(method, subject, took);
@@ -128,7 +187,7 @@ impl Turns {
     pub fn release(&self, node: &Handle) {
         let mut state = self.state.lock();
         for (method, turn) in std::mem::take(&mut state.held) {
-            let idle = Aside { threads: 0, waiting: VecDeque::new(), last_begun: clock::instant() };
+            let idle = Aside { last_begun: clock::instant(), ..Aside::default() };
             state.aside.entry(method).or_insert(idle).push(node, method, turn);
         }
     }
@@ -172,20 +231,21 @@ impl Turns {
     pub fn wait_for_hang(&self, node: &Handle) -> bool {
         let mut state = self.state.lock();
         while !state.stopped {
-            let begun = state.begun;
+            let begun = state.begun();
             self.watchdog.wait_for(&mut state, WATCHDOG_TICK);
             state.aside.values_mut().for_each(|aside| aside.skip_if_stuck(node));
-            if state.begun != begun || state.stopped {
-                continue;
+            if state.stopped {
+                break;
             }
-            if let Some((method, subject)) = state.running.take() {
-                state.note_slow(method, subject, WATCHDOG_TICK);
-                let last_begun = clock::instant();
-                let aside = Aside { threads: 1, waiting: VecDeque::new(), last_begun };
-                state.aside.insert(method, aside);
+            state.has_helper &= !state.set_aside_if_stuck(Runner::Helper, begun);
+            if !state.cold.is_empty() && state.start_helper(node) {
+                self.wake_helper();
+            }
+            if state.set_aside_if_stuck(Runner::Driver, begun) {
                 return true;
             }
-            if state.aside.values().all(|aside| aside.waiting.is_empty()) {
+            let none_waits = state.aside.values().all(|aside| aside.waiting.is_empty());
+            if state.begun() == begun && state.cold.is_empty() && none_waits {
                 state.watchdog_asleep = true;
                 self.watchdog.wait(&mut state);
             }
@@ -195,6 +255,7 @@ impl Turns {
 
     pub fn stop(&self) {
         self.state.lock().stopped = true;
+        self.wake_helper();
         self.watchdog.notify_one();
     }
 
@@ -207,6 +268,32 @@ impl Turns {
 }
 
 impl State {
+    fn begun(&self) -> [u64; 2] {
+        self.watched.each_ref().map(|watched| watched.begun)
+    }
+
+    /// Returns whether there is one now.
+    fn start_helper(&mut self, node: &Handle) -> bool {
+        if !self.has_helper {
+            let node = node.clone();
+            let help = move || exit_on_panic(|| node.shared().turns.help(&node));
+            self.has_helper = side_thread::spawn("helper", help).is_ok();
+        }
+        self.has_helper
+    }
+
+    /// If the runner is still in the turn that it was in a tick ago, its thread joins that method's.
+    fn set_aside_if_stuck(&mut self, runner: Runner, begun_before: [u64; 2]) -> bool {
+        let Watched { begun, running } = &mut self.watched[runner as usize];
+        let stuck = running.take_if(|_| *begun == begun_before[runner as usize]);
+        let Some((method, subject)) = stuck else { return false };
+        self.note_slow(method, subject, WATCHDOG_TICK);
+        let aside = self.aside.entry(method).or_default();
+        aside.threads += 1;
+        aside.last_begun = clock::instant();
+        true
+    }
+
     fn note_slow(&mut self, (class, method): Method, (object, trace): Subject, at_least: Duration) {
         let (slow, now) = (self.slow.entry((class, method)).or_default(), clock::instant());
         slow.turns += 1;
