@@ -68,3 +68,26 @@ async fn calls_watches_and_links_carry_on_while_threads_come_and_go() {
     assert_eq!(owner.add("other@a", 0).await, 4);
     assert_eq!(links_down().sum::<usize>(), down_before);
 }
+
+/// With under four cores there is no helper, and the same must hold.
+#[tokio::test]
+async fn a_handler_that_hangs_on_the_helper_holds_up_no_other_cold_object() {
+    let cluster = Cluster::plan(Mode::Dev, 2.0).launch().await;
+    let owner = cluster.client(0);
+    owner.add("c@a", 0).await;
+    let mut crowd = Socket::open(&owner, "").await;
+    for id in 0..CROWD {
+        crowd.send(id, "watch", "note", Value::Null).await;
+    }
+    until_threads(&owner, true).await;
+
+    let hang = async { owner.call("hung@a/stall", r#"{"millis":3600000}"#).await.status };
+    let bystanders = async {
+        let stuck = r#"roost_slow_threads{class="counter",method="stall"}"#;
+        eventually("the turn hangs", async || cluster.metric(stuck).await > 0.0).await;
+        for number in 0..20 {
+            assert_eq!(owner.add(&format!("cold{number}@a"), 1).await, 1);
+        }
+    };
+    assert_eq!(tokio::join!(hang, bystanders).0, 503);
+}
