@@ -48,4 +48,5 @@ Only the last was built.
 
 `scripts/check-imports` treats a folder as one unit among its siblings, follows re-exports to where an item is defined, and fails if a folder is on a cycle.
 Files of one folder may need each other. It reads the source as text, so it does not see what a macro or a glob import brings in.
-Its first run found cycles in seven crates. Most were a constant or a small type that lived in a `lib.rs` or a `mod.rs`.
+Its first run found cycles in seven crates. Most were a constant or a small type that lived in a `lib.rs` or a `mod.rs`. In `roost-node` the `Handle`
+held state from six folders that all took a `Handle`, so that state moved below it.

@@ -1,5 +1,6 @@
 //! A running node, as the tasks around it see it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures_util::TryFutureExt;
@@ -14,12 +15,13 @@ use roost_sdk::App;
 use tokio::sync::oneshot;
 
 use crate::build::Build;
+use crate::clients::Clients;
 use crate::config::NodeFolder;
-use crate::driver::{Event, Inbox, Turns};
-use crate::http::Clients;
-use crate::link::FaultsInForce;
-use crate::metrics::Metrics;
+use crate::counters::Metrics;
+use crate::faults::FaultsInForce;
+use crate::inbox::{Event, Inbox};
 use crate::tenant::Tenant;
+use crate::turns::Turns;
 use crate::watch::Watches;
 use crate::workers::{self, Asker, Workers};
 
@@ -36,10 +38,11 @@ pub(crate) struct Shared {
     pub core: Mutex<Node>,
     pub inbox: Arc<Inbox>,
     pub turns: Turns,
-    pub watches: Watches,
+    pub watches: Arc<Watches>,
     pub faults: Mutex<FaultsInForce>,
     pub clients: Clients,
-    pub drains: crate::admin::Drains,
+    /// The numbers that runs of `roost drain` drew for themselves.
+    pub drains: Mutex<BTreeSet<u64>>,
     pub workers: Arc<Workers>,
     pub tenant: Tenant,
     pub metrics: Metrics,
@@ -56,10 +59,12 @@ impl Handle {
         faults: FaultsInForce,
     ) -> Self {
         let is_open = folder.charter().mode.is_open();
+        let workers = Arc::new(Workers::for_this_machine());
         Self(Arc::new(Shared {
             clients: Clients::new(&folder),
             drains: Default::default(),
-            workers: Arc::new(Workers::for_this_machine()),
+            watches: Arc::new(Watches::new(Arc::clone(&inbox), Arc::clone(&workers))),
+            workers,
             folder,
             app,
             build,
@@ -67,7 +72,6 @@ impl Handle {
             core: Mutex::new(core),
             inbox,
             turns: Turns::default(),
-            watches: Watches::default(),
             faults: Mutex::new(faults),
             tenant: Tenant::default(),
             metrics: Metrics::default(),

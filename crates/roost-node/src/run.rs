@@ -16,9 +16,10 @@ use tracing::field::display;
 use crate::build::Build;
 use crate::config::NodeFolder;
 use crate::disk::{self, Disks};
-use crate::driver::{self, Driver, Event, Inbox};
+use crate::driver::Driver;
+use crate::inbox::{Event, Inbox};
 use crate::random::random;
-use crate::{Handle, admin, clock, http, link, net, renewal};
+use crate::{Handle, admin, clock, driver, http, link, net, renewal};
 
 /// How many client tasks run between two polls of the driver, at most.
 const TASKS_PER_ROUND: u32 = 256;
@@ -34,7 +35,7 @@ const BLOCKING_THREADS: usize = 16;
 /// ends the process.
 pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
     std::panic::set_hook(Box::new(log_panic));
-    let wire = link::WireVersions::of_this_build(&folder.charter().map);
+    let wire = crate::connection::WireVersions::of_this_build(&folder.charter().map);
     wire.require("this build", wire.in_force)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
@@ -61,7 +62,7 @@ fn start(folder: NodeFolder, app: Arc<App>, build: Arc<Build>) -> anyhow::Result
     // First, since opening the disk takes time. From now on SIGHUP does not end the process.
     let hangups = signal(SignalKind::hangup())?;
     let inbox = Arc::new(Inbox::default());
-    let faults = link::FaultsInForce::resume(&folder)?;
+    let faults = crate::faults::FaultsInForce::resume(&folder)?;
     let (core, disks) = open_core(&folder, &app, &inbox)?;
     clock::follow(core.context().now);
     // Until now peers and clients are refused, which sends them elsewhere faster than silence.

@@ -1,11 +1,15 @@
 //! Threads and runtimes beside the driver's own.
 
 use std::future::pending;
-use std::{io, thread};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::{io, process, thread};
 
 use rustix::process::getpid;
 use rustix::thread::{sched_getaffinity, sched_setaffinity};
 use tokio::runtime::{Builder, Handle};
+
+/// The exit code after a panic in the core: `EX_SOFTWARE`.
+const PANICKED: i32 = 70;
 
 /// Starts a thread that runs tasks for as long as the process lasts.
 pub fn start(name: &str, builder: &mut Builder) -> io::Result<Handle> {
@@ -22,4 +26,12 @@ pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> io::Result<()>
         work();
     })?;
     Ok(())
+}
+
+/// A core or its links may be in any state after a panic, so the node must not answer or vote again.
+pub fn exit_on_panic<T>(work: impl FnOnce() -> T) -> T {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| {
+        crate::log_queue::flush();
+        process::exit(PANICKED)
+    })
 }

@@ -5,15 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use parking_lot::Mutex;
 use roost_core::io::Input;
 
 use super::NodeReport;
 use crate::Handle;
-
-/// The numbers that the runs drew for themselves.
-#[derive(Default)]
-pub(crate) struct Drains(Mutex<BTreeSet<u64>>);
 
 pub(super) fn begin(node: &Handle, run: u64) -> NodeReport {
     update(node, |runs| runs.insert(run))
@@ -24,7 +19,7 @@ pub(super) fn take_back(node: &Handle, run: u64) -> NodeReport {
 }
 
 fn update(node: &Handle, change: impl FnOnce(&mut BTreeSet<u64>) -> bool) -> NodeReport {
-    let mut runs = node.shared().drains.0.lock();
+    let mut runs = node.shared().drains.lock();
     change(&mut runs);
     // Under the lock, so that the core hears of changes in their order.
     node.input(if runs.is_empty() { Input::Undrain } else { Input::Drain });

@@ -26,7 +26,6 @@ use roost_sdk::runtime::Caller;
 use rustix::process::{Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::drains::Drains;
 pub use self::ledger::INVITATION_LIFE;
 pub use self::report::NodeReport;
 use crate::Handle;

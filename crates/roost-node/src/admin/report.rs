@@ -6,8 +6,8 @@ use serde_json::{Value, json};
 
 use crate::Handle;
 use crate::config::{Charter, Edition, expiry_of};
+use crate::connection::WireVersions;
 use crate::disk::Usage;
-use crate::link::WireVersions;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {

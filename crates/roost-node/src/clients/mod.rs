@@ -1,14 +1,62 @@
-//! What the servers of calls, watches and admin requests share: replies and refusals, and the
-//! bounds on connections and memory.
+//! What the servers of calls, watches and admin requests share: replies and refusals, tokens and
+//! rates, and the bounds on connections, calls and memory.
 
+pub mod admission;
 mod body;
 pub mod budget;
+pub mod call_log;
 pub mod connections;
+mod gate;
 mod methods;
+mod rate;
 pub mod reply;
+mod signatures;
+pub mod token;
 
+use self::gate::Gate;
+use crate::config::NodeFolder;
 pub use body::{content, parse};
 pub use budget::{Budget, SMALL_BODY_BYTES, Share};
 pub use connections::{Connections, Place};
 pub use methods::Methods;
 pub use reply::{Problem, Response, json, response, write_success};
+
+const MAX_CALLS: usize = 50_000;
+const MAX_BYTES: usize = 256 << 20;
+const MAX_READ_AHEAD_BYTES: usize = 64 << 20;
+const MAX_HANDLERS: usize = 10_000;
+
+/// What the node keeps of all its clients together.
+pub struct Clients {
+    pub connections: Connections,
+    pub gate: Gate,
+    /// Calls that wait for their answer.
+    pub calls: Budget,
+    pub admission: admission::Admission,
+    pub log: call_log::CallLog,
+    /// Bytes that flooded connections have read and not yet parsed.
+    pub read_ahead: Budget,
+    /// Bytes of large bodies, on their way in or out.
+    pub bytes: Budget,
+    /// Edge handlers that are running.
+    pub handlers: Budget,
+    /// Turns true as the node stops, which ends every watch and WebSocket.
+    pub stopping: tokio::sync::watch::Sender<bool>,
+}
+
+impl Clients {
+    pub fn new(folder: &NodeFolder) -> Self {
+        let limits = &folder.settings.limits;
+        Self {
+            connections: Connections::new(limits.connections),
+            gate: Gate::default(),
+            calls: Budget::new(MAX_CALLS),
+            admission: admission::Admission::default(),
+            log: call_log::CallLog::default(),
+            read_ahead: Budget::new(MAX_READ_AHEAD_BYTES),
+            bytes: Budget::new(MAX_BYTES),
+            handlers: Budget::new(MAX_HANDLERS),
+            stopping: Default::default(),
+        }
+    }
+}

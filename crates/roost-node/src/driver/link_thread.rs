@@ -17,10 +17,11 @@ use tokio::runtime::Builder;
 use tokio::sync::oneshot;
 use tokio::task::coop::unconstrained;
 
-use super::Event;
-use super::threads::exit_on_panic;
 use crate::clock::Alarm;
-use crate::link::{Connection, Links};
+use crate::connection::Connection;
+use crate::inbox::Event;
+use crate::link::Links;
+use crate::side_thread::exit_on_panic;
 use crate::{Handle, side_thread};
 
 /// The thread reads no more while the driver has left so many readings of the links untaken. So an

@@ -6,35 +6,32 @@
 
 mod affinity;
 mod cores;
-mod in_cluster;
-mod inbox;
 mod link_thread;
 mod rest;
 mod scaling;
 mod threads;
-mod turns;
 mod usage;
 
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use cores::Cores;
 use foldhash::HashMap;
-pub use inbox::{Event, Inbox};
-use link_thread::{Command, LinkThread};
-use rest::Rest;
 use roost_core::Node;
 use roost_core::cadence::{Cadence, commit_rtt};
 use roost_core::io::{ClientId, Input, Output};
 use roost_core::time::{Instant, Now};
 use roost_core::turn::Turn;
-pub use threads::drive;
-pub use turns::Turns;
 
 use crate::clock::{self, Alarm};
 use crate::disk::Disks;
+use crate::inbox::Event;
+use crate::turns::Ran;
 use crate::workers::{Answers, Asker};
 use crate::{Handle, tenant};
+use cores::Cores;
+use link_thread::{Command, LinkThread};
+use rest::Rest;
+pub use threads::drive;
 
 /// While turns wait, they get as long as the rest of the round took, within these bounds. With a
 /// fixed time, a flooded node would take requests in and shed them, and run hardly any. With a
@@ -224,9 +221,9 @@ fn run_turns(node: &Handle, first: Turn, backlog: &mut Option<Instant>) -> bool 
     let mut next = Some(first);
     while let Some(turn) = next {
         let finished = match shared.turns.run(node, turn, started) {
-            turns::Ran::Here(finished) => Some(finished),
-            turns::Ran::Aside => None,
-            turns::Ran::Replaced => return false,
+            Ran::Here(finished) => Some(finished),
+            Ran::Aside => None,
+            Ran::Replaced => return false,
         };
         let now = clock::now();
         let mut core = shared.core.lock();

@@ -4,11 +4,10 @@
 //! return, the watchdog starts a new driver on the same runtime, so a hung handler costs no lease.
 
 use std::future::poll_fn;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
-use std::{io, process, thread};
+use std::{io, thread};
 
 use parking_lot::Mutex;
 use tokio::runtime::Runtime;
@@ -16,12 +15,10 @@ use tokio::task::coop::unconstrained;
 
 use super::{Driver, Pause, rest, run_turns};
 use crate::Handle;
+use crate::side_thread::exit_on_panic;
 
 /// How long a stopping node waits for its disk, which may have hung.
 const DISK_CLOSES_WITHIN: Duration = Duration::from_secs(2);
-
-/// The exit code after a panic in the core: `EX_SOFTWARE`.
-const PANICKED: i32 = 70;
 
 struct Engine {
     runtime: Runtime,
@@ -47,14 +44,6 @@ pub fn drive(runtime: Runtime, driver: Driver) -> io::Result<()> {
     thread::Builder::new().spawn(move || drop((engine.driver.lock().take(), closed)))?;
     let _ = on_closed.recv_timeout(DISK_CLOSES_WITHIN);
     Ok(())
-}
-
-/// A core or its links may be in any state after a panic, so the node must not answer or vote again.
-pub fn exit_on_panic<T>(work: impl FnOnce() -> T) -> T {
-    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| {
-        crate::log_queue::flush();
-        process::exit(PANICKED)
-    })
 }
 
 impl Engine {

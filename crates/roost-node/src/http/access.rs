@@ -2,38 +2,13 @@
 
 use std::sync::Arc;
 
-use foldhash::HashMap;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
-use parking_lot::Mutex;
 use roost_sdk::runtime::Caller;
 
-use super::rate::Rates;
-use super::token::{Grant, Identity, Tokens};
 use crate::clients::Problem;
+use crate::clients::token::{Grant, Identity};
 use crate::{Handle, clock};
-
-pub struct Gate {
-    open: Grant,
-    tokens: Mutex<Tokens>,
-    callers: Mutex<Rates<Arc<Identity>>>,
-    tenants: Mutex<Rates<String>>,
-    joins: Mutex<Rates<()>>,
-    watches: Mutex<HashMap<Arc<Identity>, usize>>,
-}
-
-impl Default for Gate {
-    fn default() -> Self {
-        Self {
-            open: Grant::open(),
-            tokens: Mutex::default(),
-            callers: Mutex::default(),
-            tenants: Mutex::default(),
-            joins: Mutex::default(),
-            watches: Mutex::default(),
-        }
-    }
-}
 
 /// `None` if the request needs a token and has none.
 pub fn identify(node: &Handle, request: &Parts) -> Result<Option<Grant>, Problem> {

@@ -5,16 +5,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::FutureExt;
 use roost_core::ids::{ObjectKey, SiteId, Version};
-use roost_core::request::{IdempotencyKey, Operation, Outcome, Request, Timing};
+use roost_core::request::{IdempotencyKey, Operation, Outcome, Request};
 use roost_sdk::limits::IDEMPOTENCY_KEY_BYTES;
 use roost_sdk::runtime::{Access, Call, Caller, Classes, Failure};
 
-use super::Clients;
-use super::admission::RetryAfter;
-use super::call_log::Traced;
 use super::intake::PORTION_BYTES;
-use crate::clients::{Place, Problem, SMALL_BODY_BYTES};
-use crate::metrics::Kind;
+use crate::clients::admission::RetryAfter;
+pub use crate::clients::call_log::Ended;
+use crate::clients::call_log::Traced;
+use crate::clients::{Clients, Place, Problem, SMALL_BODY_BYTES};
+use crate::counters::Kind;
 use crate::{Handle, clock};
 
 /// An object whose class exists.
@@ -127,26 +127,6 @@ pub fn wants_snapshot(read: Option<&str>) -> Result<bool, Problem> {
 pub fn mint_id(node: &Handle) -> String {
     let map = node.map();
     format!("{:032x}@{}", crate::random::random(), map.site_of(node.me()).name)
-}
-
-pub struct Ended {
-    pub result: Result<(Bytes, Version), Problem>,
-    pub owner: Option<SiteId>,
-    pub timing: Timing,
-    pub took: Duration,
-}
-
-impl Ended {
-    /// Refuses a read's answer from before `min_version`. Only the owner gives one, so the client
-    /// has named a version that the object never had.
-    pub fn no_older_than(mut self, min_version: Version) -> Self {
-        let version = self.result.as_ref().map_or_else(|it| it.version, |it| Some(it.1));
-        if let Some(version) = version.filter(|&version| version < min_version) {
-            let detail = format!("the object is only at version {}", version.0);
-            self.result = Err(Problem::new(422, "no_such_version", detail));
-        }
-        self
-    }
 }
 
 /// Sends the request, unless the node is too busy. `from` is its client's connection.

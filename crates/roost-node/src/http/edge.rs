@@ -16,9 +16,9 @@ use tracing::{Instrument, Span};
 
 use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
-use super::{access, call, call_log};
+use super::{access, call};
 use crate::Handle;
-use crate::clients::{Problem, Response};
+use crate::clients::{Problem, Response, call_log};
 use crate::config::DEFAULT_TENANT;
 
 const ANSWERS_WITHIN: Duration = Duration::from_secs(30);

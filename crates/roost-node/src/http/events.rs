@@ -16,8 +16,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 use super::routes::Exchange;
-use super::token::Grant;
 use super::watching::Watching;
+use crate::clients::token::Grant;
 use crate::clients::{Place, Problem, Response, reply};
 use crate::watch::News;
 use crate::{Handle, clock};

@@ -15,11 +15,11 @@ use serde_json::value::RawValue;
 
 use super::call::{self, Ended};
 use super::routes::Exchange;
-use super::token::Grant;
 use super::upload::MAX_BODY_BYTES;
-use super::{access, call_log, events};
+use super::{access, events};
 use crate::Handle;
-use crate::clients::{Problem, Response, content, parse, response, write_success};
+use crate::clients::token::Grant;
+use crate::clients::{Problem, Response, call_log, content, parse, response, write_success};
 
 pub const CALLS: &str = "/v1/objects/";
 pub const PLACEMENTS: &str = "/v1/placement/";

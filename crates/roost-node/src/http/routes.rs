@@ -7,13 +7,13 @@ use hyper::body::Incoming;
 use serde_json::json as object;
 
 use super::server::MAX_HEAD_BYTES;
-use super::token::Grant;
 use super::upload::{MAX_BODY_BYTES, Upload};
 use super::{access, call, cors, edge, events, health, objects, socket};
+use crate::clients::token::Grant;
 use crate::clients::{Methods, Place, Problem, Response, json, parse, reply, response};
-use crate::driver::Event;
-use crate::link::{self, Faults};
-use crate::{Handle, admin, metrics};
+use crate::faults::Faults;
+use crate::inbox::Event;
+use crate::{Handle, admin, link, metrics};
 
 /// The largest is a batch of an import, which ends with the record that fills it.
 const MAX_ADMIN_BODY_BYTES: usize = admin::backup::MAX_RECORD_BYTES + (1 << 20);

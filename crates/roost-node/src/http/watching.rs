@@ -7,8 +7,8 @@ use roost_core::io::Watch;
 use roost_sdk::runtime::{Call, Caller};
 
 use super::access::WatchPermit;
-use super::token::Grant;
 use crate::Handle;
+use crate::clients::token::Grant;
 use crate::clients::{Place, Problem};
 use crate::watch::{News, Watcher};
 
@@ -37,7 +37,8 @@ impl Watching {
         let permit = WatchPermit::take(node, &grant.identity)?;
         // The caller has been authorised, and a read-only method never sees who it was.
         let caller = Caller::Server(String::new());
-        let mut watcher = Watcher::new(node, place.number(), Watch { object, call, caller });
+        let mut watcher =
+            Watcher::new(&node.shared().watches, place.number(), Watch { object, call, caller });
         let first = tokio::time::timeout(STARTS_WITHIN, watcher.next(None)).await;
         let began_stalled = match first {
             Ok(News::Update(update)) => match update.problem() {

@@ -1,7 +1,7 @@
 //! Opening connections. A peer is who its certificate says, and is refused unless it belongs to
 //! this cluster and can work with this build.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +10,6 @@ use roost_core::codec;
 use roost_core::ids::NodeId;
 use roost_core::time::Instant;
 use rustix::net::sockopt::set_tcp_user_timeout;
-use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
@@ -19,10 +18,8 @@ use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::connect::connect;
-use super::faults::FaultsInForce;
-use super::{Connection, WireVersions};
-use crate::config::Edition;
-use crate::driver::Event;
+use crate::connection::{Connection, Hello, Schemas, WireVersions};
+use crate::inbox::Event;
 use crate::{Handle, clock, net};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
@@ -33,17 +30,6 @@ const SILENCE: Duration = Duration::from_secs(2);
 const SILENCE_IF_CONGESTED: Duration = Duration::from_secs(15);
 const HANDSHAKES_AT_ONCE: usize = 1024;
 const MAX_HELLO_BYTES: u32 = 1 << 20;
-
-/// Each class's schema version, by its name.
-type Schemas = BTreeMap<String, u32>;
-
-/// Follows the [`WireVersions`]. Bytes after its end are ignored, so a later release may add some.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Hello {
-    pub edition: Edition,
-    schemas: Schemas,
-    pub faults: FaultsInForce,
-}
 
 /// `is_urgent` and `healed` are for [`connect`].
 pub async fn dial(node: Handle, peer: NodeId, is_urgent: bool, healed: Arc<Notify>) {

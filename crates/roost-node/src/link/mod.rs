@@ -4,9 +4,7 @@
 //! connection breaks, or to an emulated partition. Every queue is bounded.
 
 mod connect;
-mod connection;
-mod faults;
-mod frame;
+mod fault_sync;
 #[cfg(test)]
 mod golden;
 mod handshake;
@@ -15,7 +13,6 @@ mod next_release;
 mod outbox;
 mod peer;
 mod redial;
-mod version;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -23,24 +20,24 @@ use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-pub use connection::Connection;
-pub use faults::{Faults, FaultsInForce, Partition, Slow, reload_faults_after_pauses, save_faults};
 use foldhash::HashMap;
-use frame::Frame;
 use futures_util::task::AtomicWaker;
-pub use handshake::accept;
-use outbox::Outbox;
 use parking_lot::Mutex;
-use peer::Link;
-use redial::Redials;
 use roost_core::codec;
 use roost_core::ids::NodeId;
 use roost_core::io::{Input, PeerMessage, Priority};
 use roost_core::time::{Instant, pop_due};
-pub use version::WireVersions;
 
 use crate::config::Charter;
+use crate::connection::Connection;
+use crate::connection::frame::Frame;
+use crate::faults::{Faults, Path};
 use crate::{Handle, clock};
+pub use fault_sync::{reload_faults_after_pauses, save_faults};
+pub use handshake::accept;
+use outbox::Outbox;
+use peer::Link;
+use redial::Redials;
 
 const LARGE_BYTES: usize = 512 << 10;
 const READ_BYTES: usize = 256 << 10;
@@ -368,9 +365,9 @@ fn faults_here(node: &Handle, charter: &Charter) -> Faults {
     node.shared().faults.lock().faults.at(&charter.map.site_of(node.me()).name)
 }
 
-fn path(faults: &Faults, node: &Handle, charter: &Charter, peer: NodeId) -> faults::Path {
+fn path(faults: &Faults, node: &Handle, charter: &Charter, peer: NodeId) -> Path {
     if !charter.mode.is_open() {
-        return faults::Path::default();
+        return Path::default();
     }
     faults.path(&charter.map, node.me(), peer)
 }

@@ -6,8 +6,8 @@ use roost_core::codec::WIRE_VERSION;
 use roost_core::io::PeerMessage;
 use roost_core::time::Instant;
 
-use super::frame::Frame;
 use super::peer::Link;
+use crate::connection::frame::Frame;
 
 const ADDED_IN: u16 = WIRE_VERSION + 1;
 

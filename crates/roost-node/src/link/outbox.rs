@@ -10,7 +10,7 @@ use roost_core::io::Priority;
 use roost_core::time::Instant;
 use serde::Serialize;
 
-use super::frame;
+use crate::connection::frame;
 
 /// By priority. A queue under its bound takes one more message, of any size.
 const QUEUE_BYTES: [usize; 3] = [4 << 20, 32 << 20, 16 << 20];

@@ -7,11 +7,11 @@ use std::time::Duration;
 use fastrand::Rng;
 use roost_core::time::Instant;
 
-use super::connection::Connection;
-use super::faults::Path;
-use super::frame::{self, Frame};
 use super::outbox::Outbox;
 use crate::config::Charter;
+use crate::connection::Connection;
+use crate::connection::frame::{self, Frame};
+use crate::faults::Path;
 
 /// Two connections this close in time were dialled across each other.
 const CROSSED_WITHIN: Duration = Duration::from_secs(5);

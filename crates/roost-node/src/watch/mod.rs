@@ -26,7 +26,8 @@ use roost_core::request::Answer;
 use self::fan_out::{FanOut, Parked, Seat};
 use self::memory::{Latest, UpdateMemory};
 pub use self::update::Update;
-use crate::Handle;
+use crate::inbox::{Event, Inbox};
+use crate::workers::Workers;
 
 /// Keeps the ids of watches apart from those of requests.
 const WATCH_IDS: u64 = 1 << 63;
@@ -43,8 +44,9 @@ pub enum News {
     Stalled,
 }
 
-#[derive(Default)]
 pub struct Watches {
+    inbox: Arc<Inbox>,
+    workers: Arc<Workers>,
     state: Mutex<State>,
     fan_out: FanOut,
     memory: UpdateMemory,
@@ -64,7 +66,7 @@ struct State {
 }
 
 struct Feed {
-    node: Handle,
+    watches: Arc<Watches>,
     id: ClientId,
     watch: Arc<Watch>,
     status: Mutex<Status>,
@@ -88,6 +90,11 @@ pub struct Watcher {
 }
 
 impl Watches {
+    pub fn new(inbox: Arc<Inbox>, workers: Arc<Workers>) -> Self {
+        let (state, fan_out, memory) = Default::default();
+        Self { inbox, workers, state, fan_out, memory }
+    }
+
     pub fn publish(&self, id: ClientId, answer: Answer) {
         let Some(feed) = self.feed(id) else { return };
         let update = Update::new(answer);
@@ -95,7 +102,7 @@ impl Watches {
             status.latest = self.memory.replace(status.latest.take(), update);
             let lacked_room = std::mem::replace(&mut status.lacks_room, status.latest.is_none());
             if status.lacks_room && !lacked_room {
-                feed.node.shared().workers.spawn(0, Arc::clone(&feed).ask_until_room().boxed());
+                self.workers.spawn(0, Arc::clone(&feed).ask_until_room().boxed());
             }
         });
     }
@@ -110,6 +117,10 @@ impl Watches {
         (state.feeds.len(), state.watchers)
     }
 
+    fn tell_core(&self, input: Input) {
+        self.inbox.push(Event::Input(input));
+    }
+
     fn feed(&self, id: ClientId) -> Option<Arc<Feed>> {
         self.state.lock().feeds.get(&id).map(|(feed, _)| Arc::clone(feed))
     }
@@ -117,11 +128,11 @@ impl Watches {
 
 impl State {
     /// A worker goes only once half of its watchers have, since connections move with each change.
-    fn keep_workers(&mut self, node: &Handle) {
+    fn keep_workers(&mut self, workers: &Workers) {
         let needed =
             |count: usize| if count < CROWD { 0 } else { count.div_ceil(WATCHERS_PER_WORKER) };
         self.workers = self.workers.clamp(needed(self.watchers), needed(2 * self.watchers));
-        node.shared().workers.keep_at_least(self.workers);
+        workers.keep_at_least(self.workers);
     }
 }
 
@@ -133,22 +144,21 @@ impl Feed {
         change(status);
         status.stalls += u64::from(status.is_stalled() && !was_stalled);
         let bytes = status.latest.as_ref().map_or(0, |latest| latest.update.bytes());
-        let shared = self.node.shared();
-        shared.watches.fan_out.wake(&shared.workers, &mut status.parked, bytes);
+        self.watches.fan_out.wake(&self.watches.workers, &mut status.parked, bytes);
     }
 
     /// The core sends each version once, so only a new watch brings one that was dropped.
     async fn ask_until_room(self: Arc<Self>) {
         loop {
             tokio::time::sleep(ASK_AGAIN_AFTER.mul_f64(1.0 + fastrand::f64())).await;
-            let (state, status) = (self.node.shared().watches.state.lock(), self.status.lock());
+            let (state, status) = (self.watches.state.lock(), self.status.lock());
             if !state.feeds.contains_key(&self.id) || !status.lacks_room {
                 return;
             }
             // A new watch would not know that it has a stall to end.
             if !status.is_unreachable {
-                self.node.input(Input::Unwatch(self.id));
-                self.node.input(Input::Watch(self.id, Watch::clone(&self.watch)));
+                self.watches.tell_core(Input::Unwatch(self.id));
+                self.watches.tell_core(Input::Watch(self.id, Watch::clone(&self.watch)));
             }
         }
     }
@@ -162,22 +172,23 @@ impl Status {
 
 impl Watcher {
     /// `connection` is the number of its client's.
-    pub fn new(node: &Handle, connection: u64, watch: Watch) -> Self {
-        let state = &mut *node.shared().watches.state.lock();
+    pub fn new(watches: &Arc<Watches>, connection: u64, watch: Watch) -> Self {
+        let state = &mut *watches.state.lock();
         state.started += 1;
         let id = state.ids.get(&watch).copied().unwrap_or_else(|| {
             let (id, shared) = (ClientId(WATCH_IDS | state.started), Arc::new(watch.clone()));
             state.ids.insert(Arc::clone(&shared), id);
-            let feed = Feed { node: node.clone(), id, watch: shared, status: Mutex::default() };
+            let feed =
+                Feed { watches: Arc::clone(watches), id, watch: shared, status: Mutex::default() };
             state.feeds.insert(id, (Arc::new(feed), 0));
-            node.input(Input::Watch(id, watch));
+            watches.tell_core(Input::Watch(id, watch));
             id
         });
         let (feed, watchers) = state.feeds.get_mut(&id).expect("each id has a feed");
         *watchers += 1;
         state.watchers += 1;
         let feed = Arc::clone(feed);
-        state.keep_workers(node);
+        state.keep_workers(&watches.workers);
         Self { feed, seat: Seat::new(connection, state.started), stalls_told: 0 }
     }
 
@@ -201,7 +212,7 @@ impl Watcher {
                 Poll::Ready(News::Update(Arc::clone(update)))
             }
             _ => {
-                status.parked.insert(&self.feed.node.shared().workers, &mut self.seat, cx.waker());
+                status.parked.insert(&self.feed.watches.workers, &mut self.seat, cx.waker());
                 Poll::Pending
             }
         }
@@ -210,18 +221,18 @@ impl Watcher {
 
 impl Drop for Watcher {
     fn drop(&mut self) {
-        let Feed { node, id, watch, status } = &*self.feed;
+        let Feed { watches, id, watch, status } = &*self.feed;
         status.lock().parked.remove(&self.seat);
-        let state = &mut *node.shared().watches.state.lock();
+        let state = &mut *watches.state.lock();
         let (_, watchers) = state.feeds.get_mut(id).expect("a feed outlives its watchers");
         *watchers -= 1;
         state.watchers -= 1;
         if *watchers == 0 {
             state.ids.remove(watch);
             state.feeds.remove(id);
-            node.shared().watches.memory.release(status.lock().latest.take());
-            node.input(Input::Unwatch(*id));
+            watches.memory.release(status.lock().latest.take());
+            watches.tell_core(Input::Unwatch(*id));
         }
-        state.keep_workers(node);
+        state.keep_workers(&watches.workers);
     }
 }

@@ -13,8 +13,8 @@ use roost_core::codec::{self, OLDEST_WIRE_VERSION, WIRE_VERSION};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::frame::Frame;
-use super::handshake::Hello;
+use crate::connection::Hello;
+use crate::connection::frame::Frame;
 
 /// More than any enum on the wire has variants.
 const VARIANTS: u8 = 32;

@@ -5,15 +5,15 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use http::{HeaderMap, HeaderName};
 use parking_lot::Mutex;
-use roost_core::ids::ObjectKey;
+use roost_core::ids::{ObjectKey, SiteId, Version};
 use roost_core::request::{Request, Timing};
 use roost_core::time::Instant;
 use roost_core::token_bucket::TokenBucket;
 use roost_core::trace::TraceId;
 
-use super::call::Ended;
 use crate::clients::Problem;
 use crate::clock;
 
@@ -29,6 +29,26 @@ const BURST: Duration = Duration::from_secs(5);
 pub fn trace_in(headers: &HeaderMap) -> Option<TraceId> {
     let value = headers.get(&TRACEPARENT).or_else(|| headers.get(&REQUEST_ID))?;
     Some(TraceId::new(value.as_bytes()))
+}
+
+pub struct Ended {
+    pub result: Result<(Bytes, Version), Problem>,
+    pub owner: Option<SiteId>,
+    pub timing: Timing,
+    pub took: Duration,
+}
+
+impl Ended {
+    /// Refuses a read's answer from before `min_version`. Only the owner gives one, so the client
+    /// has named a version that the object never had.
+    pub fn no_older_than(mut self, min_version: Version) -> Self {
+        let version = self.result.as_ref().map_or_else(|it| it.version, |it| Some(it.1));
+        if let Some(version) = version.filter(|&version| version < min_version) {
+            let detail = format!("the object is only at version {}", version.0);
+            self.result = Err(Problem::new(422, "no_such_version", detail));
+        }
+        self
+    }
 }
 
 /// What is kept of a call that has a trace id.

@@ -18,9 +18,9 @@ use roost_core::trace::TraceId;
 use roost_core::turn::{FinishedTurn, Turn};
 use roost_sdk::runtime::Classes;
 
-use super::Event;
-use super::in_cluster::InCluster;
-use super::threads::exit_on_panic;
+use crate::in_cluster::InCluster;
+use crate::inbox::Event;
+use crate::side_thread::exit_on_panic;
 use crate::{Handle, clock, side_thread};
 
 const WATCHDOG_TICK: Duration = Duration::from_millis(20);

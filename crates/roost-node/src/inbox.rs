@@ -9,7 +9,7 @@ use roost_core::request::Request;
 use roost_core::turn::FinishedTurn;
 use tokio::sync::oneshot;
 
-use crate::link::Connection;
+use crate::connection::Connection;
 use crate::workers::Asker;
 
 pub enum Event {

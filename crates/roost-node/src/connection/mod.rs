@@ -3,6 +3,9 @@
 //! rustls is driven directly so that all of a node's links read through one buffer, and so that a
 //! batch is one system call each way.
 
+pub mod frame;
+mod version;
+use std::collections::BTreeMap;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Write};
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -10,17 +13,30 @@ use std::time::Duration;
 
 use roost_core::ids::NodeId;
 use roost_core::time::Instant;
+use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 
-use super::WireVersions;
-use super::frame::{Decoder, Frame};
-use super::handshake::Hello;
+use self::frame::{Decoder, Frame};
+pub use self::version::WireVersions;
 use crate::clock;
+use crate::config::Edition;
+use crate::faults::FaultsInForce;
 use crate::workers::Socket;
 
 const PEER_CLOSES_WITHIN: Duration = Duration::from_secs(5);
+
+/// Each class's schema version, by its name.
+pub type Schemas = BTreeMap<String, u32>;
+
+/// Follows the [`WireVersions`]. Bytes after its end are ignored, so a later release may add some.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Hello {
+    pub edition: Edition,
+    pub schemas: Schemas,
+    pub faults: FaultsInForce,
+}
 
 pub struct Connection {
     pub peer: NodeId,

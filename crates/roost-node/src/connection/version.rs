@@ -26,7 +26,7 @@ impl WireVersions {
         Self { newest, oldest: OLDEST_WIRE_VERSION, in_force: map.wire_version }
     }
 
-    pub(super) fn speaks(self, version: u16) -> bool {
+    pub(crate) fn speaks(self, version: u16) -> bool {
         (self.oldest..=self.newest).contains(&version)
     }
 
@@ -45,13 +45,13 @@ impl WireVersions {
         Ok(())
     }
 
-    pub(super) fn to_bytes(self) -> Vec<u8> {
+    pub(crate) fn to_bytes(self) -> Vec<u8> {
         [self.newest, self.oldest, self.in_force].map(u16::to_le_bytes).concat()
     }
 
     /// Reads a peer's versions, and fails unless each end speaks what the other may send. The two
     /// may differ in what is in force, since news of a raise takes time to spread.
-    pub(super) async fn agree(self, stream: &mut (impl AsyncRead + Unpin)) -> Result<Self> {
+    pub(crate) async fn agree(self, stream: &mut (impl AsyncRead + Unpin)) -> Result<Self> {
         let newest = stream.read_u16_le().await?;
         // Releases before version 4 spoke one version, and sent only that.
         let (oldest, in_force) = match newest {

@@ -1,24 +1,19 @@
 //! Emulated distance and faults. Outside `roost dev` and a test bed there is neither.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{self, Write};
+use std::fs;
+use std::io;
 use std::path::Path as FilePath;
 use std::time::{Duration, UNIX_EPOCH};
 
 use foldhash::HashSet;
-use parking_lot::Mutex;
-use roost_core::cluster::{ClusterMap, MEMBERS, Noise};
+use roost_core::cluster::{ClusterMap, Noise};
 use roost_core::ids::NodeId;
 use roost_core::time::Timestamp;
-use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
-use tokio::signal::unix::{SignalKind, signal};
 
-use super::handshake;
-use crate::config::{Mode, NodeFolder};
-use crate::driver::Event;
-use crate::{Handle, clock};
+use crate::clock;
+use crate::config::NodeFolder;
 
 const MAX_SLOW_RTT_MS: f64 = 60_000.0;
 /// Fifty years, which keeps a shifted clock after 1970.
@@ -137,62 +132,15 @@ impl Partition {
     }
 }
 
-/// Blocks. The file is not synced: after a power cut a node hears the faults from its peers.
-///
-/// It is written over, and never cut short or replaced. Freeing its blocks on hundreds of nodes at
-/// once would stall their one disk, and so spoil the very run that changes the faults.
-pub fn save_faults(node: &Handle) -> io::Result<()> {
-    // Taking turns makes the last to be written the latest.
-    static SAVING: Mutex<()> = Mutex::new(());
-    let _turn = SAVING.lock();
-    let text = serde_json::to_vec(&node.shared().faults.lock().faults)?;
-    let mut options = File::options();
-    let mut file = options.write(true).create(true).open(node.folder().faults_path())?;
-    let blanks = file.metadata()?.len().saturating_sub(text.len() as u64);
-    file.write_all(&[text, vec![b' '; blanks as usize]].concat())
-}
-
-/// `roost fault` cannot call a paused node. Under `roost dev` it leaves the change in the node's
-/// folder, and on a test bed only the node's peers have it.
-pub async fn reload_faults_after_pauses(node: Handle) -> io::Result<()> {
-    let mut resumed = signal(SignalKind::from_raw(Signal::CONT.as_raw()))?;
-    let is_dev = node.folder().charter().mode == Mode::Dev;
-    while resumed.recv().await.is_some() {
-        if is_dev {
-            node.with_files(reload_from_folder).await
-        } else {
-            reload_from_neighbours(&node)
-        }
-    }
-    Ok(())
-}
-
-fn reload_from_folder(node: &Handle) {
-    let Ok(saved) = FaultsInForce::load(&node.folder().faults_path()) else { return };
-    let mut in_force = node.shared().faults.lock();
-    if saved.set_at > in_force.set_at {
-        (in_force.faults, in_force.set_at) = (saved.faults, saved.set_at);
-        node.shared().inbox.push(Event::Faults);
-    }
-}
-
-/// Only a new connection brings a peer's faults.
-fn reload_from_neighbours(node: &Handle) {
-    node.shared().faults.lock().told = false;
-    for neighbour in node.map().candidates(node.me()).take(MEMBERS).skip(1) {
-        tokio::spawn(handshake::dial(node.clone(), neighbour, false, Default::default()));
-    }
-}
-
 /// The faults in force on one node. Peers exchange these as they connect, so that a node which was
 /// down for a change has it before its first message.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FaultsInForce {
     pub faults: Faults,
-    set_at: Timestamp,
+    pub set_at: Timestamp,
     /// A node that has been told since it started or resumed missed nothing, whatever the clocks say.
     #[serde(skip)]
-    told: bool,
+    pub told: bool,
 }
 
 impl FaultsInForce {
@@ -206,7 +154,7 @@ impl FaultsInForce {
         Ok(saved)
     }
 
-    fn load(file: &FilePath) -> anyhow::Result<Self> {
+    pub fn load(file: &FilePath) -> anyhow::Result<Self> {
         let text = match fs::read(file) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Self::default()),
             text => text?,
