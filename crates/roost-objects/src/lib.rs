@@ -19,8 +19,8 @@
 //! - `migration`: moves.
 //! - [`backup`]: exports and imports.
 //!
-//! The files beside this one route between those. A request passes `admission` and `turns`, and
-//! another shard's message passes `inbox`.
+//! The files beside this one route between those. A request passes `admission`, `requests` and
+//! `turns`, and another shard's message passes `inbox`.
 
 mod admission;
 mod background;
@@ -37,6 +37,7 @@ mod messages;
 mod migration;
 mod object;
 pub mod placement;
+mod requests;
 mod rows;
 mod tasks;
 mod turns;

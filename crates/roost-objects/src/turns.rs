@@ -3,24 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use roost_sdk::runtime::{Call, Caller, Changes, Completion, Failure};
 use roost_storage::Patch;
 use roost_types::PreparedTurn;
 use roost_types::background::{Job, OBJECT_COST, ROW_COST, SLICE};
 use roost_types::bugs::Bug;
-use roost_types::ids::{ObjectKey, ShardId, Term, Version};
-use roost_types::request::{Answer, Delivery, Operation, Problem, Timing, Verdict};
+use roost_types::ids::{ObjectKey, ShardId, Term};
+use roost_types::request::{Delivery, Operation, Problem, Verdict};
 use roost_types::time::{Instant, Timestamp};
 use roost_types::trace::TraceId;
 
-use super::backup::import;
-use super::dedup::{KeyRow, recall_key, record_key};
-use super::directory::predates_restore;
-use super::gates::{Excess, HeldOutput, HeldReply};
 use super::leader::Owner;
-use super::migration::BirthHints;
 use super::object::{Applied, Life, Object, RunQueue, raise_version, rise_to_floor};
+use super::requests::Serving;
 use super::rows::{DATA_PREFIX, Descendants, Lineage, LineageStep, TenantRows, row};
 use super::tasks::{DueTask, Task};
 
@@ -29,8 +24,6 @@ const STEPS_PER_CALL: usize = 64;
 
 /// A driver gives slower handlers threads of their own, where they cost requests nothing.
 const SLOWEST_ON_THIS_THREAD: Duration = Duration::from_millis(10);
-
-const NULL: Bytes = Bytes::from_static(b"null");
 
 /// What is needed to finish a turn.
 pub struct OwnerTicket {
@@ -47,17 +40,6 @@ pub struct OwnerTicket {
 pub enum TurnCause {
     Request(Box<Serving>),
     Task(Box<DueTask>),
-}
-
-/// A request that has passed the input gate.
-pub struct Serving {
-    pub delivery: Delivery,
-    key: Option<KeyRow>,
-    arrived: Instant,
-    began: Instant,
-    /// The version that it sees, if it is a read that other turns may pass. It takes effect as it
-    /// begins, so its answer is of that version.
-    reads_version: Option<Version>,
 }
 
 impl TurnCause {
@@ -104,13 +86,6 @@ fn cost_of_step(object: &Object) -> Duration {
     }
 }
 
-/// Whether a request shows that somebody near its gateway uses the id. A malformed call does not,
-/// nor does an operator's, and snapshot reads have their own way to be near.
-fn is_use(operation: &Operation, answer: &Answer) -> bool {
-    matches!(operation, Operation::Read(_) | Operation::Write(_) | Operation::Delete)
-        && matches!(answer.result, Ok(_) | Err(Failure::Refused { .. }))
-}
-
 impl Owner<'_> {
     pub fn next_turn(&mut self, queue: RunQueue) -> Option<PreparedTurn<OwnerTicket>> {
         let (job, now) = (queue.job(), self.txn.cx.now.instant);
@@ -138,7 +113,7 @@ impl Owner<'_> {
     }
 
     /// Does the object's next piece of work, unless that takes a handler.
-    pub fn step(&mut self, object: &mut Object) -> Option<PreparedTurn<OwnerTicket>> {
+    fn step(&mut self, object: &mut Object) -> Option<PreparedTurn<OwnerTicket>> {
         let wall = self.txn.cx.now.wall;
         self.shed_late_requests(object, None);
         // Due tasks come before any call, but a runaway timer must not lock operators out.
@@ -155,102 +130,10 @@ impl Owner<'_> {
                 return None;
             }
         }
-        let (arrived, delivery) = self.state.input.dequeue(&mut object.waiting)?;
-        let key = KeyRow::of(&delivery.request);
-        let began = self.txn.cx.now.instant;
-        self.start_request(object, Serving { delivery, key, arrived, began, reads_version: None })
+        self.start_request(object)
     }
 
-    fn start_request(
-        &mut self,
-        object: &mut Object,
-        mut serving: Serving,
-    ) -> Option<PreparedTurn<OwnerTicket>> {
-        self.lift_if_empty(object);
-        if let Some(verdict) = self.verdict_on_repeat(object, &mut serving) {
-            self.reply(object, &serving, verdict, false);
-            return None;
-        }
-        let request = &serving.delivery.request;
-        match &request.operation {
-            Operation::Inspect => self.conclude(object, serving, Ok(self.inspect(object)), None),
-            Operation::Import(page, number, file) => {
-                let (result, applied) = import(&mut self.tasks(), object, page, *number, *file);
-                self.conclude(object, serving, result.map(|()| NULL), applied);
-            }
-            &Operation::Failed(order) => {
-                let result = self.tasks().on_failed_order(object, order);
-                let applied = (result.is_ok() && order.writes()).then(Applied::default);
-                self.conclude(object, serving, result, applied);
-            }
-            Operation::Delete => {
-                let changes = Changes { delete: true, ..Changes::default() };
-                let completion = Completion { result: NULL, changes };
-                self.finish_request(
-                    object,
-                    serving,
-                    object.time(self.txn.cx.now.wall),
-                    Ok(completion),
-                );
-            }
-            Operation::Place(placement) => match self.migrations().place(object, placement.clone())
-            {
-                Some(Ok(())) => self.conclude(object, serving, Ok(NULL), Some(Applied::default())),
-                Some(Err(failure)) => self.conclude(object, serving, Err(failure), None),
-                None => self.migrations().park(serving.delivery),
-            },
-            _ if !object.can_run() => {
-                let problem =
-                    if object.header.importing { Problem::Unavailable } else { Problem::OldBuild };
-                self.decline(serving.delivery.reply_to, Verdict::Declined(problem));
-            }
-            operation => {
-                let (call, caller) = (operation.call()?.clone(), request.caller.clone());
-                // Even a read writes if it has rows to migrate.
-                let is_current =
-                    object.header.schema.is_some() && object.header.schema == object.class_schema;
-                serving.reads_version =
-                    (is_current && !operation.writes()).then_some(object.header.version);
-                let cause = TurnCause::Request(Box::new(serving));
-                return Some(self.start_turn(object, call, caller, cause));
-            }
-        }
-        None
-    }
-
-    /// An empty object reads as an unborn id would, so it too rises above the last restore.
-    fn lift_if_empty(&mut self, object: &mut Object) {
-        if object.life == Life::Here && predates_restore(&object.header, |it| self.txn.space(it)) {
-            object.header.version = self.txn.version_floor();
-            self.save(object, Patch::default());
-        }
-    }
-
-    /// What to say, without running it, to a write that may have been here before.
-    fn verdict_on_repeat(&self, object: &Object, serving: &mut Serving) -> Option<Verdict> {
-        let request = &serving.delivery.request;
-        let earlier = match (&mut serving.key, serving.delivery.attempt) {
-            _ if !request.operation.writes() => return None,
-            (Some(_), _) if Bug::ForgottenKeys.is_planted() => return None,
-            (None, _) if Bug::ForgottenAttempts.is_planted() => return None,
-            (Some(key), _) => {
-                recall_key(&self.txn, object, request, key).map_err(Verdict::Declined)
-            }
-            (None, Some(attempt)) => {
-                self.state.attempts.recall(&object.key, attempt, self.txn.cx.now.wall)
-            }
-            (None, None) => return None,
-        };
-        let location = object.location(self.txn.shard);
-        match earlier {
-            Ok(answer) => {
-                answer.map(|answer| Verdict::Answered { answer, recorded: true, location })
-            }
-            Err(verdict) => Some(verdict),
-        }
-    }
-
-    fn start_turn(
+    pub fn start_turn(
         &mut self,
         object: &mut Object,
         call: Call,
@@ -320,9 +203,8 @@ impl Owner<'_> {
     ) -> Option<Delivery> {
         object.running &= ticket.cause.passable_read().is_some();
         if let TurnCause::Request(serving) = &ticket.cause {
-            object
-                .waiting
-                .on_turn_ended(&serving.delivery, self.txn.cx.now.instant - serving.began);
+            let took = self.txn.cx.now.instant - serving.began;
+            object.waiting.on_turn_ended(&serving.delivery, took);
         }
         if self.txn.is_entry_full() {
             return ticket.into_delivery();
@@ -367,119 +249,6 @@ impl Owner<'_> {
         let applied = self.apply(object, changes, time, ChainStart::Task(due.lineage));
         self.tasks().answer_task(object, due.task, due.lineage, &Ok(result));
         self.save(object, applied.unwrap_or_default().patch);
-    }
-
-    fn finish_request(
-        &mut self,
-        object: &mut Object,
-        serving: Serving,
-        time: Timestamp,
-        result: Result<Completion, Failure>,
-    ) {
-        let (result, changes) = match result {
-            Ok(Completion { result, changes }) => (Ok(result), changes),
-            Err(failure) => (Err(failure), Changes::default()),
-        };
-        if serving.reads_version.is_some() {
-            // Changes mean that the method writes in this build. Later turns have not seen them, so
-            // they are dropped.
-            return match changes == Changes::default() {
-                true => self.conclude(object, serving, result, None),
-                false => {
-                    self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild))
-                }
-            };
-        }
-        if !self.tasks().has_room_for_request(object, &changes) {
-            return self.shed(serving.delivery.reply_to, Excess::OfAll);
-        }
-        let applied = self.apply(
-            object,
-            changes,
-            time,
-            ChainStart::New(serving.delivery.request.trace.as_deref()),
-        );
-        self.conclude(object, serving, result, applied);
-    }
-
-    /// Records the answer if it must hold for other tries, saves what was applied, and replies.
-    fn conclude(
-        &mut self,
-        object: &mut Object,
-        mut serving: Serving,
-        result: Result<Bytes, Failure>,
-        applied: Option<Applied>,
-    ) {
-        let delivery = &serving.delivery;
-        let request = &delivery.request;
-        let answer =
-            Answer { result, version: serving.reads_version.unwrap_or(object.header.version) };
-        let may_repeat = request.key.is_some() || delivery.has_open_try;
-        let recorded = request.operation.writes() && (applied.is_some() || may_repeat);
-        let logged = recorded || applied.is_some();
-        let was_unborn = object.life == Life::Unborn;
-        // What a write has just emptied is left to retire.
-        let reserves = (applied.is_none() || was_unborn) && is_use(&request.operation, &answer);
-        let Applied { mut patch, filled } = applied.unwrap_or_default();
-        if recorded {
-            object.header.time = object.time(self.txn.cx.now.wall);
-            if let Some(key) = serving.key.take() {
-                patch = record_key(&self.txn, object, request, key, &answer, patch);
-            } else if let Some(attempt) = delivery.attempt {
-                self.state.attempts.record(&mut self.txn, object, attempt, &answer);
-            }
-        }
-        if logged {
-            self.save(object, patch);
-        }
-        let origin = self.txn.origin(delivery);
-        // An import's hint restores a site, so its gateway does not count as the site that set the
-        // object up.
-        let caller = origin.filter(|_| {
-            request.birth_site.is_none() || !matches!(request.operation, Operation::Import(..))
-        });
-        let hints = BirthHints {
-            origin: caller,
-            hint: request.birth_site,
-            origin_commits: delivery.site_commits,
-            is_delayed: delivery.is_delayed,
-            is_first: was_unborn,
-        };
-        if filled {
-            self.migrations().go_to_birth_site(object, hints);
-        } else if reserves && object.header.schema.is_none() {
-            self.migrations().reserve(object, hints, logged);
-        }
-        if let (false, Some(origin), Operation::Read(_) | Operation::Write(_)) =
-            (filled, origin, &request.operation)
-        {
-            self.migrations().follow_demand(object, origin, delivery);
-            self.migrations().return_to_lane(object);
-        }
-        if delivery.forwards > 0 && object.life == Life::Here {
-            self.node.bulletins.relist_resident(&mut self.txn, object, caller);
-        }
-        let verdict =
-            Verdict::Answered { answer, recorded, location: object.location(self.txn.shard) };
-        self.reply(object, &serving, verdict, logged);
-    }
-
-    pub fn reply(&mut self, object: &Object, serving: &Serving, verdict: Verdict, logged: bool) {
-        let now = self.txn.cx.now.instant;
-        let index = match object.life {
-            Life::Unborn => self.txn.last_write_about(&object.key),
-            Life::Here | Life::Left(_) => self.txn.last_write(&object.space),
-        };
-        let timing = Timing {
-            queue: serving.began - serving.arrived,
-            turn: now - serving.began,
-            ..Timing::default()
-        };
-        let to = serving.delivery.reply_to;
-        self.state.output.hold(
-            index,
-            HeldOutput::Reply(HeldReply { to, verdict, logged, timing, since: Some(now) }),
-        );
     }
 
     /// Puts a turn's changes into effect, but for the returned patch, which the caller saves.
