@@ -44,13 +44,13 @@ pub enum Fault {
 pub async fn run(args: Targeted<Fault>) -> Result<()> {
     let change = args.action.into_change()?;
     let remote = Remote::connect(args.target).await?;
-    let charter = &remote.charter;
-    ensure!(charter.mode.is_open(), "only `roost dev` and a test bed allow faults");
-    change.check(&charter.map).map_err(anyhow::Error::msg)?;
+    let config = &remote.config;
+    ensure!(config.mode.is_open(), "only `roost dev` and a test bed allow faults");
+    change.check(&config.map).map_err(anyhow::Error::msg)?;
 
     // A frozen node would find changes queued in its sockets, and take them in any order.
     let (mut running, mut missed) = (Vec::new(), Vec::new());
-    for (node, report) in remote.reports_of(charter.nodes()).await {
+    for (node, report) in remote.reports_of(config.nodes()).await {
         if report.is_ok() { running.push(node) } else { missed.push(node) }
     }
     let path = "/v1/admin/faults";

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use roost_client::Target;
 use roost_core::cluster::MapChange;
-use roost_node::config::Amendment;
+use roost_node::config::ConfigChange;
 
 use crate::output;
 use crate::remote::Remote;
@@ -11,17 +11,17 @@ use crate::remote::Remote;
 pub async fn run(target: Target) -> Result<()> {
     let mut remote = Remote::connect_agreed(target).await?;
     let mut newest = Vec::new();
-    for (node, report) in remote.reports_of(remote.charter.nodes()).await {
+    for (node, report) in remote.reports_of(remote.config.nodes()).await {
         // One that is down may come back with the earlier release, and would be shut out.
         let name = remote.name(node);
         let report = report.with_context(|| format!("{name} must answer, or be removed"))?;
         newest.push((node, report.wire.context("that release has no rolling upgrades")?.newest));
     }
     let common = newest.iter().map(|&(_, version)| version).min().context("there is no node")?;
-    if common > remote.charter.map.wire_version {
-        remote.amend(Amendment::Map(MapChange::RaiseWireVersion(common))).await?;
+    if common > remote.config.map.wire_version {
+        remote.propose(ConfigChange::Map(MapChange::RaiseWireVersion(common))).await?;
     }
-    let in_force = remote.charter.map.wire_version;
+    let in_force = remote.config.map.wire_version;
     let (ahead, behind): (Vec<_>, Vec<_>) = newest.iter().partition(|it| it.1 > in_force);
     anyhow::ensure!(
         ahead.is_empty(),

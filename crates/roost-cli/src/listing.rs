@@ -4,19 +4,19 @@ use std::path::Path;
 
 use anyhow::Result;
 use roost_client::{Node, Target};
-use roost_node::config::{Charter, files};
+use roost_node::config::{ClusterConfig, files};
 
 pub const FILE: &str = "cluster.json";
 
 /// The nodes that are not gone.
-pub fn of(charter: &Charter) -> Vec<Node> {
+pub fn of(config: &ClusterConfig) -> Vec<Node> {
     let entry = |node| Node {
-        name: charter.map.node(node).name.clone(),
-        site: charter.map.site_of(node).name.clone(),
-        url: charter.addresses_of(node).url.clone(),
+        name: config.map.node(node).name.clone(),
+        site: config.map.site_of(node).name.clone(),
+        url: config.addresses_of(node).url.clone(),
         process: None,
     };
-    charter.nodes().map(entry).collect()
+    config.nodes().map(entry).collect()
 }
 
 pub fn write(dir: &Path, nodes: &[Node]) -> Result<()> {
@@ -24,10 +24,10 @@ pub fn write(dir: &Path, nodes: &[Node]) -> Result<()> {
     files::write(&dir.join(FILE), listing + "\n")
 }
 
-/// Brings it in line with the charter, keeping what it says of processes.
-pub async fn update(dir: &Path, charter: &Charter) -> Result<()> {
+/// Brings it in line with the configuration, keeping what it says of processes.
+pub async fn update(dir: &Path, config: &ClusterConfig) -> Result<()> {
     let old = Target::dev(dir).discover().await?.nodes;
-    let mut nodes = of(charter);
+    let mut nodes = of(config);
     for node in &mut nodes {
         node.process = old.iter().find(|it| it.name == node.name).and_then(|it| it.process.clone());
     }

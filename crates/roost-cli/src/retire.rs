@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use roost_client::Target;
-use roost_node::config::Amendment;
+use roost_node::config::ConfigChange;
 
 use crate::output;
 use crate::remote::Remote;
@@ -17,6 +17,6 @@ pub struct Args {
 
 pub async fn run(Args { target, name }: Args) -> Result<()> {
     let mut remote = Remote::connect_agreed(target).await?;
-    remote.amend(Amendment::Retire(name.clone())).await?;
+    remote.propose(ConfigChange::Retire(name.clone())).await?;
     output::print(&format_args!("Builds may now leave out {name}. Nothing stored was removed.\n"))
 }

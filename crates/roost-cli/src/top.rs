@@ -73,12 +73,12 @@ pub async fn run(args: Args) -> Result<()> {
 
 impl Top {
     async fn sample(remote: &Remote, limit: usize) -> Self {
-        let (charter, mut top) = (&remote.charter, Self::default());
+        let (config, mut top) = (&remote.config, Self::default());
         let mut sites = BTreeMap::<_, Load>::new();
         for (node, answer) in
-            remote.call_each(charter.nodes(), Method::GET, "/v1/admin/activity", &()).await
+            remote.call_each(config.nodes(), Method::GET, "/v1/admin/activity", &()).await
         {
-            let site = &charter.map.site_of(node).name;
+            let site = &config.map.site_of(node).name;
             top.total.add(answer.as_ref().ok());
             sites.entry(site.clone()).or_default().add(answer.as_ref().ok());
             if let Ok(Activity { hot_objects, slow_links, .. }) = answer {

@@ -11,7 +11,7 @@ use roost_types::background::Scheduler;
 use roost_types::cluster::ClusterMap;
 use roost_types::ids::{Incarnation, NodeId};
 use roost_types::time::{Instant, Now};
-use roost_types::wire::{Address, Letter, PeerMessage};
+use roost_types::wire::{Address, Message, PeerMessage};
 
 use crate::io::{Input, Output};
 use crate::knobs::Knobs;
@@ -154,7 +154,7 @@ impl Node {
         self.shards.flush(&mut self.cx);
         let Self { out, shards, router, .. } = self;
         for (gateway, news) in shards.outputs().commit_news.drain(..) {
-            out.post(Address::Node(gateway), Letter::CommitNews(news));
+            out.post(Address::Node(gateway), Message::CommitNews(news));
         }
         shards.outputs().messages.drain(..).for_each(|(to, message)| router.replicate(to, message));
         out.pass_on(shards.storage_mut().drain_tasks().map(Output::Disk));
@@ -164,7 +164,7 @@ impl Node {
     }
 
     /// Gives the outputs that are ready, such as answers to reads, and leaves the batch open for
-    /// more writes and letters to join. The driver owes a [`flush`](Self::flush) before it waits.
+    /// more writes and messages to join. The driver owes a [`flush`](Self::flush) before it waits.
     pub fn flush_answers(&mut self, now: Now, outputs: &mut Vec<Output>) {
         self.catch_up(now);
         self.hand_over(outputs);
@@ -223,49 +223,52 @@ impl Node {
         &self.router
     }
 
-    /// Passes changes of leadership and local letters between the parts until none is left.
+    /// Passes changes of leadership and local messages between the parts until none is left.
     fn settle(&mut self) {
         let Self { cx, out, shards, owners, snapshots, router, .. } = self;
         while let Some(event) = shards.poll_event() {
             owners.on_shard_event(cx, shards, event);
         }
         collect(owners, out);
-        while let Some((to, letter)) = router.next_local_letter(cx, out, shards) {
-            match (to, letter) {
-                (Address::Shard(shard), Letter::Delivery(delivery)) => {
+        while let Some((to, message)) = router.next_local_message(cx, out, shards) {
+            match (to, message) {
+                (Address::Shard(shard), Message::Delivery(delivery)) => {
                     snapshots.on_delivery(cx, shards, shard, &delivery);
                     owners.on_delivery(cx, shards, shard, delivery);
                     collect(owners, out);
                 }
-                (Address::Shard(shard), Letter::Shard(letter)) => {
-                    owners.on_letter(cx, shards, shard, letter);
+                (Address::Shard(shard), Message::Shard(message)) => {
+                    owners.on_message(cx, shards, shard, message);
                     collect(owners, out);
                 }
-                (_, Letter::Reply(reply)) => router.on_reply(cx, out, shards, reply),
-                (_, Letter::Provisional(condition, reply)) => {
+                (_, Message::Reply(reply)) => router.on_reply(cx, out, shards, reply),
+                (_, Message::Provisional(condition, reply)) => {
                     router.on_provisional(cx, out, shards, condition, reply);
                 }
-                (_, Letter::CommitNews(news)) => router.on_commit_news(cx, out, shards, news),
-                (_, Letter::Located(object, location)) => router.learn(cx, &object, Some(location)),
-                (_, Letter::Residents(letter)) => router.on_residents(cx, out, shards, letter),
-                (_, Letter::Load(report)) => owners.on_load_report(cx, report),
-                (_, Letter::Link(report)) => {
+                (_, Message::CommitNews(news)) => router.on_commit_news(cx, out, shards, news),
+                (_, Message::Located(object, location)) => {
+                    router.learn(cx, &object, Some(location))
+                }
+                (_, Message::Residents(message)) => router.on_residents(cx, out, shards, message),
+                (_, Message::Load(report)) => owners.on_load_report(cx, report),
+                (_, Message::Link(report)) => {
                     cx.distances.on_report(&cx.map, cx.now.instant, report)
                 }
-                (to, Letter::Snapshot(letter)) => {
-                    snapshots.on_letter(cx, out, shards, router, to, letter)
+                (to, Message::Snapshot(message)) => {
+                    snapshots.on_message(cx, out, shards, router, to, message)
                 }
-                (Address::Node(_), Letter::Delivery(delivery)) => {
+                (Address::Node(_), Message::Delivery(delivery)) => {
                     router.on_cold_request(cx, out, shards, delivery);
                 }
-                (Address::Node(_), Letter::Shard(_)) => {}
+                (Address::Node(_), Message::Shard(_)) => {}
             }
         }
     }
 }
 
-/// Called after each step of the owners, so that letters leave in the order in which they were made.
+/// Called after each step of the owners, so that messages leave in the order in which they were
+/// made.
 fn collect(owners: &mut Owners, out: &mut Outbox) {
-    owners.outputs.drain_letters().for_each(|(to, letter)| out.post(to, letter));
+    owners.outputs.drain_messages().for_each(|(to, message)| out.post(to, message));
     out.pass_on(owners.outputs.effects.drain(..).map(Output::RunEffect));
 }

@@ -6,27 +6,27 @@ use std::collections::VecDeque;
 
 use roost_storage::DiskTask;
 use roost_types::request::{Answer, ReplyTo, Response, Verdict};
-use roost_types::wire::{Address, Letter};
+use roost_types::wire::{Address, Message};
 
 use crate::io::{ClientId, Output};
 
 #[derive(Default)]
 pub struct Outbox {
     /// For the router, which also delivers within this node.
-    letters: VecDeque<(Address, Letter)>,
+    messages: VecDeque<(Address, Message)>,
     /// For the watches.
     polled: Vec<(ClientId, Response)>,
     for_driver: Vec<Output>,
 }
 
 impl Outbox {
-    pub fn post(&mut self, to: Address, letter: Letter) {
-        self.letters.push_back((to, letter));
+    pub fn post(&mut self, to: Address, message: Message) {
+        self.messages.push_back((to, message));
     }
 
     /// Tells a gateway what became of one try of its request.
     pub fn post_verdict(&mut self, to: ReplyTo, verdict: Verdict) {
-        self.post(Address::Node(to.gateway), Letter::verdict(to.try_id, verdict));
+        self.post(Address::Node(to.gateway), Message::verdict(to.try_id, verdict));
     }
 
     pub fn respond(&mut self, client: ClientId, response: Response) {
@@ -55,8 +55,8 @@ impl Outbox {
         self.for_driver.extend(outputs);
     }
 
-    pub fn next_letter(&mut self) -> Option<(Address, Letter)> {
-        self.letters.pop_front()
+    pub fn next_message(&mut self) -> Option<(Address, Message)> {
+        self.messages.pop_front()
     }
 
     pub fn take_polled(&mut self) -> Vec<(ClientId, Response)> {

@@ -1,10 +1,10 @@
 //! Which build of the app this node runs, and whether it may.
 //!
-//! A node runs no turn, effect or edge handler of the tenant's until the charter's record of shapes
-//! has its build. A build that is recorded needs no approval, so restarts and rollbacks wait for
-//! nothing. A new one is proposed through the ledger, which lets only one of two that clash get in.
-//! A build that does not fit ends the process: before it opens its disk, unless the node's charter
-//! was out of date.
+//! A node runs no turn, effect or edge handler of the tenant's until the configuration's record of
+//! shapes has its build. A build that is recorded needs no approval, so restarts and rollbacks wait
+//! for nothing. A new one is proposed through the ledger, which lets only one of two that clash get
+//! in. A build that does not fit ends the process: before it opens its disk, unless the node's
+//! configuration was out of date.
 
 use std::fs::File;
 use std::hash::Hasher;
@@ -17,7 +17,7 @@ use roost_sdk::App;
 use roost_sdk::shape::{Manifest, Misfit, ShapeRecord, UnknownMembers};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::config::{Charter, NodeFolder, files};
+use crate::config::{ClusterConfig, NodeFolder, files};
 
 /// In a node's folder: the digest of the manifest that it last served with.
 const LAST_MANIFEST_FILE: &str = "last-build";
@@ -50,12 +50,12 @@ pub struct Build {
     is_resuming: bool,
     /// Unset until the cluster has decided.
     verdict: OnceLock<Result<(), Misfit>>,
-    /// As of a charter with that many amendments.
+    /// As of a configuration with that many changes.
     unknown: Mutex<Option<(usize, Arc<UnknownMembers>)>>,
 }
 
 impl Build {
-    /// Fails if the folder's own charter is enough to refuse the build.
+    /// Fails if the folder's own configuration is enough to refuse the build.
     pub fn open(folder: &NodeFolder, app: &App) -> Result<Self> {
         let manifest = app.manifest();
         let last = files::read_text(&folder.path_of(LAST_MANIFEST_FILE));
@@ -72,10 +72,10 @@ impl Build {
         build.refusal().map_or(Ok(build), |misfit| Err(misfit.into()))
     }
 
-    /// Gives the verdict, if the charter holds one. Returns whether there is a verdict.
+    /// Gives the verdict, if the configuration holds one. Returns whether there is a verdict.
     pub fn review(&self, folder: &NodeFolder) -> bool {
         if self.verdict.get().is_none()
-            && let Some(verdict) = self.verdict_of(&folder.charter().shapes)
+            && let Some(verdict) = self.verdict_of(&folder.config().shapes)
         {
             if verdict.is_ok() && !self.is_resuming {
                 // Without the file the next start is only judged more strictly.
@@ -99,10 +99,10 @@ impl Build {
     }
 
     /// The stored members that only other builds know.
-    pub fn unknown_members(&self, charter: &Charter) -> Arc<UnknownMembers> {
-        let (mut cached, amendments) = (self.unknown.lock(), charter.amendment_count());
-        cached.take_if(|(as_of, _)| *as_of != amendments);
-        let find = || (amendments, Arc::new(charter.shapes.unknown_to(&self.manifest)));
+    pub fn unknown_members(&self, config: &ClusterConfig) -> Arc<UnknownMembers> {
+        let (mut cached, changes) = (self.unknown.lock(), config.change_count());
+        cached.take_if(|(as_of, _)| *as_of != changes);
+        let find = || (changes, Arc::new(config.shapes.unknown_to(&self.manifest)));
         Arc::clone(&cached.get_or_insert_with(find).1)
     }
 

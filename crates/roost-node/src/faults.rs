@@ -94,7 +94,7 @@ impl Faults {
     /// Puts the fault of this node's clock into effect.
     pub(crate) fn shift_clock(&self, folder: &NodeFolder) {
         let offset_ms = self.clocks.get(&folder.settings.name);
-        let is_open = folder.charter().mode.is_open();
+        let is_open = folder.config().mode.is_open();
         clock::shift_wall(offset_ms.copied().filter(|_| is_open).unwrap_or(0));
     }
 
@@ -146,7 +146,7 @@ pub struct FaultsInForce {
 impl FaultsInForce {
     /// Those that a node starts with. Its clock is shifted before anything reads it.
     pub fn resume(folder: &NodeFolder) -> anyhow::Result<Self> {
-        if !folder.charter().mode.is_open() {
+        if !folder.config().mode.is_open() {
             return Ok(Self::default());
         }
         let saved = Self::load(&folder.faults_path())?;

@@ -1,4 +1,4 @@
-//! Keeps the node's own files, such as its charter, off the threads that serve.
+//! Keeps the node's own files, such as its configuration, off the threads that serve.
 
 use tokio::sync::Mutex;
 use tokio::task::spawn_blocking;

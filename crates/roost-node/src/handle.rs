@@ -58,7 +58,7 @@ impl Handle {
         inbox: Arc<Inbox>,
         faults: FaultsInForce,
     ) -> Self {
-        let is_open = folder.charter().mode.is_open();
+        let is_open = folder.config().mode.is_open();
         let workers = Arc::new(Workers::for_this_machine());
         Self(Arc::new(Shared {
             clients: Clients::new(&folder),
@@ -101,7 +101,7 @@ impl Handle {
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
-        Arc::clone(&self.0.folder.charter().map)
+        Arc::clone(&self.0.folder.config().map)
     }
 
     /// Calls an object with this node as the gateway. No token or limit is checked. The request is

@@ -18,10 +18,10 @@ impl Classes for InCluster<'_> {
 
     fn invoke(&self, invocation: Invocation<'_>) -> Result<Completion, Failure> {
         let (class, call) = (invocation.class, invocation.call);
-        let (build, charter) = (&self.0.shared().build, self.0.folder().charter());
+        let (build, config) = (&self.0.shared().build, self.0.folder().config());
         let is_for_another_build =
-            || charter.shapes.has_arguments_beyond(&build.manifest, class, call);
-        let unknown = build.unknown_members(&charter);
+            || config.shapes.has_arguments_beyond(&build.manifest, class, call);
+        let unknown = build.unknown_members(&config);
         self.0.app().invoke_lacking(&unknown, invocation).map_err(|failure| match failure {
             Failure::BadArguments(_) if is_for_another_build() => Failure::NoSuchMethod,
             failure => failure,

@@ -24,7 +24,7 @@ pub enum Event {
     /// The faults in force have changed.
     Faults,
     CountLinks(oneshot::Sender<usize>),
-    /// The core or the charter has changed between batches.
+    /// The core or the configuration has changed between batches.
     Wake,
     Stop,
 }

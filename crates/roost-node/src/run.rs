@@ -35,7 +35,7 @@ const BLOCKING_THREADS: usize = 16;
 /// ends the process.
 pub fn run(folder: NodeFolder, app: App) -> anyhow::Result<()> {
     std::panic::set_hook(Box::new(log_panic));
-    let wire = crate::connection::WireVersions::of_this_build(&folder.charter().map);
+    let wire = crate::connection::WireVersions::of_this_build(&folder.config().map);
     wire.require("this build", wire.in_force)?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
@@ -73,7 +73,7 @@ fn start(folder: NodeFolder, app: Arc<App>, build: Arc<Build>) -> anyhow::Result
     let node = Handle::new(folder, app, build, core, inbox, faults);
     tokio::spawn(link::accept(node.clone(), peers));
     tokio::spawn(renewal::follow_https_files(node.clone(), hangups));
-    tokio::spawn(wake_on_new_charters(node.clone()));
+    tokio::spawn(wake_on_new_configs(node.clone()));
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let serving = node.clone();
@@ -117,7 +117,7 @@ fn open_core(
         let core = Node::start(Start {
             me: folder.me,
             incarnation: Incarnation(random()),
-            map: Arc::clone(&folder.charter().map),
+            map: Arc::clone(&folder.config().map),
             classes: app.clone(),
             disk,
             now: clock::now(),
@@ -134,9 +134,9 @@ fn open_core(
     Ok((core.context("cannot start from an empty disk")?, disks))
 }
 
-async fn wake_on_new_charters(node: Handle) {
-    let mut charters = node.folder().charters();
-    while charters.changed().await.is_ok() {
+async fn wake_on_new_configs(node: Handle) {
+    let mut configs = node.folder().configs();
+    while configs.changed().await.is_ok() {
         node.shared().inbox.push(Event::Wake);
     }
 }

@@ -12,7 +12,8 @@ use super::directory::{on_located, on_retire, on_slot};
 use super::gates::HeldOutput;
 use super::leader::{LeaderState, Lookup, Owner};
 use super::messages::{
-    ChannelRecord, EffectTicket, Handoff, Mail, MailContents, MoveReason, OwnerPayload, ShardLetter,
+    ChannelRecord, EffectTicket, Handoff, Mail, MailContents, MoveReason, OwnerMessage,
+    OwnerPayload,
 };
 use super::migration::BirthHints;
 use super::object::{Life, Object};
@@ -20,7 +21,7 @@ use super::rows::CHANNELS;
 use crate::placement::Demand;
 
 impl Owner<'_> {
-    pub fn on_message(&mut self, ShardLetter { from, epoch, body }: ShardLetter) {
+    pub fn on_message(&mut self, OwnerMessage { from, epoch, body }: OwnerMessage) {
         if epoch > self.state.cuts.epoch() && !Bug::UnheededEpoch.is_planted() {
             self.state.cuts.enter_epoch(&mut self.txn, epoch);
         }

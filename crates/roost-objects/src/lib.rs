@@ -59,7 +59,9 @@ pub use self::directory::{Standing, directory_entry, locate, predates_restore, r
 use self::gates::disown;
 pub use self::inspect::{HotObject, Inspection};
 use self::leader::{LeaderState, NodeShared, Owner};
-pub use self::messages::{EffectTicket, FailedOrder, LocationChange, ResidentsLetter, ShardLetter};
+pub use self::messages::{
+    DirectoryMessage, EffectTicket, FailedOrder, LocationChange, OwnerMessage,
+};
 use self::migration::publish_confinement;
 pub use self::object::RESERVATION_LIFETIME;
 use self::object::RunQueue;
@@ -123,15 +125,15 @@ impl Owners {
         }
     }
 
-    pub fn on_letter(
+    pub fn on_message(
         &mut self,
         cx: &mut Context,
         shards: &mut Shards,
         shard: ShardId,
-        letter: ShardLetter,
+        message: OwnerMessage,
     ) {
         if let Some(mut owner) = self.owner(cx, shards, shard) {
-            owner.on_message(letter);
+            owner.on_message(message);
         }
     }
 

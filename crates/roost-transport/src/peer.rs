@@ -51,7 +51,7 @@ pub(super) struct Link {
     pub rtt: RttEstimator,
     /// No path has answered for a long time.
     pub is_silent: bool,
-    /// When a letter or a shard last needed it.
+    /// When a message or a shard last needed it.
     pub used_at: Option<Instant>,
     outbox: Option<OpenPacket>,
     last_sent: (u64, Instant),
@@ -413,7 +413,7 @@ impl Link {
         Some(heard_at + PROBE_FOR_REPLY_AFTER)
     }
 
-    /// When to look for a peer that is gone, to which no letter goes that could be a probe.
+    /// When to look for a peer that is gone, to which no message goes that could be a probe.
     fn search_at(&self, cx: &Context) -> Option<Instant> {
         let at = self.is_gone().then(|| self.selector.probe_at().max(cx.now.instant))?;
         self.was_used_within(at, AWAITED).then_some(at)

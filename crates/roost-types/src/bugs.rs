@@ -31,7 +31,7 @@ pub enum Bug {
     TrustedHint,
     /// A request that was lost with its holder counts as not applied.
     ForgottenRelay,
-    /// A shard acts on a letter from after a cut without making the cut.
+    /// A shard acts on a message from after a cut without making the cut.
     UnheededEpoch,
     /// An export leaves out the messages that are in a channel.
     ForgottenMailInTransit,

@@ -162,24 +162,24 @@ class Trial:
         self.cluster.start([dead])
 
     def restart_onto_old_clean_copies(self) -> None:
-        """Two return as they were at an earlier clean stop, beside two witnesses of that stop.
+        """Two return as they were at an earlier clean stop, beside two attesters of that stop.
 
-        The one node that has the last writes is dead. If the witnesses vouched, those would be lost.
+        The one node that has the last writes is dead. If the attesters vouched, those would be lost.
         """
         cluster, (dead, *two, _, _) = self.cluster, self.shuffled()
         self.stop_cleanly(two)
         data_folders.copy(two)
         cluster.start(two)
         cluster.settle()
-        cluster.cut_off(witnesses := cluster.others([dead, *two]))
-        self.stage.ride_out(witnesses)
+        cluster.cut_off(attesters := cluster.others([dead, *two]))
+        self.stage.ride_out(attesters)
         cluster.kill([dead])
         self.stop_cleanly(two)
         data_folders.swap(two)
         cluster.heal()
         cluster.start(two)
         with self.trouble("one dead and two old", [dead, *two], cluster.nodes):
-            self.stage.ask_late(two + witnesses)
+            self.stage.ask_late(two + attesters)
         cluster.start([dead])
 
 

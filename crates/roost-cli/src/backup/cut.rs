@@ -55,10 +55,10 @@ impl Cut {
         tokio::time::sleep_until(due).await;
         let obeyed = self.shards.order(Order::KeepCut(self.epoch)).await?;
         // Whatever shard had joined by the cut has joined by now.
-        let map = Remote::connect_agreed(target.clone()).await?.charter.map;
+        let map = Remote::connect_agreed(target.clone()).await?.config.map;
         let mut joined = map.shard_ids().filter(|&shard| !map.is_joining(map.shard(shard).anchor));
         Ok(obeyed.iter().all(|it| it.status.kept.contains(&self.epoch))
-            && map.sites.len() == self.shards.remote.charter.map.sites.len()
+            && map.sites.len() == self.shards.remote.config.map.sites.len()
             && self.shards.ids() == known
             && joined.all(|shard| known.contains(&shard)))
     }

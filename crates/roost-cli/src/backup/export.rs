@@ -76,7 +76,7 @@ async fn write(cut: &Cut, filter: Filter, progress: Progress, output: impl Write
     };
     reading.round(&|_| unreachable!("the first round reads no object")).await?;
     let floor = reading.export.borrow().version_floor();
-    let header = Header::of_cut(&cut.shards.remote.charter, cut.epoch, cut.time, floor);
+    let header = Header::of_cut(&cut.shards.remote.config, cut.epoch, cut.time, floor);
     let file = RefCell::new((Writer::begin(BufWriter::new(output), &header)?, progress));
     let append = |record: &Record| {
         let (writer, progress) = &mut *file.borrow_mut();
@@ -115,7 +115,7 @@ impl Reading<'_> {
             let answer = answer.context("no member that keeps the cut is left; export again")?;
             let pages = self.export.borrow_mut().on_answer(shard, answer)?;
             let records =
-                pages.into_iter().filter_map(|it| Record::of(it, &shards.remote.charter.map));
+                pages.into_iter().filter_map(|it| Record::of(it, &shards.remote.config.map));
             for record in records {
                 spool.pass(&record, append)?;
             }

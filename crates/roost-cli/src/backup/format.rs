@@ -11,7 +11,7 @@ use roost_core::owner::backup::{Epoch, FileId};
 use roost_core::time::Timestamp;
 use roost_node::admin::backup::{MAX_RECORD_BYTES, Record};
 use roost_node::admin::catalog::Name;
-use roost_node::config::Charter;
+use roost_node::config::ClusterConfig;
 use roost_sdk::shape::ShapeRecord;
 use serde::{Deserialize, Serialize};
 
@@ -35,15 +35,20 @@ pub struct Header {
 }
 
 impl Header {
-    pub fn of_cut(charter: &Charter, cut: Epoch, time: Timestamp, version_floor: Version) -> Self {
+    pub fn of_cut(
+        config: &ClusterConfig,
+        cut: Epoch,
+        time: Timestamp,
+        version_floor: Version,
+    ) -> Self {
         let time = UNIX_EPOCH + Duration::from_millis(time.0);
         Self {
             roost_export: FORMAT,
-            cluster: charter.id.clone(),
+            cluster: config.id.clone(),
             began: humantime::format_rfc3339_millis(time).to_string(),
             cut: Some(cut),
             version_floor,
-            shapes: Some(charter.shapes.clone()),
+            shapes: Some(config.shapes.clone()),
         }
     }
 

@@ -16,7 +16,7 @@ use roost_core::cluster::Slot;
 use roost_core::ids::{NodeId, ObjectKey, Version};
 use roost_core::owner::backup::{FileId, Order, PageNumber, floor_for_restore};
 use roost_node::admin::backup::{Imported, Record};
-use roost_node::config::Amendment;
+use roost_node::config::ConfigChange;
 use roost_sdk::shape::ShapeRecord;
 
 use super::endings::Endings;
@@ -68,12 +68,12 @@ async fn raise_version_floor(shards: &Shards, header: &Header) -> Result<()> {
 
 /// Fails if the cluster's build would misread the file. Later builds are then held to it too.
 async fn record_shapes(remote: &mut Remote, shapes: &ShapeRecord) -> Result<()> {
-    let mut with_the_file = remote.charter.shapes.clone();
+    let mut with_the_file = remote.config.shapes.clone();
     with_the_file.import(shapes)?;
-    if with_the_file == remote.charter.shapes {
+    if with_the_file == remote.config.shapes {
         return Ok(());
     }
-    remote.amend(Amendment::RecordImport(shapes.clone())).await
+    remote.propose(ConfigChange::RecordImport(shapes.clone())).await
 }
 
 async fn import(
@@ -141,7 +141,7 @@ impl Import<'_> {
     }
 
     async fn all(&self, mut records: impl Iterator<Item = Result<Numbered>>) -> Result<()> {
-        let batch_bytes = BATCH_BYTES.min(WAITING_BYTES / self.remote.charter.map.nodes.len());
+        let batch_bytes = BATCH_BYTES.min(WAITING_BYTES / self.remote.config.map.nodes.len());
         let (mut filling, mut sent) = (BTreeMap::<NodeId, Batch>::new(), FuturesUnordered::new());
         while let Some((mut record, number)) = records.next().transpose()? {
             let node = self.registrar(&record)?;
@@ -171,7 +171,7 @@ impl Import<'_> {
     /// Where the object will be born.
     fn registrar(&self, Record { name, .. }: &Record) -> Result<NodeId> {
         let (map, key) =
-            (&self.remote.charter.map, ObjectKey::new(&name.tenant, &name.class, &name.id)?);
+            (&self.remote.config.map, ObjectKey::new(&name.tenant, &name.class, &name.id)?);
         Ok(map.shard(map.registrar(Slot::of(&key))).anchor)
     }
 

@@ -37,7 +37,7 @@ pub struct Shards {
 impl Shards {
     pub async fn find(remote: Remote) -> Result<Self> {
         let client = |node| Ok((node, remote.client_of(node).without_retries().build()?));
-        let clients = remote.charter.nodes().map(client).collect::<Result<_>>()?;
+        let clients = remote.config.nodes().map(client).collect::<Result<_>>()?;
         let shards = Self {
             remote,
             clients,

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use roost_core::cluster::{ClusterMap, Topology};
-use roost_node::config::{CHARTER_FILE, Charter, FAULTS_FILE, Mode, Settings, files};
+use roost_node::config::{CONFIG_FILE, ClusterConfig, FAULTS_FILE, Mode, Settings, files};
 use serde::{Deserialize, Serialize};
 
 use super::Args;
@@ -29,7 +29,7 @@ pub fn prepare(
     args: &Args,
     topology: Option<Topology>,
     ports: &mut Ports,
-) -> Result<Charter> {
+) -> Result<ClusterConfig> {
     if !dir.join(SHAPE_FILE).exists() {
         return found(dir, args, topology, ports);
     }
@@ -43,17 +43,17 @@ fn found(
     args: &Args,
     topology: Option<Topology>,
     ports: &mut Ports,
-) -> Result<Charter> {
+) -> Result<ClusterConfig> {
     let default = || Topology::parse(include_str!("world-10.json"));
     let topology = topology.map_or_else(default, Ok)?;
     let shape = Shape { topology, nodes_per_site: args.nodes_per_site.unwrap_or(1) };
     let map = ClusterMap::found(&shape.topology, shape.nodes_per_site);
     let addresses = ports.fresh(args.port, map.nodes.len())?;
-    let charter = founding::found(dir, Mode::Dev, map, addresses)?;
+    let config = founding::found(dir, Mode::Dev, map, addresses)?;
     // Not before founding, which refuses the folder of a real cluster and must leave it whole.
     remove_if_present(&dir.join(listing::FILE))?;
     files::write(&dir.join(SHAPE_FILE), serde_json::to_vec(&shape)?)?;
-    Ok(charter)
+    Ok(config)
 }
 
 /// An option that is left out agrees with whatever the cluster was founded with.
@@ -72,55 +72,55 @@ fn require_same_shape(dir: &Path, args: &Args, topology: Option<Topology>) -> Re
     Ok(())
 }
 
-fn resume(dir: &Path, first_port: Option<u16>, ports: &mut Ports) -> Result<Charter> {
-    let mut charter = merged_charter(dir)?;
-    charter.addresses = ports.again(first_port, &charter.addresses)?;
-    finish_adding(dir, &charter)?;
-    founding::in_parallel(&charter, |node| {
-        let folder = dir.join(&charter.map.node(node).name);
+fn resume(dir: &Path, first_port: Option<u16>, ports: &mut Ports) -> Result<ClusterConfig> {
+    let mut config = merged_config(dir)?;
+    config.addresses = ports.again(first_port, &config.addresses)?;
+    finish_adding(dir, &config)?;
+    founding::in_parallel(&config, |node| {
+        let folder = dir.join(&config.map.node(node).name);
         let _no_node_runs = files::lock_folder(&folder)?;
         remove_if_present(&folder.join(FAULTS_FILE))?;
         let old = Settings::load(&folder)?;
-        let (listen, peer_listen) = founding::listeners(charter.addresses_of(node))?;
+        let (listen, peer_listen) = founding::listeners(config.addresses_of(node))?;
         let new = Settings { listen, peer_listen, ..old.clone() };
         if new == old { Ok(()) } else { new.save(&folder) }
     })?;
-    founding::share_charter(dir, &charter)?;
-    Ok(charter)
+    founding::share_config(dir, &config)?;
+    Ok(config)
 }
 
-/// Writes the folders that an interrupted `roost add` did not. A folder gets its charter last, and
-/// no node can have run without one.
-fn finish_adding(dir: &Path, charter: &Charter) -> Result<()> {
-    for node in charter.nodes().filter(|&node| charter.map.is_joining(node)) {
-        let folder = dir.join(&charter.map.node(node).name);
-        if folder.join(CHARTER_FILE).exists() {
+/// Writes the folders that an interrupted `roost add` did not. A folder gets its configuration
+/// last, and no node can have run without one.
+fn finish_adding(dir: &Path, config: &ClusterConfig) -> Result<()> {
+    for node in config.nodes().filter(|&node| config.map.is_joining(node)) {
+        let folder = dir.join(&config.map.node(node).name);
+        if folder.join(CONFIG_FILE).exists() {
             continue;
         }
         if folder.exists() {
             fs::remove_dir_all(&folder)
                 .with_context(|| format!("cannot remove {}", folder.display()))?;
         }
-        let identity = Operator::of(dir).authority()?.issue(charter, node)?;
-        founding::write_node(&folder, charter, node, &identity)?;
+        let identity = Operator::of(dir).authority()?.issue(config, node)?;
+        founding::write_node(&folder, config, node, &identity)?;
     }
     Ok(())
 }
 
 /// All that any node in `dir` had heard when it stopped.
-fn merged_charter(dir: &Path) -> Result<Charter> {
-    let mut merged: Option<(Charter, Vec<u8>)> = None;
+fn merged_config(dir: &Path) -> Result<ClusterConfig> {
+    let mut merged: Option<(ClusterConfig, Vec<u8>)> = None;
     for entry in fs::read_dir(dir)? {
-        let path = entry?.path().join(CHARTER_FILE);
+        let path = entry?.path().join(CONFIG_FILE);
         // Most are the same, and comparing is far cheaper than parsing.
         let Ok(bytes) = fs::read(&path) else { continue };
         match &mut merged {
             Some((_, last)) if *last == bytes => {}
-            Some((charter, last)) => {
-                charter.merge(&Charter::load(&path)?)?;
+            Some((config, last)) => {
+                config.merge(&ClusterConfig::load(&path)?)?;
                 *last = bytes;
             }
-            None => merged = Some((Charter::load(&path)?, bytes)),
+            None => merged = Some((ClusterConfig::load(&path)?, bytes)),
         }
     }
     Ok(merged.with_context(|| format!("{} has no node folders", dir.display()))?.0)

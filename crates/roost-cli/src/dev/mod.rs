@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use roost_client::Target;
 use roost_core::cluster::Topology;
-use roost_node::config::{Charter, files};
+use roost_node::config::{ClusterConfig, files};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use self::ports::Ports;
@@ -74,7 +74,7 @@ pub struct LocalCluster {
     child_ended: Signal,
     ended: Vec<Ended>,
     dir: PathBuf,
-    charter: Charter,
+    config: ClusterConfig,
     nodes: Vec<roost_client::Node>,
     began: Instant,
     _ports: Ports,
@@ -91,10 +91,10 @@ impl LocalCluster {
         let dir = created.with_context(|| format!("cannot create {}", args.dir.display()))?;
         let lock = files::lock_folder(&dir)?;
         let mut ports = Ports::default();
-        let charter = folder::prepare(&dir, args, topology, &mut ports)?;
+        let config = folder::prepare(&dir, args, topology, &mut ports)?;
 
         let child_ended = signal(SignalKind::child())?;
-        let (mut processes, mut nodes) = (Processes::default(), listing::of(&charter));
+        let (mut processes, mut nodes) = (Processes::default(), listing::of(&config));
         for node in &mut nodes {
             node.process = Some(processes.start(&dir.join(&node.name))?);
         }
@@ -104,7 +104,7 @@ impl LocalCluster {
             child_ended,
             ended,
             dir,
-            charter,
+            config,
             nodes,
             began,
             _ports: ports,
@@ -114,7 +114,7 @@ impl LocalCluster {
 
     /// Waits until every shard serves, and writes `cluster.json`.
     pub async fn publish_once_serving(&mut self) -> Result<()> {
-        let remote = Remote::new(Target::default(), self.charter.clone());
+        let remote = Remote::new(Target::default(), self.config.clone());
         tokio::select! {
             () = until_serving(&remote) => listing::write(&self.dir, &self.nodes),
             Ended { log, status } = self.next_end() => {
@@ -158,7 +158,7 @@ async fn until_serving(remote: &Remote) {
     const POLL: Duration = Duration::from_millis(100);
     const REMINDER: Duration = Duration::from_secs(15);
 
-    let mut waiting: Vec<_> = remote.charter.nodes().collect();
+    let mut waiting: Vec<_> = remote.config.nodes().collect();
     let mut reminded = Instant::now();
     while !waiting.is_empty() {
         tokio::time::sleep(POLL).await;
@@ -168,7 +168,7 @@ async fn until_serving(remote: &Remote) {
         if reminded.elapsed() > REMINDER
             && let Some(&node) = waiting.first()
         {
-            let (count, url) = (waiting.len(), &remote.charter.addresses_of(node).url);
+            let (count, url) = (waiting.len(), &remote.config.addresses_of(node).url);
             say(format!("Still waiting for {count} nodes. For why: roost status --url {url}"));
             reminded = Instant::now();
         }

@@ -50,12 +50,12 @@ pub fn run(args: Args) -> Result<()> {
     let scheme = if args.test_bed || args.plain_http { "http" } else { "https" };
     let addresses = machines::assign_ports(&hosts.concat(), scheme, [])?;
 
-    let charter =
+    let config =
         super::found(&args.dir, mode, ClusterMap::found_with(&topology, &counts), addresses)?;
-    let nodes = listing::of(&charter);
+    let nodes = listing::of(&config);
     listing::write(&args.dir, &nodes)?;
 
-    let (dir, id, sites) = (args.dir.display(), &charter.id, counts.len());
+    let (dir, id, sites) = (args.dir.display(), &config.id, counts.len());
     let folders: String =
         nodes.iter().map(|node| format!("  {dir}/{:<12} {}\n", node.name, node.url)).collect();
     output::print(&format_args!(

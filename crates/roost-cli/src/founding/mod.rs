@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 pub use machines::{Host, assign_ports, listeners};
 use roost_core::cluster::{ClusterMap, Topology, TopologyError};
 use roost_core::ids::NodeId;
-use roost_node::config::{Addresses, Authority, CHARTER_FILE, Charter, Identity, Mode};
+use roost_node::config::{Addresses, Authority, CONFIG_FILE, ClusterConfig, Identity, Mode};
 use roost_node::config::{NodeFolder, Settings, files};
 
 use crate::operator::{Operator, TokenSigner, hex, random_bytes};
@@ -32,35 +32,35 @@ pub fn found(
     mode: Mode,
     map: ClusterMap,
     addresses: Vec<Addresses>,
-) -> Result<Charter> {
+) -> Result<ClusterConfig> {
     let operator = Operator::of(dir);
     ensure!(!operator.exists(), "{} already holds a cluster; name an empty folder", dir.display());
     fs::create_dir_all(dir).with_context(|| format!("cannot create {}", dir.display()))?;
 
-    let mut charter = Charter::found(hex(&random_bytes::<8>()?), mode, map, addresses);
-    let (authority, signer) = (Authority::generate(&charter.id)?, TokenSigner::generate()?);
-    charter.authorities.push(authority.0.certificate.clone());
-    charter.token_keys.push(signer.public_key());
+    let mut config = ClusterConfig::found(hex(&random_bytes::<8>()?), mode, map, addresses);
+    let (authority, signer) = (Authority::generate(&config.id)?, TokenSigner::generate()?);
+    config.authorities.push(authority.0.certificate.clone());
+    config.token_keys.push(signer.public_key());
     operator.create(&authority, &signer)?;
 
-    in_parallel(&charter, |node| {
-        let folder = dir.join(&charter.map.node(node).name);
-        write_node(&folder, &charter, node, &authority.issue(&charter, node)?)
+    in_parallel(&config, |node| {
+        let folder = dir.join(&config.map.node(node).name);
+        write_node(&folder, &config, node, &authority.issue(&config, node)?)
     })?;
-    share_charter(dir, &charter)?;
-    Ok(charter)
+    share_config(dir, &config)?;
+    Ok(config)
 }
 
-/// Writes all of a new node's folder but its charter.
+/// Writes all of a new node's folder but its configuration.
 pub fn write_node(
     folder: &Path,
-    charter: &Charter,
+    config: &ClusterConfig,
     node: NodeId,
     identity: &Identity,
 ) -> Result<()> {
     fs::create_dir(folder).with_context(|| format!("cannot create {}", folder.display()))?;
-    let (listen, peer_listen) = listeners(charter.addresses_of(node))?;
-    let settings = Settings::new(&charter.map.node(node).name, listen, peer_listen);
+    let (listen, peer_listen) = listeners(config.addresses_of(node))?;
+    let settings = Settings::new(&config.map.node(node).name, listen, peer_listen);
     settings.save(folder)?;
     identity.save(folder, NodeFolder::IDENTITY)?;
     let data_dir = settings.resolve(folder)?.data_dir;
@@ -68,24 +68,27 @@ pub fn write_node(
         .with_context(|| format!("cannot write {}", data_dir.display()))
 }
 
-/// Gives each node in `dir` the charter. A large one is half a megabyte, so they start with links
-/// to one file; a node replaces its own and never writes into it.
-pub fn share_charter(dir: &Path, charter: &Charter) -> Result<()> {
-    let shared = dir.join(CHARTER_FILE);
-    charter.save(&shared)?;
-    in_parallel(charter, |node| {
-        let folder = dir.join(&charter.map.node(node).name);
+/// Gives each node in `dir` the configuration. A large one is half a megabyte, so they start with
+/// links to one file; a node replaces its own and never writes into it.
+pub fn share_config(dir: &Path, config: &ClusterConfig) -> Result<()> {
+    let shared = dir.join(CONFIG_FILE);
+    config.save(&shared)?;
+    in_parallel(config, |node| {
+        let folder = dir.join(&config.map.node(node).name);
         let draft =
             tempfile::Builder::new().make_in(&folder, |path| fs::hard_link(&shared, path))?;
-        draft.persist(folder.join(CHARTER_FILE))?;
+        draft.persist(folder.join(CONFIG_FILE))?;
         Ok(fs::File::open(folder)?.sync_all()?)
     })?;
     Ok(fs::remove_file(shared)?)
 }
 
 /// Works on each node that is not gone.
-pub fn in_parallel(charter: &Charter, work: impl Fn(NodeId) -> Result<()> + Sync) -> Result<()> {
-    let nodes: Vec<_> = charter.nodes().collect();
+pub fn in_parallel(
+    config: &ClusterConfig,
+    work: impl Fn(NodeId) -> Result<()> + Sync,
+) -> Result<()> {
+    let nodes: Vec<_> = config.nodes().collect();
     std::thread::scope(|scope| {
         let shares = nodes.chunks(nodes.len().div_ceil(WRITERS));
         let writers: Vec<_> =

@@ -6,7 +6,7 @@ use roost_client::{Method, Target};
 use roost_core::cluster::{MapChange, TopologySite};
 use roost_core::ids::{NodeId, SiteId};
 use roost_node::admin::INVITATION_LIFE;
-use roost_node::config::Amendment;
+use roost_node::config::ConfigChange;
 
 use super::join::{self, JoinToken};
 use crate::founding::{Host, assign_ports};
@@ -33,30 +33,30 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let mut remote = Remote::connect_agreed(args.target).await?;
     let authority = remote.operator()?.authority()?;
-    let charter = &remote.charter;
-    ensure!(charter.trusts(&authority), "the cluster does not trust the authority in this folder");
-    let (scheme, _) = charter.addresses[0].url.split_once("://").context("a URL has a scheme")?;
-    let in_use = charter.nodes().map(|node| charter.addresses_of(node));
+    let config = &remote.config;
+    ensure!(config.trusts(&authority), "the cluster does not trust the authority in this folder");
+    let (scheme, _) = config.addresses[0].url.split_once("://").context("a URL has a scheme")?;
+    let in_use = config.nodes().map(|node| config.addresses_of(node));
     let addresses = assign_ports(&[args.host], scheme, in_use)?.remove(0);
 
-    let site = match remote.charter.map.site_named(&args.site) {
+    let site = match remote.config.map.site_named(&args.site) {
         Some(site) => site,
         None => add_site(&mut remote, args.site, args.lat.zip(args.lon)).await?,
     };
-    let node = NodeId(remote.charter.map.nodes.len() as u32);
+    let node = NodeId(remote.config.map.nodes.len() as u32);
     let absent = absent_nodes(&remote).await;
     let nonce = u32::from_le_bytes(random_bytes()?);
-    remote.amend(Amendment::AddNode { site, absent, addresses, nonce }).await?;
+    remote.propose(ConfigChange::AddNode { site, absent, addresses, nonce }).await?;
     super::update_listing(&remote).await?;
 
-    let (name, identity) = (remote.name(node), authority.issue(&remote.charter, node)?);
+    let (name, identity) = (remote.name(node), authority.issue(&remote.config, node)?);
     if let Some(dir) = remote.dev_dir() {
         let folder = dir.join(name);
-        join::write_folder(&folder, &remote.charter, node, &identity)?;
+        join::write_folder(&folder, &remote.config, node, &identity)?;
         println!("Added {name}. Start it with: roost node --dir {}", folder.display());
         return Ok(());
     }
-    let (token, invitation) = JoinToken::seal(&remote.charter, node, identity)?;
+    let (token, invitation) = JoinToken::seal(&remote.config, node, identity)?;
     let () = remote.client()?.request(Method::PUT, "/v1/admin/invitations", &invitation).await?;
     let minutes = INVITATION_LIFE.as_secs() / 60;
     eprintln!("Added {name}. Its join token works once, within {minutes} minutes. On its machine:");
@@ -67,7 +67,7 @@ pub async fn run(args: Args) -> Result<()> {
 
 /// The nodes in service that are down or lost, which the new node's shards should not wait for.
 async fn absent_nodes(remote: &Remote) -> Vec<NodeId> {
-    let (map, reports) = (&remote.charter.map, remote.reports_of(remote.charter.nodes()).await);
+    let (map, reports) = (&remote.config.map, remote.reports_of(remote.config.nodes()).await);
     let is_up = |node| reports.iter().any(|(other, report)| *other == node && report.is_ok());
     map.node_ids().filter(|&node| map.is_in_service(node) && !is_up(node)).collect()
 }
@@ -77,10 +77,10 @@ async fn add_site(remote: &mut Remote, name: String, place: Option<(f64, f64)>) 
         place.with_context(|| format!("{name} is a new site: give --lat and --lon"))?;
     let site = TopologySite { name, lat, lon };
     site.check()?;
-    let sites = &remote.charter.map.sites;
+    let sites = &remote.config.map.sites;
     let id = SiteId(sites.len() as u16);
     let estimates = sites.iter().map(|other| (site.estimate_rtt_ms(&other.place()) * 1e3) as u32);
     let rtt_micros = estimates.collect();
-    remote.amend(Amendment::Map(MapChange::AddSite { site, rtt_micros })).await?;
+    remote.propose(ConfigChange::Map(MapChange::AddSite { site, rtt_micros })).await?;
     Ok(id)
 }

@@ -18,7 +18,7 @@ use roost_client::{Client, Method};
 use roost_core::codec;
 use roost_core::ids::NodeId;
 use roost_node::admin::{Invitation, Welcome};
-use roost_node::config::{CHARTER_FILE, Charter, Identity};
+use roost_node::config::{CONFIG_FILE, ClusterConfig, Identity};
 use serde::{Deserialize, Serialize};
 
 use crate::operator::{hex, random_bytes};
@@ -49,12 +49,12 @@ pub async fn run(args: Args) -> Result<()> {
 
     let trusted = args.authority.as_deref().unwrap_or(authorities.path());
     let client = client_of_running(&token.urls, trusted).await?;
-    let Welcome { sealed, charter } =
+    let Welcome { sealed, config } =
         client.request(Method::POST, "/v1/admin/join", &token.id()).await?;
     let (node, identity) = token.unseal(&sealed)?;
-    ensure!(charter.map.has_node(node), "the cluster does not know the node");
-    write_folder(&args.dir, &charter, node, &identity)?;
-    let name = &charter.map.node(node).name;
+    ensure!(config.map.has_node(node), "the cluster does not know the node");
+    write_folder(&args.dir, &config, node, &identity)?;
+    let name = &config.map.node(node).name;
     println!("This is {name}. Start it with: roost node --dir {}", args.dir.display());
     Ok(())
 }
@@ -79,12 +79,12 @@ async fn client_of_running(urls: &[String], trusted: &Path) -> Result<Client> {
 
 pub fn write_folder(
     folder: &Path,
-    charter: &Charter,
+    config: &ClusterConfig,
     node: NodeId,
     identity: &Identity,
 ) -> Result<()> {
-    founding::write_node(folder, charter, node, identity)?;
-    charter.save(&folder.join(CHARTER_FILE))
+    founding::write_node(folder, config, node, identity)?;
+    config.save(&folder.join(CONFIG_FILE))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,11 +96,15 @@ pub struct JoinToken {
 }
 
 impl JoinToken {
-    pub fn seal(charter: &Charter, node: NodeId, identity: Identity) -> Result<(Self, Invitation)> {
-        let neighbours = charter.map.candidates(node).skip(1).filter(|&it| charter.admits(it));
+    pub fn seal(
+        config: &ClusterConfig,
+        node: NodeId,
+        identity: Identity,
+    ) -> Result<(Self, Invitation)> {
+        let neighbours = config.map.candidates(node).skip(1).filter(|&it| config.admits(it));
         let token = Self {
-            urls: neighbours.take(3).map(|it| charter.addresses_of(it).url.clone()).collect(),
-            authorities: charter.authorities.concat(),
+            urls: neighbours.take(3).map(|it| config.addresses_of(it).url.clone()).collect(),
+            authorities: config.authorities.concat(),
             secret: random_bytes()?,
         };
         let (key, nonce) = token.cipher();

@@ -12,5 +12,5 @@ use crate::remote::Remote;
 
 async fn update_listing(remote: &Remote) -> Result<()> {
     let Some(dir) = remote.dir() else { return Ok(()) };
-    listing::update(dir, &remote.charter).await
+    listing::update(dir, &remote.config).await
 }

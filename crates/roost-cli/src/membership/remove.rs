@@ -8,7 +8,7 @@ use futures_util::future::join_all;
 use roost_client::{Method, Target};
 use roost_core::cluster::{MEMBERS, MapChange, MembershipError};
 use roost_core::ids::NodeId;
-use roost_node::config::{Amendment, Charter};
+use roost_node::config::{ClusterConfig, ConfigChange};
 
 use crate::remote::Remote;
 use crate::status::Survey;
@@ -42,12 +42,12 @@ pub struct DeclareLostArgs {
 pub async fn remove(args: RemoveArgs) -> Result<()> {
     let mut remote = Remote::connect_agreed(args.target).await?;
     let mut nodes = named(&remote, &args.nodes)?;
-    let map = remote.charter.map.clone();
+    let map = remote.config.map.clone();
     for site in &args.site {
         let site = remote.site_named(site)?;
         nodes.extend(map.node_ids().filter(|&node| map.node(node).site == site));
     }
-    require_five_sites_without(&remote.charter, &nodes)?;
+    require_five_sites_without(&remote.config, &nodes)?;
     // The shards of a node that never ran wait for it, and only a fence lets them be founded.
     let joiners =
         remote.reports_of(nodes.iter().copied().filter(|&node| map.is_joining(node))).await;
@@ -56,7 +56,7 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
         fence(&mut remote, &no_shows).await?;
     }
     if map.shards.iter().any(|shard| nodes.contains(&shard.anchor)) {
-        remote.amend(Amendment::Map(MapChange::Retire(nodes.clone()))).await?;
+        remote.propose(ConfigChange::Map(MapChange::Retire(nodes.clone()))).await?;
     }
     until_replaced(&remote, &nodes).await;
     // A node that does not answer is serving no clients, so fencing it is enough.
@@ -71,10 +71,10 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
 }
 
 /// The map counts sites too, but must not ask which are lost, since fences come in no order.
-fn require_five_sites_without(charter: &Charter, nodes: &[NodeId]) -> Result<()> {
+fn require_five_sites_without(config: &ClusterConfig, nodes: &[NodeId]) -> Result<()> {
     let sites_without = |leaving: &[NodeId]| {
-        let stays = |node: &NodeId| charter.admits(*node) && !leaving.contains(node);
-        charter.map.sites.iter().filter(|site| site.nodes.iter().any(stays)).count()
+        let stays = |node: &NodeId| config.admits(*node) && !leaving.contains(node);
+        config.map.sites.iter().filter(|site| site.nodes.iter().any(stays)).count()
     };
     ensure!(sites_without(nodes) >= MEMBERS.min(sites_without(&[])), MembershipError::TooFewSites);
     Ok(())
@@ -118,7 +118,7 @@ pub async fn declare_lost(args: DeclareLostArgs) -> Result<()> {
     let nodes = named(&remote, &args.nodes)?;
     if !args.force {
         for (shard, view) in survey.shards {
-            let lost = view.lost_voters(|it| nodes.contains(&it) || !remote.charter.admits(it));
+            let lost = view.lost_voters(|it| nodes.contains(&it) || !remote.config.admits(it));
             if lost.len() > MAX_LOST {
                 bail!(
                     "shard {shard} would have lost {}, more than two of its members, and could \
@@ -134,9 +134,9 @@ pub async fn declare_lost(args: DeclareLostArgs) -> Result<()> {
 }
 
 async fn fence(remote: &mut Remote, nodes: &[NodeId]) -> Result<()> {
-    nodes.iter().try_for_each(|&node| remote.charter.declare_lost(node))?;
+    nodes.iter().try_for_each(|&node| remote.config.declare_lost(node))?;
     let absent = remote.spread_news().await?;
-    ensure!(absent.len() < remote.charter.nodes().count(), "no remaining node could be told");
+    ensure!(absent.len() < remote.config.nodes().count(), "no remaining node could be told");
     Ok(())
 }
 

@@ -124,7 +124,7 @@ const MOVING: &str = "the directory is being rebalanced; try again once that has
 
 async fn leaders(remote: &Remote) -> Result<BTreeMap<ShardId, (NodeId, Client)>> {
     let (mut clients, mut leaders) = (BTreeMap::new(), BTreeMap::new());
-    for node in remote.charter.nodes() {
+    for node in remote.config.nodes() {
         clients.insert(node, remote.client_of(node).without_retries().build()?);
     }
     for (shard, view) in Survey::take(remote).await.shards {
@@ -141,5 +141,5 @@ pub async fn check_filter(remote: &Remote, filter: &Filter) -> Result<()> {
     if let Some(class) = &filter.class {
         remote.client()?.object(class, "any").inspect::<IgnoredAny>().await?;
     }
-    filter.tenant.iter().try_for_each(|tenant| remote.charter.require_tenant(tenant))
+    filter.tenant.iter().try_for_each(|tenant| remote.config.require_tenant(tenant))
 }

@@ -121,7 +121,7 @@ impl Scope {
     }
 
     async fn objects(&self, remote: &Remote) -> Result<Vec<Name>> {
-        self.tenant.iter().try_for_each(|tenant| remote.charter.require_tenant(tenant))?;
+        self.tenant.iter().try_for_each(|tenant| remote.config.require_tenant(tenant))?;
         if let Some(object) = self.object() {
             return Ok(vec![object]);
         }

@@ -22,9 +22,9 @@ impl<'a> Gateways<'a> {
 
     /// A client of the node, which turns to the node's neighbours if it must.
     pub fn near(&self, node: NodeId) -> Result<Client> {
-        let Remote { target, charter } = self.remote;
-        let nodes = charter.map.candidates(node).filter(|&node| charter.admits(node)).take(5);
-        let urls = nodes.map(|node| &charter.addresses_of(node).url);
+        let Remote { target, config } = self.remote;
+        let nodes = config.map.candidates(node).filter(|&node| config.admits(node)).take(5);
+        let urls = nodes.map(|node| &config.addresses_of(node).url);
         Ok(match self.clients.borrow_mut().entry(node) {
             Entry::Occupied(client) => client.get().clone(),
             Entry::Vacant(place) => place.insert(target.client(urls).build()?).clone(),

@@ -11,7 +11,7 @@ use futures_util::{StreamExt, stream};
 use roost_client::{Builder, Client, Error, Method, Target};
 use roost_core::ids::{NodeId, SiteId};
 use roost_node::admin::{NodeReport, Proposal};
-use roost_node::config::{Amendment, Charter, Edition, Mode};
+use roost_node::config::{ClusterConfig, ConfigChange, ConfigVersion, Mode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
@@ -27,80 +27,85 @@ pub struct Remote {
     /// Its URL is that of a node that has answered.
     target: Target,
     /// As the first node to answer had it.
-    pub charter: Charter,
+    pub config: ClusterConfig,
 }
 
 impl Remote {
-    pub fn new(target: Target, charter: Charter) -> Self {
-        Self { target, charter }
+    pub fn new(target: Target, config: ClusterConfig) -> Self {
+        Self { target, config }
     }
 
     pub async fn connect(target: Target) -> Result<Self> {
-        let (target, charter) = contact::first_answer(target, "/v1/admin/charter").await?;
-        Ok(Self::new(target, charter))
+        let (target, config) = contact::first_answer(target, "/v1/admin/charter").await?;
+        Ok(Self::new(target, config))
     }
 
-    /// Connects with the charter as the cluster has agreed it, which needs the ledger to serve.
+    /// Connects with the configuration as the cluster has agreed it, which needs the ledger to
+    /// serve.
     pub async fn connect_agreed(target: Target) -> Result<Self> {
         let mut remote = Self::connect(target).await?;
-        remote.charter = remote.agreed_charter().await?;
+        remote.config = remote.agreed_config().await?;
         Ok(remote)
     }
 
-    async fn agreed_charter(&self) -> Result<Charter> {
-        let charter = self.client()?.request(Method::GET, "/v1/admin/charter/agreed", &()).await;
-        charter.context("cannot read the cluster's ledger; `roost status` may say why")
+    async fn agreed_config(&self) -> Result<ClusterConfig> {
+        let config = self.client()?.request(Method::GET, "/v1/admin/charter/agreed", &()).await;
+        config.context("cannot read the cluster's ledger; `roost status` may say why")
     }
 
-    /// Takes in what the reporting nodes know beyond this charter. Returns whether that was anything.
+    /// Takes in what the reporting nodes know beyond this configuration. Returns whether that was
+    /// anything.
     pub async fn catch_up(&mut self, reports: &[(NodeId, Result<NodeReport, Error>)]) -> bool {
-        let before = self.charter.edition();
+        let before = self.config.config_version();
         let mut merged = Vec::new();
         for (node, report) in reports {
-            let Ok(NodeReport { edition, .. }) = report else { continue };
-            if edition.may_have_news_for(self.charter.edition())
-                && !merged.contains(edition)
+            let Ok(NodeReport { config_version, .. }) = report else { continue };
+            if config_version.may_have_news_for(self.config.config_version())
+                && !merged.contains(config_version)
                 && let Ok(theirs) = self.call(*node, Method::GET, "/v1/admin/charter", &()).await
-                && self.charter.merge(&theirs).is_ok()
+                && self.config.merge(&theirs).is_ok()
             {
-                merged.push(*edition);
+                merged.push(*config_version);
             }
         }
-        self.charter.edition() != before
+        self.config.config_version() != before
     }
 
-    /// Amends the charter, and has every running node take that up. The others hear it from their
-    /// peers once they are back.
-    pub async fn amend(&mut self, amendment: Amendment) -> Result<()> {
-        let (client, mut proposal) = (self.client()?, Proposal { after: 0, amendment });
+    /// Changes the configuration, and has every running node take that up. The others hear it from
+    /// their peers once they are back.
+    pub async fn propose(&mut self, change: ConfigChange) -> Result<()> {
+        let (client, mut proposal) = (self.client()?, Proposal { after: 0, change });
         loop {
-            proposal.after = self.charter.amendment_count();
+            proposal.after = self.config.change_count();
             match client.request(Method::PUT, "/v1/admin/amendments", &proposal).await {
                 Ok(()) => break,
-                // Nodes amend too, but never anything that a command builds its amendment from.
+                // Nodes propose changes too, but never to anything that a command builds its change
+                // from.
                 Err(error) if error.refusal() == Some("overtaken") => {
-                    let latest = self.agreed_charter().await?;
-                    let basis = |it: &Charter| {
+                    let latest = self.agreed_config().await?;
+                    let basis = |it: &ClusterConfig| {
                         (it.map.sites.len(), it.addresses.len(), it.authorities.clone())
                     };
-                    ensure!(basis(&latest) == basis(&self.charter), error);
-                    self.charter = latest;
+                    ensure!(basis(&latest) == basis(&self.config), error);
+                    self.config = latest;
                 }
                 Err(error) => return Err(error.into()),
             }
         }
-        self.charter.amend(proposal.amendment)?;
+        self.config.apply(proposal.change)?;
         self.spread_news().await?;
         Ok(())
     }
 
-    /// Tells every node all that this charter has, sooner than its peers would and without a call
-    /// of the ledger from each. Returns the nodes that did not hear it.
+    /// Tells every node all that this configuration has, sooner than its peers would and without a
+    /// call of the ledger from each. Returns the nodes that did not hear it.
     pub async fn spread_news(&self) -> Result<Vec<NodeId>> {
-        let Some(news) = self.charter.news_since(Edition::default()) else { return Ok(Vec::new()) };
+        let Some(news) = self.config.news_since(ConfigVersion::default()) else {
+            return Ok(Vec::new());
+        };
         let news: &RawValue = serde_json::from_slice(&news)?;
         let answers =
-            self.call_each::<()>(self.charter.nodes(), Method::PUT, "/v1/admin/news", &news).await;
+            self.call_each::<()>(self.config.nodes(), Method::PUT, "/v1/admin/news", &news).await;
         Ok(answers
             .into_iter()
             .filter(|(_, answer)| answer.is_err())
@@ -122,17 +127,17 @@ impl Remote {
 
     /// The folder of a `roost dev` cluster, which holds its nodes' folders too.
     pub fn dev_dir(&self) -> Option<&Path> {
-        self.dir().filter(|_| self.charter.mode == Mode::Dev)
+        self.dir().filter(|_| self.config.mode == Mode::Dev)
     }
 
     /// A client that retries, and may use any node.
     pub fn client(&self) -> Result<Client> {
-        let urls = self.charter.nodes().map(|node| &self.charter.addresses_of(node).url);
+        let urls = self.config.nodes().map(|node| &self.config.addresses_of(node).url);
         Ok(self.target.client(self.target.url.iter().chain(urls)).build()?)
     }
 
     pub fn client_of(&self, node: NodeId) -> Builder {
-        self.target.client([&self.charter.addresses_of(node).url])
+        self.target.client([&self.config.addresses_of(node).url])
     }
 
     /// Makes one call of one node, once.
@@ -170,7 +175,7 @@ impl Remote {
     }
 
     pub fn name(&self, node: NodeId) -> &str {
-        &self.charter.map.node(node).name
+        &self.config.map.node(node).name
     }
 
     pub fn names<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> String {
@@ -178,12 +183,12 @@ impl Remote {
     }
 
     pub fn node_named(&self, name: &str) -> Result<NodeId> {
-        let node = self.charter.map.node_named(name);
+        let node = self.config.map.node_named(name);
         node.with_context(|| format!("no node is named {name:?}; `roost status` lists them"))
     }
 
     pub fn site_named(&self, name: &str) -> Result<SiteId> {
-        let site = self.charter.map.site_named(name);
+        let site = self.config.map.site_named(name);
         site.with_context(|| format!("no site is named {name:?}; `roost status` lists them"))
     }
 }

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_client::Method;
 use roost_core::ids::NodeId;
 use roost_node::config::{
-    Amendment, Authority, CHARTER_FILE, Charter, NodeFolder, Settings, files,
+    Authority, CONFIG_FILE, ClusterConfig, ConfigChange, NodeFolder, Settings, files,
 };
 
 use crate::operator::Operator;
@@ -39,23 +39,23 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
 
 /// For a node whose certificate has ended, and which therefore cannot be asked to renew it.
 fn reissue(authority: &Authority, folder: &Path) -> Result<()> {
-    let (name, charter) =
-        (Settings::load(folder)?.name, Charter::load(&folder.join(CHARTER_FILE))?);
-    ensure!(charter.trusts(authority), "{name} does not trust this operator's authority");
+    let (name, config) =
+        (Settings::load(folder)?.name, ClusterConfig::load(&folder.join(CONFIG_FILE))?);
+    ensure!(config.trusts(authority), "{name} does not trust this operator's authority");
     let node =
-        charter.map.node_named(&name).with_context(|| format!("no node is named {name:?}"))?;
+        config.map.node_named(&name).with_context(|| format!("no node is named {name:?}"))?;
     let _not_running = files::lock_folder(folder)?;
-    authority.issue(&charter, node)?.save(folder, NodeFolder::IDENTITY)?;
+    authority.issue(&config, node)?.save(folder, NodeFolder::IDENTITY)?;
     println!("{name} has a new key and certificate.");
     Ok(())
 }
 
 async fn new_authority(mut remote: Remote) -> Result<()> {
-    let (operator, authority) = (remote.operator()?, Authority::generate(&remote.charter.id)?);
-    let mut authorities = remote.charter.authorities.clone();
+    let (operator, authority) = (remote.operator()?, Authority::generate(&remote.config.id)?);
+    let mut authorities = remote.config.authorities.clone();
     authorities.push(authority.0.certificate.clone());
     operator.set_trusted(&authorities)?;
-    remote.amend(Amendment::SetAuthorities(authorities)).await?;
+    remote.propose(ConfigChange::SetAuthorities(authorities)).await?;
     operator.set_authority(&authority)?;
     println!("The cluster trusts a new authority beside the old.");
     println!(
@@ -75,11 +75,11 @@ async fn renew(mut remote: Remote) -> Result<()> {
     ensure!(absent.is_empty(), "start or remove these nodes first: {}", remote.names(&absent));
 
     let renewals =
-        stream::iter(remote.charter.nodes()).map(|node| renew_one(&remote, &authority, node));
+        stream::iter(remote.config.nodes()).map(|node| renew_one(&remote, &authority, node));
     let renewed: Vec<()> = renewals.buffer_unordered(AT_ONCE).try_collect().await?;
     let only = vec![authority.0.certificate];
-    if remote.charter.authorities != only {
-        remote.amend(Amendment::SetAuthorities(only.clone())).await?;
+    if remote.config.authorities != only {
+        remote.propose(ConfigChange::SetAuthorities(only.clone())).await?;
     }
     operator.set_trusted(&only)?;
     println!("All {} nodes have fresh certificates, under one authority.", renewed.len());
@@ -91,7 +91,7 @@ async fn renew_one(remote: &Remote, authority: &Authority, node: NodeId) -> Resu
 
     let renewal = async {
         let present: String = remote.call(node, Method::GET, PATH, &()).await?;
-        let fresh = authority.renew(&remote.charter, node, &present)?;
+        let fresh = authority.renew(&remote.config, node, &present)?;
         anyhow::Ok(remote.call(node, Method::PUT, PATH, &fresh).await?)
     };
     renewal.await.with_context(|| format!("cannot renew {}", remote.name(node)))

@@ -4,7 +4,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use roost_node::config::{Amendment, TokenKey, files};
+use roost_node::config::{ConfigChange, TokenKey, files};
 use serde_json::Value;
 
 use crate::operator::TokenSigner;
@@ -39,24 +39,24 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
         Action::List => {}
         Action::Rotate => {
             let (operator, signer) = (remote.operator()?, TokenSigner::generate()?);
-            remote.amend(Amendment::AddTokenKey(signer.public_key())).await?;
+            remote.propose(ConfigChange::AddTokenKey(signer.public_key())).await?;
             operator.set_token_signer(&signer)?;
         }
         Action::Add { tenant, file, audience, issuer } => {
             let key = read_key(tenant, &file).with_context(|| format!("in {}", file.display()))?;
-            remote.amend(Amendment::AddTokenKey(TokenKey { audience, issuer, ..key })).await?;
+            remote.propose(ConfigChange::AddTokenKey(TokenKey { audience, issuer, ..key })).await?;
         }
         Action::Remove { id } => {
             ensure!(
                 own_key(&remote) != Some(id.clone()),
                 "{id} is the key in use; rotate it first"
             );
-            remote.amend(Amendment::RemoveTokenKey(id)).await?;
+            remote.propose(ConfigChange::RemoveTokenKey(id)).await?;
         }
     }
     let own = own_key(&remote);
     let mut table = Table::new(["KEY", "SIGNS FOR", "AUDIENCE", "ISSUER", ""]);
-    for TokenKey { id, tenant, audience, issuer, .. } in &remote.charter.token_keys {
+    for TokenKey { id, tenant, audience, issuer, .. } in &remote.config.token_keys {
         let note = if own.as_ref() == Some(id) { "in use" } else { "" };
         let tenant = tenant.as_deref().unwrap_or("any tenant, and admins");
         let [audience, issuer] = [audience, issuer].map(|it| it.as_deref().unwrap_or("-"));
@@ -72,7 +72,7 @@ fn own_key(remote: &Remote) -> Option<String> {
 fn read_key(tenant: String, file: &Path) -> Result<TokenKey> {
     let jwk: Value = serde_json::from_str(&files::read_text(file)?)?;
     let id = jwk["kid"].as_str().context("the key has no \"kid\"")?.to_owned();
-    // Every node keeps the charter in the clear.
+    // Every node keeps the configuration in the clear.
     ensure!(jwk["d"].is_null() && jwk["k"].is_null(), "the key is secret; give only a public key");
     Ok(TokenKey { id, tenant: Some(tenant), jwk, ..TokenKey::default() })
 }

@@ -1,7 +1,7 @@
 //! `roost tenant`: separate namespaces of objects, each with its own tokens and quota.
 
 use anyhow::Result;
-use roost_node::config::{Amendment, Quota};
+use roost_node::config::{ConfigChange, Quota};
 
 use crate::output::{self, Table};
 use crate::remote::{Remote, Targeted};
@@ -23,18 +23,18 @@ pub enum Action {
 
 pub async fn run(args: Targeted<Action>) -> Result<()> {
     let mut remote = Remote::connect_agreed(args.target).await?;
-    let amendment = match args.action {
+    let change = match args.action {
         Action::List => None,
         Action::Set { name, requests_per_second } => {
-            Some(Amendment::SetTenant { name, quota: Quota { requests_per_second } })
+            Some(ConfigChange::SetTenant { name, quota: Quota { requests_per_second } })
         }
-        Action::Remove { name } => Some(Amendment::RemoveTenant(name)),
+        Action::Remove { name } => Some(ConfigChange::RemoveTenant(name)),
     };
-    if let Some(amendment) = amendment {
-        remote.amend(amendment).await?;
+    if let Some(change) = change {
+        remote.propose(change).await?;
     }
     let mut table = Table::new(["TENANT", "REQUESTS/S AT EACH NODE"]);
-    for (name, quota) in &remote.charter.tenants {
+    for (name, quota) in &remote.config.tenants {
         let limit = quota.requests_per_second.map_or("no limit".to_owned(), |n| n.to_string());
         table.row([name, &limit]);
     }

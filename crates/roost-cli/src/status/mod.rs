@@ -74,8 +74,8 @@ impl Status {
         let shards_short = survey.shards.values().filter(|it| it.serving && it.is_short()).count();
         let is_whole = shards_serving == survey.shards.len() && shards_short == 0;
         Self {
-            cluster: remote.charter.id.clone(),
-            mode: remote.charter.mode,
+            cluster: remote.config.id.clone(),
+            mode: remote.config.mode,
             healthy: is_whole
                 && nodes.iter().all(|node| node.is_up() && node.build_lacks.is_empty()),
             shards: survey.shards.len(),
@@ -127,9 +127,9 @@ fn advice_on_disks(nodes: &[NodeLine], is_whole: bool) -> Vec<String> {
 }
 
 fn general_advice(remote: &Remote, nodes: &[NodeLine]) -> Vec<String> {
-    let (charter, mut advice) = (&remote.charter, Vec::new());
-    let is_stranded = |&node: &NodeId| !charter.admits(node) && charter.map.is_in_service(node);
-    let stranded: Vec<_> = charter.map.node_ids().filter(is_stranded).collect();
+    let (config, mut advice) = (&remote.config, Vec::new());
+    let is_stranded = |&node: &NodeId| !config.admits(node) && config.map.is_in_service(node);
+    let stranded: Vec<_> = config.map.node_ids().filter(is_stranded).collect();
     if !stranded.is_empty() {
         let names = remote.names(&stranded);
         advice.push(format!(
@@ -147,7 +147,7 @@ fn general_advice(remote: &Remote, nodes: &[NodeLine]) -> Vec<String> {
     if let Some(days) = least_days.filter(|&days| days < RENEW_WITHIN_DAYS) {
         advice.push(format!("A certificate ends in {days} days. Run `roost certs renew`."));
     }
-    if charter.authorities.len() > 1 {
+    if config.authorities.len() > 1 {
         advice.push("An old authority is still trusted. `roost certs renew` ends that.".to_owned());
     }
     advice

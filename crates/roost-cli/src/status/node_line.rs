@@ -52,14 +52,14 @@ pub enum State {
 
 impl NodeLine {
     pub fn of(remote: &Remote, node: NodeId, answer: &Result<NodeReport, Error>) -> Self {
-        let (map, report) = (&remote.charter.map, answer.as_ref().ok());
+        let (map, report) = (&remote.config.map, answer.as_ref().ok());
         let shards = report.map_or(&[][..], |report| &report.status.shards);
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() as i64;
         let expiry = report.and_then(|report| report.certificate_expiry);
         Self {
             name: remote.name(node).to_owned(),
             site: map.site_of(node).name.clone(),
-            url: remote.charter.addresses_of(node).url.clone(),
+            url: remote.config.addresses_of(node).url.clone(),
             state: State::of(map, node, report),
             leads: shards.iter().filter(|shard| shard.role == ShardRole::Leader).count(),
             member_of: shards.len(),

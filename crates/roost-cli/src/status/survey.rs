@@ -33,8 +33,8 @@ pub struct ShardView {
 }
 
 impl Survey {
-    /// First brings the charter up to date, since it may have come from a node that was fenced or cut
-    /// off.
+    /// First brings the configuration up to date, since it may have come from a node that was
+    /// fenced or cut off.
     pub async fn take_afresh(remote: &mut Remote) -> Self {
         loop {
             let survey = Self::take(remote).await;
@@ -45,7 +45,7 @@ impl Survey {
     }
 
     pub async fn take(remote: &Remote) -> Self {
-        let reports = remote.reports_of(remote.charter.nodes()).await;
+        let reports = remote.reports_of(remote.config.nodes()).await;
         let mut best: BTreeMap<ShardId, &ShardStatus> = BTreeMap::new();
         let mut caught_up = BTreeSet::new();
         for (node, report) in &reports {
@@ -62,7 +62,7 @@ impl Survey {
                 }
             }
         }
-        let map = &remote.charter.map;
+        let map = &remote.config.map;
         let view = |shard| match best.get(&shard) {
             Some(status) => ShardView::of(status, |node| caught_up.contains(&(shard, node))),
             None => ShardView::unheard(remote, &map.shard(shard).founders),

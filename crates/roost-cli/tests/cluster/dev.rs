@@ -47,8 +47,8 @@ async fn a_topology_founds_the_same_cluster_however_an_editor_saved_it() {
         let init = ["init", "--test-bed", "--hosts", "a,b", "--topology", file.to_str().unwrap()];
         cluster.roost(&init).await.ok();
         assert!(cluster.roost(&init).await.error().contains("already holds a cluster"));
-        let charter = std::fs::read(cluster.dir().join("lon5-0/charter.json")).unwrap();
-        maps.push(serde_json::from_slice::<Value>(&charter).unwrap()["map"].take());
+        let config = std::fs::read(cluster.dir().join("lon5-0/charter.json")).unwrap();
+        maps.push(serde_json::from_slice::<Value>(&config).unwrap()["map"].take());
     }
     assert!(maps[0].is_object() && maps.iter().all(|map| *map == maps[0]));
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use roost_core::ids::SiteId;
-use roost_node::config::Charter;
+use roost_node::config::ClusterConfig;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -94,8 +94,8 @@ async fn a_real_cluster_replaces_its_estimated_round_trips_with_measured_ones() 
     let mut cluster = Cluster::empty();
     cluster.init().await;
     let across = |cluster: &Cluster| {
-        let charter = Charter::load(&cluster.dir().join("nyc3-0/charter.json")).unwrap();
-        charter.map.direct_rtt(SiteId(0), SiteId(4))
+        let config = ClusterConfig::load(&cluster.dir().join("nyc3-0/charter.json")).unwrap();
+        config.map.direct_rtt(SiteId(0), SiteId(4))
     };
     let estimate = across(&cluster);
     cluster.start(&NYC);
@@ -177,9 +177,9 @@ async fn a_node_joins_though_its_nearest_neighbour_is_frozen() {
     let mut cluster = Cluster::production().await;
     let (address, folder) = (cluster.free_address(), cluster.dir().join("nyc1-1"));
     let token = cluster.roost(&["add", "nyc1", &address]).await.ok();
-    let charter = Charter::load(&cluster.dir().join("nyc3-0/charter.json")).unwrap();
-    let nearest = charter.map.candidates(charter.map.node_named("nyc1-1").unwrap()).nth(1);
-    cluster.signal(&charter.map.node(nearest.unwrap()).name, Signal::STOP);
+    let config = ClusterConfig::load(&cluster.dir().join("nyc3-0/charter.json")).unwrap();
+    let nearest = config.map.candidates(config.map.node_named("nyc1-1").unwrap()).nth(1);
+    cluster.signal(&config.map.node(nearest.unwrap()).name, Signal::STOP);
     roost(&["join", "--dir", folder.to_str().unwrap(), &token]).await.ok();
 }
 

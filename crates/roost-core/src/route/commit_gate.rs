@@ -3,7 +3,7 @@
 //! That is known from the leader, or sooner from three of the voters that the reply names, each of
 //! which has synced the entry in the term in which it was made. It is the leader's own rule. If
 //! neither is heard, the reply is dropped, and the request is sent again like any whose reply was
-//! lost. Letters may come in any order, twice, or not at all.
+//! lost. Messages may come in any order, twice, or not at all.
 
 use std::collections::VecDeque;
 use std::time::Duration;

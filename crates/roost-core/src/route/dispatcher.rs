@@ -1,7 +1,7 @@
-//! Carries letters to nodes and to shards' leaders, in few hops. None but a reply arrives twice.
+//! Carries messages to nodes and to shards' leaders, in few hops. None but a reply arrives twice.
 //!
 //! A request for a shard with no known leader is turned back at once, so that it waits at its
-//! gateway, which then knows that it was not applied. Other letters wait here for a while.
+//! gateway, which then knows that it was not applied. Other messages wait here for a while.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use roost_types::time::Instant;
 use roost_types::wire::envelope::{Content, Envelope, LeaderLookup, answering_shard};
 use roost_types::wire::packet::Datagram;
 use roost_types::wire::raft::ShardMessage;
-use roost_types::wire::{Address, Letter};
+use roost_types::wire::{Address, Message};
 
 use super::drain::DrainState;
 use super::lanes::{goes_by, ways};
@@ -28,14 +28,14 @@ use crate::outbox::Outbox;
 const MAX_HOPS: u8 = 8;
 const MAX_HELD: usize = 1024;
 /// Long enough for an election.
-const HOLD_LETTER: Duration = Duration::from_secs(1);
+const HOLD_MESSAGE: Duration = Duration::from_secs(1);
 /// Long enough for a handover to finish.
 const HOLD_REQUEST: Duration = Duration::from_millis(100);
 
 /// What the dispatcher has for the rest of its node.
-#[expect(clippy::large_enum_variant, reason = "nearly all are letters, which a box would slow")]
+#[expect(clippy::large_enum_variant, reason = "nearly all are messages, which a box would slow")]
 pub(super) enum Inbound {
-    Letter(Address, Letter),
+    Message(Address, Message),
     /// A search has ended, or an inquiry has found a new leader.
     LeaderFound {
         shard: ShardId,
@@ -107,12 +107,12 @@ impl Dispatcher {
                 self.route(cx, out, shards, envelope);
                 continue;
             }
-            let (to, letter) = out.next_letter()?;
+            let (to, message) = out.next_message()?;
             if is_here(cx, shards, to) {
-                return Some(Inbound::Letter(to, letter));
+                return Some(Inbound::Message(to, message));
             }
-            let from_leader = answering_shard(&letter).is_some_and(|shard| shards.leads(shard));
-            let envelope = Envelope { from_leader, ..address(cx, to, Content::Letter(letter)) };
+            let from_leader = answering_shard(&message).is_some_and(|shard| shards.leads(shard));
+            let envelope = Envelope { from_leader, ..address(cx, to, Content::Message(message)) };
             self.route(cx, out, shards, envelope);
         }
     }
@@ -120,7 +120,7 @@ impl Dispatcher {
     pub fn tick(&mut self, cx: &mut Context, out: &mut Outbox, shards: &Shards) {
         self.links.tick(cx);
         for (to, report) in self.links.drain_reports() {
-            out.post(Address::Node(to), Letter::Link(report));
+            out.post(Address::Node(to), Message::Link(report));
         }
         for (to, lookup) in self.leaders.tick(cx, shards) {
             self.send_lookup(cx, to, lookup);
@@ -188,7 +188,7 @@ impl Dispatcher {
         self.others_who_may_lead(cx, shards, shard).next().map(|leader| cx.map.node(leader).site)
     }
 
-    /// Whether letters for the shard would have gone to or through `peer`.
+    /// Whether messages for the shard would have gone to or through `peer`.
     pub fn relies_on(&self, cx: &Context, shards: &Shards, shard: ShardId, peer: NodeId) -> bool {
         !shards.leads(shard)
             && self.others_who_may_lead(cx, shards, shard).any(|leader| goes_by(cx, leader, peer))
@@ -208,7 +208,7 @@ impl Dispatcher {
         for envelope in in_doubt {
             if let Address::Shard(shard) = envelope.to {
                 give_verdict(out, &envelope, Verdict::Unknown { shard });
-            } else if let Content::Letter(Letter::Delivery(delivery)) = &envelope.content {
+            } else if let Content::Message(Message::Delivery(delivery)) = &envelope.content {
                 // It was for a holder, which may have passed it on.
                 let shard = cx.map.registrar(Slot::of(&delivery.request.object));
                 let verdict = match Bug::ForgottenRelay.is_planted() {
@@ -273,7 +273,7 @@ impl Dispatcher {
 
     fn deliver(&mut self, cx: &Context, shards: &Shards, envelope: Envelope) {
         let arrival = match envelope.content {
-            Content::Letter(letter) => Inbound::Letter(envelope.to, letter),
+            Content::Message(message) => Inbound::Message(envelope.to, message),
             Content::Lookup(lookup @ LeaderLookup::WhoLeads { shard, asker }) => {
                 if cx.map.has_shard(shard)
                     && let Some(leader) = self.leaders.on_question(cx, shards, shard, asker)
@@ -352,7 +352,8 @@ impl Dispatcher {
     }
 
     fn hold(&mut self, cx: &Context, out: &mut Outbox, shard: ShardId, envelope: Envelope) {
-        let until = cx.now.instant + if envelope.is_request() { HOLD_REQUEST } else { HOLD_LETTER };
+        let until =
+            cx.now.instant + if envelope.is_request() { HOLD_REQUEST } else { HOLD_MESSAGE };
         if self.held.len() < MAX_HELD && !envelope.is_bulk() {
             self.held.push(HeldEnvelope { shard, until, envelope });
         } else {
@@ -405,7 +406,7 @@ fn bounce(out: &mut Outbox, shard: ShardId, envelope: &Envelope) -> bool {
 }
 
 fn give_verdict(out: &mut Outbox, envelope: &Envelope, verdict: Verdict) -> bool {
-    let Content::Letter(Letter::Delivery(delivery)) = &envelope.content else {
+    let Content::Message(Message::Delivery(delivery)) = &envelope.content else {
         return false;
     };
     out.post_verdict(delivery.reply_to, verdict);

@@ -1,7 +1,7 @@
 //! When a drained node may stop without losing what others send through it.
 //!
 //! Once it leads nothing, it tells its peers who leads instead and that they should avoid it. It
-//! goes on passing letters along until none has needed that for a while.
+//! goes on passing messages along until none has needed that for a while.
 
 use std::time::Duration;
 
@@ -25,7 +25,7 @@ pub(super) enum DrainState {
 }
 
 impl DrainState {
-    /// A letter for another has come this way.
+    /// A message for another has come this way.
     pub fn on_needed(&mut self, now: Instant) {
         if let Self::Announced { last_needed, .. } = self {
             *last_needed = now;

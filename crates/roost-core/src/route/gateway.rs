@@ -14,7 +14,7 @@ use roost_types::request::{
     AttemptId, Location, Problem, Reply, ReplyTo, Request, Response, Verdict,
 };
 use roost_types::time::{Era, Instant, Timestamp, backoff};
-use roost_types::wire::{Address, Letter};
+use roost_types::wire::{Address, Message};
 
 use super::dispatcher::Dispatcher;
 use super::lanes::goes_by;
@@ -279,7 +279,7 @@ impl Gateway {
             && own_shards.iter().any(|&own| shards.is_served(own, cx.now.instant));
         out.post(
             pending.holder.map_or(Address::Shard(shard), Address::Node),
-            Letter::Delivery(delivery),
+            Message::Delivery(delivery),
         );
         let round_trip = cx.map.rtt(cx.site(), cx.map.shard_site(shard));
         let timeout = backoff(TRY_TIMEOUT, pending.timeouts, 4 * TRY_TIMEOUT) + 2 * round_trip;

@@ -20,7 +20,7 @@ use roost_types::wire::envelope::LeaderLookup;
 
 /// A question is repeated only in case it was lost, so the gap grows, to four times this.
 const FIRST_ASK_GAP: Duration = Duration::from_millis(400);
-/// How long a search outlives the last letter or request that needed it.
+/// How long a search outlives the last message or request that needed it.
 const SEARCH_LINGERS: Duration = Duration::from_secs(2);
 const QUESTION_LASTS: Duration = Duration::from_secs(3);
 /// An inquiry is not repeated sooner. Its question then still outlasts a failover.

@@ -10,7 +10,7 @@ use roost_types::Context;
 use roost_types::collections::Map;
 use roost_types::ids::{MoveNumber, ObjectKey};
 use roost_types::request::Location;
-use roost_types::wire::residents::ResidentsLetter;
+use roost_types::wire::residents::DirectoryMessage;
 
 use super::directory::Directory;
 use crate::outbox::Outbox;
@@ -68,16 +68,16 @@ impl Locations {
         self.young.insert(hash, newer.unwrap_or(location));
     }
 
-    pub fn on_letter(
+    pub fn on_message(
         &mut self,
         cx: &mut Context,
         out: &mut Outbox,
         shards: &Shards,
-        letter: ResidentsLetter,
+        message: DirectoryMessage,
     ) {
         let Self { young, old, directory } = self;
         // The cache may point to where they came from, which can be an ocean away.
-        directory.on_letter(cx, out, shards, letter, |hash| {
+        directory.on_message(cx, out, shards, message, |hash| {
             _ = (young.remove(&hash), old.remove(&hash))
         });
     }

@@ -1,4 +1,4 @@
-//! Getting a request to its object and the answer back, and letters to shards and nodes.
+//! Getting a request to its object and the answer back, and messages to shards and nodes.
 //!
 //! All that is known here is a hint, but for the `commit_gate`. A wrong hint costs hops or time,
 //! and never causes a wrong answer.
@@ -6,7 +6,7 @@
 //! - The `gateway` retries a client's request until it has an answer or its time is up.
 //! - The `directory` tells it where an object is that it has never asked for.
 //! - The `commit_gate` holds a provisional reply until its entry is committed.
-//! - The `dispatcher` carries a letter to a node or to a shard's leader, and a request at most
+//! - The `dispatcher` carries a message to a node or to a shard's leader, and a request at most
 //!   once.
 //! - [`roost_transport`] carries those between two nodes, and goes round a slow link.
 
@@ -32,8 +32,8 @@ use roost_types::request::{Delivery, Location, Reply, Request};
 use roost_types::time::Instant;
 use roost_types::wire::packet::Datagram;
 use roost_types::wire::raft::{CommitNews, Condition, ShardMessage};
-use roost_types::wire::residents::ResidentsLetter;
-use roost_types::wire::{Address, Letter, PeerMessage};
+use roost_types::wire::residents::DirectoryMessage;
+use roost_types::wire::{Address, Message, PeerMessage};
 
 use crate::io::ClientId;
 use crate::outbox::Outbox;
@@ -111,7 +111,7 @@ impl Router {
         let location = self.locate(cx, shards, object);
         let shard = location.map_or_else(|| cx.map.registrar(Slot::of(object)), |at| at.shard);
         delivery.via = location.and_then(|at| at.via);
-        out.post(Address::Shard(shard), Letter::Delivery(delivery));
+        out.post(Address::Shard(shard), Message::Delivery(delivery));
     }
 
     pub fn on_residents(
@@ -119,9 +119,9 @@ impl Router {
         cx: &mut Context,
         out: &mut Outbox,
         shards: &Shards,
-        letter: ResidentsLetter,
+        message: DirectoryMessage,
     ) {
-        self.gateway.locations.on_letter(cx, out, shards, letter);
+        self.gateway.locations.on_message(cx, out, shards, message);
     }
 
     /// Returns any replication that came by a detour, and its sender.
@@ -143,7 +143,7 @@ impl Router {
         self.dispatcher.links.on_link_down(cx, peer);
     }
 
-    /// Once this node leads nothing, steers the cluster's letters away from it.
+    /// Once this node leads nothing, steers the cluster's messages away from it.
     pub fn drain(&mut self) {
         if self.dispatcher.drain_state == DrainState::Serving {
             self.dispatcher.drain_state = DrainState::Draining;
@@ -160,18 +160,18 @@ impl Router {
         self.dispatcher.drain_state.is_over(now)
     }
 
-    /// Sends posted and relayed letters on their way, and returns the next that is for this node
+    /// Sends posted and relayed messages on their way, and returns the next that is for this node
     /// or for a shard that it leads.
-    pub fn next_local_letter(
+    pub fn next_local_message(
         &mut self,
         cx: &mut Context,
         out: &mut Outbox,
         shards: &Shards,
-    ) -> Option<(Address, Letter)> {
+    ) -> Option<(Address, Message)> {
         let Self { gateway, dispatcher, .. } = self;
         loop {
             match dispatcher.next_arrival(cx, out, shards)? {
-                Inbound::Letter(to, letter) => return Some((to, letter)),
+                Inbound::Message(to, message) => return Some((to, message)),
                 Inbound::LeaderFound { shard, is_new } => {
                     gateway.on_leader_found(cx, shard, is_new);
                 }
@@ -245,7 +245,7 @@ impl Router {
         self.dispatcher.validate();
     }
 
-    /// The links that have lately carried letters, by peer.
+    /// The links that have lately carried messages, by peer.
     pub fn link_health(&self, cx: &Context) -> Vec<LinkHealth> {
         self.dispatcher.links.health(cx)
     }

@@ -7,8 +7,8 @@ use roost_sdk::runtime::{Completion, Failure};
 use roost_types::cluster::Slot;
 use roost_types::ids::{NodeId, ObjectKey};
 use roost_types::request::{Answer, Location, Outcome, Problem, Response, Timing};
-use roost_types::wire::snapshot::{Origin, RegionalAnswer, RegionalRead, SnapshotLetter};
-use roost_types::wire::{Address, Letter};
+use roost_types::wire::snapshot::{Origin, RegionalAnswer, RegionalRead, SnapshotMessage};
+use roost_types::wire::{Address, Message};
 use roost_types::{Context, PreparedTurn};
 
 use super::Snapshots;
@@ -244,5 +244,5 @@ pub fn decline(out: &mut Outbox, reader: Reader) {
 }
 
 fn tell_gateway(out: &mut Outbox, gateway: NodeId, id: u64, answer: RegionalAnswer) {
-    out.post(Address::Node(gateway), Letter::Snapshot(SnapshotLetter::Answer { id, answer }));
+    out.post(Address::Node(gateway), Message::Snapshot(SnapshotMessage::Answer { id, answer }));
 }

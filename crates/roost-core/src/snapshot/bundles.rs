@@ -11,8 +11,8 @@ use std::time::Duration;
 use roost_types::Context;
 use roost_types::ids::NodeId;
 use roost_types::time::{Instant, earliest};
-use roost_types::wire::snapshot::{Bundle, SnapshotLetter, StreamLetter};
-use roost_types::wire::{Address, Letter};
+use roost_types::wire::snapshot::{Bundle, SnapshotMessage, StreamMessage};
+use roost_types::wire::{Address, Message};
 
 use super::freshness::next_beat;
 use crate::outbox::Outbox;
@@ -23,8 +23,8 @@ pub const DISTRIBUTE_EVERY: Duration = Duration::from_millis(200);
 /// A region's holders renew a stream at the same time of day, so this is enough to gather them.
 const GATHER_RENEWALS: Duration = Duration::from_millis(25);
 
-/// A bundle with this many letters waits no longer.
-const MAX_LETTERS: usize = 256;
+/// A bundle with this many messages waits no longer.
+const MAX_MESSAGES: usize = 256;
 
 #[derive(Default)]
 pub struct Bundles {
@@ -41,35 +41,35 @@ struct OpenBundle {
 }
 
 impl Bundles {
-    /// Sends a letter of this node's own.
-    pub fn send(&mut self, cx: &Context, distributor: NodeId, letter: StreamLetter) {
+    /// Sends a message of this node's own.
+    pub fn send(&mut self, cx: &Context, distributor: NodeId, message: StreamMessage) {
         if distributor == cx.me {
-            self.distribute(cx, letter);
+            self.distribute(cx, message);
         } else {
-            self.add(Address::Node(distributor), cx.now.instant, letter);
+            self.add(Address::Node(distributor), cx.now.instant, message);
         }
     }
 
-    /// Passes on, as a distributor, a letter that is for another.
-    pub fn distribute(&mut self, cx: &Context, letter: StreamLetter) {
-        let to = letter.destination();
+    /// Passes on, as a distributor, a message that is for another.
+    pub fn distribute(&mut self, cx: &Context, message: StreamMessage) {
+        let to = message.destination();
         let due = match to {
-            _ if letter.is_urgent() => cx.now.instant,
+            _ if message.is_urgent() => cx.now.instant,
             Address::Node(_) => next_beat(cx, DISTRIBUTE_EVERY, 0),
             Address::Shard(_) => cx.now.instant + GATHER_RENEWALS,
         };
-        self.add(to, due, letter);
+        self.add(to, due, message);
     }
 
-    fn add(&mut self, to: Address, due: Instant, letter: StreamLetter) {
+    fn add(&mut self, to: Address, due: Instant, message: StreamMessage) {
         let order = match to {
             Address::Node(node) => (false, node.0),
             Address::Shard(shard) => (true, shard.0),
         };
         let new = || OpenBundle { to, due, bundle: Bundle::default() };
         let waiting = self.waiting.entry(order).or_insert_with(new);
-        waiting.bundle.letters.push(letter);
-        let is_full = waiting.bundle.letters.len() >= MAX_LETTERS;
+        waiting.bundle.messages.push(message);
+        let is_full = waiting.bundle.messages.len() >= MAX_MESSAGES;
         waiting.due = if is_full { Instant::default() } else { waiting.due.min(due) };
         self.wake_at = earliest(self.wake_at, waiting.due);
     }
@@ -81,7 +81,7 @@ impl Bundles {
         }
         for (_, OpenBundle { to, bundle, .. }) in self.waiting.extract_if(.., |_, it| it.due <= now)
         {
-            out.post(to, Letter::Snapshot(SnapshotLetter::Bundle(bundle)));
+            out.post(to, Message::Snapshot(SnapshotMessage::Bundle(bundle)));
         }
         self.wake_at = self.waiting.values().map(|waiting| waiting.due).min();
     }

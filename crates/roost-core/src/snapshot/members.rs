@@ -15,8 +15,8 @@ use roost_types::collections::Map;
 use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId};
 use roost_types::request::Location;
 use roost_types::time::Instant;
-use roost_types::wire::snapshot::{Origin, SnapshotLetter, Stamp};
-use roost_types::wire::{Address, Letter};
+use roost_types::wire::snapshot::{Origin, SnapshotMessage, Stamp};
+use roost_types::wire::{Address, Message};
 
 use super::freshness::{Echo, is_fresh, next_renewal, own_proof, stamp_now};
 use super::turns::ServableState;
@@ -90,8 +90,8 @@ impl Members {
     ) {
         let proof = Echo { stamp, heard_at: cx.now.instant }.proof(own_proof(cx, shards, shard));
         if let Some(leader) = shards.leader(shard).filter(|_| !proof.fresh_for.is_zero()) {
-            let letter = SnapshotLetter::Committed { shard, index: leader.committed(), proof };
-            out.post(Address::Node(from), Letter::Snapshot(letter));
+            let message = SnapshotMessage::Committed { shard, index: leader.committed(), proof };
+            out.post(Address::Node(from), Message::Snapshot(message));
         }
     }
 
@@ -109,8 +109,8 @@ impl Members {
             if is_warm && warm.renew_at <= now {
                 warm.renew_at = next_renewal(cx, shard, false);
                 let (stamp, read) = (stamp_now(cx), Vec::from_iter(std::mem::take(&mut warm.read)));
-                let letter = SnapshotLetter::AskCommitted { from: cx.me, stamp, read };
-                out.post(Address::Shard(shard), Letter::Snapshot(letter));
+                let message = SnapshotMessage::AskCommitted { from: cx.me, stamp, read };
+                out.post(Address::Shard(shard), Message::Snapshot(message));
             }
             is_warm
         });

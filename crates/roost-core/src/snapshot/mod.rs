@@ -38,7 +38,7 @@ use roost_types::ids::{ObjectKey, ShardId, Version};
 use roost_types::request::{Delivery, Operation, Request};
 use roost_types::time::Instant;
 use roost_types::wire::Address;
-use roost_types::wire::snapshot::{Bundle, SnapshotLetter, StreamLetter};
+use roost_types::wire::snapshot::{Bundle, SnapshotMessage, StreamMessage};
 use roost_types::{Context, PreparedTurn};
 
 use self::answering::{decline, leave_to_owner};
@@ -148,42 +148,44 @@ impl Snapshots {
         }
     }
 
-    pub fn on_letter(
+    pub fn on_message(
         &mut self,
         cx: &mut Context,
         out: &mut Outbox,
         shards: &mut Shards,
         router: &mut Router,
         to: Address,
-        letter: SnapshotLetter,
+        message: SnapshotMessage,
     ) {
         self.regions.follow(&cx.map);
-        match (to, letter) {
-            (_, SnapshotLetter::Bundle(bundle)) => self.on_bundle(cx, out, shards, to, bundle),
-            (_, SnapshotLetter::Subscribe(request)) => {
+        match (to, message) {
+            (_, SnapshotMessage::Bundle(bundle)) => self.on_bundle(cx, out, shards, to, bundle),
+            (_, SnapshotMessage::Subscribe(request)) => {
                 self.subscriptions.on_subscribe(cx, out, *request)
             }
-            (_, SnapshotLetter::News { object, news }) => {
+            (_, SnapshotMessage::News { object, news }) => {
                 self.subscriptions.on_news(cx, out, &mut self.watches, &object, news);
                 self.reads.release(&object);
             }
-            (_, SnapshotLetter::Read(read)) => self.on_regional_read(*read),
-            (_, SnapshotLetter::Answer { id, answer }) => {
+            (_, SnapshotMessage::Read(read)) => self.on_regional_read(*read),
+            (_, SnapshotMessage::Answer { id, answer }) => {
                 self.on_holders_answer(cx, out, (shards, router), id, answer);
             }
-            (Address::Shard(shard), SnapshotLetter::AskCommitted { from, stamp, read }) => {
+            (Address::Shard(shard), SnapshotMessage::AskCommitted { from, stamp, read }) => {
                 Members::on_question(cx, out, shards, shard, from, stamp);
                 let Some(site) = cx.map.find_node(from).map(|node| node.site) else { return };
                 for object in &read {
                     self.publisher.on_use(cx, shards, &self.regions, (shard, object), site);
                 }
             }
-            (Address::Shard(shard), SnapshotLetter::Shared(object)) => {
+            (Address::Shard(shard), SnapshotMessage::Shared(object)) => {
                 self.publisher.on_shared(cx, shards, &self.regions, (shard, &object));
             }
-            (Address::Node(_), SnapshotLetter::AskCommitted { .. } | SnapshotLetter::Shared(_)) => {
-            }
-            (_, SnapshotLetter::Committed { shard, index, proof }) => {
+            (
+                Address::Node(_),
+                SnapshotMessage::AskCommitted { .. } | SnapshotMessage::Shared(_),
+            ) => {}
+            (_, SnapshotMessage::Committed { shard, index, proof }) => {
                 self.members.on_answer(cx, shard, index, proof_ends(cx, proof));
             }
         }
@@ -197,14 +199,14 @@ impl Snapshots {
         to: Address,
         bundle: Bundle,
     ) {
-        for letter in bundle.letters {
-            match letter {
-                _ if letter.destination() != to => self.bundles.distribute(cx, letter),
-                StreamLetter::Renewal(renewal) => {
+        for message in bundle.messages {
+            match message {
+                _ if message.destination() != to => self.bundles.distribute(cx, message),
+                StreamMessage::Renewal(renewal) => {
                     let parts = (&self.regions, &mut self.bundles);
                     self.publisher.on_renewal(cx, shards, parts, renewal);
                 }
-                StreamLetter::Batch(batch) => {
+                StreamMessage::Batch(batch) => {
                     batch.entries.iter().for_each(|entry| self.reads.release(&entry.object));
                     self.subscriptions.on_batch(cx, out, &mut self.watches, batch);
                 }

@@ -17,9 +17,9 @@ use roost_types::cluster::Regions;
 use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId};
 use roost_types::time::{Instant, earliest};
 use roost_types::wire::snapshot::{
-    ClassHash, News, Renewal, Seal, SnapshotLetter, StreamBatch, StreamLetter,
+    ClassHash, News, Renewal, Seal, SnapshotMessage, StreamBatch, StreamMessage,
 };
-use roost_types::wire::{Address, Letter};
+use roost_types::wire::{Address, Message};
 
 use super::bundles::Bundles;
 use super::demand::PUSH_EVERY;
@@ -365,8 +365,8 @@ impl PublishedShard {
             let source = self.sources.current(cx, shards, &object);
             if let Err(News::Elsewhere(next)) = source.head {
                 if std::mem::take(&mut source.left_shared) {
-                    let letter = SnapshotLetter::Shared(object.clone());
-                    out.post(Address::Shard(next.shard), Letter::Snapshot(letter));
+                    let message = SnapshotMessage::Shared(object.clone());
+                    out.post(Address::Shard(next.shard), Message::Snapshot(message));
                 }
                 // These must turn to the new owner while their proofs last.
                 let told = self.outflows.iter().filter(|(_, it)| it.must_follow(cx, &object));
@@ -400,5 +400,5 @@ fn enrol(
 }
 
 fn send(cx: &Context, bundles: &mut Bundles, outflow: &Outflow, batch: StreamBatch) {
-    bundles.send(cx, outflow.distributor, StreamLetter::Batch(batch));
+    bundles.send(cx, outflow.distributor, StreamMessage::Batch(batch));
 }

@@ -16,10 +16,10 @@ use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::Location;
 use roost_types::time::{Instant, pop_due};
 use roost_types::wire::snapshot::{
-    ClassHash, News, ObjectNews, Proof, Renewal, Seal, SnapshotLetter, StreamBatch, StreamLetter,
+    ClassHash, News, ObjectNews, Proof, Renewal, Seal, SnapshotMessage, StreamBatch, StreamMessage,
     Subscribe, VersionDigest, may_hold,
 };
-use roost_types::wire::{Address, Letter};
+use roost_types::wire::{Address, Message};
 
 use super::bundles::Bundles;
 use super::demand::Candidates;
@@ -329,8 +329,8 @@ impl Subscriptions {
             Some(holder) => {
                 let (item, location) = (subscription.item(cx, room_bytes), subscription.location);
                 let request = Subscribe { from: cx.me, stamp: stamp_now(cx), item, location };
-                let letter = SnapshotLetter::Subscribe(Box::new(request));
-                out.post(Address::Node(holder), Letter::Snapshot(letter));
+                let message = SnapshotMessage::Subscribe(Box::new(request));
+                out.post(Address::Node(holder), Message::Snapshot(message));
             }
             None if subscription.has_news_for_leader(cx, room_bytes) => {
                 self.inflows.update(shard, |inflow| inflow.hurry_unless_silent(now));
@@ -383,7 +383,7 @@ impl Subscriptions {
             is_inventory,
             is_urgent,
         };
-        parts.bundles.send(cx, renewal.distributor, StreamLetter::Renewal(renewal));
+        parts.bundles.send(cx, renewal.distributor, StreamMessage::Renewal(renewal));
     }
 
     fn room_beside(&self, cx: &Context, subscription: &Subscription) -> usize {

@@ -1,4 +1,4 @@
-//! The one object through which the cluster agrees on amendments to its charter.
+//! The one object through which the cluster agrees on changes to its configuration.
 //!
 //! It is an ordinary object, and as durable as any. Only changes touch it: nodes hear of them from
 //! their peers, so neither requests nor failovers wait for it.
@@ -14,15 +14,16 @@ use serde_json::{Value, json};
 
 use crate::Handle;
 use crate::clients::Problem;
-use crate::config::{Amendment, Charter};
+use crate::config::{ClusterConfig, ConfigChange};
 
 /// No tenant's name starts with an underscore.
 pub const SYSTEM_TENANT: &str = "_roost";
 pub const INVITATION_LIFE: Duration = Duration::from_hours(1);
 
+/// Its fields and its methods' arguments are stored and sent by name, so they keep their names.
 #[derive(State)]
 pub struct Ledger {
-    /// As JSON, so that a release can hold amendments that it does not know.
+    /// As JSON, so that a release can hold changes that it does not know.
     amendments: List<String>,
     /// Each joining node's identity, sealed under its join token, and when that ends. A used one
     /// stays without its identity, so that a late copy of the invitation cannot renew it.
@@ -40,7 +41,7 @@ pub enum LedgerRefusal {
 /// Roost's own record of changes to the cluster.
 #[class(name = "roost_ledger")]
 impl Ledger {
-    /// Appends an amendment that was checked against exactly the first `after`.
+    /// Appends a change that was checked against exactly the first `after`.
     #[roost(internal)]
     pub fn append(&mut self, after: u64, amendment: String) -> Result<(), LedgerRefusal> {
         match self.amendments.get(after) {
@@ -78,27 +79,25 @@ impl Ledger {
     }
 }
 
-/// Brings this node's charter up to the ledger.
+/// Brings this node's configuration up to the ledger.
 pub async fn refresh(node: &Handle) -> Result<(), Problem> {
-    let after = node.folder().charter().amendment_count();
+    let after = node.folder().config().change_count();
     let texts: Vec<String> = call(node, Operation::Read, "since", json!({"after": after})).await?;
-    let amendments = texts.iter().map(|text| serde_json::from_str(text)).collect::<Result<_, _>>();
-    let amendments = amendments.map_err(|error| Problem::new(500, "newer_release", error))?;
+    let changes = texts.iter().map(|text| serde_json::from_str(text)).collect::<Result<_, _>>();
+    let changes = changes.map_err(|error| Problem::new(500, "newer_release", error))?;
     let revised =
-        node.with_files(move |node| node.folder().revise(|it| it.extend(after, amendments))).await;
+        node.with_files(move |node| node.folder().revise(|it| it.extend(after, changes))).await;
     revised.map_err(|error| Problem::new(500, "charter_unchanged", format!("{error:#}")))
 }
 
-/// Records an amendment to the charter that has `after` of them, if that is still the latest.
+/// Records a change, provided that the configuration has had exactly `after` changes so far.
 /// Repeating the call is harmless.
-pub async fn amend(node: &Handle, after: usize, amendment: Amendment) -> Result<(), Problem> {
+pub async fn propose(node: &Handle, after: usize, change: ConfigChange) -> Result<(), Problem> {
     refresh(node).await?;
-    let mut trial = Charter::clone(&node.folder().charter());
-    let text = serde_json::to_string(&amendment).expect("an amendment has string keys");
-    match trial.amendment_count() {
-        known if known == after => {
-            trial.amend(amendment).map_err(super::unusable("bad_amendment"))?
-        }
+    let mut trial = ClusterConfig::clone(&node.folder().config());
+    let text = serde_json::to_string(&change).expect("a change has string keys");
+    match trial.change_count() {
+        known if known == after => trial.apply(change).map_err(super::unusable("bad_amendment"))?,
         // This may be a repeat of a change that was recorded. If not, the ledger refuses it.
         known if known > after => {}
         _ => return Err(Problem::new(409, "overtaken", LedgerRefusal::Overtaken)),

@@ -30,13 +30,14 @@ pub use self::ledger::INVITATION_LIFE;
 pub use self::report::NodeReport;
 use crate::Handle;
 use crate::clients::{Methods, Problem, Response, json, parse};
-use crate::config::{Amendment, Charter, public_key};
+use crate::config::{ClusterConfig, ConfigChange, public_key};
 
-/// An amendment to the charter that has `after` of them.
+/// A change to the configuration as it is after that many changes.
 #[derive(Serialize, Deserialize)]
 pub struct Proposal {
     pub after: usize,
-    pub amendment: Amendment,
+    #[serde(rename = "amendment")]
+    pub change: ConfigChange,
 }
 
 /// A joining node's identity, which only its join token unseals.
@@ -50,7 +51,8 @@ pub struct Invitation {
 #[derive(Serialize, Deserialize)]
 pub struct Welcome {
     pub sealed: String,
-    pub charter: Charter,
+    #[serde(rename = "charter")]
+    pub config: ClusterConfig,
 }
 
 pub(crate) fn with_system_classes(app: App) -> App {
@@ -74,7 +76,7 @@ pub(crate) async fn serve(
     let (node, folder, body) = (&node, node.folder(), request.body());
     let mut methods = Methods::new(request.method());
     Ok(match request.uri().path() {
-        "/v1/cluster" if methods.take(Method::GET) => json(&report::describe(&folder.charter())),
+        "/v1/cluster" if methods.take(Method::GET) => json(&report::describe(&folder.config())),
         "/v1/admin/node" if methods.take(Method::GET) => json(&NodeReport::with_disk(node).await),
         "/v1/admin/activity" if methods.take(Method::GET) => {
             json(&activity::Activity::sample(node).await)
@@ -97,10 +99,10 @@ pub(crate) async fn serve(
         "/v1/admin/import" if methods.take(Method::PUT) => {
             json(&backup::import(node, parse(body)?).await)
         }
-        "/v1/admin/charter" if methods.take(Method::GET) => json(&*folder.charter()),
+        "/v1/admin/charter" if methods.take(Method::GET) => json(&*folder.config()),
         "/v1/admin/charter/agreed" if methods.take(Method::GET) => {
             ledger::refresh(node).await?;
-            json(&*folder.charter())
+            json(&*folder.config())
         }
         "/v1/admin/amendments" if methods.take(Method::PUT) => {
             json(&propose(node, parse(body)?).await?)
@@ -132,12 +134,12 @@ pub(crate) async fn serve(
     })
 }
 
-async fn propose(node: &Handle, Proposal { after, amendment }: Proposal) -> Result<(), Problem> {
-    if let Amendment::AddTokenKey(key) = &amendment {
+async fn propose(node: &Handle, Proposal { after, change }: Proposal) -> Result<(), Problem> {
+    if let ConfigChange::AddTokenKey(key) = &change {
         let detail = "that is not the JWK of a public key for EdDSA, ES256 or RS256";
         public_key(key).map_err(|_| Problem::new(422, "bad_key", detail))?;
     }
-    ledger::amend(node, after, amendment).await
+    ledger::propose(node, after, change).await
 }
 
 /// Stops a node that has been replaced, as SIGTERM does, so its clients go elsewhere undelayed.
@@ -158,7 +160,7 @@ async fn welcome(node: &Handle, id: String) -> Result<Welcome, Problem> {
     // First, since nothing may fail once the token is spent.
     ledger::refresh(node).await?;
     let sealed = ledger::redeem(node, &id).await?;
-    Ok(Welcome { sealed, charter: Charter::clone(&node.folder().charter()) })
+    Ok(Welcome { sealed, config: ClusterConfig::clone(&node.folder().config()) })
 }
 
 /// A request in Roost's own name.

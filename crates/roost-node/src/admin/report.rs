@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use crate::Handle;
-use crate::config::{Charter, Edition, expiry_of};
+use crate::config::{ClusterConfig, ConfigVersion, expiry_of};
 use crate::connection::WireVersions;
 use crate::disk::Usage;
 
@@ -28,8 +28,8 @@ pub struct NodeReport {
     pub drained: bool,
     /// In seconds since the Unix epoch.
     pub certificate_expiry: Option<i64>,
-    /// Of its charter.
-    pub edition: Edition,
+    #[serde(rename = "edition")]
+    pub config_version: ConfigVersion,
     pub status: Status,
     /// `None` if the disk does not answer.
     pub disk: Option<Usage>,
@@ -38,22 +38,22 @@ pub struct NodeReport {
 impl NodeReport {
     pub(super) fn of(node: &Handle) -> Self {
         let certificate_expiry = expiry_of(&node.folder().certificate()).ok();
-        let (charter, build) = (node.folder().charter(), &node.shared().build);
-        let (edition, build_lacks) =
-            (charter.edition(), charter.shapes.missing_from(&build.manifest));
+        let (config, build) = (node.folder().config(), &node.shared().build);
+        let (config_version, build_lacks) =
+            (config.config_version(), config.shapes.missing_from(&build.manifest));
         node.with_node(|core| {
             let (shards, cx) = (core.shards(), core.context());
             let status = shards.status(cx);
             Self {
                 release: env!("CARGO_PKG_VERSION").to_owned(),
-                wire: Some(WireVersions::of_this_build(&charter.map)),
+                wire: Some(WireVersions::of_this_build(&config.map)),
                 build: build.name.clone(),
                 build_lacks,
                 healthy: shards.healthy(cx) && build.is_admitted(),
                 serving: shards.anchored_serve(cx),
                 drained: shards.leads_nothing() && core.router().may_stop(crate::clock::instant()),
                 certificate_expiry,
-                edition,
+                config_version,
                 status,
                 disk: None,
             }
@@ -72,13 +72,12 @@ impl NodeReport {
 }
 
 /// The body of `/v1/cluster`: what a client needs to choose its gateways.
-pub(super) fn describe(charter: &Charter) -> Value {
-    let map = &charter.map;
+pub(super) fn describe(config: &ClusterConfig) -> Value {
+    let map = &config.map;
     let entry = |node| {
-        let (info, url) = (map.node(node), &charter.addresses_of(node).url);
+        let (info, url) = (map.node(node), &config.addresses_of(node).url);
         json!({"name": info.name, "site": map.site(info.site).name, "url": url})
     };
-    let nodes: Vec<_> =
-        charter.nodes().filter(|&node| map.is_in_service(node)).map(entry).collect();
-    json!({"test_bed": charter.mode.is_open(), "nodes": nodes, "topology": map.topology()})
+    let nodes: Vec<_> = config.nodes().filter(|&node| map.is_in_service(node)).map(entry).collect();
+    json!({"test_bed": config.mode.is_open(), "nodes": nodes, "topology": map.topology()})
 }

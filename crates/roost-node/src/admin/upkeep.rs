@@ -1,4 +1,4 @@
-//! The amendments that a node proposes by itself: what its build stores, that it is ready for
+//! The changes that a node proposes by itself: what its build stores, that it is ready for
 //! service, and what round trips it has measured.
 
 use std::time::{Duration, Instant};
@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{NodeReport, ledger};
 use crate::Handle;
-use crate::config::{Amendment, Charter};
+use crate::config::{ClusterConfig, ConfigChange};
 
 const MEASURING_PERIOD: Duration = Duration::from_mins(10);
 /// The least of several samples, spread over time, ignores a link that is briefly slow.
@@ -36,41 +36,41 @@ pub async fn enlist(node: Handle) {
     let me = node.folder().me;
     while node.map().is_joining(me) {
         if NodeReport::of(&node).is_ready() {
-            propose(&node, Amendment::Map(MapChange::Enlist(me))).await;
+            propose(&node, ConfigChange::Map(MapChange::Enlist(me))).await;
         }
         sleep(Duration::from_millis(250)).await;
     }
     while !node.map().uses_relays() {
-        propose(&node, Amendment::Map(MapChange::UseRelays)).await;
+        propose(&node, ConfigChange::Map(MapChange::UseRelays)).await;
         sleep(Duration::from_millis(fastrand::u64(500..5000))).await;
     }
 }
 
 async fn submit_build(node: &Handle) -> Result<(), Misfit> {
-    let (build, mut charters) = (&node.shared().build, node.folder().charters());
+    let (build, mut configs) = (&node.shared().build, node.folder().configs());
     while !node.with_files(|node| node.shared().build.review(node.folder())).await {
         let attempt = async {
-            if !propose(node, Amendment::RecordBuild(build.manifest.clone())).await {
+            if !propose(node, ConfigChange::RecordBuild(build.manifest.clone())).await {
                 sleep(Duration::from_millis(fastrand::u64(50..500))).await;
             }
         };
         // Most nodes of a new cluster hear from a peer that another has recorded the build.
-        tokio::select! { _ = charters.changed() => {}, () = attempt => {} }
+        tokio::select! { _ = configs.changed() => {}, () = attempt => {} }
     }
     build.refusal().map_or(Ok(()), Err)
 }
 
 async fn warn_when_behind(node: Handle) {
-    let (build, mut charters) = (&node.shared().build, node.folder().charters());
+    let (build, mut configs) = (&node.shared().build, node.folder().configs());
     let mut reported = Vec::new();
     loop {
-        let missing = charters.borrow_and_update().shapes.missing_from(&build.manifest);
+        let missing = configs.borrow_and_update().shapes.missing_from(&build.manifest);
         if missing != reported && !missing.is_empty() {
             let (build, lacks) = (&build.name, missing.join(", "));
             tracing::warn!(build, lacks, "work for another build waits if it comes to this node");
         }
         reported = missing;
-        if charters.changed().await.is_err() {
+        if configs.changed().await.is_err() {
             return;
         }
     }
@@ -80,15 +80,16 @@ async fn warn_when_behind(node: Handle) {
 pub async fn measure_round_trips(node: Handle) {
     let me = node.folder().me;
     loop {
-        // Spread out, so that the sites of a new cluster do not all amend at once.
-        let sites = node.folder().charter().map.sites.len() as u64;
+        // Spread out, so that the sites of a new cluster do not all propose changes at once.
+        let sites = node.folder().config().map.sites.len() as u64;
         sleep(Duration::from_millis(fastrand::u64(..sites * 500))).await;
-        let charter = node.folder().charter();
-        let from = charter.map.node(me).site;
-        if charter.map.site(from).nodes.first() == Some(&me) {
-            let rtt_micros = corrections(&charter, from).await;
+        let config = node.folder().config();
+        let from = config.map.node(me).site;
+        if config.map.site(from).nodes.first() == Some(&me) {
+            let rtt_micros = corrections(&config, from).await;
             if !rtt_micros.is_empty()
-                && !propose(&node, Amendment::Map(MapChange::RoundTrips { from, rtt_micros })).await
+                && !propose(&node, ConfigChange::Map(MapChange::RoundTrips { from, rtt_micros }))
+                    .await
             {
                 continue;
             }
@@ -97,19 +98,19 @@ pub async fn measure_round_trips(node: Handle) {
     }
 }
 
-async fn corrections(charter: &Charter, from: SiteId) -> Vec<(SiteId, u32)> {
-    let earlier: Vec<_> = charter.map.site_ids().take_while(|&site| site < from).collect();
+async fn corrections(config: &ClusterConfig, from: SiteId) -> Vec<(SiteId, u32)> {
+    let earlier: Vec<_> = config.map.site_ids().take_while(|&site| site < from).collect();
     let mut least = vec![Duration::MAX; earlier.len()];
     for _ in 0..SAMPLES {
         sleep(SAMPLE_GAP).await;
-        let samples = stream::iter(earlier.clone()).map(|site| sample(charter, site));
+        let samples = stream::iter(earlier.clone()).map(|site| sample(config, site));
         let samples: Vec<_> = samples.buffered(SAMPLES_AT_ONCE).collect().await;
         for (least, sample) in least.iter_mut().zip(samples) {
             *least = sample.unwrap_or(Duration::MAX).min(*least);
         }
     }
     let is_news = |&(site, rtt): &(SiteId, Duration)| {
-        rtt < SAMPLE_TIMEOUT && differs_clearly(charter.map.direct_rtt(from, site), rtt)
+        rtt < SAMPLE_TIMEOUT && differs_clearly(config.map.direct_rtt(from, site), rtt)
     };
     let news = earlier.into_iter().zip(least).filter(is_news);
     news.map(|(site, rtt)| (site, rtt.as_micros() as u32)).collect()
@@ -117,21 +118,21 @@ async fn corrections(charter: &Charter, from: SiteId) -> Vec<(SiteId, u32)> {
 
 /// Opening a connection takes one round trip, whatever the peer's process is busy with. It goes to
 /// the client port, since on the other a connection that says nothing counts as an intruder.
-async fn sample(charter: &Charter, site: SiteId) -> Option<Duration> {
-    let addresses = charter.addresses_of(*charter.map.site(site).nodes.first()?);
+async fn sample(config: &ClusterConfig, site: SiteId) -> Option<Duration> {
+    let addresses = config.addresses_of(*config.map.site(site).nodes.first()?);
     let address = lookup_host(addresses.client()).await.ok()?.next()?;
     let began = Instant::now();
     timeout(SAMPLE_TIMEOUT, TcpStream::connect(address)).await.ok()?.ok()?;
     Some(began.elapsed())
 }
 
-/// Every node keeps every amendment, so noise must not make one.
+/// Every node keeps every change, so noise must not make one.
 fn differs_clearly(mapped: Duration, measured: Duration) -> bool {
     mapped.abs_diff(measured) > (mapped / 4).max(Duration::from_micros(500))
 }
 
-async fn propose(node: &Handle, amendment: Amendment) -> bool {
-    let after = node.folder().charter().amendment_count();
-    let result = ledger::amend(node, after, amendment).await;
-    result.inspect_err(|problem| tracing::info!(%problem, "an amendment must wait")).is_ok()
+async fn propose(node: &Handle, change: ConfigChange) -> bool {
+    let after = node.folder().config().change_count();
+    let result = ledger::propose(node, after, change).await;
+    result.inspect_err(|problem| tracing::info!(%problem, "a change must wait")).is_ok()
 }

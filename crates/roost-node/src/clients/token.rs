@@ -1,4 +1,4 @@
-//! Checks tokens: JWTs that name, by `kid`, one of the charter's public keys.
+//! Checks tokens: JWTs that name, by `kid`, one of the configuration's public keys.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use serde::Deserialize;
 
 use super::signatures;
 use crate::clients::Problem;
-use crate::config::{Charter, DEFAULT_TENANT, TokenKey, public_key};
+use crate::config::{ClusterConfig, DEFAULT_TENANT, TokenKey, public_key};
 
 /// The name that Roost goes by in `aud`, unless the token's key gives it another.
 const DEFAULT_AUDIENCE: &str = "roost";
@@ -40,17 +40,17 @@ pub struct Grant {
     signed_by: Option<Arc<SigningKey>>,
 }
 
-/// The key that signed a token, as the charter with this many amendments had it.
+/// The key that signed a token, as the configuration with this many changes had it.
 #[derive(Debug)]
 struct SigningKey {
     key: TokenKey,
-    amendments: usize,
+    changes: usize,
 }
 
 impl SigningKey {
     /// Its id is not enough, since another key may have taken that.
-    fn is_trusted_by(&self, charter: &Charter) -> bool {
-        charter.amendment_count() == self.amendments || charter.token_keys.contains(&self.key)
+    fn is_trusted_by(&self, config: &ClusterConfig) -> bool {
+        config.change_count() == self.changes || config.token_keys.contains(&self.key)
     }
 }
 
@@ -83,13 +83,13 @@ impl Grant {
     }
 
     /// Whether the token is still good, which a long-lived connection asks again and again.
-    pub fn check(&self, charter: &Charter, now: Timestamp) -> Result<(), Problem> {
+    pub fn check(&self, config: &ClusterConfig, now: Timestamp) -> Result<(), Problem> {
         let Some(signed_by) = &self.signed_by else { return Ok(()) };
         if now >= self.expires {
             Err(Problem::new(401, "token_expired", "the token has expired"))
-        } else if !signed_by.is_trusted_by(charter) {
+        } else if !signed_by.is_trusted_by(config) {
             Err(bad_token("its key has been withdrawn"))
-        } else if !charter.tenants.contains_key(&self.identity.tenant) {
+        } else if !config.tenants.contains_key(&self.identity.tenant) {
             Err(Problem::new(403, "no_such_tenant", "the token's tenant does not exist"))
         } else {
             Ok(())
@@ -98,9 +98,9 @@ impl Grant {
 }
 
 pub struct Tokens {
-    /// Tokens whose signatures were good under the charter with this many amendments.
+    /// Tokens whose signatures were good under the configuration with this many changes.
     verified: Cache<Box<str>, Grant, TokenBytes>,
-    amendments: usize,
+    changes: usize,
 }
 
 #[derive(Clone)]
@@ -114,40 +114,40 @@ impl Weighter<Box<str>, Grant> for TokenBytes {
 
 impl Default for Tokens {
     fn default() -> Self {
-        Self { verified: Cache::with_weighter(REMEMBERED_BYTES, TokenBytes), amendments: 0 }
+        Self { verified: Cache::with_weighter(REMEMBERED_BYTES, TokenBytes), changes: 0 }
     }
 }
 
 impl Tokens {
     pub fn grant(
         &mut self,
-        charter: &Charter,
+        config: &ClusterConfig,
         token: &str,
         now: Timestamp,
     ) -> Result<Grant, Problem> {
-        let amendments = charter.amendment_count();
-        if amendments != self.amendments {
-            *self = Self { amendments, ..Self::default() };
+        let changes = config.change_count();
+        if changes != self.changes {
+            *self = Self { changes, ..Self::default() };
         }
         let grant = match self.verified.get(token) {
             Some(grant) => grant.clone(),
             None => {
-                let grant = verify(charter, token, now)?;
+                let grant = verify(config, token, now)?;
                 self.verified.insert(token.into(), grant.clone());
                 grant
             }
         };
-        grant.check(charter, now)?;
+        grant.check(config, now)?;
         Ok(grant)
     }
 }
 
-fn verify(charter: &Charter, token: &str, now: Timestamp) -> Result<Grant, Problem> {
+fn verify(config: &ClusterConfig, token: &str, now: Timestamp) -> Result<Grant, Problem> {
     if token.len() > MAX_TOKEN_BYTES {
         return Err(bad_token("it is too long"));
     }
     let header = jsonwebtoken::decode_header(token).map_err(|_| bad_token("it is not a JWT"))?;
-    let key = charter.token_keys.iter().find(|key| Some(&key.id) == header.kid.as_ref());
+    let key = config.token_keys.iter().find(|key| Some(&key.id) == header.kid.as_ref());
     let key = key.ok_or_else(|| bad_token("its `kid` names no key of this cluster"))?;
     let (public_key, algorithm) = public_key(key).map_err(bad_token)?;
     signatures::install_provider();
@@ -171,9 +171,7 @@ fn verify(charter: &Charter, token: &str, now: Timestamp) -> Result<Grant, Probl
     Ok(Grant {
         identity: Arc::new(Identity { tenant, caller, is_admin: role == Role::Admin }),
         expires: timestamp(exp),
-        signed_by: Some(
-            SigningKey { key: key.clone(), amendments: charter.amendment_count() }.into(),
-        ),
+        signed_by: Some(SigningKey { key: key.clone(), changes: config.change_count() }.into()),
     })
 }
 

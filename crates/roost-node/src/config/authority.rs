@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use x509_parser::extensions::GeneralName;
 use x509_parser::parse_x509_certificate;
 
-use super::{Charter, files};
+use super::{ClusterConfig, files};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const AUTHORITY_DAYS: u32 = 3650;
@@ -59,24 +59,29 @@ impl Authority {
     }
 
     /// A new key for the node, and a certificate for it.
-    pub fn issue(&self, charter: &Charter, node: NodeId) -> Result<Identity> {
+    pub fn issue(&self, config: &ClusterConfig, node: NodeId) -> Result<Identity> {
         let key = new_key()?;
-        Ok(Identity { certificate: self.sign(charter, node, &key)?, key: key.serialize_pem() })
+        Ok(Identity { certificate: self.sign(config, node, &key)?, key: key.serialize_pem() })
     }
 
     /// A new certificate for the key in a node's present one, which must be in good standing.
-    pub fn renew(&self, charter: &Charter, node: NodeId, present: &str) -> Result<String> {
+    pub fn renew(&self, config: &ClusterConfig, node: NodeId, present: &str) -> Result<String> {
         let der = CertificateDer::from_pem_slice(present.as_bytes())?;
-        super::tls::verify_node(charter, node, &der)?;
+        super::tls::verify_node(config, node, &der)?;
         let key = parse_x509_certificate(&der)?.1.tbs_certificate.subject_pki;
-        self.sign(charter, node, &SubjectPublicKeyInfo::from_der(key.raw)?)
+        self.sign(config, node, &SubjectPublicKeyInfo::from_der(key.raw)?)
     }
 
-    fn sign(&self, charter: &Charter, node: NodeId, key: &impl PublicKeyData) -> Result<String> {
-        let url: http::Uri = charter.addresses_of(node).url.parse()?;
+    fn sign(
+        &self,
+        config: &ClusterConfig,
+        node: NodeId,
+        key: &impl PublicKeyData,
+    ) -> Result<String> {
+        let url: http::Uri = config.addresses_of(node).url.parse()?;
         let host = url.host().context("a node's URL has a host")?.trim_matches(['[', ']']);
-        let names = [charter.dns_name(node), host.to_owned()];
-        let mut params = params(&charter.map.node(node).name, names, NODE_DAYS)?;
+        let names = [config.dns_name(node), host.to_owned()];
+        let mut params = params(&config.map.node(node).name, names, NODE_DAYS)?;
         params.use_authority_key_identifier_extension = true;
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
@@ -107,7 +112,7 @@ pub fn expiry_of(certificate: &str) -> Result<i64> {
     Ok(parse_x509_certificate(&der)?.1.validity().not_after.timestamp())
 }
 
-impl Charter {
+impl ClusterConfig {
     pub fn trusts(&self, authority: &Authority) -> bool {
         self.authorities.contains(&authority.0.certificate)
     }

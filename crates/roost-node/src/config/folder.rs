@@ -11,19 +11,19 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tokio::sync::watch;
 
-use super::{Charter, Https, Identity, Settings, Tls, expiry_of, files, tls};
+use super::{ClusterConfig, Https, Identity, Settings, Tls, expiry_of, files, tls};
 
-pub const CHARTER_FILE: &str = "charter.json";
+pub const CONFIG_FILE: &str = "charter.json";
 pub const FAULTS_FILE: &str = "faults.json";
 
 pub struct NodeFolder {
     pub settings: Settings,
     pub me: NodeId,
     path: PathBuf,
-    charter: watch::Sender<Arc<Charter>>,
+    config: watch::Sender<Arc<ClusterConfig>>,
     /// Never held while a file is read or written, since every new connection needs it.
     credentials: Mutex<Credentials>,
-    /// Held while the charter or the credentials change, so that changes take turns.
+    /// Held while the configuration or the credentials change, so that changes take turns.
     changing: Mutex<()>,
     _lock: File,
 }
@@ -44,31 +44,31 @@ impl NodeFolder {
         let path = std::path::absolute(path)?;
         let settings = Settings::load(&path)?.resolve(&path)?;
         let lock = files::lock_folder(&path)?;
-        let charter = Charter::load(&path.join(CHARTER_FILE))?;
+        let config = ClusterConfig::load(&path.join(CONFIG_FILE))?;
         let name = &settings.name;
-        let me = charter.map.node_named(name);
+        let me = config.map.node_named(name);
         let me = me.with_context(|| format!("node.toml names {name:?}, a node that is unknown"))?;
-        ensure!(charter.admits(me), "{name} was removed or declared lost; add a new node instead");
+        ensure!(config.admits(me), "{name} was removed or declared lost; add a new node instead");
         let public = settings.https.as_ref().map(read_public).transpose()?;
         let credentials =
-            Credentials::new(Identity::load(&path, Self::IDENTITY)?, public, &charter, me)?;
+            Credentials::new(Identity::load(&path, Self::IDENTITY)?, public, &config, me)?;
         Ok(Self {
             settings,
             me,
             path,
-            charter: watch::Sender::new(charter.into()),
+            config: watch::Sender::new(config.into()),
             credentials: credentials.into(),
             changing: Mutex::default(),
             _lock: lock,
         })
     }
 
-    pub fn charter(&self) -> Arc<Charter> {
-        self.charter.borrow().clone()
+    pub fn config(&self) -> Arc<ClusterConfig> {
+        self.config.borrow().clone()
     }
 
-    pub fn charters(&self) -> watch::Receiver<Arc<Charter>> {
-        self.charter.subscribe()
+    pub fn configs(&self) -> watch::Receiver<Arc<ClusterConfig>> {
+        self.config.subscribe()
     }
 
     /// Ask for each connection, since certificates and authorities are replaced while serving.
@@ -88,7 +88,7 @@ impl NodeFolder {
         let ends = [
             ("node", end_of(&identity.certificate)),
             ("https", public.as_ref().and_then(|public| end_of(&public.certificate))),
-            ("authority", self.charter().authorities.iter().filter_map(end_of).min()),
+            ("authority", self.config().authorities.iter().filter_map(end_of).min()),
         ];
         ends.into_iter().filter_map(|(kind, end)| Some((kind, end?))).collect()
     }
@@ -100,7 +100,7 @@ impl NodeFolder {
         let mut credentials = self.credentials.lock();
         if public != credentials.public {
             let Credentials { identity, .. } = &*credentials;
-            credentials.tls = configure(identity, public.as_ref(), &self.charter(), self.me)?;
+            credentials.tls = configure(identity, public.as_ref(), &self.config(), self.me)?;
             credentials.public = public;
             tracing::info!("the HTTPS certificate has changed");
         }
@@ -115,28 +115,28 @@ impl NodeFolder {
         self.path.join(FAULTS_FILE)
     }
 
-    /// Takes in the result of a peer's [`Charter::news_since`].
+    /// Takes in the result of a peer's [`ClusterConfig::news_since`].
     pub fn learn(&self, news: &[u8]) -> Result<()> {
-        self.revise(|charter| charter.learn(news))
+        self.revise(|config| config.learn(news))
     }
 
-    /// Changes the charter, or on any error leaves it as it was.
-    pub fn revise(&self, change: impl FnOnce(&mut Charter) -> Result<()>) -> Result<()> {
+    /// Changes the configuration, or on any error leaves it as it was.
+    pub fn revise(&self, change: impl FnOnce(&mut ClusterConfig) -> Result<()>) -> Result<()> {
         let _turn = self.changing.lock();
-        let old = self.charter();
-        let mut new = Charter::clone(&old);
+        let old = self.config();
+        let mut new = ClusterConfig::clone(&old);
         change(&mut new)?;
-        if new.edition() == old.edition() {
+        if new.config_version() == old.config_version() {
             return Ok(());
         }
-        new.save(&self.path.join(CHARTER_FILE))?;
+        new.save(&self.path.join(CONFIG_FILE))?;
         if new.authorities != old.authorities {
             let mut credentials = self.credentials.lock();
             let Credentials { identity, public, .. } = &*credentials;
             credentials.tls = configure(identity, public.as_ref(), &new, self.me)?;
         }
-        tracing::info!(amendments = new.amendment_count(), "the charter has changed");
-        self.charter.send_replace(new.into());
+        tracing::info!(changes = new.change_count(), "the configuration has changed");
+        self.config.send_replace(new.into());
         Ok(())
     }
 
@@ -144,9 +144,9 @@ impl NodeFolder {
     /// finish its requests.
     pub fn close_for_good(&self) -> Result<()> {
         let _turn = self.changing.lock();
-        let mut last = Charter::clone(&self.charter());
+        let mut last = ClusterConfig::clone(&self.config());
         last.declare_lost(self.me)?;
-        last.save(&self.path.join(CHARTER_FILE))
+        last.save(&self.path.join(CONFIG_FILE))
     }
 
     /// Takes a new certificate for the same key, if peers would accept it.
@@ -157,7 +157,7 @@ impl NodeFolder {
             (credentials.identity.key.clone(), credentials.public.clone())
         };
         let identity = Identity { certificate, key };
-        let renewed = Credentials::new(identity, public, &self.charter(), self.me)?;
+        let renewed = Credentials::new(identity, public, &self.config(), self.me)?;
         renewed.identity.save(&self.path, Self::IDENTITY)?;
         *self.credentials.lock() = renewed;
         Ok(())
@@ -168,12 +168,12 @@ impl Credentials {
     fn new(
         identity: Identity,
         public: Option<Identity>,
-        charter: &Charter,
+        config: &ClusterConfig,
         me: NodeId,
     ) -> Result<Self> {
         let der = CertificateDer::from_pem_slice(identity.certificate.as_bytes());
-        tls::verify_node(charter, me, &der.context("the node's certificate is not PEM")?)?;
-        Ok(Self { tls: configure(&identity, public.as_ref(), charter, me)?, identity, public })
+        tls::verify_node(config, me, &der.context("the node's certificate is not PEM")?)?;
+        Ok(Self { tls: configure(&identity, public.as_ref(), config, me)?, identity, public })
     }
 }
 
@@ -184,9 +184,9 @@ fn read_public(Https { certificate, key }: &Https) -> Result<Identity> {
 fn configure(
     own: &Identity,
     public: Option<&Identity>,
-    charter: &Charter,
+    config: &ClusterConfig,
     me: NodeId,
 ) -> Result<Arc<Tls>> {
-    let is_https = charter.addresses_of(me).url.starts_with("https:");
-    Tls::new(charter, own, public.or(is_https.then_some(own))).map(Arc::new)
+    let is_https = config.addresses_of(me).url.starts_with("https:");
+    Tls::new(config, own, public.or(is_https.then_some(own))).map(Arc::new)
 }

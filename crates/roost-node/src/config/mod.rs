@@ -1,10 +1,11 @@
-//! What a node is told rather than what it stores: its settings, its identity and its charter.
+//! What a node is told rather than what it stores: its settings, its identity and its
+//! configuration.
 //!
 //! All of it lies in the node's folder, outside `data_dir`, so a node whose data is lost still
 //! knows who it is. The folder names nothing outside itself, and can be copied to any machine.
 
 mod authority;
-mod charter;
+mod cluster;
 pub mod files;
 mod folder;
 mod settings;
@@ -12,8 +13,10 @@ mod tls;
 mod token_key;
 
 pub use authority::{Authority, Identity, expiry_of};
-pub use charter::{Addresses, Amendment, Charter, DEFAULT_TENANT, Edition, Mode, Quota, TokenKey};
-pub use folder::{CHARTER_FILE, FAULTS_FILE, NodeFolder};
+pub use cluster::{
+    Addresses, ClusterConfig, ConfigChange, ConfigVersion, DEFAULT_TENANT, Mode, Quota, TokenKey,
+};
+pub use folder::{CONFIG_FILE, FAULTS_FILE, NodeFolder};
 pub use settings::{Https, Settings};
 pub use tls::Tls;
 pub(crate) use token_key::public_key;

@@ -1,5 +1,5 @@
-//! TLS settings from an identity and a charter. Links are mutual TLS 1.3 under the cluster's own
-//! authorities, and nothing else.
+//! TLS settings from an identity and a configuration. Links are mutual TLS 1.3 under the cluster's
+//! own authorities, and nothing else.
 
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
-use super::{Charter, Identity};
+use super::{ClusterConfig, Identity};
 
 pub struct Tls {
     pub peer_client: Arc<ClientConfig>,
@@ -25,11 +25,11 @@ pub struct Tls {
 
 impl Tls {
     pub(super) fn new(
-        charter: &Charter,
+        config: &ClusterConfig,
         node: &Identity,
         https: Option<&Identity>,
     ) -> Result<Self> {
-        let roots = roots(&charter.authorities)?;
+        let roots = roots(&config.authorities)?;
         let (chain, key) = parse(node)?;
         let mut peer_client = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&TLS13])?
@@ -80,11 +80,15 @@ pub(super) fn roots(authorities: &[String]) -> Result<Arc<RootCertStore>> {
 }
 
 /// Checks a certificate as the node's peers would.
-pub(super) fn verify_node(charter: &Charter, node: NodeId, der: &CertificateDer<'_>) -> Result<()> {
-    let name = &charter.map.node(node).name;
-    WebPkiServerVerifier::builder_with_provider(roots(&charter.authorities)?, provider())
+pub(super) fn verify_node(
+    config: &ClusterConfig,
+    node: NodeId,
+    der: &CertificateDer<'_>,
+) -> Result<()> {
+    let name = &config.map.node(node).name;
+    WebPkiServerVerifier::builder_with_provider(roots(&config.authorities)?, provider())
         .build()?
-        .verify_server_cert(der, &[], &charter.server_name(node), &[], UnixTime::now())
+        .verify_server_cert(der, &[], &config.server_name(node), &[], UnixTime::now())
         .with_context(|| {
             format!("the certificate is not a valid one for {name} of this cluster")
         })?;

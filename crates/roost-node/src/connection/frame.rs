@@ -14,7 +14,7 @@ pub const HEADER_BYTES: usize = 4;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Frame<M = PeerMessage> {
     Message(M),
-    /// A newer charter. It goes ahead of any message that could name what it adds.
+    /// A newer configuration. It goes ahead of any message that could name what it adds.
     News(Bytes),
     Ping(Instant),
     Pong(Instant),

@@ -21,7 +21,7 @@ use tokio_rustls::TlsStream;
 use self::frame::{Decoder, Frame};
 pub use self::version::WireVersions;
 use crate::clock;
-use crate::config::Edition;
+use crate::config::ConfigVersion;
 use crate::faults::FaultsInForce;
 use crate::workers::Socket;
 
@@ -33,7 +33,7 @@ pub type Schemas = BTreeMap<String, u32>;
 /// Follows the [`WireVersions`]. Bytes after its end are ignored, so a later release may add some.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Hello {
-    pub edition: Edition,
+    pub config_version: ConfigVersion,
     pub schemas: Schemas,
     pub faults: FaultsInForce,
 }
@@ -43,7 +43,7 @@ pub struct Connection {
     pub dialled_by: NodeId,
     pub opened: Instant,
     pub versions: WireVersions,
-    /// Its edition follows the news that we have sent since.
+    /// Its `config_version` is raised as we send the peer newer configurations.
     pub hello: Hello,
     pub same_machine: bool,
     socket: Socket,

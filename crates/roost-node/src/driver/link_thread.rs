@@ -114,8 +114,8 @@ impl LinkThread {
         NEVER
     }
 
-    /// The thread looks at the charter in each pass, so a new one needs a pass.
-    pub fn on_charter(&self) {
+    /// The thread looks at the configuration in each pass, so a new one needs a pass.
+    pub fn on_config(&self) {
         self.shared.thread.wake();
     }
 

@@ -170,7 +170,7 @@ impl Driver {
             Event::Dialled(peer, outcome) => self.links.command(Command::Dialled(peer, outcome)),
             Event::Faults => self.links.command(Command::Faults),
             Event::CountLinks(asker) => self.links.command(Command::Count(asker)),
-            Event::Wake => self.links.on_charter(),
+            Event::Wake => self.links.on_config(),
             Event::Received | Event::Stop => {}
         }
     }

@@ -24,7 +24,7 @@ pub fn identify(node: &Handle, request: &Parts) -> Result<Option<Grant>, Problem
     let in_query =
         || request.uri.query()?.split('&').find_map(|it| it.strip_prefix("access_token="));
     let Some(token) = in_header.or_else(in_query) else { return Ok(None) };
-    gate.tokens.lock().grant(&node.folder().charter(), token, clock::wall()).map(Some)
+    gate.tokens.lock().grant(&node.folder().config(), token, clock::wall()).map(Some)
 }
 
 pub fn require_token(node: &Handle, request: &Parts) -> Result<Grant, Problem> {
@@ -59,8 +59,8 @@ pub fn charge(node: &Handle, identity: &Arc<Identity>) -> Result<(), Problem> {
         let detail = format!("a caller may make {rate} requests a second");
         return Err(Problem::new(429, "rate_limited", detail));
     }
-    let charter = node.folder().charter();
-    let quota = charter.tenants.get(&identity.tenant).and_then(|it| it.requests_per_second);
+    let config = node.folder().config();
+    let quota = config.tenants.get(&identity.tenant).and_then(|it| it.requests_per_second);
     match quota {
         Some(quota) if !gate.tenants.lock().admit(&identity.tenant, quota, now) => {
             let detail = format!("the tenant may make {quota} requests a second at each node");

@@ -52,8 +52,8 @@ fn unless_another_build_has(
     if !node.shared().build.is_admitted() {
         return build_pending();
     }
-    let charter = node.folder().charter();
-    let recorded = charter.shapes.class(class);
+    let config = node.folder().config();
+    let recorded = config.shapes.class(class);
     if !recorded.is_some_and(|it| method.is_none_or(|method| it.methods.contains_key(method))) {
         return missing;
     }
@@ -82,7 +82,7 @@ pub fn authorize(
         return Ok(());
     }
     let (class, build) = (object.class(), &node.shared().build.manifest);
-    let is_newer = || node.folder().charter().shapes.has_arguments_beyond(build, class, call);
+    let is_newer = || node.folder().config().shapes.has_arguments_beyond(build, class, call);
     node.app().authorize(class, object.id(), call, caller).map_err(|failure| match failure {
         Failure::BadArguments(_) if is_newer() => old_build("the method lacks an argument"),
         failure => failure.into(),

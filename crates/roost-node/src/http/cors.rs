@@ -28,7 +28,7 @@ pub fn check(node: &Handle, request: &Parts) -> Result<Option<HeaderValue>, Prob
     let is_ours = origin.split_once("://").is_some_and(|(_, theirs)| Some(theirs) == host);
     let listed = &node.folder().settings.cors_origins;
     // A page that one node served may turn to another.
-    let is_a_node = || node.folder().charter().addresses.iter().any(|node| node.url == origin);
+    let is_a_node = || node.folder().config().addresses.iter().any(|node| node.url == origin);
     if is_ours || listed.iter().any(|listed| listed == "*" || listed == origin) || is_a_node() {
         return Ok(Some(value.clone()));
     }

@@ -31,7 +31,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         return Err(call::build_pending());
     }
     let (method, path) = (&exchange.head.method, exchange.head.uri.path());
-    if !node.app().has_route(method, path) && node.folder().charter().shapes.has_route(method, path)
+    if !node.app().has_route(method, path) && node.folder().config().shapes.has_route(method, path)
     {
         return Err(call::old_build("no route matches"));
     }

@@ -95,7 +95,7 @@ impl Events {
             }),
             _ = self.keepalives.tick() => Some(Bytes::from_static(b":\n\n")),
         };
-        self.grant.check(&self.node.folder().charter(), clock::wall()).ok()?;
+        self.grant.check(&self.node.folder().config(), clock::wall()).ok()?;
         Some((chunk?, self))
     }
 }

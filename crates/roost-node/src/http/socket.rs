@@ -212,7 +212,7 @@ impl Session {
     }
 
     fn check_token(&self) -> Result<(), Problem> {
-        self.grant.check(&self.node.folder().charter(), clock::wall())
+        self.grant.check(&self.node.folder().config(), clock::wall())
     }
 
     fn error(&self, id: Option<u64>, problem: &Problem) -> Message {

@@ -33,7 +33,7 @@ pub fn save_faults(node: &Handle) -> io::Result<()> {
 /// folder, and on a test bed only the node's peers have it.
 pub async fn reload_faults_after_pauses(node: Handle) -> io::Result<()> {
     let mut resumed = signal(SignalKind::from_raw(Signal::CONT.as_raw()))?;
-    let is_dev = node.folder().charter().mode == Mode::Dev;
+    let is_dev = node.folder().config().mode == Mode::Dev;
     while resumed.recv().await.is_some() {
         if is_dev {
             node.with_files(reload_from_folder).await

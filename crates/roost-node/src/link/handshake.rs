@@ -34,14 +34,14 @@ const MAX_HELLO_BYTES: u32 = 1 << 20;
 /// `is_urgent` and `healed` are for [`connect`].
 pub async fn dial(node: Handle, peer: NodeId, is_urgent: bool, healed: Arc<Notify>) {
     let outcome = async {
-        let charter = node.folder().charter();
-        let address = &charter.addresses.get(peer.0 as usize).context("it has no address")?.peer;
+        let config = node.folder().config();
+        let address = &config.addresses.get(peer.0 as usize).context("it has no address")?.peer;
         let socket = connect(|| TcpStream::connect(address), is_urgent, &healed).await?;
         socket.set_nodelay(true)?;
         let connector = TlsConnector::from(node.folder().tls().peer_client.clone());
         let handshake = async {
             let began = clock::instant();
-            let stream = connector.connect(charter.server_name(peer), socket).await?;
+            let stream = connector.connect(config.server_name(peer), socket).await?;
             greet(&node, began, stream.into()).await
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
@@ -86,18 +86,21 @@ async fn greet(
     began: Instant,
     mut stream: TlsStream<TcpStream>,
 ) -> anyhow::Result<Box<Connection>> {
-    let charter = node.folder().charter();
+    let config = node.folder().config();
     let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-    let peer = certificate.and_then(|certificate| charter.node_of(certificate));
+    let peer = certificate.and_then(|certificate| config.node_of(certificate));
     let peer = peer.context("its certificate names no node of this cluster")?;
-    ensure!(charter.admits(peer) && peer != node.me(), "node {peer} is not admitted");
+    ensure!(config.admits(peer) && peer != node.me(), "node {peer} is not admitted");
 
     let schemas: Schemas =
         node.app().classes().map(|class| (class.name.into(), class.schema)).collect();
     let faults = node.shared().faults.lock().clone();
-    let versions = WireVersions::of_this_build(&charter.map);
-    let hello =
-        codec::encode(&Hello { edition: charter.edition(), schemas: schemas.clone(), faults });
+    let versions = WireVersions::of_this_build(&config.map);
+    let hello = codec::encode(&Hello {
+        config_version: config.config_version(),
+        schemas: schemas.clone(),
+        faults,
+    });
     let length = (hello.len() as u32).to_le_bytes();
     stream.write_all(&[&versions.to_bytes(), &length[..], &hello].concat()).await?;
     stream.flush().await?;

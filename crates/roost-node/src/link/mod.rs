@@ -28,7 +28,7 @@ use roost_core::ids::NodeId;
 use roost_core::io::{Input, PeerMessage, Priority};
 use roost_core::time::{Instant, pop_due};
 
-use crate::config::Charter;
+use crate::config::ClusterConfig;
 use crate::connection::Connection;
 use crate::connection::frame::Frame;
 use crate::faults::{Faults, Path};
@@ -48,7 +48,7 @@ const SWEEP_EVERY: Duration = Duration::from_secs(60);
 
 pub struct Links {
     node: Handle,
-    charter: Arc<Charter>,
+    config: Arc<ClusterConfig>,
     /// Those in force that concern this site.
     faults: Faults,
     links: HashMap<NodeId, Link>,
@@ -90,10 +90,10 @@ impl Wake for LinkWaker {
 
 impl Links {
     pub fn new(node: Handle) -> Self {
-        let charter = node.folder().charter();
+        let config = node.folder().config();
         Self {
-            faults: faults_here(&node, &charter),
-            charter,
+            faults: faults_here(&node, &config),
+            config,
             node,
             links: HashMap::default(),
             touched: Vec::new(),
@@ -112,7 +112,7 @@ impl Links {
     /// Appends all that has arrived. A new map comes before any message that needs it.
     pub fn receive(&mut self, cx: &mut Context<'_>, inputs: &mut Vec<Input>) {
         self.ready.driver.register(cx.waker());
-        self.follow_charter(inputs);
+        self.follow_config(inputs);
         let mut ready = std::mem::take(&mut *self.ready.peers.lock());
         ready.sort_unstable();
         ready.dedup();
@@ -122,7 +122,7 @@ impl Links {
             frames.drain(..).for_each(|frame| self.on_frame(peer, frame, inputs));
             self.frames = frames;
         }
-        let known = |&peer: &NodeId| self.charter.map.has_node(peer);
+        let known = |&peer: &NodeId| self.config.map.has_node(peer);
         inputs.extend(self.down.drain(..).filter(known).map(Input::LinkDown));
     }
 
@@ -161,7 +161,7 @@ impl Links {
         let frame = next_release::receive(link, frame);
         match frame {
             Frame::Message(message) => {
-                if !link.path.loses_received && self.charter.map.has_node(peer) {
+                if !link.path.loses_received && self.config.map.has_node(peer) {
                     inputs.push(Input::Peer(peer, message));
                 }
             }
@@ -173,32 +173,32 @@ impl Links {
         }
     }
 
-    /// Takes up a changed charter: passes it on, and cuts off whoever it no longer admits.
-    fn follow_charter(&mut self, inputs: &mut Vec<Input>) {
-        let charter = self.node.folder().charter();
-        if Arc::ptr_eq(&charter, &self.charter) {
+    /// Takes up a changed configuration: passes it on, and cuts off whoever it no longer admits.
+    fn follow_config(&mut self, inputs: &mut Vec<Input>) {
+        let config = self.node.folder().config();
+        if Arc::ptr_eq(&config, &self.config) {
             return;
         }
-        inputs.push(Input::Map(Arc::clone(&charter.map)));
+        inputs.push(Input::Map(Arc::clone(&config.map)));
         self.links.retain(|&peer, link| {
-            link.connections.retain(|it| it.versions.speaks(charter.map.wire_version));
-            charter.admits(peer)
+            link.connections.retain(|it| it.versions.speaks(config.map.wire_version));
+            config.admits(peer)
         });
-        if self.charter.authorities.iter().any(|old| !charter.authorities.contains(old)) {
+        if self.config.authorities.iter().any(|old| !config.authorities.contains(old)) {
             // Each peer must show again that an authority which is still trusted vouches for it.
             self.links.values_mut().for_each(Link::close);
         }
-        self.charter = charter;
+        self.config = config;
         self.on_faults();
     }
 
     /// The node's faults have changed.
     pub fn on_faults(&mut self) {
         self.node.shared().faults.lock().faults.shift_clock(self.node.folder());
-        self.faults = faults_here(&self.node, &self.charter);
+        self.faults = faults_here(&self.node, &self.config);
         self.touched.extend(self.links.keys());
         for (&peer, link) in &mut self.links {
-            link.path = path(&self.faults, &self.node, &self.charter, peer);
+            link.path = path(&self.faults, &self.node, &self.config, peer);
             if link.path.loses_sent {
                 link.outbox = Outbox::default();
             }
@@ -208,14 +208,14 @@ impl Links {
     fn link(&mut self, peer: NodeId, now: Instant) -> &mut Link {
         self.links.entry(peer).or_insert_with(|| {
             let waker = Waker::from(Arc::new(LinkWaker(peer, Arc::clone(&self.ready))));
-            Link::new(path(&self.faults, &self.node, &self.charter, peer), waker, now)
+            Link::new(path(&self.faults, &self.node, &self.config, peer), waker, now)
         })
     }
 
     pub fn on_connected(&mut self, connection: Connection) {
-        // The charter may have changed during the handshake.
-        let speaks = connection.versions.speaks(self.charter.map.wire_version);
-        if !speaks || !self.charter.admits(connection.peer) {
+        // The configuration may have changed during the handshake.
+        let speaks = connection.versions.speaks(self.config.map.wire_version);
+        if !speaks || !self.config.admits(connection.peer) {
             return;
         }
         if self.node.shared().faults.lock().hear(&connection.hello.faults) {
@@ -245,7 +245,7 @@ impl Links {
     fn on_broken(&mut self, peer: NodeId, why: &anyhow::Error) {
         let Some(link) = self.links.get_mut(&peer) else { return };
         if link.failures == 0 {
-            let name = self.charter.map.find_node(peer).map(|node| node.name.as_str());
+            let name = self.config.map.find_node(peer).map(|node| node.name.as_str());
             tracing::info!(peer = name, %why, "a link is down");
         }
         link.connections.retain(|connection| !connection.is_open());
@@ -261,13 +261,13 @@ impl Links {
     pub fn send(&mut self, now: Instant, peer: NodeId, message: &PeerMessage) {
         let priority = queue_for(message);
         let has_room = priority == Priority::Lease || self.queued_bytes < MAX_QUEUED_BYTES;
-        if !self.charter.admits(peer) {
+        if !self.config.admits(peer) {
             return;
         }
         #[cfg(not(feature = "next-release"))]
         let frame = Frame::Message(message);
         #[cfg(feature = "next-release")]
-        let frame = next_release::frame(&self.charter.map, now, message);
+        let frame = next_release::frame(&self.config.map, now, message);
         let link = self.link(peer, now);
         link.last_used = now;
         link.keeps_leases |= priority == Priority::Lease;
@@ -305,7 +305,7 @@ impl Links {
 
     fn write(&mut self, now: Instant, peer: NodeId) {
         let Some(link) = self.links.get_mut(&peer) else { return };
-        match link.write(now, &self.charter, &mut self.write_buffer) {
+        match link.write(now, &self.config, &mut self.write_buffer) {
             Ok(writes) => drop(self.node.shared().metrics.packets_sent.add(writes)),
             Err(why) => return self.on_broken(peer, &why.into()),
         }
@@ -347,7 +347,7 @@ async fn learn(node: Handle, peer: NodeId, news: Bytes) {
             return;
         };
         if wait == FIRST_WAIT {
-            tracing::warn!(%peer, %why, "cannot take up a peer's charter");
+            tracing::warn!(%peer, %why, "cannot take up a peer's configuration");
         }
         tokio::time::sleep(wait).await;
     }
@@ -361,13 +361,13 @@ fn queue_for(message: &PeerMessage) -> Priority {
     }
 }
 
-fn faults_here(node: &Handle, charter: &Charter) -> Faults {
-    node.shared().faults.lock().faults.at(&charter.map.site_of(node.me()).name)
+fn faults_here(node: &Handle, config: &ClusterConfig) -> Faults {
+    node.shared().faults.lock().faults.at(&config.map.site_of(node.me()).name)
 }
 
-fn path(faults: &Faults, node: &Handle, charter: &Charter, peer: NodeId) -> Path {
-    if !charter.mode.is_open() {
+fn path(faults: &Faults, node: &Handle, config: &ClusterConfig, peer: NodeId) -> Path {
+    if !config.mode.is_open() {
         return Path::default();
     }
-    faults.path(&charter.map, node.me(), peer)
+    faults.path(&config.map, node.me(), peer)
 }

@@ -8,7 +8,7 @@ use fastrand::Rng;
 use roost_core::time::Instant;
 
 use super::outbox::Outbox;
-use crate::config::Charter;
+use crate::config::ClusterConfig;
 use crate::connection::Connection;
 use crate::connection::frame::{self, Frame};
 use crate::faults::Path;
@@ -138,7 +138,7 @@ impl Link {
     pub fn write(
         &mut self,
         now: Instant,
-        charter: &Charter,
+        config: &ClusterConfig,
         buffer: &mut Vec<u8>,
     ) -> std::io::Result<u64> {
         let delay = self.delay();
@@ -149,9 +149,9 @@ impl Link {
             return Ok(0);
         }
         buffer.clear();
-        if let Some(news) = charter.news_since(connection.hello.edition) {
+        if let Some(news) = config.news_since(connection.hello.config_version) {
             frame::encode(&Frame::<()>::News(news), buffer);
-            connection.hello.edition = charter.edition();
+            connection.hello.config_version = config.config_version();
         }
         buffer.append(&mut self.control);
         while buffer.len() < WRITE_BYTES

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use roost_core::cluster::{ClusterMap, Topology, TopologySite};
 use roost_core::ids::NodeId;
-use roost_node::config::{Addresses, Authority, CHARTER_FILE, Charter, Mode, NodeFolder, Settings};
+use roost_node::config::{
+    Addresses, Authority, CONFIG_FILE, ClusterConfig, Mode, NodeFolder, Settings,
+};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
@@ -22,7 +24,7 @@ pub const SITES: [&str; 5] = ["a", "b", "c", "d", "e"];
 static FORKING: Mutex<()> = Mutex::new(());
 
 pub struct Cluster {
-    pub charter: Charter,
+    pub config: ClusterConfig,
     pub authority: Authority,
     pub settings: Vec<Settings>,
     processes: Vec<Option<Child>>,
@@ -36,7 +38,7 @@ impl Cluster {
         Self::plan(Mode::Dev, 0.0).launch().await
     }
 
-    /// Its charter and settings may be changed until it is launched.
+    /// Its configuration and settings may be changed until it is launched.
     pub fn plan(mode: Mode, rtt_ms: f64) -> Self {
         let site = |name: &str| TopologySite { name: name.into(), lat: 0.0, lon: 0.0 };
         let row = |from| SITES.map(|to| if from == to { 0.0 } else { rtt_ms }).to_vec();
@@ -54,11 +56,11 @@ impl Cluster {
             url: format!("{scheme}://{}", node.listen),
             peer: node.peer_listen.to_string(),
         });
-        let mut charter = Charter::found("test".into(), mode, map, addresses.collect());
-        let authority = Authority::generate(&charter.id).unwrap();
-        charter.authorities.push(authority.0.certificate.clone());
+        let mut config = ClusterConfig::found("test".into(), mode, map, addresses.collect());
+        let authority = Authority::generate(&config.id).unwrap();
+        config.authorities.push(authority.0.certificate.clone());
         let (processes, dir) = (SITES.map(|_| None).into(), TempDir::new().unwrap());
-        Self { charter, authority, settings, processes, dir, _ports: ports }
+        Self { config, authority, settings, processes, dir, _ports: ports }
     }
 
     pub async fn launch(mut self) -> Self {
@@ -66,8 +68,8 @@ impl Cluster {
             let folder = self.folder(node);
             fs::create_dir(&folder).unwrap();
             self.settings[node].save(&folder).unwrap();
-            self.charter.save(&folder.join(CHARTER_FILE)).unwrap();
-            let identity = self.authority.issue(&self.charter, NodeId(node as u32)).unwrap();
+            self.config.save(&folder.join(CONFIG_FILE)).unwrap();
+            let identity = self.authority.issue(&self.config, NodeId(node as u32)).unwrap();
             identity.save(&folder, NodeFolder::IDENTITY).unwrap();
             let preamble = roost_core::shard::founding_preamble();
             let no_forks = FORKING.lock();
@@ -120,7 +122,7 @@ impl Cluster {
     }
 
     pub fn client(&self, node: usize) -> Client {
-        let authority = (!self.charter.mode.is_open()).then_some(&*self.authority.0.certificate);
+        let authority = (!self.config.mode.is_open()).then_some(&*self.authority.0.certificate);
         Client::new(self.settings[node].listen, authority)
     }
 

@@ -144,7 +144,7 @@ async fn only_listed_origins_may_call_from_a_browser() {
     let stranger = from("https://shop.example.net").call("c/add", r#"{"amount":9}"#).await;
     assert_eq!(stranger.refusal(), (403, "origin_refused"));
     assert_eq!(from("https://shop.example").add("c", 1).await, 1);
-    assert_eq!(from(&cluster.charter.addresses[3].url).add("c", 1).await, 2);
+    assert_eq!(from(&cluster.config.addresses[3].url).add("c", 1).await, 2);
 
     let served_by = |host| from(&format!("http://{host}")).with("host", host);
     assert_eq!(served_by("localhost:7100").add("c", 1).await, 3);

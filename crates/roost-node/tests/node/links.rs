@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use roost_core::ids::NodeId;
-use roost_node::config::{Authority, CHARTER_FILE, Mode, NodeFolder};
+use roost_node::config::{Authority, CONFIG_FILE, Mode, NodeFolder};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -78,11 +78,11 @@ async fn a_node_with_the_certificate_of_another_cluster_is_refused() {
     let mut cluster = Cluster::start().await;
     cluster.stop(4).await;
     // It has the same id and addresses, and trusts us; only its certificate is foreign.
-    let (mut charter, foreign) = (cluster.charter.clone(), Authority::generate("test").unwrap());
-    charter.authorities.push(foreign.0.certificate.clone());
-    charter.save(&cluster.folder(4).join(CHARTER_FILE)).unwrap();
+    let (mut config, foreign) = (cluster.config.clone(), Authority::generate("test").unwrap());
+    config.authorities.push(foreign.0.certificate.clone());
+    config.save(&cluster.folder(4).join(CONFIG_FILE)).unwrap();
     foreign
-        .issue(&charter, NodeId(4))
+        .issue(&config, NodeId(4))
         .unwrap()
         .save(&cluster.folder(4), NodeFolder::IDENTITY)
         .unwrap();
@@ -100,9 +100,9 @@ async fn a_lost_node_is_cut_off_though_its_certificate_is_good() {
     let mut cluster = Cluster::start().await;
     // Only the first node is told. The others hear it from their links.
     cluster.stop(0).await;
-    let mut charter = cluster.charter.clone();
-    charter.declare_lost(NodeId(4)).unwrap();
-    charter.save(&cluster.folder(0).join(CHARTER_FILE)).unwrap();
+    let mut config = cluster.config.clone();
+    config.declare_lost(NodeId(4)).unwrap();
+    config.save(&cluster.folder(0).join(CONFIG_FILE)).unwrap();
     cluster.spawn(0);
 
     let lost = cluster.client(4);

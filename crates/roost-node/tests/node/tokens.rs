@@ -5,7 +5,7 @@ use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use futures_util::future::join_all;
 use jsonwebtoken::get_current_timestamp;
 use rcgen::{KeyPair, PKCS_ED25519, SigningKey};
-use roost_node::config::{Amendment, CHARTER_FILE, Mode, Quota, TokenKey};
+use roost_node::config::{CONFIG_FILE, ConfigChange, Mode, Quota, TokenKey};
 use serde_json::{Value, json};
 
 use crate::client::Client;
@@ -54,9 +54,9 @@ impl Signer {
 async fn production() -> (Cluster, Signer, Signer) {
     let (ours, rivals) = (Signer::new("ours"), Signer::new("rivals"));
     let mut plan = Cluster::plan(Mode::Production, 0.0);
-    plan.charter.token_keys = vec![ours.public_key(None), rivals.public_key(Some("rival"))];
-    plan.charter.tenants.insert("rival".into(), Quota::default());
-    plan.charter.tenants.insert("frugal".into(), Quota { requests_per_second: Some(1) });
+    plan.config.token_keys = vec![ours.public_key(None), rivals.public_key(Some("rival"))];
+    plan.config.tenants.insert("rival".into(), Quota::default());
+    plan.config.tenants.insert("frugal".into(), Quota { requests_per_second: Some(1) });
     plan.settings[1].limits.user_requests_per_second = 1;
     plan.settings[2].limits.user_watches = 1;
     (plan.launch().await, ours, rivals)
@@ -66,12 +66,12 @@ fn bearing(client: &Client, token: &str) -> Client {
     client.with("authorization", format!("Bearer {token}"))
 }
 
-/// Nodes amend too, so it may take several tries.
-async fn amend(admin: &Client, amendment: Amendment) {
-    eventually("the charter is amended", async || {
-        let charter = admin.get("/v1/admin/charter").await.json;
-        let after = charter["amendments"].as_array().unwrap().len();
-        let proposal = json!({ "after": after, "amendment": amendment });
+/// Nodes propose changes too, so it may take several tries.
+async fn apply(admin: &Client, change: ConfigChange) {
+    eventually("the change is made", async || {
+        let config = admin.get("/v1/admin/charter").await.json;
+        let after = config["amendments"].as_array().unwrap().len();
+        let proposal = json!({ "after": after, "amendment": change });
         admin.send("PUT", "/v1/admin/amendments", proposal.to_string()).await.status == 200
     })
     .await;
@@ -197,8 +197,8 @@ async fn a_socket_is_refused_once_another_key_has_the_id_of_its_own() {
     let token = rivals.sign("server", "shop", "rival", 600);
     let mut socket = Socket::open(&cluster.client(0), &format!("?access_token={token}")).await;
     let admin = bearing(&cluster.client(0), &ours.sign("admin", "ada", "default", 600));
-    amend(&admin, Amendment::RemoveTokenKey("rivals".into())).await;
-    amend(&admin, Amendment::AddTokenKey(Signer::new("rivals").public_key(Some("rival")))).await;
+    apply(&admin, ConfigChange::RemoveTokenKey("rivals".into())).await;
+    apply(&admin, ConfigChange::AddTokenKey(Signer::new("rivals").public_key(Some("rival")))).await;
 
     socket.send(1, "call", "add", json!({ "amount": 1 })).await;
     assert_eq!(socket.next().await["error"]["code"], "bad_token");
@@ -211,7 +211,7 @@ async fn a_repeat_that_is_refused_at_the_door_does_not_deny_that_it_applied() {
     let server = keyed(&ours.sign("server", "shop", "rival", 600));
     assert_eq!(server.add("c@a", 1).await, 1);
     let admin = bearing(&cluster.client(0), &ours.sign("admin", "ada", "default", 600));
-    amend(&admin, Amendment::RemoveTenant("rival".into())).await;
+    apply(&admin, ConfigChange::RemoveTenant("rival".into())).await;
     let repeat = server.call("c@a/add", r#"{"amount":1}"#).await;
     assert_eq!(repeat.refusal(), (403, "no_such_tenant"));
     assert_eq!(repeat.json["outcome"], "unknown");
@@ -228,12 +228,12 @@ async fn a_repeat_that_is_refused_at_the_door_does_not_deny_that_it_applied() {
 #[tokio::test]
 async fn a_node_that_could_not_save_a_revocation_takes_it_up_once_it_can() {
     let (cluster, ours, rivals) = production().await;
-    let file = cluster.folder(4).join(CHARTER_FILE);
+    let file = cluster.folder(4).join(CONFIG_FILE);
     std::fs::remove_file(&file).unwrap();
     std::fs::create_dir(&file).unwrap();
     let admin = bearing(&cluster.client(0), &ours.sign("admin", "ada", "default", 600));
-    amend(&admin, Amendment::RemoveTokenKey("rivals".into())).await;
-    let failures = || cluster.log(4).matches("cannot take up a peer's charter").count();
+    apply(&admin, ConfigChange::RemoveTokenKey("rivals".into())).await;
+    let failures = || cluster.log(4).matches("cannot take up a peer's configuration").count();
     eventually("all its peers have told it", async || failures() >= 4).await;
 
     std::fs::remove_dir(&file).unwrap();
@@ -265,7 +265,7 @@ async fn a_key_with_an_audience_and_an_issuer_vouches_only_for_tokens_that_name_
     let mut key = json!(login.public_key(Some("rival")));
     (key["audience"], key["issuer"]) = ("tickets".into(), "us".into());
     let admin = bearing(&client, &ours.sign("admin", "ada", "default", 600));
-    amend(&admin, Amendment::AddTokenKey(serde_json::from_value(key).unwrap())).await;
+    apply(&admin, ConfigChange::AddTokenKey(serde_json::from_value(key).unwrap())).await;
     for (claims, is_for_us) in [
         (json!({ "aud": "tickets", "iss": "us" }), true),
         (json!({ "aud": "tickets", "iss": "them" }), false),
@@ -338,7 +338,7 @@ async fn a_socket_whose_token_has_lapsed_is_closed_with_a_code() {
     socket.send(1, "watch", "total", Value::Null).await;
     assert_eq!(socket.next().await["result"], 0);
     let admin = bearing(&cluster.client(0), &ours.sign("admin", "ada", "rival", 600));
-    amend(&admin, Amendment::RemoveTokenKey("rivals".into())).await;
+    apply(&admin, ConfigChange::RemoveTokenKey("rivals".into())).await;
     admin.add("c@a", 1).await;
     assert_eq!(socket.close_code().await, Some(1008));
 }
@@ -352,7 +352,7 @@ async fn es256_and_rs256_tokens_are_checked_against_their_keys() {
     let samples: [Value; 2] = serde_json::from_str(include_str!("signed_by_node_js.json")).unwrap();
     for mut sample in samples {
         let key = serde_json::from_value(sample["key"].take()).unwrap();
-        amend(&admin, Amendment::AddTokenKey(key)).await;
+        apply(&admin, ConfigChange::AddTokenKey(key)).await;
         let token = sample["token"].as_str().unwrap();
         assert_eq!(bearing(&client, token).read("c@a/total").await.result(), 0);
 

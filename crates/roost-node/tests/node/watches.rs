@@ -196,7 +196,7 @@ async fn a_rust_watch_leaves_a_gateway_that_answers_but_is_cut_off() {
     let cluster = Cluster::start().await;
     cluster.client(0).add("c@a", 1).await;
     let watch_by = |protocol| {
-        let gateways = [4, 1].map(|node| cluster.charter.addresses[node].url.clone());
+        let gateways = [4, 1].map(|node| cluster.config.addresses[node].url.clone());
         let client = roost_client::Client::builder(gateways).protocol(protocol).build().unwrap();
         client.object("counter", "c@a").watch::<u64>("total", &()).unwrap()
     };

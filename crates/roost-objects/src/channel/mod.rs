@@ -16,7 +16,7 @@ use roost_types::ids::{ChannelSeq, LogIndex, ShardId};
 use roost_types::request::Via;
 use roost_types::time::Instant;
 
-use crate::messages::{ChannelRecord, Epoch, OwnerPayload, ShardLetter};
+use crate::messages::{ChannelRecord, Epoch, OwnerMessage, OwnerPayload};
 use crate::rows::{CHANNELS, OUTBOX, RowsExt, decode, number, row};
 use crate::txn::Txn;
 
@@ -129,7 +129,7 @@ impl Channels {
                 outbound.timeouts += 1;
             }
             while let Some(body) = outbound.next_message(committed) {
-                let message = ShardLetter { from: txn.shard, epoch, body };
+                let message = OwnerMessage { from: txn.shard, epoch, body };
                 txn.outputs.tell_leader(peer, message);
             }
             if outbound.window.sent_bytes().is_some() && outbound.resend_at.is_none() {

@@ -16,7 +16,7 @@ use roost_types::collections::Map;
 use roost_types::ids::{MoveNumber, NodeId, ObjectKey, ShardId, SiteId};
 use roost_types::time::Instant;
 
-use crate::messages::{LocationChange, ResidentsLetter};
+use crate::messages::{DirectoryMessage, LocationChange};
 use crate::object::Object;
 use crate::rows::{RESIDENTS, RowsExt, number, row};
 use crate::txn::{OwnerOutputs, Txn};
@@ -29,18 +29,18 @@ const SPARING_PACE: Duration = Duration::from_millis(100);
 /// About 400 objects, which take a fraction of a millisecond to read.
 const PAGE_BYTES: usize = 16 << 10;
 
-/// The answer to an [`ResidentsLetter::Ask`]. `None` unless this node's replica is likely current.
+/// The answer to a [`DirectoryMessage::Ask`]. `None` unless this node's replica is likely current.
 pub fn residents_page(
     shards: &Shards,
     shard: ShardId,
     after: Option<u64>,
     is_wanted: impl Fn(&u64) -> bool,
-) -> Option<ResidentsLetter> {
+) -> Option<DirectoryMessage> {
     shards.applied(shard).and(shards.leader_hint(shard))?;
     let rows = shards.storage().committed(shard, &RESIDENTS);
     let page = rows.page(b"", after.map(resident_row).as_deref(), PAGE_BYTES);
     let objects = page.rows.iter().map(|(row, _)| number(row)).filter(is_wanted).collect();
-    Some(ResidentsLetter::Page {
+    Some(DirectoryMessage::Page {
         shard,
         after,
         objects,
@@ -85,7 +85,7 @@ impl Bulletins {
         let pace = if cx.must_spare_network() { SPARING_PACE } else { BULLETIN_PACE };
         self.next_at = cx.now.instant + pace;
         let changes = self.unsent.remove(&to).expect("it has a turn");
-        out.tell_residents(to, ResidentsLetter::Bulletin(changes));
+        out.tell_residents(to, DirectoryMessage::Bulletin(changes));
     }
 
     /// Lists an object that has come here, and tells the neighbours and every region.
@@ -138,8 +138,8 @@ pub fn unlist_resident(txn: &mut Txn<'_>, key: &ObjectKey) {
 }
 
 fn publish(txn: &mut Txn<'_>, change: LocationChange, region: Option<SiteId>) {
-    let letter = ResidentsLetter::Publish { change, region };
-    txn.outputs.tell_residents(txn.cx.me, letter);
+    let message = DirectoryMessage::Publish { change, region };
+    txn.outputs.tell_residents(txn.cx.me, message);
 }
 
 pub fn change(txn: &Txn<'_>, key: &ObjectKey, arrived_by: Option<MoveNumber>) -> LocationChange {

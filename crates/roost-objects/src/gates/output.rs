@@ -13,7 +13,7 @@ use roost_types::request::{Delivery, Location, Reply, ReplyTo, Timing, Verdict};
 use roost_types::time::Instant;
 use roost_types::wire::raft::Condition;
 
-use crate::messages::{Epoch, OwnerPayload, ShardLetter};
+use crate::messages::{Epoch, OwnerMessage, OwnerPayload};
 use crate::txn::{EffectRun, OwnerOutputs};
 
 pub enum HeldOutput {
@@ -65,7 +65,7 @@ impl HeldOutput {
             Self::Provisional(_) => {}
             Self::Forward(shard, delivery) => out.forward(shard, *delivery),
             Self::Message(to, body) => {
-                out.tell_leader(to, ShardLetter { from, epoch, body });
+                out.tell_leader(to, OwnerMessage { from, epoch, body });
             }
             Self::Located(gateway, object, location) => {
                 out.tell_location(gateway, object, location);
@@ -214,7 +214,7 @@ pub fn disown(out: &mut OwnerOutputs, shard: ShardId, leader: Option<NodeId>, to
 #[cfg(test)]
 mod tests {
 
-    use roost_types::wire::Letter;
+    use roost_types::wire::Message;
 
     use super::*;
     use roost_types::ids::{Term, Version};
@@ -244,16 +244,16 @@ mod tests {
     }
 
     fn sent(out: &mut OwnerOutputs) -> Vec<&'static str> {
-        let kind = |(_, letter)| match letter {
-            Letter::Provisional(..) => "provisional",
-            Letter::Reply(Reply { verdict: Verdict::Answered { .. }, .. }) => "answer",
-            Letter::Reply(Reply { verdict: Verdict::Unknown { .. }, .. }) => "unknown",
-            Letter::Reply(Reply { verdict: Verdict::NotLeader { .. }, .. }) => "not leader",
+        let kind = |(_, message)| match message {
+            Message::Provisional(..) => "provisional",
+            Message::Reply(Reply { verdict: Verdict::Answered { .. }, .. }) => "answer",
+            Message::Reply(Reply { verdict: Verdict::Unknown { .. }, .. }) => "unknown",
+            Message::Reply(Reply { verdict: Verdict::NotLeader { .. }, .. }) => "not leader",
 
-            Letter::Shard(message) if message.epoch == SENDER.1 => "message",
+            Message::Shard(message) if message.epoch == SENDER.1 => "message",
             other => panic!("{other:?}"),
         };
-        out.drain_letters().map(kind).collect()
+        out.drain_messages().map(kind).collect()
     }
 
     #[test]
@@ -288,7 +288,7 @@ mod tests {
 
     #[test]
     fn a_leader_that_steps_down_leaves_no_gateway_waiting() {
-        for (synced, committed, letters) in [
+        for (synced, committed, messages) in [
             (BEFORE, BEFORE, &["unknown"][..]),
             (BEFORE, ENTRY, &["answer"]),
             (ENTRY, BEFORE, &["provisional", "unknown"]),
@@ -297,7 +297,7 @@ mod tests {
             let (mut gate, mut out) = gate_with_answer(true);
             gate.send_provisional(&mut out, NOW, synced, true, condition);
             gate.close(&mut out, NOW, SENDER, committed, None);
-            assert_eq!(sent(&mut out), letters);
+            assert_eq!(sent(&mut out), messages);
         }
     }
 

@@ -1,7 +1,7 @@
 //! What one shard's leader says to another's.
 //!
 //! A [`ChannelRecord`] waits in its sender's rows, so it is part of the disk format. On the wire
-//! it is only bytes, in a [`ShardLetter`].
+//! it is only bytes, in an [`OwnerMessage`].
 
 mod mail;
 mod migration;
@@ -10,8 +10,8 @@ use roost_types::ids::ObjectKey;
 use roost_types::request::Location;
 pub use roost_types::request::{FailedOrder, ObjectPage, PageNumber};
 use roost_types::time::Timestamp;
-pub use roost_types::wire::objects::{Epoch, OwnerPayload, ShardLetter};
-pub use roost_types::wire::residents::{LocationChange, ResidentsLetter};
+pub use roost_types::wire::objects::{Epoch, OwnerMessage, OwnerPayload};
+pub use roost_types::wire::residents::{DirectoryMessage, LocationChange};
 use serde::{Deserialize, Serialize};
 
 pub use self::mail::{EffectTicket, Mail, MailContents, MailItem, MailSender};

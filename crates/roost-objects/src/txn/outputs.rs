@@ -4,57 +4,57 @@ use bytes::Bytes;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{Delivery, Location, Reply, ReplyTo, Verdict};
 use roost_types::trace::TraceId;
-use roost_types::wire::objects::ShardLetter;
+use roost_types::wire::objects::OwnerMessage;
 use roost_types::wire::raft::Condition;
-use roost_types::wire::residents::ResidentsLetter;
-use roost_types::wire::{Address, Letter, LoadReport};
+use roost_types::wire::residents::DirectoryMessage;
+use roost_types::wire::{Address, LoadReport, Message};
 
 use crate::messages::EffectTicket;
 
 /// The node takes these after each call. There is a method for each message that a leader may send.
 #[derive(Default)]
 pub struct OwnerOutputs {
-    letters: Vec<(Address, Letter)>,
+    messages: Vec<(Address, Message)>,
     pub effects: Vec<EffectRun>,
 }
 
 impl OwnerOutputs {
-    pub fn drain_letters(&mut self) -> impl Iterator<Item = (Address, Letter)> {
-        self.letters.drain(..)
+    pub fn drain_messages(&mut self) -> impl Iterator<Item = (Address, Message)> {
+        self.messages.drain(..)
     }
 
     /// The gateway shows it to no client until any `condition` is met.
     pub(crate) fn reply(&mut self, gateway: NodeId, reply: Reply, condition: Option<Condition>) {
-        let letter = match condition {
-            Some(condition) => Letter::Provisional(condition, reply),
-            None => Letter::Reply(reply),
+        let message = match condition {
+            Some(condition) => Message::Provisional(condition, reply),
+            None => Message::Reply(reply),
         };
-        self.letters.push((Address::Node(gateway), letter));
+        self.messages.push((Address::Node(gateway), message));
     }
 
     /// Tells a gateway what became of one try of its request.
     pub(crate) fn post_verdict(&mut self, to: ReplyTo, verdict: Verdict) {
-        self.letters.push((Address::Node(to.gateway), Letter::verdict(to.try_id, verdict)));
+        self.messages.push((Address::Node(to.gateway), Message::verdict(to.try_id, verdict)));
     }
 
     pub(crate) fn forward(&mut self, shard: ShardId, delivery: Delivery) {
-        self.letters.push((Address::Shard(shard), Letter::Delivery(delivery)));
+        self.messages.push((Address::Shard(shard), Message::Delivery(delivery)));
     }
 
-    pub(crate) fn tell_leader(&mut self, shard: ShardId, message: ShardLetter) {
-        self.letters.push((Address::Shard(shard), Letter::Shard(message)));
+    pub(crate) fn tell_leader(&mut self, shard: ShardId, message: OwnerMessage) {
+        self.messages.push((Address::Shard(shard), Message::Shard(message)));
     }
 
     pub(crate) fn tell_location(&mut self, gateway: NodeId, object: ObjectKey, location: Location) {
-        self.letters.push((Address::Node(gateway), Letter::Located(object, location)));
+        self.messages.push((Address::Node(gateway), Message::Located(object, location)));
     }
 
-    pub(crate) fn tell_residents(&mut self, node: NodeId, message: ResidentsLetter) {
-        self.letters.push((Address::Node(node), Letter::Residents(message)));
+    pub(crate) fn tell_residents(&mut self, node: NodeId, message: DirectoryMessage) {
+        self.messages.push((Address::Node(node), Message::Residents(message)));
     }
 
     pub(crate) fn tell_load(&mut self, node: NodeId, report: LoadReport) {
-        self.letters.push((Address::Node(node), Letter::Load(report)));
+        self.messages.push((Address::Node(node), Message::Load(report)));
     }
 }
 

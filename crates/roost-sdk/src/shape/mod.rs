@@ -2,7 +2,8 @@
 //!
 //! Each build has a [`Manifest`]. A cluster, like a test's `World`, folds the manifests of the
 //! builds that it has run into one [`ShapeRecord`], and refuses a build that would misread what any of
-//! them wrote. These types are kept in charters and exports as JSON, so their encoding is fixed.
+//! them wrote. These types are kept in `charter.json` and in exports as JSON, so their encoding is
+//! fixed.
 
 mod compare;
 pub(crate) mod describe;
@@ -17,7 +18,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::record::{Misfit, ShapeRecord, UnknownMembers};
 
-/// How far into a type its shape goes. Any deeper, and a charter that held it could not be read.
+/// How far into a type its shape goes. Any deeper, and a cluster's configuration that held it could
+/// not be read.
 const MAX_NESTING: usize = 16;
 
 /// What a build stores, and what can be asked of it.

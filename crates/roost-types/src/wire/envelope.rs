@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::cluster::ClusterMap;
 use crate::ids::{NodeId, ShardId};
 use crate::request::Verdict;
-use crate::wire::{Address, Letter, Priority};
+use crate::wire::{Address, Message, Priority};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Envelope {
@@ -22,9 +22,9 @@ pub struct Envelope {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "nearly all are letters, which a box would slow")]
+#[expect(clippy::large_enum_variant, reason = "nearly all are messages, which a box would slow")]
 pub enum Content {
-    Letter(Letter),
+    Message(Message),
     Lookup(LeaderLookup),
 }
 
@@ -40,7 +40,7 @@ pub enum LeaderLookup {
         shard: ShardId,
         leader: NodeId,
     },
-    /// A letter for the shard went to a node that neither leads it nor knows who does.
+    /// A message for the shard went to a node that neither leads it nor knows who does.
     Stranded {
         shard: ShardId,
     },
@@ -48,35 +48,35 @@ pub enum LeaderLookup {
 
 impl Envelope {
     pub fn is_bulk(&self) -> bool {
-        matches!(&self.content, Content::Letter(letter) if letter.priority() == Priority::Bulk)
+        matches!(&self.content, Content::Message(message) if message.priority() == Priority::Bulk)
     }
 
     pub fn is_request(&self) -> bool {
-        matches!(self.content, Content::Letter(Letter::Delivery(_)))
+        matches!(self.content, Content::Message(Message::Delivery(_)))
     }
 
     pub fn is_link_report(&self) -> bool {
-        matches!(self.content, Content::Letter(Letter::Link(_)))
+        matches!(self.content, Content::Message(Message::Link(_)))
     }
 
     pub fn is_reply(&self) -> bool {
-        matches!(self.content, Content::Letter(Letter::Reply(_) | Letter::Provisional(..)))
+        matches!(self.content, Content::Message(Message::Reply(_) | Message::Provisional(..)))
     }
 
     /// Whether an answer is likely to come back, on which an acknowledgement can ride.
     pub fn is_question(&self) -> bool {
         matches!(self.to, Address::Shard(_))
             || matches!(self.content, Content::Lookup(LeaderLookup::WhoLeads { .. }))
-            || matches!(&self.content, Content::Letter(Letter::Snapshot(it)) if it.is_question())
+            || matches!(&self.content, Content::Message(Message::Snapshot(it)) if it.is_question())
     }
 
     /// Whether losing it costs only time, so that it is not worth an acknowledgement.
     pub fn is_expendable(&self) -> bool {
         match &self.content {
-            Content::Letter(Letter::Snapshot(letter)) => letter.is_expendable(),
-            Content::Letter(Letter::CommitNews(news)) => !news.is_awaited(),
-            Content::Letter(letter) => {
-                matches!(letter, Letter::Residents(_) | Letter::Load(_))
+            Content::Message(Message::Snapshot(message)) => message.is_expendable(),
+            Content::Message(Message::CommitNews(news)) => !news.is_awaited(),
+            Content::Message(message) => {
+                matches!(message, Message::Residents(_) | Message::Load(_))
             }
             Content::Lookup(_) => false,
         }
@@ -85,14 +85,14 @@ impl Envelope {
     /// Whether delivering it twice would do no harm.
     pub fn may_repeat(&self) -> bool {
         self.is_reply()
-            || matches!(self.content, Content::Lookup(_) | Content::Letter(Letter::CommitNews(_)))
+            || matches!(self.content, Content::Lookup(_) | Content::Message(Message::CommitNews(_)))
     }
 
     /// How long it may be held back, to share a packet with others.
     pub fn max_delay(&self) -> Duration {
         match &self.content {
-            Content::Letter(Letter::CommitNews(news)) => news.max_delay(),
-            Content::Letter(Letter::Residents(letter)) => letter.max_delay(),
+            Content::Message(Message::CommitNews(news)) => news.max_delay(),
+            Content::Message(Message::Residents(message)) => message.max_delay(),
             _ => Duration::ZERO,
         }
     }
@@ -101,8 +101,8 @@ impl Envelope {
     pub fn leader(&self) -> Option<(ShardId, NodeId)> {
         match &self.content {
             Content::Lookup(LeaderLookup::Leads { shard, leader }) => Some((*shard, *leader)),
-            Content::Letter(letter) if self.from_leader => {
-                answering_shard(letter).map(|shard| (shard, self.origin))
+            Content::Message(message) if self.from_leader => {
+                answering_shard(message).map(|shard| (shard, self.origin))
             }
             _ => None,
         }
@@ -119,8 +119,8 @@ impl Envelope {
 }
 
 /// The shard in which a reply says that its object is.
-pub fn answering_shard(letter: &Letter) -> Option<ShardId> {
-    let (Letter::Reply(reply) | Letter::Provisional(_, reply)) = letter else { return None };
+pub fn answering_shard(message: &Message) -> Option<ShardId> {
+    let (Message::Reply(reply) | Message::Provisional(_, reply)) = message else { return None };
     match reply.verdict {
         Verdict::Answered { location, .. } => location.map(|location| location.shard),
         _ => None,

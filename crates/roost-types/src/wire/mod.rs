@@ -1,9 +1,9 @@
 //! Every message that passes between nodes. Any of them may be lost, repeated or reordered.
 //!
 //! A link carries [`PeerMessage`]s. One is either what members of a shard say to each other
-//! ([`raft`]), or a [`packet`] of [`envelope`]s. An envelope holds a [`Letter`], which is a request,
-//! a reply, or a message of [`objects`], of the directory ([`residents`]) or of read replicas
-//! ([`snapshot`]).
+//! ([`raft`]), or a [`packet`] of [`envelope`]s. An envelope holds a [`Message`]: a request, a
+//! reply, or one of the messages of [`objects`], of the directory ([`residents`]) or of read
+//! replicas ([`snapshot`]).
 //!
 //! The [encoding](crate::codec) is positional, so a change to any type here, or to the
 //! [requests](crate::request) and [rows](crate::rows) that it carries, changes the wire's format.
@@ -21,11 +21,11 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 pub use self::common::{Address, Pass, Priority};
-use self::objects::ShardLetter;
+use self::objects::OwnerMessage;
 use self::packet::Datagram;
 use self::raft::{CommitNews, Condition, ShardMessage};
-use self::residents::ResidentsLetter;
-use self::snapshot::SnapshotLetter;
+use self::residents::DirectoryMessage;
+use self::snapshot::SnapshotMessage;
 use crate::cluster::LinkReport;
 use crate::ids::{NodeId, ObjectKey};
 use crate::request::{Delivery, Location, Reply, Verdict};
@@ -48,22 +48,22 @@ impl PeerMessage {
 
 /// What the router carries, at best effort, between any two places in the cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Letter {
+pub enum Message {
     Delivery(Delivery),
     Reply(Reply),
     /// No client may see it until the condition is met.
     Provisional(Condition, Reply),
     CommitNews(CommitNews),
-    Shard(ShardLetter),
-    Snapshot(SnapshotLetter),
+    Shard(OwnerMessage),
+    Snapshot(SnapshotMessage),
     /// To a gateway that used the object just before it moved.
     Located(ObjectKey, Location),
-    Residents(ResidentsLetter),
+    Residents(DirectoryMessage),
     Load(LoadReport),
     Link(LinkReport),
 }
 
-impl Letter {
+impl Message {
     pub fn priority(&self) -> Priority {
         match self {
             Self::Delivery(_)
@@ -74,8 +74,8 @@ impl Letter {
             | Self::Load(_)
             | Self::Link(_)
             | Self::Residents(_) => Priority::Request,
-            Self::Shard(letter) => letter.priority(),
-            Self::Snapshot(letter) => letter.priority(),
+            Self::Shard(message) => message.priority(),
+            Self::Snapshot(message) => message.priority(),
         }
     }
 

@@ -10,14 +10,14 @@ use crate::rows::{Patch, row_cost};
 
 /// May be lost, repeated or reordered.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ShardLetter {
+pub struct OwnerMessage {
     pub from: ShardId,
     /// At least that of every entry of the sender that the message speaks of.
     pub epoch: Epoch,
     pub body: OwnerPayload,
 }
 
-impl ShardLetter {
+impl OwnerMessage {
     pub fn priority(&self) -> Priority {
         match self.body {
             OwnerPayload::Chunk { .. } => Priority::Bulk,

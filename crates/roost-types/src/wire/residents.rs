@@ -8,7 +8,7 @@ use crate::ids::{MoveNumber, NodeId, ShardId, SiteId};
 
 /// Objects are named by their [hashes](crate::ids::ObjectKey::stable_hash). Any of these may be lost.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ResidentsLetter {
+pub enum DirectoryMessage {
     /// To a member of the shard: which objects follow `after`?
     Ask {
         shard: ShardId,
@@ -44,7 +44,7 @@ pub struct LocationChange {
     pub arrived_by: Option<MoveNumber>,
 }
 
-impl ResidentsLetter {
+impl DirectoryMessage {
     /// How long it may wait for a packet to ride on. Snapshot streams go the same ways this often.
     pub fn max_delay(&self) -> Duration {
         match self {

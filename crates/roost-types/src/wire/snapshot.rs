@@ -23,7 +23,7 @@ use crate::wire::{Address, Priority};
 const SMALL_UPDATE_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum SnapshotLetter {
+pub enum SnapshotMessage {
     /// Between a leader and a holder, or either and their distributor.
     Bundle(Bundle),
     /// To the shard that a shared object has moved to.
@@ -55,11 +55,11 @@ pub enum SnapshotLetter {
     },
 }
 
-impl SnapshotLetter {
+impl SnapshotMessage {
     pub fn priority(&self) -> Priority {
         let is_bulk = match self {
             Self::News { news, .. } => news.is_bulk(),
-            Self::Bundle(bundle) => bundle.letters.iter().any(StreamLetter::is_bulk),
+            Self::Bundle(bundle) => bundle.messages.iter().any(StreamMessage::is_bulk),
             _ => false,
         };
         if is_bulk { Priority::Bulk } else { Priority::Request }
@@ -70,7 +70,7 @@ impl SnapshotLetter {
         match self {
             Self::News { .. } | Self::Committed { .. } | Self::Answer { .. } => true,
             Self::Bundle(bundle) => {
-                bundle.letters.iter().all(|letter| matches!(letter, StreamLetter::Batch(_)))
+                bundle.messages.iter().all(|message| matches!(message, StreamMessage::Batch(_)))
             }
             Self::Shared(_) | Self::Subscribe(_) | Self::Read(_) | Self::AskCommitted { .. } => {
                 false
@@ -84,20 +84,20 @@ impl SnapshotLetter {
     }
 }
 
-/// Letters that share one hop of their way.
+/// Messages that share one hop of their way.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Bundle {
-    pub letters: Vec<StreamLetter>,
+    pub messages: Vec<StreamMessage>,
 }
 
 /// What a shard's leader and a holder say to each other.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum StreamLetter {
+pub enum StreamMessage {
     Renewal(Renewal),
     Batch(StreamBatch),
 }
 
-impl StreamLetter {
+impl StreamMessage {
     pub fn destination(&self) -> Address {
         match self {
             Self::Renewal(renewal) => Address::Shard(renewal.shard),

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::UNIX_EPOCH;
 
 use futures_util::future::join_all;
-use roost_node::config::{CHARTER_FILE, FAULTS_FILE};
+use roost_node::config::{CONFIG_FILE, FAULTS_FILE};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -79,8 +79,8 @@ async fn purchases_reconcile_through_a_deploy_a_rollback_and_a_second_deploy() {
 async fn a_build_that_would_misread_and_the_wrong_binary_never_serve() {
     let mut cluster = Cluster::empty();
     cluster.init().await;
-    let charter = cluster.dir().join("nyc1-0").join(CHARTER_FILE);
-    let founding = fs::read(&charter).unwrap();
+    let config = cluster.dir().join("nyc1-0").join(CONFIG_FILE);
+    let founding = fs::read(&config).unwrap();
     NYC.iter().for_each(|name| start(&mut cluster, name, "first"));
     cluster.renew_token().await;
     cluster.until_healthy(&NYC).await;
@@ -89,14 +89,14 @@ async fn a_build_that_would_misread_and_the_wrong_binary_never_serve() {
 
     cluster.end(&["nyc1-0"], Signal::TERM).await;
     // The second time the node must learn the shapes from its peers.
-    for is_charter_stale in [false, true] {
+    for is_config_stale in [false, true] {
         for (build, reason) in [
             ("wider keys", "`hall.tickets` is stored as Table<u32, _>, and is now Table<u64, _>"),
             ("stock", "it lacks the class `hall`"),
         ] {
-            if is_charter_stale {
-                fs::remove_file(&charter).unwrap();
-                fs::write(&charter, &founding).unwrap();
+            if is_config_stale {
+                fs::remove_file(&config).unwrap();
+                fs::write(&config, &founding).unwrap();
             }
             let log = refusal_of(&mut cluster, "nyc1-0", build).await;
             assert!(log.contains(reason), "{log}");
@@ -204,7 +204,7 @@ async fn an_export_that_the_cluster_would_misread_is_not_imported() {
     assert!(error.contains("nothing was imported") && error.contains("`hall.tickets`"), "{error}");
 }
 
-/// The charter and the five data folders of a cluster that Roost 0.1.0 ran and stopped.
+/// The configuration and the five data folders of a cluster that Roost 0.1.0 ran and stopped.
 const RELEASED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster-0.1.0");
 
 /// When its hall was written.
@@ -214,19 +214,19 @@ const RELEASED_AT_MS: i64 = 1_799_162_336_938;
 async fn released_cluster(mode: &str) -> Cluster {
     let mut cluster = Cluster::empty();
     cluster.init().await;
-    let charter_in = |folder: &Path| -> Value {
-        serde_json::from_slice(&fs::read(folder.join(CHARTER_FILE)).unwrap()).unwrap()
+    let config_in = |folder: &Path| -> Value {
+        serde_json::from_slice(&fs::read(folder.join(CONFIG_FILE)).unwrap()).unwrap()
     };
     // Ports and certificates do not keep, so those are today's.
-    let (mut charter, today) =
-        (charter_in(RELEASED.as_ref()), charter_in(&cluster.dir().join(NYC[0])));
-    assert_eq!(charter["format"], 1);
+    let (mut config, today) =
+        (config_in(RELEASED.as_ref()), config_in(&cluster.dir().join(NYC[0])));
+    assert_eq!(config["format"], 1);
     for part in ["id", "addresses", "authorities", "token_keys"] {
-        charter[part] = today[part].clone();
+        config[part] = today[part].clone();
     }
-    charter["mode"] = mode.into();
+    config["mode"] = mode.into();
     for name in NYC {
-        fs::write(cluster.dir().join(name).join(CHARTER_FILE), charter.to_string()).unwrap();
+        fs::write(cluster.dir().join(name).join(CONFIG_FILE), config.to_string()).unwrap();
         fs::remove_dir_all(cluster.data_dir(name)).unwrap();
         copy_folder(&Path::new(RELEASED).join(name), &cluster.data_dir(name));
     }

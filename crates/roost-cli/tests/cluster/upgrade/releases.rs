@@ -48,8 +48,8 @@ async fn no_write_is_lost_on_the_way_to_the_next_release_and_back() {
     assert!(blind.contains("nyc5-0 must answer"), "{blind}");
     start(&mut cluster, "nyc5-0", &next);
     cluster.until_healthy(&NYC).await;
-    let charter = cluster.dir().join("nyc5-0/charter.json");
-    let before_the_raise = std::fs::read(&charter).unwrap();
+    let config = cluster.dir().join("nyc5-0/charter.json");
+    let before_the_raise = std::fs::read(&config).unwrap();
     cluster.roost(&["finish-upgrade"]).await.ok();
     let all_use_it = async || (logged(&cluster, NEW_WIRE_USED) == NYC.len()).then_some(());
     until("every node uses the new wire", all_use_it).await;
@@ -62,7 +62,7 @@ async fn no_write_is_lost_on_the_way_to_the_next_release_and_back() {
     assert_eq!(refusals(&cluster), 1);
 
     // One that has not heard of the raise starts, and learns why no peer will have it.
-    std::fs::write(&charter, before_the_raise).unwrap();
+    std::fs::write(&config, before_the_raise).unwrap();
     start(&mut cluster, "nyc5-0", ROOST);
     until("its links are refused", async || (refusals(&cluster) > 1).then_some(())).await;
     assert_eq!(cluster.metric("nyc5-0", "roost_links").await, 0.0);

@@ -1,6 +1,6 @@
 //! Takes news of arrivals from a leader to the object's holder in every region.
 //!
-//! A leader sends each region one letter, to the distributor that its snapshot streams go through,
+//! A leader sends each region one message, to the distributor that its snapshot streams go through,
 //! and that node sends each holder its part. Both wait for a packet to ride on. Nothing is
 //! acknowledged: a lost hint costs one request the way through the registrar, and is then sent again.
 
@@ -11,8 +11,8 @@ use roost_types::Context;
 use roost_types::cluster::Regions;
 use roost_types::ids::{NodeId, SiteId};
 use roost_types::time::Instant;
-use roost_types::wire::residents::{LocationChange, ResidentsLetter};
-use roost_types::wire::{Address, Letter};
+use roost_types::wire::residents::{DirectoryMessage, LocationChange};
+use roost_types::wire::{Address, Message};
 
 use crate::outbox::Outbox;
 
@@ -57,7 +57,10 @@ impl HintFeed {
                 && let Some(to) =
                     distributors.find(|&node| node == cx.me || is_responsive(cx, node))
             {
-                out.post(Address::Node(to), Letter::Residents(ResidentsLetter::ToRegion(changes)));
+                out.post(
+                    Address::Node(to),
+                    Message::Residents(DirectoryMessage::ToRegion(changes)),
+                );
             }
         }
     }
@@ -75,6 +78,6 @@ pub fn distribute(cx: &Context, out: &mut Outbox, regions: &Regions, changes: Ve
         }
     }
     for (holder, part) in parts {
-        out.post(Address::Node(holder), Letter::Residents(ResidentsLetter::ToHolder(part)));
+        out.post(Address::Node(holder), Message::Residents(DirectoryMessage::ToHolder(part)));
     }
 }

@@ -12,8 +12,8 @@ use roost_types::Context;
 use roost_types::cluster::{MEMBERS, Regions};
 use roost_types::ids::{NodeId, ShardId};
 use roost_types::time::{Instant, backoff, pop_due};
-use roost_types::wire::residents::ResidentsLetter;
-use roost_types::wire::{Address, Letter};
+use roost_types::wire::residents::DirectoryMessage;
+use roost_types::wire::{Address, Message};
 
 use super::table::Hint;
 use crate::outbox::Outbox;
@@ -167,8 +167,8 @@ impl Fetches {
         let members = cx.map.candidates(cx.map.shard(shard).anchor).take(MEMBERS);
         let member = members.take(*tries as usize % MEMBERS + 1).last().expect("it has an anchor");
         let only_held = *scope == ListScope::Held;
-        let letter = ResidentsLetter::Ask { shard, after: *after, asker: cx.me, only_held };
-        out.post(Address::Node(member), Letter::Residents(letter));
+        let message = DirectoryMessage::Ask { shard, after: *after, asker: cx.me, only_held };
+        out.post(Address::Node(member), Message::Residents(message));
         let timeout = backoff(PAGE_TIMEOUT, *tries, REFRESH_EVERY);
         *tries += 1;
         self.schedule(shard, cx.now.instant + timeout);

@@ -1,9 +1,10 @@
 //! This node's part of its region's copy of the directory. All of it is hints.
 //!
-//! Each shard [lists](roost_types::wire::residents::ResidentsLetter) the objects that it has and does not register.
-//! A node keeps the whole lists of the shards near it, so a first request for a near object makes no
-//! extra hop. Of all other lists it keeps the objects that it holds for its region, so a first
-//! request for a far object can go by way of its holder, and not of a registrar overseas.
+//! Each shard [lists](roost_types::wire::residents::DirectoryMessage) the objects that it has and
+//! does not register. A node keeps the whole lists of the shards near it, so a first request for a
+//! near object makes no extra hop. Of all other lists it keeps the objects that it holds for its
+//! region, so a first request for a far object can go by way of its holder, and not of a registrar
+//! overseas.
 //!
 //! The `table` is filled by `fetches`, and kept current by neighbours' bulletins and the `feed`.
 
@@ -19,8 +20,8 @@ use roost_types::Context;
 use roost_types::cluster::Regions;
 use roost_types::ids::{MoveNumber, NodeId, ObjectKey, ShardId};
 use roost_types::time::Instant;
-use roost_types::wire::residents::{LocationChange, ResidentsLetter};
-use roost_types::wire::{Address, Letter};
+use roost_types::wire::residents::{DirectoryMessage, LocationChange};
+use roost_types::wire::{Address, Message};
 
 use self::feed::HintFeed;
 use self::fetches::Fetches;
@@ -75,34 +76,36 @@ impl Directory {
     }
 
     /// Calls `on_moved` with the hash of each object that is no longer where it was.
-    pub fn on_letter(
+    pub fn on_message(
         &mut self,
         cx: &mut Context,
         out: &mut Outbox,
         shards: &Shards,
-        letter: ResidentsLetter,
+        message: DirectoryMessage,
         mut on_moved: impl FnMut(u64),
     ) {
         self.regions.follow(&cx.map);
-        match letter {
-            ResidentsLetter::Ask { shard, after, asker, only_held } => {
+        match message {
+            DirectoryMessage::Ask { shard, after, asker, only_held } => {
                 let Some(site) = cx.map.find_node(asker).map(|node| node.site) else { return };
                 let is_wanted = |&hash: &u64| {
                     !only_held || self.regions.holder_of_hash(&cx.map, site, hash) == Some(asker)
                 };
                 if let Some(page) = residents_page(shards, shard, after, is_wanted) {
-                    out.post(Address::Node(asker), Letter::Residents(page));
+                    out.post(Address::Node(asker), Message::Residents(page));
                 }
             }
-            ResidentsLetter::Page { shard, after, objects, more_after } => {
+            DirectoryMessage::Page { shard, after, objects, more_after } => {
                 if self.fetches.awaits(shard, after) {
                     objects.into_iter().for_each(|hash| _ = self.insert(hash, shard, None));
                     self.fetches.on_page(cx, shard, more_after);
                 }
             }
-            ResidentsLetter::Publish { change, region } => self.feed.publish(cx, change, region),
-            ResidentsLetter::ToRegion(changes) => feed::distribute(cx, out, &self.regions, changes),
-            ResidentsLetter::ToHolder(changes) | ResidentsLetter::Bulletin(changes) => {
+            DirectoryMessage::Publish { change, region } => self.feed.publish(cx, change, region),
+            DirectoryMessage::ToRegion(changes) => {
+                feed::distribute(cx, out, &self.regions, changes)
+            }
+            DirectoryMessage::ToHolder(changes) | DirectoryMessage::Bulletin(changes) => {
                 for LocationChange { object, shard, arrived_by } in changes {
                     match arrived_by {
                         Some(_) if !self.insert(object, shard, arrived_by) => continue,

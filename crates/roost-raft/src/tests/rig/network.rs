@@ -20,8 +20,8 @@ impl Rig {
         let again = is_repeated.then(|| delay + ms(self.random.u64(..3000)));
         for delay in again.into_iter().chain([delay]) {
             self.messages += 1;
-            let letter = (NodeId(from), NodeId(to), message.clone());
-            self.in_flight.insert((self.now + delay, self.messages), letter);
+            let message = (NodeId(from), NodeId(to), message.clone());
+            self.in_flight.insert((self.now + delay, self.messages), message);
         }
     }
 

@@ -1,9 +1,9 @@
 //! What every node knows of its cluster: the map, the addresses, whom to trust, and the shapes of
 //! the stored data.
 //!
-//! A charter is its founding state, plus a list of amendments that the cluster agreed on in order,
-//! plus a set of nodes that are lost. Both only grow, so two charters merge without conflict, and
-//! news of either may come from any peer, late or twice.
+//! It is the founding state, plus a list of changes that the cluster agreed on in order,
+//! plus a set of nodes that are lost. Both only grow, so two configurations merge without conflict,
+//! and news of either may come from any peer, late or twice.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
@@ -25,7 +25,7 @@ const FORMAT: u16 = 2;
 pub const DEFAULT_TENANT: &str = "default";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Charter {
+pub struct ClusterConfig {
     format: u16,
     /// Random. Every certificate names it.
     pub id: String,
@@ -40,11 +40,12 @@ pub struct Charter {
     /// What the builds of the app have stored.
     #[serde(default)]
     pub shapes: ShapeRecord,
-    amendments: Vec<Amendment>,
+    #[serde(rename = "amendments")]
+    changes: Vec<ConfigChange>,
     lost: BTreeSet<NodeId>,
 }
 
-/// Fixed at founding: no amendment or setting can open a production cluster.
+/// Fixed at founding: no change or setting can open a production cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Mode {
@@ -99,13 +100,13 @@ pub struct Quota {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Amendment {
+pub enum ConfigChange {
     Map(MapChange),
     AddNode {
         site: SiteId,
         absent: Vec<NodeId>,
         addresses: Addresses,
-        /// Drawn by each run of `roost add`. The ledger takes an equal amendment for a repeat, and
+        /// Drawn by each run of `roost add`. The ledger takes an equal change for a repeat, and
         /// two runs would then both hand out the one node's identity.
         #[serde(default)]
         nonce: u32,
@@ -125,30 +126,32 @@ pub enum Amendment {
     Retire(String),
 }
 
-/// Tells charters of one cluster apart.
+/// Tells configurations of one cluster apart.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Edition {
-    pub amendments: usize,
+pub struct ConfigVersion {
+    #[serde(rename = "amendments")]
+    pub changes: usize,
     lost_digest: u64,
 }
 
-impl Edition {
-    /// Whether the holder of this edition may know something that the other's does not.
+impl ConfigVersion {
+    /// Whether the holder of this version may know something that the other's does not.
     pub fn may_have_news_for(self, other: Self) -> bool {
-        self.amendments > other.amendments || self.lost_digest != other.lost_digest
+        self.changes > other.changes || self.lost_digest != other.lost_digest
     }
 }
 
-/// What one charter has that an earlier edition may lack.
+/// What one configuration has that an earlier version may lack.
 #[derive(Serialize, Deserialize)]
 struct News {
-    /// How many amendments come before these.
+    /// How many changes come before these.
     after: usize,
-    amendments: Vec<Amendment>,
+    #[serde(rename = "amendments")]
+    changes: Vec<ConfigChange>,
     lost: BTreeSet<NodeId>,
 }
 
-impl Charter {
+impl ClusterConfig {
     pub fn found(id: String, mode: Mode, map: ClusterMap, addresses: Vec<Addresses>) -> Self {
         assert_eq!(addresses.len(), map.nodes.len(), "every node has addresses");
         Self {
@@ -161,7 +164,7 @@ impl Charter {
             token_keys: Vec::new(),
             tenants: BTreeMap::from([(DEFAULT_TENANT.to_owned(), Quota::default())]),
             shapes: ShapeRecord::default(),
-            amendments: Vec::new(),
+            changes: Vec::new(),
             lost: BTreeSet::new(),
         }
     }
@@ -197,50 +200,50 @@ impl Charter {
     }
 
     /// False once the node is removed or declared lost, whatever certificate it shows. A node that
-    /// is newer than this charter is let in, since it brings the news of itself.
+    /// is newer than this configuration is let in, since it brings the news of itself.
     pub fn admits(&self, node: NodeId) -> bool {
         self.map.find_node(node).is_none_or(|info| info.state != NodeState::Gone)
     }
 
-    pub fn amendment_count(&self) -> usize {
-        self.amendments.len()
+    pub fn change_count(&self) -> usize {
+        self.changes.len()
     }
 
-    pub fn edition(&self) -> Edition {
+    pub fn config_version(&self) -> ConfigVersion {
         let digest = |node: &NodeId| xxhash_rust::xxh3::xxh3_64(&node.0.to_le_bytes());
         let lost_digest = self.lost.iter().map(digest).fold(0, u64::wrapping_add);
-        Edition { amendments: self.amendments.len(), lost_digest }
+        ConfigVersion { changes: self.changes.len(), lost_digest }
     }
 
-    /// What to tell the holder of that edition, if anything.
-    pub fn news_since(&self, theirs: Edition) -> Option<Bytes> {
-        let ours = self.edition();
+    /// What to tell the holder of that version, if anything.
+    pub fn news_since(&self, theirs: ConfigVersion) -> Option<Bytes> {
+        let ours = self.config_version();
         if !ours.may_have_news_for(theirs) {
             return None;
         }
-        let after = theirs.amendments.min(ours.amendments);
-        let amendments = self.amendments[after..].to_vec();
-        let news = News { after, amendments, lost: self.lost.clone() };
+        let after = theirs.changes.min(ours.changes);
+        let changes = self.changes[after..].to_vec();
+        let news = News { after, changes, lost: self.lost.clone() };
         Some(serde_json::to_vec(&news).expect("news has string keys").into())
     }
 
     /// Takes in the result of a peer's [`Self::news_since`].
     pub fn learn(&mut self, news: &[u8]) -> Result<()> {
-        let News { after, amendments, lost } = serde_json::from_slice(news)?;
-        self.extend(after, amendments)?;
+        let News { after, changes, lost } = serde_json::from_slice(news)?;
+        self.extend(after, changes)?;
         lost.into_iter().try_for_each(|node| self.declare_lost(node))
     }
 
-    /// Takes in all that another charter of the same cluster has.
+    /// Takes in all that another configuration of the same cluster has.
     pub fn merge(&mut self, other: &Self) -> Result<()> {
         ensure!(other.id == self.id, "{} and {} are different clusters", self.id, other.id);
-        other.news_since(self.edition()).map_or(Ok(()), |news| self.learn(&news))
+        other.news_since(self.config_version()).map_or(Ok(()), |news| self.learn(&news))
     }
 
-    /// Applies those of the amendments that are new. `after` counts the ones before them.
-    pub fn extend(&mut self, after: usize, amendments: Vec<Amendment>) -> Result<()> {
-        let known = self.amendments.len().checked_sub(after).context("amendments are missing")?;
-        amendments.into_iter().skip(known).try_for_each(|amendment| self.amend(amendment))
+    /// Applies those of the changes that are new. `after` counts the ones before them.
+    pub fn extend(&mut self, after: usize, changes: Vec<ConfigChange>) -> Result<()> {
+        let known = self.changes.len().checked_sub(after).context("changes are missing")?;
+        changes.into_iter().skip(known).try_for_each(|change| self.apply(change))
     }
 
     pub fn declare_lost(&mut self, node: NodeId) -> Result<()> {
@@ -251,34 +254,34 @@ impl Charter {
         Ok(())
     }
 
-    /// Applies the next amendment, or says why not and stays as it was.
-    pub fn amend(&mut self, amendment: Amendment) -> Result<()> {
-        match &amendment {
-            Amendment::Map(change) => {
+    /// Applies the next change, or says why not and stays as it was.
+    pub fn apply(&mut self, change: ConfigChange) -> Result<()> {
+        match &change {
+            ConfigChange::Map(change) => {
                 ensure!(!matches!(change, MapChange::AddNode { .. }), "a node needs addresses");
                 Arc::make_mut(&mut self.map).apply(change)?;
             }
-            Amendment::AddNode { site, absent, addresses, .. } => {
+            ConfigChange::AddNode { site, absent, addresses, .. } => {
                 Arc::make_mut(&mut self.map)
                     .apply(&MapChange::AddNode { site: *site, absent: absent.clone() })?;
                 self.addresses.push(addresses.clone());
             }
-            Amendment::SetAuthorities(authorities) => {
+            ConfigChange::SetAuthorities(authorities) => {
                 super::tls::roots(authorities)?;
                 self.authorities.clone_from(authorities);
             }
-            Amendment::AddTokenKey(key) => self.add_token_key(key)?,
-            Amendment::RemoveTokenKey(id) => self.remove_token_key(id)?,
-            Amendment::SetTenant { name, quota } => self.set_tenant(name, quota)?,
-            Amendment::RemoveTenant(name) => self.remove_tenant(name)?,
-            Amendment::RecordBuild(manifest) => self.shapes.admit(manifest)?,
-            Amendment::RecordImport(shapes) => self.shapes.import(shapes)?,
-            Amendment::Retire(name) => ensure!(
+            ConfigChange::AddTokenKey(key) => self.add_token_key(key)?,
+            ConfigChange::RemoveTokenKey(id) => self.remove_token_key(id)?,
+            ConfigChange::SetTenant { name, quota } => self.set_tenant(name, quota)?,
+            ConfigChange::RemoveTenant(name) => self.remove_tenant(name)?,
+            ConfigChange::RecordBuild(manifest) => self.shapes.admit(manifest)?,
+            ConfigChange::RecordImport(shapes) => self.shapes.import(shapes)?,
+            ConfigChange::Retire(name) => ensure!(
                 self.shapes.retire(name),
                 "no build has had a class, field, member or method named {name:?}"
             ),
         }
-        self.amendments.push(amendment);
+        self.changes.push(change);
         Ok(())
     }
 
@@ -333,30 +336,35 @@ mod tests {
 
     use super::*;
 
-    fn founding() -> Charter {
+    fn founding() -> ClusterConfig {
         let topology = Topology::parse(include_str!("../../../../topologies/world-10.json"));
         let addresses = Addresses { url: "http://a:1".into(), peer: "a:2".into() };
         let map = ClusterMap::found(&topology.unwrap(), 1);
-        Charter::found("c".into(), Mode::Production, map, vec![addresses; 10])
+        ClusterConfig::found("c".into(), Mode::Production, map, vec![addresses; 10])
     }
 
-    fn tell(from: &Charter, to: &mut Charter) {
-        to.learn(&from.news_since(to.edition()).expect("there is news")).unwrap();
+    fn tell(from: &ClusterConfig, to: &mut ClusterConfig) {
+        to.learn(&from.news_since(to.config_version()).expect("there is news")).unwrap();
     }
 
     #[test]
-    fn charters_that_heard_different_news_merge_into_one() {
+    fn configs_that_heard_different_news_merge_into_one() {
         let (mut east, mut west) = (founding(), founding());
         let addresses = east.addresses[0].clone();
-        east.amend(Amendment::AddNode { site: SiteId(0), absent: Vec::new(), addresses, nonce: 0 })
-            .unwrap();
+        east.apply(ConfigChange::AddNode {
+            site: SiteId(0),
+            absent: Vec::new(),
+            addresses,
+            nonce: 0,
+        })
+        .unwrap();
         east.declare_lost(NodeId(10)).unwrap();
         west.declare_lost(NodeId(3)).unwrap();
 
         tell(&west, &mut east);
         tell(&east, &mut west);
         assert_eq!(east, west);
-        assert_eq!(east.news_since(west.edition()), None);
+        assert_eq!(east.news_since(west.config_version()), None);
         assert!(!west.admits(NodeId(10)) && !east.admits(NodeId(3)) && east.admits(NodeId(4)));
     }
 
@@ -365,9 +373,14 @@ mod tests {
         let (mut sender, mut receiver) = (founding(), founding());
         let addresses = sender.addresses[0].clone();
         sender
-            .amend(Amendment::AddNode { site: SiteId(0), absent: Vec::new(), addresses, nonce: 0 })
+            .apply(ConfigChange::AddNode {
+                site: SiteId(0),
+                absent: Vec::new(),
+                addresses,
+                nonce: 0,
+            })
             .unwrap();
-        let news = sender.news_since(receiver.edition()).unwrap();
+        let news = sender.news_since(receiver.config_version()).unwrap();
         receiver.learn(&news).unwrap();
         receiver.learn(&news).unwrap();
         assert_eq!(receiver, sender);
@@ -375,10 +388,10 @@ mod tests {
 
     #[test]
     fn admins_cannot_lock_themselves_out() {
-        let mut charter = founding();
+        let mut config = founding();
         let key = TokenKey { id: "only".into(), ..TokenKey::default() };
-        charter.amend(Amendment::AddTokenKey(key)).unwrap();
-        assert!(charter.amend(Amendment::RemoveTokenKey("only".into())).is_err());
-        assert!(charter.amend(Amendment::SetAuthorities(Vec::new())).is_err());
+        config.apply(ConfigChange::AddTokenKey(key)).unwrap();
+        assert!(config.apply(ConfigChange::RemoveTokenKey("only".into())).is_err());
+        assert!(config.apply(ConfigChange::SetAuthorities(Vec::new())).is_err());
     }
 }
