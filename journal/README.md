@@ -1,7 +1,7 @@
 # Journal
 
 Why Roost is built as it is: each entry has a problem, the options, what was measured and what went wrong.
-Entries describe their own day. The present is in [docs/](../docs).
+Entries describe their own day. The present is in [docs/](../docs). The readings and reviews that they mention were done by models.
 
 | Entry | Decides |
 |---|---|
