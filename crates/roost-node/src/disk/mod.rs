@@ -34,8 +34,9 @@ use self::worker::{Job, Worker};
 
 pub(crate) const LOG_THREAD: &str = "roost-log";
 
-/// Bounds both the memory that changed rows take and the log that a restart replays.
-const CHECKPOINT_BYTES: u64 = 32 << 20;
+/// Bounds both the memory that changed rows take and the log that a restart replays. At a quarter
+/// of this, a site's peak adds runs to the store faster than a slow machine merges them.
+const CHECKPOINT_BYTES: u64 = 128 << 20;
 
 /// The log and a checkpoint together can take ten times that. On a small disk they must leave most
 /// of it to the rows.

@@ -14,7 +14,7 @@ use roost_sdk::runtime::KeyRange;
 use super::policy::TABLE_BYTES;
 use super::run::{Extent, Run};
 use super::runs;
-use super::table::{Entry, Probe, TableWriter, Tables, bytes_of, key_of};
+use super::table::{Entry, Probe, Table, TableWriter, Tables, bytes_of, key_of};
 
 /// A range with this many entries is cut out of the runs. Fewer get tombstones, since each cut
 /// lengthens the manifest, and a scan passes so few about as fast as it seeks.
@@ -107,13 +107,16 @@ fn write_run(
 
 /// Reads one in several of a table's rows if they are all small, and counts it that many times.
 fn count_overwritten(older: &[Run], probe: Probe<'_>, random: &mut Rng) -> Result<()> {
-    for table in runs::suspects(older, probe) {
-        let one_in = (BYTES_PER_SAMPLE / table.info().largest_entry.max(1)).max(1);
-        if random.u64(..one_in) > 0 {
-            break;
-        }
+    let one_in = |table: &Table| (BYTES_PER_SAMPLE / table.info().largest_entry.max(1)).max(1);
+    let draw = random.f64();
+    let is_sampled = |table: &Table| draw * (one_in(table) as f64) < 1.0;
+    // The draw comes first, since asking every filter would be most of a checkpoint's work.
+    if !runs::around(older, probe.key).any(|table| is_sampled(table) && table.may_contain(probe)) {
+        return Ok(());
+    }
+    for table in runs::suspects(older, probe).take_while(|table| is_sampled(table)) {
         if let Some(entry) = table.get(probe)? {
-            table.add_dead(bytes_of(&entry) * one_in);
+            table.add_dead(bytes_of(&entry) * one_in(table));
             break;
         }
     }

@@ -14,8 +14,12 @@ pub(super) type Found<'a> = (Entry, &'a Table);
 
 /// The tables whose filters do not rule the key out, newest first. This reads no block.
 pub(super) fn suspects<'a>(runs: &'a [Run], probe: Probe<'a>) -> impl Iterator<Item = &'a Table> {
-    let extents = runs.iter().filter_map(move |run| run.around(probe.key));
-    extents.map(|extent| &*extent.table).filter(move |table| table.may_contain(probe))
+    around(runs, probe.key).filter(move |table| table.may_contain(probe))
+}
+
+/// The tables whose keys lie on both sides of this one, newest first.
+pub(super) fn around<'a>(runs: &'a [Run], key: &'a [u8]) -> impl Iterator<Item = &'a Table> {
+    runs.iter().filter_map(move |run| Some(&*run.around(key)?.table))
 }
 
 /// The first entry for the key that any of the tables has.
