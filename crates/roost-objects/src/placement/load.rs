@@ -1,9 +1,10 @@
 //! How full this node and its neighbours are, as a surcharge on placing an object with them.
 //!
-//! A node that is filling tells the nodes nearby, and a calm one says nothing. An object then
+//! A node that is busy tells the nodes nearby, and a calm one says nothing. An object then
 //! weighs the wait where it is against the wait that it would meet elsewhere, its own share
-//! included. Four things keep objects from going to and fro:
+//! included. Five things keep objects from going to and fro:
 //!
+//! - No object goes to a busy node only to be a little nearer its users.
 //! - An object that would fill the other node as much sees no gain.
 //! - It takes more to drive an object out of a node than to keep it away.
 //! - Each move is *booked* against both ends at once, long before either can measure it.
@@ -20,6 +21,11 @@ use super::cost::millis;
 
 /// A shorter wait is that of any working node, and costs nothing.
 const CALM_MS: f32 = 0.4;
+/// A node is busy from this share of its thread's time, however short its waits. Those stay short
+/// until it is nearly full, and by then the objects that it has drawn are too large to send back.
+const BUSY: f32 = 0.5;
+/// What a busy neighbour costs at least. It is more than a metro's centre saves.
+const BUSY_MS: f32 = 2.0;
 /// Longer waits are counted as this: they are a brief stall, or show only that the node is full.
 const FULL_MS: f32 = 4.0;
 /// How often a write waits for its owner's thread.
@@ -65,6 +71,7 @@ struct Neighbour {
     /// The worst wait that it has reported.
     peak: Fading,
     booked: Fading,
+    busy_until: Instant,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -94,25 +101,29 @@ impl Loads {
         let (sample, kept) = (load.busy * millis(load.round), self.wait.left(now, MEASURED));
         let ms = self.wait.ms * kept + sample.min(FULL_MS) * (1.0 - kept);
         (self.wait, self.calls_per_second) = (Fading { ms, at: now }, load.calls_per_second);
-        (ms > CALM_MS).then(|| LoadReport { node: me, wait: Duration::from_secs_f32(ms / 1000.0) })
+        (ms > CALM_MS || load.busy >= BUSY)
+            .then(|| LoadReport { node: me, wait: Duration::from_secs_f32(ms / 1000.0) })
     }
 
     pub fn on_report(&mut self, now: Instant, LoadReport { node, wait }: LoadReport) {
-        let peak = &mut self.neighbours.entry(node).or_default().peak;
+        let Neighbour { peak, busy_until, .. } = self.neighbours.entry(node).or_default();
+        *busy_until = now + REPORTED;
         *peak = Fading { ms: peak.get(now, REPORTED).max(millis(wait).min(FULL_MS)), at: now };
     }
 
     /// What load would add to each request of an object with so many turns a second, in
     /// milliseconds, if it went to a nearby node. It is negative if this node is the fuller.
     pub fn surcharge(&self, now: Instant, to: NodeId, turns_per_second: u32) -> f32 {
-        let Neighbour { peak, booked } = self.neighbours.get(&to).copied().unwrap_or_default();
+        let Neighbour { peak, booked, busy_until } =
+            self.neighbours.get(&to).copied().unwrap_or_default();
         let share = self.share(turns_per_second);
         let here = self.wait.ms - self.relief.get(now, BOOKED);
         let there =
             peak.get(now, REPORTED) + booked.get(now, BOOKED) + GROWTH * share * self.wait.ms;
         let (here, there) = (here.max(CALM_MS), there.max(CALM_MS));
         let gain = if share < LEAST_SHARE { 0.0 } else { (here - IMBALANCE * there).max(0.0) };
-        WAITS * ((there - here).max(0.0) - gain)
+        let least = if now < busy_until { BUSY_MS } else { 0.0 };
+        (WAITS * (there - here)).max(least) - WAITS * gain
     }
 
     /// Such an object has begun to move.
@@ -147,9 +158,17 @@ mod tests {
 
     #[test]
     fn a_calm_node_says_nothing_and_charges_nothing() {
-        let (loads, report) = node(ME, 300);
-        assert!(report.is_none());
+        let (mut loads, round) = (Loads::default(), Duration::from_micros(300));
+        let load = Load { busy: 0.4, round, calls_per_second: 1e4 };
+        assert!(loads.on_measured(at(0), ME, load).is_none());
         assert_eq!(loads.surcharge(at(0), OTHER, 1000), 0.0);
+    }
+
+    #[test]
+    fn a_busy_neighbour_draws_no_object_although_its_waits_are_short() {
+        let (mut loads, _) = node(ME, 300);
+        loads.on_report(at(0), node(OTHER, 100).1.unwrap());
+        assert_eq!([0, 5000].map(|millis| loads.surcharge(at(millis), OTHER, 1)), [BUSY_MS, 0.0]);
     }
 
     #[test]
