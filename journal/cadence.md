@@ -78,6 +78,7 @@ So a node no longer rests while its links have a thread. The links' thread was n
 
 Three times the peak still collapses: a p99 of 1.7 to 4.6 s, and once 0.28. One object does not take 100,000 writes/s. In both the driver is full of the core's own work,
 so only spreading shards over threads would help, and that is not built. Snapshot reads cannot simply run elsewhere: while one holds a layer, the next write to it copies it.
+A [later measurement](cold-turns.md) found a smaller remedy for the collapse.
 
 ## Where it ended
 

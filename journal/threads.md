@@ -27,7 +27,7 @@ causes 0.97 context switches, against 0.36. So workers start only when they are 
 sockets was a little quicker, and goes on reading while the driver is in a turn. A tick buys 19% for 2 ms, which is the wrong trade.
 
 Hand-offs needed no queues of batches. Requests join the inbox, which wakes the driver only if it sleeps. A round's answers are sent in
-one loop, and tokio wakes a thread only if it is parked.
+one loop, and we believed that tokio wakes a thread only if it is parked. [That was wrong](cold-turns.md#what-was-built).
 
 ## When to start one
 
