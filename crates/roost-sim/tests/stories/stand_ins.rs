@@ -341,7 +341,8 @@ fn a_partition_as_the_stand_in_enters() {
 }
 
 /// One of the three whole members is replaced, by one that lags and is then cut off.
-fn a_replacement_beside_a_stand_in() {
+/// A member is being replaced over slow links when two others die. Returns its successor too.
+fn replacing_beside_a_stand_in() -> (Metro, NodeId) {
     let mut metro = Metro::new(3);
     let ([_, second, _, retired, dead], shard) = (metro.members, metro.shard);
     let incoming = sibling_of(&metro.sim, retired);
@@ -354,6 +355,32 @@ fn a_replacement_beside_a_stand_in() {
         metro.sim.slow_link(id, incoming, ms(300));
     }
     metro.put_for(secs(2));
+    (metro, incoming)
+}
+
+/// With no writes the successor does not lag, so the stand-in is sent the change and commits it.
+#[test]
+fn a_joint_change_that_a_stand_in_committed_lasts_until_three_whole_new_voters_have_it() {
+    let (mut metro, incoming) = replacing_beside_a_stand_in();
+    let (shard, leader) = (metro.shard, metro.sim.owner(&metro.register.key).unwrap());
+    let has_entered =
+        |sim: &Sim| status_at(sim, leader, shard).unwrap().voters[0].contains(&incoming);
+    assert!(metro.sim.run_until(secs(60), has_entered));
+    let joint = metro.status().last;
+    metro.pace_copies(SLOW);
+    metro.sim.cut_one_way(&metro.sim.others(&[incoming]), &[incoming]);
+    metro.sim.cut_one_way(&[incoming], &metro.sim.others(&[incoming]));
+    metro.sim.run_for(secs(2));
+
+    let status = metro.status();
+    assert!(status.backed < joint && joint <= status.commit, "{status:?}");
+    assert_eq!(status.voters.len(), 2, "the outgoing member has left");
+    metro.finish();
+}
+
+fn a_replacement_beside_a_stand_in() {
+    let (mut metro, incoming) = replacing_beside_a_stand_in();
+    let shard = metro.shard;
     let is_confirmed = |sim: &Sim| status_at(sim, incoming, shard).is_some_and(|it| it.confirmed);
     assert!(metro.put_until(secs(60), is_confirmed));
     metro.pace_copies(SLOW);
