@@ -127,13 +127,38 @@ A restart loses a node's notes, and an owner that keeps restarting always gets i
 The tests of shedding, the allowance, the throttle, the intake, the measured detour and the released callback are as exact as before. The allowance's two tests
 of late answers went with that mechanism. Release 0.1.0 always put the order in its callbacks, so the case that the last test dropped cannot occur.
 
+## A sixth reading: the helper, the scans' filters and log ages
+
+We read the helper thread, the filters that let a scan skip tables, answers handed over by the round, the larger checkpoints, the surcharge
+on busy nodes, keys that expire by log ages, and the reset of a removed member's confirmation. We found no way to break a promise.
+
+- A turn on the helper reaches the core as one on a slow method's thread does, and the simulator's slow turns cover that.
+- A generation's entry could be too old only if a leader served before it knew what was committed. It first commits an entry of its own term.
+- A removed member now also forgets its vouchers and the entry that named it. That can only make it count later.
+
+We switched rules off, one at a time, to see whether their tests still fail.
+
+| Test | Found | Now |
+|---|---|---|
+| The stories of stand-ins | **All 16 passed, and the log's 74 tests too, with a joint change ending before it was backed.** `EarlyEndOfJoint` breaks a second rule as well, which has a story of its own | A story fails with the first rule alone off. It checks the rule itself: we found no loss while the second holds |
+| The four stories that replaced pinned seeds | Each fails with its rule off | |
+| The store's trials against a model | Read only: their keys are too short to name a space, so they meet no filter | A trial with objects' keys, clears and merges. It fails if the filter leaves tombstones out |
+| `a_calm_node_says_nothing_…` | Read only: its wait had fallen from 0.3 ms to 0.12 ms, against a threshold of 0.4 ms | 0.3 ms, on a node that is 40% busy |
+| The alerts' metrics | Read only: an alert may also name a series that the node serves. A name that it does not serve still fails | |
+| The simulator's `held_batch` | Read only: it leaves a batch open as often as at `e6eafbd`. A slow next step has replaced the late departure, which went with its mechanism | |
+
+Three suspicions of the fifth reading break no promise, and the manual now states each.
+
+| Suspicion | Verdict, from reading |
+|---|---|
+| A server's read can pass its own write that is still waiting | Calls in flight together are concurrent, and no page promised their order. But 0.1.0 kept one queue for each object, so the changelog warns of it |
+| While a registrar is lost, a call to a confined object can go by a holder outside its sites | Confinement is of copies. In 0.1.0 too a call could go by a registrar anywhere |
+| A timer that keeps setting itself keeps its trace id | It only labels log lines |
+
 ## Seen and left
 
 These are from reading.
 
-- A server's read can pass its own earlier write that is still waiting, since they are different flows. Only a caller that does not wait for answers can tell.
-- While a registrar is lost, a request may go by a holder in any region. So the arguments of a call to a confined object can pass through a site outside, though nothing is kept there.
-- A timer that keeps setting itself keeps the trace id of the request that began it, for good.
 - Work on an object whose schema is newer than its owner's build is not tried, so `roost failed` does not list it. To fail it instead
   would let calls overtake its timers after the fix. `roost_build_lacks` has an alert.
 - An older manifest beside newer tables opens as the older checkpoint, and deletes those tables before the log is read. If the log then shows the damage, what is set aside lacks them.

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::thread::available_parallelism;
 
+use futures_util::future::join_all;
 use roost_node::config::Mode;
 use serde_json::{Value, json};
 
@@ -90,4 +91,24 @@ async fn a_handler_that_hangs_on_the_helper_holds_up_no_other_cold_object() {
         }
     };
     assert_eq!(tokio::join!(hang, bystanders).0, 503);
+}
+
+/// An object's first write goes to the helper if it comes alone, and the others arrive meanwhile.
+#[tokio::test]
+async fn writes_that_race_a_turn_on_the_helper_each_apply_once() {
+    let cluster = Cluster::plan(Mode::Dev, 2.0).launch().await;
+    let owner = cluster.client(0);
+    owner.add("c@a", 0).await;
+    let mut crowd = Socket::open(&owner, "").await;
+    for id in 0..CROWD {
+        crowd.send(id, "watch", "note", Value::Null).await;
+    }
+    until_threads(&owner, true).await;
+
+    for number in 0..100 {
+        let id = format!("cold{number}@a");
+        let mut totals = join_all([1; 4].map(|amount| owner.add(&id, amount))).await;
+        totals.sort_unstable();
+        assert_eq!(totals, [1, 2, 3, 4], "{id}");
+    }
 }

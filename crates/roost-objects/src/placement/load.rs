@@ -158,7 +158,7 @@ mod tests {
 
     #[test]
     fn a_calm_node_says_nothing_and_charges_nothing() {
-        let (mut loads, round) = (Loads::default(), Duration::from_micros(300));
+        let (mut loads, round) = (Loads::default(), Duration::from_micros(750));
         let load = Load { busy: 0.4, round, calls_per_second: 1e4 };
         assert!(loads.on_measured(at(0), ME, load).is_none());
         assert_eq!(loads.surcharge(at(0), OTHER, 1000), 0.0);

@@ -1,3 +1,6 @@
+use fastrand::Rng;
+use roost_core::storage::MemoryStore;
+
 use super::super::space_filter::SpaceHash;
 use super::*;
 
@@ -57,4 +60,35 @@ fn a_scan_of_one_object_seeks_in_few_tables_that_lack_it() {
     let (seeks, needed) =
         ((0..OBJECTS).map(seeks).sum::<usize>(), (OBJECTS + OBJECTS.div_ceil(3)) as usize);
     assert!((needed..needed * 11 / 10).contains(&seeks), "{seeks} seeks where {needed} are needed");
+}
+
+/// The model's other trials have keys that are too short to name a space, and so meet no filter.
+#[test]
+fn scans_of_one_object_agree_with_a_model_through_clears_and_merges() {
+    for seed in 0..4 {
+        let (mut random, folder) = (Rng::with_seed(seed), tempdir().unwrap());
+        let (mut store, mut model) = (Store::open_intact(folder.path()), MemoryStore::default());
+        for _ in 0..30 {
+            let (from, to) = (random.u32(..40), random.u32(..3));
+            let cleared =
+                Span::of((Included(&row_key(from, "3")), Excluded(&row_key(from + to, "7"))));
+            let mut changes = BTreeMap::from([(SUMMARY, Some(Bytes::new()))]);
+            for _ in 0..random.u8(1..6) {
+                let (object, value) =
+                    (random.u32(..40), random.bool().then(|| key(random.u32(..))));
+                let rows = (0..random.u32(..300)).map(|_| random.u32(..500).to_string());
+                changes.extend(rows.map(|row| (row_key(object, &row), value.clone())));
+            }
+            store.write([cleared.clone()], changes.clone()).unwrap();
+            model.clear(&cleared);
+            model.apply(changes);
+            store.tidy(if random.u8(..4) == 0 { Effort::Sweep } else { Effort::Usual }).unwrap();
+
+            for object in 0..40 {
+                let (from, to) = (row_key(object, ""), row_key(object, "z"));
+                let expected = model.0.range(from.clone()..to.clone()).map(|(key, _)| key);
+                assert!(scan(&store, &from, &to).iter().eq(expected), "seed {seed}: {object}");
+            }
+        }
+    }
 }
