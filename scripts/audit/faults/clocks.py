@@ -68,7 +68,7 @@ def step_both_ways(stage: Stage, offset_s: float) -> None:
 
 
 def step_by_a_fraction(stage: Stage) -> None:
-    """So little that the clock is still believed."""
+    """Each step is within the leeway of a timer, and the swing from one to the other is not."""
     step_both_ways(stage, FRACTION)
 
 

@@ -17,8 +17,9 @@ use serde::{Deserialize, Serialize};
 use super::{Era, Instant, Now, Timestamp};
 use crate::ids::NodeId;
 
-/// Wall clocks this close agree. It is also the most by which a wrong one can move the time.
-const TOLERANCE_MS: i64 = 250;
+/// Wall clocks this close agree. It is also the most by which a wrong one can move the time, either
+/// way, so a timer can be moved by twice as much.
+const TOLERANCE_MS: i64 = 125;
 
 /// One more than the number of wrong clocks that do no harm.
 const QUORUM: usize = 3;

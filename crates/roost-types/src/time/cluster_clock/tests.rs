@@ -200,3 +200,16 @@ fn a_member_that_restarts_with_a_wrong_clock_takes_the_time_of_its_two_quickest_
         assert_eq!(members.worst_error_ms(), 0, "{error_ms}");
     }
 }
+
+#[test]
+fn a_clock_that_is_fast_when_a_timer_is_set_and_slow_when_it_is_due_moves_it_by_250_ms_at_most() {
+    for error_ms in (0..600).step_by(20) {
+        let mut members = Members::start([0; 5]);
+        let [fast, slow] = [error_ms, -error_ms].map(|error_ms| {
+            members.errors_ms[0] = error_ms;
+            members.run_for(3000);
+            members.clocks[0].time_ms() - members.elapsed_ms
+        });
+        assert!(fast - slow <= 250, "{} ms with an error of {error_ms}", fast - slow);
+    }
+}
