@@ -160,7 +160,7 @@ pub fn import_key(
     let (name, now) = (&row[KEY.len()..], txn.cx.now.wall);
     let record: KeyRecord<Timestamp> = decode(value);
     let earlier = find_key(txn, object, name).map(|(id, _)| id.row(name));
-    let lifetime = record.expires.since(now).max(MIN_LIFETIME + MARGIN);
+    let lifetime = record.expires.since(now).max(MIN_LIFETIME);
     let id = object.header.keys.admit(now, lifetime, txn.log().committed());
     earlier.into_iter().fold(patch, Patch::remove).with(id.row(name), &record.expiring(()))
 }
