@@ -79,6 +79,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [cold-turns](cold-turns.md) | Why three times the peak took seconds, and the helper thread that runs cold objects' turns |
 | [pacing](pacing.md) | Busy links send together, the simulator pays for its work, and why that saved packets but little CPU |
 | [threads](threads.md) | Clients move to worker threads when rounds grow long; the arrangements that lost, and what was deleted |
+| [sustained-load](sustained-load.md) | A busy node draws no object, and checkpoints are larger: what only a run of minutes showed |
 | [separate-machines](separate-machines.md) | Second copies get a budget: a congestion collapse, and what else only 240 real machines showed |
 | [layers](layers.md) | The core becomes six crates that keep their own outputs, with one home for messages; what that cost |
 | [replica-parts](replica-parts.md) | A replica is split into parts that own their state, at a cost in lines; one send window, backoff and failure detector, and what stays apart |

@@ -225,3 +225,9 @@ minute. That fault now restarts its victims, and ends by replacing their disks.
 Seed 378564 failed the drain check 242 times. Every one was a refused connection to a node that an earlier fault of the same run
 had removed and stopped. The check now excuses a missing answer from a node that the audit itself had down, as the 5 s check
 always did. An error from such a node, and any failure of a running one, still counts.
+
+## A clock that is wrong both ways
+
+Seed 2701 at `af0063d` failed `due_timers_ring_first` three times in the part `clocks`. A queue's owner was 240 ms fast when it set a timer, and 240 ms slow when that was due,
+so the timer rang about 440 ms late. The promise is 250. Each reading was within the 250 ms in which a clock was believed, and we had overlooked that a timer is exposed at both
+its ends. The fault is as old as that tolerance, and shows only when the clock that is stepped is that owner's. The tolerance is now 125 ms, and the check is as it was.

@@ -106,3 +106,26 @@ Thirty Zen 5 machines, 240,000 requests/s by lane, three seeds, alternating `70d
 On another thirty, a site and one more node froze at peak. The neighbours' worst second had a p99 of 18 and 21 ms in two runs, where
 it had been 2 s, and the orphans had all answered after 1.44 and 1.46 s. Four more attempts gave no report. We suspect the script that
 kept the thirty generators in step, but did not keep their logs.
+
+## The fourth time
+
+Thirty 8-core machines with one node each, at 250,000 requests/s. [Benchmarks](../docs/benchmarks.md#on-separate-machines) has the final figures.
+
+| Smooth, one run each | Near writes, p99 in ms | The release on the same machines | What we learnt |
+|---|---|---|---|
+| `e6eafbd` | 81 | 30 | A round of work on one machine had made this worse |
+| `7ae8208` | 167, 108 | 30 | Every driver was 82 to 99% busy, and 19 of 30 had started no worker. A new handover for slow links took jitter for them, and caused over 200 elections in 10 s |
+| `5dd054f`, with threads sooner and a 20 ms test for a slow link | 28.5 | 34 | Resting between batches added 2 to 3 ms to the median, and [was dropped](cadence.md#threads) where links have a thread |
+| The same without rests | 25.6, 22.6 | | |
+
+**Why it is not 10 ms.** At an eighth of the load the same machines gave 10.6 ms, and a later set 11.5. Their bare round trip is 2 to 3 ms, with a p99 of 3 to 7.
+The rest is load, and is ours. In a history of a run at peak, reads that were answered on the client's own machine had a p99 of 3 to 26 ms, mostly 6 to 12. The slow ones
+were spread evenly over time and machines, so there is no one stall to remove. A write waits in that way at three nodes.
+
+**A lost site.** With a site and one more machine frozen, the four that are left take half as much again. At `077cf9e` the longest wait for an orphan was 1.6 s,
+and 14 s with the release. After [the work on sustained load](sustained-load.md) and [cold turns](cold-turns.md) it was 0.83 s, on other machines.
+
+**The rough on-sale at peak overloads both builds, and this one is worse.** Its busy sales are in small metros. From the third second to the fortieth, over 1% of near writes got no answer,
+where the release answered in 0.3 to 15 s. The nodes of one small metro shed up to 1.8 million calls each. Five nodes were judged to limp, and there were 180 elections, which the
+release cannot have. We suspect that handing a full node's shards to its full neighbours deepens the overload, but did not run with that switched off. At 100,000 requests/s
+every call was answered, with 312 elections that we take for handovers round slow links.
