@@ -119,7 +119,7 @@ impl Generations {
     /// For keys from another shard, whose log says nothing of their age here.
     pub fn on_arrival(&mut self, now: Timestamp, committed: LogIndex) {
         for it in &mut self.0 {
-            (it.expires, it.committed) = (it.expires.max(now + MIN_LIFETIME + MARGIN), committed);
+            (it.expires, it.committed) = (it.expires.max(now + MIN_LIFETIME), committed);
         }
     }
 
