@@ -96,3 +96,9 @@ The stories found each of these.
 
 - A shard has one stand-in at a time, since a membership has room for one learner.
 - A repair that restores a lost copy takes that room. The member that made way then needs a copy if it returns.
+
+## A false alarm
+
+Seed 830055913 at `9b590ed` failed the check that three whole members hold the backed entry. The check took the highest that any node reported, and that was a tombstone's:
+a learner that had just been dropped, at entry 446, where the leader's was 440. A tombstone holds no log, sends nothing, and starts from a leader's backed entry if it is taken in again.
+The check now leaves tombstones out. The other check, that any two losses are survived, had passed.
