@@ -93,3 +93,5 @@ nodes that pay for their work, in a program that was not kept. Two seeds:
 
 At 3,000 it made no difference. It stays because it was worth far more [on real processes](finding-leaders.md), which could not be
 timed again, and a story holds it. The adaptive limit is no substitute: from no credit it grows by a tenth in each round trip.
+
+Its rate then went from 6,000 a second to 16,000 (`6dd8d7d`), twice a gateway's peak. The story still holds. We did not time the two rates side by side.

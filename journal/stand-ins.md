@@ -94,11 +94,13 @@ The stories found each of these.
 
 ## What is left
 
+- From reading, and not reproduced: a member that made way and has returned counts as a third whole copy. If it lags while another voter is overdue, a repair takes its
+  place and it drops its rows. Writes then rest on two whole copies until the repair ends, so losing them takes that voter's disk and both of those.
 - A shard has one stand-in at a time, since a membership has room for one learner.
 - A repair that restores a lost copy takes that room. The member that made way then needs a copy if it returns.
 
 ## A false alarm
 
 Seed 830055913 at `9b590ed` failed the check that three whole members hold the backed entry. The check took the highest that any node reported, and that was a tombstone's:
-a learner that had just been dropped, at entry 446, where the leader's was 440. A tombstone holds no log, sends nothing, and starts from a leader's backed entry if it is taken in again.
+a learner that had just been dropped, at entry 446, where the leader's was 440. No vote, trim or restart rests on a tombstone's figure, and a copy overwrites it. A model that had not written the change read it, and agreed.
 The check now leaves tombstones out. The other check, that any two losses are survived, had passed.

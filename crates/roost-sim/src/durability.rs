@@ -43,7 +43,7 @@ impl Sim {
 
     fn assert_backed(&self, disks: &Disks, shard: ShardId) {
         let claims = self.nodes().flat_map(|id| self.statuses(id)).filter(|it| it.shard == shard);
-        // A tombstone's indexes are all that of its removal, which was only known to be committed.
+        // A tombstone's indexes are all one entry, which was only known to be committed.
         let claims = claims.filter(|status| status.holding != Holding::Tombstone);
         let backed = claims.map(|status| status.backed).max().unwrap_or_default();
         let holds = |it: &ShardStatus| {
