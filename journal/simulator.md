@@ -204,3 +204,8 @@ one for copies passed with its behaviour switched off. Each now sets its situati
 | Slowed writers do not rush into one entry | 425 | An entry may outgrow the room that the debt leaves |
 | Four members whose clocks are evenly split serve | 3396 | A tie does not take the earlier time |
 | The same, split only over all of a leader's shards | 770016366 | That too; or the simulator's check counts wrong clocks in each shard alone |
+
+**Seed 830096977 at `9b590ed` still fails, and is not traced.** After the scenario with stand-ins, node 0 returns with nothing of shards 17 and 23, and is not confirmed within 15 s. Both
+shards serve, under node 5, and node 3 lags in its shards too. With a longer limit the seed passes, and node 0 is confirmed at 105.6 s, a minute after it started. So node 5 seems to send no copy for that long.
+That scenario slows copies to 2 or 64 KiB/s and then restores the pace, and we guessed that the scheduler still owed time for pages at the slow one. But no single page was charged 10 s or more. Many
+small bookings could add up to it, or the fault is elsewhere. A replay takes 3 s.
