@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The newest that this build speaks, and the one that it founds clusters with.
-pub const WIRE_VERSION: u16 = 4;
+pub const WIRE_VERSION: u16 = 5;
 /// At most the previous release's newest, so that the two can share a cluster.
 pub const OLDEST_WIRE_VERSION: u16 = 4;
 /// Format 2 only adds to format 1, so one reader serves both.

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::operator::hex;
 
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 const MAX_LINE_BYTES: u64 = MAX_RECORD_BYTES as u64;
 
 #[derive(Serialize, Deserialize)]
@@ -43,7 +43,8 @@ impl Header {
     ) -> Self {
         let time = UNIX_EPOCH + Duration::from_millis(time.0);
         Self {
-            roost_export: FORMAT,
+            // The last release must be able to import it for as long as it can return.
+            roost_export: if config.map.wire_5_in_force() { FORMAT } else { 2 },
             cluster: config.id.clone(),
             began: humantime::format_rfc3339_millis(time).to_string(),
             cut: Some(cut),
@@ -252,6 +253,6 @@ mod tests {
         assert_eq!(refusal("MQ==", "Mg=="), "line 5: the file is damaged: its checksum is wrong");
         assert_eq!(refusal("large", "other"), "line 4: default/log/other is unfinished");
         assert!(refusal("2027", "2026").contains("checksum"));
-        assert!(refusal("\"roost_export\":2", "\"roost_export\":3").contains("format 3"));
+        assert!(refusal("\"roost_export\":2", "\"roost_export\":4").contains("format 4"));
     }
 }

@@ -19,7 +19,12 @@ use serde::{Deserialize, Serialize};
 use super::files;
 
 /// Format 1 had no shapes.
-const FORMAT: u16 = 2;
+const FORMAT: u16 = 3;
+
+/// The last release reads only format 2, and can return until the upgrade is finished.
+fn format_for(map: &ClusterMap) -> u16 {
+    if map.wire_5_in_force() { FORMAT } else { 2 }
+}
 
 /// Always exists. It is the only tenant where tokens are off.
 pub const DEFAULT_TENANT: &str = "default";
@@ -155,7 +160,7 @@ impl ClusterConfig {
     pub fn found(id: String, mode: Mode, map: ClusterMap, addresses: Vec<Addresses>) -> Self {
         assert_eq!(addresses.len(), map.nodes.len(), "every node has addresses");
         Self {
-            format: FORMAT,
+            format: format_for(&map),
             id,
             mode,
             map: Arc::new(map),
@@ -183,7 +188,8 @@ impl ClusterConfig {
             (1..=FORMAT).contains(&format),
             "{path} has format {format}, and this release knows 1 to {FORMAT}"
         );
-        Ok(Self { format: FORMAT, ..serde_json::from_str(&text).with_context(damaged)? })
+        let config: Self = serde_json::from_str(&text).with_context(damaged)?;
+        Ok(Self { format: format_for(&config.map), ..config })
     }
 
     pub fn save(&self, path: &Path) -> Result<()> {
@@ -260,6 +266,7 @@ impl ClusterConfig {
             ConfigChange::Map(change) => {
                 ensure!(!matches!(change, MapChange::AddNode { .. }), "a node needs addresses");
                 Arc::make_mut(&mut self.map).apply(change)?;
+                self.format = format_for(&self.map);
             }
             ConfigChange::AddNode { site, absent, addresses, .. } => {
                 Arc::make_mut(&mut self.map)

@@ -85,6 +85,12 @@ pub struct ShardInfo {
 }
 
 impl ClusterMap {
+    /// Whether every node has this release, for good. Until then, nodes send and store only what
+    /// the last one reads: wire version 4, disk format 3, configuration format 2 and backup format 2.
+    pub fn wire_5_in_force(&self) -> bool {
+        self.wire_version >= 5
+    }
+
     pub fn site(&self, site: SiteId) -> &SiteInfo {
         &self.sites[usize::from(site.0)]
     }
