@@ -21,8 +21,10 @@ export interface Problem {
   version?: number;
 }
 
+export const UNAUTHORIZED = 401;
 const REFUSED = 409;
 export const OVERLOADED = 429;
+export const UNAVAILABLE = 503;
 
 export class RoostError extends Error {
   override readonly name = "RoostError";
@@ -46,7 +48,7 @@ export class RoostError extends Error {
 
   /** Whether the method itself said no, as opposed to the request failing. */
   get refused(): boolean {
-    return this.status === REFUSED;
+    return this.status === REFUSED && this.outcome === "not_applied";
   }
 }
 
@@ -58,7 +60,12 @@ export function unanswered(detail: string, cause?: unknown): RoostError {
   );
 }
 
-/** Accounts for an earlier attempt that may have been applied. */
+/** The time ran out before the request could be sent. */
+export function unsent(detail: string): RoostError {
+  return new RoostError({ ...unanswered(detail), outcome: "not_applied" });
+}
+
+/** Accounts for an earlier attempt, or another call under the same key, that may have applied. */
 export function afterDoubt(error: RoostError): RoostError {
   // A refusal is recorded under the key, so it speaks for the earlier attempts too.
   if (error.refused) return error;

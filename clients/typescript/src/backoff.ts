@@ -1,4 +1,4 @@
-// The waits between attempts.
+// The waits between attempts, and the limit on a wait.
 
 /** Random, so that clients that failed together do not return together. */
 export function backoffMs(failures: number): number {
@@ -18,4 +18,26 @@ export function sleep(ms: number, signal?: AbortSignal): Promise<void> {
     }, ms);
     signal?.addEventListener("abort", abort, { once: true });
   });
+}
+
+/** Settles as `promise` does, unless `ms` pass or `signal` aborts first. */
+export async function within<Value>(
+  promise: Promise<Value>,
+  ms: number,
+  late: () => Error,
+  signal?: AbortSignal,
+): Promise<Value> {
+  let giveUp = (_: unknown) => {};
+  const limit = new Promise<never>((_, reject) => {
+    giveUp = reject;
+  });
+  const abort = () => giveUp(signal?.reason);
+  const timer = setTimeout(() => giveUp(late()), ms);
+  signal?.addEventListener("abort", abort);
+  try {
+    return await Promise.race([promise, limit]);
+  } finally {
+    clearTimeout(timer);
+    signal?.removeEventListener("abort", abort);
+  }
 }

@@ -6,7 +6,9 @@
 import type { Socket } from "node:net";
 import WebSocket from "ws";
 import { type Answer, type Problem, RoostError } from "./answer.js";
+import { readJson } from "./json.js";
 import type { Exchange, Failure, Success } from "./request.js";
+import type { Trickle } from "./trickle.js";
 
 /** As long as `fetch` keeps an idle connection. Past that, a proxy may have dropped it unheard. */
 export const IDLE_MS = 4_000;
@@ -28,10 +30,12 @@ export class CallSocket {
   #connection: Socket | undefined;
   #lastId = 0;
   #heardAt = Date.now();
+  /** When the first bytes since the last whole message came. */
+  #arrivingSince: number | undefined;
   #hasAnswered = false;
   #isRetired = false;
 
-  constructor(gateway: string, token: string | undefined) {
+  constructor(gateway: string, token: string | undefined, trickle: Trickle) {
     this.#socket = new WebSocket(`${gateway.replace(/^http/, "ws")}/v1/socket`, {
       headers: token === undefined ? {} : { authorization: `Bearer ${token}`.trim() },
       handshakeTimeout: IDLE_MS,
@@ -43,7 +47,17 @@ export class CallSocket {
         request.end();
       },
     });
-    this.#socket.on("open", () => this.#connection?.setTimeout(IDLE_MS, () => this.retire()));
+    this.#socket.on("open", () => {
+      this.#connection?.setTimeout(IDLE_MS, () => this.retire());
+      // Ahead of the listener of `ws`, which may find a message's end in these bytes.
+      this.#connection?.prependListener("data", () => {
+        this.#arrivingSince ??= performance.now();
+        trickle.onPart(this.#arrivingSince);
+      });
+    });
+    this.#socket.on("ping", () => {
+      this.#arrivingSince = undefined;
+    });
     this.#socket.on("message", (data) => this.#receive(data.toString()));
     this.#socket.on("error", (error) => this.#break(error));
     this.#socket.on("close", (code) => this.#break(new Error(`the socket closed with ${code}`)));
@@ -70,7 +84,8 @@ export class CallSocket {
     });
     this.#gatherWrites();
     this.#socket.send(`{"id":${id},${members}}`);
-    return { reply, cancel: () => this.#take(id)?.reject(new Error("the call was given up")) };
+    const cancel = () => this.#take(id)?.reject(new Error("the call was given up"));
+    return { reply, cancel, length: members.length };
   }
 
   /** Closes it as soon as no call waits. */
@@ -89,8 +104,9 @@ export class CallSocket {
   }
 
   #receive(text: string): void {
+    this.#arrivingSince = undefined;
     try {
-      const frame = JSON.parse(text) as Frame;
+      const frame = readJson(text) as Frame;
       // Nothing says which call this is about, so all of them must be sent again.
       if (typeof frame.id !== "number") throw new Error("the gateway could not read a frame");
       const reply =

@@ -6,6 +6,7 @@
 
 import { CallSocket, IDLE_MS } from "./call-socket.js";
 import type { Exchange, Request } from "./request.js";
+import type { Trickle } from "./trickle.js";
 
 /** A handshake costs about as much as a few calls. */
 const FIRST_RUN = 16;
@@ -26,7 +27,12 @@ class CallSockets {
   #socket: CallSocket | undefined;
 
   /** Sends the request on a socket, unless it has to go by HTTP. */
-  send(gateway: string, token: string | undefined, request: Request): Exchange | undefined {
+  send(
+    gateway: string,
+    token: string | undefined,
+    request: Request,
+    trickle: Trickle,
+  ): Exchange | undefined {
     // The wall clock, since the other stands still while a machine is suspended.
     const now = Date.now();
     const isSameRun =
@@ -36,7 +42,7 @@ class CallSockets {
 
     if (this.#socket === undefined && ++this.#run >= this.#runToOpen) {
       this.#runToOpen = Math.min(2 * this.#runToOpen, MAX_RUN);
-      this.#socket = new CallSocket(gateway, token);
+      this.#socket = new CallSocket(gateway, token, trickle);
     }
     const frame = this.#socket?.isReady ? request.asFrame?.() : undefined;
     return frame === undefined ? undefined : this.#socket?.send(frame);

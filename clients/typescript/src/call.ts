@@ -1,5 +1,7 @@
 // A call of a method, written for HTTP or for a WebSocket. The node takes both to mean the same.
 
+import { textOf } from "./inputs.js";
+import { writeJson } from "./json.js";
 import type { HttpRequest, Request } from "./request.js";
 
 /** Proxies often refuse a URL of over 8 KiB. */
@@ -29,11 +31,11 @@ export class Call {
   /** Written at once, so that a retry is the same call even if the caller changes its arguments. */
   readonly #args: string;
 
-  constructor(target: Target, method: string, args: object | undefined) {
+  constructor(target: Target, method: string, args: unknown) {
     this.#target = target;
-    this.#method = method;
-    this.#path = `${target.path}/${segment(method)}`;
-    this.#args = JSON.stringify(args ?? {});
+    this.#method = textOf("a method's name", method);
+    this.#path = `${target.path}/${segment(this.#method)}`;
+    this.#args = writeJson(args ?? {});
   }
 
   write(write: Write): Request {
@@ -63,6 +65,11 @@ export class Call {
     };
   }
 
+  /** The members of a frame that asks for the versions above `after`. */
+  watch(after: number): string {
+    return this.#members("watch", `"after":${after}`);
+  }
+
   #get(headers: Record<string, string>): HttpRequest {
     const [path, body] = [this.#path, this.#args];
     const escaped = body.length > MAX_URL_ARGUMENTS_BYTES ? body : encodeURIComponent(body);
@@ -71,14 +78,19 @@ export class Call {
   }
 
   #frame(mode: string): string | undefined {
+    const frame = this.#members("call", mode);
+    return frame.length <= MAX_FRAME_LENGTH ? frame : undefined;
+  }
+
+  #members(op: string, mode: string): string {
     const { className, id } = this.#target;
     const names = `"class":${quote(className)},"object":${quote(id)},"method":${quote(this.#method)}`;
-    const frame = `"op":"call",${names},${mode},"args":${this.#args}`;
-    return frame.length <= MAX_FRAME_LENGTH ? frame : undefined;
+    return `"op":"${op}",${names},${mode},"args":${this.#args}`;
   }
 }
 
-export function targetOf(className: string, id: string): Target {
+export function targetOf(givenClass: string, givenId: string): Target {
+  const [className, id] = [textOf("a class's name", givenClass), textOf("an id", givenId)];
   return { path: `/v1/objects/${segment(className)}/${segment(id)}`, className, id };
 }
 
@@ -93,9 +105,8 @@ function headersOf({ key, sequence, birthSite }: Write): Record<string, string> 
   return headers;
 }
 
-/** Plain JavaScript may pass a number, which a URL or a header would take as text. */
 function quote(text: string): string {
-  return JSON.stringify(String(text));
+  return JSON.stringify(text);
 }
 
 function segment(text: string): string {

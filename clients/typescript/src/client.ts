@@ -2,9 +2,10 @@
 
 import { Gateways, MAX_TIMEOUT_MS, type Token } from "./gateways.js";
 import { type Fetch, Http } from "./http.js";
+import { optional } from "./inputs.js";
 import { type Connection, type Method, type Methods, ObjectHandle } from "./object.js";
 import { Session } from "./session.js";
-import { Watches } from "./watches.js";
+import { WatchSockets } from "./watch-sockets.js";
 
 export interface Options {
   /** Nodes' URLs, nearest first. The client moves to the next when one fails. */
@@ -24,11 +25,12 @@ export class Roost<Api extends { [Name in keyof Api]: Methods<Api[Name]> } = Unt
   readonly #connection: Connection;
 
   constructor({ gateways: urls, token, timeoutMs = 30_000, fetch }: Options) {
-    if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS)) {
-      throw new RangeError(`timeoutMs must be between 1 and ${MAX_TIMEOUT_MS}`);
+    if (!(typeof timeoutMs === "number" && timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS)) {
+      throw new RangeError(`timeoutMs must be a number between 1 and ${MAX_TIMEOUT_MS}`);
     }
-    const gateways = new Gateways(urls, token, timeoutMs, new Http(fetch));
-    this.#connection = { gateways, session: new Session(), watches: new Watches(gateways) };
+    const http = new Http(optional("fetch", "function", fetch));
+    const gateways = new Gateways(urls, token, timeoutMs, http);
+    this.#connection = { gateways, session: new Session(), sockets: new WatchSockets(gateways) };
   }
 
   /** The gateway in use. */

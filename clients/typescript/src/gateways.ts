@@ -2,15 +2,20 @@
 // here must be safe to send twice.
 
 import { callSockets } from "#call-sockets";
-import { afterDoubt, OVERLOADED, type RoostError, unanswered } from "./answer.js";
-import { backoffMs, sleep } from "./backoff.js";
+import { afterDoubt, OVERLOADED, RoostError, unanswered, unsent } from "./answer.js";
+import { backoffMs, sleep, within } from "./backoff.js";
 import type { Http } from "./http.js";
+import { optional } from "./inputs.js";
 import { LivenessProbe } from "./liveness-probe.js";
 import { probeAll } from "./probe-all.js";
 import type { Failure, Request, Success } from "./request.js";
 
 /** A gateway answers within five seconds, so one that takes longer is frozen or cut off. */
-export const ATTEMPT_TIMEOUT_MS = 6_000;
+const ATTEMPT_TIMEOUT_MS = 6_000;
+/** Nothing shows how far an upload has come, so it gets the time that 128 kbit/s would need. */
+const UPLOAD_BYTES_PER_MS = 16;
+/** A gateway waits no longer for a body. */
+const MAX_UPLOAD_MS = 30_000;
 /** A retry is only safe while the object remembers its key, which it does for 15 minutes. */
 export const MAX_TIMEOUT_MS = 600_000;
 /** After leaving one silent gateway, a call gives the next at least this long. */
@@ -47,7 +52,9 @@ export class Gateways {
   onGone: ((url: string) => void) | undefined;
 
   constructor(urls: string[], token: Token | undefined, timeoutMs: number, http: Http) {
-    if (urls.length === 0) throw new TypeError("Roost needs at least one gateway");
+    if (!Array.isArray(urls) || urls.length === 0) {
+      throw new TypeError("Roost needs an array of at least one gateway");
+    }
     const alarm = (suspect: LivenessProbe) => this.#replace(suspect);
     this.#all = urls.map((url) => new LivenessProbe(baseUrl(url), http, alarm));
     this.#http = http;
@@ -64,8 +71,15 @@ export class Gateways {
     if (url === this.current) this.#index = (this.#index + 1) % this.#all.length;
   }
 
-  async token(): Promise<string | undefined> {
-    return typeof this.#token === "function" ? this.#token() : this.#token;
+  /** A token may need a sign-in, which gets no longer than a call does. */
+  async token(signal?: AbortSignal, limitMs = this.#timeoutMs): Promise<string | undefined> {
+    signal?.throwIfAborted();
+    const given = typeof this.#token === "function" ? this.#token() : this.#token;
+    const isReady = typeof given === "string" || given === undefined;
+    const late = () => unsent("the token did not come in time");
+    return isReady
+      ? given
+      : optional("token", "string", await within(given, limitMs, late, signal));
   }
 
   async send<Body>(request: Request, signal?: AbortSignal): Promise<Success<Body>> {
@@ -74,9 +88,17 @@ export class Gateways {
     let verdict: RoostError | undefined;
     const progress: Progress = { request, signal, deadline, failures: 0, minStayMs: 0 };
     for (; ; progress.failures++) {
-      const token = await this.token();
-      // A token may need a sign-in, and only the wall clock runs while a laptop sleeps.
-      if (verdict && Date.now() - began > MAX_TIMEOUT_MS) throw verdict;
+      let token: string | undefined;
+      try {
+        token = await this.token(signal, deadline - performance.now());
+      } catch (error) {
+        // Even a sign-in that is itself a call of Roost says nothing of this request.
+        throw error instanceof RoostError ? (verdict ?? error) : error;
+      }
+      // Only the wall clock runs while a laptop sleeps.
+      if (performance.now() >= deadline || Date.now() - began > MAX_TIMEOUT_MS) {
+        throw verdict ?? unsent("the time ran out before the request was sent");
+      }
       const gateway = this.#inUse;
       const reply = await this.#attempt(gateway, token, progress);
       if ("body" in reply) return reply as Success<Body>;
@@ -122,19 +144,25 @@ export class Gateways {
     signal?.throwIfAborted();
     // Retries go by HTTP, so whatever ails a socket costs a call one attempt at most.
     const sockets = failures === 0 && !this.#http.isCustom ? this.#sockets : undefined;
-    const bySocket = sockets?.send(gateway.url, token, request);
-    const { reply, cancel } = bySocket ?? this.#http.send(gateway.url, token, request.overHttp());
+    const { url, trickle } = gateway;
+    const bySocket = sockets?.send(url, token, request, trickle);
+    const { reply, cancel, length } =
+      bySocket ?? this.#http.send(url, token, request.overHttp(), trickle);
 
     const began = performance.now();
     let [answered, dismissed, timedOut] = [false, false, false];
-    const timeOut = () => {
-      timedOut = true;
-      cancel();
+    const sentBy = began + Math.min(length / UPLOAD_BYTES_PER_MS, MAX_UPLOAD_MS);
+    const leftMs = () =>
+      Math.min(Math.max(sentBy, trickle.lastAt) + ATTEMPT_TIMEOUT_MS, deadline) - performance.now();
+    const checkTime = () => {
+      timedOut = leftMs() <= 0;
+      if (timedOut) cancel();
+      else timer = setTimeout(checkTime, leftMs());
     };
-    const timer = setTimeout(timeOut, Math.min(ATTEMPT_TIMEOUT_MS, deadline - began));
+    let timer = setTimeout(checkTime, leftMs());
     signal?.addEventListener("abort", cancel);
     const end = gateway.wait(() => {
-      dismissed = performance.now() >= began + minStayMs;
+      dismissed = performance.now() >= began + minStayMs && !trickle.isFlowing;
       if (dismissed) cancel();
     });
     try {
@@ -143,7 +171,7 @@ export class Gateways {
       return answer;
     } catch (cause) {
       signal?.throwIfAborted();
-      const error = unanswered(`${gateway.url} did not answer`, cause);
+      const error = unanswered(`${url} did not answer`, cause);
       return { error, retryAfterMs: 0, dismissed, socketBroke: bySocket && !timedOut };
     } finally {
       end(answered);
@@ -154,7 +182,7 @@ export class Gateways {
 }
 
 function baseUrl(text: string): string {
-  if (!/^https?:\/\//i.test(text.trim())) {
+  if (!/^\s*https?:\/\//i.test(text)) {
     throw new TypeError(`the gateway "${text}" must start with http:// or https://`);
   }
   return new URL(text).href.replace(/\/$/, "");

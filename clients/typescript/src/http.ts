@@ -1,7 +1,9 @@
 // Single attempts over HTTP, by the caller's `fetch` or the global one.
 
 import { readError } from "./answer.js";
+import { readJson } from "./json.js";
 import type { Exchange, Failure, HttpRequest, Success } from "./request.js";
+import type { Trickle } from "./trickle.js";
 
 export type Fetch = (url: string, init: RequestInit) => Promise<Response>;
 
@@ -25,21 +27,41 @@ export class Http {
   }
 
   /** Throws if a header cannot be written, which no retry would mend. */
-  send(gateway: string, token: string | undefined, request: HttpRequest): Exchange {
+  send(
+    gateway: string,
+    token: string | undefined,
+    request: HttpRequest,
+    trickle: Trickle,
+  ): Exchange {
     const { method, path, body } = request;
     const headers = new Headers(request.headers);
     if (body !== undefined) headers.set("content-type", "application/json");
     if (token !== undefined) headers.set("authorization", `Bearer ${token}`);
     const attempt = new AbortController();
-    const reply = this.#exchange(gateway + path, { method, headers, body, signal: attempt.signal });
-    return { reply, cancel: () => attempt.abort() };
+    const init = { method, headers, body, signal: attempt.signal };
+    const reply = this.#exchange(gateway + path, init, trickle);
+    return { reply, cancel: () => attempt.abort(), length: body?.length ?? 0 };
   }
 
-  async #exchange(url: string, init: RequestInit): Promise<Success | Failure> {
+  async #exchange(url: string, init: RequestInit, trickle: Trickle): Promise<Success | Failure> {
     const response = await this.fetch(url, init);
     const { ok, headers } = response;
-    if (ok) return { body: await response.json(), owner: headers.get("roost-owner") ?? undefined };
+    const owner = headers.get("roost-owner") ?? undefined;
+    if (ok) return { body: readJson(await readText(response, trickle)), owner };
     const retryAfterMs = (Number(headers.get("retry-after")) || 0) * 1000;
     return { error: await readError(response), retryAfterMs };
   }
+}
+
+async function readText(response: Response, trickle: Trickle): Promise<string> {
+  // The responses of some mocks and polyfills have no stream.
+  const reader = response.body?.getReader?.();
+  if (reader === undefined) return response.text();
+  const [began, decoder] = [performance.now(), new TextDecoder()];
+  let text = "";
+  for (let part = await reader.read(); !part.done; part = await reader.read()) {
+    trickle.onPart(began);
+    text += decoder.decode(part.value, { stream: true });
+  }
+  return text + decoder.decode();
 }

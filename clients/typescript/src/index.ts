@@ -1,3 +1,5 @@
 export { type Answer, type Outcome, RoostError } from "./answer.js";
 export { type Options, Roost } from "./client.js";
 export type { Attempt, Method, ObjectHandle, ReadOptions, WriteOptions } from "./object.js";
+export type { WatchOptions } from "./watch.js";
+export type { WatchStatus } from "./watch-status.js";

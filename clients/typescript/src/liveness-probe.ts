@@ -5,6 +5,7 @@
 
 import { isProblem } from "./answer.js";
 import type { Http } from "./http.js";
+import { Trickle } from "./trickle.js";
 
 /** Collecting garbage or drawing a page takes this long now and then. */
 const MIN_USUAL_MS = 20;
@@ -19,6 +20,7 @@ const PAUSE_MS = 100;
 
 export class LivenessProbe {
   readonly url: string;
+  readonly trickle = new Trickle();
   readonly #http: Http;
   readonly #alarm: (suspect: LivenessProbe) => Promise<void>;
   /** For each call that waits, what asks it to leave. */
@@ -102,6 +104,7 @@ export class LivenessProbe {
   async #check(): Promise<void> {
     this.#timer = undefined;
     if (this.#untilSuspectMs() > 0) return this.#scheduleCheck(0);
+    if (this.trickle.isFlowing) return this.#scheduleCheck(PAUSE_MS);
     this.#isAlarmed = true;
     await this.#alarm(this);
     this.#isAlarmed = false;

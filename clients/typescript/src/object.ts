@@ -1,11 +1,13 @@
 // One object's methods, typed by the description that `roost-types` generates.
 
-import { type Answer, RoostError } from "./answer.js";
+import { type Answer, afterDoubt, RoostError } from "./answer.js";
 import { Call, deletion, type Target, targetOf, type Write } from "./call.js";
 import type { Gateways } from "./gateways.js";
+import { optional, optionalText, optionsOf } from "./inputs.js";
 import type { Request } from "./request.js";
 import type { Session } from "./session.js";
-import type { Watches } from "./watches.js";
+import { type Subject, Watch, type WatchOptions } from "./watch.js";
+import type { WatchSockets } from "./watch-sockets.js";
 
 export interface Method {
   args: object;
@@ -20,11 +22,18 @@ type ReadOnlyName<Class extends Methods<Class>> = {
   [Name in keyof Class & string]: true extends Class[Name]["readOnly"] ? Name : never;
 }[keyof Class & string];
 
+/** An integer that is too large for a `number` is given as a `bigint`. */
+type Given<Value> = number extends Value
+  ? Value | bigint
+  : Value extends object
+    ? { [Name in keyof Value]: Given<Value[Name]> }
+    : Value;
+
 /** The arguments may be left out if none is required. */
 type Rest<M extends Method, Options> =
   Record<string, never> extends M["args"]
-    ? [args?: M["args"], options?: Options]
-    : [args: M["args"], options?: Options];
+    ? [args?: Given<M["args"]>, options?: Options]
+    : [args: Given<M["args"]>, options?: Options];
 
 /** A result, or one of the method's own refusals. */
 export type Attempt<M extends Method> =
@@ -47,7 +56,7 @@ export interface ReadOptions {
 export interface Connection {
   gateways: Gateways;
   session: Session;
-  watches: Watches;
+  sockets: WatchSockets;
 }
 
 export class ObjectHandle<Class extends Methods<Class>> {
@@ -58,16 +67,16 @@ export class ObjectHandle<Class extends Methods<Class>> {
   constructor(connection: Connection, className: string, id: string) {
     this.#connection = connection;
     this.#target = targetOf(className, id);
-    this.id = id;
+    this.id = this.#target.id;
   }
 
   /** Calls any method. However often it has to be sent, it applies once. A refusal throws. */
-  call<Name extends keyof Class & string>(
+  async call<Name extends keyof Class & string>(
     method: Name,
     ...[args, options]: Rest<Class[Name], WriteOptions>
   ): Promise<Answer<Class[Name]["result"]>> {
     const call = new Call(this.#target, method, args);
-    return this.#write((write) => call.write(write), options ?? {});
+    return this.#write((write) => call.write(write), options);
   }
 
   /** Like `call`, but a refusal is returned, with its code typed. */
@@ -84,47 +93,54 @@ export class ObjectHandle<Class extends Methods<Class>> {
   }
 
   /** Calls a read-only method. It sees every finished write, unless `snapshot` is set. */
-  read<Name extends ReadOnlyName<Class>>(
+  async read<Name extends ReadOnlyName<Class>>(
     method: Name,
     ...[args, options]: Rest<Class[Name], ReadOptions>
   ): Promise<Answer<Class[Name]["result"]>> {
-    return this.#read(new Call(this.#target, method, args), options ?? {});
+    const { snapshot, signal } = optionsOf(options);
+    const call = new Call(this.#target, method, args);
+    return this.#read(call, optional("snapshot", "boolean", snapshot) ?? false, signal);
   }
 
   /**
    * Yields a read-only method's answer now and after changes, until the loop ends or `signal`
    * aborts. It outlasts lost connections, and throws only errors that no retry would mend.
    */
-  async *watch<Name extends ReadOnlyName<Class>>(
+  watch<Name extends ReadOnlyName<Class>>(
     method: Name,
-    ...[args, options]: Rest<Class[Name], { signal?: AbortSignal }>
+    ...[args, options]: Rest<Class[Name], WatchOptions>
   ): AsyncGenerator<Answer<Class[Name]["result"]>, void> {
-    const signal = options?.signal;
-    const query = { class: this.#target.className, object: this.id, method, args: args ?? {} };
-    const read = () => this.#read(new Call(this.#target, method, args), { snapshot: true, signal });
-    try {
-      for await (const answer of this.#connection.watches.watch(query, read, signal)) {
-        this.#saw(answer);
-        yield answer;
-      }
-    } catch (error) {
-      if (error instanceof RoostError) this.#saw(error);
-      throw error;
-    }
+    const { onStatus, signal } = optionsOf(options);
+    const { session, sockets } = this.#connection;
+    const call = new Call(this.#target, method, args);
+    const subject: Subject = {
+      frame: (after) => call.watch(after),
+      read: (snapshot, signal) => this.#read(call, snapshot, signal),
+      floor: () => session.floor(this.#target.path),
+      saw: (shown) => this.#saw(shown),
+    };
+    const checked = { onStatus: optional("onStatus", "function", onStatus), signal };
+    return new Watch(subject, sockets, checked).answers();
   }
 
-  async delete(options: WriteOptions = {}): Promise<void> {
+  async delete(options?: WriteOptions): Promise<void> {
     await this.#write((write) => deletion(this.#target, write), options);
   }
 
-  #write(request: (write: Write) => Request, options: WriteOptions): Promise<Answer> {
-    const { key, birthSite, signal } = options;
+  #write(request: (write: Write) => Request, given: WriteOptions | undefined): Promise<Answer> {
+    const options = optionsOf(given);
+    const key = optionalText("key", options.key);
+    const birthSite = optionalText("birthSite", options.birthSite);
     const send = (key: string, sequence?: number) =>
-      this.#send(request({ key, sequence, birthSite }), signal);
-    return key === undefined ? this.#connection.session.withKey(send) : send(key);
+      this.#send(request({ key, sequence, birthSite }), options.signal);
+    if (key === undefined) return this.#connection.session.withKey(send);
+    return send(key).catch((error) => {
+      // Another call under the caller's own key may have applied.
+      throw error instanceof RoostError ? afterDoubt(error) : error;
+    });
   }
 
-  #read(call: Call, { snapshot, signal }: ReadOptions): Promise<Answer> {
+  #read(call: Call, snapshot: boolean, signal: AbortSignal | undefined): Promise<Answer> {
     const floor = snapshot ? this.#connection.session.floor(this.#target.path) : undefined;
     return this.#send(call.read(floor), signal);
   }

@@ -31,4 +31,6 @@ export interface Exchange {
   /** Rejects if no usable answer comes, and at once after `cancel`. */
   reply: Promise<Success | Failure>;
   cancel(): void;
+  /** The length of what it sends. */
+  length: number;
 }

@@ -1,5 +1,7 @@
 // What one client remembers so that its writes apply once and its reads never go backwards.
 
+import { randomText } from "./random.js";
+
 const REMEMBERED_OBJECTS = 100_000;
 
 interface Key {
@@ -40,10 +42,4 @@ export class Session {
       this.#idleKeys.push({ text, sequence: sequence + 1 });
     }
   }
-}
-
-// `crypto.randomUUID` is missing from pages that are served without TLS.
-function randomText(): string {
-  const bytes = crypto.getRandomValues(new Uint8Array(16));
-  return Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 }

@@ -1,118 +1,140 @@
-// One WebSocket that carries all of a client's watches. Browsers allow a site only six HTTP/1.1
-// connections, which a stream for each watch would soon use up.
+// One WebSocket that carries a client's watches at one gateway, under one token. Browsers allow a
+// site only six HTTP/1.1 connections, which a stream for each watch would soon use up.
 //
-// It never reconnects: when it breaks, every watch on it fails with a retryable error.
+// It never reconnects: when it breaks, every watch on it fails with a retryable error, and hears
+// nothing after that.
 
 import { WebSocket } from "#websocket";
 import { type Answer, type Problem, RoostError, unanswered } from "./answer.js";
-import { ATTEMPT_TIMEOUT_MS } from "./gateways.js";
+import { readJson } from "./json.js";
 
-export interface Query {
-  class: string;
-  object: string;
-  method: string;
-  args: unknown;
+export interface Listener {
+  onAnswer(answer: Answer): void;
+  onError(error: RoostError): void;
+  /** The gateway's frames come promptly, or have stopped doing so. */
+  onContact(isHeard: boolean): void;
 }
 
-type Listener = (event: Answer | RoostError) => void;
 type Frame = { id: number } & (Answer | { error: Problem });
 
 /** Watches are numbered from 1. */
-const PROBE_ID = 0;
-const UNAVAILABLE = 503;
+const PING_ID = 0;
+const PING_EVERY_SECONDS = 3;
+/** If a ping takes this long, so do updates, whether the path is silent or backed up. */
+const LATE_SECONDS = 2;
+const MAX_SILENT_SECONDS = 9;
 const NORMAL_CLOSURE = 1000;
+const TOKEN_LAPSED = 1008;
 
 export class Socket {
+  readonly gateway: string;
   readonly #socket: InstanceType<typeof WebSocket>;
-  readonly #gateway: string;
-  readonly #onBroken: () => void;
-  readonly #watches = new Map<number, { query: Query; after: number; listener: Listener }>();
-  readonly #probeTimer = setInterval(() => this.#probe(), ATTEMPT_TIMEOUT_MS);
-  #lastId = PROBE_ID;
-  #awaitingGateway = true;
-  #closed = false;
+  readonly #onClosed: (isGatewayAtFault: boolean) => void;
+  readonly #watches = new Map<number, { frame: string; listener: Listener }>();
+  readonly #ticker = setInterval(() => this.#tick(), 1000);
+  #lastId = PING_ID;
+  /** Ticks are counted, so that a page whose timers were held up raises no false alarm. */
+  #silentSeconds = 0;
+  #secondsSincePing = 0;
+  #awaitsPong = false;
+  #isHeard = false;
+  #isClosed = false;
 
-  constructor(gateway: string, token: string | undefined, onBroken: () => void) {
+  constructor(
+    gateway: string,
+    token: string | undefined,
+    onClosed: (isGatewayAtFault: boolean) => void,
+  ) {
     const url = new URL(`${gateway.replace(/^http/, "ws")}/v1/socket`);
     if (token !== undefined) url.searchParams.set("access_token", token);
-    this.#gateway = gateway;
-    this.#onBroken = onBroken;
-    this.#socket = new WebSocket(url);
+    this.gateway = gateway;
+    this.#onClosed = onClosed;
+    try {
+      this.#socket = new WebSocket(url);
+    } catch (error) {
+      clearInterval(this.#ticker);
+      throw error;
+    }
     this.#socket.onopen = () => {
-      this.#awaitingGateway = false;
-      for (const id of this.#watches.keys()) this.#subscribe(id);
+      for (const [id, { frame }] of this.#watches) this.#send(id, frame);
+      this.#silentSeconds = 0;
+      this.#setHeard(true);
     };
-    this.#socket.onmessage = ({ data }) => this.#receive(JSON.parse(data) as Frame);
-    this.#socket.onerror = this.#socket.onclose = () => this.#break();
+    this.#socket.onmessage = ({ data }) => this.#receive(data);
+    this.#socket.onerror = () => this.break();
+    this.#socket.onclose = ({ code }) => this.break(code !== TOKEN_LAPSED);
   }
 
-  get closed(): boolean {
-    return this.#closed;
-  }
-
-  /** Hears of versions above `after`. Returns what ends the watch; the last closes the socket. */
-  watch(query: Query, after: number, listener: Listener): () => void {
+  /** `frame` is the members less the `id`. Returns what ends the watch; the last closes the socket. */
+  watch(frame: string, listener: Listener): () => void {
     const id = ++this.#lastId;
-    this.#watches.set(id, { query, after, listener });
-    this.#subscribe(id);
+    this.#watches.set(id, { frame, listener });
+    this.#send(id, frame);
+    if (this.#isHeard) listener.onContact(true);
     return () => {
-      this.#watches.delete(id);
-      if (this.#watches.size === 0) this.#close();
-      else this.#send({ id, op: "cancel" });
+      if (!this.#watches.delete(id)) return;
+      if (this.#watches.size === 0) this.break(false);
+      else this.#send(id, `"op":"cancel"`);
     };
   }
 
-  /** Breaks the socket if it leads to this gateway. */
-  leave(gateway: string): void {
-    if (gateway === this.#gateway) this.#break();
-  }
-
-  #subscribe(id: number): void {
-    const watch = this.#watches.get(id);
-    if (watch) this.#send({ id, op: "watch", ...watch.query, after: watch.after });
-  }
-
-  #send(frame: object): void {
-    if (this.#socket.readyState === WebSocket.OPEN) this.#socket.send(JSON.stringify(frame));
-  }
-
-  #receive(frame: Frame): void {
-    // The gateway cannot reach some object, which another gateway may.
-    if ("error" in frame && frame.error.status === UNAVAILABLE) {
-      this.#break();
-      return;
-    }
-    if (frame.id === PROBE_ID) {
-      this.#awaitingGateway = false;
-      return;
-    }
-    const listener = this.#watches.get(frame.id)?.listener;
-    if ("error" in frame) listener?.(new RoostError(frame.error));
-    else listener?.({ result: frame.result, version: frame.version });
-  }
-
-  /** A quiet object and a dead gateway look alike, and browsers cannot ping, so it asks. */
-  #probe(): void {
-    const [watch] = this.#watches.values();
-    if (this.#awaitingGateway) {
-      this.#break();
-    } else if (watch) {
-      this.#awaitingGateway = true;
-      this.#send({ id: PROBE_ID, op: "call", ...watch.query, read: "snapshot" });
-    }
-  }
-
-  #break(): void {
-    if (this.#closed) return;
-    this.#close();
-    this.#onBroken();
-    const error = unanswered(`the socket to ${this.#gateway} broke`);
-    for (const { listener } of this.#watches.values()) listener(error);
-  }
-
-  #close(): void {
-    this.#closed = true;
-    clearInterval(this.#probeTimer);
+  break(isGatewayAtFault = true): void {
+    if (this.#isClosed) return;
+    this.#isClosed = true;
+    clearInterval(this.#ticker);
     this.#socket.close(NORMAL_CLOSURE);
+    this.#onClosed(isGatewayAtFault);
+    // `ws` goes on delivering messages while it closes, and they must find nobody.
+    const watches = [...this.#watches.values()];
+    this.#watches.clear();
+    const error = unanswered(`the socket to ${this.gateway} broke`);
+    for (const { listener } of watches) listener.onError(error);
+  }
+
+  #send(id: number, members: string): void {
+    if (this.#socket.readyState === WebSocket.OPEN) this.#socket.send(`{"id":${id},${members}}`);
+  }
+
+  #receive(text: string): void {
+    this.#silentSeconds = 0;
+    try {
+      const frame = readJson(text) as Frame;
+      const listener = this.#watches.get(frame.id)?.listener;
+      if (frame.id === PING_ID) this.#onPong();
+      else if ("error" in frame) listener?.onError(new RoostError(frame.error));
+      else listener?.onAnswer({ result: frame.result, version: frame.version });
+    } catch {
+      this.break();
+    }
+  }
+
+  #setHeard(isHeard: boolean): void {
+    if (isHeard === this.#isHeard) return;
+    this.#isHeard = isHeard;
+    for (const { listener } of this.#watches.values()) listener.onContact(isHeard);
+  }
+
+  /**
+   * A quiet object and a dead gateway look alike, and browsers cannot send a WebSocket's own ping.
+   * Any answer will do, even the error of a node that does not know the `op`.
+   */
+  #ping(): void {
+    this.#awaitsPong = true;
+    this.#secondsSincePing = 0;
+    this.#send(PING_ID, `"op":"ping"`);
+  }
+
+  #onPong(): void {
+    this.#awaitsPong = false;
+    if (this.#secondsSincePing < LATE_SECONDS) this.#setHeard(true);
+    else this.#ping();
+  }
+
+  #tick(): void {
+    if (++this.#silentSeconds >= MAX_SILENT_SECONDS) this.break();
+    if (this.#socket.readyState !== WebSocket.OPEN) return;
+    this.#secondsSincePing++;
+    if (!this.#awaitsPong && this.#secondsSincePing >= PING_EVERY_SECONDS) this.#ping();
+    if (this.#awaitsPong && this.#secondsSincePing >= LATE_SECONDS) this.#setHeard(false);
   }
 }

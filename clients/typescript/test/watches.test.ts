@@ -61,7 +61,7 @@ test("a watch leaves a gateway that has gone silent", async (t) => {
   t.mock.timers.enable({ apis: ["setInterval"] });
   const frozen = await fakeGateway(t, answer(null, 1));
   const healthy = await fakeGateway(t, answer(null, 2));
-  const nextVersion = watchAt([frozen, healthy]);
+  const nextVersion = watchAt([frozen, healthy], t.signal);
   await nextVersion();
   const resumed = nextVersion();
   await nextWatch(frozen.sockets);

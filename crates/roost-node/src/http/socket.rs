@@ -109,6 +109,8 @@ enum Op {
     Call,
     Watch,
     Cancel,
+    /// A page cannot send a WebSocket's own ping.
+    Ping,
 }
 
 struct Session {
@@ -237,6 +239,10 @@ impl Session {
             Op::Watch => self.watch(command),
             Op::Cancel => {
                 self.watches.remove(&id).inspect(AbortHandle::abort);
+                Ok(())
+            }
+            Op::Ping => {
+                self.calls.push(Box::pin(std::future::ready(format!("{{\"id\":{id}}}").into())));
                 Ok(())
             }
         };

@@ -1,0 +1,195 @@
+// One watch, across broken sockets and gateways.
+//
+// Its feed runs whatever the user's loop is doing, and leaves only the newest answer for it. So a slow
+// loop skips versions. An answer is yielded only if the session has seen nothing newer by then.
+
+import { type Answer, RoostError, UNAUTHORIZED } from "./answer.js";
+import { backoffMs, sleep } from "./backoff.js";
+import type { WatchSockets } from "./watch-sockets.js";
+import { StatusReporter, type WatchStatus } from "./watch-status.js";
+
+/** A feed lags writes by less than this, so an answer that is behind is usually soon replaced. */
+const CATCH_UP_AFTER_MS = 250;
+
+/** What is watched, as one session sees it. */
+export interface Subject {
+  /** The members of a frame that asks for the versions above `after`. */
+  frame(after: number): string;
+  read(snapshot: boolean, signal: AbortSignal): Promise<Answer>;
+  /** The highest version that the session has seen, unless it has forgotten. */
+  floor(): number | undefined;
+  saw(shown: Answer | RoostError): void;
+}
+
+export interface WatchOptions {
+  /** Told `current` with the first answer, `stalled` when it may be missing changes, and so on. */
+  onStatus?: (status: WatchStatus) => void;
+  signal?: AbortSignal;
+}
+
+export class Watch {
+  readonly #subject: Subject;
+  readonly #sockets: WatchSockets;
+  readonly #status: StatusReporter;
+  readonly #signal: AbortSignal | undefined;
+  readonly #ended = new AbortController();
+  /** The highest that has come. */
+  #version = -1;
+  #newest: Answer | undefined;
+  /** Nothing replaces it. */
+  #failure: { error: unknown } | undefined;
+  #wake = () => {};
+  /** Since when each answer has been behind the session. */
+  #behindSince: number | undefined;
+  #isCatchingUp = false;
+
+  constructor(subject: Subject, sockets: WatchSockets, { onStatus, signal }: WatchOptions) {
+    this.#subject = subject;
+    this.#sockets = sockets;
+    this.#signal = signal;
+    const tell = (status: WatchStatus) => {
+      try {
+        onStatus?.(status);
+      } catch (error) {
+        this.#fail(error);
+      }
+    };
+    this.#status = new StatusReporter(onStatus && tell);
+  }
+
+  async *answers(): AsyncGenerator<Answer, void> {
+    if (this.#signal?.aborted) return;
+    const end = () => this.#end();
+    this.#signal?.addEventListener("abort", end);
+    // A program that takes one answer and drops the watch must be left with no socket open.
+    let wantMore = () => {};
+    const isMoreWanted = new Promise<void>((resolve) => {
+      wantMore = resolve;
+    });
+    this.#feed(isMoreWanted).catch((error) => this.#fail(error));
+    try {
+      while (!this.#signal?.aborted) {
+        if (this.#failure) throw this.#failure.error;
+        const answer = this.#take();
+        if (answer) {
+          yield answer;
+          wantMore();
+        } else if (!this.#ended.signal.aborted) {
+          await new Promise<void>((resolve) => {
+            this.#wake = resolve;
+          });
+        }
+      }
+    } finally {
+      this.#signal?.removeEventListener("abort", end);
+      this.#end();
+    }
+  }
+
+  /**
+   * Each connection starts with a read, over HTTP, because a browser does not say why a socket
+   * failed to open, and a bad token must not be retried for ever.
+   */
+  async #feed(isMoreWanted: Promise<void>): Promise<void> {
+    const { signal } = this.#ended;
+    this.#status.raiseSoon("unfed");
+    for (let failures = 0; ; failures++) {
+      if (failures > 0) await sleep(backoffMs(failures), signal);
+      if (!(await this.#read(true))) continue;
+      this.#status.clear("unfed");
+      // Where no socket can open, these reads keep the watch current.
+      this.#status.raiseSoon("unfed");
+      await isMoreWanted;
+
+      let hadContact = false;
+      const onAnswer = (answer: Answer) => {
+        failures = 0;
+        this.#offer(answer);
+      };
+      const onContact = (isHeard: boolean) => {
+        hadContact = true;
+        if (isHeard) this.#status.clear("unfed");
+        else this.#status.raise("unfed");
+      };
+      try {
+        const frame = this.#subject.frame(this.#version);
+        await this.#sockets.follow(frame, { onAnswer, onContact }, signal);
+      } catch (error) {
+        if (!this.#isPassing(error)) throw error;
+        if (hadContact) this.#status.raise("unfed");
+      }
+    }
+  }
+
+  /** Whether a socket's error may be over by the next read, which then decides. */
+  #isPassing(error: unknown): boolean {
+    if (!(error instanceof RoostError)) return false;
+    const isOvertaken = error.version !== undefined && this.#isBehind(error.version);
+    return error.retryable || error.status === UNAUTHORIZED || isOvertaken;
+  }
+
+  /** Says whether it was answered, and throws an error that no retry would mend. */
+  async #read(snapshot: boolean): Promise<boolean> {
+    try {
+      this.#offer(await this.#subject.read(snapshot, this.#ended.signal));
+      return true;
+    } catch (error) {
+      if (error instanceof RoostError && error.retryable) return false;
+      throw error;
+    }
+  }
+
+  #offer(answer: Answer): void {
+    if (answer.version <= this.#version) return;
+    this.#version = answer.version;
+    this.#newest = answer;
+    this.#wake();
+  }
+
+  #take(): Answer | undefined {
+    const answer = this.#newest;
+    if (answer === undefined) return undefined;
+    if (this.#isBehind(answer.version)) {
+      this.#behindSince ??= performance.now();
+      this.#status.raiseSoon("behind");
+      this.#catchUp(this.#behindSince).catch((error) => this.#fail(error));
+      return undefined;
+    }
+    this.#newest = this.#behindSince = undefined;
+    this.#subject.saw(answer);
+    this.#status.clear("behind");
+    return answer;
+  }
+
+  #isBehind(version: number): boolean {
+    return version < (this.#subject.floor() ?? Infinity);
+  }
+
+  /** A session that writes without a pause is always ahead of its feed, so it asks the owner. */
+  async #catchUp(since: number): Promise<void> {
+    if (this.#isCatchingUp) return;
+    this.#isCatchingUp = true;
+    const waitMs = since + CATCH_UP_AFTER_MS - performance.now();
+    if (waitMs > 0) await sleep(waitMs, this.#ended.signal);
+    if (this.#behindSince === since && !(await this.#read(false))) {
+      await sleep(CATCH_UP_AFTER_MS, this.#ended.signal);
+    }
+    this.#isCatchingUp = false;
+    this.#wake();
+  }
+
+  #fail(error: unknown): void {
+    if (this.#ended.signal.aborted) return;
+    if (error instanceof RoostError) this.#subject.saw(error);
+    this.#failure = { error };
+    // The loop may be busy, and hear of the error only later.
+    this.#status.raise("unfed");
+    this.#end();
+  }
+
+  #end(): void {
+    this.#status.stop();
+    this.#ended.abort();
+    this.#wake();
+  }
+}

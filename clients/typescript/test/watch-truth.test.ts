@@ -1,0 +1,195 @@
+// A watch answers what was asked, never goes back, and is current or says that it is not.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { type TestContext, test } from "node:test";
+import type { WebSocket } from "ws";
+import { Roost } from "../src/index.js";
+import { answer, fakeGateway, logAt, problem, type Step } from "./fake-gateway.js";
+
+const LIMIT = { timeout: 20_000 };
+const STALLED = { status: 503, retryable: true };
+
+/** Waits by turns of the event loop, so that it works under mocked timers. */
+async function until(t: TestContext, isDone: () => unknown): Promise<void> {
+  while (!isDone()) {
+    t.signal.throwIfAborted();
+    await new Promise(setImmediate);
+  }
+}
+
+interface Subscription {
+  socket: WebSocket;
+  token: string | null;
+  args: unknown;
+  send(members: object): void;
+}
+
+/** Keeps each watch that it is asked for, and each ping. */
+async function watchedGateway(t: TestContext, ...steps: Step[]) {
+  const gateway = await fakeGateway(t, ...steps);
+  const [watches, pings]: [Subscription[], Subscription[]] = [[], []];
+  gateway.sockets.on("connection", (socket, request) => {
+    const token = new URL(request.url ?? "", gateway.url).searchParams.get("access_token");
+    t.after(() => socket.terminate());
+    socket.on("message", (data) => {
+      const { id, op, args } = JSON.parse(String(data));
+      const send = (members: object) => socket.send(JSON.stringify({ id, ...members }));
+      if (op !== "cancel") (op === "watch" ? watches : pings).push({ socket, token, args, send });
+    });
+  });
+  const nth = (list: Subscription[]) => async (index: number) => {
+    await until(t, () => list[index]);
+    return list[index] as Subscription;
+  };
+  return { ...gateway, watches, watch: nth(watches), ping: nth(pings) };
+}
+
+/** Runs a watch's loop, and keeps the versions and the statuses that it is given. */
+function follow(t: TestContext, log: ReturnType<typeof logAt>) {
+  const [versions, statuses]: [number[], string[]] = [[], []];
+  const options = { signal: t.signal, onStatus: (status: string) => statuses.push(status) };
+  (async () => {
+    for await (const { version } of log.watch("length", {}, options)) versions.push(version);
+  })().catch((error) => statuses.push(`threw ${error.status}`));
+  return { versions, statuses };
+}
+
+/** Resolves once the client has read all that was sent. */
+async function delivered({ socket }: Subscription): Promise<void> {
+  socket.ping();
+  await once(socket, "pong");
+}
+
+test("a watch keeps the arguments that it was given", LIMIT, async (t) => {
+  const urls: unknown[] = [];
+  const gateway = await watchedGateway(t, (response) => {
+    urls.push(decodeURIComponent(response.req.url ?? ""));
+    answer(null, 1)(response);
+  });
+  const args = { seat: 1 };
+  const watch = logAt(gateway).watch("seat", args, { signal: t.signal });
+  args.seat = 2;
+  await watch.next();
+  watch.next();
+  (await gateway.watch(0)).socket.terminate();
+  await gateway.watch(1);
+  assert.deepEqual(new Set(urls), new Set(['/v1/objects/log/a/seat?roost-args={"seat":1}']));
+  for (const watch of gateway.watches) assert.deepEqual(watch.args, { seat: 1 });
+});
+
+test("a watch yields nothing behind its client's write, and asks the owner", LIMIT, async (t) => {
+  const gateway = await watchedGateway(t, answer(null, 1), answer(null, 5));
+  const log = logAt(gateway);
+  const { versions } = follow(t, log);
+  const watch = await gateway.watch(0);
+  await log.call("append");
+  watch.send({ version: 4 });
+  await until(t, () => versions.length > 1);
+  assert.deepEqual(versions, [1, 5]);
+  assert.equal(gateway.requests.at(-1)?.["roost-read"], undefined);
+});
+
+test("an answer that waited for a slow loop is held to the session too", LIMIT, async (t) => {
+  const gateway = await watchedGateway(t, answer(null, 1), answer(null, 5));
+  const log = logAt(gateway);
+  const answers = log.watch("length", {}, { signal: t.signal });
+  await answers.next();
+  const [second, watch] = [answers.next(), await gateway.watch(0)];
+  watch.send({ version: 2 });
+  await second;
+  watch.send({ version: 4 });
+  await delivered(watch);
+  await log.call("append");
+  assert.equal((await answers.next()).value?.version, 5);
+});
+
+test("an update that follows an error does not stop a busy loop's watch", LIMIT, async (t) => {
+  const gateway = await watchedGateway(t, answer(null, 1), answer(null, 9));
+  const answers = logAt(gateway).watch("length", {}, { signal: t.signal });
+  await answers.next();
+  const [second, watch] = [answers.next(), await gateway.watch(0)];
+  watch.send({ version: 2 });
+  await second;
+  watch.send({ error: STALLED });
+  watch.send({ version: 3 });
+  await once(watch.socket, "close");
+  while ((await answers.next()).value?.version !== 9);
+});
+
+test("one object's stall leaves the socket's other watches alone", LIMIT, async (t) => {
+  const gateway = await watchedGateway(t, answer(null, 1));
+  const log = logAt(gateway);
+  const [far, farWatch] = [follow(t, log), await gateway.watch(0)];
+  const [near, nearWatch] = [follow(t, log), await gateway.watch(1)];
+  farWatch.send({ error: STALLED });
+  nearWatch.send({ version: 2 });
+  await until(t, () => gateway.watches.length > 2 && near.versions.includes(2));
+  assert.deepEqual([near.statuses, far.statuses], [["current"], ["current", "stalled", "current"]]);
+  assert.equal(gateway.sockets.clients.size, 1);
+});
+
+test("a new watch runs under the present token", LIMIT, async (t) => {
+  const gateway = await watchedGateway(t, answer(null, 1));
+  let token = "first";
+  const log = new Roost({ gateways: [gateway.url], token: () => token }).object("log", "a");
+  follow(t, log);
+  await gateway.watch(0);
+  token = "second";
+  follow(t, log);
+  assert.equal((await gateway.watch(1)).token, "second");
+});
+
+test(
+  "a token that lapses on a socket costs neither the watch nor its gateway",
+  LIMIT,
+  async (t) => {
+    const gateway = await watchedGateway(t, answer(null, 1));
+    const spare = await fakeGateway(t, answer(null, 1));
+    follow(t, logAt(gateway, spare));
+    (await gateway.watch(0)).send({ error: { status: 401, retryable: false } });
+    (await gateway.watch(1)).socket.close(1008);
+    await gateway.watch(2);
+    assert.equal(spare.requests.length, 0);
+  },
+);
+
+test("a watch is stalled until it has reconnected, even to no change", LIMIT, async (t) => {
+  let isCutOff = false;
+  const gateway = await watchedGateway(t, (response) => {
+    (isCutOff ? problem(503, "not_applied") : answer(null, 1))(response);
+  });
+  const { versions, statuses } = follow(t, logAt(gateway));
+  const watch = await gateway.watch(0);
+  isCutOff = true;
+  watch.socket.terminate();
+  await until(t, () => gateway.requests.length > 3);
+  assert.deepEqual(statuses, ["current", "stalled"]);
+  isCutOff = false;
+  await gateway.watch(1);
+  assert.deepEqual([versions, statuses], [[1], ["current", "stalled", "current"]]);
+});
+
+test("a watch is stalled while its path is silent or backed up", LIMIT, async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval"] });
+  const gateway = await watchedGateway(t, answer(null, 1));
+  const { statuses } = follow(t, logAt(gateway));
+  await gateway.watch(0);
+  t.mock.timers.tick(5_000);
+  assert.deepEqual(statuses, ["current", "stalled"]);
+  (await gateway.ping(0)).send({});
+  const second = await gateway.ping(1);
+  assert.equal(statuses.at(-1), "stalled");
+  // An older node does not know the ping, and says so.
+  second.send({ error: { status: 400, retryable: false } });
+  await until(t, () => statuses.length > 2);
+  assert.deepEqual([statuses.at(-1), gateway.watches.length], ["current", 1]);
+});
+
+test("where no socket can open, reads keep a watch current", LIMIT, async (t) => {
+  const gateway = await fakeGateway(t, answer(null, 1), answer(null, 1), answer(null, 2));
+  gateway.sockets.shouldHandle = () => false;
+  const { versions, statuses } = follow(t, logAt(gateway));
+  await until(t, () => versions.includes(2));
+  assert.deepEqual(statuses, ["current"]);
+});
