@@ -5,7 +5,6 @@ use std::panic::PanicHookInfo;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
 use roost_core::ids::Incarnation;
 use roost_core::io::Input;
 use roost_core::{Node, Start};
@@ -15,7 +14,7 @@ use tracing::field::display;
 
 use crate::build::Build;
 use crate::config::NodeFolder;
-use crate::disk::{self, Disks};
+use crate::disk::{self, Claim, Disks};
 use crate::driver::Driver;
 use crate::inbox::{Event, Inbox};
 use crate::random::random;
@@ -110,28 +109,21 @@ fn open_core(
     app: &Arc<App>,
     inbox: &Arc<Inbox>,
 ) -> anyhow::Result<(Node, Disks)> {
-    let attempt = || {
-        let inbox = Arc::clone(inbox);
-        let on_event = move |event| inbox.push(Event::Input(Input::Disk(event)));
-        let (disks, disk) = disk::open(&folder.settings.data_dir, on_event)?;
-        let core = Node::start(Start {
+    let (config, inbox) = (folder.config(), Arc::clone(inbox));
+    let on_event = move |event| inbox.push(Event::Input(Input::Disk(event)));
+    let start = |disk| {
+        Node::start(Start {
             me: folder.me,
             incarnation: Incarnation(random()),
-            map: Arc::clone(&folder.config().map),
+            map: Arc::clone(&config.map),
             classes: app.clone(),
             disk,
             now: clock::now(),
-        });
-        anyhow::Ok((core, disks))
+        })
     };
-    let (core, disks) = match attempt()? {
-        (Err(damage), disks) => {
-            disks.condemn(&damage.0);
-            attempt()?
-        }
-        opened => opened,
-    };
-    Ok((core.context("cannot start from an empty disk")?, disks))
+    let claim = Claim::of(&config, folder.me);
+    let (disks, core) = disk::open(&folder.settings.data_dir, &claim, on_event, start)?;
+    Ok((core, disks))
 }
 
 async fn wake_on_new_configs(node: Handle) {

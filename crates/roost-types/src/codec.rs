@@ -12,8 +12,8 @@ use serde::de::DeserializeOwned;
 pub const WIRE_VERSION: u16 = 5;
 /// At most the previous release's newest, so that the two can share a cluster.
 pub const OLDEST_WIRE_VERSION: u16 = 4;
-/// Format 2 only adds to format 1, so one reader serves both.
-pub const DISK_FORMAT: u16 = 3;
+/// Each format only adds to the one before, so one reader serves all.
+pub const DISK_FORMAT: u16 = 4;
 pub const OLDEST_DISK_FORMAT: u16 = 1;
 
 /// The largest encoded message that a link carries. Whatever must arrive has to fit.

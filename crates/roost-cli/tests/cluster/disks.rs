@@ -177,3 +177,25 @@ async fn data_that_was_set_aside_is_said_to_be_needed_until_every_shard_is_whole
     writers.make_progress(4).await;
     writers.verify(&cluster.client(VICTIM)).await;
 }
+
+#[tokio::test]
+async fn a_node_refuses_another_clusters_data_and_catches_up_once_its_folder_is_empty() {
+    let (mut ours, mut theirs) = tokio::join!(Cluster::production(), Cluster::production());
+    put(&ours.client(VICTIM), "r@nyc3", "ours").await;
+    put(&theirs.client(VICTIM), "r@nyc3", "theirs").await;
+    tokio::join!(ours.kill(&[VICTIM]), theirs.kill(&[VICTIM]));
+    let data = ours.data_dir(VICTIM);
+    fs::remove_dir_all(&data).unwrap();
+    copy_folder(&theirs.data_dir(VICTIM), &data);
+
+    ours.start(&[VICTIM]);
+    assert_eq!(ours.exit_code(VICTIM).await, Some(1));
+    assert!(ours.log(VICTIM).contains("holds the data of node"), "{}", ours.log(VICTIM));
+    let diff = Command::new("diff").arg("-r").args([&data, &theirs.data_dir(VICTIM)]).status();
+    assert!(diff.unwrap().success(), "the folder was changed");
+
+    fs::remove_dir_all(&data).unwrap();
+    ours.start(&[VICTIM]);
+    ours.until_healthy(&NYC).await;
+    assert_eq!(get(&ours.client(VICTIM), "r@nyc3").await, "ours");
+}

@@ -16,7 +16,7 @@ use roost_core::{Node, Start};
 use roost_node::disk::Disks;
 use roost_sdk::runtime::{Call, Caller};
 
-use crate::harness::copy_folder;
+use crate::harness::{claim_before_upgrade, copy_folder};
 
 /// The data folders of a cluster on `one-room.json`. Its log `sales` took 40 appends under each
 /// build in turn, with the keys `059df00-0` and up in disk format 1 and `e6eafbd-0` and up in 2.
@@ -37,8 +37,8 @@ impl Cores {
         let open = |me: NodeId| {
             let (sender, events) = mpsc::channel();
             let path = folder.join(&map.node(me).name);
-            let (disks, disk) =
-                roost_node::disk::open(&path, move |it| drop(sender.send(it))).unwrap();
+            let (claim, on_event) = (claim_before_upgrade(me), move |it| drop(sender.send(it)));
+            let (disks, disk) = roost_node::disk::open(&path, &claim, on_event, Ok).unwrap();
             let (incarnation, classes) = (Incarnation(me.0.into()), Arc::new(larkspur::app()));
             let now = Now { instant: Instant::default(), wall: WRITTEN_AT };
             let start = Start { me, incarnation, map: map.clone(), classes, disk, now };

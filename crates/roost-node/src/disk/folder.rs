@@ -6,13 +6,22 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use roost_core::codec::{DISK_FORMAT, OLDEST_DISK_FORMAT};
+use rustix::io::Errno;
+
+use super::label::Label;
 
 const FORMAT: &str = "format";
 const FORMAT_PREFIX: &str = "roost disk format ";
+/// What the last release reads. Format 4 adds only kinds of records and rows to it.
+const FORMAT_BEFORE_UPGRADE: u16 = 3;
 const LOG: &str = "log";
 const STORE: &str = "store";
 /// If this file exists, the data cannot be trusted, and the file says why.
 const CONDEMNED: &str = "condemned";
+/// Begins the line of that file which names the data that it is about.
+const CONDEMNED_DATA: &str = "data ";
+/// An operator makes this file to say that data with no label is the node's own.
+const ADOPT: &str = "adopt";
 /// Keeps the last data that was condemned. Earlier ones are `set-aside-1` and so on. Only an operator
 /// deletes any: if several disks fail together, it may hold the only copy of a write.
 pub(super) const SET_ASIDE: &str = "set-aside";
@@ -35,10 +44,30 @@ pub enum DiskError {
         .path.display()
     )]
     UnknownFormat { path: PathBuf, found: u64 },
+    #[error(
+        "{} holds the data of {found}, and this is {wanted}; give the node its own data, or an \
+         empty folder",
+        .path.display()
+    )]
+    Foreign { path: PathBuf, found: String, wanted: String },
+    #[error(
+        "{} was written by an earlier release, and does not say whose data it holds; give the node \
+         an empty folder, or if you are sure that {name} of this very cluster wrote it, make a \
+         file named `{ADOPT}` in it",
+        .path.display()
+    )]
+    Unlabelled { path: PathBuf, name: String },
     #[error("{} already holds data, so it cannot found a cluster", .0.display())]
     NotEmpty(PathBuf),
     #[error("cannot use {}: {cause}", .path.display())]
     Io { path: PathBuf, cause: io::Error },
+}
+
+/// Why data cannot be trusted.
+pub(super) struct Condemnation {
+    pub reason: String,
+    /// As in its [`Label`]. Unknown if it had none, or the disk took no more than the file's name.
+    pub data: Option<u64>,
 }
 
 /// A data folder that no other process is using and that is of no unknown format.
@@ -66,6 +95,10 @@ impl Folder {
         }
     }
 
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     pub fn log(&self) -> PathBuf {
         self.path.join(LOG)
     }
@@ -78,25 +111,60 @@ impl Folder {
         self.log().exists() || self.store().exists()
     }
 
-    /// Lays out an empty folder, or checks that a used one may be read. One of an older format is
-    /// marked as of this one first, since an older build would misread what is written next.
-    pub fn prepare(&self) -> io::Result<()> {
-        if let Some(reason) = self.read(CONDEMNED)? {
-            return Err(io::Error::new(ErrorKind::InvalidData, reason.trim()));
+    pub(super) fn is_vouched_for(&self) -> bool {
+        self.path.join(ADOPT).exists()
+    }
+
+    pub(super) fn condemnation(&self) -> io::Result<Option<Condemnation>> {
+        Ok(self.read(CONDEMNED)?.map(|text| {
+            let (reason, last) = text.trim().rsplit_once('\n').unwrap_or_default();
+            let data = last.strip_prefix(CONDEMNED_DATA).and_then(|it| it.parse().ok());
+            Condemnation { reason: if data.is_some() { reason } else { text.trim() }.into(), data }
+        }))
+    }
+
+    /// The file may be missing, since a log and a store that are put back come without it.
+    pub(super) fn check_format(&self) -> io::Result<()> {
+        match self.read(FORMAT)?.is_some() && self.format()?.is_none() {
+            true => Err(io::Error::new(ErrorKind::InvalidData, "the format file is unreadable")),
+            false => Ok(()),
         }
-        let format = self.format()?;
-        if format.is_none() && self.has_data() {
-            return Err(io::Error::new(ErrorKind::InvalidData, "the format file is unreadable"));
-        }
-        if format != Some(DISK_FORMAT.into()) {
-            self.write(FORMAT, &format!("{FORMAT_PREFIX}{DISK_FORMAT}"))?;
-        }
-        if format.is_none() {
-            sync_folder(&self.path.join(".."))?;
-        }
+    }
+
+    /// Makes the parts that a new folder lacks, so that they can be read.
+    pub(super) fn lay_out(&self) -> io::Result<()> {
         fs::create_dir_all(self.log())?;
         fs::create_dir_all(self.store())?;
         self.handle.sync_all()
+    }
+
+    /// Comes before anything is written that an older build would misread. Never lowers the format.
+    pub(super) fn mark_format(&self, is_upgraded: bool) -> io::Result<()> {
+        let wanted = if is_upgraded { DISK_FORMAT } else { FORMAT_BEFORE_UPGRADE };
+        let found = self.format()?;
+        if found < Some(wanted.into()) {
+            self.write(FORMAT, &format!("{FORMAT_PREFIX}{wanted}"))?;
+        }
+        if found.is_none() {
+            sync_folder(&self.path.join(".."))?;
+        }
+        Ok(())
+    }
+
+    /// Labels data that has passed every check, and removes the marks that concerned it no more.
+    pub(super) fn take_over(&self, label: &Label) -> io::Result<()> {
+        for (part, segments) in [(self.log(), label.segments), (self.store(), 0)] {
+            if Label::read(&part)?.is_none() {
+                Label { segments, ..label.clone() }.write(&part)?;
+            }
+        }
+        for mark in [CONDEMNED, ADOPT].map(|name| self.path.join(name)) {
+            if mark.exists() {
+                fs::remove_file(mark)?;
+                self.handle.sync_all()?;
+            }
+        }
+        Ok(())
     }
 
     /// Leaves the folder without data. If a crash interrupts this, the next start ends it.
@@ -167,7 +235,9 @@ impl Folder {
     /// The file's name is the mark, so it is made first: a failing disk may take no more than that.
     fn mark_condemned(&self, reason: &str) -> io::Result<()> {
         File::options().create(true).append(true).open(self.path.join(CONDEMNED))?;
-        self.write(CONDEMNED, reason)
+        let label = [self.log(), self.store()].iter().find_map(|part| Label::read(part).ok()?);
+        let data = label.map(|label| format!("\n{CONDEMNED_DATA}{}", label.data));
+        self.write(CONDEMNED, &format!("{reason}{}", data.unwrap_or_default()))
     }
 
     fn write(&self, name: &str, line: &str) -> io::Result<()> {
@@ -188,8 +258,10 @@ pub fn replace_file(folder: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
 /// Whether the error casts doubt on the data, as a full disk or a missing permission does not.
 pub fn is_damage(error: &io::Error) -> bool {
     use ErrorKind::{InvalidData, InvalidInput, NotFound, UnexpectedEof};
+    // File systems report their own failed checks and checksums by the last two.
+    let codes = [Errno::IO, Errno::UCLEAN, Errno::BADMSG];
     matches!(error.kind(), InvalidData | InvalidInput | NotFound | UnexpectedEof)
-        || rustix::io::Errno::from_io_error(error) == Some(rustix::io::Errno::IO)
+        || Errno::from_io_error(error).is_some_and(|code| codes.contains(&code))
 }
 
 /// Makes the names in a folder durable.

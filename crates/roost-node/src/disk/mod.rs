@@ -4,9 +4,11 @@
 //! the process, with the reason in the log: no answer may rest on a read that failed its checksum,
 //! and a sync that failed once proves nothing by succeeding later. The next start sets such a disk
 //! aside, and the node catches up from the other members of its shards. A disk that was only full
-//! keeps all that it had synced.
+//! keeps all that it had synced. A start checks all of a folder before it changes any of it.
 
+mod admission;
 mod folder;
+mod label;
 mod segments;
 mod store;
 mod store_job;
@@ -21,10 +23,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use roost_core::storage::{Append, Checkpoint, Disk, DiskEvent, DiskTask};
+use roost_core::cluster::ClusterMap;
+use roost_core::storage::{Append, Checkpoint, Damage, Disk, DiskEvent, DiskTask};
 
+pub use self::admission::Claim;
 pub use self::folder::DiskError;
 use self::folder::Folder;
+use self::label::Label;
+pub use self::label::Owner;
 use self::segments::Segments;
 pub use self::store::{Effort, Store, Tidied};
 use self::store_job::{StoreJob, StoreTask};
@@ -44,81 +50,114 @@ const MIN_CHECKPOINTS_PER_DISK: u64 = 64;
 const MIN_CHECKPOINT_BYTES: u64 = 1 << 20;
 
 /// Writes a founding disk into a folder that holds no data yet.
-pub fn found(path: &Path, preamble: Bytes) -> Result<(), DiskError> {
+pub fn found(path: &Path, claim: &Claim, preamble: Bytes) -> Result<(), DiskError> {
     let folder = Folder::lock(path)?;
     if folder.has_data() {
         return Err(DiskError::NotEmpty(path.to_owned()));
     }
     let checkpoint = Checkpoint::founding(preamble, fastrand::u64(..));
     let write = || {
-        folder.prepare()?;
+        folder.mark_format(claim.is_upgraded)?;
+        folder.lay_out()?;
+        folder.take_over(&Label::new(claim.owner.clone()))?;
         let mut store = Store::open(&folder.store(), |_| {})?;
         store.write(checkpoint.cleared(), checkpoint.changes())
     };
     write().map_err(|cause| folder.error(cause))
 }
 
-/// Locks and reads the folder, which is created if need be. `on_event` is called on other threads.
-pub fn open(
+/// Locks and reads the folder, which is created if need be, and gives its contents to `replay`.
+/// Data that either finds damaged is set aside, and `replay` then gets an empty disk. `on_event` is
+/// called on other threads.
+pub fn open<T>(
     path: &Path,
+    claim: &Claim,
     on_event: impl Fn(DiskEvent) + Send + Sync + 'static,
-) -> Result<(Disks, Disk), DiskError> {
+    mut replay: impl FnMut(Disk) -> Result<T, Damage>,
+) -> Result<(Disks, T), DiskError> {
     let folder = Arc::new(Folder::lock(path)?);
-    let start = || {
-        let (segments, store, disk) = match load(&folder) {
-            Err(damage) if folder::is_damage(&damage) => {
-                folder.set_aside(&damage.to_string())?;
-                load(&folder)?
-            }
-            loaded => loaded?,
-        };
-        Ok((Disks::start(folder.clone(), segments, store, Arc::new(on_event))?, disk))
+    let (segments, store, replayed) = match load(&folder, claim, &mut replay) {
+        Err(DiskError::Io { cause, .. }) if folder::is_damage(&cause) => {
+            folder.set_aside(&cause.to_string()).map_err(|cause| folder.error(cause))?;
+            load(&folder, claim, &mut replay)?
+        }
+        loaded => loaded?,
     };
-    start().map_err(|cause| folder.error(cause))
+    let disks = Disks::start(folder.clone(), claim, segments, store, Arc::new(on_event));
+    Ok((disks.map_err(|cause| folder.error(cause))?, replayed))
 }
 
-fn load(folder: &Arc<Folder>) -> io::Result<(Segments, Store, Disk)> {
-    folder.prepare()?;
-    let (segments, contents) = Segments::open(folder.log())?;
-    let on_failure = folder.clone();
-    let store =
-        Store::open(&folder.store(), move |cause| on_failure.fail("read the store", cause))?;
+fn load<T>(
+    folder: &Arc<Folder>,
+    claim: &Claim,
+    replay: impl FnOnce(Disk) -> Result<T, Damage>,
+) -> Result<(Segments, Store, T), DiskError> {
+    let label = admission::admit(folder, claim)?;
+    let load = || {
+        folder.lay_out()?;
+        let (mut segments, contents) = Segments::open(folder.log(), label.clone())?;
+        let on_failure = folder.clone();
+        let mut store =
+            Store::read(&folder.store(), move |cause| on_failure.fail("read the store", cause))?;
+        let checkpoint_bytes = checkpoint_bytes(folder)?;
+        let replayed = replay(Disk { store: store.view(), segments: contents, checkpoint_bytes })
+            .map_err(|damage| io::Error::new(io::ErrorKind::InvalidData, damage))?;
+
+        // Unlisted tables go first, since they may be all that fills the disk.
+        store.delete_unlisted()?;
+        folder.mark_format(claim.is_upgraded)?;
+        folder.take_over(&label)?;
+        segments.count_found()?;
+        store.settle()?;
+        Ok((segments, store, replayed))
+    };
+    load().map_err(|cause| folder.error(cause))
+}
+
+fn checkpoint_bytes(folder: &Folder) -> io::Result<usize> {
     let space = rustix::fs::statvfs(folder.store())?;
     // A file system with no limit gives its size as zero.
     let size = Some(space.f_blocks * space.f_frsize).filter(|&size| size > 0).unwrap_or(u64::MAX);
-    let checkpoint_bytes =
-        (size / MIN_CHECKPOINTS_PER_DISK).clamp(MIN_CHECKPOINT_BYTES, CHECKPOINT_BYTES) as usize;
-    let disk = Disk { store: store.view(), segments: contents, checkpoint_bytes };
-    Ok((segments, store, disk))
+    Ok((size / MIN_CHECKPOINTS_PER_DISK).clamp(MIN_CHECKPOINT_BYTES, CHECKPOINT_BYTES) as usize)
 }
 
 /// The running disk. Dropping it waits for the tasks that were submitted.
 pub struct Disks {
-    log: Worker<Append>,
+    log: Worker<LogTask>,
     background: Worker<StoreTask>,
     fsyncs: Arc<AtomicU64>,
-    folder: Arc<Folder>,
+    is_upgraded: bool,
 }
 
 impl Disks {
     fn start(
         folder: Arc<Folder>,
+        claim: &Claim,
         segments: Segments,
         store: Store,
         on_event: Arc<dyn Fn(DiskEvent) + Send + Sync>,
     ) -> io::Result<Self> {
         let fsyncs = Arc::new(AtomicU64::new(0));
         let job = StoreJob::new(folder.clone(), store, segments.trimmer(), on_event.clone());
-        let syncs = Syncs { folder: folder.clone(), segments, count: fsyncs.clone(), on_event };
+        let syncs = Syncs { folder, segments, count: fsyncs.clone(), on_event };
         let log = Worker::spawn(LOG_THREAD, syncs)?;
         let background = Worker::spawn("roost-store", job)?;
-        Ok(Self { log, background, fsyncs, folder })
+        Ok(Self { log, background, fsyncs, is_upgraded: claim.is_upgraded })
+    }
+
+    /// Call it with the core's map before submitting the core's tasks. Once the upgrade is finished,
+    /// the folder gets its new format ahead of any record that needs it.
+    pub fn follow(&mut self, map: &ClusterMap) {
+        if !self.is_upgraded && map.wire_5_in_force() {
+            self.is_upgraded = true;
+            self.log.send(LogTask::MarkUpgraded);
+        }
     }
 
     /// Never blocks.
     pub fn submit(&self, task: DiskTask) {
         match task {
-            DiskTask::Append(append) => self.log.send(append),
+            DiskTask::Append(append) => self.log.send(LogTask::Append(append)),
             DiskTask::Checkpoint(checkpoint) => {
                 self.background.send(StoreTask::Checkpoint(checkpoint))
             }
@@ -130,11 +169,11 @@ impl Disks {
     pub fn fsyncs(&self) -> u64 {
         self.fsyncs.load(Ordering::Relaxed)
     }
+}
 
-    /// Makes the next [`open`] set this disk aside and begin an empty one.
-    pub fn condemn(self, reason: &str) {
-        self.folder.condemn(reason);
-    }
+enum LogTask {
+    Append(Append),
+    MarkUpgraded,
 }
 
 /// The work of the log's thread.
@@ -146,9 +185,13 @@ struct Syncs {
 }
 
 impl Job for Syncs {
-    type Task = Append;
+    type Task = LogTask;
 
-    fn take(&mut self, append: Append) {
+    fn take(&mut self, task: LogTask) {
+        let LogTask::Append(append) = task else {
+            let marked = self.folder.check_in_place().and_then(|()| self.folder.mark_format(true));
+            return marked.unwrap_or_else(|cause| self.folder.fail("mark the new format", cause));
+        };
         self.segments
             .write(&append)
             .unwrap_or_else(|cause| self.folder.fail("sync the log", cause));

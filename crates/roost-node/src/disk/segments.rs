@@ -14,6 +14,7 @@ use roost_core::storage::{Append, RecordSeq};
 use rustix::fs::{Advice, fadvise};
 
 use super::folder::{SHRINK_BYTES, sync_folder};
+use super::label::Label;
 
 /// A sync that grows a file must also commit the file system's journal, and costs several times
 /// more. So files grow by this many zeros at once: few enough not to delay the sync that adds them.
@@ -26,6 +27,8 @@ const TRIMS_OF_ROOM: u64 = 8;
 
 pub struct Segments {
     folder: PathBuf,
+    /// Counts every segment that a record was written to, so that none can go missing unnoticed.
+    label: Label,
     files: Vec<Arc<Segment>>,
     shared: Arc<Mutex<Shared>>,
 }
@@ -55,8 +58,8 @@ struct Fill {
 
 impl Segments {
     /// Also returns the bytes of each.
-    pub fn open(folder: PathBuf) -> io::Result<(Self, Vec<Bytes>)> {
-        let mut segments = Self { folder, files: Vec::new(), shared: Arc::default() };
+    pub fn open(folder: PathBuf, label: Label) -> io::Result<(Self, Vec<Bytes>)> {
+        let mut segments = Self { folder, label, files: Vec::new(), shared: Arc::default() };
         let mut contents = Vec::new();
         loop {
             let mut file = match File::options().read(true).write(true).open(segments.next_path()) {
@@ -78,23 +81,52 @@ impl Segments {
         Ok((segments, contents))
     }
 
-    /// Segments are made in order and never removed.
+    /// Segments are made in order and never removed, and those that are counted are never cut short.
     fn check_none_is_missing(&self) -> io::Result<()> {
+        let mut missing = Some(self.full_segments()).filter(|&full| full < self.label.segments);
         for entry in fs::read_dir(&self.folder)? {
             let number = entry?.file_name().to_string_lossy().parse::<usize>();
             if number.is_ok_and(|number| number > self.files.len()) {
-                let why = format!("log segment {} is missing", self.files.len());
-                return Err(io::Error::new(ErrorKind::NotFound, why));
+                missing.get_or_insert(self.files.len());
             }
         }
-        Ok(())
+        let why = |number| format!("log segment {number} is missing or cut short");
+        missing.map_or(Ok(()), |number| Err(io::Error::new(ErrorKind::NotFound, why(number))))
     }
 
-    pub fn write(&mut self, append: &Append) -> io::Result<()> {
-        while self.files.len() <= append.segment {
+    fn full_segments(&self) -> usize {
+        self.files.iter().take_while(|it| it.fill.lock().length >= GROWTH_BYTES as u64).count()
+    }
+
+    /// Counts the segments that an earlier release has made.
+    pub fn count_found(&mut self) -> io::Result<()> {
+        self.count(self.full_segments())
+    }
+
+    /// Once this returns, the first `count` segments are durable at their least length, and then
+    /// the label that says so.
+    fn count(&mut self, count: usize) -> io::Result<()> {
+        if count <= self.label.segments {
+            return Ok(());
+        }
+        while self.files.len() < count {
             self.add(File::create(self.next_path())?, 0);
             sync_folder(&self.folder)?;
         }
+        for segment in &self.files[self.label.segments..count] {
+            let length = &mut segment.fill.lock().length;
+            if let Some(zeros) = ZEROS.get(*length as usize..) {
+                segment.file.write_all_at(zeros, *length)?;
+                *length = GROWTH_BYTES as u64;
+                sync(&segment.file)?;
+            }
+        }
+        self.label.segments = count;
+        self.label.write(&self.folder)
+    }
+
+    pub fn write(&mut self, append: &Append) -> io::Result<()> {
+        self.count(append.segment + 1)?;
         let Segment { file, fill } = &*self.files[append.segment];
         let mut fill = fill.lock();
         file.write_all_at(&append.bytes, append.offset)?;
@@ -108,12 +140,7 @@ impl Segments {
         (fill.used, fill.last) = (used.max(end), append.last);
         drop(fill);
         self.shared.lock().logged_bytes += end.saturating_sub(used);
-        // A sync that finds no room loses only this frame, which is then a torn tail. Any other
-        // failure says that the disk cannot be trusted.
-        file.sync_data().map_err(|error| match error.kind() {
-            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => error,
-            _ => io::Error::new(ErrorKind::InvalidData, error),
-        })
+        sync(file)
     }
 
     pub fn trimmer(&self) -> Trimmer {
@@ -129,6 +156,15 @@ impl Segments {
     fn next_path(&self) -> PathBuf {
         self.folder.join(self.files.len().to_string())
     }
+}
+
+/// A sync that finds no room loses only its frame, which is then a torn tail. Any other failure says
+/// that the disk cannot be trusted.
+fn sync(segment: &File) -> io::Result<()> {
+    segment.sync_data().map_err(|error| match error.kind() {
+        ErrorKind::StorageFull | ErrorKind::QuotaExceeded => error,
+        _ => io::Error::new(ErrorKind::InvalidData, error),
+    })
 }
 
 /// Shortens segments from another thread than the log's. It never cuts off a record that a start

@@ -190,6 +190,7 @@ impl Driver {
             self.cadence.on_batch(began, &self.outputs);
         }
         clock::follow(core.context().now);
+        self.disks.follow(&core.context().map);
         for output in self.outputs.drain(..) {
             match output {
                 Output::Send(peer, message) => {

@@ -72,8 +72,9 @@ impl Cluster {
             let identity = self.authority.issue(&self.config, NodeId(node as u32)).unwrap();
             identity.save(&folder, NodeFolder::IDENTITY).unwrap();
             let preamble = roost_core::shard::founding_preamble();
+            let claim = roost_node::disk::Claim::of(&self.config, NodeId(node as u32));
             let no_forks = FORKING.lock();
-            roost_node::disk::found(&folder.join("data"), preamble).unwrap();
+            roost_node::disk::found(&folder.join("data"), &claim, preamble).unwrap();
             drop(no_forks);
             self.spawn(node);
         }

@@ -76,6 +76,12 @@ pub async fn until<T>(what: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> 
     }
 }
 
+/// As a node makes it on the data that an earlier release has left.
+pub fn claim_before_upgrade(node: roost_core::ids::NodeId) -> roost_node::disk::Claim {
+    let owner = roost_node::disk::Owner { cluster: "old".into(), node, name: node.to_string() };
+    roost_node::disk::Claim { owner, is_upgraded: false }
+}
+
 pub fn copy_folder(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
 }

@@ -14,6 +14,7 @@ mod space_filter;
 mod table;
 #[cfg(test)]
 mod tests;
+mod trailer;
 mod upgrade;
 mod view;
 
@@ -73,16 +74,28 @@ impl Store {
         folder: &Path,
         on_failure: impl Fn(io::Error) + Send + Sync + 'static,
     ) -> io::Result<Self> {
+        let mut store = Self::read(folder, on_failure)?;
+        store.delete_unlisted()?;
+        store.settle()?;
+        Ok(store)
+    }
+
+    /// As [`Self::open`], but deletes nothing: only the log can show that the manifest is not an
+    /// older one, beside the only copy of newer tables. It must [settle](Self::settle) before a write.
+    pub(super) fn read(
+        folder: &Path,
+        on_failure: impl Fn(io::Error) + Send + Sync + 'static,
+    ) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
         // A killed process may have left a manifest that can be read but is not yet durable, and
         // nothing may be deleted on the strength of that.
         sync_folder(folder)?;
-        let (manifest, is_new) = match Manifest::read(folder)? {
-            Some(manifest) => (manifest, false),
-            None => (upgrade::read_old_list(folder).map_err(into_io)?, true),
+        let manifest = match Manifest::read(folder)? {
+            Some(manifest) => manifest,
+            None => upgrade::read_old_list(folder).map_err(into_io)?,
         };
         let tables = Tables::open(folder, &manifest.tables).map_err(into_io)?;
-        let mut store = Self {
+        Ok(Self {
             folder: folder.to_owned(),
             runs: manifest.into_runs(&tables)?.into(),
             tables,
@@ -91,14 +104,21 @@ impl Store {
             on_failure: Arc::new(on_failure),
             #[cfg(test)]
             capacity: None,
-        };
-        if is_new {
-            let (mut runs, all) = (store.runs.to_vec(), store.runs.len());
-            ingest::cut_tombstones(&mut runs, all, &mut store.random).map_err(into_io)?;
-            store.commit(runs)?;
+        })
+    }
+
+    pub(super) fn delete_unlisted(&self) -> io::Result<()> {
+        self.tables.delete_unlisted()
+    }
+
+    /// Gives a store that is new, or of an earlier format, its manifest.
+    pub(super) fn settle(&mut self) -> io::Result<()> {
+        if Manifest::read(&self.folder)?.is_none() {
+            let (mut runs, all) = (self.runs.to_vec(), self.runs.len());
+            ingest::cut_tombstones(&mut runs, all, &mut self.random).map_err(into_io)?;
+            self.commit(runs)?;
         }
-        upgrade::delete_old_list(folder)?;
-        Ok(store)
+        upgrade::delete_old_list(&self.folder)
     }
 
     #[cfg(test)]

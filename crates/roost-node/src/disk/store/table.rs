@@ -17,6 +17,7 @@ use lsm_tree::{Cache, Checksum, DescriptorTable, InternalValue, Result, SeqNo, S
 use serde::{Deserialize, Serialize};
 
 use super::space_filter::{SpaceFilter, SpaceFilterBuilder, SpaceHash};
+use super::trailer;
 use crate::disk::folder::{SHRINK_BYTES, sync_folder};
 
 /// For reads that follow each other through a block. The kernel's page cache does the rest.
@@ -151,7 +152,7 @@ pub(super) struct Tables {
 impl Tables {
     pub const FOLDER: &str = "tables";
 
-    /// Opens the tables that are `listed`. Any other is deleted, since it may be all that fills the disk.
+    /// Opens the tables that are `listed`.
     pub fn open(store: &Path, listed: &[TableInfo]) -> Result<Self> {
         let mut tables = Self {
             folder: store.join(Self::FOLDER),
@@ -169,14 +170,19 @@ impl Tables {
             }
             tables.hold(file, info, None);
         }
-        for file in fs::read_dir(&tables.folder)? {
-            let Ok(id) = file?.file_name().to_string_lossy().parse::<TableId>() else { continue };
-            if !tables.open.contains_key(&id) {
-                fs::remove_file(tables.path(id))?;
-            }
-            tables.next_id = tables.next_id.max(id + 1);
-        }
+        tables.next_id = tables.file_ids()?.into_iter().max().map_or(0, |id| id + 1);
         Ok(tables)
+    }
+
+    /// They are what a crash left, and may be all that fills the disk.
+    pub fn delete_unlisted(&self) -> io::Result<()> {
+        let mut unlisted = self.file_ids()?.into_iter().filter(|id| !self.open.contains_key(id));
+        unlisted.try_for_each(|id| fs::remove_file(self.path(id)))
+    }
+
+    fn file_ids(&self) -> io::Result<Vec<TableId>> {
+        let files = fs::read_dir(&self.folder)?.collect::<io::Result<Vec<_>>>()?;
+        Ok(files.iter().filter_map(|it| it.file_name().to_string_lossy().parse().ok()).collect())
     }
 
     pub fn get(&self, id: TableId) -> Option<&Arc<Table>> {
@@ -234,6 +240,7 @@ impl Tables {
         let (cache, descriptors) = (self.cache.clone(), Some(self.descriptors.clone()));
         // Nothing compares the checksum of a whole file, and the order of runs stands for sequence.
         let (path, checksum, seqno, pin) = (self.path(id), Checksum::from_raw(0), 0, true);
+        trailer::check_contents(&path)?;
         lsm_tree::Table::recover(path, checksum, seqno, TREE, cache, descriptors, pin, pin)
     }
 

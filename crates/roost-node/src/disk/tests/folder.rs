@@ -3,16 +3,12 @@
 use std::fs;
 
 use bytes::Bytes;
-use roost_core::storage::{Disk, DiskTask};
-use roost_sdk::runtime::Direction;
+use roost_core::storage::DiskTask;
 use tempfile::tempdir;
 
-use super::{EVERYTHING, append, contents};
-use crate::disk::{DiskError, found, open};
-
-fn is_founded(disk: &Disk) -> bool {
-    !disk.store.scan(EVERYTHING, Direction::Ascending, 1).is_empty()
-}
+use super::{append, condemn, contents, found, is_founded, open};
+use crate::disk::DiskError;
+use crate::disk::folder::Folder;
 
 #[test]
 fn a_folder_serves_one_node_at_a_time() {
@@ -37,7 +33,7 @@ fn an_unknown_format_is_refused_by_name_and_left_untouched() {
     fs::write(folder.path().join("format"), "roost disk format 7\n").unwrap();
     let before = contents(folder.path());
     let refusal = open(folder.path(), drop).err().unwrap().to_string();
-    assert!(refusal.contains("has disk format 7") && refusal.contains("only formats 1 to 3"));
+    assert!(refusal.contains("has disk format 7") && refusal.contains("only formats 1 to 4"));
     assert_eq!(contents(folder.path()), before);
 }
 
@@ -48,17 +44,17 @@ fn a_folder_of_format_1_is_marked_as_current_even_after_a_crash_in_the_marking()
     fs::write(folder.path().join("format"), "roost disk format 1\n").unwrap();
     fs::write(folder.path().join("format.new"), "roost di").unwrap();
     assert!(is_founded(&open(folder.path(), drop).unwrap().1));
-    assert_eq!(fs::read_to_string(folder.path().join("format")).unwrap(), "roost disk format 3\n");
+    assert_eq!(fs::read_to_string(folder.path().join("format")).unwrap(), "roost disk format 4\n");
 }
 
 #[test]
 fn a_node_leaves_alone_a_folder_that_has_taken_the_place_of_its_own() {
     let parent = tempdir().unwrap();
     let path = parent.path().join("data");
-    let (old, _) = open(&path, drop).unwrap();
+    let old = Folder::lock(&path).unwrap();
     fs::remove_dir_all(&path).unwrap();
     found(&path, Bytes::new()).unwrap();
-    assert!(old.folder.check_in_place().is_err());
+    assert!(old.check_in_place().is_err());
     old.condemn("its files have gone");
     assert!(is_founded(&open(&path, drop).unwrap().1));
 }
@@ -67,23 +63,21 @@ fn a_node_leaves_alone_a_folder_that_has_taken_the_place_of_its_own() {
 fn a_condemned_disk_is_set_aside_with_the_reason() {
     let folder = tempdir().unwrap();
     found(folder.path(), Bytes::new()).unwrap();
-    let (disks, disk) = open(folder.path(), drop).unwrap();
-    assert!(is_founded(&disk));
-    drop(disk);
-    disks.condemn("a bit flipped");
+    assert!(is_founded(&open(folder.path(), drop).unwrap().1));
+    condemn(folder.path(), "a bit flipped");
     assert!(!is_founded(&open(folder.path(), drop).unwrap().1));
     let reason = fs::read_to_string(folder.path().join("set-aside/condemned")).unwrap();
-    assert_eq!(reason, "a bit flipped\n");
+    assert_eq!(reason.lines().next(), Some("a bit flipped"));
 }
 
 #[test]
 fn data_that_was_set_aside_outlasts_a_second_failure() {
     let folder = tempdir().unwrap();
     found(folder.path(), Bytes::new()).unwrap();
-    open(folder.path(), drop).unwrap().0.condemn("first");
-    let (disks, _) = open(folder.path(), drop).unwrap();
+    condemn(folder.path(), "first");
+    drop(open(folder.path(), drop).unwrap());
     let first = contents(&folder.path().join("set-aside"));
-    disks.condemn("second");
+    condemn(folder.path(), "second");
     drop(open(folder.path(), drop).unwrap());
     assert!(contents(&folder.path().join("set-aside-1")).values().eq(first.values()));
 }
@@ -95,7 +89,8 @@ fn a_crash_while_data_is_set_aside_loses_none_of_it() {
     found(folder.path(), Bytes::new()).unwrap();
     let (disks, _) = open(folder.path(), drop).unwrap();
     disks.submit(DiskTask::Append(append(0, 0, "frame", 1)));
-    disks.condemn("a bit flipped");
+    drop(disks);
+    condemn(folder.path(), "a bit flipped");
     fs::create_dir(path("set-aside")).unwrap();
     fs::rename(path("log"), path("set-aside/log")).unwrap();
 
@@ -105,7 +100,8 @@ fn a_crash_while_data_is_set_aside_loses_none_of_it() {
 
 #[test]
 fn a_disk_that_lacks_a_file_is_set_aside() {
-    for missing in ["format", "log/0", "store/manifest", "store/tables/0"] {
+    let logs = ["log/0", "log/1", "log/label"];
+    for missing in logs.into_iter().chain(["store/label", "store/manifest", "store/tables/0"]) {
         let folder = tempdir().unwrap();
         found(folder.path(), Bytes::new()).unwrap();
         let (disks, _) = open(folder.path(), drop).unwrap();

@@ -6,16 +6,21 @@ use std::path::Path;
 use roost_core::storage::RecordSeq;
 use tempfile::{TempDir, tempdir};
 
-use super::append;
+use super::{append, claim};
+use crate::disk::label::Label;
 use crate::disk::segments::Segments;
 
 const MIB: u64 = 1 << 20;
 const LEAST: u64 = 256 << 10;
 
+fn label() -> Label {
+    Label::new(claim().owner)
+}
+
 /// Segment 0 has records 1 to 5, and segment 1 has 6 to 10, each of a MiB.
 fn filled() -> (TempDir, Segments) {
     let folder = tempdir().unwrap();
-    let (mut segments, _) = Segments::open(folder.path().to_owned()).unwrap();
+    let (mut segments, _) = Segments::open(folder.path().to_owned(), label()).unwrap();
     for n in 0..10 {
         let frame = append(n as usize / 5, n % 5 * MIB, vec![1; MIB as usize], n + 1);
         segments.write(&frame).unwrap();
@@ -62,7 +67,7 @@ fn a_reused_segment_loses_only_what_lies_beyond_its_new_records() {
 #[test]
 fn segments_that_a_start_found_stay_whole_until_its_first_checkpoint() {
     let (folder, _) = filled();
-    let (mut segments, _) = Segments::open(folder.path().to_owned()).unwrap();
+    let (mut segments, _) = Segments::open(folder.path().to_owned(), label()).unwrap();
     let mut trimmer = segments.trimmer();
     trimmer.trim().unwrap();
     assert_eq!(lengths(folder.path()), [5 * MIB; 2]);

@@ -7,11 +7,11 @@ use roost_core::storage::{Checkpoint, DiskEvent, DiskTask};
 use roost_sdk::runtime::{Direction, Rows};
 use tempfile::tempdir;
 
-use super::{EVERYTHING, append};
+use super::{EVERYTHING, append, claim, open};
 use crate::disk::folder::Folder;
 use crate::disk::store_job::{StoreJob, StoreTask};
 use crate::disk::worker::{Job, SPELL_ENDS_AFTER, Worker};
-use crate::disk::{Store, load, open};
+use crate::disk::{Store, load};
 
 #[test]
 fn appends_are_there_after_a_restart() {
@@ -71,7 +71,7 @@ fn checkpoints_are_reported_at_once_and_merged_afterwards() {
 fn runs_do_not_pile_up_although_there_is_never_time_to_merge() {
     let path = tempdir().unwrap();
     let folder = Arc::new(Folder::lock(path.path()).unwrap());
-    let (segments, store, _) = load(&folder).unwrap();
+    let (segments, store, _) = load(&folder, &claim(), Ok).unwrap();
     let (events, heard) = mpsc::channel();
     let on_event = move |event| events.send(matches!(event, DiskEvent::Checkpointed(_))).unwrap();
     let mut job = StoreJob::new(folder.clone(), store, segments.trimmer(), Arc::new(on_event));
