@@ -266,7 +266,8 @@ impl Storage {
         }
     }
 
-    /// Applies a chunk of a copy of the shard. The views that its rows pinned are not to be had.
+    /// Applies an entry or a chunk of a copy, on a member that lacks some of the shard's rows. It
+    /// pins no view, since a reader would take that part for the whole.
     pub fn install(&mut self, shard: ShardId, index: LogIndex, rows: &WriteSet) {
         self.apply(shard, index, rows);
         self.rows(shard).pins = Pins::default();

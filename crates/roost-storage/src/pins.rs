@@ -1,8 +1,9 @@
 //! Views of a shard that its log tells every member to keep.
 //!
 //! An entry that writes a row of [`PINS`] pins the rows as they were before that entry, under the
-//! row's key, until the row is removed. Every member that applies the entry has the same view, so a
-//! reader may turn from one to another. A member loses its views if it restarts or takes a copy.
+//! row's key, until the row is removed. Every whole member that applies the entry has the same view,
+//! so a reader may turn from one to another. A member that lacks rows pins nothing. A member loses
+//! its views if it restarts or takes a copy.
 
 use std::collections::BTreeMap;
 

@@ -11,8 +11,6 @@ use roost_core::ids::{NodeId, ShardId};
 use roost_core::owner::backup::{CutAnswer, CutStatus, Epoch, Order, Query};
 use roost_core::time::Timestamp;
 use roost_node::admin::cuts::{OrderDone, Packed, Reading};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use tokio::sync::Mutex;
 
 use crate::remote::Remote;
@@ -22,6 +20,7 @@ use crate::status::Survey;
 pub const PATIENCE: Duration = Duration::from_secs(20);
 const PAUSE: Duration = Duration::from_millis(250);
 const ORDER_PATH: &str = "/v1/admin/backup/order";
+const READ_PATH: &str = "/v1/admin/backup/read";
 const ORDERS_AT_ONCE: usize = 512;
 
 pub struct Shards {
@@ -56,7 +55,7 @@ impl Shards {
 
     /// Returns once every shard has committed the order.
     pub async fn order(&self, order: Order) -> Result<Vec<OrderDone>> {
-        let give = async |shard| self.call(shard, ORDER_PATH, &(shard, order)).await;
+        let give = async |shard| self.give(shard, order).await;
         stream::iter(self.ids()).map(give).buffer_unordered(ORDERS_AT_ONCE).try_collect().await
     }
 
@@ -64,7 +63,7 @@ impl Shards {
     /// wrong clock nor this machine's can move.
     pub async fn report(&self) -> Result<(Vec<CutStatus>, Timestamp)> {
         let ask = async |shard| {
-            let obeyed: OrderDone = self.call(shard, ORDER_PATH, &(shard, Order::Report)).await?;
+            let obeyed = self.give(shard, Order::Report).await?;
             anyhow::Ok((obeyed, Instant::now()))
         };
         let asked = stream::iter(self.ids()).map(ask).buffer_unordered(ORDERS_AT_ONCE);
@@ -77,26 +76,45 @@ impl Shards {
 
     pub async fn read(&self, shard: ShardId, epoch: Epoch, query: Query) -> Result<CutAnswer> {
         let reading = Reading { shard, epoch, query: Packed(query) };
-        self.call(shard, "/v1/admin/backup/read", &reading).await.map(|Packed(answer)| answer)
+        // On the last release, a stand-in gives what rows it has as if they were all. So while such
+        // a node may run, only one that leads before and after the read is known to be whole.
+        let require_whole = async |client: &Client| {
+            if !self.remote.config.map.wire_5_in_force() {
+                let report = (shard, Order::Report);
+                client.request::<OrderDone>(Method::POST, ORDER_PATH, &report).await?;
+            }
+            anyhow::Ok(())
+        };
+        self.ask_members(shard, async |client| {
+            require_whole(client).await?;
+            let Packed(answer) = client.request(Method::POST, READ_PATH, &reading).await?;
+            require_whole(client).await.map(|()| answer)
+        })
+        .await
+    }
+
+    async fn give(&self, shard: ShardId, order: Order) -> Result<OrderDone> {
+        let body = (shard, order);
+        self.ask_members(shard, async |it| Ok(it.request(Method::POST, ORDER_PATH, &body).await?))
+            .await
     }
 
     /// Asks each member in turn until one answers.
-    async fn call<R: DeserializeOwned>(
+    async fn ask_members<R>(
         &self,
         shard: ShardId,
-        path: &str,
-        body: &impl Serialize,
+        ask: impl AsyncFn(&Client) -> Result<R>,
     ) -> Result<R> {
         let (began, mut failure) = (Instant::now(), anyhow!("no member is known"));
         while began.elapsed() < PATIENCE {
             let members = self.members.borrow()[&shard].clone();
             for (node, client) in members.iter().filter_map(|it| self.clients.get_key_value(it)) {
-                match client.request(Method::POST, path, body).await {
+                match ask(client).await {
                     Ok(answer) => {
                         self.prefer(shard, *node);
                         return Ok(answer);
                     }
-                    Err(error) => failure = error.into(),
+                    Err(error) => failure = error,
                 }
             }
             tokio::time::sleep(PAUSE).await;

@@ -391,7 +391,10 @@ impl PersistentState {
         while self.commit < index {
             self.commit = self.commit.next();
             match &self.log.entry(self.commit).expect("only logged entries commit").payload {
-                Payload::Writes(writes) => storage.apply(self.shard, self.commit, writes),
+                Payload::Writes(writes) if self.is_whole() => {
+                    storage.apply(self.shard, self.commit, writes)
+                }
+                Payload::Writes(writes) => storage.install(self.shard, self.commit, writes),
                 Payload::Members(_) => has_members = true,
             }
         }

@@ -435,3 +435,18 @@ stories! {
     a_voter_with_an_old_disk_counts_only_once_it_is_whole:
         a_voter_whose_old_disk_has_only_the_log, ConfirmedWithoutRows, "without the rows";
 }
+
+#[test]
+fn a_stand_in_keeps_no_cut_so_an_export_reads_only_whole_members() {
+    let mut metro = Metro::thinned();
+    let idle = &mut |sim: &mut Sim| sim.run_for(ms(10));
+    let (epoch, time) = metro.sim.cut(idle);
+    metro.put();
+    assert_eq!(metro.status().stand_ins, [metro.sibling]);
+    let stand_in = metro.sim.core(metro.sibling).unwrap().shards().storage();
+    assert!(stand_in.pinned(metro.shard, &epoch.pin()).is_none(), "it would give a part as all");
+
+    let backup = metro.sim.read_cut(epoch, time, idle).expect("whole members keep the cut");
+    let rows = backup.objects[&metro.register.key].iter().map(|page| page.rows.len());
+    assert!(rows.sum::<usize>() > 400, "it has every key");
+}
