@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 
-use super::{DEADLINE, ROOST, Ran, roost, until};
+use super::{DEADLINE, ROOST, Ran, run, until};
 
 /// The members of every shard that is anchored around New York, in the default cluster.
 pub const NYC: [&str; 5] = ["nyc1-0", "nyc2-0", "nyc3-0", "nyc4-0", "nyc5-0"];
@@ -24,6 +24,8 @@ pub struct Cluster {
     pub target: Target,
     /// Variables that its nodes are started with.
     pub environment: Vec<(&'static str, String)>,
+    /// What its commands run, and its nodes unless `roost dev` has started them.
+    pub binary: String,
     dev: Option<Child>,
     /// Nodes that `roost dev` started, and that have not been ended since.
     inherited: BTreeMap<String, Pid>,
@@ -113,6 +115,7 @@ impl Cluster {
             nodes: Vec::new(),
             target: Target::dev(dir.path()),
             environment: Vec::new(),
+            binary: ROOST.into(),
             dev: None,
             inherited,
             started,
@@ -199,7 +202,8 @@ impl Cluster {
 
     /// Runs a command, such as `["drain", "nyc1-0"]`, against this cluster.
     pub async fn roost(&self, args: &[&str]) -> Ran {
-        roost(&[&[args[0], "--dir", self.dir().to_str().unwrap()], &args[1..]].concat()).await
+        let dir = self.dir().to_str().unwrap();
+        run(&self.binary, &[&[args[0], "--dir", dir], &args[1..]].concat()).await
     }
 
     /// A client of one node, which retries until the deadline.
@@ -249,7 +253,8 @@ impl Cluster {
     pub fn start(&mut self, names: &[impl AsRef<str>]) {
         for name in names.iter().map(AsRef::as_ref) {
             let folder = self.dir().join(name);
-            let plain = [ROOST, "node", "--dir", folder.to_str().unwrap()].map(String::from).into();
+            let plain =
+                [&self.binary, "node", "--dir", folder.to_str().unwrap()].map(String::from).into();
             let command = self.node(name).process.clone().map_or(plain, |process| process.command);
             self.start_as(name, Command::new(&command[0]).args(&command[1..]));
         }

@@ -22,7 +22,11 @@ pub const DEADLINE: Duration = Duration::from_secs(90);
 
 /// Runs the command to its end, without holding up the test's other tasks.
 pub async fn roost(args: &[&str]) -> Ran {
-    let mut command = tokio::process::Command::new(ROOST);
+    run(ROOST, args).await
+}
+
+async fn run(binary: &str, args: &[&str]) -> Ran {
+    let mut command = tokio::process::Command::new(binary);
     command.args(args).stdin(Stdio::null()).kill_on_drop(true);
     Ran(command.output().await.expect("roost starts"))
 }

@@ -1,6 +1,7 @@
 //! A tenant replaces its build, one node at a time, while its objects are written.
 
 mod deploys;
+mod earlier_releases;
 mod failed_work;
 mod releases;
 mod shop;
