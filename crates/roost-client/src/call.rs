@@ -3,12 +3,12 @@
 use bytes::Bytes;
 use http::Method;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-use crate::Error;
+use crate::{Error, json};
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'@');
 /// Escaping may triple them, and proxies often refuse a URL of over 8 KiB.
@@ -34,16 +34,16 @@ pub(crate) struct RawReply {
 }
 
 impl RawReply {
-    pub fn parse<R: DeserializeOwned>(self) -> Result<Reply<R>, Error> {
-        let reply: Reply<R> = serde_json::from_slice(&self.body).map_err(Error::bad_reply)?;
-        Ok(Reply { owner: self.owner.or(reply.owner), ..reply })
+    pub fn parse<R: DeserializeOwned>(&self) -> Result<Reply<R>, Error> {
+        let reply: Reply<R> = json::read(&self.body)?;
+        Ok(Reply { owner: self.owner.clone().or(reply.owner), ..reply })
     }
 }
 
 /// The version of the object that an answer shows, which a refusal has too.
-pub(crate) fn version_of<R>(answer: &Result<Reply<R>, Error>) -> Option<u64> {
+pub(crate) fn version_of(answer: &Result<RawReply, Error>) -> Option<u64> {
     match answer {
-        Ok(reply) => Some(reply.version),
+        Ok(reply) => Some(reply.parse::<IgnoredAny>().ok()?.version),
         Err(error) => error.problem()?.version,
     }
 }

@@ -35,6 +35,8 @@ fn whole_seconds<'de, D: serde::Deserializer<'de>>(json: D) -> Result<Option<Dur
 }
 
 impl Problem {
+    /// The code of an error that is not in the cluster's format.
+    const FOREIGN: &str = "unexpected_response";
     const REFUSED: u16 = 409;
     pub(crate) const OVERLOADED: u16 = 429;
     pub(crate) const UNAVAILABLE: u16 = 503;
@@ -43,7 +45,7 @@ impl Problem {
     pub(crate) fn from_response(status: http::StatusCode, body: &[u8]) -> Self {
         let problem = serde_json::from_slice(body).unwrap_or_else(|_| Self {
             status: 0,
-            code: "unexpected_response".to_owned(),
+            code: Self::FOREIGN.to_owned(),
             detail: String::from_utf8_lossy(&body[..body.len().min(200)]).into_owned(),
             retryable: matches!(status.as_u16(), 429 | 502..=504),
             outcome: Outcome::Unknown,
@@ -93,14 +95,12 @@ impl Error {
     /// The code with which the object's handler refused the call, such as `taken`.
     pub fn refusal(&self) -> Option<&str> {
         let refused = self.problem().filter(|problem| problem.status == Problem::REFUSED);
-        refused.map(|problem| problem.code.as_str())
+        refused.map(|problem| problem.code.as_str()).filter(|&code| code != Problem::FOREIGN)
     }
 
     /// Accounts for an earlier attempt that may have been applied.
     pub(crate) fn after_doubt(mut self) -> Self {
         match &mut self {
-            // A refusal is the first answer under the call's key, so it speaks for every attempt.
-            Self::Problem(problem) if problem.status == Problem::REFUSED => {}
             Self::Problem(problem) => problem.outcome = Outcome::Unknown,
             Self::Unreachable { outcome, .. } => *outcome = Outcome::Unknown,
             Self::BadReply(_) | Self::Invalid(_) => {}
@@ -108,11 +108,10 @@ impl Error {
         self
     }
 
-    /// Accounts for other calls under the same key. That this one was held back or found no
-    /// gateway says nothing of them.
-    pub(crate) fn under_shared_key(self) -> Self {
-        let is_final = self.problem().is_some_and(|problem| !problem.retryable);
-        if is_final { self } else { self.after_doubt() }
+    /// Accounts for other attempts or calls under the same key. A refusal is the answer that the
+    /// object has recorded under it, so it speaks for them all. No other error says anything of them.
+    pub(crate) fn among_keyed_attempts(self) -> Self {
+        if self.refusal().is_some() { self } else { self.after_doubt() }
     }
 
     pub(crate) fn unreachable(

@@ -23,6 +23,7 @@ mod client;
 mod cluster;
 mod error;
 mod gateways;
+mod json;
 mod transport;
 
 pub use ::http::Method;

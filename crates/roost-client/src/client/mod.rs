@@ -27,7 +27,7 @@ use crate::gateways::lanes::Lanes;
 use crate::gateways::{Gateway, Gateways, upgrade};
 use crate::transport::ATTEMPT_TIMEOUT;
 use crate::transport::http::{Http, KEY, request, with};
-use crate::{Error, Protocol};
+use crate::{Error, Protocol, json};
 
 /// A session with a cluster. Clones are cheap, and share its connections and its session.
 #[derive(Clone)]
@@ -93,13 +93,12 @@ impl Client {
         body: &impl Serialize,
     ) -> Result<R, Error> {
         let reply = self.request_bytes(method, path, body).await?;
-        let json: &[u8] = if reply.is_empty() { b"null" } else { &reply };
-        serde_json::from_slice(json).map_err(Error::bad_reply)
+        json::read(if reply.is_empty() { b"null" } else { &reply })
     }
 
     /// Like [`Client::request`], for a response that is not JSON. One attempt may take all of the
     /// client's patience. A `PUT` or `DELETE` is repeated under one idempotency key, and a `POST`
-    /// only if it was certainly not applied.
+    /// only if it was certainly not applied. An edge handler must pass that key on to its writes.
     pub async fn request_bytes(
         &self,
         method: Method,
@@ -107,9 +106,9 @@ impl Client {
         body: &impl Serialize,
     ) -> Result<Bytes, Error> {
         let repeat =
-            if method.is_idempotent() { Repeat::Harmless } else { Repeat::OnlyIfNotApplied };
+            if method.is_idempotent() { Repeat::Idempotent } else { Repeat::OnlyIfNotApplied };
         // Without a key, a repeat or a late copy could undo a write that came in between.
-        let key = (repeat == Repeat::Harmless && !method.is_safe()).then(|| self.0.keys.unique());
+        let key = (method.is_idempotent() && !method.is_safe()).then(|| self.0.keys.unique());
         let (http, body) = (&self.0.http, encode(body)?);
         let (method, key, body) = (&method, key.as_deref(), body.as_deref());
         let attempt = |gateway| async move {

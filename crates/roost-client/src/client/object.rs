@@ -66,7 +66,7 @@ impl<'a> Object<'a> {
         args: &impl Serialize,
     ) -> Result<Reply<R>, Error> {
         let mode = Mode::Write { key, sequence: None, birth_site: self.birth_site };
-        self.send(method, args, mode).await.map_err(Error::under_shared_key)
+        self.send(method, args, mode).await.map_err(Error::among_keyed_attempts)
     }
 
     /// Calls a read-only method at the owner. The result is linearizable.
@@ -155,8 +155,10 @@ impl<'a> Object<'a> {
         &self,
         answer: Result<RawReply, Error>,
     ) -> Result<Reply<R>, Error> {
-        let reply = answer.and_then(RawReply::parse);
-        if let Some(version) = version_of(&reply) {
+        let reply = answer.as_ref().map_err(Error::clone).and_then(RawReply::parse);
+        // A write whose result is of another type has happened all the same.
+        let version = reply.as_ref().map_or_else(|_| version_of(&answer), |it| Some(it.version));
+        if let Some(version) = version {
             self.client.observe(self.key, version);
         }
         reply

@@ -20,7 +20,10 @@ const FIRST_STAY: Duration = Duration::from_millis(50);
 /// Whether a request may be sent again when an earlier copy may have been applied.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Repeat {
+    /// It changes nothing, or its object answers every copy as it did the first.
     Harmless,
+    /// HTTP allows it, but an edge or admin route may refuse a copy because the first applied.
+    Idempotent,
     OnlyIfNotApplied,
     Never,
 }
@@ -75,7 +78,8 @@ impl<'a> Retries<'a> {
     /// time, so that it makes few copies, and a long upload that silences every gateway gets through.
     pub async fn until_deserting(&mut self, gateway: &Arc<Gateway>) {
         let Shared { gateways, http, .. } = self.client;
-        if self.repeat != Repeat::Harmless || gateways.all.len() == 1 {
+        if !matches!(self.repeat, Repeat::Harmless | Repeat::Idempotent) || gateways.all.len() == 1
+        {
             return pending().await;
         }
         if !self.min_stay.is_zero() {
@@ -91,7 +95,7 @@ impl<'a> Retries<'a> {
         let was_in_doubt = self.in_doubt;
         self.in_doubt |= error.outcome() == Outcome::Unknown;
         let safe = match self.repeat {
-            Repeat::Harmless => true,
+            Repeat::Harmless | Repeat::Idempotent => true,
             Repeat::OnlyIfNotApplied => !self.in_doubt,
             Repeat::Never => false,
         };
@@ -105,7 +109,11 @@ impl<'a> Retries<'a> {
                 return Ok(());
             }
         }
-        Err(if was_in_doubt { error.after_doubt() } else { error })
+        Err(match self.repeat {
+            _ if !was_in_doubt => error,
+            Repeat::Harmless => error.among_keyed_attempts(),
+            _ => error.after_doubt(),
+        })
     }
 
     fn has_time_after(&self, pause: Duration) -> bool {

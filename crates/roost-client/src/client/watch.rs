@@ -69,8 +69,8 @@ impl<R: DeserializeOwned> Watch<R> {
     /// After an error, calling this again goes on. A refusal is the result at its version.
     pub async fn next(&mut self) -> Result<Reply<R>, Error> {
         loop {
-            let answer = self.receive().await?.and_then(RawReply::parse);
-            match (version_of(&answer), answer) {
+            let answer = self.receive().await?;
+            match (version_of(&answer), answer.and_then(|reply| reply.parse())) {
                 (Some(version), answer) if self.version < Some(version) => {
                     self.version = Some(version);
                     let [class, id, _] = &self.names;

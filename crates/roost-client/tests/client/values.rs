@@ -1,0 +1,61 @@
+//! What is read is what the node holds.
+
+use std::process::Command;
+
+use roost_client::{Error, Method};
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+use crate::scripted::{ENDLESS, Gateway, success};
+
+fn nested(depth: usize) -> String {
+    format!(r#"{}"]\"]"{}"#, r#"{"a":"#.repeat(depth), "}".repeat(depth))
+}
+
+fn reply_of(result: &str) -> String {
+    format!(r#"{{"result":{result},"version":1}}"#)
+}
+
+/// Reading a double here would prove nothing, since other crates of the workspace turn the feature
+/// on for all. So this asks what a program gets that depends on the client alone.
+#[test]
+fn doubles_are_exact_without_the_rest_of_the_workspace() {
+    let arguments = "tree --offline --locked -p roost-client -e normal --prefix none -f {p}:{f}";
+    let tree = Command::new(env!("CARGO")).args(arguments.split(' ')).output().unwrap();
+    assert!(tree.status.success(), "{}", String::from_utf8_lossy(&tree.stderr));
+    let tree = String::from_utf8(tree.stdout).unwrap();
+    let serde_json = tree.lines().find(|line| line.starts_with("serde_json ")).unwrap();
+    assert!(serde_json.contains("float_roundtrip"), "{serde_json}");
+}
+
+#[tokio::test]
+async fn a_result_that_wraps_the_deepest_value_can_be_read() {
+    for result in [nested(128), nested(255)] {
+        let event = (ENDLESS, format!("data: {}\n\n", reply_of(&result)));
+        let script = vec![(200, reply_of(&result)), (200, result.clone()), event];
+        let client = Gateway::start(script).await.client();
+        let log = client.object("log", "l");
+        let read = log.read::<Value>("read", &()).await.unwrap().result;
+        let requested = client.request::<Value>(Method::GET, "/log", &()).await.unwrap();
+        let watched = log.watch::<Value>("read", &()).unwrap().next().await.unwrap().result;
+        assert_eq!([read, requested, watched].map(|it| it.to_string()), [result.as_str(); 3]);
+    }
+}
+
+#[tokio::test]
+async fn a_result_too_deep_for_the_stack_is_an_error_unless_it_is_read_as_text() {
+    let result = nested(100_000);
+    let client = Gateway::start(vec![(200, reply_of(&result))]).await.client();
+    let log = client.object("log", "l");
+    assert!(matches!(log.read::<Value>("read", &()).await, Err(Error::BadReply(_))));
+    assert_eq!(log.read::<Box<RawValue>>("read", &()).await.unwrap().result.get(), result);
+}
+
+#[tokio::test]
+async fn a_write_whose_result_is_of_another_type_still_counts_in_the_session() {
+    let gateway = Gateway::start(vec![success(9)]).await;
+    let client = gateway.client();
+    client.object("cart", "c").call::<u64>("add", &()).await.unwrap_err();
+    client.object("cart", "c").snapshot::<()>("items", &()).await.unwrap();
+    assert_eq!(gateway.headers("roost-min-version"), ["", "9"]);
+}
