@@ -21,6 +21,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} keeps pausing, restarting or losing its links; its own clients are slow" }
 
+      - alert: RoostEffectsOverloaded
+        expr: roost_effects_overloaded > 0
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} has more effects than it can finish, and refuses new work" }
+
       - alert: RoostShardsStopped
         expr: roost_shards_stopped > 0
         for: 30s

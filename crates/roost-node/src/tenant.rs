@@ -7,24 +7,15 @@ use roost_core::io::{EffectRun, Input};
 use roost_core::owner::EFFECT_TIMEOUT;
 use roost_sdk::Failure;
 use tokio::runtime;
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tracing::{Instrument, Span};
 
 use crate::{Handle, side_thread};
 
-const EFFECTS_AT_ONCE: usize = 1024;
-
+#[derive(Default)]
 pub struct Tenant {
     /// Started on first use, since many nodes never need it.
     runtime: OnceLock<runtime::Handle>,
-    effects: Semaphore,
-}
-
-impl Default for Tenant {
-    fn default() -> Self {
-        Self { runtime: OnceLock::new(), effects: Semaphore::new(EFFECTS_AT_ONCE) }
-    }
 }
 
 impl Tenant {
@@ -37,38 +28,34 @@ impl Tenant {
     }
 }
 
-/// Makes one attempt, and tells the core how it ended.
+/// Makes one attempt, and tells the core how it ended. The core limits how many run at once. If it
+/// hears nothing, it counts no attempt and starts the effect again.
 pub fn run_effect(node: &Handle, effect: EffectRun) {
     if !node.shared().build.is_admitted() {
-        return; // The core hears nothing, so it counts no attempt and starts the effect again.
+        return;
     }
     let EffectRun { ticket, name, key, args, trace } = effect;
     let runtime = node.shared().tenant.runtime().clone();
-    let node = node.clone();
+    let (node, ordered) = (node.clone(), Instant::now());
     runtime.spawn(async move {
         let attempt = node
             .app()
             .run_effect(&name, key, args)
             .instrument(trace.map_or_else(Span::none, |trace| trace.span()));
-        if let Some(result) = in_time(&node.shared().tenant.effects, attempt).await {
+        if let Some(result) = in_time(ordered, attempt).await {
             node.input(Input::EffectDone(ticket, result));
         }
     });
 }
 
-/// `None` if the time ran out and some of it had gone on waiting for a place. That is no failure of
-/// the effect, which may not even have begun, so the core hears nothing and starts it again.
+/// `None` if other code has blocked the thread for so long that the core has given up on this run.
 async fn in_time<T>(
-    places: &Semaphore,
+    ordered: Instant,
     attempt: impl Future<Output = Result<T, Failure>>,
 ) -> Option<Result<T, Failure>> {
-    let Ok(_place) = places.try_acquire() else {
-        let queued = async {
-            let _place = places.acquire().await;
-            attempt.await
-        };
-        return timeout(EFFECT_TIMEOUT, queued).await.ok();
-    };
+    if ordered.elapsed() >= EFFECT_TIMEOUT {
+        return None;
+    }
     let late = |_| Err(Failure::effect_failed(format!("no result in {EFFECT_TIMEOUT:?}")));
     Some(timeout(EFFECT_TIMEOUT, attempt).await.unwrap_or_else(late))
 }
@@ -77,14 +64,26 @@ async fn in_time<T>(
 mod tests {
     use std::future::pending;
 
+    use tokio::time::{advance, sleep};
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn an_effect_that_gets_no_place_in_time_uses_up_no_attempt() {
-        let places = Semaphore::new(1);
-        let hang = || in_time::<()>(&places, pending());
-        let (first, second) = tokio::join!(hang(), hang());
+    async fn an_effect_that_begins_late_has_all_of_its_time() {
+        let (ordered, most) = (Instant::now(), EFFECT_TIMEOUT * 9 / 10);
+        advance(most).await;
+        let attempt = async {
+            sleep(most).await;
+            Ok(())
+        };
+        assert_eq!(in_time(ordered, attempt).await, Some(Ok(())));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_effect_that_hangs_uses_up_an_attempt_and_one_that_never_began_does_not() {
+        let ordered = Instant::now();
+        let first = in_time::<()>(ordered, pending()).await;
         assert_eq!(first.unwrap().unwrap_err().refusal(), Some("effect_failed"));
-        assert_eq!(second, None);
+        assert_eq!(in_time::<()>(ordered, async { panic!("it began") }).await, None);
     }
 }

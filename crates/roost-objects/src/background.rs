@@ -41,6 +41,18 @@ impl Owner<'_> {
         }
     }
 
+    /// Gives a free place to the effect that has waited longest.
+    pub fn run_next_effect(&mut self) {
+        if !self.txn.log().has_room() || self.txn.is_entry_full() {
+            self.state.log_full = true;
+            return;
+        }
+        let (places, now) = (&mut self.node.effects, self.txn.cx.now.instant);
+        if let Some(((key, id), task)) = self.state.tasks.waiting_effects.pop(places, now) {
+            self.with_object(&key, |owner, it| owner.tasks().run_waiting_effect(it, id, task));
+        }
+    }
+
     fn advance_transfers(&mut self) {
         for key in Vec::from_iter(self.state.migrations.keys().cloned()) {
             if self.txn.is_entry_full() {

@@ -20,7 +20,7 @@ use super::gates::{InputGate, OutputGate, disown};
 use super::migration::{MigrationBudget, MigrationState, Migrations};
 use super::object::{Alarms, Life, Object, Objects, RunQueue, save};
 use super::rows::{ALARMS, Header, Presence};
-use super::tasks::{FailedCounts, TaskState, Tasks};
+use super::tasks::{EffectPlaces, FailedCounts, TaskState, Tasks};
 use super::txn::{OwnerOutputs, Txn};
 
 /// Chores such as evicting idle objects have no timer, and are done by a flush this often at least,
@@ -93,6 +93,11 @@ impl LeaderState {
     pub fn has_turns(&self, queue: RunQueue, now: Now) -> bool {
         let would_ring = queue == RunQueue::Alarms && self.alarms.is_due(now.wall);
         !self.log_full && (would_ring || !self.objects.queues.is_empty(queue))
+    }
+
+    /// Since when its first effect has waited for a place, unless the log could not take its run.
+    pub fn effect_waits_since(&self) -> Option<Instant> {
+        self.tasks.waiting_effects.oldest().filter(|_| !self.log_full)
     }
 
     pub fn needs_flush(&self, cx: &Context, log: &Leader<'_>) -> bool {
@@ -181,6 +186,7 @@ pub(super) struct NodeShared {
     pub budget: MigrationBudget,
     pub bulletins: Bulletins,
     pub log_ages: LogAges,
+    pub effects: EffectPlaces,
 }
 
 /// A leader at work on one input. It routes between the parts, none of which can reach it.
@@ -203,7 +209,14 @@ impl<'t> Owner<'t> {
 
     pub fn tasks(&mut self) -> Tasks<'_, 't> {
         let LeaderState { tasks: state, alarms, channels, output, .. } = self.state;
-        Tasks { state, txn: &mut self.txn, alarms, channels, output }
+        Tasks {
+            state,
+            txn: &mut self.txn,
+            alarms,
+            channels,
+            output,
+            places: &mut self.node.effects,
+        }
     }
 
     pub fn migrations(&mut self) -> Migrations<'_, 't> {

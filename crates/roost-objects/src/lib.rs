@@ -67,7 +67,8 @@ pub use self::object::RESERVATION_LIFETIME;
 use self::object::RunQueue;
 pub use self::rows::{DATA_PREFIX, Floor, HEADER_ROW, Header, Presence, TenantRows};
 pub use self::tasks::{
-    EFFECT_TIMEOUT, FailedCounts, FailedPage, FailedReport, objects_with_failed_work,
+    EFFECT_BACKLOG, EFFECT_TIMEOUT, EFFECTS_AT_ONCE, EffectLoad, FailedCounts, FailedPage,
+    FailedReport, objects_with_failed_work,
 };
 pub use self::turns::OwnerTicket;
 pub use self::txn::{EffectRun, OwnerOutputs};
@@ -76,6 +77,9 @@ use crate::placement::{Load, LoadReport};
 
 /// While requests never pause, one turn in this many is offered to background work first.
 const BACKGROUND_FIRST_EVERY: u64 = 8;
+
+/// Bounds the time that one flush spends on effects that wait.
+const EFFECTS_PER_FLUSH: usize = 128;
 
 /// The shards that a node leads.
 #[derive(Default)]
@@ -104,7 +108,8 @@ impl Owners {
                 }
             }
             ShardEvent::SteppedDown { shard, committed } => {
-                if let Some((_, state)) = self.leaders.remove(&shard) {
+                if let Some((_, mut state)) = self.leaders.remove(&shard) {
+                    state.tasks.waiting_effects.abandon(&mut self.shared.effects, cx.now.instant);
                     let leader = shards.leader_hint(shard);
                     state.end(&mut self.outputs, cx.now.instant, shard, committed, leader);
                 }
@@ -145,6 +150,7 @@ impl Owners {
         ticket: EffectTicket,
         result: Result<Bytes, Failure>,
     ) {
+        self.shared.effects.free(&(ticket.object.clone(), ticket.id), ticket.run);
         if let Some(mut owner) = self.owner(cx, shards, ticket.shard) {
             owner.on_effect_done(ticket, result);
         }
@@ -237,6 +243,7 @@ impl Owners {
         self.shared.log_ages.tick(cx.now.instant, shards);
         let transfers = self.states().map(|(_, it)| it.migrations.keys().len()).sum();
         self.shared.budget.recount_transfers(transfers);
+        self.run_waiting_effects(cx, shards);
         for (&shard, (txn, state)) in &mut self.leaders {
             if let Some(log) = shards.leader(shard)
                 && log.term() == state.term
@@ -247,6 +254,24 @@ impl Owners {
             }
         }
         self.shared.bulletins.flush(cx, &mut self.outputs);
+    }
+
+    fn run_waiting_effects(&mut self, cx: &mut Context, shards: &mut Shards) {
+        self.shared.effects.free_lapsed(cx.now.instant);
+        for _ in 0..EFFECTS_PER_FLUSH {
+            let next =
+                self.next_to_run_an_effect().filter(|_| self.shared.effects.has_free_place());
+            let Some(mut owner) = next.and_then(|shard| self.owner(cx, shards, shard)) else {
+                break;
+            };
+            owner.run_next_effect();
+        }
+    }
+
+    /// The shard whose effect has waited longest.
+    fn next_to_run_an_effect(&self) -> Option<ShardId> {
+        let waits = self.states().filter_map(|(shard, it)| Some((it.effect_waits_since()?, shard)));
+        waits.min().map(|(_, shard)| shard)
     }
 
     /// Completes each entry that is about to be sealed. Nothing may run between this and that.
@@ -260,7 +285,9 @@ impl Owners {
 
     pub fn wake_at(&self, cx: &Context) -> Option<Instant> {
         let leaders = self.states().filter_map(|(_, state)| state.wake_at(cx));
-        leaders.chain(self.shared.bulletins.wake_at()).min()
+        let place = self.shared.effects.next_place_at(cx.now.instant);
+        let effect = self.next_to_run_an_effect().and(place);
+        leaders.chain(self.shared.bulletins.wake_at()).chain(effect).min()
     }
 
     /// The objects with the most turns in the last second, busiest first.
@@ -272,6 +299,10 @@ impl Owners {
         self.states().map(|(_, state)| state.tasks.failed_work()).sum()
     }
 
+    pub fn effects(&self, now: Instant) -> EffectLoad {
+        self.shared.effects.load(now)
+    }
+
     /// How many objects are in memory.
     pub fn live_objects(&self) -> usize {
         self.states().map(|(_, state)| state.objects().len()).sum()
@@ -281,6 +312,7 @@ impl Owners {
     pub fn validate(&self, shards: &Shards) {
         self.shared.bulletins.validate();
         self.shared.log_ages.validate();
+        self.shared.effects.validate(self.states().map(|(_, it)| &it.tasks.waiting_effects));
         for (&shard, (txn, state)) in &self.leaders {
             txn.validate(state.migrations.keys());
             state.validate(|space| shards.storage().latest(shard, space));

@@ -100,7 +100,7 @@ impl Sim {
         } else {
             Ok(output)
         };
-        let delay = self.dice.span(ms(1)..secs(1));
+        let delay = self.hazards.effect_time.unwrap_or_else(|| self.dice.span(ms(1)..secs(1)));
         self.deliver_after(delay, id, Input::EffectDone(run.ticket, result).into());
     }
 

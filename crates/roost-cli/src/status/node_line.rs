@@ -47,6 +47,8 @@ pub enum State {
     CatchingUp,
     /// It is caught up, but a shard of its cannot commit.
     Waiting,
+    /// It has more effects than it can finish, and refuses requests that would add work.
+    Overloaded,
     Up,
 }
 
@@ -71,7 +73,8 @@ impl NodeLine {
             detail: match answer {
                 Ok(report) => {
                     let limp = || report.status.limping.then(|| LIMP.to_owned());
-                    report.status.fault.clone().or_else(limp)
+                    let backlog = || report.effect_backlog.map(advice_on_backlog);
+                    report.status.fault.clone().or_else(limp).or_else(backlog)
                 }
                 Err(Error::Unreachable { cause, .. }) => Some(cause.clone()),
                 Err(error) => Some(error.to_string()),
@@ -99,9 +102,14 @@ impl State {
             Some(report) if report.status.limping => Self::Limping,
             Some(report) if !report.healthy && waits_for_others(report) => Self::Waiting,
             Some(report) if !report.healthy => Self::CatchingUp,
+            Some(report) if report.effect_backlog.is_some() => Self::Overloaded,
             Some(_) => Self::Up,
         }
     }
+}
+
+fn advice_on_backlog(waiting: usize) -> String {
+    format!("{waiting} effects wait, so it refuses new work: check the services that they call")
 }
 
 fn waits_for_others(report: &NodeReport) -> bool {

@@ -26,6 +26,9 @@ pub struct NodeReport {
     pub serving: bool,
     /// It can stop without delaying a request.
     pub drained: bool,
+    /// How many effects wait, if they are so many that it refuses new work.
+    #[serde(default)]
+    pub effect_backlog: Option<usize>,
     /// In seconds since the Unix epoch.
     pub certificate_expiry: Option<i64>,
     #[serde(rename = "edition")]
@@ -44,6 +47,7 @@ impl NodeReport {
         node.with_node(|core| {
             let (shards, cx) = (core.shards(), core.context());
             let status = shards.status(cx);
+            let effects = core.owners().effects(crate::clock::instant());
             Self {
                 release: env!("CARGO_PKG_VERSION").to_owned(),
                 wire: Some(WireVersions::of_this_build(&config.map)),
@@ -52,6 +56,7 @@ impl NodeReport {
                 healthy: shards.healthy(cx) && build.is_admitted(),
                 serving: shards.anchored_serve(cx),
                 drained: shards.leads_nothing() && core.router().may_stop(crate::clock::instant()),
+                effect_backlog: effects.is_overloaded.then_some(effects.waiting),
                 certificate_expiry,
                 config_version,
                 status,

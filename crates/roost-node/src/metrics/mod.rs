@@ -18,6 +18,7 @@ pub async fn render(node: &Handle) -> String {
     let mut page = Page::default();
     process(&mut page, node);
     core(&mut page, node);
+    effects(&mut page, node);
     shards(&mut page, node);
     disk(&mut page, disk_usage(node).await);
     links(&mut page, node, node.open_links().await);
@@ -76,6 +77,14 @@ fn core(page: &mut Page, node: &Handle) {
     let ends = node.folder().expiries().into_iter();
     let ends = ends.map(|(kind, end)| ([("kind", kind)], ConstGauge::new(end)));
     page.family("roost_certificate_expiry_timestamp_seconds", "When a certificate ends.", ends);
+}
+
+fn effects(page: &mut Page, node: &Handle) {
+    let load = node.with_node(|core| core.owners().effects(crate::clock::instant()));
+    page.gauge("roost_effects_running", "Effects that have a place on this node.", load.running);
+    page.gauge("roost_effects_waiting", "Effects that wait for a place.", load.waiting);
+    let help = "1 while so many effects wait that requests which add work are refused.";
+    page.gauge("roost_effects_overloaded", help, u32::from(load.is_overloaded));
 }
 
 fn shards(page: &mut Page, node: &Handle) {

@@ -5,6 +5,7 @@ mod arguments;
 mod certificates;
 mod client;
 mod cluster;
+mod effect_backlogs;
 mod http;
 mod links;
 mod restarts;

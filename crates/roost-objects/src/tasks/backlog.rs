@@ -1,7 +1,8 @@
 //! Bounds what an object keeps while its work fails, by holding back the turns that would add more.
 //!
 //! Requests are shed first. Timers and messages are put off later, which in turn fills their
-//! senders' backlogs, so the pressure ends at a client.
+//! senders' backlogs, so the pressure ends at a client. Requests are also shed while their node has
+//! more effects than it can finish.
 
 use roost_sdk::runtime::{Changes, Completion, Failure};
 
@@ -19,7 +20,9 @@ const BACKLOG_FOR_TASKS: u64 = 2 * BACKLOG_FOR_REQUESTS;
 impl Tasks<'_, '_> {
     pub fn has_room_for_request(&self, object: &Object, changes: &Changes) -> bool {
         let is_channel_full = !changes.messages.is_empty() && self.channels.is_full();
-        !is_channel_full && self.has_room(object, changes, BACKLOG_FOR_REQUESTS)
+        // A message counts too, since the effect of a request often comes a few messages later.
+        let is_node_full = adds_work(changes) && self.places.is_backlog_full();
+        !is_channel_full && !is_node_full && self.has_room(object, changes, BACKLOG_FOR_REQUESTS)
     }
 
     /// Fails the turn of a task that has to be put off.
@@ -41,6 +44,10 @@ impl Tasks<'_, '_> {
     pub fn has_room(&self, object: &Object, changes: &Changes, limit: u64) -> bool {
         let backlog =
             || self.failed_counts(&object.key).total().saturating_add(object.header.unsent.into());
-        changes.messages.is_empty() && changes.effects.is_empty() || backlog() < limit
+        !adds_work(changes) || backlog() < limit
     }
+}
+
+fn adds_work(changes: &Changes) -> bool {
+    !changes.messages.is_empty() || !changes.effects.is_empty()
 }

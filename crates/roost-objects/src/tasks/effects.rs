@@ -10,12 +10,14 @@ use bytes::Bytes;
 use roost_sdk::failed::{Cause, Kind, NEVER, backoff};
 use roost_sdk::runtime::{Effect, Failure, Rows};
 use roost_storage::Patch;
+use roost_types::ids::LogIndex;
 use roost_types::time::Timestamp;
 use roost_types::trace;
 use roost_types::trace::TraceId;
 use serde::{Deserialize, Serialize};
 
 use super::Tasks;
+use super::effect_queue::EFFECT_TIMEOUT;
 use super::failed::FailedWork;
 use super::queue::Task;
 use crate::gates::HeldOutput;
@@ -23,9 +25,6 @@ use crate::messages::EffectTicket;
 use crate::object::Object;
 use crate::rows::{EFFECT, FAILED_EFFECTS_ROW, Lineage, PatchExt, TaskId, row};
 use crate::txn::EffectRun;
-
-/// A run with no result after this long has failed. The driver should give up on it by then.
-pub const EFFECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 const FAILED_EFFECTS_KEPT: usize = 8;
 
@@ -81,21 +80,55 @@ impl Tasks<'_, '_> {
     }
 
     /// The effect's task has come due, and has left the task queue.
-    pub(super) fn run_effect(&mut self, object: &mut Object, id: u64) {
+    pub(super) fn on_effect_due(&mut self, object: &mut Object, id: u64) {
         let Some(mut record) = self.effect(object, id) else {
             self.save(object, Patch::default()); // Only an edited backup can lack it.
             return;
         };
-        record.runs = record.runs.saturating_add(1);
-        let failed = self.failed_work(object, id);
-        // Runs that go unanswered back off too, since they may be queueing on a busy node.
-        let answered = failed.as_ref().map_or(0, |work| work.history.tries);
-        let wait = EFFECT_TIMEOUT + backoff(record.runs.saturating_sub(answered));
+        let (effect, now) = ((object.key.clone(), id), self.txn.cx.now.instant);
+        if let Some(left) = self.places.time_left(now, &effect, record.runs) {
+            // Its error would not count if a later run had begun.
+            self.plan_next_run(object, id, &mut record, left + Duration::from_millis(1));
+        } else if self.places.is_open() {
+            self.run_effect(object, id, record);
+        } else {
+            self.plan_next_run(object, id, &mut record, self.places.recheck_after());
+            self.state.waiting_effects.push(self.places, now, effect, record.task);
+        }
+    }
+
+    /// Gives a free place to an effect that was told to wait with `task`, unless something else has
+    /// become of it since.
+    pub fn run_waiting_effect(&mut self, object: &mut Object, id: u64, task: TaskId) {
+        let record = self.effect(object, id).filter(|record| record.task == task);
+        if let Some(record) = record.filter(|_| object.can_run()) {
+            self.unschedule(object, task);
+            self.run_effect(object, id, record);
+        }
+    }
+
+    /// Gives a task to an effect that has none, and saves it.
+    fn plan_next_run(
+        &mut self,
+        object: &mut Object,
+        id: u64,
+        record: &mut EffectRecord,
+        wait: Duration,
+    ) -> LogIndex {
         record.task = self.schedule_after(object, wait, &Task::Effect { id }, None);
-        if let Some(work) = failed {
+        if let Some(work) = self.failed_work(object, id) {
             self.keep_failed(object, id, &FailedWork { task: record.task, ..work });
         }
-        let index = self.save(object, record.patch(id));
+        self.save(object, record.patch(id))
+    }
+
+    fn run_effect(&mut self, object: &mut Object, id: u64, mut record: EffectRecord) {
+        record.runs = record.runs.saturating_add(1);
+        // Runs that go unanswered back off too, since they may be what ends their node.
+        let answered = self.failed_work(object, id).map_or(0, |work| work.history.tries);
+        let wait = EFFECT_TIMEOUT + backoff(record.runs.saturating_sub(answered));
+        let index = self.plan_next_run(object, id, &mut record, wait);
+        self.places.take(self.txn.cx.now.instant, (object.key.clone(), id), record.runs);
         let EffectRecord { effect: Effect { name, args, .. }, key, runs: run, trace, .. } = record;
         let ticket = EffectTicket {
             shard: self.txn.shard,

@@ -5,6 +5,7 @@
 
 mod backlog;
 mod blocked;
+mod effect_queue;
 mod effects;
 mod failed;
 mod failed_index;
@@ -18,7 +19,11 @@ use roost_storage::{Patch, Space, SpaceView};
 use roost_types::ids::LogIndex;
 use roost_types::time::Instant;
 
-pub use self::effects::{EFFECT_TIMEOUT, EffectRecord};
+use self::effect_queue::EffectQueue;
+pub use self::effect_queue::{
+    EFFECT_BACKLOG, EFFECT_TIMEOUT, EFFECTS_AT_ONCE, EffectLoad, EffectPlaces,
+};
+pub use self::effects::EffectRecord;
 pub use self::failed::is_failed_work_row;
 use self::failed_index::FailedIndex;
 pub use self::failed_index::{FailedCounts, objects_with_failed_work};
@@ -35,6 +40,7 @@ use crate::txn::Txn;
 
 /// What a leader keeps in memory of its objects' tasks.
 pub struct TaskState {
+    pub waiting_effects: EffectQueue,
     failed: FailedIndex,
     mail_routes: MailRoutes,
     held_mail: MailReview,
@@ -43,6 +49,7 @@ pub struct TaskState {
 impl TaskState {
     pub fn load(log: &Leader<'_>, now: Instant) -> Self {
         Self {
+            waiting_effects: EffectQueue::default(),
             failed: FailedIndex::load(log),
             mail_routes: MailRoutes::default(),
             held_mail: MailReview::due(now),
@@ -69,6 +76,7 @@ pub struct Tasks<'a, 't> {
     pub alarms: &'a mut Alarms,
     pub channels: &'a mut Channels,
     pub output: &'a mut OutputGate,
+    pub places: &'a mut EffectPlaces,
 }
 
 impl Tasks<'_, '_> {

@@ -243,7 +243,7 @@ impl Tasks<'_, '_> {
             }
             Task::Effect { id: effect } => {
                 self.unschedule(object, id);
-                self.run_effect(object, *effect);
+                self.on_effect_due(object, *effect);
                 return None;
             }
             Task::ReviewFailed { after } => {

@@ -9,6 +9,7 @@ mod cold_objects;
 mod decoders;
 mod demand;
 mod directory;
+mod effect_backlogs;
 mod failed_work;
 mod failover;
 mod far_objects;

@@ -1,0 +1,173 @@
+//! Decides when a node runs an effect: a limited number at once, and the rest in the order that
+//! they came due.
+//!
+//! A run is logged only once it has a place, so its time starts when it does, and a node finishes
+//! as many effects under any backlog as it does with none. Nothing here is needed to take over: an
+//! effect that waits keeps a task, by which whoever owns its object then finds it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use roost_types::collections::Map;
+use roost_types::ids::ObjectKey;
+use roost_types::time::Instant;
+
+use crate::rows::TaskId;
+
+/// A run with no result after this long has failed. The driver should give up on it by then.
+pub const EFFECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub const EFFECTS_AT_ONCE: usize = 1024;
+
+/// With this many waiting, the node refuses requests that could lead to more. The last of them
+/// begins within eight times [`EFFECT_TIMEOUT`], however slow the others are.
+pub const EFFECT_BACKLOG: usize = 8 * EFFECTS_AT_ONCE;
+
+/// Timers and messages are not refused, so they can add more. Past this many, an effect waits in
+/// its object alone, and joins the queue when its task finds room.
+const MAX_QUEUED: usize = 100_000;
+
+/// A place is freed after this long even if no result comes. The rest is for the run's commit.
+const PLACE_KEPT: Duration = EFFECT_TIMEOUT.saturating_add(Duration::from_secs(2));
+
+/// The task of a waiting effect comes due this much later for each that waits, so a backlog of any
+/// size costs its node about 1,000 writes a second at most.
+const RECHECK_PER_WAITING: Duration = Duration::from_millis(1);
+const SOONEST_RECHECK: Duration = Duration::from_secs(5);
+
+/// A backlog hovers about its limit, so a node counts as overloaded for this long after it was full.
+const OVERLOAD_SHOWN_FOR: Duration = Duration::from_secs(5);
+
+/// An object, and the id of one of its effects.
+pub type EffectId = (ObjectKey, u64);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EffectLoad {
+    pub running: usize,
+    pub waiting: usize,
+    /// The node refuses requests that would add a message or an effect, or has just done so.
+    pub is_overloaded: bool,
+}
+
+/// The effects that one node runs, for all the shards that it leads.
+#[derive(Default)]
+pub struct EffectPlaces {
+    taken: Map<EffectId, Place>,
+    /// No place lapses before this.
+    first_lapse: Option<Instant>,
+    /// The sum over the node's [`EffectQueue`]s.
+    waiting: usize,
+    last_full: Option<Instant>,
+}
+
+struct Place {
+    run: u32,
+    lapses: Instant,
+}
+
+impl EffectPlaces {
+    pub fn has_free_place(&self) -> bool {
+        self.taken.len() < EFFECTS_AT_ONCE
+    }
+
+    /// Whether an effect that has just come due may run without passing another.
+    pub fn is_open(&self) -> bool {
+        self.has_free_place() && self.waiting == 0
+    }
+
+    pub fn is_backlog_full(&self) -> bool {
+        self.waiting >= EFFECT_BACKLOG
+    }
+
+    pub fn take(&mut self, now: Instant, effect: EffectId, run: u32) {
+        let lapses = now + PLACE_KEPT;
+        self.taken.insert(effect, Place { run, lapses });
+        self.first_lapse.get_or_insert(lapses);
+    }
+
+    /// How much longer that run may keep its place, if it has one.
+    pub fn time_left(&self, now: Instant, effect: &EffectId, run: u32) -> Option<Duration> {
+        let place = self.taken.get(effect).filter(|place| place.run == run && place.lapses > now);
+        place.map(|place| place.lapses - now)
+    }
+
+    pub fn free(&mut self, effect: &EffectId, run: u32) {
+        if self.taken.get(effect).is_some_and(|place| place.run == run) {
+            self.taken.remove(effect);
+        }
+    }
+
+    /// Frees the places of runs that were never committed, or that the driver has dropped.
+    pub fn free_lapsed(&mut self, now: Instant) {
+        if self.first_lapse.is_some_and(|at| at <= now) {
+            self.taken.retain(|_, place| place.lapses > now);
+            self.first_lapse = self.taken.values().map(|place| place.lapses).min();
+        }
+    }
+
+    /// When a waiting effect may have a place, even if no result comes.
+    pub fn next_place_at(&self, now: Instant) -> Option<Instant> {
+        if self.has_free_place() { Some(now) } else { self.first_lapse }
+    }
+
+    /// How long until the task of an effect that has to wait comes due again.
+    pub fn recheck_after(&self) -> Duration {
+        (RECHECK_PER_WAITING * self.waiting as u32).max(SOONEST_RECHECK)
+    }
+
+    pub fn load(&self, now: Instant) -> EffectLoad {
+        let was_full = self.last_full.is_some_and(|at| now - at < OVERLOAD_SHOWN_FOR);
+        let is_overloaded = was_full || self.is_backlog_full();
+        EffectLoad { running: self.taken.len(), waiting: self.waiting, is_overloaded }
+    }
+
+    pub fn validate<'q>(&self, queues: impl Iterator<Item = &'q EffectQueue>) {
+        assert!(self.taken.len() <= EFFECTS_AT_ONCE);
+        assert_eq!(self.waiting, queues.map(|queue| queue.order.len()).sum::<usize>());
+    }
+
+    fn uncount(&mut self, now: Instant, effects: usize) {
+        if self.is_backlog_full() {
+            self.last_full = Some(now);
+        }
+        self.waiting -= effects;
+    }
+}
+
+/// The effects of one shard that wait for a place. It may name some that have ended or left since.
+#[derive(Default)]
+pub struct EffectQueue {
+    /// Oldest first, with when each joined.
+    order: VecDeque<(Instant, EffectId)>,
+    /// The task that each of those had when it was last told to wait.
+    tasks: Map<EffectId, TaskId>,
+}
+
+impl EffectQueue {
+    /// An effect that is here already keeps its turn.
+    pub fn push(&mut self, places: &mut EffectPlaces, now: Instant, id: EffectId, task: TaskId) {
+        if let Some(known) = self.tasks.get_mut(&id) {
+            *known = task;
+        } else if places.waiting < MAX_QUEUED {
+            places.waiting += 1;
+            self.order.push_back((now, id.clone()));
+            self.tasks.insert(id, task);
+        }
+    }
+
+    /// When the first joined.
+    pub fn oldest(&self) -> Option<Instant> {
+        self.order.front().map(|&(since, _)| since)
+    }
+
+    pub fn pop(&mut self, places: &mut EffectPlaces, now: Instant) -> Option<(EffectId, TaskId)> {
+        let (_, id) = self.order.pop_front()?;
+        places.uncount(now, 1);
+        self.tasks.remove_entry(&id)
+    }
+
+    /// The shard has another leader now, which will find these by their tasks.
+    pub fn abandon(&mut self, places: &mut EffectPlaces, now: Instant) {
+        places.uncount(now, std::mem::take(self).order.len());
+    }
+}

@@ -1,0 +1,128 @@
+//! A node with more effects than it can finish refuses new work, and finishes what it accepted.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use roost_core::ids::{NodeId, ObjectKey};
+use roost_core::owner::{EFFECT_BACKLOG, EFFECTS_AT_ONCE, EffectLoad};
+use roost_core::request::{Outcome, Problem};
+use roost_sim::{Hazards, Seed, Sim, metros, ms, object_key, secs};
+use serde_json::json;
+
+use crate::raw::{read, write, write_request};
+
+const SALE: &str = "gig@nyc1";
+const SEATS: usize = 10_000;
+
+/// So slow that an effect which had waited for a place would not end within its time.
+const BANK_TAKES: Duration = secs(8);
+
+fn hall() -> ObjectKey {
+    object_key("seatmap", SALE)
+}
+
+fn order(seat: usize) -> ObjectKey {
+    object_key("checkout", &format!("ada~{seat}@nyc1"))
+}
+
+/// Ada holds every seat, and all objects are on the returned node.
+fn open_sale() -> (Sim, NodeId) {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    let (node, queue) = (sim.node("nyc1"), object_key("queue", SALE));
+    write(&mut sim, node, &hall(), "create", json!({"seats": SEATS}));
+    write(&mut sim, node, &queue, "join", json!({"buyer": "ada"}));
+    write(&mut sim, node, &queue, "admit", json!({"count": 1}));
+    for seats in Vec::from_iter(0..SEATS).chunks(1000) {
+        let hold = json!({"buyer": "ada", "seats": seats, "ttl_ms": 600_000});
+        write(&mut sim, node, &hall(), "hold", hold);
+    }
+    sim.set_hazards(Hazards { effect_time: Some(BANK_TAKES), ..Hazards::default() });
+    (sim, node)
+}
+
+/// Starts an order for each seat, 2,000 a second. Returns how many were accepted.
+fn rush(sim: &mut Sim, node: NodeId, seats: Range<usize>) -> usize {
+    let mut starts = Vec::new();
+    for seats in Vec::from_iter(seats).chunks(50) {
+        for &seat in seats {
+            let start = json!({"sale": SALE, "seats": [seat], "card": "visa"});
+            starts.push(sim.begin_request(node, write_request(&order(seat), "start", start)));
+        }
+        sim.run_for(ms(25));
+    }
+    let answers = starts.into_iter().map(|start| sim.wait_for(start).unwrap().answer);
+    let is_accepted = |answer: &Result<_, _>| match answer {
+        Ok(_) => true,
+        Err((Problem::Overloaded, Outcome::NotApplied)) => false,
+        Err(other) => panic!("a start ended in {other:?}"),
+    };
+    answers.filter(is_accepted).count()
+}
+
+fn load(sim: &Sim, node: NodeId) -> EffectLoad {
+    let core = sim.core(node).unwrap();
+    core.owners().effects(core.context().now.instant)
+}
+
+fn sold(sim: &mut Sim) -> usize {
+    let counts = read(sim, sim.node("nyc4"), &hall(), "counts", json!({}));
+    counts["sold"].as_u64().unwrap() as usize
+}
+
+fn await_sales(sim: &mut Sim, expected: usize) {
+    sim.eventually(secs(120), |sim| match sold(sim) {
+        count if count == expected => Ok(()),
+        count => Err(format!("{count} of {expected} seats are sold")),
+    });
+}
+
+#[test]
+fn a_rush_is_refused_at_the_backlogs_limit_and_each_accepted_order_is_charged_once_and_sold() {
+    let (mut sim, node) = open_sale();
+    let accepted = rush(&mut sim, node, 0..SEATS - 1);
+    assert!((EFFECTS_AT_ONCE + EFFECT_BACKLOG..SEATS - 1).contains(&accepted), "{accepted}");
+    assert_eq!(sim.payments().charged.len(), EFFECTS_AT_ONCE, "the rest have not begun");
+    assert!(load(&sim, node).is_overloaded);
+    write(&mut sim, node, &object_key("register", "r@nyc1"), "put", json!({"value": 1}));
+
+    await_sales(&mut sim, accepted);
+    assert_eq!(load(&sim, node), EffectLoad::default());
+    assert_eq!(rush(&mut sim, node, SEATS - 1..SEATS), 1);
+    await_sales(&mut sim, accepted + 1);
+    assert!(sim.payments().refunded.is_empty());
+    assert_eq!(sim.finish().get("effect runs"), accepted as u64 + 1);
+}
+
+#[test]
+fn effects_that_wait_on_a_node_that_dies_are_run_by_its_successors() {
+    let (mut sim, node) = open_sale();
+    let accepted = rush(&mut sim, node, 0..3 * EFFECTS_AT_ONCE);
+    sim.run_for(secs(1));
+    assert_eq!(load(&sim, node).waiting, accepted - EFFECTS_AT_ONCE);
+    sim.crash(node);
+    sim.run_for(secs(3));
+
+    await_sales(&mut sim, accepted);
+    assert!(sim.payments().refunded.is_empty());
+    let runs = (accepted + EFFECTS_AT_ONCE) as u64;
+    assert_eq!(sim.finish().get("effect runs"), runs, "only those that had begun run twice");
+}
+
+#[test]
+fn every_order_is_refunded_once_a_slow_bank_returns_from_an_outage() {
+    let (mut sim, node) = open_sale();
+    sim.set_hazards(Hazards { failed_effect: 1.0, ..Hazards::default() });
+    let orders = 2 * EFFECTS_AT_ONCE;
+    assert_eq!(rush(&mut sim, node, 0..orders), orders);
+    sim.run_for(secs(7));
+    sim.set_hazards(Hazards { effect_time: Some(BANK_TAKES), ..Hazards::default() });
+
+    sim.run_for(secs(6));
+    assert_eq!(load(&sim, node).running, EFFECTS_AT_ONCE);
+    sim.run_for(2 * BANK_TAKES);
+    for seat in 0..orders {
+        assert_eq!(read(&mut sim, node, &order(seat), "status", json!({}))["stage"], "refunded");
+    }
+    assert_eq!(load(&sim, node), EffectLoad::default());
+    sim.finish();
+}
