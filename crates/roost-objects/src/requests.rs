@@ -72,7 +72,8 @@ impl Owner<'_> {
                 self.decline(serving.delivery.reply_to, Verdict::Declined(problem));
             }
             operation => {
-                let (call, caller) = (operation.call()?.clone(), request.caller.clone());
+                let call = operation.call()?.clone();
+                let caller = request.unscoped_caller().unwrap_or_else(|| request.caller.clone());
                 // Even a read writes if it has rows to migrate.
                 let is_current =
                     object.header.schema.is_some() && object.header.schema == object.class_schema;

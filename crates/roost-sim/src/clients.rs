@@ -205,7 +205,7 @@ impl Sim {
         outcome: request::Outcome,
     ) {
         let is_excused = match problem {
-            Problem::KeyReused => false,
+            Problem::KeyReused | Problem::KeyAmbiguous => false,
             Problem::KeySuperseded => {
                 self.tally.note("requests superseded");
                 ask.key.is_some_and(|(name, sequence)| self.clients.sequences[&name] > sequence)

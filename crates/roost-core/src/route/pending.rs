@@ -125,9 +125,9 @@ impl PendingRequest {
             Verdict::Answered { answer, recorded, location } if recorded || is_settled => {
                 Next::Answer(answer, location)
             }
-            Verdict::Declined(problem @ (Problem::KeyReused | Problem::KeySuperseded)) => {
-                Next::Fail(problem)
-            }
+            Verdict::Declined(
+                problem @ (Problem::KeyReused | Problem::KeySuperseded | Problem::KeyAmbiguous),
+            ) => Next::Fail(problem),
             Verdict::Declined(Problem::Overloaded) | Verdict::OverShare if self.open == 0 => {
                 Next::Fail(Problem::Overloaded)
             }

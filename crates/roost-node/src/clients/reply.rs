@@ -191,7 +191,9 @@ impl From<edge::Problem> for Problem {
 
 impl From<request::Problem> for Problem {
     fn from(problem: request::Problem) -> Self {
-        use request::Problem::{KeyReused, KeySuperseded, OldBuild, Overloaded, Unavailable};
+        use request::Problem::{
+            KeyAmbiguous, KeyReused, KeySuperseded, OldBuild, Overloaded, Unavailable,
+        };
         match problem {
             Overloaded => Self::new(429, "overloaded", "too much is waiting; try again shortly"),
             Unavailable => Self::new(503, "unavailable", "the owner did not answer in time"),
@@ -201,6 +203,10 @@ impl From<request::Problem> for Problem {
             }
             KeyReused => Self::new(422, "key_reused", "the key was first used for another call"),
             KeySuperseded => Self::new(422, "key_superseded", "the key has a higher sequence now"),
+            KeyAmbiguous => {
+                let detail = "the key was used before an upgrade, by this caller or by another";
+                Self::new(422, "key_ambiguous", detail)
+            }
         }
     }
 }

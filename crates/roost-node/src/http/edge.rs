@@ -10,6 +10,7 @@ use http_body_util::{Either, Full};
 use roost_core::ids::Version;
 use roost_core::request::{Outcome, Request};
 use roost_core::trace::TraceId;
+use roost_sdk::Caller;
 use roost_sdk::edge::{self, ObjectCall, Objects};
 use tokio::time::timeout;
 use tracing::{Instrument, Span};
@@ -42,8 +43,9 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let trace = call_log::trace_in(&exchange.head.headers);
     let request = exchange.take_request(body);
     let tenant = identity.as_ref().map_or(DEFAULT_TENANT, |identity| &identity.tenant).into();
-    let objects = Arc::new(TenantObjects { node: node.clone(), tenant, trace });
-    let handler = node.app().serve(request, identity.map(|it| it.caller.clone()), objects);
+    let asker = identity.map(|it| it.caller.clone());
+    let objects = TenantObjects { node: node.clone(), tenant, asker: asker.clone(), trace };
+    let handler = node.app().serve(request, asker, Arc::new(objects));
     // The inner timeout frees the handler's memory. The outer one answers even if it blocks.
     let handling = node.shared().tenant.runtime().spawn(async move {
         let _share = share;
@@ -60,6 +62,8 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
 struct TenantObjects {
     node: Handle,
     tenant: String,
+    /// The caller of the route, whatever rights its handler calls with.
+    asker: Option<Caller>,
     trace: Option<TraceId>,
 }
 
@@ -71,14 +75,10 @@ impl TenantObjects {
         call::authorize(&self.node, &object, &call, &caller)?;
         let operation = call::operation(call, read_only, snapshot.then_some(Version(0)));
         let key = call::idempotency_key(idempotency_key, None)?;
-        Ok(Request {
-            object,
-            operation,
-            caller,
-            key,
-            birth_site: None,
-            trace: self.trace.map(Box::new),
-        })
+        let trace = self.trace.map(Box::new);
+        let mut request = Request { object, operation, caller, key, birth_site: None, trace };
+        call::scope_key(&self.node, &mut request, self.asker.as_ref());
+        Ok(request)
     }
 }
 

@@ -8,7 +8,7 @@ use roost_sdk::serde_json::{Value, json};
 use roost_sdk::{App, Cell, Class, Effect, Outcome, Refusal, State, Turn, class, data};
 
 pub fn app() -> App {
-    crate::effect_backlogs::add_to(App::new())
+    crate::trusted_keys::add_to(crate::effect_backlogs::add_to(App::new()))
         .with_class::<Counter>()
         .with_effect(|_key, Double { number }| async move { Ok(2 * number) })
         .with_effect(|_key, Fail {}| async move {

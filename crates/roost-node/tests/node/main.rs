@@ -15,6 +15,7 @@ mod tenant_code;
 mod threads;
 mod tokens;
 mod traces;
+mod trusted_keys;
 mod watches;
 
 use std::io::Read;

@@ -12,20 +12,20 @@ use crate::client::Client;
 use crate::cluster::{Cluster, eventually};
 use crate::streams::{Events, Socket};
 
-struct Signer(&'static str, KeyPair);
+pub struct Signer(&'static str, KeyPair);
 
 impl Signer {
-    fn new(id: &'static str) -> Self {
+    pub fn new(id: &'static str) -> Self {
         Self(id, KeyPair::generate_for(&PKCS_ED25519).unwrap())
     }
 
-    fn public_key(&self, tenant: Option<&str>) -> TokenKey {
+    pub fn public_key(&self, tenant: Option<&str>) -> TokenKey {
         let x = BASE64_URL_SAFE_NO_PAD.encode(self.1.public_key_raw());
         let jwk = json!({ "kty": "OKP", "crv": "Ed25519", "x": x });
         TokenKey { id: self.0.into(), tenant: tenant.map(String::from), jwk, ..TokenKey::default() }
     }
 
-    fn sign(&self, role: &str, name: &str, tenant: &str, lasts_seconds: i64) -> String {
+    pub fn sign(&self, role: &str, name: &str, tenant: &str, lasts_seconds: i64) -> String {
         let exp = get_current_timestamp().saturating_add_signed(lasts_seconds);
         let claims = json!({ "sub": name, "role": role, "tenant": tenant, "exp": exp });
         self.sign_parts(json!({}), claims)
@@ -62,12 +62,12 @@ async fn production() -> (Cluster, Signer, Signer) {
     (plan.launch().await, ours, rivals)
 }
 
-fn bearing(client: &Client, token: &str) -> Client {
+pub fn bearing(client: &Client, token: &str) -> Client {
     client.with("authorization", format!("Bearer {token}"))
 }
 
 /// Nodes propose changes too, so it may take several tries.
-async fn apply(admin: &Client, change: ConfigChange) {
+pub async fn apply(admin: &Client, change: ConfigChange) {
     eventually("the change is made", async || {
         let config = admin.get("/v1/admin/charter").await.json;
         let after = config["amendments"].as_array().unwrap().len();

@@ -6,7 +6,7 @@
 use std::cmp::Ordering;
 
 use bytes::Bytes;
-use roost_sdk::runtime::Rows;
+use roost_sdk::runtime::{Caller, Rows};
 use roost_storage::Patch;
 use roost_types::codec;
 use roost_types::ids::LogIndex;
@@ -58,10 +58,14 @@ pub struct KeyRow {
 impl KeyRow {
     /// A key belongs to its caller, so nobody can guess their way to another's answer.
     pub fn of(request: &Request) -> Option<Self> {
+        Self::of_caller(request, &request.caller)
+    }
+
+    fn of_caller(request: &Request, caller: &Caller) -> Option<Self> {
         let key = request.key.as_ref()?;
         let name_of = |text: &str| {
             let mut name = Vec::with_capacity(USUAL_NAME_BYTES);
-            codec::encode_into(&(&request.caller, text), &mut name);
+            codec::encode_into(&(caller, text), &mut name);
             name
         };
         let text = key.name();
@@ -109,6 +113,25 @@ pub fn export_key(generations: &Generations, (row, value): (Bytes, Bytes)) -> (B
 
 /// The first answer under this key, or `None` if the write is new.
 pub fn recall_key(
+    txn: &Txn<'_>,
+    object: &Object,
+    request: &Request,
+    key: &mut KeyRow,
+) -> Result<Option<Answer>, Problem> {
+    if request.has_shared_key() && txn.cx.map.wire_5_in_force() {
+        // Its gateway has yet to hear of the upgrade, and another may have sent the key with a scope.
+        return Err(Problem::Unavailable);
+    }
+    if let Some(answer) = recall_row(txn, object, request, key)? {
+        return Ok(Some(answer));
+    }
+    // A record in the shared scope may be of this write, or hold another user's answer.
+    let shared = request.unscoped_caller().and_then(|caller| KeyRow::of_caller(request, &caller));
+    let Some(mut shared) = shared else { return Ok(None) };
+    recall_row(txn, object, request, &mut shared)?.map_or(Ok(None), |_| Err(Problem::KeyAmbiguous))
+}
+
+fn recall_row(
     txn: &Txn<'_>,
     object: &Object,
     request: &Request,

@@ -24,6 +24,9 @@ use crate::{Call, Caller, Class};
 
 pub type Response = http::Response<Bytes>;
 
+/// The name of the server that a method sees behind a [trusted](EdgeCall::trusted) call.
+pub const TRUSTED_CALLER: &str = "edge";
+
 /// How the host lets edge handlers reach objects.
 pub trait Objects: Send + Sync {
     /// The result is JSON.
@@ -117,10 +120,11 @@ pub struct EdgeCall<R> {
 impl<R> EdgeCall<R> {
     /// Calls with a server's rights, for a handler that has made its own checks.
     pub fn trusted(self) -> Self {
-        Self { caller: Some(Caller::Server("edge".into())), ..self }
+        Self { caller: Some(Caller::Server(TRUSTED_CALLER.into())), ..self }
     }
 
-    /// Applies the write once, however often it is sent under `key`.
+    /// Applies the write once, however often it is sent under `key`. The key belongs to the
+    /// request's caller, even in a trusted call.
     pub fn key(self, key: impl Into<String>) -> Self {
         Self { idempotency_key: Some(key.into()), ..self }
     }

@@ -36,6 +36,7 @@ mod snapshots;
 mod stand_ins;
 mod stopped_clocks;
 mod tasks;
+mod trusted_keys;
 mod upgrades;
 mod watches;
 mod wrong_clocks;

@@ -1,6 +1,7 @@
 //! What a client asks of an object, and what comes back.
 
 mod admin;
+mod key_scope;
 
 use std::borrow::Cow;
 use std::time::Duration;
@@ -39,7 +40,7 @@ impl Request {
             Caller::Server(name) => {
                 let read = self.operation.call().filter(|_| !self.operation.writes());
                 let seed = read.map_or(1, |call| xxh3_64(call.method.as_bytes()));
-                xxh3_64_with_seed(name.as_bytes(), seed)
+                xxh3_64_with_seed(key_scope::without_scope(name).as_bytes(), seed)
             }
             Caller::Object(_) | Caller::Itself => 0,
         })
@@ -154,6 +155,8 @@ pub enum Problem {
     KeySuperseded,
     /// The owner's build of the app lacks the class or the method, or the object's schema.
     OldBuild,
+    /// The key was used in a trusted call under wire version 4, which does not say for whom.
+    KeyAmbiguous,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,40 @@
+//! Keeps apart the idempotency keys of those for whom edge handlers make trusted calls.
+//!
+//! A key belongs to its request's caller, and every trusted call has the same one. So a gateway
+//! appends to that caller's name whom the handler serves, and the owner takes it off again for all
+//! but the key. An owner of wire version 4 would not, so this waits for version 5.
+
+use roost_sdk::edge::TRUSTED_CALLER;
+use roost_sdk::runtime::Caller;
+
+use super::Request;
+
+const SEPARATOR: char = '\0';
+
+impl Request {
+    /// Whether its key is in the one scope that all trusted calls have under wire version 4.
+    pub fn has_shared_key(&self) -> bool {
+        let is_trusted = matches!(&self.caller, Caller::Server(name) if name == TRUSTED_CALLER);
+        is_trusted && self.key.is_some() && self.operation.writes()
+    }
+
+    /// Gives a shared key to whoever asked for the call. All who have no token are `None`.
+    pub fn scope_key_to(&mut self, asker: Option<&Caller>) {
+        if self.has_shared_key() {
+            let asker = serde_json::to_string(&asker).expect("a caller is plain data");
+            self.caller = Caller::Server(format!("{TRUSTED_CALLER}{SEPARATOR}{asker}"));
+        }
+    }
+
+    /// The caller as it was before [`Self::scope_key_to`], if that changed it.
+    pub fn unscoped_caller(&self) -> Option<Caller> {
+        let Caller::Server(name) = &self.caller else { return None };
+        let unscoped = without_scope(name);
+        (unscoped != name).then(|| Caller::Server(unscoped.into()))
+    }
+}
+
+pub(super) fn without_scope(server: &str) -> &str {
+    let rest = server.strip_prefix(TRUSTED_CALLER);
+    if rest.is_some_and(|rest| rest.starts_with(SEPARATOR)) { TRUSTED_CALLER } else { server }
+}
