@@ -3,13 +3,25 @@
 use anyhow::{Context, Result};
 use roost_client::Target;
 use roost_core::cluster::MapChange;
-use roost_node::config::ConfigChange;
+use roost_node::config::{ClusterConfig, ConfigChange, DEFAULT_AUDIENCE};
 
 use crate::output;
 use crate::remote::Remote;
 
-pub async fn run(target: Target) -> Result<()> {
-    let mut remote = Remote::connect_agreed(target).await?;
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    // Off by default, since the upgrade would otherwise shut out, unasked, users whose tokens have
+    // no `aud`. It gains no speed. Give it once they all have one. See
+    // journal/bugs/token-without-audience.md.
+    /// The tokens of tenants' keys that were added with no audience now all have "roost" in "aud"
+    #[arg(long)]
+    tokens_have_audience: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let mut remote = Remote::connect_agreed(args.target).await?;
     let mut newest = Vec::new();
     for (node, report) in remote.reports_of(remote.config.nodes()).await {
         // One that is down may come back with the earlier release, and would be shut out.
@@ -19,6 +31,9 @@ pub async fn run(target: Target) -> Result<()> {
     }
     let common = newest.iter().map(|&(_, version)| version).min().context("there is no node")?;
     if common > remote.config.map.wire_version {
+        if !args.tokens_have_audience {
+            require_audiences(&remote.config)?;
+        }
         remote.propose(ConfigChange::Map(MapChange::RaiseWireVersion(common))).await?;
     }
     let in_force = remote.config.map.wire_version;
@@ -29,4 +44,16 @@ pub async fn run(target: Target) -> Result<()> {
         remote.names(behind.iter().map(|(node, _)| node))
     );
     output::print(&format_args!("Wire version {in_force} is in force.\n"))
+}
+
+fn require_audiences(config: &ClusterConfig) -> Result<()> {
+    let of_tenants = config.token_keys.iter().filter(|key| key.tenant.is_some());
+    let loose = of_tenants.filter(|key| config.required_audience(key).is_none());
+    let ids: Vec<_> = loose.map(|key| &key.id).collect();
+    anyhow::ensure!(
+        ids.is_empty(),
+        "the keys {ids:?} accept tokens with no `aud`, which will be refused after the upgrade; \
+         once all their tokens have {DEFAULT_AUDIENCE:?} there, give --tokens-have-audience"
+    );
+    Ok(())
 }

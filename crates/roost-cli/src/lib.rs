@@ -68,7 +68,7 @@ enum Command {
     /// Hand over all that a node leads, so that it can be stopped
     Drain(membership::drain::Args),
     /// Use the new release's wire version once every node runs it. There is no way back
-    FinishUpgrade(roost_client::Target),
+    FinishUpgrade(finish_upgrade::Args),
     /// Add a node, in an old or a new site, and print its join token
     Add(membership::add::Args),
     /// Turn a join token into a node's folder
@@ -126,7 +126,7 @@ fn run(command: Command, app: App) -> Result<ExitCode> {
         Command::Fault(args) => block_on(fault::run(args)),
         Command::Move(args) => block_on(objects::placement::run(args)),
         Command::Drain(args) => block_on(membership::drain::run(args)),
-        Command::FinishUpgrade(target) => block_on(finish_upgrade::run(target)),
+        Command::FinishUpgrade(args) => block_on(finish_upgrade::run(args)),
         Command::Add(args) => block_on(membership::add::run(args)),
         Command::Join(args) => block_on(membership::join::run(args)),
         Command::Remove(args) => block_on(membership::remove::remove(args)),

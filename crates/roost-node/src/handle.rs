@@ -100,6 +100,12 @@ impl Handle {
         self.0.is_open
     }
 
+    /// Whether it has heard, since it started, of every key and tenant that has been removed.
+    pub(crate) fn is_informed(&self) -> bool {
+        let changes = || self.0.folder.config().change_count();
+        self.0.is_open || self.0.clients.gate.informed.is_enough(changes)
+    }
+
     pub fn map(&self) -> Arc<ClusterMap> {
         Arc::clone(&self.0.folder.config().map)
     }

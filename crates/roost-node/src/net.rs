@@ -1,6 +1,6 @@
 //! Listening sockets.
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -13,6 +13,27 @@ pub fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     let listener = socket.bind(address).and_then(|()| socket.listen(BACKLOG));
     listener.with_context(|| format!("cannot listen on {address}"))
+}
+
+/// For a node that asks for no token, and so must not be reached by a network that nobody named.
+/// In place of every interface, it listens on that of `known_as`, which is a `host:port`.
+pub fn listen_narrowly(address: SocketAddr, known_as: &str) -> anyhow::Result<TcpListener> {
+    if !address.ip().is_unspecified() {
+        return listen(address);
+    }
+    let advice = || {
+        format!(
+            "a test bed does not listen on every interface, and {known_as} is not this machine's \
+             own address; name the interface in node.toml"
+        )
+    };
+    let mut listener = Err(anyhow::anyhow!("it has no address"));
+    for own in
+        known_as.to_socket_addrs().with_context(advice)?.filter(|it| !it.ip().is_unspecified())
+    {
+        listener = listener.or_else(|_| listen(SocketAddr::new(own.ip(), address.port())));
+    }
+    listener.with_context(advice)
 }
 
 /// Outlasts errors, which concern one connection or a passing lack of file descriptors.

@@ -65,9 +65,15 @@ fn start(folder: NodeFolder, app: Arc<App>, build: Arc<Build>) -> anyhow::Result
     let (core, disks) = open_core(&folder, &app, &inbox)?;
     clock::follow(core.context().now);
     // Until now peers and clients are refused, which sends them elsewhere faster than silence.
-    let clients = net::listen(folder.settings.listen)?;
-    let peers = net::listen(folder.settings.peer_listen)?;
-    tracing::info!(node = folder.settings.name, listen = %folder.settings.listen, "started");
+    let config = folder.config();
+    let listen = |address, known_as| match config.mode.is_open() {
+        true => net::listen_narrowly(address, known_as),
+        false => net::listen(address),
+    };
+    let known_as = config.addresses_of(folder.me);
+    let clients = listen(folder.settings.listen, known_as.client())?;
+    let peers = listen(folder.settings.peer_listen, &known_as.peer)?;
+    tracing::info!(node = folder.settings.name, listen = %clients.local_addr()?, "started");
 
     let node = Handle::new(folder, app, build, core, inbox, faults);
     tokio::spawn(link::accept(node.clone(), peers));

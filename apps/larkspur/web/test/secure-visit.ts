@@ -11,7 +11,8 @@ const { ROOST_URL = "", ROOST_TOKEN = "", SIGN_IN_KEY = "" } = process.env;
 function signIn(user: string, seconds: number): string {
   const encode = (part: object) => Buffer.from(JSON.stringify(part)).toString("base64url");
   const exp = Math.floor(Date.now() / 1000) + seconds;
-  const text = `${encode({ alg: "ES256", kid: "sign-in" })}.${encode({ sub: user, exp })}`;
+  const claims = { sub: user, exp, aud: "roost" };
+  const text = `${encode({ alg: "ES256", kid: "sign-in" })}.${encode(claims)}`;
   const key = { key: SIGN_IN_KEY, dsaEncoding: "ieee-p1363" } as const;
   return `${text}.${sign("sha256", Buffer.from(text), key).toString("base64url")}`;
 }

@@ -113,6 +113,13 @@ impl Remote {
             .collect())
     }
 
+    /// As [`Self::spread_news`], but fails unless every node has heard.
+    pub async fn tell_every_node(&self) -> Result<()> {
+        let absent = self.spread_news().await?;
+        ensure!(absent.is_empty(), "start or remove these nodes first: {}", self.names(&absent));
+        Ok(())
+    }
+
     /// The operator's keys, which only a folder has.
     pub fn operator(&self) -> Result<Operator> {
         let operator = self.dir().map(Operator::of).filter(Operator::exists);

@@ -71,8 +71,7 @@ async fn renew(mut remote: Remote) -> Result<()> {
     let operator = remote.operator()?;
     let authority = operator.authority()?;
     // A node that had not heard of the authority would refuse the very peers that could tell it.
-    let absent = remote.spread_news().await?;
-    ensure!(absent.is_empty(), "start or remove these nodes first: {}", remote.names(&absent));
+    remote.tell_every_node().await?;
 
     let renewals =
         stream::iter(remote.config.nodes()).map(|node| renew_one(&remote, &authority, node));
@@ -82,6 +81,8 @@ async fn renew(mut remote: Remote) -> Result<()> {
         remote.propose(ConfigChange::SetAuthorities(only.clone())).await?;
     }
     operator.set_trusted(&only)?;
+    let heard = remote.tell_every_node().await;
+    heard.context("some nodes may still trust the old authority; run it again")?;
     println!("All {} nodes have fresh certificates, under one authority.", renewed.len());
     Ok(())
 }

@@ -4,9 +4,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use roost_node::config::{ConfigChange, TokenKey, files};
+use roost_node::config::{ConfigChange, DEFAULT_AUDIENCE, TokenKey, files};
 use serde_json::Value;
 
+use super::withdrawal::withdraw;
 use crate::operator::TokenSigner;
 use crate::output::{self, Table};
 use crate::remote::{Remote, Targeted};
@@ -22,14 +23,14 @@ pub enum Action {
         tenant: String,
         /// A public key as a JWK, with a "kid"
         file: PathBuf,
-        /// Accept only tokens whose "aud" has this. By default one with an "aud" must have "roost"
-        #[arg(long)]
-        audience: Option<String>,
+        /// Accept only tokens whose "aud" has this
+        #[arg(long, default_value = DEFAULT_AUDIENCE)]
+        audience: String,
         /// Accept only tokens with this "iss"
         #[arg(long)]
         issuer: Option<String>,
     },
-    /// Refuse every token that the key has signed
+    /// Refuse every token that the key has signed. Fails until every node has heard
     Remove { id: String },
 }
 
@@ -44,22 +45,25 @@ pub async fn run(args: Targeted<Action>) -> Result<()> {
         }
         Action::Add { tenant, file, audience, issuer } => {
             let key = read_key(tenant, &file).with_context(|| format!("in {}", file.display()))?;
-            remote.propose(ConfigChange::AddTokenKey(TokenKey { audience, issuer, ..key })).await?;
+            let key = TokenKey { audience: Some(audience), issuer, ..key };
+            remote.propose(ConfigChange::AddTokenKey(key)).await?;
         }
         Action::Remove { id } => {
             ensure!(
                 own_key(&remote) != Some(id.clone()),
                 "{id} is the key in use; rotate it first"
             );
-            remote.propose(ConfigChange::RemoveTokenKey(id)).await?;
+            let is_there = remote.config.token_keys.iter().any(|key| key.id == id);
+            withdraw(&mut remote, ConfigChange::RemoveTokenKey(id), is_there).await?;
         }
     }
     let own = own_key(&remote);
     let mut table = Table::new(["KEY", "SIGNS FOR", "AUDIENCE", "ISSUER", ""]);
-    for TokenKey { id, tenant, audience, issuer, .. } in &remote.config.token_keys {
+    for key @ TokenKey { id, tenant, issuer, .. } in &remote.config.token_keys {
         let note = if own.as_ref() == Some(id) { "in use" } else { "" };
+        let audience = remote.config.required_audience(key);
         let tenant = tenant.as_deref().unwrap_or("any tenant, and admins");
-        let [audience, issuer] = [audience, issuer].map(|it| it.as_deref().unwrap_or("-"));
+        let [audience, issuer] = [audience, issuer.as_deref()].map(|it| it.unwrap_or("-"));
         table.row([id, &tenant, &audience, &issuer, &note]);
     }
     output::print(&table)

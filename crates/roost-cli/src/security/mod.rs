@@ -4,3 +4,4 @@ pub mod certificates;
 pub mod keys;
 pub mod tenants;
 pub mod token;
+mod withdrawal;

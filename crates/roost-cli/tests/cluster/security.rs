@@ -124,3 +124,26 @@ async fn the_operator_moves_and_inspects_the_objects_of_any_tenant() {
     let both = inspect(&["--tenant", "default", "--token", &token]).await.error();
     assert!(both.contains("names its own tenant"), "{both}");
 }
+
+#[tokio::test]
+async fn a_removal_fails_until_every_node_has_heard_of_it() {
+    let mut cluster = Cluster::production().await;
+    let keys = cluster.roost(&["key", "list"]).await.ok();
+    let old_key = keys.lines().nth(1).unwrap().split(' ').next().unwrap();
+    let old_token = cluster.target.token.clone().unwrap();
+    cluster.roost(&["key", "rotate"]).await.ok();
+    cluster.roost(&["tenant", "set", "rival"]).await.ok();
+    let removals = [["key", "remove", old_key], ["tenant", "remove", "rival"]];
+
+    cluster.kill(&["nyc3-0"]).await;
+    for removal in removals {
+        let error = cluster.roost(&removal).await.error();
+        assert!(error.contains("may still work") && error.contains("nyc3-0"), "{error}");
+    }
+    cluster.start(&["nyc3-0"]);
+    cluster.until_healthy(&NYC).await;
+    let (key, tenant) = tokio::join!(cluster.roost(&removals[0]), cluster.roost(&removals[1]));
+    assert!(!key.ok().contains(old_key) && !tenant.ok().contains("rival"));
+    assert_eq!(get(&cluster, Some(&old_token)).await, Err(401));
+    assert!(cluster.roost(&["key", "remove", "typo"]).await.error().contains("no token key"));
+}

@@ -65,6 +65,7 @@ pub(crate) fn start(node: &Handle) {
     if node.is_open() {
         tokio::spawn(crate::link::reload_faults_after_pauses(node.clone()));
     } else {
+        tokio::spawn(upkeep::get_informed(node.clone()));
         tokio::spawn(upkeep::measure_round_trips(node.clone()));
     }
 }

@@ -60,6 +60,19 @@ async fn submit_build(node: &Handle) -> Result<(), Misfit> {
     build.refusal().map_or(Ok(()), Err)
 }
 
+/// A node with no shards may never meet a peer, and must then ask the ledger which keys are good.
+pub async fn get_informed(node: Handle) {
+    loop {
+        sleep(Duration::from_millis(fastrand::u64(500..1500))).await;
+        if node.is_informed() {
+            return;
+        }
+        if ledger::refresh(&node).await.is_ok() {
+            return node.shared().clients.gate.informed.on_ledger_read();
+        }
+    }
+}
+
 async fn warn_when_behind(node: Handle) {
     let (build, mut configs) = (&node.shared().build, node.folder().configs());
     let mut reported = Vec::new();

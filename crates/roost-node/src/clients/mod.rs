@@ -7,6 +7,7 @@ pub mod budget;
 pub mod call_log;
 pub mod connections;
 mod gate;
+mod informed;
 mod methods;
 mod rate;
 pub mod reply;

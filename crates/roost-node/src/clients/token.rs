@@ -13,10 +13,8 @@ use serde::Deserialize;
 
 use super::signatures;
 use crate::clients::Problem;
-use crate::config::{ClusterConfig, DEFAULT_TENANT, TokenKey, public_key};
+use crate::config::{ClusterConfig, DEFAULT_AUDIENCE, DEFAULT_TENANT, TokenKey, public_key};
 
-/// The name that Roost goes by in `aud`, unless the token's key gives it another.
-const DEFAULT_AUDIENCE: &str = "roost";
 /// A token is good this long before its `nbf`, since its issuer's clock may be ahead.
 const EARLY_BY: Duration = Duration::from_secs(60);
 const MAX_TOKEN_BYTES: usize = 8 << 10;
@@ -84,10 +82,16 @@ impl Grant {
 
     /// Whether the token is still good, which a long-lived connection asks again and again.
     pub fn check(&self, config: &ClusterConfig, now: Timestamp) -> Result<(), Problem> {
-        let Some(signed_by) = &self.signed_by else { return Ok(()) };
         if now >= self.expires {
-            Err(Problem::new(401, "token_expired", "the token has expired"))
-        } else if !signed_by.is_trusted_by(config) {
+            return Err(Problem::new(401, "token_expired", "the token has expired"));
+        }
+        self.check_not_withdrawn(config)
+    }
+
+    /// A request may outlast its token's time, but not its key or its tenant.
+    pub fn check_not_withdrawn(&self, config: &ClusterConfig) -> Result<(), Problem> {
+        let Some(signed_by) = &self.signed_by else { return Ok(()) };
+        if !signed_by.is_trusted_by(config) {
             Err(bad_token("its key has been withdrawn"))
         } else if !config.tenants.contains_key(&self.identity.tenant) {
             Err(Problem::new(403, "no_such_tenant", "the token's tenant does not exist"))
@@ -151,7 +155,8 @@ fn verify(config: &ClusterConfig, token: &str, now: Timestamp) -> Result<Grant, 
     let key = key.ok_or_else(|| bad_token("its `kid` names no key of this cluster"))?;
     let (public_key, algorithm) = public_key(key).map_err(bad_token)?;
     signatures::install_provider();
-    let claims = jsonwebtoken::decode::<Claims>(token, &public_key, &validation(key, algorithm));
+    let validation = validation(config, key, algorithm);
+    let claims = jsonwebtoken::decode::<Claims>(token, &public_key, &validation);
     let Claims { sub, exp, nbf, tenant, role } = claims.map_err(|why| explain(key, &why))?.claims;
     if nbf.is_some_and(|nbf| timestamp(nbf) > now + EARLY_BY) {
         return Err(bad_token("its `nbf` has not come"));
@@ -175,16 +180,17 @@ fn verify(config: &ClusterConfig, token: &str, now: Timestamp) -> Result<Grant, 
     })
 }
 
-/// One key often signs for several services, so a token that names an audience must name ours.
-fn validation(key: &TokenKey, algorithm: Algorithm) -> Validation {
+/// A token that names an audience must name ours, even if its key requires none.
+fn validation(config: &ClusterConfig, key: &TokenKey, algorithm: Algorithm) -> Validation {
     let mut validation = Validation::new(algorithm);
     // Times are judged by the node's own clock, and expiry on every use.
     validation.validate_exp = false;
     validation.set_audience(&[audience(key)]);
     validation.iss = key.issuer.clone().map(|issuer| [issuer].into());
-    let pinned = [("aud", &key.audience), ("iss", &key.issuer)].into_iter();
+    let needs_audience = config.required_audience(key).is_some();
+    let claims = [("aud", needs_audience), ("iss", key.issuer.is_some())].into_iter();
     validation.required_spec_claims =
-        pinned.filter(|(_, value)| value.is_some()).map(|(claim, _)| claim.into()).collect();
+        claims.filter(|&(_, is_needed)| is_needed).map(|(claim, _)| claim.into()).collect();
     validation
 }
 
@@ -195,6 +201,9 @@ fn audience(key: &TokenKey) -> &str {
 fn explain(key: &TokenKey, error: &jsonwebtoken::errors::Error) -> Problem {
     match error.kind() {
         ErrorKind::InvalidAudience => bad_token(format!("its `aud` lacks {:?}", audience(key))),
+        ErrorKind::MissingRequiredClaim(claim) if claim == "aud" => {
+            bad_token(format!("it needs an `aud` with {:?}", audience(key)))
+        }
         ErrorKind::InvalidIssuer => bad_token("its `iss` is not its key's issuer"),
         ErrorKind::InvalidToken => bad_token("its header asks for an extension of JWS"),
         _ => bad_token(error),

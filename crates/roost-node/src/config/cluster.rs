@@ -28,6 +28,8 @@ fn format_for(map: &ClusterMap) -> u16 {
 
 /// Always exists. It is the only tenant where tokens are off.
 pub const DEFAULT_TENANT: &str = "default";
+/// The name that Roost goes by in a token's `aud`, unless the token's key gives it another.
+pub const DEFAULT_AUDIENCE: &str = "roost";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterConfig {
@@ -213,6 +215,17 @@ impl ClusterConfig {
 
     pub fn change_count(&self) -> usize {
         self.changes.len()
+    }
+
+    /// What the key's tokens must have in `aud`. A tenant's key often signs for other services too,
+    /// so it needs one. If the last release added it with none, `roost finish-upgrade` asks first.
+    pub fn required_audience<'a>(&self, key: &'a TokenKey) -> Option<&'a str> {
+        let needs_one = key.tenant.is_some() && self.map.wire_5_in_force();
+        key.audience.as_deref().or(needs_one.then_some(DEFAULT_AUDIENCE))
+    }
+
+    pub fn has_made(&self, change: &ConfigChange) -> bool {
+        self.changes.contains(change)
     }
 
     pub fn config_version(&self) -> ConfigVersion {

@@ -14,7 +14,8 @@ mod token_key;
 
 pub use authority::{Authority, Identity, expiry_of};
 pub use cluster::{
-    Addresses, ClusterConfig, ConfigChange, ConfigVersion, DEFAULT_TENANT, Mode, Quota, TokenKey,
+    Addresses, ClusterConfig, ConfigChange, ConfigVersion, DEFAULT_AUDIENCE, DEFAULT_TENANT, Mode,
+    Quota, TokenKey,
 };
 pub use folder::{CONFIG_FILE, FAULTS_FILE, NodeFolder};
 pub use settings::{Https, Settings};

@@ -1,7 +1,9 @@
 //! Who is calling, and whether they have used up their share.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use http::Method;
 use http::header::AUTHORIZATION;
 use http::request::Parts;
 use roost_sdk::runtime::Caller;
@@ -10,12 +12,40 @@ use crate::clients::Problem;
 use crate::clients::token::{Grant, Identity};
 use crate::{Handle, clock};
 
+/// A node that starts meets its peers within some milliseconds, if they are up.
+const INFORMED_WITHIN: Duration = Duration::from_secs(1);
+const INFORMED_POLL: Duration = Duration::from_millis(5);
+
+/// These describe the node and the cluster, which an operator must see even on a node that is alone.
+const DESCRIPTIONS: [&str; 3] = ["/v1/cluster", "/v1/admin/node", "/v1/admin/charter"];
+
+/// Holds a request with a token until the node can know whether its key has been removed.
+pub async fn until_informed(node: &Handle, request: &Parts) -> Result<(), Problem> {
+    let only_asks = request.method == Method::GET && DESCRIPTIONS.contains(&request.uri.path());
+    if only_asks || token_in(request).is_none() {
+        return Ok(());
+    }
+    let informed = async {
+        while !node.is_informed() {
+            tokio::time::sleep(INFORMED_POLL).await;
+        }
+    };
+    let detail = "this node has just started, and has yet to hear from its peers";
+    let informed = tokio::time::timeout(INFORMED_WITHIN, informed).await;
+    informed.map_err(|_| Problem::new(503, "unavailable", detail))
+}
+
 /// `None` if the request needs a token and has none.
 pub fn identify(node: &Handle, request: &Parts) -> Result<Option<Grant>, Problem> {
     let gate = &node.shared().clients.gate;
     if node.is_open() {
         return Ok(Some(gate.open.clone()));
     }
+    let Some(token) = token_in(request) else { return Ok(None) };
+    gate.tokens.lock().grant(&node.folder().config(), token, clock::wall()).map(Some)
+}
+
+fn token_in(request: &Parts) -> Option<&str> {
     let in_header = request.headers.get(AUTHORIZATION).and_then(|value| {
         let (scheme, token) = value.to_str().ok()?.split_once(' ')?;
         scheme.eq_ignore_ascii_case("bearer").then_some(token.trim())
@@ -23,13 +53,7 @@ pub fn identify(node: &Handle, request: &Parts) -> Result<Option<Grant>, Problem
     // For `EventSource` and `WebSocket`, to which browsers let no header be added.
     let in_query =
         || request.uri.query()?.split('&').find_map(|it| it.strip_prefix("access_token="));
-    let Some(token) = in_header.or_else(in_query) else { return Ok(None) };
-    gate.tokens.lock().grant(&node.folder().config(), token, clock::wall()).map(Some)
-}
-
-pub fn require_token(node: &Handle, request: &Parts) -> Result<Grant, Problem> {
-    let grant = identify(node, request)?;
-    grant.ok_or_else(|| Problem::new(401, "unauthenticated", "this request needs a token"))
+    in_header.or_else(in_query)
 }
 
 pub fn require_server(identity: &Identity) -> Result<(), Problem> {

@@ -19,6 +19,7 @@ use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
 use super::{access, call};
 use crate::Handle;
+use crate::clients::token::Grant;
 use crate::clients::{Problem, Response, call_log};
 use crate::config::DEFAULT_TENANT;
 
@@ -26,7 +27,8 @@ const ANSWERS_WITHIN: Duration = Duration::from_secs(30);
 
 pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let node = exchange.node.clone();
-    let identity = access::identify(&node, &exchange.head)?.map(|grant| grant.identity);
+    let grant = exchange.identify()?;
+    let identity = grant.as_ref().map(|grant| Arc::clone(&grant.identity));
     identity.iter().try_for_each(|identity| access::charge(&node, identity))?;
     if !node.shared().build.is_admitted() {
         return Err(call::build_pending());
@@ -44,7 +46,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let request = exchange.take_request(body);
     let tenant = identity.as_ref().map_or(DEFAULT_TENANT, |identity| &identity.tenant).into();
     let asker = identity.map(|it| it.caller.clone());
-    let objects = TenantObjects { node: node.clone(), tenant, asker: asker.clone(), trace };
+    let objects = TenantObjects { node: node.clone(), grant, tenant, asker: asker.clone(), trace };
     let handler = node.app().serve(request, asker, Arc::new(objects));
     // The inner timeout frees the handler's memory. The outer one answers even if it blocks.
     let handling = node.shared().tenant.runtime().spawn(async move {
@@ -61,6 +63,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
 
 struct TenantObjects {
     node: Handle,
+    grant: Option<Grant>,
     tenant: String,
     /// The caller of the route, whatever rights its handler calls with.
     asker: Option<Caller>,
@@ -69,6 +72,8 @@ struct TenantObjects {
 
 impl TenantObjects {
     fn request(&self, asked: ObjectCall) -> Result<Request, Problem> {
+        let config = self.node.folder().config();
+        self.grant.iter().try_for_each(|grant| grant.check_not_withdrawn(&config))?;
         let ObjectCall { to, call, caller, idempotency_key, snapshot } = asked;
         let object = call::object_key(&self.node, &self.tenant, &to.class, &to.id)?;
         let read_only = call::is_read_only(&self.node, &to.class, &call.method)?;

@@ -24,6 +24,8 @@ pub struct Exchange {
     pub place: Place,
     pub head: Parts,
     upload: Upload,
+    /// Once its token has been checked.
+    grant: Option<Grant>,
 }
 
 impl Exchange {
@@ -37,7 +39,11 @@ impl Exchange {
     /// As it was sent, even if that is compressed.
     pub async fn raw_body(&mut self, max_bytes: usize) -> Result<Bytes, Problem> {
         self.place.renew();
-        self.upload.read(max_bytes, &self.node.shared().clients.bytes).await
+        let body = self.upload.read(max_bytes, &self.node.shared().clients.bytes).await?;
+        // A client can make its body take as long as it likes the key to last.
+        let config = self.node.folder().config();
+        self.grant.iter().try_for_each(|grant| grant.check_not_withdrawn(&config))?;
+        Ok(body)
     }
 
     /// Takes the whole request, for a handler that knows nothing of connections.
@@ -46,9 +52,20 @@ impl Exchange {
         Request::from_parts(head, body)
     }
 
+    /// `None` if the request needs a token and has none.
+    pub fn identify(&mut self) -> Result<Option<Grant>, Problem> {
+        self.grant = access::identify(&self.node, &self.head)?;
+        Ok(self.grant.clone())
+    }
+
+    fn require_token(&mut self) -> Result<Grant, Problem> {
+        let grant = self.identify()?;
+        grant.ok_or_else(|| Problem::new(401, "unauthenticated", "this request needs a token"))
+    }
+
     /// Checks the token, and counts the request against its limits.
-    pub fn admit(&self) -> Result<Grant, Problem> {
-        let grant = access::require_token(&self.node, &self.head)?;
+    pub fn admit(&mut self) -> Result<Grant, Problem> {
+        let grant = self.require_token()?;
         access::charge(&self.node, &grant.identity)?;
         Ok(grant)
     }
@@ -77,7 +94,7 @@ pub fn respond(
     let (head, body) = request.into_parts();
     let is_probe = health::is_probe(head.uri.path());
     let is_head = head.method == Method::HEAD;
-    let mut exchange = Exchange { node, place, head, upload: Upload::new(body) };
+    let mut exchange = Exchange { node, place, head, upload: Upload::new(body), grant: None };
     async move {
         let mut response = match cors::check(&exchange.node, &exchange.head) {
             Ok(origin) => {
@@ -99,6 +116,9 @@ pub fn respond(
 }
 
 async fn route(exchange: &mut Exchange) -> Result<Response, Problem> {
+    if !exchange.node.is_informed() {
+        Box::pin(access::until_informed(&exchange.node, &exchange.head)).await?;
+    }
     // hyper checks an HTTP/1.1 head only while it is incomplete.
     let fields =
         exchange.head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
@@ -145,7 +165,7 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
         path if path.starts_with(objects::PLACEMENTS) => objects::place(exchange).await,
         path if path.starts_with(objects::INSPECTIONS) => objects::inspect(exchange).await,
         path if path.starts_with("/v1/admin/") => {
-            access::require_admin(&access::require_token(node, &exchange.head)?.identity)?;
+            access::require_admin(&exchange.require_token()?.identity)?;
             match path {
                 "/v1/admin/faults" => set_faults(exchange).await,
                 _ => administer(exchange, MAX_ADMIN_BODY_BYTES).await,

@@ -112,6 +112,7 @@ async fn greet(
     stream.read_exact(&mut hello).await?;
     let hello: Hello = codec::decode(&hello)?;
     check_schemas(peer, &schemas, &hello.schemas)?;
+    node.shared().clients.gate.informed.on_peer(peer, hello.config_version.changes);
     let silence = (4 * (clock::instant() - began)).clamp(SILENCE, SILENCE_IF_CONGESTED);
     set_tcp_user_timeout(stream.get_ref().0, silence.as_millis() as u32)?;
     Ok(Box::new(Connection::new(stream, node.me(), peer, versions, hello)?))

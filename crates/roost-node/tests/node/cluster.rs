@@ -124,7 +124,7 @@ impl Cluster {
 
     pub fn client(&self, node: usize) -> Client {
         let authority = (!self.config.mode.is_open()).then_some(&*self.authority.0.certificate);
-        Client::new(self.settings[node].listen, authority)
+        Client::new(self.config.addresses[node].client().parse().unwrap(), authority)
     }
 
     pub fn folder(&self, node: usize) -> PathBuf {

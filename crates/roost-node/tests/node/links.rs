@@ -110,3 +110,17 @@ async fn a_lost_node_is_cut_off_though_its_certificate_is_good() {
     assert_eq!(lost.read("c@a/total").await.status, 503);
     assert_eq!(cluster.client(1).add("c@b", 1).await, 1);
 }
+
+#[tokio::test]
+async fn a_test_bed_listens_only_on_the_address_that_it_was_given() {
+    let mut plan = Cluster::plan(Mode::TestBed, 0.0);
+    let given = [plan.settings[0].listen, plan.settings[0].peer_listen];
+    plan.settings[0].listen.set_ip([0; 4].into());
+    plan.settings[0].peer_listen.set_ip([0; 4].into());
+    let _cluster = plan.launch().await;
+    for mut address in given {
+        assert!(std::net::TcpStream::connect(address).is_ok());
+        address.set_ip([127, 0, 0, 2].into());
+        assert!(std::net::TcpStream::connect(address).is_err(), "it listens on {address} too");
+    }
+}

@@ -1,12 +1,16 @@
 //! A token decides what its bearer reaches, and how often.
 
+use std::sync::Arc;
+
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use futures_util::future::join_all;
 use jsonwebtoken::get_current_timestamp;
 use rcgen::{KeyPair, PKCS_ED25519, SigningKey};
+use roost_core::cluster::MapChange;
 use roost_node::config::{CONFIG_FILE, ConfigChange, Mode, Quota, TokenKey};
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::client::Client;
 use crate::cluster::{Cluster, eventually};
@@ -27,7 +31,8 @@ impl Signer {
 
     pub fn sign(&self, role: &str, name: &str, tenant: &str, lasts_seconds: i64) -> String {
         let exp = get_current_timestamp().saturating_add_signed(lasts_seconds);
-        let claims = json!({ "sub": name, "role": role, "tenant": tenant, "exp": exp });
+        let claims =
+            json!({ "sub": name, "role": role, "tenant": tenant, "exp": exp, "aud": "roost" });
         self.sign_parts(json!({}), claims)
     }
 
@@ -245,8 +250,8 @@ async fn a_node_that_could_not_save_a_revocation_takes_it_up_once_it_can() {
 async fn a_token_that_is_meant_for_another_service_is_refused() {
     let (cluster, _, rivals) = production().await;
     for (claims, is_for_us) in [
-        (json!({}), true),
-        (json!({ "iss": "https://login.example" }), true),
+        (json!({}), false),
+        (json!({ "iss": "https://login.example" }), false),
         (json!({ "aud": "roost" }), true),
         (json!({ "aud": ["billing", "roost"] }), true),
         (json!({ "aud": "billing", "iss": "https://login.example" }), false),
@@ -352,7 +357,8 @@ async fn es256_and_rs256_tokens_are_checked_against_their_keys() {
     let samples: [Value; 2] = serde_json::from_str(include_str!("signed_by_node_js.json")).unwrap();
     for mut sample in samples {
         let key = serde_json::from_value(sample["key"].take()).unwrap();
-        apply(&admin, ConfigChange::AddTokenKey(key)).await;
+        // As the cluster's own key, since the samples have no audience.
+        apply(&admin, ConfigChange::AddTokenKey(TokenKey { tenant: None, ..key })).await;
         let token = sample["token"].as_str().unwrap();
         assert_eq!(bearing(&client, token).read("c@a/total").await.result(), 0);
 
@@ -363,4 +369,71 @@ async fn es256_and_rs256_tokens_are_checked_against_their_keys() {
             (401, "bad_token")
         );
     }
+}
+
+#[tokio::test]
+async fn a_write_whose_body_arrives_after_its_key_was_removed_is_refused() {
+    let (cluster, ours, rivals) = production().await;
+    let (client, token) = (cluster.client(0), rivals.sign("server", "shop", "rival", 600));
+    let mut slow = client.connect().await.unwrap();
+    let head = format!(
+        "POST /v1/objects/counter/c@a/add HTTP/1.1\r\nhost: a\r\nauthorization: Bearer {token}\r\n\
+         expect: 100-continue\r\ncontent-length: 12\r\n\r\n"
+    );
+    slow.write_all(head.as_bytes()).await.unwrap();
+    let mut go_on = [0; 25];
+    slow.read_exact(&mut go_on).await.unwrap();
+    assert_eq!(&go_on, b"HTTP/1.1 100 Continue\r\n\r\n");
+
+    let admin = bearing(&client, &ours.sign("admin", "ada", "default", 600));
+    apply(&admin, ConfigChange::RemoveTokenKey("rivals".into())).await;
+    slow.write_all(br#"{"amount":1}"#).await.unwrap();
+    let mut status = [0; 12];
+    slow.read_exact(&mut status).await.unwrap();
+    assert_eq!(str::from_utf8(&status), Ok("HTTP/1.1 401"));
+}
+
+#[tokio::test]
+async fn a_node_that_starts_with_an_old_configuration_admits_no_token_of_a_removed_key() {
+    let (mut cluster, ours, rivals) = production().await;
+    let file = cluster.folder(0).join(CONFIG_FILE);
+    let old = std::fs::read(&file).unwrap();
+    let admin = bearing(&cluster.client(1), &ours.sign("admin", "ada", "default", 600));
+    apply(&admin, ConfigChange::RemoveTokenKey("rivals".into())).await;
+    let token = rivals.sign("server", "shop", "rival", 600);
+    for node in 0..5 {
+        let rival = bearing(&cluster.client(node), &token);
+        eventually("it has heard", async || rival.read("c@a/total").await.status == 401).await;
+    }
+    for node in 0..5 {
+        cluster.stop(node).await;
+    }
+
+    std::fs::write(&file, old).unwrap();
+    cluster.spawn(0);
+    cluster.until_listening(0).await;
+    // It needs no object, so only the token can be why it is refused.
+    let rival = bearing(&cluster.client(0), &token);
+    assert_eq!(rival.send("POST", "/v1/ids", "").await.refusal(), (503, "unavailable"));
+    (1..5).for_each(|node| cluster.spawn(node));
+    eventually("it hears from its peers", async || {
+        let status = rival.call("c@a/add", r#"{"amount":1}"#).await.status;
+        assert_ne!(status, 200);
+        status == 401
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_tenants_key_from_the_last_release_needs_no_audience_until_the_upgrade_is_finished() {
+    let (ours, rivals) = (Signer::new("ours"), Signer::new("rivals"));
+    let mut plan = Cluster::plan(Mode::Production, 0.0);
+    plan.config.token_keys = vec![ours.public_key(None), rivals.public_key(Some("default"))];
+    Arc::make_mut(&mut plan.config.map).wire_version = 4;
+    let cluster = plan.launch().await;
+    let client = cluster.client(0);
+    assert!(rivals.is_accepted(&client, json!({}), json!({})).await);
+    let admin = bearing(&client, &ours.sign("admin", "ada", "default", 600));
+    apply(&admin, ConfigChange::Map(MapChange::RaiseWireVersion(5))).await;
+    assert!(!rivals.is_accepted(&client, json!({}), json!({})).await);
 }

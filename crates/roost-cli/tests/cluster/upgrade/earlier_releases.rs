@@ -9,6 +9,7 @@ async fn founded_by(variable: &str) -> Cluster {
     let mut cluster = Cluster::empty();
     cluster.binary = std::env::var(variable).expect("scripts/test names the binary");
     cluster.run_production().await;
+    add_tenants_key(&cluster).await;
     cluster
 }
 
@@ -76,9 +77,21 @@ fn everywhere(disk: u8, config: u8) -> Vec<(String, Value)> {
     vec![(format!("roost disk format {disk}\n"), config.into()); NYC.len()]
 }
 
+/// Both releases add it with no audience.
+async fn add_tenants_key(cluster: &Cluster) {
+    let x = "A".repeat(43);
+    let file = cluster.dir().join("login.json");
+    let jwk = json!({"kid": "login", "kty": "OKP", "crv": "Ed25519", "x": x});
+    std::fs::write(&file, jwk.to_string()).unwrap();
+    cluster.roost(&["key", "add", "default", file.to_str().unwrap()]).await.ok();
+}
+
 async fn finish_upgrade(cluster: &Cluster) {
+    let unasked = cluster.roost(&["finish-upgrade"]).await.error();
+    assert!(unasked.contains(r#"["login"] accept tokens with no `aud`"#), "{unasked}");
     assert_eq!(formats(cluster), everywhere(3, 2));
-    assert!(cluster.roost(&["finish-upgrade"]).await.ok().contains("Wire version 5 is in force"));
+    let finished = cluster.roost(&["finish-upgrade", "--tokens-have-audience"]).await.ok();
+    assert!(finished.contains("Wire version 5 is in force"));
     let is_marked = async || (formats(cluster) == everywhere(4, 3)).then_some(());
     until("every node has the new formats", is_marked).await;
 }
