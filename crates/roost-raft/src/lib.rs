@@ -75,6 +75,9 @@ use self::timing::{HEARTBEAT, HEARTBEATS_PER_BROADCAST, SILENCE};
 
 pub struct Shards {
     replicas: BTreeMap<ShardId, Replica>,
+    /// What the disk holds of shards that the map lacks. An old map is no fault of the disk, so they
+    /// wait for news from a peer.
+    unmapped: BTreeMap<ShardId, PersistentState>,
     host: Host,
     /// Shards with lower ids are never founded here: if this disk lacks one, it has lost it.
     known_shards: u32,
@@ -94,6 +97,7 @@ impl Shards {
         let restored = restore(&mut storage, replay)?;
         let mut shards = Self {
             replicas: BTreeMap::new(),
+            unmapped: restored.states,
             host: Host::new(cx.me, storage, now),
             known_shards: restored.known_shards.unwrap_or(0),
             heartbeat_at: now,
@@ -102,11 +106,9 @@ impl Shards {
             health: Health::new(if restored.known_shards.is_some() { now } else { now + SILENCE }),
             stop: None,
         };
-        for (shard, state) in restored.states {
-            if !cx.map.has_shard(shard) {
-                return Err(Damage(format!("it holds shard {shard}, which the cluster lacks")));
-            }
-            shards.replicas.insert(shard, Replica::new(cx, &shards.host, state));
+        shards.resume_mapped(cx);
+        if let Some(shard) = shards.unmapped.keys().next() {
+            tracing::warn!(%shard, "the configuration is older than the data, and waits for news");
         }
         shards.join_as_founder(cx, restored.known_shards.is_some());
         Ok(shards)
@@ -139,7 +141,7 @@ impl Shards {
             let shard = part.shard;
             let takes_us_for_member =
                 matches!(part.body, Rpc::AppendEntries(_) | Rpc::RequestVote(_));
-            if takes_us_for_member && shard.0 < self.known_shards {
+            if takes_us_for_member && shard.0 < self.known_shards && cx.map.has_shard(shard) {
                 let blank = || Replica::new(cx, host, PersistentState::blank(shard));
                 self.replicas.entry(shard).or_insert_with(blank);
             }
@@ -156,6 +158,7 @@ impl Shards {
 
     /// `cx.map` has changed.
     pub fn on_map(&mut self, cx: &mut Context) {
+        self.resume_mapped(cx);
         self.join_as_founder(cx, true);
     }
 
@@ -225,7 +228,7 @@ impl Shards {
             host.storage.checkpoint(
                 cx.now.instant,
                 &mut cx.random,
-                preamble(self.known_shards, states),
+                preamble(self.known_shards, states.chain(self.unmapped.values())),
             );
             for replica in self.replicas.values_mut() {
                 carry_receipts_over(&mut self.stop, &mut host.storage, replica);
@@ -350,6 +353,15 @@ impl Shards {
         }
     }
 
+    /// How far each shard has committed, and under which members, for every shard in which this
+    /// node is confirmed or from which it has been removed.
+    pub fn committed_bases(&self) -> impl Iterator<Item = (ShardId, LogBase)> {
+        let members = self.replicas.values().map(Replica::member);
+        let sure =
+            members.filter(|it| it.is_confirmed() || it.state.holding() == Holding::Tombstone);
+        sure.map(|it| (it.state.shard, it.state.committed_base()))
+    }
+
     /// The shards of which this node holds the log, but not all the rows.
     pub fn log_only(&self) -> impl Iterator<Item = ShardId> {
         let states = self.replicas.values().map(|replica| &replica.member().state);
@@ -358,12 +370,13 @@ impl Shards {
 
     /// Whether the node's votes and acks count in all its shards. Its disk is then known to be good.
     pub fn is_confirmed(&self, cx: &Context) -> bool {
-        self.health.is_confirmed(cx, &self.replicas)
+        self.unmapped.is_empty() && self.health.is_confirmed(cx, &self.replicas)
     }
 
     /// `Ok` while the node is confirmed and caught up in all its shards, and they can commit.
     pub fn check_health(&self, cx: &Context) -> Result<(), Unhealthy> {
-        self.health.check(cx, &self.replicas)
+        self.health.check(cx, &self.replicas)?;
+        self.unmapped.is_empty().then_some(()).ok_or(Unhealthy::CatchingUp)
     }
 
     pub fn healthy(&self, cx: &Context) -> bool {
@@ -407,6 +420,12 @@ impl Shards {
 
     fn members(&self) -> impl Iterator<Item = &Replica> {
         self.replicas.values().filter(|replica| replica.is_member())
+    }
+
+    fn resume_mapped(&mut self, cx: &Context) {
+        for (shard, state) in self.unmapped.extract_if(.., |&shard, _| cx.map.has_shard(shard)) {
+            self.replicas.insert(shard, Replica::new(cx, &self.host, state));
+        }
     }
 
     /// Takes up the shards that are new to this disk and name this node as a founder. A founder

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use roost_types::cluster::{ClusterMap, NodeState};
 use roost_types::ids::{NodeId, ShardId, SiteId};
+use roost_types::wire::raft::LogPosition;
 
 /// Successors within this much of the nearest one are as good as it.
 const NEAR_MARGIN: Duration = Duration::from_millis(5);
@@ -27,6 +28,12 @@ pub fn is_active(map: &ClusterMap, node: NodeId) -> bool {
 
 pub fn is_lost(map: &ClusterMap, node: NodeId) -> bool {
     state(map, node) == Some(NodeState::Gone)
+}
+
+/// An entry that is known to be committed, whatever the disks say.
+pub fn landmark(map: &ClusterMap, shard: ShardId) -> LogPosition {
+    let (term, index) = map.landmarks().get(&shard).copied().unwrap_or_default();
+    LogPosition { term, index }
 }
 
 pub fn site(map: &ClusterMap, node: NodeId) -> Option<SiteId> {

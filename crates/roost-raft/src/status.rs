@@ -2,7 +2,7 @@
 
 use roost_types::Context;
 use roost_types::ids::{LogIndex, NodeId, ShardId, Term};
-use roost_types::wire::raft::{Holding, QUORUM};
+use roost_types::wire::raft::{Holding, QUORUM, Trust};
 use serde::{Deserialize, Serialize};
 
 use crate::host::Host;
@@ -38,6 +38,9 @@ pub struct ShardStatus {
     #[serde(default)]
     pub awaits_anchor: bool,
     pub holding: Holding,
+    /// Its disk has been empty since it was last confirmed, so a recovery counts it as lost.
+    #[serde(default)]
+    pub was_emptied: bool,
     /// The log holds the entries after this one.
     #[serde(default)]
     pub base: LogIndex,
@@ -45,12 +48,19 @@ pub struct ShardStatus {
     #[serde(default)]
     pub backed: LogIndex,
     pub commit: LogIndex,
+    /// The term in which that entry was made.
+    #[serde(default)]
+    pub commit_term: Term,
     pub last: LogIndex,
     /// Voters, and any learner or outgoing voter.
     pub members: Vec<NodeId>,
     /// The five voters. While one is being replaced, the five from before follow.
     #[serde(default)]
     pub voters: Vec<Vec<NodeId>>,
+    /// The sets of five that a recovery from this log needs: as `voters`, but of the committed
+    /// membership and of every later one.
+    #[serde(default)]
+    pub electorate: Vec<Vec<NodeId>>,
     /// The members that it does not hear from. Only a leader knows while there is one.
     pub waits_for: Vec<NodeId>,
     /// The members that answer but hold no current copy. Only a leader knows.
@@ -116,12 +126,15 @@ impl ShardStatus {
             catching_up: !replica.is_caught_up(now),
             awaits_anchor: member.awaits_its_anchor(cx),
             holding: state.holding(),
+            was_emptied: member.trust(cx) == Trust::Blank,
             base: state.log().base_index(),
             backed: state.backed(),
             commit: state.commit(),
+            commit_term: state.committed_base().position.term,
             last: state.log().last_index(),
             members: state.log().membership().nodes().collect(),
             voters: state.log().membership().sides().map(<[_]>::to_vec).collect(),
+            electorate: state.sides().map(<[_]>::to_vec).collect(),
             waits_for: match role {
                 ShardRole::Waiting => state.electorate().into_iter().filter(is_missing).collect(),
                 _ => followers(&|it| it.is_silent(now)),
@@ -140,8 +153,10 @@ impl ShardStatus {
         let names = |nodes: &[NodeId]| {
             nodes.iter().map(|&node| roster::name(&cx.map, node)).collect::<Vec<_>>().join(" ")
         };
-        let is_gone =
-            |node| replica.blank_members().contains(&node) || roster::is_lost(&cx.map, node);
+        let is_gone = |node| {
+            let is_empty = replica.blank_members().contains(&node);
+            is_empty || (node == cx.me && self.was_emptied) || roster::is_lost(&cx.map, node)
+        };
         let absent = names(missing);
         Some(match role {
             ShardRole::Follower if replica.member().stands_in() => {
@@ -171,6 +186,11 @@ impl ShardStatus {
             ShardRole::Waiting if state.holding() == Holding::Blank => {
                 "has no data here, and waits for a leader to send a copy".into()
             }
+            ShardRole::Waiting if replica.member().is_before_landmark(cx, state.log().last()) => {
+                "has only logs that lack committed entries, and waits for its later members: start \
+                 or reconnect every node"
+                    .into()
+            }
             ShardRole::Waiting if state.has_lost_too_much(is_gone) => {
                 let gone: Vec<_> =
                     state.electorate().into_iter().filter(|&it| is_gone(it)).collect();
@@ -189,10 +209,8 @@ impl ShardStatus {
                     "waits for {absent}: start or reconnect them; too few copies remain without them"
                 )
             }
-            ShardRole::Waiting => format!(
-                "waits for {absent}: start or reconnect them, or if they will never return, run \
-                 `roost declare-lost {absent}`"
-            ),
+            // Whether a fence would help depends on every other shard too.
+            ShardRole::Waiting => format!("waits for {absent}: start or reconnect them"),
         })
     }
 }

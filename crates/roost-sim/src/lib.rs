@@ -25,6 +25,7 @@ mod clock;
 mod cpu;
 mod cue;
 pub mod decoders;
+mod departures;
 pub mod diarist;
 mod dice;
 mod durability;

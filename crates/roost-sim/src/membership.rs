@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use roost_core::Node;
 use roost_core::cluster::{MapChange, NodeState, TopologySite};
-use roost_core::ids::{NodeId, SiteId};
+use roost_core::ids::{NodeId, ShardId, SiteId};
 use roost_core::io::Input;
 
 use crate::dice::{ms, secs};
@@ -33,9 +34,20 @@ impl Sim {
         id
     }
 
-    /// Puts a new node in service, unless it has been retired meanwhile.
+    /// Puts a new node in service as soon as its shards serve, unless it has been retired by then.
     pub fn enlist(&mut self, id: NodeId) {
-        self.try_change_map(&MapChange::Enlist(id));
+        self.eventually(secs(15), |sim| {
+            sim.try_enlist(id).then_some(()).ok_or(format!("node {id}'s shards do not serve"))
+        });
+    }
+
+    /// Returns false if that has to wait.
+    pub(crate) fn try_enlist(&mut self, id: NodeId) -> bool {
+        let is_ready = |node: &Node| node.shards().anchored_serve(node.context());
+        if self.core(id).is_some_and(is_ready) {
+            self.try_change_map(&MapChange::Enlist(id));
+        }
+        !self.map.is_joining(id)
     }
 
     /// Takes a node out of service, so that every shard replaces it, if five sites are left then.
@@ -64,9 +76,36 @@ impl Sim {
     /// Fences a node for good, though it may only be paused or cut off.
     pub fn declare_lost(&mut self, id: NodeId) {
         self.invariants.doubt(id);
-        Arc::make_mut(&mut self.map).fence(id);
-        self.publish_map();
+        self.fence(id);
         self.fault(id, "fault: lost for good");
+    }
+
+    /// Ends `roost remove`: stops and fences a retired node, if every shard serves without it. That
+    /// is no fault, so it leaves room for two bad disks. Returns whether the node is fenced.
+    pub fn try_remove(&mut self, id: NodeId) -> bool {
+        let is_spared = |(shard, leader): &(ShardId, NodeId)| {
+            let status = self.statuses(*leader).into_iter().find(|it| it.shard == *shard);
+            status.is_some_and(|it| {
+                it.electorate.iter().flatten().chain(&it.members).all(|it| *it != id)
+            })
+        };
+        let spared = self.leases().filter(is_spared).count();
+        if self.map.node(id).state == NodeState::Leaving && spared == self.map.shards.len() {
+            self.kill(id);
+            self.fence(id);
+            self.tally.note("nodes removed");
+        }
+        self.map.node(id).state == NodeState::Gone
+    }
+
+    fn fence(&mut self, id: NodeId) {
+        let statuses: Vec<_> = self.nodes().flat_map(|node| self.statuses(node)).collect();
+        let map = Arc::make_mut(&mut self.map);
+        for status in statuses {
+            map.raise_landmarks(&[(status.shard, (status.commit_term, status.commit))].into());
+        }
+        map.fence(id);
+        self.publish_map();
     }
 
     fn change_map(&mut self, change: &MapChange) {

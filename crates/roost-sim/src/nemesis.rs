@@ -17,6 +17,8 @@ const MAX_CLOCK_STEP: Duration = secs(120);
 
 const MAX_NODES: usize = 9;
 
+const REPAIR_RETRY: Duration = ms(250);
+
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     Crash,
@@ -67,22 +69,26 @@ enum Repair {
     MendLinks,
     Restart(NodeId),
     Enlist(NodeId),
+    Remove(NodeId),
     DeclareLost(NodeId),
 }
 
 impl Repair {
-    fn make(self, sim: &mut Sim) {
-        match self {
+    /// Returns false if it is too early.
+    fn make(&self, sim: &mut Sim) -> bool {
+        match *self {
             Self::Revive(id) => sim.revive(id),
             Self::MendLinks => sim.mend_links(),
             Self::Restart(id) => {
                 sim.kill(id);
                 sim.revive(id);
             }
-            Self::Enlist(id) => sim.enlist(id),
+            Self::Enlist(id) => return sim.try_enlist(id),
+            Self::Remove(id) => return sim.try_remove(id),
             Self::DeclareLost(id) if sim.may_spoil_disk(id) => sim.declare_lost(id),
             Self::DeclareLost(id) => sim.revive(id),
         }
+        true
     }
 }
 
@@ -170,7 +176,9 @@ impl Nemesis {
             if traffic.run_until(sim, next.saturating_sub(sim.now()), has_come) {
                 return true;
             }
-            self.repairs.extract_if(.., |(at, _)| *at <= next).for_each(|(_, it)| it.make(sim));
+            let due: Vec<_> = self.repairs.extract_if(.., |(at, _)| *at <= next).collect();
+            let early = due.into_iter().filter(|(_, repair)| !repair.make(sim));
+            self.repairs.extend(early.map(|(_, repair)| (next + REPAIR_RETRY, repair)));
         }
         false
     }
@@ -234,6 +242,7 @@ impl Nemesis {
             Fault::Growth => self.grow(sim, anyone),
             Fault::Retirement => {
                 sim.retire(victim);
+                self.repair_later(sim, Repair::Remove(victim));
                 self.next_cue = sim.dice.bool().then_some(Cue::Replacement);
             }
             Fault::LossForGood => {

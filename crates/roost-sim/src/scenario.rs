@@ -6,6 +6,7 @@ use roost_core::background::Limits;
 use roost_core::ids::NodeId;
 use roost_core::owner::RESERVATION_LIFETIME;
 
+use crate::departures::{ROOMY_WORLDS, departures};
 use crate::dice::{Dice, ms, secs, us};
 use crate::thin_quorums::{SMALL_METROS, clean_stops, stand_ins};
 use crate::{Cue, Flood, Nemesis, Seed, Sim, Tally, Traffic, metros};
@@ -55,6 +56,8 @@ pub fn run_seed(seed: Seed) -> Tally {
         (|sim, traffic| storm_after(clean_stops, sim, traffic), world)
     } else if dice.chance(0.08) {
         (far_readers, dice.pick(&READING_WORLDS))
+    } else if dice.chance(0.03) {
+        (|sim, traffic| storm_after(departures, sim, traffic), dice.pick(&ROOMY_WORLDS))
     } else {
         (|sim, mut traffic| storm(sim, &mut traffic), world)
     };

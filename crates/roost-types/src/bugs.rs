@@ -64,6 +64,10 @@ pub enum Bug {
     /// An attester vouches though its log shows that another incarnation came first.
     VouchDespiteLog,
     OneVoucher,
+    /// An emptied disk passes for an intact one once it has been sent part of a copy.
+    ForgottenEmptyDisk,
+    /// A fence excuses its node from the recovery of a membership that had passed by then.
+    IgnoredLandmark,
 }
 
 #[cfg(debug_assertions)]

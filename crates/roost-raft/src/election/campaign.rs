@@ -44,10 +44,11 @@ impl Campaign {
         self.votes.retain(|_, vote| now - vote.at < SILENCE);
         let vote = |incarnation, trust| GrantedVote { incarnation, trust, at: now };
         self.votes.insert(from.node, vote(from.incarnation, trust));
-        self.votes.insert(cx.me, vote(cx.incarnation, member.trust()));
+        self.votes.insert(cx.me, vote(cx.incarnation, member.trust(cx)));
     }
 
-    /// `None` unless the votes so far are enough.
+    /// `None` unless the votes so far are enough. The argument for a recovery is in
+    /// `docs/replication.md`, and `roost-check` has a model of it.
     pub fn mandate(&self, cx: &Context, member: &Member) -> Option<Mandate> {
         let state = &member.state;
         let trust = |node| self.votes.get(&node).map(|vote| vote.trust);
@@ -57,7 +58,9 @@ impl Campaign {
         }
 
         let is_lost = |node| roster::is_lost(&cx.map, node);
-        if state.has_lost_too_much(|node| is_lost(node) || trust(node) == Some(Trust::Blank)) {
+        if member.is_before_landmark(cx, state.log().last())
+            || state.has_lost_too_much(|node| is_lost(node) || trust(node) == Some(Trust::Blank))
+        {
             return None;
         }
         let needed = state.electorate().into_iter().filter(|&node| !is_lost(node));

@@ -50,6 +50,8 @@ pub enum StateChange {
     TakeLog,
     /// Follows all that an incarnation logged, if it stopped cleanly.
     Stopped(StopReceipts),
+    /// Sets or clears [`PersistentState::was_emptied`]. Only since disk format 4.
+    Emptied(bool),
 }
 
 /// What the shards put in the write-ahead log.
@@ -79,6 +81,22 @@ enum SavedHolding {
     Tombstone,
     PartialUpTo(CopyCursor),
     LogOnly(CopyCursor),
+    /// Only since disk format 4.
+    Emptied(Box<SavedHolding>),
+}
+
+impl SavedHolding {
+    fn restore(self) -> (Holding, Option<CopyCursor>) {
+        match self {
+            Self::Blank => (Holding::Blank, None),
+            Self::Partial => (Holding::Partial, None),
+            Self::PartialUpTo(cursor) => (Holding::Partial, Some(cursor)),
+            Self::LogOnly(cursor) => (Holding::LogOnly, Some(cursor)),
+            Self::Whole => (Holding::Whole, None),
+            Self::Tombstone => (Holding::Tombstone, None),
+            Self::Emptied(holding) => holding.restore(),
+        }
+    }
 }
 
 pub struct PersistentState {
@@ -86,6 +104,7 @@ pub struct PersistentState {
     /// Votes are not kept: a member that has restarted takes this term's vote as spent.
     term: Term,
     holding: Holding,
+    was_emptied: bool,
     /// Only while rows are missing. It stands at `commit`.
     cursor: Option<CopyCursor>,
     log: Log,
@@ -109,6 +128,7 @@ impl PersistentState {
             shard,
             term: Term::default(),
             holding: Holding::Blank,
+            was_emptied: false,
             cursor: None,
             log: Log::default(),
             commit: LogIndex::default(),
@@ -124,30 +144,26 @@ impl PersistentState {
         let SavedState { term, holding, base, entries, commit } = saved;
         let mut log = Log::after(base);
         entries.into_iter().for_each(|entry| log.push(entry));
-        let (holding, cursor) = match holding {
-            SavedHolding::Blank => (Holding::Blank, None),
-            SavedHolding::Partial => (Holding::Partial, None),
-            SavedHolding::PartialUpTo(cursor) => (Holding::Partial, Some(cursor)),
-            SavedHolding::LogOnly(cursor) => (Holding::LogOnly, Some(cursor)),
-            SavedHolding::Whole => (Holding::Whole, None),
-            SavedHolding::Tombstone => (Holding::Tombstone, None),
-        };
+        let was_emptied = matches!(holding, SavedHolding::Emptied(_));
+        let (holding, cursor) = holding.restore();
         let (backed, durable) = (log.base_index(), log.last_index());
-        Self { term, holding, cursor, commit, backed, durable, log, ..Self::blank(shard) }
+        let blank = Self::blank(shard);
+        Self { term, holding, was_emptied, cursor, commit, backed, durable, log, ..blank }
     }
 
     pub fn save(&self) -> SavedState {
         let from = self.log.index_within(SAVED_TAIL_BYTES, self.commit).min(self.backed);
+        let holding = match (self.holding, self.cursor.clone()) {
+            (Holding::Blank, _) => SavedHolding::Blank,
+            (Holding::Partial, None) => SavedHolding::Partial,
+            (Holding::Partial, Some(cursor)) => SavedHolding::PartialUpTo(cursor),
+            (Holding::LogOnly, it) => SavedHolding::LogOnly(it.expect("it lacks rows")),
+            (Holding::Whole, _) => SavedHolding::Whole,
+            (Holding::Tombstone, _) => SavedHolding::Tombstone,
+        };
         SavedState {
             term: self.term,
-            holding: match (self.holding, self.cursor.clone()) {
-                (Holding::Blank, _) => SavedHolding::Blank,
-                (Holding::Partial, None) => SavedHolding::Partial,
-                (Holding::Partial, Some(cursor)) => SavedHolding::PartialUpTo(cursor),
-                (Holding::LogOnly, it) => SavedHolding::LogOnly(it.expect("it lacks rows")),
-                (Holding::Whole, _) => SavedHolding::Whole,
-                (Holding::Tombstone, _) => SavedHolding::Tombstone,
-            },
+            holding: if self.was_emptied { SavedHolding::Emptied(holding.into()) } else { holding },
             base: self.log.base_at(from),
             entries: self.log.entries_after(from, u64::MAX),
             commit: self.commit,
@@ -160,6 +176,11 @@ impl PersistentState {
 
     pub fn holding(&self) -> Holding {
         self.holding
+    }
+
+    /// It had no log when a leader called, and has not been confirmed since.
+    pub fn was_emptied(&self) -> bool {
+        self.was_emptied
     }
 
     pub fn cursor(&self) -> Option<&CopyCursor> {
@@ -333,7 +354,8 @@ impl PersistentState {
                 let cursor =
                     (holding == Holding::Partial).then(|| CopyCursor::start(base.position));
                 let (term, commit, log) = (self.term, base.position.index, Log::after(base));
-                *self = Self { term, holding, cursor, commit, log, ..Self::blank(self.shard) };
+                let (was_emptied, blank) = (self.was_emptied, Self::blank(self.shard));
+                *self = Self { term, holding, was_emptied, cursor, commit, log, ..blank };
                 self.backed = commit;
             }
             StateChange::Chunk { rows, is_last } => {
@@ -355,6 +377,7 @@ impl PersistentState {
                 self.holding = Holding::LogOnly;
             }
             StateChange::Stopped(receipts) => self.receipts = receipts,
+            StateChange::Emptied(was_emptied) => self.was_emptied = was_emptied,
         }
     }
 

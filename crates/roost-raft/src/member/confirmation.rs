@@ -29,18 +29,15 @@ impl Confirmation {
     /// The entry that names this incarnation was made after every earlier incarnation had ended,
     /// and was committed without this one. So the log through it holds all that they helped to
     /// commit, and no election that they voted in can still be won.
-    pub fn check_log(&mut self, cx: &Context, state: &PersistentState) {
-        let Self::Pending { named_by, .. } = self else { return };
+    pub fn is_proved_by_log(&mut self, cx: &Context, state: &PersistentState) -> bool {
+        let Self::Pending { named_by, .. } = self else { return false };
         let membership = state.log().membership_at(state.commit());
         // A stand-in may rely on the rows that a voter had, so a voter must have them again.
         let needs_rows = membership.is_voter(cx.me) && !Bug::ConfirmedWithoutRows.is_planted();
         let has_enough = if needs_rows { state.is_whole() } else { state.takes_entries() };
         let is_named = has_enough && membership.incarnations.get(&cx.me) == Some(&cx.incarnation);
         *named_by = is_named.then(|| named_by.unwrap_or(state.commit()));
-        if named_by.is_some_and(|index| index <= state.durable()) {
-            tracing::debug!(shard = %state.shard, "confirmed");
-            *self = Self::Confirmed;
-        }
+        named_by.is_some_and(|index| index <= state.durable())
     }
 
     pub fn on_vouched(&mut self, state: &PersistentState, attester: NodeId) {

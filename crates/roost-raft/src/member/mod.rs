@@ -2,6 +2,7 @@
 //! confirmed, and the messages that tell others about either.
 
 mod confirmation;
+mod emptied;
 mod removal;
 mod tail;
 mod vouching;
@@ -12,9 +13,10 @@ use roost_storage::RecordSeq;
 use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, Term};
-use roost_types::wire::raft::{Holding, RaftMessage, Rpc, Trust};
+use roost_types::wire::raft::{Holding, LogPosition, RaftMessage, Rpc, Trust};
 
 use self::confirmation::Confirmation;
+use self::emptied::EmptiedMark;
 use crate::host::Host;
 use crate::log::{PersistentState, StateChange};
 use crate::roster;
@@ -23,13 +25,15 @@ use crate::timing::SLACK;
 pub struct Member {
     pub state: PersistentState,
     confirmation: Confirmation,
+    emptied: EmptiedMark,
     /// The current term is durable once this record is.
     term_record: RecordSeq,
 }
 
 impl Member {
     pub fn new(state: PersistentState) -> Self {
-        Self { state, confirmation: Confirmation::new(), term_record: RecordSeq::default() }
+        let (confirmation, emptied) = (Confirmation::new(), EmptiedMark::default());
+        Self { state, confirmation, emptied, term_record: RecordSeq::default() }
     }
 
     pub fn is_confirmed(&self) -> bool {
@@ -45,12 +49,26 @@ impl Member {
         self.is_confirmed() && self.state.is_whole()
     }
 
-    pub fn trust(&self) -> Trust {
-        match (self.is_confirmed(), self.state.holding()) {
-            (true, _) => Trust::Confirmed,
-            (false, Holding::Blank) => Trust::Blank,
-            (false, _) => Trust::Unconfirmed,
+    pub fn trust(&self, cx: &Context) -> Trust {
+        if self.is_confirmed() {
+            Trust::Confirmed
+        } else if self.emptied.is_set(cx, &self.state) {
+            Trust::Blank
+        } else {
+            Trust::Unconfirmed
         }
+    }
+
+    /// Must come before it takes anything from a leader.
+    pub fn remember_if_empty(&mut self, cx: &Context, host: &mut Host) {
+        if !self.is_confirmed() {
+            self.emptied.set_if_empty(cx, &mut host.storage, &mut self.state);
+        }
+    }
+
+    /// Whether a log that ends there lacks an entry which the map says is committed.
+    pub fn is_before_landmark(&self, cx: &Context, last: LogPosition) -> bool {
+        last < roster::landmark(&cx.map, self.state.shard) && !Bug::IgnoredLandmark.is_planted()
     }
 
     pub fn can_stand(&self, cx: &Context) -> bool {
@@ -94,12 +112,12 @@ impl Member {
     }
 
     /// Returns whether more of the log is durable now.
-    pub fn on_synced(&mut self, cx: &Context, synced: RecordSeq) -> bool {
+    pub fn on_synced(&mut self, cx: &Context, host: &mut Host) -> bool {
         let was_durable = self.state.durable();
-        self.state.on_synced(synced);
+        self.state.on_synced(host.storage.synced());
         let has_advanced = self.state.durable() != was_durable;
-        if has_advanced {
-            self.confirmation.check_log(cx, &self.state);
+        if has_advanced || self.emptied.is_clearing() {
+            self.confirm_by_log(cx, host);
         }
         has_advanced
     }
@@ -107,8 +125,17 @@ impl Member {
     /// Applies the log through `index`. Returns whether a membership was among the entries.
     pub fn commit_through(&mut self, cx: &Context, host: &mut Host, index: LogIndex) -> bool {
         let has_members = self.state.commit_through(&mut host.storage, index);
-        self.confirmation.check_log(cx, &self.state);
+        self.confirm_by_log(cx, host);
         has_members
+    }
+
+    fn confirm_by_log(&mut self, cx: &Context, host: &mut Host) {
+        if self.confirmation.is_proved_by_log(cx, &self.state)
+            && self.emptied.clear(&mut host.storage, &mut self.state)
+        {
+            tracing::debug!(shard = %self.state.shard, "confirmed");
+            self.confirmation = Confirmation::Confirmed;
+        }
     }
 
     pub fn validate(&self) {

@@ -93,7 +93,7 @@ impl Replica {
         if is_bound && round == VoteRound::PreVote && self.leadership().is_none() {
             self.early.keep(from, request, self.voter.free_at(&self.member));
         }
-        let (candidate, trust) = (from.incarnation, self.member.trust());
+        let (candidate, trust) = (from.incarnation, self.member.trust(cx));
         let reply = VoteReply { round, candidate, granted, is_deferred: false, trust };
         self.member.send_once_synced(host, from.node, Rpc::VoteReply(reply));
     }
@@ -113,7 +113,8 @@ impl Replica {
         // A recovery needs every vote, so all must agree on one of two equal candidates.
         let is_recovery = !(member.is_confirmed() && request.confirmed);
         let wins_tie = is_recovery && is_ahead && member.can_stand(cx) && !host.avoids_leading();
-        let granted = request.last > last || (request.last == last && !wins_tie);
+        let is_better = request.last > last || (request.last == last && !wins_tie);
+        let granted = is_better && !member.is_before_landmark(cx, request.last);
         let is_late = host.pre_votes.is_late(now, candidate);
         if granted && (request.confirmed || !member.is_confirmed()) {
             self.timer.set(self.timer.at().max(now + member.exchange_time(cx)));
@@ -128,7 +129,9 @@ impl Replica {
     }
 
     fn grant_vote(&mut self, cx: &Context, candidate: NodeId, request: &RequestVote) -> bool {
-        let granted = request.last >= self.member.state.log().last() && self.voter.vote();
+        let granted = request.last >= self.member.state.log().last()
+            && !self.member.is_before_landmark(cx, request.last)
+            && self.voter.vote();
         if granted {
             self.role = Role::Waiting { successor: Some(candidate) };
             let decided_by = cx.now.instant + vote_time(cx, &self.member);
@@ -148,7 +151,7 @@ impl Replica {
                 self.timer.set(self.timer.at().max(decided_by));
                 self.role = Role::LEADERLESS;
                 let (round, candidate, trust) =
-                    (request.round, from.incarnation, self.member.trust());
+                    (request.round, from.incarnation, self.member.trust(cx));
                 let reply = VoteReply { round, candidate, granted: true, is_deferred: true, trust };
                 self.member.send_once_synced(host, from.node, Rpc::VoteReply(reply));
             }
@@ -165,8 +168,12 @@ impl Replica {
         reply: VoteReply,
     ) {
         let now = cx.now.instant;
-        self.blank_members.retain(|&node| node != from.node);
-        self.blank_members.extend((reply.trust == Trust::Blank).then_some(from.node));
+        if reply.trust != Trust::Blank {
+            self.blank_members.remove(&from.node);
+        } else if reply.granted {
+            // A tombstone that refuses has lost nothing: this candidate is behind.
+            self.blank_members.insert(from.node);
+        }
         // A deferred reply says nothing of the link, but the refusal before it did.
         if !reply.is_deferred {
             let is_late = |asked| now - asked > vote_time(cx, &self.member) * 3 / 2;

@@ -4,6 +4,8 @@
 
 mod election;
 
+use std::collections::BTreeSet;
+
 use roost_storage::{RecordSeq, Storage};
 use roost_types::Context;
 use roost_types::ids::{NodeId, Term};
@@ -26,7 +28,7 @@ pub struct Replica {
     early: EarlyPreVotes,
     handover_backoff: HandoverBackoff,
     /// The members whose last vote said that their disk was lost. Only the status uses it.
-    blank_members: Vec<NodeId>,
+    blank_members: BTreeSet<NodeId>,
 }
 
 pub enum Role {
@@ -54,7 +56,7 @@ impl Replica {
             timer,
             early: EarlyPreVotes::default(),
             handover_backoff: HandoverBackoff::default(),
-            blank_members: Vec::new(),
+            blank_members: BTreeSet::new(),
         }
     }
 
@@ -133,6 +135,7 @@ impl Replica {
         }
         self.timer.on_leader(self.voter.promise(term, cx.now.instant, append.promise));
         self.early.forget();
+        self.member.remember_if_empty(cx, host);
         if let Role::Following(follower) = &mut self.role {
             follower.on_append(cx, host, &mut self.member, from, append);
         }
@@ -153,7 +156,7 @@ impl Replica {
     }
 
     pub fn on_synced(&mut self, cx: &Context, host: &mut Host) {
-        if self.member.on_synced(cx, host.storage.synced())
+        if self.member.on_synced(cx, host)
             && let Role::Leading(leadership) = &mut self.role
         {
             leadership.wake();
@@ -230,7 +233,7 @@ impl Replica {
         &self.role
     }
 
-    pub fn blank_members(&self) -> &[NodeId] {
+    pub fn blank_members(&self) -> &BTreeSet<NodeId> {
         &self.blank_members
     }
 

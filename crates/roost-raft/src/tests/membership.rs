@@ -7,7 +7,7 @@ use roost_types::ids::{NodeId, SiteId};
 
 use super::rig::{Rig, SHARD, ms};
 
-fn await_members(rig: &mut Rig, members: [u32; 5]) {
+pub fn await_members(rig: &mut Rig, members: [u32; 5]) {
     rig.run_until(ms(30_000), |rig| rig.members() == BTreeSet::from(members));
 }
 

@@ -1,3 +1,4 @@
+mod bad_disks;
 mod catch_up;
 mod chaos;
 mod failover;

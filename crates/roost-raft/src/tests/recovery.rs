@@ -15,7 +15,7 @@ fn write_to_three(rig: &mut Rig) -> [MemoryDisk; 3] {
     backups
 }
 
-fn assert_stays_down(rig: &mut Rig) {
+pub fn assert_stays_down(rig: &mut Rig) {
     rig.run_for(ms(1000));
     for _ in 0..100 {
         rig.run_for(ms(50));
@@ -48,7 +48,7 @@ fn two_old_or_empty_disks_wait_for_the_owner_that_has_the_writes() {
     rig.cuts.clear();
     assert_stays_down(&mut rig);
     assert_eq!(rig.status(3).unwrap().waits_for, [NodeId(0)]);
-    assert!(advice(&rig, 3).contains("roost declare-lost s0-0"));
+    assert_eq!(advice(&rig, 3), "waits for s0-0: start or reconnect them");
 
     rig.start(0);
     rig.run_until(ms(4000), Rig::is_well);

@@ -8,6 +8,7 @@ mod clean_stops;
 mod cold_objects;
 mod decoders;
 mod demand;
+mod departures;
 mod directory;
 mod effect_backlogs;
 mod failed_work;

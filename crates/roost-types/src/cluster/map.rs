@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Slot, Topology, TopologySite};
-use crate::ids::{NodeId, ObjectKey, ShardId, SiteId};
+use crate::ids::{LogIndex, NodeId, ObjectKey, ShardId, SiteId, Term};
 
 /// A shard's members, each in its own site.
 pub const MEMBERS: usize = 5;
@@ -34,7 +34,14 @@ pub struct ClusterMap {
     /// until [`MapChange::UseRelays`](super::MapChange::UseRelays).
     #[serde(default)]
     pub(super) next_hops: Option<Vec<Vec<SiteId>>>,
+    /// Each only rises. Nodes need not agree on them, and the last release ignores them.
+    #[serde(default, skip_serializing_if = "Landmarks::is_empty")]
+    pub(super) landmarks: Landmarks,
 }
+
+/// For some shards, an entry that is known to be committed. No log that ends before it may lead.
+/// The map is kept apart from the logs, so this holds when a disk is old, empty or fenced.
+pub type Landmarks = BTreeMap<ShardId, (Term, LogIndex)>;
 
 /// A cluster whose map names none was stopped as a whole to upgrade to this one.
 fn first_recorded_wire_version() -> u16 {
@@ -82,6 +89,9 @@ pub struct ShardInfo {
     pub anchor: NodeId,
     /// The first members. The shard's own log says who they are now.
     pub founders: Vec<NodeId>,
+    /// Its node was added and then enlisted, so every founder that is not fenced has logged an entry.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_enlisted: bool,
 }
 
 impl ClusterMap {
@@ -101,6 +111,10 @@ impl ClusterMap {
 
     pub fn shard(&self, shard: ShardId) -> &ShardInfo {
         &self.shards[shard.0 as usize]
+    }
+
+    pub fn landmarks(&self) -> &Landmarks {
+        &self.landmarks
     }
 
     /// The node's site.

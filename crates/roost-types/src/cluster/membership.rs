@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::paths;
 use super::topology::MAX_SITES;
-use super::{ClusterMap, MEMBERS, NodeInfo, NodeState, ShardInfo, SiteInfo};
+use super::{ClusterMap, Landmarks, MEMBERS, NodeInfo, NodeState, ShardInfo, SiteInfo};
 use super::{Slot, Topology, TopologyError, TopologySite};
 use crate::codec::WIRE_VERSION;
 use crate::ids::{NodeId, ShardId, SiteId};
@@ -75,6 +75,7 @@ impl ClusterMap {
             founding_shards: Vec::new(),
             named_groups: BTreeMap::new(),
             next_hops: Some(Vec::new()),
+            landmarks: Landmarks::new(),
         };
         for (site, rtt_ms) in topology.sites.iter().zip(&topology.rtt_ms) {
             map.push_site(site, rtt_ms.iter().map(|ms| (ms * 1000.0).round() as u32).collect());
@@ -110,10 +111,21 @@ impl ClusterMap {
     }
 
     /// Shuts a node out for good. No change depends on who is fenced, so fences need no order and
-    /// no agreement, and can be set while the cluster agrees on nothing.
+    /// no agreement, and can be set while the cluster agrees on nothing. What the node knew is lost
+    /// with it, so [landmarks](Self::raise_landmarks) of every shard must go with the fence.
     pub fn fence(&mut self, node: NodeId) {
         self.nodes[node.0 as usize].state = NodeState::Gone;
         self.version += 1;
+    }
+
+    /// Takes in those that are later than its own.
+    pub fn raise_landmarks(&mut self, landmarks: &Landmarks) {
+        for (&shard, &entry) in landmarks {
+            if entry > self.landmarks.get(&shard).copied().unwrap_or_default() {
+                self.landmarks.insert(shard, entry);
+                self.version += 1;
+            }
+        }
     }
 
     /// Whether requests, slots and new members of shards go to the node.
@@ -165,6 +177,8 @@ impl ClusterMap {
         }
         if !self.is_in_service(node) {
             self.set_service(site, [&self.site(site).nodes[..], &[node]].concat());
+            let own = self.shards.iter_mut().filter(|shard| shard.founders[0] == node);
+            own.for_each(|shard| shard.was_enlisted = true);
         }
         Ok(())
     }
@@ -261,7 +275,7 @@ impl ClusterMap {
         let present = self.candidates(anchor).filter_map(or_sibling);
         let last_resorts = self.candidates(anchor).filter(|&node| or_sibling(node).is_none());
         let founders = present.chain(last_resorts).take(MEMBERS).collect();
-        self.shards.push(ShardInfo { anchor, founders });
+        self.shards.push(ShardInfo { anchor, founders, was_enlisted: false });
         ShardId(self.shards.len() as u32 - 1)
     }
 

@@ -12,7 +12,7 @@ mod tests;
 mod topology;
 
 pub use distances::{Distances, LinkReport, REPORT_EVERY};
-pub use map::{ClusterMap, MEMBERS, NodeInfo, NodeState, ShardInfo, SiteInfo};
+pub use map::{ClusterMap, Landmarks, MEMBERS, NodeInfo, NodeState, ShardInfo, SiteInfo};
 pub use membership::{MapChange, MembershipError};
 pub use noise::Noise;
 pub use regions::Regions;

@@ -169,6 +169,25 @@ impl Rig {
         }
     }
 
+    /// As the commands do it, with the latest commit of each shard that any running node knows.
+    pub fn fence(&mut self, node: u32) {
+        let running = self.nodes().filter_map(|node| self.process(node));
+        let statuses: Vec<_> = running.flat_map(|process| process.status().shards).collect();
+        self.change_map(|map| {
+            for status in statuses {
+                map.raise_landmarks(&[(status.shard, (status.commit_term, status.commit))].into());
+            }
+            map.fence(NodeId(node));
+        });
+    }
+
+    /// Starts a node that has not heard all that the others have.
+    pub fn start_with_map(&mut self, node: u32, map: &Arc<ClusterMap>) {
+        let latest = std::mem::replace(&mut self.map, map.clone());
+        self.start(node);
+        self.map = latest;
+    }
+
     #[track_caller]
     pub fn run_until(&mut self, limit: Duration, is_done: impl Fn(&Self) -> bool) {
         self.step_until(limit, |rig| rig.run_for(ms(5)), is_done);

@@ -302,7 +302,7 @@ pub enum Trust {
     Confirmed,
     /// Its disk may be old.
     Unconfirmed,
-    /// Its disk is known to be lost.
+    /// It has lost or dropped its log since it was last confirmed.
     Blank,
 }
 
