@@ -6,11 +6,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use roost_client::{Method, Target};
 use roost_core::ids::NodeId;
-use roost_node::admin::NodeReport;
+use roost_node::admin::{NodeReport, addressed_to};
 
 use crate::remote::Remote;
 use crate::status::Survey;
 
+const PATH: &str = "/v1/admin/drain";
 const PATIENCE: Duration = Duration::from_secs(60);
 const REQUEST_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -28,6 +29,7 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let mut remote = Remote::connect(args.target).await?;
     let node = remote.node_named(&args.node)?;
+    ensure!(remote.config.admits(node), "{} was removed or declared lost", args.node);
     require_dispensable(&mut remote, node).await?;
     let run = fastrand::u64(..);
     let outcome = async {
@@ -90,7 +92,7 @@ fn objection(remote: &Remote, survey: &Survey, node: NodeId) -> Option<String> {
 /// The node stays drained if another run has asked for that too.
 async fn undrain(remote: &Remote, node: NodeId, run: u64) -> Result<NodeReport> {
     let client = remote.client_of(node).patience(REQUEST_PATIENCE).build()?;
-    Ok(client.request(Method::DELETE, "/v1/admin/drain", &run).await?)
+    Ok(client.request(Method::DELETE, &addressed_to(node, PATH), &run).await?)
 }
 
 /// Returns once the node leads nothing, and no request passes through it.
@@ -99,7 +101,8 @@ pub async fn hand_over(remote: &Remote, node: NodeId, run: u64) -> Result<()> {
     let client = remote.client_of(node).patience(REQUEST_PATIENCE).build()?;
     let began = Instant::now();
     loop {
-        let report = client.request::<NodeReport>(Method::PUT, "/v1/admin/drain", &run).await;
+        let report =
+            client.request::<NodeReport>(Method::PUT, &addressed_to(node, PATH), &run).await;
         if report.with_context(|| format!("cannot drain {name}"))?.drained {
             return Ok(());
         }

@@ -2,6 +2,7 @@
 
 pub mod add;
 pub mod drain;
+mod fence;
 pub mod join;
 pub mod remove;
 

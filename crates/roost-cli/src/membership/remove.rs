@@ -3,15 +3,16 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use futures_util::future::join_all;
 use roost_client::{Method, Target};
 use roost_core::cluster::{MEMBERS, MapChange, MembershipError};
 use roost_core::ids::NodeId;
 use roost_node::config::{ClusterConfig, ConfigChange};
 
+use super::fence::{Caution, Refusal, fence};
 use crate::remote::Remote;
-use crate::status::Survey;
+use crate::status::{FenceCheck, Survey};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("what").required(true).multiple(true))]
@@ -33,7 +34,7 @@ pub struct DeclareLostArgs {
     /// Nodes, as `roost status` names them. This cannot be undone
     #[arg(value_name = "NODE", required = true)]
     nodes: Vec<String>,
-    /// Go on even if some shard could then never recover
+    /// Go on even if some shard could then never recover, or that cannot be ruled out
     #[arg(long)]
     force: bool,
 }
@@ -53,15 +54,16 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
         remote.reports_of(nodes.iter().copied().filter(|&node| map.is_joining(node))).await;
     let no_shows: Vec<_> = joiners.into_iter().filter(|it| it.1.is_err()).map(|it| it.0).collect();
     if !no_shows.is_empty() {
-        fence(&mut remote, &no_shows).await?;
+        fence(&mut remote, &no_shows, Caution::Checked).await?;
     }
     if map.shards.iter().any(|shard| nodes.contains(&shard.anchor)) {
         remote.propose(ConfigChange::Map(MapChange::Retire(nodes.clone()))).await?;
     }
-    until_replaced(&remote, &nodes).await;
+    until_replaced(&mut remote, &nodes).await;
     // A node that does not answer is serving no clients, so fencing it is enough.
-    join_all(nodes.iter().map(|&node| stop(&remote, node))).await;
-    fence(&mut remote, &nodes).await?;
+    let running = nodes.iter().filter(|&&node| remote.config.admits(node));
+    join_all(running.map(|&node| stop(&remote, node))).await;
+    fence(&mut remote, &nodes, Caution::Checked).await?;
     super::update_listing(&remote).await?;
     println!(
         "Removed {}. They hold nothing now, and their folders can be deleted.",
@@ -80,22 +82,43 @@ fn require_five_sites_without(config: &ClusterConfig, nodes: &[NodeId]) -> Resul
     Ok(())
 }
 
-async fn until_replaced(remote: &Remote, nodes: &[NodeId]) {
-    let mut reported = 0;
+async fn until_replaced(remote: &mut Remote, nodes: &[NodeId]) {
+    let mut reported = String::new();
     loop {
-        let shards = Survey::take(remote).await.shards.into_values();
-        // Only a shard that serves is sure of its members.
-        let is_leaving = |member: &NodeId| nodes.contains(member);
-        let left = shards.filter(|it| !it.serving || it.members.iter().any(is_leaving)).count();
-        if left == 0 {
-            return;
-        }
-        if left != reported {
-            eprintln!("{left} shards have yet to replace them. If that stays, see `roost status`.");
-            reported = left;
+        let survey = Survey::take_afresh(remote).await;
+        let Some(hindrance) = hindrance(remote, &survey, nodes) else { return };
+        if hindrance != reported {
+            eprintln!("{hindrance}");
+            reported = hindrance;
         }
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
+}
+
+/// Why the nodes cannot be stopped yet.
+fn hindrance(remote: &Remote, survey: &Survey, nodes: &[NodeId]) -> Option<String> {
+    let map = &remote.config.map;
+    // Only a shard that serves is sure of its members.
+    let shards = survey.shards.values();
+    let left = shards.filter(|it| !it.serving || nodes.iter().any(|&node| it.needs(node))).count();
+    if left > 0 {
+        return Some(format!(
+            "{left} shards have yet to replace them. If that stays, see `roost status`."
+        ));
+    }
+    // A joining node's shards may be founded on these nodes, and take writes, at any moment. A
+    // founder that is down only keeps that from happening, until it is fenced.
+    let leaving = survey.answers().filter(|(node, _)| nodes.contains(node));
+    let held = leaving.flat_map(|(_, report)| &report.status.shards).map(|status| status.shard);
+    let mut unfounded = held.filter(|&it| map.has_shard(it) && !survey.shards.contains_key(&it));
+    if let Some(shard) = unfounded.next() {
+        let name = remote.name(map.shard(shard).anchor);
+        return Some(format!(
+            "The shards of {name}, which has yet to join, need them until it has. Start it, or \
+             `roost remove {name}`."
+        ));
+    }
+    FenceCheck::of(map, survey).objection(nodes).map(|why| format!("They must stay: {why}."))
 }
 
 /// Fenced while it ran, a node would leave its clients' requests waiting until they timed out.
@@ -110,33 +133,22 @@ async fn stop(remote: &Remote, node: NodeId) -> Result<()> {
 
 /// Needs no shard to serve, since that is when it is needed.
 pub async fn declare_lost(args: DeclareLostArgs) -> Result<()> {
-    /// A write is on three of five disks, so two can be lost.
-    const MAX_LOST: usize = MEMBERS / 2;
-
     let mut remote = Remote::connect(args.target).await?;
-    let survey = Survey::take_afresh(&mut remote).await;
-    let nodes = named(&remote, &args.nodes)?;
-    if !args.force {
-        for (shard, view) in survey.shards {
-            let lost = view.lost_voters(|it| nodes.contains(&it) || !remote.config.admits(it));
-            if lost.len() > MAX_LOST {
-                bail!(
-                    "shard {shard} would have lost {}, more than two of its members, and could \
-                     never recover. Bring one back if you can; --force fences them all the same",
-                    remote.names(&lost)
-                );
-            }
-        }
+    if named(&remote, &args.nodes).is_err() {
+        // The first node to answer may not have heard of one that was added.
+        Survey::take_afresh(&mut remote).await;
     }
-    fence(&mut remote, &nodes).await?;
-    println!("Fenced {} for good. Their shards recover without them.", remote.names(&nodes));
-    Ok(())
-}
-
-async fn fence(remote: &mut Remote, nodes: &[NodeId]) -> Result<()> {
-    nodes.iter().try_for_each(|&node| remote.config.declare_lost(node))?;
-    let absent = remote.spread_news().await?;
-    ensure!(absent.len() < remote.config.nodes().count(), "no remaining node could be told");
+    let nodes = named(&remote, &args.nodes)?;
+    let caution = if args.force { Caution::Forced } else { Caution::Checked };
+    fence(&mut remote, &nodes, caution).await.map_err(|error| match error.is::<Refusal>() {
+        true => anyhow!("{error:#}; --force fences them all the same"),
+        false => error,
+    })?;
+    let outlook = match caution {
+        Caution::Checked => "Their shards recover without them.",
+        Caution::Forced => "`roost status` says whether their shards recover.",
+    };
+    println!("Fenced {} for good. {outlook}", remote.names(&nodes));
     Ok(())
 }
 

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use roost_client::{Builder, Client, Error, Method, Target};
 use roost_core::ids::{NodeId, SiteId};
-use roost_node::admin::{NodeReport, Proposal};
+use roost_node::admin::{NodeReport, Proposal, addressed_to};
 use roost_node::config::{ClusterConfig, ConfigChange, ConfigVersion, Mode};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -100,12 +100,16 @@ impl Remote {
     /// Tells every node all that this configuration has, sooner than its peers would and without a
     /// call of the ledger from each. Returns the nodes that did not hear it.
     pub async fn spread_news(&self) -> Result<Vec<NodeId>> {
+        self.tell_news(self.config.nodes()).await
+    }
+
+    /// As [`Self::spread_news`], to some nodes.
+    pub async fn tell_news(&self, nodes: impl IntoIterator<Item = NodeId>) -> Result<Vec<NodeId>> {
         let Some(news) = self.config.news_since(ConfigVersion::default()) else {
             return Ok(Vec::new());
         };
         let news: &RawValue = serde_json::from_slice(&news)?;
-        let answers =
-            self.call_each::<()>(self.config.nodes(), Method::PUT, "/v1/admin/news", &news).await;
+        let answers = self.call_each::<()>(nodes, Method::PUT, "/v1/admin/news", &news).await;
         Ok(answers
             .into_iter()
             .filter(|(_, answer)| answer.is_err())
@@ -155,7 +159,7 @@ impl Remote {
         path: &str,
         body: &impl Serialize,
     ) -> Result<R, Error> {
-        contact::call(self.client_of(node), method, path, body).await
+        contact::call(self.client_of(node), method, &addressed_to(node, path), body).await
     }
 
     /// Makes the same call of each node, once.

@@ -1,9 +1,10 @@
 //! `roost status`: what serves, what waits for what, and what to do about it.
 
+mod fence_check;
 mod node_line;
 mod survey;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use anyhow::Result;
@@ -13,6 +14,7 @@ use roost_node::config::Mode;
 use roost_node::disk::Usage;
 use serde::Serialize;
 
+pub use self::fence_check::FenceCheck;
 use self::node_line::{NodeLine, State};
 pub use self::survey::Survey;
 use crate::output::{self, Table};
@@ -82,7 +84,11 @@ impl Status {
             shards_serving,
             shards_short,
             findings: findings(remote, survey),
-            advice: [advice_on_disks(&nodes, is_whole), general_advice(remote, &nodes)].concat(),
+            advice: advice_on_fence(remote, survey)
+                .into_iter()
+                .chain(advice_on_disks(&nodes, is_whole))
+                .chain(general_advice(remote, &nodes))
+                .collect(),
             nodes,
         }
     }
@@ -103,6 +109,21 @@ fn findings(remote: &Remote, survey: &Survey) -> Vec<Finding> {
         advice: advice.to_owned(),
     };
     alike.into_iter().map(finding).collect()
+}
+
+/// Names the command only if it would be allowed, and would end some shard's wait.
+fn advice_on_fence(remote: &Remote, survey: &Survey) -> Option<String> {
+    let check = FenceCheck::of(&remote.config.map, survey);
+    let is_down = |&node: &NodeId| remote.config.map.has_node(node) && !check.hears(node);
+    let stopped = survey.shards.values().filter(|view| !view.serving);
+    let awaited = stopped.map(|view| &view.waits_for).filter(|nodes| nodes.iter().all(is_down));
+    let nodes = BTreeSet::from_iter(awaited.flatten().copied());
+    let nodes = Vec::from_iter(nodes.into_iter().filter(|&node| remote.config.admits(node)));
+    let names = remote.names(&nodes);
+    (!nodes.is_empty()).then(|| match check.objection(&nodes) {
+        None => format!("If {names} will never return, run `roost declare-lost {names}`."),
+        Some(why) => format!("Do not fence {names}: {why}."),
+    })
 }
 
 /// `is_whole` says that every shard serves with five current copies.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use roost_client::Error;
-use roost_core::cluster::MEMBERS;
+use roost_core::cluster::{Landmarks, MEMBERS};
 use roost_core::ids::{NodeId, ShardId};
 use roost_core::shard::{ShardRole, ShardStatus, Status};
 use roost_node::admin::NodeReport;
@@ -36,8 +36,14 @@ impl Survey {
     /// First brings the configuration up to date, since it may have come from a node that was
     /// fenced or cut off.
     pub async fn take_afresh(remote: &mut Remote) -> Self {
+        Self::take_afresh_without(remote, &[]).await
+    }
+
+    /// As [`Self::take_afresh`], but does not ask these nodes, nor wait for them.
+    pub async fn take_afresh_without(remote: &mut Remote, silent: &[NodeId]) -> Self {
         loop {
-            let survey = Self::take(remote).await;
+            let asked = remote.config.nodes().filter(|node| !silent.contains(node));
+            let survey = Self::of(remote, remote.reports_of(asked).await);
             if !remote.catch_up(&survey.reports).await {
                 return survey;
             }
@@ -45,7 +51,24 @@ impl Survey {
     }
 
     pub async fn take(remote: &Remote) -> Self {
-        let reports = remote.reports_of(remote.config.nodes()).await;
+        Self::of(remote, remote.reports_of(remote.config.nodes()).await)
+    }
+
+    pub fn answers(&self) -> impl Iterator<Item = (NodeId, &NodeReport)> {
+        self.reports.iter().filter_map(|(node, report)| Some((*node, report.as_ref().ok()?)))
+    }
+
+    /// The latest entry of each shard that any member knows to be committed.
+    pub fn landmarks(&self) -> Landmarks {
+        let mut landmarks = Landmarks::new();
+        for status in self.answers().flat_map(|(_, report)| &report.status.shards) {
+            let latest = landmarks.entry(status.shard).or_default();
+            *latest = (status.commit_term, status.commit).max(*latest);
+        }
+        landmarks
+    }
+
+    fn of(remote: &Remote, reports: Vec<(NodeId, Result<NodeReport, Error>)>) -> Self {
         let mut best: BTreeMap<ShardId, &ShardStatus> = BTreeMap::new();
         let mut caught_up = BTreeSet::new();
         for (node, report) in &reports {
@@ -92,18 +115,16 @@ impl ShardView {
         self.serving && self.status.as_ref().is_some_and(|status| status.is_quorum(&rest))
     }
 
-    /// The most that are lost of any five voters whose quorum it needs. A learner is none of them, so
-    /// the site of a stand-in and of the member that made way for it counts once.
-    pub fn lost_voters(&self, is_lost: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
-        // A node of the first release names only the members.
-        let voters = self.status.as_ref().map(|it| &it.voters[..]).filter(|it| !it.is_empty());
-        let sides = voters.unwrap_or(std::slice::from_ref(&self.members));
-        let lost = |side: &Vec<NodeId>| side.iter().copied().filter(|&it| is_lost(it)).collect();
-        sides.iter().map(lost).max_by_key(Vec::len).unwrap_or_default()
+    /// Whether it has the node as a member, or would need it again if it had to recover.
+    pub fn needs(&self, node: NodeId) -> bool {
+        let mut sides = self.status.iter().flat_map(|status| &status.electorate);
+        self.members.contains(&node) || sides.any(|side| side.contains(&node))
     }
 
     fn of(status: &ShardStatus, is_caught_up: impl Fn(NodeId) -> bool) -> Self {
         let ShardStatus { serving, leader, members, waits_for, advice, .. } = status.clone();
+        // A node of the last release advises a fence without knowing what it would do.
+        let advice = advice.and_then(|it| Some(it.split(", or if they will never").next()?.into()));
         let copies = status.copies().into_iter().filter(|&node| is_caught_up(node)).collect();
         Self { serving, leader, members, copies, waits_for, advice, status: Some(status.clone()) }
     }
@@ -121,41 +142,5 @@ impl ShardView {
             members,
             advice: Some(advice),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use serde_json::json;
-
-    use super::*;
-
-    fn lost_voters(voters: &[[u32; 5]], lost: &[u32]) -> usize {
-        let status = json!({
-            "shard": 0, "role": "waiting", "term": 1, "serving": false, "confirmed": true,
-            "holding": "whole", "commit": 9, "last": 9, "waits_for": [],
-            "members": [0, 1, 2, 3, 4, 5], "voters": voters,
-        });
-        let view = ShardView::of(&serde_json::from_value(status).unwrap(), |_| true);
-        view.lost_voters(|node| lost.contains(&node.0)).len()
-    }
-
-    #[test]
-    fn two_lost_sites_are_two_losses_although_one_had_a_stand_in() {
-        let (before, after) = ([0, 1, 2, 3, 4], [0, 2, 3, 4, 5]);
-        assert_eq!(lost_voters(&[after], &[0, 1, 5]), 2);
-        assert_eq!(lost_voters(&[after, before], &[0, 1, 5]), 2);
-    }
-
-    #[test]
-    fn three_losses_on_either_side_of_a_change_of_voters_are_three() {
-        for lost in [[0, 1, 2], [0, 2, 5]] {
-            assert_eq!(lost_voters(&[[0, 2, 3, 4, 5], [0, 1, 2, 3, 4]], &lost), 3);
-        }
-    }
-
-    #[test]
-    fn every_member_counts_if_the_voters_are_not_known() {
-        assert_eq!(lost_voters(&[], &[0, 1, 5]), 3);
     }
 }

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{Cluster, DEADLINE, NYC, Writers, get, put, roost, until};
 
-async fn start_added_node(cluster: &mut Cluster, name: &str) {
+pub async fn start_added_node(cluster: &mut Cluster, name: &str) {
     cluster.relist().await;
     cluster.start(&[name]);
     until("the node is in service", async || {

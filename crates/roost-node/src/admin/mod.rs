@@ -10,6 +10,8 @@ mod console;
 pub mod cuts;
 mod drains;
 pub mod failed;
+mod fences;
+mod landmarks;
 mod ledger;
 mod report;
 mod upkeep;
@@ -19,18 +21,21 @@ use std::fmt::Display;
 use bytes::Bytes;
 use http::Method;
 use roost_core::cluster::NodeState;
-use roost_core::ids::ObjectKey;
+use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::request::{Operation, Request};
 use roost_sdk::App;
 use roost_sdk::runtime::Caller;
 use rustix::process::{Signal, getpid, kill_process};
 use serde::{Deserialize, Serialize};
 
+pub use self::fences::{FenceOrder, FencePlan};
 pub use self::ledger::INVITATION_LIFE;
 pub use self::report::NodeReport;
 use crate::Handle;
 use crate::clients::{Methods, Problem, Response, json, parse};
 use crate::config::{ClusterConfig, ConfigChange, public_key};
+
+const ADDRESSEE: &str = "node=";
 
 /// A change to the configuration as it is after that many changes.
 #[derive(Serialize, Deserialize)]
@@ -62,6 +67,7 @@ pub(crate) fn with_system_classes(app: App) -> App {
 /// Starts the background tasks.
 pub(crate) fn start(node: &Handle) {
     tokio::spawn(upkeep::enlist(node.clone()));
+    tokio::spawn(landmarks::note_changes_of_voters(node.clone()));
     if node.is_open() {
         tokio::spawn(crate::link::reload_faults_after_pauses(node.clone()));
     } else {
@@ -75,6 +81,7 @@ pub(crate) async fn serve(
     request: http::Request<Bytes>,
 ) -> Result<Response, Problem> {
     let (node, folder, body) = (&node, node.folder(), request.body());
+    require_addressee(node, request.uri().query())?;
     let mut methods = Methods::new(request.method());
     Ok(match request.uri().path() {
         "/v1/cluster" if methods.take(Method::GET) => json(&report::describe(&folder.config())),
@@ -113,6 +120,18 @@ pub(crate) async fn serve(
             let learned = node.with_files(move |node| node.folder().learn(&news)).await;
             json(&learned.map_err(unusable("bad_news"))?)
         }
+        "/v1/admin/fence-plan" if methods.take(Method::PUT) => {
+            let plan = parse(body)?;
+            json(&node.with_files(|node| fences::keep(node, plan)).await?)
+        }
+        "/v1/admin/fence-plan" if methods.take(Method::DELETE) => {
+            let run = parse(body)?;
+            json(&node.with_files(move |node| fences::forget(node, run)).await?)
+        }
+        "/v1/admin/fence" if methods.take(Method::PUT) => {
+            let order = parse(body)?;
+            json(&node.with_files(move |node| fences::carry_out(node, &order)).await?)
+        }
         "/v1/admin/drain" if methods.take(Method::PUT) => json(&drains::begin(node, parse(body)?)),
         "/v1/admin/drain" if methods.take(Method::DELETE) => {
             json(&drains::take_back(node, parse(body)?))
@@ -133,6 +152,20 @@ pub(crate) async fn serve(
             .filter(|_| methods.take(Method::GET))
             .ok_or_else(|| methods.refusal())?,
     })
+}
+
+/// The path of a request that is meant for one node, and not for another that has its address now.
+pub fn addressed_to(node: NodeId, path: &str) -> String {
+    format!("{path}?{ADDRESSEE}{node}")
+}
+
+fn require_addressee(node: &Handle, query: Option<&str>) -> Result<(), Problem> {
+    let addressee = query.and_then(|query| query.strip_prefix(ADDRESSEE));
+    if addressee.is_some_and(|id| id != node.me().to_string()) {
+        let detail = format!("another node, {}, has this address", node.folder().settings.name);
+        return Err(Problem::new(409, "other_node", detail));
+    }
+    Ok(())
 }
 
 async fn propose(node: &Handle, Proposal { after, change }: Proposal) -> Result<(), Problem> {

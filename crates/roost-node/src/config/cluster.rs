@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use roost_core::cluster::{ClusterMap, MapChange, NodeState};
+use roost_core::cluster::{ClusterMap, Landmarks, MapChange, NodeState};
 use roost_core::ids::{NodeId, SiteId};
 use roost_sdk::shape::{Manifest, ShapeRecord};
 use serde::{Deserialize, Serialize};
@@ -156,6 +156,9 @@ struct News {
     #[serde(rename = "amendments")]
     changes: Vec<ConfigChange>,
     lost: BTreeSet<NodeId>,
+    /// They go with each fence, since it takes a witness away. Otherwise each node keeps its own.
+    #[serde(default, skip_serializing_if = "Landmarks::is_empty")]
+    landmarks: Landmarks,
 }
 
 impl ClusterConfig {
@@ -242,14 +245,17 @@ impl ClusterConfig {
         }
         let after = theirs.changes.min(ours.changes);
         let changes = self.changes[after..].to_vec();
-        let news = News { after, changes, lost: self.lost.clone() };
+        let has_fence = ours.lost_digest != theirs.lost_digest;
+        let landmarks = if has_fence { self.map.landmarks().clone() } else { Landmarks::new() };
+        let news = News { after, changes, lost: self.lost.clone(), landmarks };
         Some(serde_json::to_vec(&news).expect("news has string keys").into())
     }
 
     /// Takes in the result of a peer's [`Self::news_since`].
     pub fn learn(&mut self, news: &[u8]) -> Result<()> {
-        let News { after, changes, lost } = serde_json::from_slice(news)?;
+        let News { after, changes, lost, landmarks } = serde_json::from_slice(news)?;
         self.extend(after, changes)?;
+        self.raise_landmarks(&landmarks);
         lost.into_iter().try_for_each(|node| self.declare_lost(node))
     }
 
@@ -271,6 +277,12 @@ impl ClusterConfig {
             Arc::make_mut(&mut self.map).fence(node);
         }
         Ok(())
+    }
+
+    pub fn raise_landmarks(&mut self, landmarks: &Landmarks) {
+        if !landmarks.is_empty() {
+            Arc::make_mut(&mut self.map).raise_landmarks(landmarks);
+        }
     }
 
     /// Applies the next change, or says why not and stays as it was.

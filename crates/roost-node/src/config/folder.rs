@@ -126,7 +126,7 @@ impl NodeFolder {
         let old = self.config();
         let mut new = ClusterConfig::clone(&old);
         change(&mut new)?;
-        if new.config_version() == old.config_version() {
+        if new.config_version() == old.config_version() && new.map.version == old.map.version {
             return Ok(());
         }
         new.save(&self.path.join(CONFIG_FILE))?;

@@ -1,0 +1,165 @@
+//! Shutting nodes out for good, once it is certain that every shard can go on without them.
+//!
+//! The check is made while the nodes that it counts on hold this command's [`FencePlan`]. So no
+//! other fence can come between the check and the act. It needs no shard to serve.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::{Context, Result, bail, ensure};
+use roost_client::{Error, Method};
+use roost_core::ids::NodeId;
+use roost_node::admin::{FenceOrder, FencePlan};
+use roost_node::config::{ClusterConfig, ConfigVersion};
+
+use crate::remote::Remote;
+use crate::status::{FenceCheck, Survey};
+
+const PLANS: &str = "/v1/admin/fence-plan";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Caution {
+    Checked,
+    Forced,
+}
+
+/// The check has failed.
+#[derive(Debug)]
+pub struct Refusal(String);
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "nothing was fenced: {}", self.0)
+    }
+}
+
+pub async fn fence(remote: &mut Remote, nodes: &[NodeId], caution: Caution) -> Result<()> {
+    let survey = Survey::take_afresh(remote).await;
+    check(&remote.config, &survey, nodes, caution)?;
+    let witnesses: Vec<_> = survey.answers().map(|(node, _)| node).collect();
+    ensure!(witnesses.iter().any(|it| !nodes.contains(it)), "no remaining node could be told");
+    let mut fence = Fence { remote, nodes, caution, witnesses, plan: None };
+    let outcome = fence.attempt().await;
+    // A plan that is left behind does no harm while its decider answers: the next fence ends it.
+    if let Some(plan) = fence.plan.clone() {
+        _ = fence.end(&plan).await;
+    }
+    outcome
+}
+
+fn check(
+    config: &ClusterConfig,
+    survey: &Survey,
+    nodes: &[NodeId],
+    caution: Caution,
+) -> Result<()> {
+    match FenceCheck::of(&config.map, survey).objection(nodes) {
+        Some(why) if caution == Caution::Checked => bail!(Refusal(why)),
+        _ => Ok(()),
+    }
+}
+
+struct Fence<'a> {
+    remote: &'a mut Remote,
+    nodes: &'a [NodeId],
+    caution: Caution,
+    /// The nodes that have answered every call so far.
+    witnesses: Vec<NodeId>,
+    /// `None` if every node runs the last release, which knows no plans.
+    plan: Option<FencePlan>,
+}
+
+impl Fence<'_> {
+    async fn attempt(&mut self) -> Result<()> {
+        let mut fenced = self.nodes.to_vec();
+        for rival in self.leave_plan().await? {
+            // Whoever fenced its decider has counted its nodes already.
+            if self.end(&rival).await.is_err() && self.remote.config.admits(rival.decider) {
+                fenced.extend(rival.nodes);
+            }
+        }
+        let others = self.remote.config.nodes().filter(|node| !self.witnesses.contains(node));
+        let others: Vec<_> = others.collect();
+        let survey = Survey::take_afresh_without(self.remote, &others).await;
+        check(&self.remote.config, &survey, &fenced, self.caution).map_err(|refusal| {
+            match fenced.len() > self.nodes.len() {
+                true => {
+                    refusal.context("another command may have fenced nodes, and cannot be asked")
+                }
+                false => refusal,
+            }
+        })?;
+
+        let mut config = self.remote.config.clone();
+        config.raise_landmarks(&survey.landmarks());
+        self.nodes.iter().try_for_each(|&node| config.declare_lost(node))?;
+        if let Some(FencePlan { run, decider, .. }) = self.plan {
+            let news = config.news_since(ConfigVersion::default()).context("no node is named")?;
+            let order = FenceOrder { run, news: serde_json::from_slice(&news)? };
+            let done =
+                self.remote.call::<()>(decider, Method::PUT, "/v1/admin/fence", &order).await;
+            let name = self.remote.name(decider);
+            done.with_context(|| format!("{name} did not confirm the fence; see `roost status`"))?;
+        }
+        self.remote.config = config;
+        // The fenced nodes are told too, if they answer, so that they vouch for nobody.
+        let absent = self.remote.tell_news(self.witnesses.iter().copied()).await?;
+        self.witnesses.retain(|node| !absent.contains(node));
+        let is_known = self.plan.is_some() || self.witnesses.iter().any(|it| !fenced.contains(it));
+        ensure!(is_known, "no remaining node could be told");
+        Ok(())
+    }
+
+    /// Returns the plans of other commands. The decider takes this one first, so that whoever finds
+    /// it elsewhere can end it.
+    async fn leave_plan(&mut self) -> Result<Vec<FencePlan>> {
+        let (run, mut rivals, mut failure) = (fastrand::u64(..), BTreeMap::new(), None);
+        let by_run = |plans: Vec<FencePlan>| plans.into_iter().map(|plan| (plan.run, plan));
+        for &decider in self.witnesses.iter().filter(|node| !self.nodes.contains(node)) {
+            let plan = FencePlan { run, nodes: self.nodes.to_vec(), decider };
+            match self.remote.call(decider, Method::PUT, PLANS, &plan).await {
+                Ok(plans) => {
+                    rivals.extend(by_run(plans));
+                    self.plan = Some(plan);
+                    break;
+                }
+                Err(error) if knows_no_plans(&error) => {}
+                Err(error) => failure = Some(error),
+            }
+        }
+        let Some(plan) = &self.plan else {
+            return failure.map_or(Ok(Vec::new()), Err).context("no node could record the fence");
+        };
+        let others =
+            Vec::from_iter(self.witnesses.iter().copied().filter(|&it| it != plan.decider));
+        for (node, answer) in self.remote.call_each(others, Method::PUT, PLANS, plan).await {
+            match answer {
+                Ok(plans) => rivals.extend(by_run(plans)),
+                Err(error) if knows_no_plans(&error) => {}
+                Err(_) => self.witnesses.retain(|&witness| witness != node),
+            }
+        }
+        Ok(rivals.into_values().collect())
+    }
+
+    /// Makes sure that the plan will not be carried out from now on. The witnesses forget it only
+    /// once they know whether it was.
+    async fn end(&mut self, FencePlan { run, decider, .. }: &FencePlan) -> Result<()> {
+        let remote = &mut *self.remote;
+        if remote.config.admits(*decider) {
+            ensure!(self.witnesses.contains(decider), "its decider does not answer");
+            let () = remote.call(*decider, Method::DELETE, PLANS, run).await?;
+            let decided = remote.call(*decider, Method::GET, "/v1/admin/charter", &()).await?;
+            remote.config.merge(&decided)?;
+        }
+        let absent = remote.tell_news(self.witnesses.iter().copied()).await?;
+        self.witnesses.retain(|node| !absent.contains(node));
+        remote.call_each::<()>(self.witnesses.iter().copied(), Method::DELETE, PLANS, run).await;
+        Ok(())
+    }
+}
+
+/// A node of the last release.
+fn knows_no_plans(error: &Error) -> bool {
+    error.problem().is_some_and(|problem| problem.status == 404)
+}

@@ -1,0 +1,164 @@
+//! Whether every shard could go on without some nodes. A fence cannot be undone, so only what a node
+//! says of itself counts in its favour, and a silent one counts as lost.
+
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use roost_core::cluster::{ClusterMap, MEMBERS, NodeState};
+use roost_core::ids::{LogIndex, NodeId, ShardId};
+use roost_core::shard::{Holding, ShardRole, ShardStatus};
+
+use super::Survey;
+
+const QUORUM: usize = MEMBERS / 2 + 1;
+
+/// What each member that answers says of one shard.
+type Views<'a> = BTreeMap<NodeId, &'a ShardStatus>;
+
+pub struct FenceCheck<'a> {
+    map: &'a ClusterMap,
+    /// The nodes that answer, and take part in their shards.
+    heard: BTreeSet<NodeId>,
+    views: BTreeMap<ShardId, Views<'a>>,
+}
+
+/// The worst first.
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Objection {
+    /// These voters would be fenced, or have had an empty disk.
+    TooManyLost(Vec<NodeId>),
+    NoRowsLeft,
+    /// So might these silent voters be.
+    SilentVoters(Vec<NodeId>),
+    Unheard,
+    /// Those who answer may have been replaced by these silent nodes, and one have an old disk.
+    MayHaveMoved(Vec<NodeId>),
+}
+
+impl<'a> FenceCheck<'a> {
+    pub fn of(map: &'a ClusterMap, survey: &'a Survey) -> Self {
+        let sound = survey.answers().filter(|(_, report)| report.status.fault.is_none());
+        Self::new(map, sound.map(|(node, report)| (node, &report.status.shards[..])))
+    }
+
+    fn new(
+        map: &'a ClusterMap,
+        answers: impl Iterator<Item = (NodeId, &'a [ShardStatus])>,
+    ) -> Self {
+        let mut check = Self { map, heard: BTreeSet::new(), views: BTreeMap::new() };
+        for (node, statuses) in answers {
+            check.heard.insert(node);
+            for status in statuses {
+                check.views.entry(status.shard).or_default().insert(node, status);
+            }
+        }
+        check
+    }
+
+    pub fn hears(&self, node: NodeId) -> bool {
+        self.heard.contains(&node)
+    }
+
+    /// Why these nodes must not be fenced, and what would change that.
+    pub fn objection(&self, nodes: &[NodeId]) -> Option<String> {
+        let (objection, shard) = self.worst_objection(nodes)?;
+        let names = |nodes: &[NodeId]| {
+            let name = |&node| self.map.find_node(node).map_or("?", |info| info.name.as_str());
+            nodes.iter().map(name).collect::<Vec<_>>().join(" ")
+        };
+        let doubt = format!("cannot tell whether shard {shard} would lose more than two members");
+        Some(match objection {
+            Objection::TooManyLost(lost) => format!(
+                "shard {shard} would have lost {}, more than two of its members, and could never \
+                 recover; an emptied disk counts as lost. Bring one back if you can",
+                names(&lost)
+            ),
+            Objection::NoRowsLeft => format!(
+                "shard {shard} would have no member left with all its data, and could never \
+                 recover. Bring one back if you can"
+            ),
+            Objection::SilentVoters(silent) => {
+                format!("{doubt}, since it lacks an answer from {}. Start those", names(&silent))
+            }
+            Objection::Unheard => {
+                format!("{doubt}, since none of them answers. Start every node that you can")
+            }
+            Objection::MayHaveMoved(silent) => format!(
+                "{doubt}: those that answer have restarted, and it may have moved on to {}, which \
+                 do not answer. Start those",
+                names(&silent)
+            ),
+        })
+    }
+
+    fn worst_objection(&self, nodes: &[NodeId]) -> Option<(Objection, ShardId)> {
+        self.map.shard_ids().filter_map(|it| Some((self.objection_of(it, nodes)?, it))).min()
+    }
+
+    fn objection_of(&self, shard: ShardId, nodes: &[NodeId]) -> Option<Objection> {
+        let Some(views) = self.views.get(&shard) else { return Some(Objection::Unheard) };
+        let sides = sides(views);
+        let serves = views.values().any(|it| it.role == ShardRole::Leader && it.serving);
+        let anchor = self.map.shard(shard).anchor;
+        let is_unfounded =
+            self.map.is_joining(anchor) && views.values().all(|it| it.last == LogIndex::default());
+        // Either way its voters are certain.
+        let is_known = serves || is_unfounded;
+        if is_known && !sides.iter().copied().flatten().any(|voter| nodes.contains(voter)) {
+            return None;
+        }
+
+        let is_fenced = |node| {
+            nodes.contains(&node)
+                || self.map.find_node(node).is_some_and(|info| info.state == NodeState::Gone)
+        };
+        let has_log = |it: &&ShardStatus| it.holding != Holding::Blank && !it.was_emptied;
+        let is_lost =
+            |node| is_fenced(node) || (self.hears(node) && !views.get(&node).is_some_and(has_log));
+        // A node that has yet to start has nothing to lose.
+        let is_unstarted = |node| is_unfounded && node == anchor;
+        let is_silent = |node| !self.hears(node) && !is_fenced(node) && !is_unstarted(node);
+        let of_side = |side: &&[NodeId]| {
+            let (lost, silent) = (those(side, is_lost), those(side, is_silent));
+            if lost.len() >= QUORUM {
+                return Some(Objection::TooManyLost(lost));
+            }
+            (lost.len() + silent.len() >= QUORUM).then_some(Objection::SilentVoters(silent))
+        };
+        if let Some(objection) = sides.iter().filter_map(of_side).min() {
+            return Some(objection);
+        }
+        if !views.iter().any(|(&node, it)| it.holding == Holding::Whole && !is_lost(node)) {
+            return Some(Objection::NoRowsLeft);
+        }
+
+        // Three voters took part in any change. One of any three knows of it, unless its disk is
+        // old. Then three of the new five still know, and none of them has answered.
+        let is_confirmed = |node| views.get(&node).is_some_and(|it| it.confirmed);
+        let is_sure = is_known || sides.iter().all(|it| those(it, is_confirmed).len() >= QUORUM);
+        let may_be_member = |&node: &NodeId| is_silent(node) && !self.map.is_joining(node);
+        let silent: Vec<_> = self.map.node_ids().filter(may_be_member).collect();
+        (!is_sure && silent.len() >= QUORUM).then_some(Objection::MayHaveMoved(silent))
+    }
+}
+
+/// Each five that a recovery might need: those of the latest commit, and any that follow it in some
+/// log. A learner is none of them, so a stand-in and the member that made way for it count once.
+fn sides<'a>(views: &Views<'a>) -> BTreeSet<&'a [NodeId]> {
+    let commit = views.values().map(|it| it.commit).max().unwrap_or_default();
+    let of_view = |it: &&'a ShardStatus| -> &'a [Vec<NodeId>] {
+        match () {
+            // The last release reports no electorate.
+            () if it.commit == commit && !it.electorate.is_empty() => &it.electorate,
+            () if it.last >= commit => &it.voters,
+            () => &[],
+        }
+    };
+    views.values().flat_map(of_view).map(Vec::as_slice).filter(|it| !it.is_empty()).collect()
+}
+
+fn those(side: &[NodeId], test: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+    side.iter().copied().filter(|&node| test(node)).collect()
+}
