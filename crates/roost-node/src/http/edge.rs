@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use futures_util::future::BoxFuture;
 use http::StatusCode;
 use http_body_util::{Either, Full};
-use roost_core::ids::Version;
+use parking_lot::Mutex;
+use roost_core::ids::{ObjectKey, Version};
 use roost_core::request::{Outcome, Request};
 use roost_core::trace::TraceId;
 use roost_sdk::Caller;
@@ -17,7 +19,7 @@ use tracing::{Instrument, Span};
 
 use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
-use super::{access, call};
+use super::{access, call, objects};
 use crate::Handle;
 use crate::clients::token::Grant;
 use crate::clients::{Problem, Response, call_log};
@@ -43,10 +45,19 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let share = node.shared().clients.handlers.take(1).ok_or_else(Problem::overloaded)?;
 
     let trace = call_log::trace_in(&exchange.head.headers);
+    let has_session = exchange.head.headers.contains_key(&objects::MIN_VERSION);
     let request = exchange.take_request(body);
     let tenant = identity.as_ref().map_or(DEFAULT_TENANT, |identity| &identity.tenant).into();
     let asker = identity.map(|it| it.caller.clone());
-    let objects = TenantObjects { node: node.clone(), grant, tenant, asker: asker.clone(), trace };
+    let objects = TenantObjects {
+        node: node.clone(),
+        grant,
+        tenant,
+        asker: asker.clone(),
+        trace,
+        has_session,
+        seen: Arc::default(),
+    };
     let handler = node.app().serve(request, asker, Arc::new(objects));
     // The inner timeout frees the handler's memory. The outer one answers even if it blocks.
     let handling = node.shared().tenant.runtime().spawn(async move {
@@ -68,6 +79,10 @@ struct TenantObjects {
     /// The caller of the route, whatever rights its handler calls with.
     asker: Option<Caller>,
     trace: Option<TraceId>,
+    /// The client has named a least version, and not of which object. Only owners are sure to have it.
+    has_session: bool,
+    /// The latest version that the handler has had of each object, behind which no snapshot may be.
+    seen: Arc<Mutex<HashMap<ObjectKey, Version>>>,
 }
 
 impl TenantObjects {
@@ -78,7 +93,9 @@ impl TenantObjects {
         let object = call::object_key(&self.node, &self.tenant, &to.class, &to.id)?;
         let read_only = call::is_read_only(&self.node, &to.class, &call.method)?;
         call::authorize(&self.node, &object, &call, &caller)?;
-        let operation = call::operation(call, read_only, snapshot.then_some(Version(0)));
+        let least = || self.seen.lock().get(&object).copied().unwrap_or_default();
+        let operation =
+            call::operation(call, read_only, (snapshot && !self.has_session).then(least));
         let key = call::idempotency_key(idempotency_key, None)?;
         let trace = self.trace.map(Box::new);
         let mut request = Request { object, operation, caller, key, birth_site: None, trace };
@@ -89,8 +106,17 @@ impl TenantObjects {
 
 impl Objects for TenantObjects {
     fn call(&self, asked: ObjectCall) -> BoxFuture<'static, Result<Bytes, edge::Problem>> {
-        let (node, request) = (self.node.clone(), self.request(asked));
-        Box::pin(async move { Ok(call::send(&node, None, request?)?.await.result?.0) })
+        let (node, seen, request) = (self.node.clone(), self.seen.clone(), self.request(asked));
+        Box::pin(async move {
+            let request = request?;
+            let object = request.object.clone();
+            let result = call::send(&node, None, request)?.await.result;
+            let version = result.as_ref().map_or_else(|problem| problem.version, |it| Some(it.1));
+            let mut seen = seen.lock();
+            let latest = seen.entry(object).or_default();
+            *latest = version.unwrap_or_default().max(*latest);
+            Ok(result?.0)
+        })
     }
 
     fn writes(&self, asked: &ObjectCall) -> bool {

@@ -76,8 +76,10 @@ impl Exchange {
     }
 
     fn refuse(&self, problem: Problem) -> Response {
-        let Parts { method, headers, .. } = &self.head;
-        if problem.retryable && events::are_wanted_by_a_browser(headers) {
+        let Parts { method, uri, headers, .. } = &self.head;
+        // Only a watch's refusal may be a 200, which any other caller would take for success.
+        let is_watch = method == Method::GET && uri.path().starts_with(objects::CALLS);
+        if problem.retryable && is_watch && events::are_wanted_by_a_browser(headers) {
             return events::come_back_later(&problem);
         }
         let is_keyed_write = !method.is_safe() && headers.contains_key(&objects::KEY);

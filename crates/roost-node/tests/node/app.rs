@@ -8,35 +8,38 @@ use roost_sdk::serde_json::{Value, json};
 use roost_sdk::{App, Cell, Class, Effect, Outcome, Refusal, State, Turn, class, data};
 
 pub fn app() -> App {
-    crate::trusted_keys::add_to(crate::effect_backlogs::add_to(App::new()))
-        .with_class::<Counter>()
-        .with_effect(|_key, Double { number }| async move { Ok(2 * number) })
-        .with_effect(|_key, Fail {}| async move {
-            tracing::info!("the effect runs");
-            Err("out of order".into())
-        })
-        .with_route(Route::post("/relay/{id}"), |edge: Edge| async move {
-            Ok(edge::json(&edge.call(edge.parameter("id"), Counter::CALL.relay(2)).await?))
-        })
-        .with_route(Route::post("/bump/{id}").users(), |edge: Edge| async move {
-            let total = edge.call(edge.parameter("id"), Counter::CALL.add(1)).trusted().await?;
-            Ok(edge::json(&total))
-        })
-        .with_route(Route::get("/total/{id}"), |edge: Edge| async move {
-            Ok(edge::json(&edge.call(edge.parameter("id"), Counter::CALL.total()).await?))
-        })
-        .with_route(Route::post("/echo"), |edge: Edge| async move {
-            Ok(edge::json(&edge.body::<Value>()?))
-        })
-        .with_route(Route::get("/logo"), |_| async {
-            let mut logo = edge::respond("image/svg+xml", "<svg/>");
-            logo.headers_mut().insert("cache-control", "max-age=60".parse().unwrap());
-            Ok(logo)
-        })
-        .with_route(Route::get("/block").public(), |_| async {
-            sleep(Duration::from_secs(3600));
-            Ok(edge::json(&()))
-        })
+    crate::trusted_keys::add_to(crate::effect_backlogs::add_to(crate::edge_answers::add_to(
+        App::new(),
+    )))
+    .with_class::<Counter>()
+    .with_effect(|_key, Double { number }| async move { Ok(2 * number) })
+    .with_effect(|_key, Fail {}| async move {
+        tracing::info!("the effect runs");
+        Err("out of order".into())
+    })
+    .with_route(Route::post("/relay/{id}"), |edge: Edge| async move {
+        Ok(edge::json(&edge.call(edge.parameter("id"), Counter::CALL.relay(2)).await?))
+    })
+    .with_route(Route::post("/bump/{id}").users(), |edge: Edge| async move {
+        let total = edge.call(edge.parameter("id"), Counter::CALL.add(1)).trusted().await?;
+        Ok(edge::json(&total))
+    })
+    .with_route(Route::get("/total/{id}"), |edge: Edge| async move {
+        Ok(edge::json(&edge.call(edge.parameter("id"), Counter::CALL.total()).await?))
+    })
+    .with_route(
+        Route::post("/echo"),
+        |edge: Edge| async move { Ok(edge::json(&edge.body::<Value>()?)) },
+    )
+    .with_route(Route::get("/logo"), |_| async {
+        let mut logo = edge::respond("image/svg+xml", "<svg/>");
+        logo.headers_mut().insert("cache-control", "max-age=60".parse().unwrap());
+        Ok(logo)
+    })
+    .with_route(Route::get("/block").public(), |_| async {
+        sleep(Duration::from_secs(3600));
+        Ok(edge::json(&()))
+    })
 }
 
 #[data]

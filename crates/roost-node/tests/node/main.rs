@@ -5,6 +5,7 @@ mod arguments;
 mod certificates;
 mod client;
 mod cluster;
+mod edge_answers;
 mod effect_backlogs;
 mod http;
 mod links;

@@ -437,3 +437,14 @@ async fn a_tenants_key_from_the_last_release_needs_no_audience_until_the_upgrade
     apply(&admin, ConfigChange::Map(MapChange::RaiseWireVersion(5))).await;
     assert!(!rivals.is_accepted(&client, json!({}), json!({})).await);
 }
+
+#[tokio::test]
+async fn a_browsers_write_that_is_turned_away_gets_an_error_whatever_it_accepts() {
+    let (cluster, ours, _) = production().await;
+    let page = bearing(&cluster.client(0), &ours.sign("server", "shop", "frugal", 600))
+        .with("accept", "application/json, text/event-stream")
+        .with("sec-fetch-dest", "empty");
+    let replies = join_all((0..20).map(|_| page.call("c@a/add", r#"{"amount":1}"#))).await;
+    assert!(replies.iter().all(|it| it.status == 429 || it.json["result"].is_u64()));
+    assert!(replies.iter().any(|it| it.status == 429));
+}

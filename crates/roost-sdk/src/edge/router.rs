@@ -94,7 +94,7 @@ impl Router {
         if !self.has(request.method(), request.uri().path()) {
             return Box::pin(ready(self.no_route(request.uri().path())));
         }
-        let writes = Arc::new(CountedWrites::new(objects));
+        let writes = Arc::new(CountedWrites::new(objects, &request));
         let objects = writes.clone();
         let found = self.find(Edge { request, path_parameters: Vec::new(), caller, objects });
         let handled = AssertUnwindSafe(async move {

@@ -1,11 +1,12 @@
 //! Keeps count of a handler's writes, so that its failure never hides one that took effect.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
+use http::StatusCode;
 
 use super::{ObjectCall, Objects, Problem};
 
@@ -14,18 +15,23 @@ pub(super) struct CountedWrites {
     objects: Arc<dyn Objects>,
     /// Writes that were sent, less those known to have changed nothing.
     unrefuted: Arc<AtomicUsize>,
+    /// The request has a key, so an earlier send of it may have written. Only a refusal that an
+    /// object keeps under a key shows that none did.
+    may_have_run: Arc<AtomicBool>,
 }
 
 impl CountedWrites {
-    pub fn new(objects: Arc<dyn Objects>) -> Self {
-        Self { objects, unrefuted: Arc::default() }
+    pub fn new(objects: Arc<dyn Objects>, request: &http::Request<Bytes>) -> Self {
+        let is_keyed =
+            !request.method().is_safe() && request.headers().contains_key("idempotency-key");
+        Self { objects, unrefuted: Arc::default(), may_have_run: Arc::new(is_keyed.into()) }
     }
 
     /// Makes the problem's outcome that of the whole request, and not just of its last step.
     pub fn qualify(&self, problem: Problem) -> Problem {
-        match self.unrefuted.load(Relaxed) {
-            0 => problem,
-            _ => Problem { outcome: "unknown", ..problem },
+        match self.unrefuted.load(Relaxed) > 0 || self.may_have_run.load(Relaxed) {
+            true => Problem { outcome: "unknown", ..problem },
+            false => problem,
         }
     }
 }
@@ -36,11 +42,15 @@ impl Objects for CountedWrites {
             return self.objects.call(call);
         }
         self.unrefuted.fetch_add(1, Relaxed);
+        let (is_keyed, may_have_run) = (call.idempotency_key.is_some(), self.may_have_run.clone());
         let (answer, unrefuted) = (self.objects.call(call), Arc::clone(&self.unrefuted));
         Box::pin(async move {
             let answer = answer.await;
-            if answer.as_ref().is_err_and(|problem| problem.outcome == "not_applied") {
+            if let Err(Problem { outcome: "not_applied", status, .. }) = &answer {
                 unrefuted.fetch_sub(1, Relaxed);
+                if is_keyed && *status == StatusCode::CONFLICT {
+                    may_have_run.store(false, Relaxed);
+                }
             }
             answer
         })

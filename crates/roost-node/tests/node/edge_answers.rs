@@ -1,0 +1,58 @@
+//! What an edge route or a refusal says of a write or a version is true.
+
+use roost_node::config::Mode;
+use roost_sdk::edge::{self, Edge, Problem, Route};
+use roost_sdk::http::StatusCode;
+use roost_sdk::{App, Class};
+use serde_json::json;
+
+use crate::app::Counter;
+use crate::cluster::Cluster;
+
+pub fn add_to(app: App) -> App {
+    app.with_route(Route::post("/add-and-show/{id}"), |edge: Edge| async move {
+        let id = edge.parameter("id");
+        let written = edge.call(id, Counter::CALL.add(1)).await?;
+        Ok(edge::json(&[written, edge.call(id, Counter::CALL.total()).snapshot().await?]))
+    })
+    .with_route(Route::get("/show/{id}"), |edge: Edge| async move {
+        Ok(edge::json(&edge.call(edge.parameter("id"), Counter::CALL.total()).snapshot().await?))
+    })
+    .with_route(Route::post("/take-last/{id}"), |edge: Edge| async move {
+        let (id, amount) = (edge.parameter("id"), edge.body::<u64>()?);
+        let key = edge.request().headers()["idempotency-key"].to_str().unwrap();
+        if edge.call(id, Counter::CALL.total()).await? == 1 {
+            return Err(Problem::new(StatusCode::CONFLICT, "sold_out", "none is left"));
+        }
+        Ok(edge::json(&edge.call(id, Counter::CALL.add(amount)).key(key).await?))
+    })
+}
+
+#[tokio::test]
+async fn a_handlers_snapshot_is_never_behind_what_it_or_its_client_has_seen() {
+    let cluster = Cluster::plan(Mode::Dev, 2.0).launch().await;
+    let client = cluster.client(2);
+    let pinned = client.send("PUT", "/v1/placement/counter/c@a", r#"{"site":"a","pin":true}"#);
+    assert_eq!(pinned.await.status, 200);
+    for round in 0..40 {
+        let both = client.send("POST", "/add-and-show/c@a", "").await;
+        assert_eq!(both.json, json!([2 * round + 1, 2 * round + 1]));
+        let written = client.call("c@a/add", r#"{"amount":1}"#).await;
+        let session = client.with("roost-min-version", &written.json["version"]);
+        assert_eq!(&session.get("/show/c@a").await.json, written.result());
+    }
+}
+
+#[tokio::test]
+async fn a_keyed_repeat_that_fails_before_its_write_does_not_deny_that_it_applied() {
+    let cluster = Cluster::start().await;
+    let keyed = cluster.client(0).with("idempotency-key", "order-1");
+    assert_eq!(keyed.send("POST", "/take-last/c@a", "1").await.json, 1);
+    let repeat = keyed.send("POST", "/take-last/c@a", "1").await;
+    assert_eq!((repeat.refusal(), &repeat.json["outcome"]), ((409, "sold_out"), &json!("unknown")));
+
+    cluster.client(0).add("full@a", u64::MAX).await;
+    let refused = keyed.send("POST", "/take-last/full@a", "1").await;
+    assert_eq!(refused.refusal(), (409, "overflow"));
+    assert_eq!(refused.json["outcome"], "not_applied", "the object keeps that under the key");
+}

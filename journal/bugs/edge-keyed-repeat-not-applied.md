@@ -1,0 +1,17 @@
+# The repeat of a keyed request to an edge handler denied that it had applied
+
+Found in this round by a model tester of the clients, and reported as `edge-keyed-repeat-not-applied`.
+
+**How it showed.** A handler read one object and then wrote another under the request's key. The first try applied. The repeat failed at the read, and said `not_applied`. A client that believed it would order again.
+
+**Cause.** The outcome counted only the writes of this run.
+
+**Fix.** Any error of a handler is `unknown` if its request is unsafe and has an `Idempotency-Key`, unless an object has refused its keyed write. That refusal is kept under the key, so it speaks for every try.
+
+The report was of a 503, and the first idea was to treat only retryable errors so, as the node does for its own. A final one is worse: the first try takes the last seat, and the repeat's own check says "sold out, not applied".
+
+**Test.** `a_keyed_repeat_that_fails_before_its_write_does_not_deny_that_it_applied`, which has that case.
+
+**What is left.** A handler that makes its key from the path or the body gets no such care, since nothing shows that a request may be a repeat before the write is reached.
+
+**Cost.** A keyed request with a bad body now says `unknown`, where `not_applied` was true.
