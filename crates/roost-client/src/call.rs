@@ -60,10 +60,17 @@ impl ObjectKey {
 
 #[derive(Clone, Copy)]
 pub(crate) enum Mode<'a> {
-    Write { key: &'a str, sequence: Option<u64>, birth_site: Option<&'a str> },
+    Write {
+        key: &'a str,
+        sequence: Option<u64>,
+        birth_site: Option<&'a str>,
+    },
     Read,
-    Snapshot { min_version: Option<u64> },
-    Watch { after: Option<u64> },
+    Snapshot {
+        min_version: Option<u64>,
+    },
+    /// It names no last version, since only a first answer shows that a watch is current.
+    Watch,
 }
 
 #[derive(Clone, Copy)]
@@ -82,7 +89,7 @@ impl<'a> Call<'a> {
         let key = match self.mode {
             Mode::Write { birth_site: Some(_), .. } => return false,
             Mode::Write { key, .. } => key,
-            Mode::Read | Mode::Snapshot { .. } | Mode::Watch { .. } => "",
+            Mode::Read | Mode::Snapshot { .. } | Mode::Watch => "",
         };
         let texts = [self.class, self.id, self.method, key, self.args.map_or("", RawValue::get)];
         // A header may trim other keys, and a retry over HTTP would then apply a second time.

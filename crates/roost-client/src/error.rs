@@ -98,6 +98,11 @@ impl Error {
         refused.map(|problem| problem.code.as_str()).filter(|&code| code != Problem::FOREIGN)
     }
 
+    /// Whether the same request may fare better later.
+    pub(crate) fn is_passing(&self) -> bool {
+        matches!(self, Self::Unreachable { .. }) || self.problem().is_some_and(|it| it.retryable)
+    }
+
     /// Accounts for an earlier attempt that may have been applied.
     pub(crate) fn after_doubt(mut self) -> Self {
         match &mut self {

@@ -28,7 +28,7 @@ mod transport;
 
 pub use ::http::Method;
 pub use call::Reply;
-pub use client::{Builder, Client, Object, Placement, Watch};
+pub use client::{Builder, Client, Object, Placement, Watch, WatchStatus};
 pub use cluster::{Cluster, Node, Process, Target};
 pub use error::{Error, Outcome, Problem};
 pub use transport::Protocol;

@@ -1,7 +1,9 @@
 //! The client: one session with a cluster, through whichever of its gateways answers.
 
 mod builder;
+mod follower;
 mod keys;
+mod mailbox;
 mod object;
 mod retry;
 mod session;
@@ -14,19 +16,19 @@ use bytes::Bytes;
 use http::Method;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
 pub use self::builder::Builder;
 use self::keys::Keys;
 pub use self::object::{Object, Placement};
 use self::retry::{Repeat, Retries};
 use self::session::Session;
-pub use self::watch::Watch;
+pub use self::watch::{Watch, WatchStatus};
 use crate::call::{Call, ObjectKey, RawReply, encode};
 use crate::gateways::lanes::Lanes;
 use crate::gateways::{Gateway, Gateways, upgrade};
-use crate::transport::ATTEMPT_TIMEOUT;
 use crate::transport::http::{Http, KEY, request, with};
+use crate::transport::{ATTEMPT_TIMEOUT, attempt_timeout_of};
 use crate::{Error, Protocol, json};
 
 /// A session with a cluster. Clones are cheap, and share its connections and its session.
@@ -128,7 +130,7 @@ impl Client {
             reply
         };
         let lane = self.0.lanes.of(call.class, call.id);
-        self.retrying(lane, Repeat::Harmless, ATTEMPT_TIMEOUT, attempt).await
+        self.retrying(lane, Repeat::Harmless, attempt_timeout_of(call), attempt).await
     }
 
     async fn call_at(&self, gateway: &Gateway, call: &Call<'_>) -> Result<RawReply, Error> {
@@ -136,7 +138,7 @@ impl Client {
         let url = &endpoint.url;
         match self.0.protocol {
             Protocol::WebSocket if call.fits_a_frame() => {
-                return socket.send(http, url, call).await?.next(url).await;
+                return socket.send(http, endpoint, call).await?.next(url).await;
             }
             Protocol::Auto if call.fits_a_frame() => match socket.send_if_open(call) {
                 Some(mut answers) => {
@@ -161,11 +163,16 @@ impl Client {
         let mut retries = Retries::new(&self.0, lane, repeat);
         loop {
             let gateway = retries.gateway();
-            let deadline = retries.deadline.min(Instant::now() + attempt_timeout);
+            let (deadline, limit) = (retries.deadline, Instant::now() + attempt_timeout);
+            let timed_out = async {
+                sleep_until(deadline.min(limit)).await;
+                let dry = gateway.endpoint.trickle.until_dry_for(ATTEMPT_TIMEOUT);
+                let _ = Box::pin(timeout_at(deadline, dry)).await;
+            };
             let ended = tokio::select! {
                 biased;
                 result = attempt(gateway) => Some(result),
-                () = sleep_until(deadline) => Some(Err(Error::lost(&gateway.endpoint.url, "timed out"))),
+                () = timed_out => Some(Err(Error::lost(&gateway.endpoint.url, "timed out"))),
                 () = retries.until_deserting(gateway) => None,
             };
             let result = ended
@@ -184,5 +191,15 @@ impl Client {
 
     pub(crate) fn observe(&self, object: ObjectKey, version: u64) {
         self.session().observe(object, version, Instant::now().into_std());
+    }
+
+    /// Whether a watch may show this version, which then counts as seen.
+    pub(crate) fn show(&self, object: ObjectKey, version: u64) -> bool {
+        let mut session = self.session();
+        let is_behind = session.floor_of_watch(object) > version;
+        if !is_behind {
+            session.observe(object, version, Instant::now().into_std());
+        }
+        !is_behind
     }
 }

@@ -85,7 +85,12 @@ impl<'a> Retries<'a> {
         if !self.min_stay.is_zero() {
             Box::pin(sleep(self.min_stay)).await;
         }
+        let trickle = &gateway.endpoint.trickle;
         gateways.until_absent(gateway, http).await;
+        while trickle.is_flowing() {
+            trickle.until_paused().await;
+            gateways.until_absent(gateway, http).await;
+        }
         self.min_stay = FIRST_STAY.max(self.min_stay * 4);
     }
 

@@ -2,7 +2,10 @@
 //!
 //! A snapshot is at most 2 s stale, so a version seen longer ago than that is in every snapshot
 //! and may be forgotten. Versions therefore live in two generations, each at least that long.
+//!
+//! A watch's feed can be staler than that, so a watched object's version is never forgotten.
 
+use std::collections::hash_map::Entry;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
@@ -26,6 +29,13 @@ pub(crate) struct Session {
     began: Instant,
     current: Generation,
     previous: Generation,
+    has_forgotten: bool,
+    watched: HashMap<ObjectKey, Watched>,
+}
+
+struct Watched {
+    watches: usize,
+    version: u64,
 }
 
 #[derive(Default)]
@@ -36,11 +46,16 @@ struct Generation {
 
 impl Session {
     pub fn new(now: Instant) -> Self {
-        Self { began: now, current: Generation::default(), previous: Generation::default() }
+        let (current, previous, has_forgotten, watched) = Default::default();
+        Self { began: now, current, previous, has_forgotten, watched }
     }
 
     pub fn observe(&mut self, object: ObjectKey, version: u64, now: Instant) {
+        if let Some(watched) = self.watched.get_mut(&object) {
+            watched.version = version.max(watched.version);
+        }
         if now.duration_since(self.began) >= GENERATION {
+            self.has_forgotten |= !self.previous.versions.is_empty();
             std::mem::swap(&mut self.current, &mut self.previous);
             self.current.versions.clear();
             self.current.overflowed = false;
@@ -52,7 +67,7 @@ impl Session {
         } else if versions.len() < OBJECTS_PER_GENERATION {
             versions.insert(object, version);
         } else {
-            *overflowed = true;
+            (*overflowed, self.has_forgotten) = (true, true);
         }
     }
 
@@ -65,6 +80,26 @@ impl Session {
             }
         }
         highest.map_or(Floor::Any, Floor::Version)
+    }
+
+    /// Says whether the watch's floor holds all that the session has ever seen of the object.
+    pub fn begin_watch(&mut self, object: ObjectKey) -> bool {
+        let version = if let Floor::Version(version) = self.floor(object) { version } else { 0 };
+        self.watched.entry(object).or_insert(Watched { watches: 0, version }).watches += 1;
+        !self.has_forgotten
+    }
+
+    pub fn end_watch(&mut self, object: ObjectKey) {
+        if let Entry::Occupied(mut watched) = self.watched.entry(object) {
+            watched.get_mut().watches -= 1;
+            if watched.get().watches == 0 {
+                watched.remove();
+            }
+        }
+    }
+
+    pub fn floor_of_watch(&self, object: ObjectKey) -> u64 {
+        self.watched.get(&object).expect("the watch has begun").version
     }
 }
 

@@ -7,6 +7,7 @@
 mod allowance;
 pub mod lanes;
 mod probe;
+pub mod pulse;
 mod silence;
 pub mod upgrade;
 
@@ -21,6 +22,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use self::allowance::{Allowance, is_busy};
 use self::probe::probe_while_silent;
+use self::pulse::Pulse;
 use self::silence::Silence;
 use self::upgrade::Upgrade;
 use crate::Error;
@@ -40,6 +42,7 @@ pub(crate) struct Gateway {
     pub socket: SocketSlot,
     pub upgrade: Upgrade,
     pub allowance: Allowance,
+    pulse: Pulse,
     failed: AtomicBool,
     /// Changes only under the lock of `liveness`.
     absent: AtomicBool,
@@ -58,7 +61,7 @@ struct Liveness {
 
 impl Gateway {
     fn new(index: usize, url: &str) -> Result<Self, Error> {
-        let (http2, socket, upgrade, allowance, failed, absent, found_absent) = Default::default();
+        let (pulse, socket, upgrade, allowance, failed, absent, found_absent) = Default::default();
         let (url, now) = (base_url(url)?, Instant::now());
         let liveness = Mutex::new(Liveness {
             silence: Silence::new(now),
@@ -68,10 +71,11 @@ impl Gateway {
         });
         Ok(Self {
             index,
-            endpoint: Endpoint { url, http2 },
+            endpoint: Endpoint::new(url),
             socket,
             upgrade,
             allowance,
+            pulse,
             failed,
             absent,
             found_absent,
@@ -176,7 +180,7 @@ impl Gateways {
         self.until_replaceable(gateway).await;
     }
 
-    /// The same beside an open watch, which is owed no answer and so relies on what calls find out.
+    /// The same beside an open watch, which leaves sooner by what calls find out than by its pulse.
     pub async fn until_long_absent(&self, gateway: &Gateway) {
         loop {
             self.until_replaceable(gateway).await;

@@ -39,7 +39,7 @@ pub(crate) fn consider(gateway: &Arc<Gateway>, http: &Arc<Http>) {
     if gateway.upgrade.on_miss() {
         let (gateway, http) = (gateway.clone(), http.clone());
         tokio::spawn(async move {
-            let open = gateway.socket.open(&http, &gateway.endpoint.url, WhenIdle::Close);
+            let open = gateway.socket.open(&http, &gateway.endpoint, WhenIdle::Close);
             // If the reason matters, the calls over HTTP meet it too.
             let _ = timeout(ATTEMPT_TIMEOUT, open).await;
         });

@@ -5,11 +5,12 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use tokio::time::{Instant, timeout_at};
 
+use super::http::Endpoint;
 use super::response::Response;
 use crate::call::RawReply;
 use crate::{Error, Problem};
 
-/// A gateway sends a comment every 15 s. Over HTTP/1.1 nothing else shows that it has frozen.
+/// A gateway sends a comment every 15 s. Nothing else shows that one stream alone has died.
 const MAX_SILENCE: Duration = Duration::from_secs(20);
 
 pub(crate) struct Events {
@@ -19,7 +20,7 @@ pub(crate) struct Events {
 }
 
 impl Events {
-    pub async fn of(mut response: Response, gateway: &str) -> Result<Self, Error> {
+    pub async fn of(mut response: Response, gateway: &Endpoint) -> Result<Self, Error> {
         if !response.status.is_success() {
             response.finish(gateway).await?;
         } else if response.is_stalled {
@@ -30,7 +31,11 @@ impl Events {
 
     pub async fn next(&mut self, gateway: &str) -> Result<RawReply, Error> {
         loop {
-            match self.parser.next_event() {
+            let event = self.parser.next_event();
+            if event.is_some() || self.parser.unread.is_empty() {
+                self.response.on_whole_message();
+            }
+            match event {
                 Some(Event { is_error: false, data }) => {
                     return Ok(RawReply { body: data.into(), owner: None });
                 }

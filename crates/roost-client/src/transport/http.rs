@@ -1,6 +1,7 @@
 //! Single attempts over HTTP. An error says `NotApplied` only if the request was never sent, or
 //! the cluster itself said so.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,7 +19,10 @@ use tower_service::Service;
 
 use super::http2::Http2;
 use super::line::Line;
+use super::metered::Metered;
 use super::response::{Body, Response};
+use super::trickle::Trickle;
+use super::watch_lines::WatchLines;
 use crate::call::{Call, Mode, RawReply};
 use crate::{Error, Outcome, Protocol};
 
@@ -33,17 +37,25 @@ pub(crate) static SEQUENCE: HeaderName = HeaderName::from_static("idempotency-se
 static BIRTH_SITE: HeaderName = HeaderName::from_static("roost-birth-site");
 static READ: HeaderName = HeaderName::from_static("roost-read");
 static MIN_VERSION: HeaderName = HeaderName::from_static("roost-min-version");
-static LAST_EVENT_ID: HeaderName = HeaderName::from_static("last-event-id");
 
 pub(crate) type Transport = TokioIo<MaybeHttpsStream<TokioIo<TcpStream>>>;
 /// Boxed, since each future that it passes through would keep room for a copy.
 pub(crate) type Request = Box<http::Request<Bytes>>;
 
-/// Where requests go, and the HTTP/2 connection that they share.
+/// Where requests go, and the HTTP/2 connections that they share.
 pub(crate) struct Endpoint {
     /// Scheme and authority, with no slash at the end.
     pub url: String,
-    pub http2: Line<Http2>,
+    pub trickle: Arc<Trickle>,
+    calls: Line<Http2>,
+    watches: WatchLines,
+}
+
+impl Endpoint {
+    pub fn new(url: String) -> Self {
+        let (trickle, calls, watches) = Default::default();
+        Self { url, trickle, calls, watches }
+    }
 }
 
 pub(crate) struct Http {
@@ -105,9 +117,7 @@ impl Http {
                 let head = head.header(&READ, HeaderValue::from_static("snapshot"));
                 with(head, &MIN_VERSION, min_version)
             }
-            Mode::Watch { after } => {
-                with(head.header(ACCEPT, "text/event-stream"), &LAST_EVENT_ID, after)
-            }
+            Mode::Watch => head.header(ACCEPT, "text/event-stream"),
         };
         request(head, body)
     }
@@ -118,7 +128,7 @@ impl Http {
             Some(http1) => http1.connections.acquire().await.ok(),
             None => None,
         };
-        self.send(gateway, request).await?.finish(&gateway.url).await
+        self.send(gateway, request).await?.finish(gateway).await
     }
 
     /// Sends a request, and returns its response as soon as that begins.
@@ -132,16 +142,35 @@ impl Http {
             })?;
             return Ok(response.map(Body::Http1).into());
         }
-        let open = || async {
-            let opened = Http2::open(connect(self.http2_connector.clone(), url).await?).await;
-            opened.map_err(|error| Error::unreachable(url, &error, Outcome::NotApplied))
-        };
-        let connection = gateway.http2.get(open).await?;
-        let response = connection.send(request).await;
-        let response =
-            response.map_err(|error| Error::unreachable(url, &error, Outcome::Unknown))?;
-        Ok(response.map(Body::Http2).into())
+        let connection = gateway.calls.get(|| self.open_http2(gateway)).await?;
+        send_on(connection, url, request).await
     }
+
+    /// The same on a connection for responses that never end.
+    pub async fn send_among_watches(
+        &self,
+        gateway: &Endpoint,
+        request: Request,
+    ) -> Result<Response, Error> {
+        if self.http1.is_some() {
+            return self.send(gateway, request).await;
+        }
+        let connection = gateway.watches.get(self.open_http2(gateway)).await?;
+        send_on(connection, &gateway.url, request).await
+    }
+
+    async fn open_http2(&self, gateway: &Endpoint) -> Result<Http2, Error> {
+        let Endpoint { url, trickle, .. } = gateway;
+        let transport = connect(self.http2_connector.clone(), url).await?;
+        let opened = Http2::open(Metered::new(transport, trickle.clone())).await;
+        opened.map_err(|error| Error::unreachable(url, &error, Outcome::NotApplied))
+    }
+}
+
+async fn send_on(connection: Http2, url: &str, request: Request) -> Result<Response, Error> {
+    let response = connection.send(request).await;
+    let response = response.map_err(|error| Error::unreachable(url, &error, Outcome::Unknown))?;
+    Ok(response.map(Body::Http2).into())
 }
 
 async fn connect(

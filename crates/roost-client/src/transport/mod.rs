@@ -4,13 +4,23 @@ pub mod events;
 pub mod http;
 mod http2;
 mod line;
+mod metered;
 mod response;
 pub mod socket;
+mod trickle;
+mod watch_lines;
 
 use std::time::Duration;
 
+use crate::call::Call;
+
 /// A gateway answers every call within 5 s, so one that takes longer is frozen or cut off.
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// How long one attempt of this call may wait for its answer to begin.
+pub(crate) fn attempt_timeout_of(call: &Call<'_>) -> Duration {
+    ATTEMPT_TIMEOUT + trickle::time_to_upload(call.args.map_or(0, |args| args.get().len()))
+}
 
 /// How calls travel to a gateway.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -18,7 +28,7 @@ pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(6);
 pub enum Protocol {
     /// HTTP/1.1, with a connection for each call in flight.
     Http1,
-    /// HTTP/2, with one connection for all calls.
+    /// HTTP/2, with one connection for all calls, and as many as the watches need.
     Http2,
     /// One WebSocket for all calls and watches.
     #[cfg_attr(feature = "clap", value(name = "websocket"))]

@@ -7,7 +7,9 @@ use http::header::RETRY_AFTER;
 use http::{HeaderMap, HeaderName, StatusCode};
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
+use tokio::time::Instant;
 
+use super::http::Endpoint;
 use super::http2;
 use crate::call::RawReply;
 use crate::{Error, Outcome, Problem};
@@ -57,12 +59,21 @@ impl Response {
         }
     }
 
+    /// Notes that an answer or an event has come to its end.
+    pub fn on_whole_message(&self) {
+        if let Body::Http2(body) = &self.body {
+            body.on_whole_message();
+        }
+    }
+
     /// Reads the rest, which is an error unless the status is a success.
-    pub async fn finish(&mut self, gateway: &str) -> Result<RawReply, Error> {
-        let mut chunks = Vec::new();
-        while let Some(chunk) = self.chunk(gateway).await? {
+    pub async fn finish(&mut self, gateway: &Endpoint) -> Result<RawReply, Error> {
+        let (mut chunks, began) = (Vec::new(), Instant::now());
+        while let Some(chunk) = self.chunk(&gateway.url).await? {
+            gateway.trickle.on_part(began);
             chunks.push(chunk);
         }
+        self.on_whole_message();
         let body = if chunks.len() == 1 { chunks.remove(0) } else { chunks.concat().into() };
         if self.status.is_success() {
             return Ok(RawReply { body, owner: self.owner.take() });

@@ -1,6 +1,7 @@
 //! Many calls and watches over one WebSocket. When it breaks, each of them fails with an unknown
 //! outcome, and the next attempt opens a new one.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -17,8 +18,10 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 use tokio_tungstenite::tungstenite::protocol::{CloseFrame, WebSocketConfig};
 use tokio_tungstenite::tungstenite::{self, Message};
 
-use super::http::{Http, KEEP_ALIVE, Transport};
+use super::http::{Endpoint, Http, KEEP_ALIVE};
 use super::line::{Connection, Line};
+use super::metered::Metered;
+use super::trickle::Trickle;
 use crate::call::{Call, Mode, RawReply};
 use crate::{Error, Outcome, Problem};
 
@@ -26,7 +29,7 @@ const READ_BUFFER_BYTES: usize = 16 << 10;
 /// What a node's `Retry-After` says. A frame has no headers.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-type Stream = WebSocketStream<Transport>;
+type Stream = WebSocketStream<Metered>;
 type Commands = mpsc::UnboundedSender<Command>;
 /// Holds only the latest answer, which merges the updates of a watcher that is slow.
 type Latest = Option<Result<RawReply, Error>>;
@@ -85,11 +88,11 @@ impl SocketSlot {
     pub async fn send(
         &self,
         http: &Http,
-        gateway: &str,
+        gateway: &Endpoint,
         call: &Call<'_>,
     ) -> Result<Answers, Error> {
         let commands = self.open(http, gateway, WhenIdle::Stay).await?;
-        let closed = || Error::lost(gateway, "the WebSocket closed");
+        let closed = || Error::lost(&gateway.url, "the WebSocket closed");
         self.send_on(commands, call).ok_or_else(closed)
     }
 
@@ -101,12 +104,13 @@ impl SocketSlot {
     pub async fn open(
         &self,
         http: &Http,
-        gateway: &str,
+        gateway: &Endpoint,
         when_idle: WhenIdle,
     ) -> Result<Commands, Error> {
         let open = || async {
             let (commands, inbox) = mpsc::unbounded_channel();
-            tokio::spawn(serve(connect(http, gateway).await?, inbox, when_idle));
+            let socket = connect(http, gateway).await?;
+            tokio::spawn(serve(socket, gateway.trickle.clone(), inbox, when_idle));
             Ok(commands)
         };
         self.line.get(open).await
@@ -116,7 +120,7 @@ impl SocketSlot {
         let id = self.last_id.fetch_add(1, Relaxed) + 1;
         let frame = serde_json::to_string(&RequestFrame::new(id, call)).expect("frames are JSON");
         let (answers, latest) = watch::channel(None);
-        let waiter = Waiter { answers, is_watch: matches!(call.mode, Mode::Watch { .. }) };
+        let waiter = Waiter { answers, is_watch: matches!(call.mode, Mode::Watch) };
         commands.send(Command::Send { id, frame, waiter }).ok()?;
         Some(Answers { id, latest, commands })
     }
@@ -150,11 +154,12 @@ impl Drop for Answers {
     }
 }
 
-async fn connect(http: &Http, gateway: &str) -> Result<Stream, Error> {
+async fn connect(http: &Http, endpoint: &Endpoint) -> Result<Stream, Error> {
+    let gateway = &endpoint.url;
     let not_sent = |error: &(dyn std::error::Error + 'static)| {
         Error::unreachable(gateway, error, Outcome::NotApplied)
     };
-    let transport = http.connect_for_socket(gateway).await?;
+    let transport = Metered::new(http.connect_for_socket(gateway).await?, endpoint.trickle.clone());
     let url = format!("{}/v1/socket", gateway.replacen("http", "ws", 1));
     let mut request = url.into_client_request().map_err(|error| not_sent(&error))?;
     request.headers_mut().extend(http.authorization.clone().map(|token| (AUTHORIZATION, token)));
@@ -172,9 +177,12 @@ async fn connect(http: &Http, gateway: &str) -> Result<Stream, Error> {
 /// Runs until the socket fails or falls silent, or can get no more commands and owes no answer.
 async fn serve(
     socket: Stream,
+    trickle: Arc<Trickle>,
     mut commands: mpsc::UnboundedReceiver<Command>,
     when_idle: WhenIdle,
 ) -> Option<()> {
+    let is_between_messages = socket.get_ref().is_between_messages.clone();
+    is_between_messages.store(true, Relaxed);
     let (mut sink, mut source) = socket.split();
     let (outbox, mut frames) = mpsc::unbounded_channel();
     // Writing is a future of its own so that a full socket cannot stop answers from being read.
@@ -216,12 +224,13 @@ async fn serve(
             _ = &mut writing => return None,
             message = source.next() => {
                 heard = true;
+                is_between_messages.store(true, Relaxed);
                 if let Message::Text(text) = message?.ok()? {
                     deliver(&mut waiters, text.into())?;
                 }
             }
             _ = check.tick() => {
-                std::mem::take(&mut heard).then_some(())?;
+                (std::mem::take(&mut heard) || trickle.came_within(KEEP_ALIVE)).then_some(())?;
                 if !std::mem::take(&mut used) && waiters.is_empty() && when_idle == WhenIdle::Close {
                     // Commands that are already queued are still received, and answered.
                     commands.close();
@@ -287,8 +296,7 @@ impl<'a> RequestFrame<'a> {
             Mode::Write { key, sequence, .. } => Self { key: Some(key), sequence, ..frame },
             Mode::Read => Self { read: Some("linearizable"), ..frame },
             Mode::Snapshot { min_version } => Self { read: Some("snapshot"), min_version, ..frame },
-            // Without `after`, since only its first answer shows that a watch has begun.
-            Mode::Watch { .. } => Self { op: "watch", ..frame },
+            Mode::Watch => Self { op: "watch", ..frame },
         }
     }
 }

@@ -1,8 +1,12 @@
 //! The client against gateways that misbehave on purpose.
 
 mod calls;
+mod live;
 mod outcomes;
 mod scripted;
+mod slow_links;
 mod upgrade;
 mod values;
+mod watch_status;
+mod watch_truth;
 mod watches;

@@ -56,13 +56,12 @@ async fn socket_gateway(mut answer: Value) -> (String, mpsc::UnboundedReceiver<V
 }
 
 #[tokio::test]
-async fn a_watch_resumes_after_its_last_version_and_never_steps_back() {
-    let gateway = Gateway::start(vec![(200, events(&[1, 5])), (200, events(&[3, 6]))]).await;
-    let mut watch = watch_of(&gateway.client());
-    for version in [1, 5, 6] {
+async fn a_watch_resumes_and_never_steps_back() {
+    let script = [&[5][..], &[3], &[4, 5], &[6]].map(|versions| (200, events(versions)));
+    let mut watch = watch_of(&Gateway::start(script.into()).await.client());
+    for version in [5, 6] {
         assert_eq!(next_version(&mut watch).await, version);
     }
-    assert_eq!(gateway.headers("last-event-id"), ["", "5"]);
 }
 
 #[tokio::test]
@@ -72,10 +71,12 @@ async fn a_watch_leaves_a_connection_that_has_frozen() {
     // Sends one event on each connection, and then neither reads it nor closes it.
     tokio::spawn(async move {
         let mut frozen = Vec::new();
-        for version in 1.. {
+        let mut version = 0;
+        loop {
             let socket = listener.accept().await.unwrap().0;
             let mut connection = h2::server::handshake(socket).await.unwrap();
-            let (_, mut reply) = connection.accept().await.unwrap().unwrap();
+            let (request, mut reply) = connection.accept().await.unwrap().unwrap();
+            version += u64::from(request.uri().path() != "/healthz");
             let mut body = reply.send_response(Response::new(()), false).unwrap();
             body.send_data(events(&[version]).into(), false).unwrap();
             assert!(connection.accept().now_or_never().is_none(), "this only flushes");
@@ -136,17 +137,24 @@ async fn a_watch_stays_through_a_stall_that_moves_a_call() {
     assert_eq!(watch.reconnects(), 0);
 }
 
-#[tokio::test]
+#[tokio::test(start_paused = true)]
 async fn a_refusal_is_one_version_of_a_watch_like_any_other() {
+    drive_the_clock();
     let refused = format!("event: problem\ndata: {}\n\n", refusal(7));
-    let script =
-        vec![(200, refused.clone()), success(7), (200, events(&[6]) + &refused + &events(&[8]))];
+    let script = vec![
+        (ENDLESS, refused.clone()),
+        success(7),
+        (200, events(&[6]) + &refused),
+        (200, events(&[8])),
+    ];
     let gateway = Gateway::start(script).await;
     let client = gateway.client();
     let mut watch = watch_of(&client);
     assert_eq!(watch.next().await.unwrap_err().refusal(), Some("closed"));
     client.object("register", "r").snapshot::<()>("get", &()).await.unwrap();
     assert_eq!(gateway.headers("roost-min-version"), ["", "7"]);
+    // The first stream is given up for its silence.
+    tokio::time::advance(Duration::from_secs(20)).await;
     assert_eq!(next_version(&mut watch).await, 8);
 }
 

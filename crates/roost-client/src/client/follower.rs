@@ -1,0 +1,198 @@
+//! The task that keeps one watch's mailbox filled, across broken connections and gateways.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use serde::de::IgnoredAny;
+use serde_json::value::RawValue;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::mailbox::{Answer, Mailbox};
+use super::retry::Repeat;
+use crate::call::{Call, Mode, version_of};
+use crate::gateways::Gateway;
+use crate::gateways::pulse::{self, Beat};
+use crate::transport::attempt_timeout_of;
+use crate::transport::events::Events;
+use crate::transport::socket::Answers;
+use crate::{Client, Error, Problem, Protocol};
+
+/// The least time between two connections of one watch, before jitter.
+const RECONNECT_GAP: Duration = Duration::from_millis(250);
+/// A feed lags writes by less than this, so an answer that is behind is usually soon replaced.
+const CATCH_UP_AFTER: Duration = Duration::from_millis(250);
+/// A watch that has been behind its session for this long is as stale as a snapshot may be.
+const STALLED_AFTER: Duration = Duration::from_secs(2);
+
+pub(super) struct Follower {
+    pub client: Client,
+    /// Class, id and method.
+    pub names: [String; 3],
+    pub args: Option<Box<RawValue>>,
+    pub mailbox: Mailbox,
+    /// The session may have forgotten a version of the object that a stale feed lacks.
+    pub lacks_floor: AtomicBool,
+}
+
+enum Feed {
+    Events(Events),
+    Socket(Answers),
+}
+
+impl Feed {
+    async fn next(&mut self, gateway: &str) -> Answer {
+        match self {
+            Self::Events(events) => events.next(gateway).await,
+            Self::Socket(answers) => answers.next(gateway).await,
+        }
+    }
+}
+
+/// Marks the watch as stalled however its task ends.
+struct Running<'a>(&'a Mailbox);
+
+impl Drop for Running<'_> {
+    fn drop(&mut self) {
+        self.0.on_stopped();
+    }
+}
+
+impl Follower {
+    /// Runs until an error that no retry would mend.
+    pub async fn run(self: Arc<Self>) -> Error {
+        let _running = Running(&self.mailbox);
+        tokio::select! {
+            biased;
+            error = self.follow() => error,
+            never = self.keep_up() => match never {},
+        }
+    }
+
+    async fn follow(&self) -> Error {
+        let mut stalled_at = None;
+        loop {
+            let reconnect_at = Instant::now() + RECONNECT_GAP.mul_f64(1.0 + fastrand::f64());
+            match Box::pin(self.connect(stalled_at.take())).await {
+                Ok((gateway, feed)) => {
+                    let error = self.drain(&gateway, feed).await;
+                    self.mailbox.on_feed_lost();
+                    if !error.is_passing() {
+                        return error;
+                    }
+                    let status = error.problem().map(|problem| problem.status);
+                    stalled_at = (status == Some(Problem::UNAVAILABLE)).then_some(gateway.index);
+                }
+                Err(error) if error.is_passing() => self.mailbox.on_outage(error),
+                Err(error) => return error,
+            }
+            sleep_until(reconnect_at).await;
+        }
+    }
+
+    /// Takes all that the feed brings, and returns why it has ended.
+    async fn drain(&self, gateway: &Arc<Gateway>, mut feed: Feed) -> Error {
+        let (shared, url) = (&self.client.0, &gateway.endpoint.url);
+        let silent = || Error::lost(url, "it has fallen silent");
+        let answers = async {
+            loop {
+                let answer = feed.next(url).await;
+                match version_of(&answer) {
+                    Some(version) => self.mailbox.on_fed(version, answer),
+                    None => {
+                        return answer.err().unwrap_or_else(|| {
+                            Error::BadReply("an update has no version".to_owned())
+                        });
+                    }
+                }
+            }
+        };
+        let pulse_stopped = async {
+            let mut beats = pulse::follow(gateway, &shared.http);
+            while beats.changed().await.is_ok() && *beats.borrow() != Beat::Missing {
+                self.mailbox.set_gateway_late(*beats.borrow() == Beat::Late);
+            }
+            gateway.note(Some(&silent()));
+        };
+        tokio::select! {
+            biased;
+            error = answers => error,
+            () = pulse_stopped => silent(),
+            () = shared.gateways.until_long_absent(gateway) => silent(),
+        }
+    }
+
+    /// Passes over the gateway `stalled_at` once, since it would take seconds to say so again.
+    async fn connect(&self, stalled_at: Option<usize>) -> Result<(Arc<Gateway>, Feed), Error> {
+        self.learn_floor().await?;
+        let (shared, call) = (&*self.client.0, &self.call(Mode::Watch));
+        let is_passed_over = &AtomicBool::new(false);
+        let attempt = |gateway| async move {
+            let Gateway { index, endpoint, socket, .. }: &Gateway = gateway;
+            let http = &shared.http;
+            if stalled_at == Some(*index) && !is_passed_over.swap(true, Relaxed) {
+                return Err(Error::stalled());
+            }
+            let feed = if shared.protocol == Protocol::WebSocket && call.fits_a_frame() {
+                Feed::Socket(socket.send(http, endpoint, call).await?.begun(&endpoint.url).await?)
+            } else {
+                let response =
+                    http.send_among_watches(endpoint, http.request_for(endpoint, call)?).await?;
+                Feed::Events(Events::of(response, endpoint).await?)
+            };
+            Ok((shared.gateways.all[*index].clone(), feed))
+        };
+        let (lane, limit) = (shared.lanes.of(call.class, call.id), attempt_timeout_of(call));
+        self.client.retrying(lane, Repeat::Harmless, limit, attempt).await
+    }
+
+    /// A snapshot holds all that the session has forgotten, and puts its version into the session.
+    async fn learn_floor(&self) -> Result<(), Error> {
+        if self.lacks_floor.load(Relaxed) {
+            let [class, id, method] = &self.names;
+            match self.client.object(class, id).snapshot::<IgnoredAny>(method, &self.args).await {
+                Err(error) if error.problem().is_none_or(|it| it.version.is_none()) => {
+                    return Err(error);
+                }
+                _ => self.lacks_floor.store(false, Relaxed),
+            }
+        }
+        Ok(())
+    }
+
+    /// A session that writes without a pause is always ahead of its feed, so this asks the owner.
+    async fn keep_up(&self) -> Infallible {
+        loop {
+            self.mailbox.overtaken().await;
+            let Some(since) = self.mailbox.behind_since() else { continue };
+            let long_behind = async {
+                sleep_until(since + STALLED_AFTER).await;
+                self.mailbox.on_long_behind(since);
+                std::future::pending().await
+            };
+            let raced = async {
+                tokio::select! { biased; () = long_behind => {}, () = self.catch_up(since) => {} }
+            };
+            Box::pin(raced).await;
+        }
+    }
+
+    async fn catch_up(&self, since: Instant) {
+        if since.elapsed() < CATCH_UP_AFTER {
+            sleep_until(since + CATCH_UP_AFTER).await;
+        }
+        while self.mailbox.behind_since() == Some(since) {
+            let answer = self.client.call(&self.call(Mode::Read)).await;
+            if let Some(version) = version_of(&answer) {
+                return self.mailbox.on_read(version, answer);
+            }
+            sleep(CATCH_UP_AFTER).await;
+        }
+    }
+
+    fn call(&self, mode: Mode<'static>) -> Call<'_> {
+        let [class, id, method] = &self.names;
+        Call { class, id, method, args: self.args.as_deref(), mode }
+    }
+}

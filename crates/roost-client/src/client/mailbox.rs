@@ -1,0 +1,142 @@
+//! What a watch's task leaves for its user: the newest answer, and whether the watch is current.
+
+use std::sync::Mutex;
+
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+
+use super::WatchStatus;
+use crate::Error;
+use crate::call::RawReply;
+
+/// A result, or the method's refusal or failure at some version.
+pub(super) type Answer = Result<RawReply, Error>;
+
+#[derive(Default)]
+pub(super) struct Mailbox {
+    contents: Mutex<Contents>,
+    filled: Notify,
+    overtaken: Notify,
+    status: watch::Sender<WatchStatus>,
+}
+
+#[derive(Default)]
+struct Contents {
+    newest: Option<(u64, Answer)>,
+    /// Of all that have come, so that versions only rise.
+    highest: Option<u64>,
+    /// Of those that feeds have brought. A feed that is behind an earlier one is not current.
+    highest_fed: Option<u64>,
+    /// Why no gateway could be used for a whole patience. It is moot once one can.
+    outage: Option<Error>,
+    feed: WatchStatus,
+    is_gateway_late: bool,
+    /// Since when the session has overtaken every answer.
+    behind_since: Option<Instant>,
+    is_long_behind: bool,
+    losses: u64,
+}
+
+impl Contents {
+    fn put(&mut self, version: u64, answer: Answer) {
+        if self.highest < Some(version) {
+            (self.highest, self.newest) = (Some(version), Some((version, answer)));
+        }
+    }
+
+    fn status(&self) -> WatchStatus {
+        if self.is_gateway_late || self.is_long_behind { WatchStatus::Stalled } else { self.feed }
+    }
+}
+
+impl Mailbox {
+    /// The newest answer if `show` accepts its version, or else word of an outage.
+    pub fn take(&self, show: impl FnOnce(u64) -> bool) -> Option<Answer> {
+        self.change(|contents| {
+            if let Some((version, answer)) = contents.newest.take() {
+                if show(version) {
+                    (contents.behind_since, contents.is_long_behind) = (None, false);
+                    return Some(answer);
+                }
+                contents.behind_since.get_or_insert_with(Instant::now);
+                self.overtaken.notify_one();
+            }
+            contents.outage.take().map(Err)
+        })
+    }
+
+    /// Ends once there may be something to take.
+    pub async fn filled(&self) {
+        self.filled.notified().await;
+    }
+
+    pub fn on_fed(&self, version: u64, answer: Answer) {
+        self.fill(|contents| {
+            contents.put(version, answer);
+            if contents.highest_fed <= Some(version) {
+                contents.highest_fed = Some(version);
+                (contents.feed, contents.outage) = (WatchStatus::Current, None);
+            }
+        });
+    }
+
+    pub fn on_read(&self, version: u64, answer: Answer) {
+        self.fill(|contents| contents.put(version, answer));
+    }
+
+    pub fn on_outage(&self, error: Error) {
+        self.fill(|it| (it.feed, it.outage) = (WatchStatus::Stalled, Some(error)));
+    }
+
+    pub fn on_feed_lost(&self) {
+        self.change(|contents| {
+            (contents.feed, contents.is_gateway_late) = (WatchStatus::Stalled, false);
+            contents.losses += 1;
+        });
+    }
+
+    pub fn on_stopped(&self) {
+        self.change(|it| (it.feed, it.outage) = (WatchStatus::Stalled, None));
+    }
+
+    pub fn set_gateway_late(&self, is_late: bool) {
+        self.change(|contents| contents.is_gateway_late = is_late);
+    }
+
+    /// Ends once an answer has been dropped for being behind the session.
+    pub async fn overtaken(&self) {
+        self.overtaken.notified().await;
+    }
+
+    /// Since when the session has overtaken every answer, unless another waits to be taken.
+    pub fn behind_since(&self) -> Option<Instant> {
+        self.change(|contents| contents.behind_since.filter(|_| contents.newest.is_none()))
+    }
+
+    pub fn on_long_behind(&self, since: Instant) {
+        self.change(|contents| contents.is_long_behind |= contents.behind_since == Some(since));
+    }
+
+    pub fn status(&self) -> watch::Receiver<WatchStatus> {
+        self.status.subscribe()
+    }
+
+    pub fn losses(&self) -> u64 {
+        self.change(|contents| contents.losses)
+    }
+
+    fn fill(&self, change: impl FnOnce(&mut Contents)) {
+        self.change(change);
+        self.filled.notify_one();
+    }
+
+    /// Keeps the status in step.
+    fn change<T>(&self, change: impl FnOnce(&mut Contents) -> T) -> T {
+        let contents = &mut *self.contents.lock().expect("nothing panics under this lock");
+        let (before, changed) = (contents.status(), change(contents));
+        if contents.status() != before {
+            self.status.send_replace(contents.status());
+        }
+        changed
+    }
+}

@@ -1,0 +1,98 @@
+//! Tells the watches at a gateway whether it can still be heard.
+//!
+//! A quiet object and a dead path look alike. So while a gateway has watches it is asked for a sign
+//! of life every few seconds, once for them all.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use http::Method;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::sleep;
+
+use super::Gateway;
+use crate::transport::ATTEMPT_TIMEOUT;
+use crate::transport::http::{Http, request};
+
+const ASK_EVERY: Duration = Duration::from_secs(3);
+/// If an answer takes this long, so may a watch's updates.
+const LATE_AFTER: Duration = Duration::from_secs(2);
+/// After a request that failed, which may be the fault of its own connection.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Beat {
+    #[default]
+    Prompt,
+    Late,
+    /// The watches should leave.
+    Missing,
+}
+
+#[derive(Default)]
+pub(crate) struct Pulse {
+    beats: watch::Sender<Beat>,
+    taker: Mutex<Option<JoinHandle<()>>>,
+}
+
+impl Pulse {
+    fn taker(&self) -> MutexGuard<'_, Option<JoinHandle<()>>> {
+        self.taker.lock().expect("nothing panics under this lock")
+    }
+}
+
+/// The gateway's pulse is taken for as long as any such receiver lasts.
+pub(crate) fn follow(gateway: &Arc<Gateway>, http: &Arc<Http>) -> watch::Receiver<Beat> {
+    let mut taker = gateway.pulse.taker();
+    let beats = gateway.pulse.beats.subscribe();
+    // The task ends with its runtime, which the client may outlive.
+    if taker.as_ref().is_none_or(JoinHandle::is_finished) {
+        *taker = Some(tokio::spawn(take_while_followed(gateway.clone(), http.clone())));
+    }
+    beats
+}
+
+async fn take_while_followed(gateway: Arc<Gateway>, http: Arc<Http>) {
+    let pulse = &gateway.pulse;
+    loop {
+        tokio::select! {
+            () = take_once(&gateway, &http) => {}
+            () = pulse.beats.closed() => {}
+        }
+        let mut taker = pulse.taker();
+        if pulse.beats.is_closed() {
+            *taker = None;
+            return;
+        }
+    }
+}
+
+async fn take_once(gateway: &Gateway, http: &Http) {
+    let Gateway { endpoint, pulse: Pulse { beats, .. }, .. } = gateway;
+    sleep(ASK_EVERY).await;
+    let answered = async {
+        while !is_answered(gateway, http).await {
+            sleep(ASK_AGAIN_AFTER).await;
+        }
+    };
+    let missing = async {
+        sleep(LATE_AFTER).await;
+        beats.send_replace(Beat::Late);
+        sleep(ATTEMPT_TIMEOUT - LATE_AFTER).await;
+        endpoint.trickle.until_dry_for(ATTEMPT_TIMEOUT).await;
+    };
+    let beat =
+        tokio::select! { biased; () = answered => Beat::Prompt, () = missing => Beat::Missing };
+    beats.send_if_modified(|last| std::mem::replace(last, beat) != beat);
+}
+
+/// Any status will do, since an unhealthy node says for itself which of its watches are stalled.
+async fn is_answered(gateway: &Gateway, http: &Http) -> bool {
+    let endpoint = &gateway.endpoint;
+    let Ok(probe) = request(http.head(Method::HEAD, endpoint, "/healthz"), None) else {
+        return false;
+    };
+    // On the watches' own connection, it also shows if that alone is dead or backed up.
+    http.send_among_watches(endpoint, probe).await.is_ok()
+}

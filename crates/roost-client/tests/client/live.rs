@@ -1,0 +1,163 @@
+//! A gateway that keeps the rules of a node, for one object whose feed a test moves by hand.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{SinkExt, StreamExt};
+use http::{Method, Request, Response};
+use http_body_util::StreamBody;
+use hyper::body::{Frame, Incoming};
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto;
+use roost_client::{Client, Protocol};
+use serde_json::{Value, json};
+use tokio::net::TcpStream;
+use tokio::sync::{broadcast, watch};
+use tokio::time::{sleep, timeout};
+use tokio_tungstenite::tungstenite::Message;
+
+use crate::scripted::{listen, problem, success};
+
+pub const PROTOCOLS: [Protocol; 3] = [Protocol::Http1, Protocol::Auto, Protocol::WebSocket];
+/// As at nginx.
+pub const STREAMS: usize = 128;
+
+/// In a feed, word that the object cannot be reached.
+const STALL: u64 = 0;
+
+type Body = StreamBody<BoxStream<'static, Result<Frame<Bytes>, Infallible>>>;
+
+pub struct Live {
+    url: String,
+    /// The owner's. Each write raises it, and each read gives it.
+    pub version: AtomicU64,
+    fed: AtomicU64,
+    updates: broadcast::Sender<u64>,
+    /// Answers over HTTP wait while this is true.
+    pub frozen: watch::Sender<bool>,
+    pub watches_begun: AtomicUsize,
+}
+
+impl Live {
+    /// The object and its feed are at version 1.
+    pub async fn start() -> Arc<Self> {
+        let (listener, url) = listen().await;
+        let live = Arc::new(Self {
+            url,
+            version: 1.into(),
+            fed: 1.into(),
+            updates: broadcast::Sender::new(1024),
+            frozen: Default::default(),
+            watches_begun: 0.into(),
+        });
+        let server = live.clone();
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                stream.set_nodelay(true).unwrap();
+                tokio::spawn(server.clone().serve(stream));
+            }
+        });
+        live
+    }
+
+    pub fn client(&self, protocol: Protocol) -> Client {
+        Client::builder([&self.url]).protocol(protocol).build().unwrap()
+    }
+
+    pub fn feed(&self, version: u64) {
+        self.fed.store(version, SeqCst);
+        let _ = self.updates.send(version);
+    }
+
+    /// Lasts until the next `feed`.
+    pub fn stall(&self) {
+        self.feed(STALL);
+    }
+
+    fn watch(&self) -> BoxStream<'static, u64> {
+        self.watches_begun.fetch_add(1, SeqCst);
+        let later = stream::unfold(self.updates.subscribe(), async |mut updates| {
+            Some((updates.recv().await.ok()?, updates))
+        });
+        stream::iter([self.fed.load(SeqCst)]).chain(later).boxed()
+    }
+
+    fn call(&self, is_write: bool) -> u64 {
+        self.version.fetch_add(is_write.into(), SeqCst) + u64::from(is_write)
+    }
+
+    async fn serve(self: Arc<Self>, stream: TcpStream) {
+        let mut start = [0; 14];
+        let _ = stream.peek(&mut start).await;
+        if start == *b"GET /v1/socket" {
+            self.serve_socket(stream).await;
+            return;
+        }
+        let mut server = auto::Builder::new(TokioExecutor::new());
+        server.http2().max_concurrent_streams(STREAMS as u32);
+        let service = hyper::service::service_fn(|request| self.clone().respond(request));
+        let _ = server.serve_connection(TokioIo::new(stream), service).await;
+    }
+
+    async fn respond(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+    ) -> Result<Response<Body>, Infallible> {
+        let _ = self.frozen.subscribe().wait_for(|frozen| !frozen).await;
+        let event = |version| match version {
+            STALL => ": stalled\n\n".to_owned(),
+            _ => format!("data: {}\n\n", success(version).1),
+        };
+        let parts = match request.method() {
+            _ if request.headers().contains_key("accept") => self.watch().map(event).boxed(),
+            &Method::HEAD => stream::empty().boxed(),
+            method => stream::iter([success(self.call(method == Method::POST)).1]).boxed(),
+        };
+        Ok(Response::new(StreamBody::new(parts.map(|it| Ok(Frame::data(it.into()))).boxed())))
+    }
+
+    async fn serve_socket(&self, stream: TcpStream) -> Option<()> {
+        let mut socket = tokio_tungstenite::accept_async(stream).await.ok()?;
+        let mut answers = stream::SelectAll::<BoxStream<'static, (Value, u64)>>::new();
+        loop {
+            tokio::select! {
+                Some((id, version)) = answers.next() => {
+                    let mut frame = json!({"id": id, "result": null, "version": version});
+                    if version == STALL {
+                        frame["error"] = problem(503, "not_applied").1.parse().unwrap();
+                        frame["error"]["status"] = 503.into();
+                    }
+                    socket.send(frame.to_string().into()).await.ok()?;
+                }
+                message = socket.next() => {
+                    let Message::Text(text) = message?.ok()? else { continue };
+                    let frame: Value = text.parse().unwrap();
+                    let versions = match frame["op"].as_str()? {
+                        "watch" => self.watch(),
+                        "call" => stream::iter([self.call(frame["key"].is_string())]).boxed(),
+                        _ => continue,
+                    };
+                    answers.push(versions.map(move |it| (frame["id"].clone(), it)).boxed());
+                }
+            }
+        }
+    }
+}
+
+/// Fails a test that would otherwise hang.
+pub async fn at_last<T>(future: impl Future<Output = T>) -> T {
+    timeout(Duration::from_secs(60), future).await.expect("it never happened")
+}
+
+pub async fn until(is_so: impl Fn() -> bool) {
+    at_last(async {
+        while !is_so() {
+            sleep(Duration::from_millis(5)).await;
+        }
+    })
+    .await;
+}

@@ -1,0 +1,123 @@
+//! A link that is slow, but never silent.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use futures_util::{SinkExt, StreamExt};
+use roost_client::{Client, Error, Protocol};
+use serde_json::{Value, json};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep};
+
+use crate::live::at_last;
+use crate::scripted::{ENDLESS, Gateway, drive_the_clock, listen};
+
+/// It takes 16 s, which is longer than any limit on silence but a watch's.
+const LARGE_BYTES: usize = 320_000;
+const BYTES_PER_TICK: usize = 2_000;
+const TICK: Duration = Duration::from_millis(100);
+
+async fn slow_link_to(url: &str) -> String {
+    async fn pass(mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin) -> Option<()> {
+        let mut bytes = [0; BYTES_PER_TICK];
+        loop {
+            let count = from.read(&mut bytes).await.ok().filter(|&count| count > 0)?;
+            to.write_all(&bytes[..count]).await.ok()?;
+            sleep(TICK).await;
+        }
+    }
+    let ((listener, link), behind) = (listen().await, url.replace("http://", ""));
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            let far = TcpStream::connect(&behind).await.unwrap();
+            let _ = (near.set_nodelay(true), far.set_nodelay(true));
+            let (near, far) = (near.into_split(), far.into_split());
+            tokio::spawn(pass(near.0, far.1));
+            tokio::spawn(pass(far.0, near.1));
+        }
+    });
+    link
+}
+
+fn large_reply() -> Value {
+    json!({"id": 1, "result": "x".repeat(LARGE_BYTES), "version": 1})
+}
+
+async fn large_gateway(protocol: Protocol) -> String {
+    if protocol != Protocol::WebSocket {
+        return Gateway::start(vec![(200, large_reply().to_string())]).await.url;
+    }
+    let (listener, url) = listen().await;
+    tokio::spawn(async move {
+        let stream = listener.accept().await.unwrap().0;
+        let mut socket = tokio_tungstenite::accept_async(stream).await.unwrap();
+        socket.next().await;
+        socket.send(large_reply().to_string().into()).await.unwrap();
+        while let Some(Ok(_)) = socket.next().await {}
+    });
+    url
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_that_flows_is_waited_for_but_not_beyond_the_patience() {
+    drive_the_clock();
+    let read = async |protocol, seconds| {
+        let link = slow_link_to(&large_gateway(protocol).await).await;
+        let client =
+            Client::builder([link]).protocol(protocol).patience(Duration::from_secs(seconds));
+        client.build().unwrap().object("chat", "c").read::<String>("recent", &()).await
+    };
+    let protocols = [Protocol::Http1, Protocol::Http2, Protocol::WebSocket];
+    join_all(protocols.map(async |protocol| {
+        let (patient, hasty) = tokio::join!(read(protocol, 30), read(protocol, 8));
+        assert_eq!(patient.unwrap().result.len(), LARGE_BYTES);
+        assert!(matches!(hasty, Err(Error::Unreachable { .. })));
+    }))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_does_not_leave_one_gateway_after_another_for_a_slow_link() {
+    drive_the_clock();
+    let link = async || slow_link_to(&large_gateway(Protocol::Http2).await).await;
+    let client = Client::builder([link().await, link().await]).build().unwrap();
+    let reply = client.object("chat", "c").read::<String>("recent", &()).await.unwrap();
+    assert_eq!(reply.result.len(), LARGE_BYTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_waits_for_a_large_update() {
+    drive_the_clock();
+    join_all([Protocol::Http1, Protocol::Http2].map(async |protocol| {
+        let gateway = Gateway::start(vec![(ENDLESS, format!("data: {}\n\n", large_reply()))]).await;
+        let client = Client::builder([slow_link_to(&gateway.url).await]).protocol(protocol);
+        let mut watch =
+            client.build().unwrap().object("chat", "c").watch::<String>("recent", &()).unwrap();
+        assert_eq!(at_last(watch.next()).await.unwrap().result.len(), LARGE_BYTES);
+        assert_eq!(watch.reconnects(), 0);
+    }))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_gets_time_for_its_size() {
+    drive_the_clock();
+    let (listener, url) = listen().await;
+    tokio::spawn(async move {
+        let stream = listener.accept().await.unwrap().0;
+        let mut server = h2::server::Builder::new();
+        server.initial_window_size(1 << 20).initial_connection_window_size(1 << 20);
+        let mut connection = server.handshake::<_, bytes::Bytes>(stream).await.unwrap();
+        let (mut request, mut reply) = connection.accept().await.unwrap().unwrap();
+        tokio::spawn(async move { while connection.accept().await.is_some() {} });
+        while request.body_mut().data().await.is_some() {}
+        let mut body = reply.send_response(http::Response::new(()), false).unwrap();
+        body.send_data(r#"{"result":null,"version":1}"#.into(), true).unwrap();
+    });
+    let (client, began) =
+        (Client::builder([slow_link_to(&url).await]).build().unwrap(), Instant::now());
+    let args = json!({"value": "x".repeat(LARGE_BYTES)});
+    client.object("log", "l").call::<()>("append", &args).await.unwrap();
+    assert!(began.elapsed() > Duration::from_secs(15), "the link was not slow");
+}
