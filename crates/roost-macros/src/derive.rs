@@ -8,29 +8,36 @@ use syn::{Error, ItemEnum, ItemStruct, Result};
 
 pub fn state(item: ItemStruct) -> Result<TokenStream> {
     let class = &item.ident;
-    let fields = item.fields.iter().map(|field| {
+    let fields = item.fields.iter().enumerate().map(|(position, field)| {
         let unnamed = || Error::new_spanned(field, "a field is stored under its name: give it one");
         let ident = field.ident.as_ref().ok_or_else(unnamed)?;
-        let name = ident.unraw().to_string();
-        let kind = &field.ty;
+        let (name, kind) = (ident.unraw().to_string(), &field.ty);
+        let views = crate::views_of(quote!(#kind));
         let opened = quote! {
-            #ident: ::roost_sdk::glue::Field::new(draft, #name, <Self as ::roost_sdk::State>::fields).into()
+            #ident: ::roost_sdk::glue::Field::new(draft, &<Self as ::roost_sdk::State>::fields()[#position]).into()
         };
-        Ok((opened, quote!((#name.into(), (&&&::roost_sdk::glue::Describe::<#kind>::FIELD).shape()))))
+        let described = quote! {
+            ::roost_sdk::glue::FieldType {
+                name: #name,
+                shape: (&&&::roost_sdk::glue::Describe::<#kind>::FIELD).shape(),
+                views: #views,
+            }
+        };
+        Ok((opened, described))
     });
-    let (fields, shapes) = fields.collect::<Result<(Vec<_>, Vec<_>)>>()?;
+    let (fields, types) = fields.collect::<Result<(Vec<_>, Vec<_>)>>()?;
     Ok(quote! {
         impl ::roost_sdk::State for #class {
             fn open(draft: &::std::rc::Rc<::roost_sdk::glue::Draft>) -> Self {
                 Self { #(#fields),* }
             }
 
-            fn fields() -> &'static ::roost_sdk::shape::Fields {
+            fn fields() -> &'static [::roost_sdk::glue::FieldType] {
                 #[allow(unused_imports)]
                 use ::roost_sdk::glue::{ByProbing as _, BySchema as _, Unusable as _};
-                static FIELDS: ::std::sync::OnceLock<::roost_sdk::shape::Fields> =
+                static FIELDS: ::std::sync::OnceLock<::std::vec::Vec<::roost_sdk::glue::FieldType>> =
                     ::std::sync::OnceLock::new();
-                FIELDS.get_or_init(|| [#(#shapes),*].into())
+                FIELDS.get_or_init(|| ::std::vec![#(#types),*])
             }
         }
     })

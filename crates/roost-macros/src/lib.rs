@@ -50,12 +50,16 @@ pub fn refusal(item: TokenStream) -> TokenStream {
 pub fn data(options: TokenStream, item: TokenStream) -> TokenStream {
     parse_macro_input!(options as syn::parse::Nothing);
     let item = proc_macro2::TokenStream::from(item);
+    let words = syn::parse2::<syn::ItemEnum>(item.clone())
+        .is_ok()
+        .then(|| quote!(#[schemars(transform = ::roost_sdk::glue::list_words_together)]));
     quote! {
         #[derive(Clone, Debug, PartialEq)]
         #[derive(::roost_sdk::serde::Serialize, ::roost_sdk::serde::Deserialize)]
         #[derive(::roost_sdk::schemars::JsonSchema)]
         #[serde(crate = "::roost_sdk::serde")]
         #[schemars(crate = "::roost_sdk::schemars")]
+        #words
         #item
     }
     .into()
@@ -63,6 +67,12 @@ pub fn data(options: TokenStream, item: TokenStream) -> TokenStream {
 
 fn or_compile_error(expansion: syn::Result<proc_macro2::TokenStream>) -> TokenStream {
     expansion.unwrap_or_else(syn::Error::into_compile_error).into()
+}
+
+/// The `Views` of a field's or an argument's type. The traits of `Describe` must be in scope.
+fn views_of(stored: proc_macro2::TokenStream) -> proc_macro2::TokenStream {
+    let describe = quote!(::roost_sdk::glue::Describe::<#stored>::FIELD);
+    quote!(::roost_sdk::shape::Views::new((&&&#describe).schemas(), (&&#describe).probed()))
 }
 
 /// The text of an item's doc comment.

@@ -142,6 +142,7 @@ impl Method {
             }
         };
         let (signature, alias_check) = (self.signature(), self.alias_check());
+        let carried = self.carried_arguments();
         quote! {{
             use ::roost_sdk::glue;
 
@@ -158,11 +159,30 @@ impl Method {
                 key_lifetime: #key_lifetime,
                 audience: glue::Audience::#audience,
                 signature: #signature,
+                arguments: || #carried,
                 run: |invocation, draft| {
                     let arguments: Arguments = glue::parse(&invocation.call.args)?;
                     glue::encode_result(&state(draft).#ident(#turn #(arguments.#names),*) #refuse)
                 },
             }
+        }}
+    }
+
+    /// Describes each argument, and of an outcome only what succeeded.
+    fn carried_arguments(&self) -> TokenStream {
+        let described = self.arguments.iter().map(|(name, kind)| {
+            let awaited = self.awaited().filter(|_| name == "outcome");
+            let (name, is_outcome) = (name.unraw().to_string(), awaited.is_some());
+            let kind = awaited.unwrap_or(kind);
+            let views = crate::views_of(quote!(glue::Argument<#kind>));
+            quote!(::roost_sdk::shape::Carried::argument::<#kind>(#name, #is_outcome, #views))
+        });
+        quote! {{
+            #[allow(unused_imports)]
+            use glue::{ByProbing as _, BySchema as _, Unusable as _};
+            static ARGUMENTS: ::std::sync::OnceLock<::std::vec::Vec<::roost_sdk::shape::Carried>> =
+                ::std::sync::OnceLock::new();
+            ARGUMENTS.get_or_init(|| ::std::vec![#(#described),*])
         }}
     }
 

@@ -1,10 +1,10 @@
 //! Which build of the app this node runs, and whether it may.
 //!
 //! A node runs no turn, effect or edge handler of the tenant's until the configuration's record of
-//! shapes has its build. A build that is recorded needs no approval, so restarts and rollbacks wait
-//! for nothing. A new one is proposed through the ledger, which lets only one of two that clash get
-//! in. A build that does not fit ends the process: before it opens its disk, unless the node's
-//! configuration was out of date.
+//! shapes has its build. A restart waits for nothing. A node that changes to another build first
+//! asks the ledger, which lets only one of two that clash get in, and which may know that a part of
+//! the build was retired. A build that does not fit ends the process: before it opens its disk,
+//! unless the node's configuration was out of date.
 
 use std::fs::File;
 use std::hash::Hasher;
@@ -14,13 +14,15 @@ use std::sync::{Arc, OnceLock};
 use anyhow::Result;
 use parking_lot::Mutex;
 use roost_sdk::App;
-use roost_sdk::shape::{Manifest, Misfit, ShapeRecord, UnknownMembers};
+use roost_sdk::shape::{Description, Gaps, Misfit};
 use xxhash_rust::xxh3::Xxh3;
 
-use crate::config::{ClusterConfig, NodeFolder, files};
+use crate::config::{ClusterConfig, ConfigChange, NodeFolder, files};
 
 /// In a node's folder: the digest of the manifest that it last served with.
 const LAST_MANIFEST_FILE: &str = "last-build";
+/// The same of its description. The last release reads the other file, and does not write this.
+const LAST_DESCRIPTION_FILE: &str = "last-build-details";
 
 /// The crates that define the app's classes, and a hash of this executable, which tells two builds
 /// of one version apart: `shop 1.4.0 (5d1c09aa)`.
@@ -45,64 +47,93 @@ fn hash_executable() -> std::io::Result<u64> {
 pub struct Build {
     pub name: String,
     /// Without Roost's own classes.
-    pub manifest: Manifest,
-    /// The node served with this manifest before it was restarted.
-    is_resuming: bool,
+    pub description: Description,
+    start: Start,
     /// Unset until the cluster has decided.
     verdict: OnceLock<Result<(), Misfit>>,
     /// As of a configuration with that many changes.
-    unknown: Mutex<Option<(usize, Arc<UnknownMembers>)>>,
+    gaps: Mutex<Option<(usize, Arc<Gaps>)>>,
+}
+
+/// What the node served with before it was started.
+#[derive(Clone, Copy, PartialEq)]
+enum Start {
+    First,
+    SameBuild,
+    OtherBuild,
 }
 
 impl Build {
     /// Fails if the folder's own configuration is enough to refuse the build.
     pub fn open(folder: &NodeFolder, app: &App) -> Result<Self> {
-        let manifest = app.manifest();
-        let last = files::read_text(&folder.path_of(LAST_MANIFEST_FILE));
-        let is_resuming = last.is_ok_and(|digest| digest == manifest.digest());
-        let name = describe_build(app);
-        let build = Self {
-            name,
-            manifest,
-            is_resuming,
-            verdict: OnceLock::new(),
-            unknown: Mutex::new(None),
+        let description = app.description();
+        let is_same = |(file, digest): (&str, String)| {
+            files::read_text(&folder.path_of(file)).ok().map(|last| last == digest)
         };
-        build.review(folder);
+        let start = match notes_of(&description).map(is_same) {
+            [None, _] => Start::First,
+            [Some(true), Some(true) | None] => Start::SameBuild,
+            _ => Start::OtherBuild,
+        };
+        let (name, verdict, gaps) = (describe_build(app), OnceLock::new(), Mutex::new(None));
+        let build = Self { name, description, start, verdict, gaps };
+        build.review(folder, false);
         build.refusal().map_or(Ok(build), |misfit| Err(misfit.into()))
     }
 
     /// Gives the verdict, if the configuration holds one. Returns whether there is a verdict.
-    pub fn review(&self, folder: &NodeFolder) -> bool {
+    /// `is_current` says that the ledger has been read since the node started.
+    pub fn review(&self, folder: &NodeFolder, is_current: bool) -> bool {
         if self.verdict.get().is_none()
-            && let Some(verdict) = self.verdict_of(&folder.config().shapes)
+            && let Some(verdict) = self.verdict_of(&folder.config(), is_current)
         {
-            if verdict.is_ok() && !self.is_resuming {
-                // Without the file the next start is only judged more strictly.
-                let noted =
-                    files::write(&folder.path_of(LAST_MANIFEST_FILE), self.manifest.digest());
-                let _ = noted.inspect_err(|why| tracing::warn!(%why, "cannot note the build"));
+            if verdict.is_ok() {
+                self.note_in(folder);
             }
             self.verdict.get_or_init(|| verdict);
         }
         self.verdict.get().is_some()
     }
 
-    fn verdict_of(&self, record: &ShapeRecord) -> Option<Result<(), Misfit>> {
-        let is_recorded = record.has(&self.manifest);
+    fn verdict_of(&self, config: &ClusterConfig, is_current: bool) -> Option<Result<(), Misfit>> {
+        let (record, manifest) = (&config.shapes, &self.description.manifest);
         // A node that a rolling deploy has not reached must be able to restart. It is behind, as it
         // was before, but it has not gone back.
-        if is_recorded && self.is_resuming {
+        if self.start == Start::SameBuild && record.has(manifest) {
             return Some(Ok(()));
         }
-        Some(record.clone().admit(&self.manifest)).filter(|fits| is_recorded || fits.is_err())
+        let mut with_it = record.clone();
+        let fits = match config.map.wire_5_in_force() {
+            true => with_it.deploy(&self.description),
+            false => with_it.admit(manifest),
+        };
+        let is_recorded = with_it == *record && (is_current || self.start != Start::OtherBuild);
+        Some(fits).filter(|fits| is_recorded || fits.is_err())
     }
 
-    /// The stored members that only other builds know.
-    pub fn unknown_members(&self, config: &ClusterConfig) -> Arc<UnknownMembers> {
-        let (mut cached, changes) = (self.unknown.lock(), config.change_count());
-        cached.take_if(|(as_of, _)| *as_of != changes);
-        let find = || (changes, Arc::new(config.shapes.unknown_to(&self.manifest)));
+    fn note_in(&self, folder: &NodeFolder) {
+        for (file, digest) in notes_of(&self.description) {
+            let path = folder.path_of(file);
+            if files::read_text(&path).ok().as_ref() != Some(&digest) {
+                let noted = files::write(&path, digest);
+                let _ = noted.inspect_err(|why| tracing::warn!(%why, "cannot note the build"));
+            }
+        }
+    }
+
+    /// What asks the cluster to admit the build.
+    pub fn application(&self, config: &ClusterConfig) -> ConfigChange {
+        match config.map.wire_5_in_force() {
+            true => ConfigChange::RecordDeploy(self.description.clone()),
+            false => ConfigChange::RecordBuild(self.description.manifest.clone()),
+        }
+    }
+
+    /// What this build lacks of the others.
+    pub fn gaps(&self, config: &ClusterConfig) -> Arc<Gaps> {
+        let (mut cached, changes) = (self.gaps.lock(), config.change_count());
+        cached.take_if(|(as_of, _)| *as_of < changes);
+        let find = || (changes, Arc::new(config.shapes.gaps_of(&self.description)));
         Arc::clone(&cached.get_or_insert_with(find).1)
     }
 
@@ -113,4 +144,9 @@ impl Build {
     pub fn refusal(&self) -> Option<Misfit> {
         self.verdict.get()?.clone().err()
     }
+}
+
+/// Each file, and what it holds once the node has served with the build.
+fn notes_of(build: &Description) -> [(&'static str, String); 2] {
+    [(LAST_MANIFEST_FILE, build.manifest.digest()), (LAST_DESCRIPTION_FILE, build.digest())]
 }

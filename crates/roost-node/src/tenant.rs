@@ -38,6 +38,9 @@ pub fn run_effect(node: &Handle, effect: EffectRun) {
     let runtime = node.shared().tenant.runtime().clone();
     let (node, ordered) = (node.clone(), Instant::now());
     runtime.spawn(async move {
+        if let Err(lack) = node.app().check_effect(&node.gaps(), &name, &args) {
+            return node.input(Input::EffectDone(ticket, Err(lack)));
+        }
         let attempt = node
             .app()
             .run_effect(&name, key, args)

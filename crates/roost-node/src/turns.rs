@@ -111,7 +111,7 @@ impl Turns {
         };
         let mut state = self.state.lock();
         let build = &node.shared().build;
-        if !build.is_admitted() && build.manifest.classes.contains_key(method.0) {
+        if !build.is_admitted() && build.description.manifest.classes.contains_key(method.0) {
             if state.held.len() >= MAX_HELD && turn.may_be_skipped() {
                 return Ran::Here(turn.skip());
             }

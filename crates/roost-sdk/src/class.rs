@@ -11,8 +11,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::runtime::{Access, Invocation};
-use crate::shape::Fields;
-use crate::state::Draft;
+use crate::shape::Carried;
+use crate::state::{Draft, FieldType};
 use crate::{Caller, Failure, limits};
 
 /// A struct of cells, tables and lists. Derive it.
@@ -21,7 +21,7 @@ pub trait State: Sized {
     fn open(draft: &Rc<Draft>) -> Self;
 
     #[doc(hidden)]
-    fn fields() -> &'static Fields;
+    fn fields() -> &'static [FieldType];
 }
 
 /// State with methods. `#[class]` implements it.
@@ -49,7 +49,7 @@ pub struct ClassDefinition {
     /// The name and version of the crate that defines it.
     pub package: &'static str,
     pub schema: u32,
-    pub fields: &'static Fields,
+    pub fields: &'static [FieldType],
     pub expire_after: Option<Duration>,
     pub migrate: fn(&Rc<Draft>, u32),
     pub methods: Vec<MethodDefinition>,
@@ -63,6 +63,7 @@ pub struct MethodDefinition {
     pub audience: Audience,
     /// `None` for an internal method.
     pub signature: Option<Signature>,
+    pub arguments: fn() -> &'static [Carried],
     pub run: fn(&Invocation<'_>, &Rc<Draft>) -> Result<Bytes, Failure>,
 }
 

@@ -40,8 +40,10 @@ pub mod glue {
         Audience, ClassDefinition, DEFAULT_KEY_LIFETIME, MethodDefinition, NoResult, Parameter,
         Returned, Signature, any, codes, encode_result, parse, refused,
     };
-    pub use crate::shape::describe::{ByProbing, BySchema, Describe, Unusable};
-    pub use crate::state::{Draft, Field};
+    pub use crate::shape::describe::{
+        Argument, ByProbing, BySchema, Describe, Unusable, list_words_together,
+    };
+    pub use crate::state::{Draft, Field, FieldType};
 }
 
 /// Runs the manual's examples as tests.

@@ -43,7 +43,7 @@ impl NodeReport {
         let certificate_expiry = expiry_of(&node.folder().certificate()).ok();
         let (config, build) = (node.folder().config(), &node.shared().build);
         let (config_version, build_lacks) =
-            (config.config_version(), config.shapes.missing_from(&build.manifest));
+            (config.config_version(), build.gaps(&config).missing());
         node.with_node(|core| {
             let (shards, cx) = (core.shards(), core.context());
             let status = shards.status(cx);

@@ -32,6 +32,7 @@ pub async fn enlist(node: Handle) {
     tracing::info!(build = node.shared().build.name, "the build fits the stored data");
     node.shared().turns.release(&node);
     tokio::spawn(warn_when_behind(node.clone()));
+    tokio::spawn(submit_details(node.clone()));
 
     let me = node.folder().me;
     while node.map().is_joining(me) {
@@ -48,16 +49,41 @@ pub async fn enlist(node: Handle) {
 
 async fn submit_build(node: &Handle) -> Result<(), Misfit> {
     let (build, mut configs) = (&node.shared().build, node.folder().configs());
-    while !node.with_files(|node| node.shared().build.review(node.folder())).await {
+    let mut is_current = false;
+    loop {
+        // A proposal holds only if nothing has changed since the review that called for it.
+        let config = configs.borrow_and_update().clone();
+        if node.with_files(move |it| it.shared().build.review(it.folder(), is_current)).await {
+            return build.refusal().map_or(Ok(()), Err);
+        }
         let attempt = async {
-            if !propose(node, ConfigChange::RecordBuild(build.manifest.clone())).await {
+            let has_succeeded = if is_current {
+                propose_after(node, &config, build.application(&config)).await
+            } else {
+                is_current = ledger::refresh(node).await.is_ok();
+                is_current
+            };
+            if !has_succeeded {
                 sleep(Duration::from_millis(fastrand::u64(50..500))).await;
             }
         };
         // Most nodes of a new cluster hear from a peer that another has recorded the build.
         tokio::select! { _ = configs.changed() => {}, () = attempt => {} }
     }
-    build.refusal().map_or(Ok(()), Err)
+}
+
+/// A build that was admitted by its manifest alone adds its details once the upgrade is finished.
+async fn submit_details(node: Handle) {
+    let (build, mut configs) = (&node.shared().build.description, node.folder().configs());
+    while configs.wait_for(|config| config.map.wire_5_in_force()).await.is_ok() {
+        let config = node.folder().config();
+        if config.shapes.has_details_of(build) {
+            return;
+        }
+        if !propose_after(&node, &config, ConfigChange::RecordRunning(build.clone())).await {
+            sleep(Duration::from_millis(fastrand::u64(50..500))).await;
+        }
+    }
 }
 
 /// A node with no shards may never meet a peer, and must then ask the ledger which keys are good.
@@ -77,7 +103,8 @@ async fn warn_when_behind(node: Handle) {
     let (build, mut configs) = (&node.shared().build, node.folder().configs());
     let mut reported = Vec::new();
     loop {
-        let missing = configs.borrow_and_update().shapes.missing_from(&build.manifest);
+        let config = configs.borrow_and_update().clone();
+        let missing = build.gaps(&config).missing();
         if missing != reported && !missing.is_empty() {
             let (build, lacks) = (&build.name, missing.join(", "));
             tracing::warn!(build, lacks, "work for another build waits if it comes to this node");
@@ -145,7 +172,10 @@ fn differs_clearly(mapped: Duration, measured: Duration) -> bool {
 }
 
 async fn propose(node: &Handle, change: ConfigChange) -> bool {
-    let after = node.folder().config().change_count();
-    let result = ledger::propose(node, after, change).await;
+    propose_after(node, &node.folder().config(), change).await
+}
+
+async fn propose_after(node: &Handle, config: &ClusterConfig, change: ConfigChange) -> bool {
+    let result = ledger::propose(node, config.change_count(), change).await;
     result.inspect_err(|problem| tracing::info!(%problem, "a change must wait")).is_ok()
 }

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use roost_core::cluster::{ClusterMap, Landmarks, MapChange, NodeState};
 use roost_core::ids::{NodeId, SiteId};
-use roost_sdk::shape::{Manifest, ShapeRecord};
+use roost_sdk::shape::{Description, Manifest, ShapeRecord};
 use serde::{Deserialize, Serialize};
 
 use super::files;
@@ -126,11 +126,16 @@ pub enum ConfigChange {
         quota: Quota,
     },
     RemoveTenant(String),
+    /// A new build, until wire version 5 is in force.
     RecordBuild(Manifest),
     /// The shapes of an export, before its objects come in.
     RecordImport(ShapeRecord),
     /// A class, field, member or method that builds may leave out.
     Retire(String),
+    /// A build to which a node is changing, from wire version 5 on.
+    RecordDeploy(Description),
+    /// The details of a build that was serving before then.
+    RecordRunning(Description),
 }
 
 /// Tells configurations of one cluster apart.
@@ -307,10 +312,12 @@ impl ClusterConfig {
             ConfigChange::SetTenant { name, quota } => self.set_tenant(name, quota)?,
             ConfigChange::RemoveTenant(name) => self.remove_tenant(name)?,
             ConfigChange::RecordBuild(manifest) => self.shapes.admit(manifest)?,
+            ConfigChange::RecordDeploy(build) => self.shapes.deploy(build)?,
+            ConfigChange::RecordRunning(build) => self.shapes.add_running(build),
             ConfigChange::RecordImport(shapes) => self.shapes.import(shapes)?,
             ConfigChange::Retire(name) => ensure!(
                 self.shapes.retire(name),
-                "no build has had a class, field, member or method named {name:?}"
+                "no build has had a class, field, member, method or effect named {name:?}"
             ),
         }
         self.changes.push(change);

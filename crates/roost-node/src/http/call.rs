@@ -81,10 +81,10 @@ pub fn authorize(
     if !matches!(caller, Caller::User(_)) {
         return Ok(());
     }
-    let (class, build) = (object.class(), &node.shared().build.manifest);
-    let is_newer = || node.folder().config().shapes.has_arguments_beyond(build, class, call);
+    let class = object.class();
+    let is_newer = || node.gaps().may_be_for_newer_build(class, call);
     node.app().authorize(class, object.id(), call, caller).map_err(|failure| match failure {
-        Failure::BadArguments(_) if is_newer() => old_build("the method lacks an argument"),
+        Failure::BadArguments(_) if is_newer() => old_build("the method lacks such an argument"),
         failure => failure.into(),
     })
 }

@@ -14,6 +14,7 @@ use roost_core::request::{Outcome, Request};
 use roost_core::trace::TraceId;
 use roost_sdk::Caller;
 use roost_sdk::edge::{self, ObjectCall, Objects};
+use roost_sdk::shape::Gaps;
 use tokio::time::timeout;
 use tracing::{Instrument, Span};
 
@@ -125,6 +126,10 @@ impl Objects for TenantObjects {
 
     fn mint_id(&self) -> String {
         call::mint_id(&self.node)
+    }
+
+    fn gaps(&self) -> Arc<Gaps> {
+        self.node.gaps()
     }
 }
 

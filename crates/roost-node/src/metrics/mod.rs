@@ -66,7 +66,7 @@ fn core(page: &mut Page, node: &Handle) {
     let series = Cause::ALL.map(|cause| ([("cause", cause.to_string())], gauge(cause)));
     let help = "Messages, timers, callbacks and effects whose last try failed, in the shards led.";
     page.family("roost_failed_work", help, series);
-    let lacks = node.folder().config().shapes.missing_from(&node.shared().build.manifest);
+    let lacks = node.gaps().missing();
     page.gauge("roost_build_lacks", "Parts of the app that only other builds have.", lacks.len());
     let skew_ms = node.with_node(|core| core.context().clock.skew_ms());
     let help = "How far this machine's wall clock is ahead of the cluster's time.";

@@ -4,7 +4,7 @@
 mod openapi;
 mod query;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -15,9 +15,9 @@ use futures_util::future::BoxFuture;
 use crate::class::{ClassDefinition, MethodDefinition};
 use crate::edge::{self, Edge, Objects, Route, Router};
 use crate::effect::{EffectHandlers, panic_message};
-use crate::runtime::{self, ClassInfo, Classes, Completion, Invocation, MethodInfo};
-use crate::shape::{ClassShape, Manifest, UnknownMembers};
-use crate::state::{Draft, WatchedRows};
+use crate::runtime::{self, Changes, ClassInfo, Classes, Completion, Invocation, MethodInfo};
+use crate::shape::{Carried, ClassShape, Description, Gaps, Manifest};
+use crate::state::{Draft, Guard, Unreadable};
 use crate::{Caller, Class, Effect, EffectError, Failure};
 
 /// A tenant's classes, effect handlers and edge handlers.
@@ -25,7 +25,11 @@ use crate::{Caller, Class, Effect, EffectError, Failure};
 pub struct App {
     classes: Vec<(ClassInfo, ClassDefinition)>,
     effects: EffectHandlers,
+    /// By the name of each effect that has a handler.
+    effect_types: BTreeMap<&'static str, Carried>,
     router: Router,
+    /// Those of a build that is alone.
+    no_gaps: Arc<Gaps>,
 }
 
 /// What tenants call.
@@ -64,6 +68,7 @@ impl App {
         F: Future<Output = Result<E::Output, EffectError>> + Send + 'static,
     {
         self.effects.insert(handler);
+        self.effect_types.insert(E::NAME, Carried::effect::<E>());
         self
     }
 
@@ -98,10 +103,25 @@ impl App {
                 Some((method.name.into(), arguments.map(|it| it.name.into()).collect()))
             });
             let methods = callable.collect();
-            let (schema, fields) = (class.schema, class.fields.clone());
+            let fields = class.fields.iter().map(|field| (field.name.into(), field.shape.clone()));
+            let (schema, fields) = (class.schema, fields.collect());
             (info.name.into(), ClassShape { schema, fields, methods })
         });
         Manifest { classes: classes.collect(), routes: self.router.names.clone() }
+    }
+
+    /// The manifest, with the details of all that this build stores and sends.
+    pub fn description(&self) -> Description {
+        let mut build = Description::new(self.manifest());
+        for (info, class) in &self.classes {
+            class.fields.iter().for_each(|it| build.add_field(info.name, it.name, &it.views));
+            class
+                .methods
+                .iter()
+                .for_each(|it| build.add_method(info.name, it.name, (it.arguments)()));
+        }
+        self.effect_types.iter().for_each(|(name, effect)| build.add_effect(name, effect));
+        build
     }
 
     /// The crates that define the classes, each as its name and version.
@@ -133,20 +153,39 @@ impl App {
         self.effects.attempt(name, key, args)
     }
 
-    /// As [`Classes::invoke`], in a cluster whose other builds store `unknown`. A turn that might
-    /// drop or misplace such a member fails as a missing method does, and so waits for another build.
-    #[inline]
+    /// Fails if the effect has a member that this build lacks, and so must wait for another.
+    pub fn check_effect(&self, gaps: &Gaps, name: &str, args: &[u8]) -> Result<(), Failure> {
+        self.effect_types.get(name).map_or(Ok(()), |effect| effect.check_effect(name, args, gaps))
+    }
+
+    /// As [`Classes::invoke`], in a cluster of several builds. A turn that is for another one fails
+    /// as a missing method does, and so waits.
     pub fn invoke_lacking(
         &self,
-        unknown: &UnknownMembers,
+        gaps: &Arc<Gaps>,
         invocation: Invocation<'_>,
     ) -> Result<Completion, Failure> {
-        let Some(unknown) = unknown.0.get(invocation.class) else { return self.invoke(invocation) };
-        let (class, _) = self.find(invocation.class, &invocation.call.method)?;
-        let rows = Arc::new(WatchedRows::new(invocation.rows));
-        let completion = self.invoke(Invocation { rows: rows.clone(), ..invocation })?;
-        let is_safe = rows.are_safe_from(&completion.changes, class.fields, unknown);
-        is_safe.then_some(completion).ok_or(Failure::NoSuchMethod)
+        let (info, class, method) =
+            self.find_with_info(invocation.class, &invocation.call.method)?;
+        let turn = AssertUnwindSafe(|| run_turn((info.name, class), method, &invocation, gaps));
+        let ended = catch_unwind(turn).unwrap_or_else(|panic| {
+            if let Some(Unreadable(path)) = panic.downcast_ref() {
+                return Err(waiting_for(path, invocation.caller));
+            }
+            match panic.downcast::<Failure>() {
+                Ok(limit) => Err(*limit),
+                Err(panic) => Err(Failure::Panicked(panic_message(&*panic))),
+            }
+        });
+        ended.map_err(|failure| match failure {
+            Failure::BadArguments(_)
+                if !is_work(invocation.caller)
+                    && gaps.may_be_for_newer_build(info.name, invocation.call) =>
+            {
+                Failure::NoSuchMethod
+            }
+            failure => failure,
+        })
     }
 
     pub fn has_route(&self, method: &http::Method, path: &str) -> bool {
@@ -169,10 +208,18 @@ impl App {
         class: &str,
         method: &str,
     ) -> Result<(&ClassDefinition, &MethodDefinition), Failure> {
+        self.find_with_info(class, method).map(|(_, class, method)| (class, method))
+    }
+
+    fn find_with_info(
+        &self,
+        class: &str,
+        method: &str,
+    ) -> Result<(&ClassInfo, &ClassDefinition, &MethodDefinition), Failure> {
         let found = self.classes.iter().find(|(info, _)| info.name == class);
-        let (_, class) = found.ok_or(Failure::NoSuchMethod)?;
+        let (info, class) = found.ok_or(Failure::NoSuchMethod)?;
         let method = class.methods.iter().find(|candidate| candidate.name == method);
-        Ok((class, method.ok_or(Failure::NoSuchMethod)?))
+        Ok((info, class, method.ok_or(Failure::NoSuchMethod)?))
     }
 }
 
@@ -182,24 +229,37 @@ impl Classes for App {
     }
 
     fn invoke(&self, invocation: Invocation<'_>) -> Result<Completion, Failure> {
-        let (class, method) = self.find(invocation.class, &invocation.call.method)?;
-        let turn = AssertUnwindSafe(|| run_turn(class, method, &invocation));
-        catch_unwind(turn).unwrap_or_else(|panic| match panic.downcast::<Failure>() {
-            Ok(limit) => Err(*limit),
-            Err(panic) => Err(Failure::Panicked(panic_message(&*panic))),
-        })
+        self.invoke_lacking(&self.no_gaps, invocation)
     }
 }
 
+/// Whether it is a timer, a message or a callback, whose arguments some build wrote.
+fn is_work(caller: &Caller) -> bool {
+    matches!(caller, Caller::Object(_) | Caller::Itself)
+}
+
+/// Work is kept with its error, so that can name the member. A request needs one that is retried.
+fn waiting_for(path: &str, caller: &Caller) -> Failure {
+    if is_work(caller) { Gaps::failure_at(path) } else { Failure::NoSuchMethod }
+}
+
 fn run_turn(
-    class: &ClassDefinition,
+    (name, class): (&'static str, &ClassDefinition),
     method: &MethodDefinition,
     invocation: &Invocation<'_>,
+    gaps: &Arc<Gaps>,
 ) -> Result<Completion, Failure> {
-    method.audience.admit(invocation.caller, invocation.id, &invocation.call.args)?;
-    let draft = Rc::new(Draft::new(Arc::clone(&invocation.rows)));
+    let Invocation { caller, call, .. } = *invocation;
+    method.audience.admit(caller, invocation.id, &call.args)?;
+    if let Some(path) = Carried::find_in_call(method.arguments, name, call, gaps, is_work(caller)) {
+        return Err(waiting_for(&path, caller));
+    }
+    let guard = Guard::new(Arc::clone(gaps), name);
+    let draft = Rc::new(Draft::new(Arc::clone(&invocation.rows), guard));
     match invocation.schema {
-        Some(stored) if stored < class.schema => draft.migrate(|| (class.migrate)(&draft, stored)),
+        Some(stored) if stored < class.schema => {
+            draft.guard.migrate(|| (class.migrate)(&draft, stored));
+        }
         Some(stored) if stored > class.schema => {
             let known = class.schema;
             let problem = format!("the object has schema {stored}, and this build knows {known}");
@@ -208,5 +268,11 @@ fn run_turn(
         _ => {}
     }
     let result = (method.run)(invocation, &draft)?;
-    Ok(Completion { result, changes: draft.take_changes() })
+    let changes = draft.take_changes();
+    // The result of a message may go to a callback, which may store it.
+    let passes_it_on = || changes != Changes::default() || matches!(caller, Caller::Object(_));
+    if let Some(path) = draft.guard.met().filter(|_| passes_it_on()) {
+        return Err(waiting_for(path, caller));
+    }
+    Ok(Completion { result, changes })
 }

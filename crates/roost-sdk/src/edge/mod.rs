@@ -5,7 +5,7 @@ mod problem;
 mod router;
 mod writes;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -20,6 +20,7 @@ pub(crate) use router::Router;
 
 use crate::call::to_json;
 use crate::runtime::{self, Address};
+use crate::shape::Gaps;
 use crate::{Call, Caller, Class};
 
 pub type Response = http::Response<Bytes>;
@@ -37,6 +38,9 @@ pub trait Objects: Send + Sync {
 
     /// A fresh id whose object is born in this site.
     fn mint_id(&self) -> String;
+
+    /// What the handlers' build lacks of the cluster's others.
+    fn gaps(&self) -> Arc<Gaps>;
 }
 
 #[derive(Clone, Debug)]
@@ -55,7 +59,12 @@ pub struct Edge {
     path_parameters: Vec<(String, String)>,
     caller: Option<Caller>,
     objects: Arc<dyn Objects>,
+    met: MetMember,
 }
+
+/// The path of a member that this build lacks, once a result has had one. The handler then makes no
+/// more writes, since it might store that result without the member.
+type MetMember = Arc<OnceLock<String>>;
 
 impl Edge {
     pub fn request(&self) -> &http::Request<Bytes> {
@@ -79,8 +88,14 @@ impl Edge {
     /// The request's body, read as JSON. A compressed one is refused.
     pub fn body<T: DeserializeOwned>(&self) -> Result<T, Problem> {
         require_unencoded(self.request.headers())?;
+        let gaps = self.objects.gaps();
+        if let Some(path) = gaps.find_in::<T>(self.request.body()) {
+            return Err(Problem::old_build(Gaps::failure_at(path)));
+        }
         serde_json::from_slice(self.request.body()).map_err(|error| {
-            if error.is_data() {
+            if error.is_data() && gaps.is_behind() {
+                Problem::old_build(format_args!("another build may read this body: {error}"))
+            } else if error.is_data() {
                 Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "bad_arguments", error)
             } else {
                 Problem::new(StatusCode::BAD_REQUEST, "bad_json", error)
@@ -96,6 +111,7 @@ impl Edge {
     pub fn call<C: Class, R>(&self, id: &str, call: Call<C, R>) -> EdgeCall<R> {
         EdgeCall {
             objects: Arc::clone(&self.objects),
+            met: Arc::clone(&self.met),
             to: Address { class: C::NAME.into(), id: id.into() },
             call: call.untyped,
             caller: self.caller.clone(),
@@ -109,6 +125,7 @@ impl Edge {
 #[must_use = "a call is sent when it is awaited"]
 pub struct EdgeCall<R> {
     objects: Arc<dyn Objects>,
+    met: MetMember,
     to: Address,
     call: runtime::Call,
     caller: Option<Caller>,
@@ -140,11 +157,23 @@ impl<R: DeserializeOwned> IntoFuture for EdgeCall<R> {
     type IntoFuture = BoxFuture<'static, Self::Output>;
 
     fn into_future(self) -> Self::IntoFuture {
-        let Self { objects, to, call, caller, idempotency_key, snapshot, .. } = self;
+        let Self { objects, met, to, call, caller, idempotency_key, snapshot, .. } = self;
         Box::pin(async move {
             let caller = caller.ok_or_else(Problem::no_token)?;
             let call = ObjectCall { to, call, caller, idempotency_key, snapshot };
-            serde_json::from_slice(&objects.call(call).await?).map_err(Problem::handler_failed)
+            if let Some(path) = met.get().filter(|_| objects.writes(&call)) {
+                return Err(Problem::old_build(Gaps::failure_at(path)));
+            }
+            let (result, gaps) = (objects.call(call).await?, objects.gaps());
+            if let Some(path) = gaps.find_in::<R>(&result) {
+                met.get_or_init(|| path.into());
+            }
+            serde_json::from_slice(&result).map_err(|error| match gaps.is_behind() {
+                true => {
+                    Problem::old_build(format_args!("another build may read a result: {error}"))
+                }
+                false => Problem::handler_failed(error),
+            })
         })
     }
 }

@@ -35,6 +35,10 @@ impl Problem {
         Self::new(StatusCode::UNAUTHORIZED, "unauthenticated", "this request needs a token")
     }
 
+    pub(super) fn old_build(detail: impl Display) -> Self {
+        Self { retryable: true, ..Self::new(StatusCode::SERVICE_UNAVAILABLE, "old_build", detail) }
+    }
+
     /// The handler may have written to objects before it failed.
     pub(super) fn handler_failed(detail: impl Display) -> Self {
         let problem = Self::new(StatusCode::INTERNAL_SERVER_ERROR, "handler_failed", detail);

@@ -96,7 +96,8 @@ impl Router {
         }
         let writes = Arc::new(CountedWrites::new(objects, &request));
         let objects = writes.clone();
-        let found = self.find(Edge { request, path_parameters: Vec::new(), caller, objects });
+        let (path_parameters, met) = Default::default();
+        let found = self.find(Edge { request, path_parameters, caller, objects, met });
         let handled = AssertUnwindSafe(async move {
             let (handler, edge) = found?;
             handler(edge).await

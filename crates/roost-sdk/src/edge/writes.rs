@@ -9,6 +9,7 @@ use futures_util::future::BoxFuture;
 use http::StatusCode;
 
 use super::{ObjectCall, Objects, Problem};
+use crate::shape::Gaps;
 
 /// The objects as one request's handler reaches them.
 pub(super) struct CountedWrites {
@@ -62,5 +63,9 @@ impl Objects for CountedWrites {
 
     fn mint_id(&self) -> String {
         self.objects.mint_id()
+    }
+
+    fn gaps(&self) -> Arc<Gaps> {
+        self.objects.gaps()
     }
 }

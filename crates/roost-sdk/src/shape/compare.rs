@@ -3,6 +3,8 @@
 //! Builds of one schema run side by side and replace each other in either order, so each must read
 //! all that the others write. They may differ only in fields, and in members that are not required.
 
+use std::collections::BTreeMap;
+
 use super::{Fields, Member, Shape};
 
 /// Places are named by their path, such as `hall.tickets.scanned`.
@@ -14,6 +16,8 @@ pub struct Differences {
     pub added: Vec<String>,
     /// What only the record has.
     pub lacking: Vec<String>,
+    /// The name of each member among those, by its path. A name may have a dot in it.
+    pub lacking_members: BTreeMap<String, String>,
 }
 
 impl Differences {
@@ -46,8 +50,8 @@ impl Differences {
                 self.compare(path, stored, new);
             }
             (
-                Shape::Map { integer_keys: had, value: stored },
-                Shape::Map { integer_keys: has, value: new },
+                Shape::Map { integer_keys: had, value: stored, .. },
+                Shape::Map { integer_keys: has, value: new, .. },
             ) if had == has => self.compare(path, stored, new),
             (Shape::Tuple(stored), Shape::Tuple(new)) if stored.len() == new.len() => {
                 for (position, (stored, new)) in stored.iter_mut().zip(new).enumerate() {
@@ -63,7 +67,7 @@ impl Differences {
             }
             (Shape::Struct(stored), Shape::Struct(new)) => {
                 for (name, member) in stored.iter().filter(|(name, _)| !new.contains_key(*name)) {
-                    self.on_lacking(format!("{path}.{name}"), member);
+                    self.on_lacking(path, name, member);
                 }
                 for (name, member) in new {
                     let path = format!("{path}.{name}");
@@ -88,10 +92,12 @@ impl Differences {
         }
     }
 
-    fn on_lacking(&mut self, path: String, member: &Member) {
+    fn on_lacking(&mut self, parent: &str, name: &str, member: &Member) {
+        let path = format!("{parent}.{name}");
         if member.required {
             self.conflicts.push(format!("`{path}` is gone, and earlier builds require it"));
         } else {
+            self.lacking_members.insert(path.clone(), name.into());
             self.lacking.push(path);
         }
     }

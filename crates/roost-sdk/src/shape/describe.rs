@@ -1,4 +1,4 @@
-//! Gives `#[derive(State)]` the shape of each field, from the best source that its type offers.
+//! Gives the macros the shape of each field and argument, from the sources that its type offers.
 //!
 //! `(&&&Describe::<F>::FIELD).shape()` resolves to the first of the traits below whose bounds hold,
 //! so a stored type needs no trait that storing it does not need.
@@ -8,13 +8,26 @@ use std::marker::PhantomData;
 use schemars::JsonSchema;
 use serde::de::DeserializeOwned;
 
-use super::{FieldShape, Shape, probe, schema};
+pub use super::schema::list_words_together;
+use super::views::Schemas;
+use super::{FieldShape, Grain, Shape, probe, schema};
 
-/// A cell, a table or a list.
+/// A cell, a table, a list or an argument.
 pub trait Stored {
     type Value;
 
     fn layout() -> String;
+}
+
+/// Stands for an argument of type `T`, which waiting work stores.
+pub struct Argument<T>(PhantomData<T>);
+
+impl<T> Stored for Argument<T> {
+    type Value = T;
+
+    fn layout() -> String {
+        "Argument".into()
+    }
 }
 
 pub struct Describe<F>(PhantomData<F>);
@@ -25,31 +38,48 @@ impl<F> Describe<F> {
 
 pub trait BySchema {
     fn shape(self) -> FieldShape;
+    fn schemas(self) -> Option<Schemas>;
 }
 
 impl<F: Stored<Value: JsonSchema>> BySchema for &&&Describe<F> {
     fn shape(self) -> FieldShape {
-        FieldShape { layout: F::layout(), value: schema::shape_of::<F::Value>() }
+        FieldShape { layout: F::layout(), value: schema::shape_of::<F::Value>(Grain::Manifest) }
+    }
+
+    fn schemas(self) -> Option<Schemas> {
+        let read = schema::shape_of::<F::Value>(Grain::Detail);
+        Some(Schemas { read, written: schema::written_shape_of::<F::Value>() })
     }
 }
 
 pub trait ByProbing {
     fn shape(self) -> FieldShape;
+    fn probed(self) -> Shape;
 }
 
 impl<F: Stored<Value: DeserializeOwned>> ByProbing for &&Describe<F> {
     fn shape(self) -> FieldShape {
-        FieldShape { layout: F::layout(), value: probe::shape_of::<F::Value>() }
+        FieldShape { layout: F::layout(), value: probe::shape_of::<F::Value>(Grain::Manifest) }
+    }
+
+    fn probed(self) -> Shape {
+        probe::shape_of::<F::Value>(Grain::Detail)
     }
 }
 
-/// For a field that can be declared, but never read or written.
-pub trait Unusable {
-    fn shape(self) -> FieldShape;
-}
-
-impl<F> Unusable for &Describe<F> {
+/// For what no other trait offers, as to a field that can be declared but never read or written.
+pub trait Unusable: Sized {
     fn shape(self) -> FieldShape {
         FieldShape { layout: "unusable".into(), value: Shape::Unknown }
     }
+
+    fn schemas(self) -> Option<Schemas> {
+        None
+    }
+
+    fn probed(self) -> Shape {
+        Shape::Unknown
+    }
 }
+
+impl<F> Unusable for &Describe<F> {}

@@ -1,26 +1,53 @@
 //! What a build stores, described so that two builds can be compared without running either.
 //!
-//! Each build has a [`Manifest`]. A cluster, like a test's `World`, folds the manifests of the
-//! builds that it has run into one [`ShapeRecord`], and refuses a build that would misread what any of
-//! them wrote. These types are kept in `charter.json` and in exports as JSON, so their encoding is
-//! fixed.
+//! Each build has a [`Description`]. A cluster, like a test's `World`, folds those of the builds that
+//! it has run into one [`ShapeRecord`], and refuses a build that would misread what any of them
+//! wrote. A build that is admitted may still lack some members: its [`Gaps`] say which.
+//!
+//! These types are kept in `charter.json` and in exports as JSON, so their encoding is fixed. So is
+//! the [`Manifest`] of a given program, since its digest is how a cluster knows the build. Whatever
+//! else is learned of a type goes in the description's details.
 
+mod carried;
 mod compare;
 pub(crate) mod describe;
+mod details;
+mod facts;
+mod gaps;
+mod place;
 mod probe;
 mod record;
+mod round_trip;
 mod schema;
+mod text;
+mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::record::{Misfit, ShapeRecord, UnknownMembers};
+pub use self::carried::Carried;
+pub use self::details::Description;
+pub use self::gaps::Gaps;
+pub(crate) use self::gaps::Names;
+pub(crate) use self::place::without_denied;
+pub use self::record::{Misfit, ShapeRecord};
+pub(crate) use self::round_trip::{ignored_members, rewrite};
+pub use self::views::Views;
 
 /// How far into a type its shape goes. Any deeper, and a cluster's configuration that held it could
 /// not be read.
 const MAX_NESTING: usize = 16;
+
+/// How much a shape says of its type.
+#[derive(Clone, Copy, PartialEq)]
+enum Grain {
+    /// As a manifest has it.
+    Manifest,
+    /// Also what is marked below as a detail. Such a shape is never stored.
+    Detail,
+}
 
 /// What a build stores, and what can be asked of it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +101,9 @@ pub enum Shape {
     Tuple(Vec<Self>),
     Map {
         integer_keys: bool,
+        /// A detail: what the keys are, in words, if the type says more than that they are text.
+        #[serde(skip)]
+        keys: Option<String>,
         value: Box<Self>,
     },
     Struct(BTreeMap<String, Member>),
@@ -90,12 +120,28 @@ pub struct Member {
     /// A value without it cannot be read.
     pub required: bool,
     pub shape: Shape,
+    /// A detail: if it is missing, it reads as something other than null.
+    #[serde(skip)]
+    has_default: bool,
+    /// A detail: its struct denies unknown members.
+    #[serde(skip)]
+    is_in_strict: bool,
+}
+
+impl Member {
+    fn new(required: bool, shape: Shape) -> Self {
+        Self { required, shape, has_default: false, is_in_strict: false }
+    }
+}
+
+fn digest(value: &impl Serialize) -> String {
+    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&crate::call::to_json(value)))
 }
 
 impl Manifest {
     /// The same for builds that store the same and have the same methods and routes.
     pub fn digest(&self) -> String {
-        format!("{:016x}", xxhash_rust::xxh3::xxh3_64(&crate::call::to_json(self)))
+        digest(self)
     }
 }
 
@@ -111,6 +157,19 @@ impl Shape {
             Self::Enum { variants, .. } => variants.values().collect(),
             _ => Vec::new(),
         }
+    }
+
+    /// Whether this shape passes the test, or any inside it does.
+    fn has(&self, test: &impl Fn(&Self) -> bool) -> bool {
+        test(self) || self.parts().into_iter().any(|part| part.has(test))
+    }
+
+    fn is_untagged(&self) -> bool {
+        matches!(self, Self::Enum { variants, .. } if variants.contains_key("0"))
+    }
+
+    fn is_strict(&self) -> bool {
+        matches!(self, Self::Struct(members) if members.values().any(|it| it.is_in_strict))
     }
 }
 
@@ -129,6 +188,7 @@ impl fmt::Display for Shape {
             Self::List { unique: Some(true), .. } => write!(f, "a set"),
             Self::List { .. } => write!(f, "a list"),
             Self::Tuple(items) => write!(f, "a tuple of {}", items.len()),
+            Self::Map { keys: Some(keys), .. } => write!(f, "a map whose keys are {keys}"),
             Self::Map { integer_keys: true, .. } => write!(f, "a map with integer keys"),
             Self::Map { .. } => write!(f, "a map with text keys"),
             Self::Struct(_) => write!(f, "a struct"),

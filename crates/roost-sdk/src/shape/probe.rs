@@ -13,15 +13,15 @@ use serde::de::{DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Err
 use serde::de::{IntoDeserializer, VariantAccess, Visitor};
 use serde_json::{Value, json};
 
-use super::{MAX_NESTING, Member, Shape};
+use super::{Grain, MAX_NESTING, Member, Shape};
 
-pub fn shape_of<T: DeserializeOwned>() -> Shape {
+pub(super) fn shape_of<T: DeserializeOwned>(grain: Grain) -> Shape {
     // A conversion of the type's own may panic at a value that the probe has made up.
     let ask = |path: &[Step]| {
         let asked = catch_unwind(|| T::deserialize(Probe::Along(path)).err());
         asked.ok().flatten().unwrap_or(Found::Nothing)
     };
-    Search { ask: &ask, path: Vec::new(), within: Vec::new() }.shape()
+    Search { grain, ask: &ask, path: Vec::new(), within: Vec::new() }.shape()
 }
 
 #[derive(Clone)]
@@ -60,6 +60,7 @@ impl Error for Found {
 }
 
 struct Search<'a> {
+    grain: Grain,
     ask: &'a dyn Fn(&[Step]) -> Found,
     path: Vec<Step>,
     within: Vec<&'static str>,
@@ -73,13 +74,7 @@ impl Search<'_> {
             Found::Plain(shape) => shape,
             Found::Option => Shape::Option(self.shape_at(Step::Inside).into()),
             Found::List => Shape::List { item: self.shape_at(Step::Inside).into(), unique: None },
-            Found::Map => match self.shape_at(Step::Key) {
-                key @ (Shape::Text | Shape::Number(_)) => {
-                    let value = self.shape_at(Step::After(vec![sample(&key)])).into();
-                    Shape::Map { integer_keys: key != Shape::Text, value }
-                }
-                _ => Shape::Unknown,
-            },
+            Found::Map => self.map(),
             Found::Tuple(asker, _) | Found::Struct(asker, _) | Found::Enum(asker, _)
                 if self.within.contains(&asker) =>
             {
@@ -95,7 +90,7 @@ impl Search<'_> {
                     self.parts(asker, names).into_iter().map(|(name, data)| match data {
                         Shape::Word(_) => (name.clone(), Shape::Word(name)),
                         shape => {
-                            let member = Member { required: true, shape };
+                            let member = Member::new(true, shape);
                             (name.clone(), Shape::Struct([(name, member)].into()))
                         }
                     });
@@ -109,6 +104,20 @@ impl Search<'_> {
         let shape = self.shape();
         self.path.pop();
         shape
+    }
+
+    fn map(&mut self) -> Shape {
+        let (key, in_detail) = (self.shape_at(Step::Key), self.grain == Grain::Detail);
+        match key {
+            Shape::Text | Shape::Number(_) => {}
+            Shape::Enum { .. } | Shape::Bool if in_detail => {}
+            _ => return Shape::Unknown,
+        }
+        Shape::Map {
+            integer_keys: matches!(key, Shape::Number(_)),
+            keys: (in_detail && key != Shape::Text).then(|| key.to_string()),
+            value: self.shape_at(Step::After(vec![sample(&key)])).into(),
+        }
     }
 
     fn tuple(&mut self, asker: &'static str, length: usize) -> Shape {
@@ -137,7 +146,7 @@ impl Search<'_> {
             let found = (self.ask)(&[&self.path[..], &[Step::Offer(offer)]].concat());
             let missed = format!("missing field `{name}`");
             let required = matches!(found, Found::Objection(why) if why == missed);
-            (name.clone(), Member { required, shape: shape.clone() })
+            (name.clone(), Member::new(required, shape.clone()))
         };
         Shape::Struct(members.iter().map(member).collect())
     }

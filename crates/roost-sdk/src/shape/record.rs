@@ -1,17 +1,21 @@
 //! All that the builds of one cluster have stored, and the rules by which another may join them.
 //!
 //! Within a schema the record only grows. So a build that it has taken in fits for as long as the
-//! schema stands, and a node can restart or roll back to it without asking anyone.
+//! schema stands, and a node can restart with it without asking anyone.
+//!
+//! Every node works the record out from the same list of changes. Until it has details, each
+//! operation must therefore give just what it gave in the last release, which may be running too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use super::compare::Differences;
-use super::{ClassShape, Fields, Manifest, Shape};
-use crate::runtime::Call;
+use super::details::{DetailRecord, method_path};
+use super::facts::Lack;
+use super::gaps::NewerArguments;
+use super::{ClassShape, Description, Fields, Gaps, Manifest, Shape};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShapeRecord {
@@ -26,11 +30,10 @@ pub struct ShapeRecord {
     /// Those of the newest build.
     #[serde(default)]
     routes: BTreeSet<String>,
+    /// From the first [`Description`] on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    details: Option<DetailRecord>,
 }
-
-/// For each class, the names of the members that other builds store in it and one build lacks.
-#[derive(Debug, Default)]
-pub struct UnknownMembers(pub(crate) BTreeMap<String, BTreeSet<String>>);
 
 /// Why a build must not serve: a sentence for each place, which names it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -64,18 +67,59 @@ impl ShapeRecord {
         routes.any(|(ours, pattern)| serves(ours) && matches(pattern))
     }
 
-    /// Whether the newest build has every argument of the call, and `build` does not.
-    pub fn has_arguments_beyond(&self, build: &Manifest, class: &str, call: &Call) -> bool {
-        let given: BTreeMap<String, IgnoredAny> =
-            serde_json::from_slice(&call.args).unwrap_or_default();
-        let has_all = |class: Option<&ClassShape>| {
-            let arguments = class.and_then(|class| class.methods.get(&call.method));
-            arguments.is_some_and(|known| given.keys().all(|name| known.contains(name)))
-        };
-        !has_all(build.classes.get(class)) && has_all(self.class(class))
+    /// Whether the build's details have been taken in.
+    pub fn has_details_of(&self, build: &Description) -> bool {
+        self.details.as_ref().is_some_and(|details| details.has(build))
     }
 
-    /// Takes a build in, or says why not and stays as it was.
+    /// Takes in a build to which a node is changing, or says why not and stays as it was. All that
+    /// the build has is in use again, even if it was retired.
+    pub fn deploy(&mut self, build: &Description) -> Result<(), Misfit> {
+        let (mut next, is_new) = (self.clone(), !self.has_details_of(build));
+        next.admit(&build.manifest)?;
+        let details = next.details.get_or_insert_default();
+        let problems = if is_new { details.objections_to(build, &next.retired) } else { vec![] };
+        if !problems.is_empty() {
+            return Err(Misfit(problems));
+        }
+        details.add(build);
+        next.put_back_in_use(build, is_new);
+        *self = next;
+        Ok(())
+    }
+
+    /// Takes in the details of a build that was admitted by its manifest alone. It is serving, so
+    /// it is too late to refuse it, but later builds are held to it.
+    pub fn add_running(&mut self, build: &Description) {
+        self.details.get_or_insert_default().add(build);
+    }
+
+    /// A method or a route that a later build merely dropped stays out, or that build would seem to
+    /// lack it for ever after a rollback. Of a build that `is_new`, that is not known.
+    fn put_back_in_use(&mut self, build: &Description, is_new: bool) {
+        let mut paths = build.member_paths();
+        for (name, class) in &build.manifest.classes {
+            paths.insert(name.clone());
+            paths.extend(places(name, &class.fields));
+        }
+        // The variants of an enum share their paths, so a build may have a member and lack it too.
+        for (_, lack) in self.members_lacking_from(build) {
+            paths.remove(&lack.path);
+        }
+        self.retired.retain(|path| !paths.contains(path));
+
+        let details = self.details.get_or_insert_default();
+        let mut is_back = |path: &str| details.forgotten.remove(path) || is_new;
+        self.routes.extend(build.manifest.routes.iter().filter(|it| is_back(it)).cloned());
+        for (name, recorded) in &mut self.classes {
+            let methods = build.manifest.classes.get(name).into_iter().flat_map(|it| &it.methods);
+            for (method, arguments) in methods.filter(|it| is_back(&method_path(name, it.0))) {
+                recorded.methods.entry(method.clone()).or_insert_with(|| arguments.clone());
+            }
+        }
+    }
+
+    /// Takes a build in by its manifest alone, or says why not and stays as it was.
     pub fn admit(&mut self, build: &Manifest) -> Result<(), Misfit> {
         let (mut next, is_new) = (self.clone(), !self.has(build));
         let names: BTreeSet<_> = build.classes.keys().cloned().collect();
@@ -121,6 +165,16 @@ impl ShapeRecord {
             }
             next.classes.insert(name.clone(), merged);
         }
+        if let Some(details) = &mut next.details {
+            if let Some(theirs) = &exported.details {
+                problems.extend(details.import(theirs, &next.retired));
+            }
+            // What was retired there may be in use here.
+            let mut ours =
+                self.details.as_ref().map(DetailRecord::member_paths).unwrap_or_default();
+            ours.extend(self.classes.iter().flat_map(|(name, it)| places(name, &it.fields)));
+            next.retired.retain(|path| self.retired.contains(path) || !ours.contains(path));
+        }
         if !problems.is_empty() {
             return Err(Misfit(problems));
         }
@@ -129,9 +183,19 @@ impl ShapeRecord {
     }
 
     /// Lets builds leave out a class, a field or a member, named as in `hall.tickets.scanned`,
-    /// or forgets a method or a route, named as in `hall.scan()` and `GET /sales/{sale}`. Returns
-    /// whether the record has such a thing.
+    /// `hall.put().ticket.scanned` or `effect(charge).tip`. Or forgets a method, an effect or a route,
+    /// named as in `hall.scan()`, `effect(charge)` and `GET /sales/{sale}`. Returns whether the
+    /// record has such a thing.
     pub fn retire(&mut self, path: &str) -> bool {
+        let is_in_manifests = self.retire_from_manifests(path);
+        let Some(details) = &mut self.details else { return is_in_manifests };
+        if is_in_manifests && !self.retired.contains(path) {
+            details.forgotten.insert(path.into());
+        }
+        details.retire(path, &mut self.retired) || is_in_manifests
+    }
+
+    fn retire_from_manifests(&mut self, path: &str) -> bool {
         if self.routes.remove(path) {
             return true;
         }
@@ -149,38 +213,72 @@ impl ShapeRecord {
         exists
     }
 
-    /// What other builds can run and this one cannot, such as `class hall` or `schema 2 of cart`.
-    pub fn missing_from(&self, build: &Manifest) -> Vec<String> {
-        let classes = self.classes_lacking_from(build).map(|name| format!("class {name}"));
-        let mut missing: Vec<_> = classes.collect();
-        for (name, ours) in &build.classes {
-            let Some(ClassShape { schema, methods, .. }) = self.class(name) else { continue };
-            missing.extend((ours.schema < *schema).then(|| format!("schema {schema} of {name}")));
-            let methods = methods.keys().filter(|&method| !ours.methods.contains_key(method));
-            missing.extend(methods.map(|method| format!("method {method} of {name}")));
-            missing.extend(self.members_lacking_from(name, ours).map(|it| format!("member {it}")));
+    /// What the build lacks of all that is in use.
+    pub fn gaps_of(&self, build: &Description) -> Gaps {
+        let mut gaps = Gaps::default();
+        gaps.retired.clone_from(&self.retired);
+        let mut members = self.members_lacking_from(build);
+        members.retain(|(_, lack)| !self.retired.contains(&lack.path));
+        for (class, lack) in &members {
+            gaps.add_member(*class, lack);
         }
-        missing.extend(self.routes.difference(&build.routes).map(|it| format!("route {it}")));
-        missing
+
+        let classes = self.classes_lacking_from(&build.manifest);
+        gaps.missing.extend(classes.map(|name| format!("class {name}")));
+        for (name, ours) in &build.manifest.classes {
+            if let Some(newest) = self.class(name) {
+                self.compare_methods(build, (name, ours), newest, &mut gaps);
+            }
+        }
+        let members = BTreeSet::from_iter(members.iter().map(|(_, lack)| &lack.path));
+        gaps.missing.extend(members.into_iter().map(|path| format!("member {path}")));
+        let routes = self.routes.difference(&build.manifest.routes);
+        gaps.missing.extend(routes.map(|it| format!("route {it}")));
+        gaps
     }
 
-    /// Retired members are not among them, since no build need keep those.
-    pub fn unknown_to(&self, build: &Manifest) -> UnknownMembers {
-        let last_name = |path: String| path.rsplit('.').next().map(String::from);
-        let classes = build.classes.iter().filter_map(|(name, ours)| {
-            let names = self.members_lacking_from(name, ours).filter_map(last_name);
-            Some((name.clone(), BTreeSet::from_iter(names))).filter(|(_, it)| !it.is_empty())
-        });
-        UnknownMembers(classes.collect())
+    fn compare_methods(
+        &self,
+        build: &Description,
+        (class, ours): (&String, &ClassShape),
+        newest: &ClassShape,
+        gaps: &mut Gaps,
+    ) {
+        if ours.schema < newest.schema {
+            gaps.missing.push(format!("schema {} of {class}", newest.schema));
+            gaps.outdated_classes.insert(class.clone());
+        }
+        let is_behind = ours.schema < newest.schema || gaps.lacks_members_of(class);
+        for (method, names) in &newest.methods {
+            let Some(our_names) = ours.methods.get(method) else {
+                gaps.missing.push(format!("method {method} of {class}"));
+                continue;
+            };
+            let path = method_path(class, method);
+            let has_changed = self.details.as_ref().is_some_and(|it| it.has_changed(&path, build));
+            let newer = NewerArguments {
+                names: names.clone(),
+                added: names - our_names,
+                may_have_other_types: is_behind || has_changed,
+            };
+            gaps.add_arguments(path, newer);
+        }
     }
 
-    /// Their paths. A field that a build lacks does not count, since it cannot reach its rows.
-    fn members_lacking_from(&self, name: &str, ours: &ClassShape) -> impl Iterator<Item = String> {
-        let recorded = self.class(name).filter(|it| it.schema == ours.schema);
-        let mut shared = recorded.map(|it| it.fields.clone()).unwrap_or_default();
-        shared.retain(|field, _| ours.fields.contains_key(field));
-        let lacking = Differences::of(name, &mut shared, &ours.fields).lacking;
-        lacking.into_iter().filter(|path| !self.retired.contains(path))
+    /// Retired or not, and each with its class if it is stored. A field that a build lacks does not
+    /// count, since it cannot reach its rows.
+    fn members_lacking_from<'a>(&self, build: &'a Description) -> Vec<(Option<&'a str>, Lack)> {
+        let mut lacks = self.details.as_ref().map_or(vec![], |it| it.members_lacking_from(build));
+        let in_details = BTreeSet::from_iter(lacks.iter().map(|(_, lack)| lack.path.clone()));
+        for (class, ours) in &build.manifest.classes {
+            let recorded = self.classes.get(class).filter(|it| it.schema == ours.schema);
+            let mut shared = recorded.map(|it| it.fields.clone()).unwrap_or_default();
+            let members = Differences::of(class, &mut shared, &ours.fields).lacking_members;
+            for (path, name) in members.into_iter().filter(|it| !in_details.contains(&it.0)) {
+                lacks.push((Some(class), Lack { path, name, null_counts: true }));
+            }
+        }
+        lacks
     }
 
     fn classes_lacking_from(&self, build: &Manifest) -> impl Iterator<Item = &String> {
@@ -225,7 +323,7 @@ fn fold(
         return problems;
     }
 
-    let Differences { mut conflicts, added, mut lacking } =
+    let Differences { mut conflicts, added, mut lacking, .. } =
         Differences::of(name, &mut recorded.fields, &built.fields);
     lacking.retain(|path| !retired.contains(path));
     if !lacking.is_empty() && !added.is_empty() {

@@ -1,24 +1,59 @@
 //! The shape of a type that has a JSON schema, as every `#[data]` type does. Comments, titles and
 //! the names of types are left out, so changing them changes no shape.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use schemars::JsonSchema;
-use serde_json::{Map, Value};
+use schemars::generate::SchemaSettings;
+use schemars::{JsonSchema, Schema};
+use serde_json::{Map, Value, json};
 
-use super::{MAX_NESTING, Member, Shape};
+use super::{Grain, MAX_NESTING, Member, Shape};
 
 /// The longest array that serde reads as a tuple.
 const MAX_ARRAY_ITEMS: u64 = 32;
 
-pub fn shape_of<T: JsonSchema>() -> Shape {
-    let mut generator = schemars::SchemaGenerator::default();
+/// In detail, the member that stands for the entries of a flattened map.
+const OTHER_MEMBERS: &str = "*";
+
+/// What the type reads.
+pub(super) fn shape_of<T: JsonSchema>(grain: Grain) -> Shape {
+    shape_by::<T>(SchemaSettings::default(), grain)
+}
+
+/// What the type writes. A member is required here if it is never left out.
+pub(super) fn written_shape_of<T: JsonSchema>() -> Shape {
+    shape_by::<T>(SchemaSettings::default().for_serialize(), Grain::Detail)
+}
+
+fn shape_by<T: JsonSchema>(settings: SchemaSettings, grain: Grain) -> Shape {
+    let mut generator = settings.into_generator();
+    IS_IN_DETAIL.set(grain == Grain::Detail);
     let schema = generator.subschema_for::<T>();
-    Reader { definitions: generator.definitions(), within: Vec::new(), depth: 0 }
+    IS_IN_DETAIL.set(false);
+    Reader { grain, definitions: generator.definitions(), within: Vec::new(), depth: 0 }
         .read(schema.as_value())
 }
 
+thread_local! {
+    /// A transform is told nothing of what its schema is for.
+    static IS_IN_DETAIL: Cell<bool> = const { Cell::new(false) };
+}
+
+/// `#[data]` applies this to each enum. schemars shows a map's keys only if they are one plain list
+/// of words, and a comment on any variant splits that list. Other schemas keep their comments.
+pub fn list_words_together(schema: &mut Schema) {
+    let Some(variants) = schema.get("oneOf").filter(|_| IS_IN_DETAIL.get()).map(items) else {
+        return;
+    };
+    if variants.iter().all(|variant| variant["type"] == "string") {
+        let words = variants.iter().flat_map(|it| items(&it["enum"]).iter().chain(it.get("const")));
+        *schema = schemars::json_schema!({"type": "string", "enum": json!(Vec::from_iter(words))});
+    }
+}
+
 struct Reader<'a> {
+    grain: Grain,
     definitions: &'a Map<String, Value>,
     /// The definitions that are being read, outermost first.
     within: Vec<String>,
@@ -89,20 +124,29 @@ impl Reader<'_> {
     }
 
     fn read_object(&mut self, schema: &Value) -> Shape {
-        let by_pattern = schema["patternProperties"].as_object().and_then(|it| it.values().next());
+        let in_detail = self.grain == Grain::Detail;
+        let pattern = schema["patternProperties"].as_object().and_then(|it| it.iter().next());
         let by_any_name = schema.get("additionalProperties").filter(|&it| it != false);
+        let entry = pattern.map(|(_, value)| value).or(by_any_name);
         let properties = schema["properties"].as_object();
-        if let (None, Some(value)) = (properties, by_pattern.or(by_any_name)) {
-            return Shape::Map {
-                integer_keys: by_pattern.is_some(),
-                value: self.read(value).into(),
-            };
+        if let (None, Some(value)) = (properties, entry) {
+            let keys = pattern.filter(|_| in_detail).map(|(pattern, _)| format!("like {pattern}"));
+            let value = self.read(value).into();
+            return Shape::Map { integer_keys: pattern.is_some(), keys, value };
         }
+        let is_strict =
+            schema["additionalProperties"] == false || schema["unevaluatedProperties"] == false;
         let members = properties.into_iter().flatten().map(|(name, member)| {
             let required = items(&schema["required"]).iter().any(|it| it == name);
-            (name.clone(), Member { required, shape: self.read(member) })
+            let has_default = in_detail && !member["default"].is_null();
+            let (shape, is_in_strict) = (self.read(member), in_detail && is_strict);
+            (name.clone(), Member { required, shape, has_default, is_in_strict })
         });
-        Shape::Struct(members.collect())
+        let mut members: BTreeMap<_, _> = members.collect();
+        if let Some(value) = entry.filter(|_| in_detail) {
+            members.insert(OTHER_MEMBERS.into(), Member::new(false, self.read(value)));
+        }
+        as_map_keyed_by_enum(&members).unwrap_or(Shape::Struct(members))
     }
 
     fn read_tagged(&mut self, schemas: &[Value]) -> Shape {
@@ -133,6 +177,19 @@ impl Reader<'_> {
         };
         if is_optional { Shape::Option(shape.into()) } else { shape }
     }
+}
+
+/// schemars describes such a map as a strict struct with one optional member for each variant. What
+/// gives it away is that these are all alike, and have no default to be optional by.
+fn as_map_keyed_by_enum(members: &BTreeMap<String, Member>) -> Option<Shape> {
+    let first = members.values().next()?;
+    let is_entry = first.is_in_strict && !first.required && !first.has_default;
+    let is_entry = is_entry && !matches!(first.shape, Shape::Option(_));
+    (is_entry && members.values().all(|it| it == first)).then(|| Shape::Map {
+        integer_keys: false,
+        keys: Some(Vec::from_iter(members.keys().map(String::as_str)).join(" | ")),
+        value: first.shape.clone().into(),
+    })
 }
 
 fn items(list: &Value) -> &[Value] {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::Guard;
 use crate::limits;
 use crate::runtime::{Call, Callback, Changes, Direction, Effect, KeyRange, Message, Rows, Timer};
 
@@ -18,24 +19,13 @@ pub struct Draft {
     changes: RefCell<Changes>,
     read_bytes: Cell<usize>,
     written_bytes: Cell<usize>,
-    is_migrating: Cell<bool>,
+    pub(crate) guard: Guard,
 }
 
 impl Draft {
-    pub(crate) fn new(stored: Arc<dyn Rows>) -> Self {
-        let (changes, read_bytes, written_bytes, is_migrating) = Default::default();
-        Self { stored, changes, read_bytes, written_bytes, is_migrating }
-    }
-
-    /// Runs a migration. Its writes replace their rows whole, since it says what the new schema has.
-    pub(crate) fn migrate(&self, migration: impl FnOnce()) {
-        self.is_migrating.set(true);
-        migration();
-        self.is_migrating.set(false);
-    }
-
-    pub(super) fn is_migrating(&self) -> bool {
-        self.is_migrating.get()
+    pub(crate) fn new(stored: Arc<dyn Rows>, guard: Guard) -> Self {
+        let (changes, read_bytes, written_bytes) = Default::default();
+        Self { stored, changes, read_bytes, written_bytes, guard }
     }
 
     pub(crate) fn take_changes(&self) -> Changes {

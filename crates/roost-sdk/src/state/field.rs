@@ -12,51 +12,58 @@ use super::scan::Scan;
 use super::{Draft, Key, KeyRef, value};
 use crate::call::{lasting, with_scratch};
 use crate::limits;
-use crate::shape::{Fields, Shape};
+use crate::shape::{FieldShape, Views};
+
+/// What `#[derive(State)]` finds out about a field.
+pub struct FieldType {
+    pub name: &'static str,
+    pub shape: FieldShape,
+    pub views: Views,
+}
 
 pub struct Field {
     draft: Rc<Draft>,
     name: &'static str,
-    /// Those of its class.
-    fields: fn() -> &'static Fields,
+    views: &'static Views,
     /// The stored row that was read last, with its key. A rewrite most often needs both again.
     last_read: Cell<Option<(Bytes, Option<Bytes>)>>,
 }
 
 impl Field {
-    pub fn new(draft: &Rc<Draft>, name: &'static str, fields: fn() -> &'static Fields) -> Self {
-        Self { draft: Rc::clone(draft), name, fields, last_read: Cell::new(None) }
+    pub fn new(draft: &Rc<Draft>, FieldType { name, views, .. }: &'static FieldType) -> Self {
+        Self { draft: Rc::clone(draft), name, views, last_read: Cell::new(None) }
     }
 
     pub(super) fn contains(&self, key: &(impl KeyRef + ?Sized)) -> bool {
         self.row(self.lasting_key(key)).is_some()
     }
 
-    pub(super) fn get<V: DeserializeOwned>(&self, key: &(impl KeyRef + ?Sized)) -> Option<V> {
+    pub(super) fn get<V: Serialize + DeserializeOwned>(
+        &self,
+        key: &(impl KeyRef + ?Sized),
+    ) -> Option<V> {
         let row_key = self.lasting_key(key);
         let key_bytes = row_key.len();
         self.row(row_key).map(|json| self.decode(key_bytes, &json))
     }
 
-    /// Keeps the members of the row that `V` does not know.
     pub(super) fn set<V: Serialize + DeserializeOwned>(
         &mut self,
         key: &(impl KeyRef + ?Sized),
         value: &V,
     ) {
-        let ((row_key, read), mut json) = (self.key_to_write(key), self.encode(value));
-        if !value::is_plain::<V>()
-            && json.contains(&b'{')
-            && !self.draft.is_migrating()
-            && let Some(old) = self.row_to_replace(&row_key, read)
-            && let Some(merged) = value::keep_unknown::<V>(&old, &json, &|| self.shape())
+        let ((row_key, read), json) = (self.key_to_write(key), self.encode(value));
+        // The new value may be an edit of the old one, made by a client that read it earlier.
+        if self.is_watched::<V>()
+            && self.draft.written(&row_key).is_none()
+            && let Some(old) = read.unwrap_or_else(|| self.draft.stored(&row_key))
         {
-            json = merged.into_bytes().into_boxed_slice().into();
+            self.draft.guard.inspect::<V>(self.name, self.views, &old);
         }
         self.draft.set_row(row_key, Some(json));
     }
 
-    /// Spares the read of a row that has no members to keep.
+    /// For a row that cannot be there yet, or that has no members.
     pub(super) fn set_anew<V: Serialize + DeserializeOwned>(
         &mut self,
         key: &(impl KeyRef + ?Sized),
@@ -69,7 +76,7 @@ impl Field {
         self.draft.set_row(self.key_to_write(key).0, None);
     }
 
-    pub(super) fn range<K: Key, V: DeserializeOwned>(
+    pub(super) fn range<K: Key, V: Serialize + DeserializeOwned>(
         &self,
         keys: impl RangeBounds<K>,
     ) -> impl DoubleEndedIterator<Item = (K, V)> {
@@ -95,10 +102,6 @@ impl Field {
             self.last_read.set(Some((row_key, stored.clone())));
             stored
         })
-    }
-
-    fn row_to_replace(&self, row_key: &[u8], read: Option<Option<Bytes>>) -> Option<Bytes> {
-        self.draft.written(row_key).or(read).unwrap_or_else(|| self.draft.stored(row_key))
     }
 
     /// The row's key, and what was stored under it if that was the last read.
@@ -131,14 +134,18 @@ impl Field {
         })
     }
 
-    fn decode<V: DeserializeOwned>(&self, key_bytes: usize, json: &[u8]) -> V {
+    fn decode<V: Serialize + DeserializeOwned>(&self, key_bytes: usize, json: &[u8]) -> V {
         self.draft.count_read(key_bytes + json.len());
-        value::decode(json, &|| self.shape()).unwrap_or_else(|error| {
+        if self.is_watched::<V>() {
+            self.draft.guard.inspect::<V>(self.name, self.views, json);
+        }
+        value::decode(json, self.views.shape()).unwrap_or_else(|error| {
+            self.draft.guard.stop_if_named(json);
             panic!("`{}` holds a value of another type, and needs a migration: {error}", self.name)
         })
     }
 
-    fn shape(&self) -> &'static Shape {
-        &(self.fields)()[self.name].value
+    fn is_watched<V>(&self) -> bool {
+        !value::is_plain::<V>() && self.draft.guard.watches(self.views)
     }
 }

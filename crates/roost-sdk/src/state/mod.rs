@@ -6,6 +6,7 @@
 mod cell;
 mod draft;
 mod field;
+mod guard;
 mod key;
 mod list;
 mod scan;
@@ -14,8 +15,9 @@ mod value;
 
 pub use cell::Cell;
 pub use draft::Draft;
-pub use field::Field;
+pub use field::{Field, FieldType};
+pub(crate) use guard::{Guard, Unreadable};
 pub use key::{Key, KeyRef};
 pub use list::List;
 pub use table::Table;
-pub(crate) use value::{WatchedRows, parse};
+pub(crate) use value::parse;

@@ -134,7 +134,7 @@ mod tests {
         let value = Bytes::from(vec![0; 1 << 20]);
         let rows = (0..=255).map(|key| (vec![key].into(), value.clone())).collect();
         let rows = Arc::new(Counted(rows, 0.into()));
-        let draft = Draft::new(rows.clone());
+        let draft = Draft::new(rows.clone(), Default::default());
         assert_eq!(Scan::new(&draft, Unbounded, Unbounded).take(32).count(), 32);
         assert_eq!(rows.1.load(Relaxed), 32);
         assert_eq!(Scan::new(&draft, Unbounded, Unbounded).count(), 256);

@@ -8,10 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::kept::{Kept, KeptWork, Work};
-use crate::failed::{History, NEVER, discarded};
+use crate::failed::{Cause, History, NEVER, discarded};
 use crate::limits::{InvalidId, is_valid_id};
 use crate::runtime::{Address, Call, Changes, Classes, Effect, Invocation, Message, Timer};
-use crate::shape::{Misfit, ShapeRecord, UnknownMembers};
+use crate::shape::{Carried, Gaps, Misfit, ShapeRecord};
 use crate::{App, Caller, Failure, Outcome, Timestamp};
 
 /// 2027-01-01, so that dates in tests look like real ones.
@@ -23,7 +23,7 @@ pub struct Host {
     app: Arc<App>,
     shapes: ShapeRecord,
     /// What the deployed build lacks of `shapes`.
-    unknown: UnknownMembers,
+    pub gaps: Arc<Gaps>,
     now: Timestamp,
     objects: BTreeMap<Address, Object>,
     /// They outlast their objects.
@@ -52,14 +52,14 @@ enum Alarm {
 
 impl Host {
     pub fn new(app: App) -> Self {
-        let (unknown, objects, versions, messages, effects, kept) = Default::default();
+        let (gaps, objects, versions, messages, effects, kept) = Default::default();
         let mut shapes = ShapeRecord::default();
-        shapes.admit(&app.manifest()).expect("any build may be the first");
+        shapes.deploy(&app.description()).expect("any build may be the first");
         let app = Arc::new(app);
         Self {
             app,
             shapes,
-            unknown,
+            gaps,
             now: START,
             objects,
             versions,
@@ -75,7 +75,10 @@ impl Host {
     }
 
     pub fn deploy(&mut self, app: App) -> Result<(), Misfit> {
-        self.shapes.admit(&app.manifest())?;
+        // To a cluster, the same build again is a restart.
+        if app.description() != self.app.description() {
+            self.shapes.deploy(&app.description())?;
+        }
         self.app = Arc::new(app);
         self.resume_waiting_work();
         Ok(())
@@ -89,7 +92,7 @@ impl Host {
     }
 
     fn resume_waiting_work(&mut self) {
-        self.unknown = self.shapes.unknown_to(&self.app.manifest());
+        self.gaps = self.shapes.gaps_of(&self.app.description()).into();
         self.kept.review(self.now);
         self.advance(Duration::ZERO);
     }
@@ -122,14 +125,27 @@ impl Host {
         outcome
     }
 
-    pub fn take_effect(&mut self, name: &str) -> Option<(Address, Effect)> {
-        let oldest = self.effects.iter().position(|(_, effect)| effect.name == name)?;
-        Some(self.effects.remove(oldest))
+    /// Those that this build cannot read are kept as failed work.
+    pub fn take_effect<E: crate::Effect>(&mut self) -> Option<(Address, Effect, E)> {
+        loop {
+            let oldest = self.effects.iter().position(|(_, effect)| effect.name == E::NAME)?;
+            let (origin, effect) = self.effects.remove(oldest);
+            let is_whole = Carried::effect::<E>().check_effect(E::NAME, &effect.args, &self.gaps);
+            let unreadable = |error: serde_json::Error| Failure::BadArguments(error.to_string());
+            match is_whole.and_then(|()| serde_json::from_slice(&effect.args).map_err(unreadable)) {
+                Ok(args) => return Some((origin, effect, args)),
+                Err(why) => {
+                    self.kept.keep_effect((origin, effect), Cause::Unsupported, &why, self.now)
+                }
+            }
+        }
     }
 
     pub fn finish_effect(&mut self, origin: Address, effect: Effect, outcome: Outcome<Bytes>) {
         match (&effect.then, outcome) {
-            (None, Err(failure)) => self.kept.keep_exhausted(origin, effect, &failure, self.now),
+            (None, Err(failure)) => {
+                self.kept.keep_effect((origin, effect), Cause::Exhausted, &failure, self.now)
+            }
             (_, outcome) => self.answer(origin, Work::Effect(effect), &outcome),
         }
         self.advance(Duration::ZERO);
@@ -253,7 +269,7 @@ impl Host {
     fn turn(&mut self, address: &Address, call: &Call, caller: &Caller) -> Outcome<Bytes> {
         let object = self.objects.get(address);
         let completion = self.app.invoke_lacking(
-            &self.unknown,
+            &self.gaps,
             Invocation {
                 class: &address.class,
                 id: &address.id,

@@ -56,14 +56,15 @@ impl KeptWork {
         self.last_number
     }
 
-    pub fn keep_exhausted(
+    /// Until an operator retries it, or a deploy if `cause` blames the build.
+    pub fn keep_effect(
         &mut self,
-        object: Address,
-        effect: Effect,
+        (object, effect): (Address, Effect),
+        cause: Cause,
         why: &Failure,
         now: Timestamp,
     ) {
-        let history = History { cause: Cause::Exhausted, ..History::after(None, why, now) };
+        let history = History { cause, ..History::after(None, why, now) };
         let kept = Kept { object, work: Work::Effect(effect), history, due: NEVER, is_seen: false };
         let number = self.next_number();
         self.all.insert(number, kept);

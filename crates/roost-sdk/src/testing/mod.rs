@@ -16,7 +16,7 @@ use crate::call::to_json;
 use crate::edge::{ObjectCall, Objects, Problem, Response};
 use crate::failed::{Cause, Kind};
 use crate::runtime::{self, Address};
-use crate::shape::Misfit;
+use crate::shape::{Gaps, Misfit};
 use crate::{App, Call, Caller, Class, Effect, Failure, Outcome, Timestamp};
 
 /// An app's objects in memory, called as a server unless [`World::user`] says otherwise.
@@ -67,10 +67,10 @@ impl World {
         self.host().advance(span);
     }
 
-    /// Removes and returns the oldest waiting effect of type `E`.
+    /// Removes and returns the oldest waiting effect of type `E`. One that `E` would misread is
+    /// passed over, and kept as [failed work](Self::failed).
     pub fn take_effect<E: Effect>(&self) -> Option<StartedEffect<E>> {
-        let (origin, effect) = self.host().take_effect(E::NAME)?;
-        let args = serde_json::from_slice(&effect.args).expect("the effect reads back");
+        let (origin, effect, args) = self.host().take_effect()?;
         Some(StartedEffect { args, origin, effect, host: Arc::clone(&self.host) })
     }
 
@@ -200,6 +200,10 @@ impl Objects for Mutex<Host> {
 
     fn mint_id(&self) -> String {
         lock(self).mint_id()
+    }
+
+    fn gaps(&self) -> Arc<Gaps> {
+        Arc::clone(&lock(self).gaps)
     }
 }
 

@@ -39,6 +39,8 @@ macro_rules! plain_seats {
     };
 }
 
+pub(crate) use {hall, plain_seats, seats};
+
 #[derive(State)]
 struct Bar {}
 
@@ -47,7 +49,7 @@ impl Bar {}
 
 /// Deploys the builds in order, and returns what is said against the last.
 #[track_caller]
-fn refusal_of_last<const N: usize>(builds: [App; N]) -> Option<String> {
+pub fn refusal_of_last<const N: usize>(builds: [App; N]) -> Option<String> {
     let mut builds = Vec::from(builds);
     let (last, world) = (builds.pop().unwrap(), World::new(builds.remove(0)));
     builds.into_iter().for_each(|build| world.deploy(build));
@@ -55,7 +57,7 @@ fn refusal_of_last<const N: usize>(builds: [App; N]) -> Option<String> {
 }
 
 #[track_caller]
-fn assert_refused<const N: usize>(builds: [App; N], reason: &str) {
+pub fn assert_refused<const N: usize>(builds: [App; N], reason: &str) {
     let refusal = refusal_of_last(builds).expect("the last build is refused");
     assert!(refusal.contains(reason), "{refusal}");
 }

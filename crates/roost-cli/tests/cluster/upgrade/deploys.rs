@@ -12,7 +12,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::shop::second::Ticket;
-use super::{founded_with, refusal_of, replace, roll_out, start};
+use super::{founded_with, refusal_of, replace, restart_with, roll_out, start};
 use crate::harness::{Cluster, NYC, call, copy_folder, get, read, roost, until};
 
 const HALL: &str = "gig@nyc1";
@@ -47,7 +47,15 @@ async fn purchases_reconcile_through_a_deploy_a_rollback_and_a_second_deploy() {
         roll_out(&mut cluster, "second").await;
         let scanned = hall.call::<usize>("scan_all", &()).await.unwrap().result;
         roll_out(&mut cluster, "first").await;
-        let reprinted = hall.call::<usize>("reprint_all", &()).await.unwrap().result;
+        let strict = cluster.strict_client("nyc1-0");
+        until("a rewrite of the scanned tickets waits", async || {
+            let all = json!({"from": 0});
+            let error = strict.object("hall", HALL).call::<usize>("reprint", &all).await;
+            error.unwrap_err().problem().filter(|problem| problem.code == "old_build").map(drop)
+        })
+        .await;
+        let rest = json!({"from": scanned});
+        let reprinted = scanned + hall.call::<usize>("reprint", &rest).await.unwrap().result;
         roll_out(&mut cluster, "second").await;
         is_over.set(true);
         (scanned, reprinted)
@@ -57,7 +65,8 @@ async fn purchases_reconcile_through_a_deploy_a_rollback_and_a_second_deploy() {
     let sales = sales.take();
     assert!(0 < scanned && scanned < reprinted && reprinted < sales.len());
     let ticket = |(seat, &(buyer, _)): (usize, &(&str, bool))| {
-        let (reprints, scanned) = (u32::from(seat < reprinted), (seat < scanned).then_some(true));
+        let reprints = u32::from((scanned..reprinted).contains(&seat));
+        let scanned = (seat < scanned).then_some(true);
         (seat as u32, Ticket { buyer: buyer.into(), reprints, scanned })
     };
     let expected: Vec<_> = sales.iter().enumerate().map(ticket).collect();
@@ -159,11 +168,6 @@ async fn what_only_another_build_has_is_retryable_until_it_is_retired() {
 #[tokio::test]
 async fn after_a_rollback_nothing_of_the_newer_build_is_refused_for_good_or_erased() {
     let mut cluster = founded_with("first").await;
-    let restart_with = async |cluster: &mut Cluster, build| {
-        cluster.end(&NYC, Signal::TERM).await;
-        NYC.iter().for_each(|name| start(cluster, name, build));
-        cluster.until_healthy(&NYC).await;
-    };
     restart_with(&mut cluster, "second").await;
     let ticket = json!({"seat": 1, "buyer": "ann", "scanned": true});
     call(&cluster.roaming_client("nyc1-0"), "hall", HALL, "buy", ticket).await;
@@ -283,4 +287,17 @@ async fn a_cluster_of_the_first_release_opens_whole_and_takes_the_shapes_of_its_
     assert!(
         refusal_of(&mut cluster, "nyc1-0", "first").await.contains("lacks the class `seatmap`")
     );
+}
+
+#[tokio::test]
+async fn a_running_build_adds_its_details_once_the_upgrade_is_finished_and_not_before() {
+    let mut cluster = released_cluster("production").await;
+    cluster.start(&NYC);
+    cluster.renew_token().await;
+    cluster.until_healthy(&NYC).await;
+    let config = cluster.dir().join("nyc1-0").join(CONFIG_FILE);
+    let has_details = || fs::read_to_string(&config).unwrap().contains("\"details\"");
+    assert!(!has_details(), "the last release could not read them");
+    cluster.roost(&["finish-upgrade"]).await.ok();
+    until("the details are on record", async || has_details().then_some(())).await;
 }

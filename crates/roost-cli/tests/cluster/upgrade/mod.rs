@@ -1,5 +1,6 @@
 //! A tenant replaces its build, one node at a time, while its objects are written.
 
+mod box_office;
 mod deploys;
 mod earlier_releases;
 mod failed_work;
@@ -72,6 +73,9 @@ fn tenant_node() {
         "first" => shop::first::app(),
         "second" => shop::second::app(),
         "wider keys" => shop::wider_keys::app(),
+        "plain office" => box_office::plain::app(),
+        "office with tips" => box_office::with_tips::app(),
+        "office with gratuities" => box_office::with_gratuities::app(),
         "faulty" => failed_work::faulty(),
         "mended" => failed_work::mended(),
         "stock" => larkspur::app(),
@@ -112,6 +116,12 @@ async fn roll_out(cluster: &mut Cluster, build: &str) {
     for name in NYC {
         replace(cluster, name, build).await;
     }
+}
+
+async fn restart_with(cluster: &mut Cluster, build: &str) {
+    cluster.end(&NYC, Signal::TERM).await;
+    NYC.iter().for_each(|name| start(cluster, name, build));
+    cluster.until_healthy(&NYC).await;
 }
 
 /// Starts a node that must end by itself, and returns what it logged.

@@ -64,8 +64,8 @@ pub mod first {
             Ok(false)
         }
 
-        pub fn reprint_all(&mut self) -> usize {
-            let tickets: Vec<_> = self.tickets.iter().collect();
+        pub fn reprint(&mut self, from: u32) -> usize {
+            let tickets: Vec<_> = self.tickets.range(from..).collect();
             for (seat, ticket) in &tickets {
                 self.tickets
                     .insert(seat, &Ticket { reprints: ticket.reprints + 1, ..ticket.clone() });

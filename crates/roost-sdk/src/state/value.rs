@@ -1,11 +1,4 @@
-//! A row's value as JSON. What is written can be read back, and a rewrite keeps the members that
-//! another build stored and this one does not know.
-
-mod custody;
-mod pairing;
-mod place;
-mod text;
-mod unknown;
+//! A row's value as JSON. It is stored as it was written, and what is written can be read back.
 
 use std::any::type_name;
 use std::fmt;
@@ -14,13 +7,8 @@ use std::io::Write;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub use self::custody::WatchedRows;
-pub use self::unknown::keep_unknown;
 use crate::lossless;
-use crate::shape::Shape;
-
-/// Gives the shape of the value. It is called only for a row of another build.
-pub type ShapeOf<'a> = &'a dyn Fn() -> &'static Shape;
+use crate::shape::{Shape, without_denied};
 
 /// Appends the value to `json`, or says why it could not be read back.
 pub fn encode<V: Serialize + DeserializeOwned>(
@@ -73,8 +61,8 @@ pub fn is_plain<V>() -> bool {
 }
 
 /// Passes over members that the type does not know, even if it has `deny_unknown_fields`.
-pub fn decode<V: DeserializeOwned>(json: &[u8], shape: ShapeOf) -> serde_json::Result<V> {
-    parse(json).or_else(|error| match unknown::without_denied(json, &error, shape()) {
+pub fn decode<V: DeserializeOwned>(json: &[u8], shape: &Shape) -> serde_json::Result<V> {
+    parse(json).or_else(|error| match without_denied(json, &error, shape) {
         Some(rest) => decode(rest.as_bytes(), shape),
         None => Err(error),
     })

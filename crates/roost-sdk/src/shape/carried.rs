@@ -1,0 +1,80 @@
+//! A value that one build writes and any other may be the one to read: an argument, a callback's
+//! outcome or an effect.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::details::{effect_path, method_path};
+use super::round_trip::Rewrite;
+use super::{Gaps, Views, ignored_members, rewrite, text};
+use crate::runtime::{Call, Failure};
+
+pub struct Carried {
+    /// Of the argument. An effect has none.
+    pub(super) name: &'static str,
+    /// It is the `Ok` of the argument.
+    is_outcome: bool,
+    pub(super) views: Views,
+    rewrite: Rewrite,
+}
+
+impl Carried {
+    pub fn argument<T: Serialize + DeserializeOwned>(
+        name: &'static str,
+        is_outcome: bool,
+        views: Views,
+    ) -> Self {
+        Self { name, is_outcome, views, rewrite: rewrite::<T> }
+    }
+
+    pub(crate) fn effect<T: Serialize + DeserializeOwned>() -> Self {
+        Self::argument::<T>("", false, Views::by_probing::<T>())
+    }
+
+    /// The path of a member that this build lacks, in the arguments of a call.
+    pub(crate) fn find_in_call(
+        arguments: fn() -> &'static [Self],
+        class: &str,
+        call: &Call,
+        gaps: &Gaps,
+        is_from_a_build: bool,
+    ) -> Option<String> {
+        let json = call.args.trim_ascii();
+        if !is_from_a_build && gaps.anywhere().is_empty() || !json.get(1..)?.contains(&b'{') {
+            return None;
+        }
+        text::members(str::from_utf8(json).ok()?)?.into_iter().find_map(|(name, mut value)| {
+            let argument = arguments().iter().find(|it| it.name == name)?;
+            if argument.is_outcome {
+                value = text::members(value)?.into_iter().find(|(name, _)| name == "Ok")?.1;
+            }
+            let path = || format!("{}.{name}", method_path(class, &call.method));
+            argument.find(path, value.as_bytes(), gaps, is_from_a_build)
+        })
+    }
+
+    /// Fails if the effect has such a member.
+    pub(crate) fn check_effect(&self, name: &str, json: &[u8], gaps: &Gaps) -> Result<(), Failure> {
+        let found = self.find(|| effect_path(name), json, gaps, true);
+        found.map_or(Ok(()), |path| Err(Gaps::failure_at(&path)))
+    }
+
+    /// A client may send members that no build has, and those are passed over, so the record must
+    /// say which count. What a build wrote has none, so there every member that is ignored counts.
+    fn find(
+        &self,
+        path: impl FnOnce() -> String,
+        json: &[u8],
+        gaps: &Gaps,
+        is_from_a_build: bool,
+    ) -> Option<String> {
+        if !is_from_a_build {
+            return gaps.anywhere().find(json, self.views.shape()).map(String::from);
+        }
+        let mut ignored = ignored_members(json, self.rewrite);
+        ignored.retain(|it| !it.is_null || gaps.anywhere().null_counts(&it.name));
+        let path = (!ignored.is_empty()).then(path)?;
+        let first = ignored.iter().find(|it| !gaps.is_retired(&path, &it.name))?;
+        Some(format!("{path}.{}", first.path))
+    }
+}

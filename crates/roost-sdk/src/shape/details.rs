@@ -1,0 +1,219 @@
+//! What a manifest does not say of a build: the finer points of what it stores, and all that its
+//! timers, messages, callbacks and effects carry while they wait.
+//!
+//! A higher schema starts the facts of a class's rows afresh. It leaves those of work as they are,
+//! since no migration reaches that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::facts::{Facts, Lack, Rule};
+use super::{Carried, Manifest, Views, digest};
+
+/// All that a cluster is told of a build.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    pub manifest: Manifest,
+    details: Details,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Details {
+    /// By class, with the schema that they are of.
+    rows: BTreeMap<String, (u32, Facts)>,
+    /// By the path of the method or the effect.
+    work: BTreeMap<String, Facts>,
+}
+
+pub fn method_path(class: &str, method: &str) -> String {
+    format!("{class}.{method}()")
+}
+
+pub fn effect_path(effect: &str) -> String {
+    format!("effect({effect})")
+}
+
+impl Description {
+    pub(crate) fn new(manifest: Manifest) -> Self {
+        let rows = manifest.classes.iter();
+        let rows = rows.map(|(name, it)| (name.clone(), (it.schema, Facts::default()))).collect();
+        Self { manifest, details: Details { rows, work: BTreeMap::new() } }
+    }
+
+    pub(crate) fn add_field(&mut self, class: &str, field: &str, views: &Views) {
+        let (_, facts) = self.details.rows.get_mut(class).expect("the manifest has every class");
+        facts.add(&format!("{class}.{field}"), views);
+    }
+
+    pub(crate) fn add_method(&mut self, class: &str, method: &str, arguments: &[Carried]) {
+        let (path, mut facts) = (method_path(class, method), Facts::default());
+        arguments.iter().for_each(|it| facts.add(&format!("{path}.{}", it.name), &it.views));
+        self.details.work.insert(path, facts);
+    }
+
+    pub(crate) fn add_effect(&mut self, name: &str, effect: &Carried) {
+        let (path, mut facts) = (effect_path(name), Facts::default());
+        facts.add(&path, &effect.views);
+        self.details.work.insert(path, facts);
+    }
+
+    /// The same for builds that have the same manifest and details.
+    pub fn digest(&self) -> String {
+        digest(self)
+    }
+
+    pub(super) fn member_paths(&self) -> BTreeSet<String> {
+        self.details.member_paths()
+    }
+}
+
+impl Details {
+    fn all_facts(&self) -> impl Iterator<Item = &Facts> {
+        self.rows.values().map(|(_, facts)| facts).chain(self.work.values())
+    }
+
+    fn member_paths(&self) -> BTreeSet<String> {
+        self.all_facts().flat_map(Facts::members).map(|(path, ..)| path).collect()
+    }
+
+    /// The classes that both have at one schema, with the facts of each side.
+    fn shared_rows<'a, 'b>(
+        &'a self,
+        other: &'b Self,
+    ) -> impl Iterator<Item = (&'b str, &'a Facts, &'b Facts)> {
+        other.rows.iter().filter_map(|(class, (schema, theirs))| {
+            let (_, ours) = self.rows.get(class).filter(|(ours, _)| ours == schema)?;
+            Some((&class[..], ours, theirs))
+        })
+    }
+
+    /// The same for methods and effects.
+    fn shared_work<'a, 'b>(
+        &'a self,
+        other: &'b Self,
+    ) -> impl Iterator<Item = (&'b str, &'a Facts, &'b Facts)> {
+        let both =
+            |(path, theirs): (&'b String, _)| Some((&path[..], self.work.get(path)?, theirs));
+        other.work.iter().filter_map(both)
+    }
+
+    fn objections_to(&self, built: &Self, retired: &BTreeSet<String>) -> Vec<String> {
+        let mut problems = Vec::new();
+        let mut add = |objections: BTreeSet<String>, advice: String| {
+            if !objections.is_empty() {
+                problems.extend(objections.into_iter().chain([advice]));
+            }
+        };
+        for (class, recorded, built) in self.shared_rows(built) {
+            let advice = format!("to change what `{class}` stores, raise its `schema` and migrate");
+            add(recorded.objections_to(built, Rule::ReadsAll, retired), advice);
+        }
+        for (path, recorded, built) in self.shared_work(built) {
+            let advice = format!(
+                "work for `{path}` may be waiting, and no migration reaches it: go on reading the \
+                 old form, as with `#[serde(alias)]`, or run `roost retire '{path}'` once none is left"
+            );
+            add(recorded.objections_to(built, Rule::MisreadsNone, retired), advice);
+        }
+        problems
+    }
+
+    fn extend(&mut self, other: &Self) {
+        for (class, (schema, facts)) in &other.rows {
+            let recorded = self.rows.entry(class.clone()).or_default();
+            if recorded.0 < *schema {
+                *recorded = (*schema, Facts::default());
+            }
+            if recorded.0 == *schema {
+                recorded.1.extend(facts);
+            }
+        }
+        for (path, facts) in &other.work {
+            self.work.entry(path.clone()).or_default().extend(facts);
+        }
+    }
+}
+
+/// The details of all the builds of one cluster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DetailRecord {
+    /// The digests of their descriptions.
+    builds: BTreeSet<String>,
+    all: Details,
+    /// For each method and effect, a digest of its facts in the newest build that has it.
+    newest: BTreeMap<String, String>,
+    /// The methods and routes that were retired, and have not been deployed since.
+    pub(super) forgotten: BTreeSet<String>,
+}
+
+impl DetailRecord {
+    pub fn has(&self, build: &Description) -> bool {
+        self.builds.contains(&build.digest())
+    }
+
+    pub fn objections_to(&self, build: &Description, retired: &BTreeSet<String>) -> Vec<String> {
+        self.all.objections_to(&build.details, retired)
+    }
+
+    pub fn add(&mut self, build: &Description) {
+        let is_new = self.builds.insert(build.digest());
+        self.all.extend(&build.details);
+        for (path, facts) in &build.details.work {
+            if is_new || !self.newest.contains_key(path) {
+                self.newest.insert(path.clone(), digest(facts));
+            }
+        }
+    }
+
+    /// Returns what is wrong with this cluster's builds following those of the export.
+    pub fn import(&mut self, exported: &Self, retired: &BTreeSet<String>) -> Vec<String> {
+        // A build that ran there has already been compared with all that the export holds.
+        let is_news = !self.builds.is_subset(&exported.builds);
+        let problems =
+            if is_news { exported.all.objections_to(&self.all, retired) } else { vec![] };
+        self.all.extend(&exported.all);
+        problems
+    }
+
+    /// Returns whether there is such a thing. A stored member is retired from the arguments and
+    /// effects of the same struct too, since a value goes from one to the other.
+    pub fn retire(&mut self, path: &str, retired: &mut BTreeSet<String>) -> bool {
+        if self.all.work.remove(path).is_some() {
+            self.newest.remove(path);
+            return true;
+        }
+        // Work can hold members that no record has: see `Carried`.
+        let is_inside =
+            |work: &String| path.strip_prefix(work).is_some_and(|it| it.starts_with('.'));
+        let stored = self.all.rows.values().flat_map(|(_, facts)| facts.members());
+        let stored = Vec::from_iter(stored.filter(|(other, ..)| other == path));
+        let carried = self.all.work.values().flat_map(Facts::members);
+        let alike = carried.filter(|it| stored.iter().any(|of| (of.1, &of.2) == (it.1, &it.2)));
+        retired.extend(alike.map(|(path, ..)| path));
+        let exists = !stored.is_empty() || self.all.work.keys().any(is_inside);
+        retired.extend(exists.then(|| path.to_owned()));
+        exists
+    }
+
+    /// Whether the newest build's method takes other arguments than this build's.
+    pub fn has_changed(&self, method: &str, build: &Description) -> bool {
+        let both = self.newest.get(method).zip(build.details.work.get(method));
+        both.is_some_and(|(newest, ours)| *newest != digest(ours))
+    }
+
+    /// Each with its class, if it is stored.
+    pub fn members_lacking_from<'a>(&self, build: &'a Description) -> Vec<(Option<&'a str>, Lack)> {
+        let rows = self.all.shared_rows(&build.details).map(|(class, a, b)| (Some(class), a, b));
+        let work = self.all.shared_work(&build.details).map(|(_, a, b)| (None, a, b));
+        let mut lacks = Vec::new();
+        for (class, recorded, built) in rows.chain(work) {
+            lacks.extend(recorded.members_lacking_from(built).map(|lack| (class, lack)));
+        }
+        lacks
+    }
+
+    pub fn member_paths(&self) -> BTreeSet<String> {
+        self.all.member_paths()
+    }
+}

@@ -1,0 +1,285 @@
+//! What builds read and write at each place in a value, as a set of facts.
+//!
+//! The facts of several builds are simply their union. Two facts are compared only where both
+//! sides have one, so a source that sees less than another causes no refusal.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Member, Shape, Views};
+
+/// By path, as `roost retire` names it, and then by the variants and collections on the way.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Facts(BTreeMap<String, BTreeMap<String, Spot>>);
+
+type Spot = BTreeSet<Fact>;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Fact {
+    /// What is here, in words, according to a schema.
+    Declared(String),
+    /// The same, according to a probe.
+    Probed(String),
+    /// All of its members are listed.
+    Struct,
+    Member(String),
+    /// Another name under which a member is read.
+    Alias(String),
+    Requires(String),
+    MayOmit(String),
+    /// The member's null may mean something other than its absence.
+    NullCounts(String),
+    /// With any member but these, it would be read as another variant of an untagged enum.
+    TakesOnly(BTreeSet<String>),
+}
+
+/// A member that some build has, and one does not.
+#[derive(Clone, Debug)]
+pub struct Lack {
+    pub path: String,
+    pub name: String,
+    /// Whether dropping it is a loss even when it is null.
+    pub null_counts: bool,
+}
+
+/// What must hold between two builds.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Rule {
+    /// For rows: each reads all that the other writes.
+    ReadsAll,
+    /// For work: neither reads it as another value. What one cannot read at all is kept for another.
+    MisreadsNone,
+}
+
+/// One place in a type, in each view that shows it.
+#[derive(Clone, Copy)]
+struct Sight<'a> {
+    read: &'a Shape,
+    written: Option<&'a Shape>,
+    probed: Option<&'a Shape>,
+    has_schema: bool,
+    is_in_untagged: bool,
+}
+
+impl<'a> Sight<'a> {
+    fn into(self, read: &'a Shape, part: impl Fn(&'a Shape) -> Option<&'a Shape>) -> Self {
+        let (written, probed) = (self.written.and_then(&part), self.probed.and_then(&part));
+        Self { read, written, probed, ..self }
+    }
+}
+
+fn inside(shape: &Shape) -> Option<&Shape> {
+    match shape {
+        Shape::Option(it) | Shape::List { item: it, .. } | Shape::Map { value: it, .. } => Some(it),
+        _ => None,
+    }
+}
+
+fn members_of(shape: &Shape) -> Option<&BTreeMap<String, Member>> {
+    if let Shape::Struct(members) = shape { Some(members) } else { None }
+}
+
+/// `None` where the words would add nothing, or would change with nothing but an alias.
+fn form(shape: &Shape) -> Option<String> {
+    match shape {
+        Shape::Bool | Shape::Number(_) | Shape::Text | Shape::Map { .. } | Shape::Tuple(_) => {
+            Some(shape.to_string())
+        }
+        Shape::List { unique: Some(_), .. } => Some(shape.to_string()),
+        _ => None,
+    }
+}
+
+impl Facts {
+    pub fn add(&mut self, path: &str, views: &Views) {
+        let sight = Sight {
+            read: views.shape(),
+            written: views.schemas.as_ref().map(|it| &it.written),
+            probed: Some(&views.probed),
+            has_schema: views.schemas.is_some(),
+            is_in_untagged: false,
+        };
+        self.add_at(path, "", sight);
+    }
+
+    fn add_at(&mut self, path: &str, way: &str, mut sight: Sight) {
+        let mut spot = Spot::from_iter(sight.probed.and_then(form).map(Fact::Probed));
+        spot.extend(form(sight.read).filter(|_| sight.has_schema).map(Fact::Declared));
+        match sight.read {
+            Shape::Option(inner) => self.add_at(path, way, sight.into(inner, inside)),
+            Shape::List { item: inner, .. } | Shape::Map { value: inner, .. } => {
+                self.add_at(path, &format!("{way}[]"), sight.into(inner, inside));
+            }
+            Shape::Tuple(items) => {
+                for (position, item) in items.iter().enumerate() {
+                    let sight = sight.into(item, |it| it.parts().get(position).copied());
+                    self.add_at(&format!("{path}.{position}"), way, sight);
+                }
+            }
+            Shape::Enum { variants, .. } => {
+                let source = if sight.has_schema { Fact::Declared } else { Fact::Probed };
+                spot.insert(source(sight.read.to_string()));
+                sight.is_in_untagged |= sight.read.is_untagged();
+                for (name, variant) in variants {
+                    let sight = sight.into(variant, |it| match it {
+                        Shape::Enum { variants, .. } => variants.get(name),
+                        _ => None,
+                    });
+                    self.add_at(path, &format!("{way}/{name}"), sight);
+                }
+            }
+            Shape::Struct(members) => {
+                spot.extend(facts_of_struct(members, sight));
+                for (name, member) in members {
+                    let sight =
+                        sight.into(&member.shape, |it| Some(&members_of(it)?.get(name)?.shape));
+                    self.add_at(&format!("{path}.{name}"), way, sight);
+                }
+            }
+            _ => {}
+        }
+        self.extend_spot(path, way, spot);
+    }
+
+    fn extend_spot(&mut self, path: &str, way: &str, spot: Spot) {
+        if !spot.is_empty() {
+            self.0.entry(path.into()).or_default().entry(way.into()).or_default().extend(spot);
+        }
+    }
+
+    pub fn extend(&mut self, other: &Self) {
+        other.spots().for_each(|(path, way, spot)| self.extend_spot(path, way, spot.clone()));
+    }
+
+    /// The members of this side's structs that `other` has the struct of, and does not read.
+    pub fn members_lacking_from<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = Lack> {
+        self.lacking(other).map(|(lack, _)| lack)
+    }
+
+    /// Each with whether this side requires it.
+    fn lacking<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (Lack, bool)> {
+        let structs = self.shared_with(other).filter(|(.., theirs)| theirs.contains(&Fact::Struct));
+        structs.flat_map(|(path, ours, theirs)| {
+            let is_lacking = |&name: &&String| {
+                ![Fact::Member, Fact::Alias].iter().any(|it| theirs.contains(&it(name.clone())))
+            };
+            members(ours).filter(is_lacking).map(move |name| {
+                let null_counts = ours.contains(&Fact::NullCounts(name.clone()));
+                let lack = Lack { path: format!("{path}.{name}"), name: name.clone(), null_counts };
+                (lack, ours.contains(&Fact::Requires(name.clone())))
+            })
+        })
+    }
+
+    /// A sentence for each place at which `built` breaks the rule with the builds recorded here.
+    pub fn objections_to(
+        &self,
+        built: &Self,
+        rule: Rule,
+        retired: &BTreeSet<String>,
+    ) -> BTreeSet<String> {
+        let mut objections = BTreeSet::new();
+        for (path, recorded, built) in self.shared_with(built) {
+            let pairs = recorded.iter().flat_map(|was| built.iter().map(move |is| (was, is)));
+            objections.extend(pairs.filter_map(|(was, is)| clash(path, was, is, rule)));
+        }
+        let gone = self.members_lacking_from(built).map(|lack| lack.path);
+        let gone = BTreeSet::from_iter(gone.filter(|path| !retired.contains(path)));
+        // Without a required member the value cannot be read, so that one cannot start empty.
+        let new = built.lacking(self).filter(|&(_, is_required)| !is_required);
+        let new = BTreeSet::from_iter(new.map(|(lack, _)| lack.path));
+        if !gone.is_empty() && !new.is_empty() {
+            objections.insert(format!(
+                "`{}` is gone and `{}` is new, which would start empty. If that is no renaming, \
+                 keep the old one or `roost retire` it",
+                Vec::from_iter(gone).join("`, `"),
+                Vec::from_iter(new).join("`, `"),
+            ));
+        }
+        objections
+    }
+
+    /// The path of each member, with the names of all the members of its struct.
+    pub fn members(&self) -> impl Iterator<Item = (String, &String, Vec<&String>)> {
+        self.spots().flat_map(|(path, _, spot)| {
+            let all = Vec::from_iter(members(spot));
+            members(spot).map(move |name| (format!("{path}.{name}"), name, all.clone()))
+        })
+    }
+
+    fn spots(&self) -> impl Iterator<Item = (&String, &String, &Spot)> {
+        self.0.iter().flat_map(|(path, ways)| ways.iter().map(move |(way, it)| (path, way, it)))
+    }
+
+    fn shared_with<'a>(
+        &'a self,
+        other: &'a Self,
+    ) -> impl Iterator<Item = (&'a String, &'a Spot, &'a Spot)> {
+        self.spots()
+            .filter_map(|(path, way, ours)| Some((path, ours, other.0.get(path)?.get(way)?)))
+    }
+}
+
+fn members(spot: &Spot) -> impl Iterator<Item = &String> {
+    spot.iter().filter_map(|fact| if let Fact::Member(name) = fact { Some(name) } else { None })
+}
+
+fn facts_of_struct(members: &BTreeMap<String, Member>, sight: Sight) -> Vec<Fact> {
+    let mut facts = vec![Fact::Struct];
+    for (name, member) in members {
+        let written = sight.written.and_then(members_of).and_then(|it| it.get(name));
+        // With no schema, nothing shows whether a member that can be left out ever is.
+        let is_always_written = member.required || written.is_some_and(|it| it.required);
+        // A null that is written where the member could have been left out is there for a reason.
+        let is_plain_option =
+            matches!(member.shape, Shape::Option(_)) && is_always_written && !member.has_default;
+        facts.push(Fact::Member(name.clone()));
+        facts.extend(member.required.then(|| Fact::Requires(name.clone())));
+        facts.extend((!is_always_written).then(|| Fact::MayOmit(name.clone())));
+        facts.extend((!is_plain_option).then(|| Fact::NullCounts(name.clone())));
+    }
+    let probed = sight.probed.and_then(members_of).into_iter().flat_map(BTreeMap::keys);
+    facts.extend(probed.filter(|&name| !members.contains_key(name)).cloned().map(Fact::Alias));
+    if sight.is_in_untagged && sight.read.is_strict() {
+        facts.push(Fact::TakesOnly(members.keys().cloned().collect()));
+    }
+    facts
+}
+
+fn clash(path: &str, was: &Fact, is: &Fact, rule: Rule) -> Option<String> {
+    match (was, is) {
+        (Fact::Declared(was), Fact::Declared(is)) | (Fact::Probed(was), Fact::Probed(is))
+            if was != is && (rule == Rule::ReadsAll || reads_as_another_value(was, is)) =>
+        {
+            Some(format!("`{path}` is stored as {was}, and is now {is}"))
+        }
+        (Fact::Requires(required), Fact::MayOmit(name))
+        | (Fact::MayOmit(name), Fact::Requires(required))
+            if name == required && rule == Rule::ReadsAll =>
+        {
+            Some(format!("one build requires `{path}.{name}`, and another may leave it out"))
+        }
+        (Fact::TakesOnly(names), Fact::Member(name))
+        | (Fact::Member(name), Fact::TakesOnly(names))
+            if !names.contains(name) && rule == Rule::ReadsAll =>
+        {
+            Some(format!(
+                "one build has `{path}.{name}`, and another denies unknown members there, so its \
+                 untagged enum would pass over that variant"
+            ))
+        }
+        _ => None,
+    }
+}
+
+/// A set drops the repeats of a list, and a float rounds another kind of number.
+fn reads_as_another_value(was: &str, is: &str) -> bool {
+    let is_float = |form: &&str| matches!(*form, "float" | "double");
+    let is_number =
+        |form: &&str| is_float(form) || form.starts_with("int") || form.starts_with("uint");
+    let forms = [was, is];
+    forms.iter().all(|form| matches!(*form, "a set" | "a list"))
+        || forms.iter().all(is_number) && forms.iter().any(is_float)
+}

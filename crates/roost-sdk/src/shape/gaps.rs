@@ -1,0 +1,197 @@
+//! What one build lacks of all that its cluster's builds have.
+//!
+//! serde passes over a member that a type lacks, so whatever the build then writes is without it.
+//! Nothing can put it back, since a value has no identity once it is read. So work that meets such a
+//! member waits for a build that has it. The search errs only towards waiting.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Mutex, MutexGuard};
+
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde_json::Value;
+
+use super::details::method_path;
+use super::facts::Lack;
+use super::place::{Place, as_word};
+use super::{Shape, Views};
+use crate::runtime::{Call, Failure};
+
+/// Bounds what [`Gaps::missing`] says of members that only a row has shown.
+const MAX_UNRECORDED: usize = 16;
+
+/// The default is that of a build which lacks nothing.
+#[derive(Debug, Default)]
+pub struct Gaps {
+    pub(super) missing: Vec<String>,
+    pub(super) retired: BTreeSet<String>,
+    /// Those of a lower schema than the newest. The record no longer has their members.
+    pub(super) outdated_classes: BTreeSet<String>,
+    /// By class.
+    stored: BTreeMap<String, Names>,
+    /// Those of any row, argument or effect, since values go from each of them to the others.
+    anywhere: Names,
+    /// The arguments that this build's methods lack, which an edge handler may take from a body.
+    arguments: Names,
+    /// By the path of each method whose arguments are not the newest build's.
+    newer_arguments: BTreeMap<String, NewerArguments>,
+    /// The paths of members that rows have held, and that no record shows.
+    unrecorded: Mutex<BTreeSet<String>>,
+}
+
+#[derive(Debug)]
+pub(super) struct NewerArguments {
+    pub names: BTreeSet<String>,
+    /// Those of `names` that this build's method lacks.
+    pub added: BTreeSet<String>,
+    pub may_have_other_types: bool,
+}
+
+impl Gaps {
+    /// What other builds can run and this one cannot, such as `class hall` or `schema 2 of cart`.
+    pub fn missing(&self) -> Vec<String> {
+        let unrecorded = Vec::from_iter(self.unrecorded().iter().map(|it| format!("member {it}")));
+        [&self.missing[..], &unrecorded].concat()
+    }
+
+    /// Whether the newest build might read arguments that this one cannot. To refuse them would be
+    /// final, and kept under the call's key, though the caller is not at fault.
+    pub fn may_be_for_newer_build(&self, class: &str, call: &Call) -> bool {
+        let Some(newer) = self.newer_arguments.get(&method_path(class, &call.method)) else {
+            return false;
+        };
+        let given = match call.args.trim_ascii() {
+            [] => Ok(BTreeMap::new()),
+            json => serde_json::from_slice::<BTreeMap<String, IgnoredAny>>(json),
+        };
+        given.is_ok_and(|given| {
+            given.keys().all(|name| newer.names.contains(name))
+                && (newer.may_have_other_types || given.keys().any(|it| newer.added.contains(it)))
+        })
+    }
+
+    /// What work fails with when it meets the member. It is then kept as `unsupported`.
+    pub(crate) fn failure_at(path: &str) -> Failure {
+        Failure::BadArguments(format!("this build lacks the member `{path}`"))
+    }
+
+    /// Whether the newest build takes any input that this one may not.
+    pub(crate) fn is_behind(&self) -> bool {
+        !self.newer_arguments.is_empty() || !self.anywhere.is_empty()
+    }
+
+    /// A member that this build lacks, in JSON that an edge handler is to read as a `T`.
+    pub(crate) fn find_in<T: DeserializeOwned>(&self, json: &[u8]) -> Option<&str> {
+        [&self.anywhere, &self.arguments].into_iter().find_map(|names| {
+            // Probing is slow, so it waits until a name has matched.
+            names.find(json, &Shape::Unknown)?;
+            names.find(json, Views::by_probing::<T>().shape())
+        })
+    }
+
+    pub(crate) fn anywhere(&self) -> &Names {
+        &self.anywhere
+    }
+
+    pub(crate) fn stored_in(&self, class: &str) -> Option<&Names> {
+        self.stored.get(class)
+    }
+
+    pub(crate) fn is_outdated(&self, class: &str) -> bool {
+        self.outdated_classes.contains(class)
+    }
+
+    /// Whether a member of that name is retired anywhere in a field, an argument or an effect.
+    pub(crate) fn is_retired(&self, within: &str, name: &str) -> bool {
+        let (start, end) = (format!("{within}."), format!(".{name}"));
+        self.retired.iter().any(|path| path.starts_with(&start) && path.ends_with(&end))
+    }
+
+    pub(crate) fn note_unrecorded(&self, path: &str) {
+        let mut unrecorded = self.unrecorded();
+        if unrecorded.len() < MAX_UNRECORDED {
+            unrecorded.insert(path.into());
+        }
+    }
+
+    pub(super) fn lacks_members_of(&self, class: &str) -> bool {
+        self.stored.contains_key(class)
+    }
+
+    /// `class` is the one that stores it, if any does.
+    pub(super) fn add_member(&mut self, class: Option<&str>, lack: &Lack) {
+        self.anywhere.add(lack);
+        class.inspect(|&class| self.stored.entry(class.into()).or_default().add(lack));
+    }
+
+    pub(super) fn add_arguments(&mut self, method: String, newer: NewerArguments) {
+        for name in &newer.added {
+            let path = format!("{method}.{name}");
+            self.arguments.add(&Lack { path, name: name.clone(), null_counts: false });
+        }
+        if newer.may_have_other_types || !newer.added.is_empty() {
+            self.newer_arguments.insert(method, newer);
+        }
+    }
+
+    fn unrecorded(&self) -> MutexGuard<'_, BTreeSet<String>> {
+        self.unrecorded.lock().expect("nothing panics under the lock")
+    }
+}
+
+/// Members that a build lacks, by name.
+#[derive(Debug, Default)]
+pub(crate) struct Names(BTreeMap<String, Lack>);
+
+impl Names {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn null_counts(&self, name: &str) -> bool {
+        self.0.get(name).is_some_and(|lack| lack.null_counts)
+    }
+
+    fn add(&mut self, lack: &Lack) {
+        let known = self.0.entry(lack.name.clone()).or_insert_with(|| lack.clone());
+        known.null_counts |= lack.null_counts;
+    }
+
+    /// The path of one that the value holds at any depth, other than where `shape` surely reads it.
+    pub fn find(&self, json: &[u8], shape: &Shape) -> Option<&str> {
+        if self.is_empty() || !json.contains(&b'{') {
+            return None;
+        }
+        match serde_json::from_slice(json) {
+            Ok(value) => self.find_at(&value, &Place::at_root(shape)),
+            // serde can skip what it cannot parse, such as very deep nesting.
+            Err(_) => self.find_anyhow(json),
+        }
+    }
+
+    /// The path of one whose name is in the text at all, whatever as.
+    pub fn find_anyhow(&self, json: &[u8]) -> Option<&str> {
+        let text = String::from_utf8_lossy(json);
+        let is_in_text = |lack: &&Lack| text.contains(&Value::from(&lack.name[..]).to_string());
+        self.0.values().find(is_in_text).map(|lack| &lack.path[..])
+    }
+
+    fn find_at(&self, value: &Value, place: &Place) -> Option<&str> {
+        match value {
+            Value::Array(items) => {
+                let place = place.item();
+                items.iter().find_map(|item| self.find_at(item, &place))
+            }
+            Value::Object(members) => {
+                let place = place.of_object(|name| members.get(name).map(as_word));
+                members.iter().find_map(|(name, value)| {
+                    let lack = self.0.get(name).filter(|it| it.null_counts || !value.is_null());
+                    match lack {
+                        Some(lack) if !place.surely_reads(name) => Some(&lack.path[..]),
+                        _ => self.find_at(value, &place.member(name)),
+                    }
+                })
+            }
+            _ => None,
+        }
+    }
+}

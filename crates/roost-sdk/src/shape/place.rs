@@ -1,0 +1,126 @@
+//! Follows a shape down through a value, to tell which of the value's members the type reads.
+
+use serde_json::Value;
+
+use super::{Shape, text};
+
+/// All that a part of a value may be: each variant of an enum is a candidate. It has none where
+/// the shape does not say.
+pub struct Place<'a> {
+    root: &'a Shape,
+    candidates: Vec<&'a Shape>,
+}
+
+impl<'a> Place<'a> {
+    pub fn at_root(root: &'a Shape) -> Self {
+        Self { root, candidates: Vec::new() }.with([root])
+    }
+
+    fn with(&self, shapes: impl IntoIterator<Item = &'a Shape>) -> Self {
+        let (mut open, mut candidates) = (Vec::from_iter(shapes), Vec::new());
+        while let Some(shape) = open.pop() {
+            match shape {
+                Shape::Option(_) | Shape::Enum { .. } => open.extend(shape.parts()),
+                Shape::Recursive => add_recursive_parts(self.root, &mut candidates),
+                _ => candidates.push(shape),
+            }
+        }
+        Self { root: self.root, candidates }
+    }
+
+    pub fn item(&self) -> Self {
+        self.with(self.candidates.iter().flat_map(|&shape| match shape {
+            Shape::List { .. } | Shape::Tuple(_) => shape.parts(),
+            Shape::Any | Shape::Unknown => vec![shape],
+            _ => Vec::new(),
+        }))
+    }
+
+    /// Leaves the candidates that could read an object, given the object's member of each name.
+    pub fn of_object(&self, member: impl Fn(&str) -> Option<Option<String>>) -> Self {
+        let could_read = |shape: &&Shape| match shape {
+            Shape::Struct(members) => members.iter().all(|(name, it)| match &it.shape {
+                Shape::Word(tag) => member(name).flatten().as_ref() == Some(tag),
+                _ => !it.required || member(name).is_some(),
+            }),
+            _ => matches!(shape, Shape::Map { .. } | Shape::Any | Shape::Unknown),
+        };
+        let candidates = self.candidates.iter().copied().filter(could_read).collect();
+        Self { root: self.root, candidates }
+    }
+
+    pub fn member(&self, name: &str) -> Self {
+        self.with(self.candidates.iter().filter_map(|&shape| match shape {
+            Shape::Struct(members) => Some(&members.get(name)?.shape),
+            Shape::Map { value, .. } => Some(&**value),
+            _ => Some(shape),
+        }))
+    }
+
+    /// Whether the member is read, whichever candidate this is.
+    pub fn surely_reads(&self, name: &str) -> bool {
+        !self.candidates.is_empty()
+            && self.candidates.iter().all(|it| reads(it, name) == Some(true))
+    }
+
+    fn surely_lacks(&self, name: &str) -> bool {
+        let lacks = |shape: &&Shape| reads(shape, name) == Some(false);
+        !self.candidates.is_empty() && self.candidates.iter().all(lacks)
+    }
+}
+
+fn reads(shape: &Shape, name: &str) -> Option<bool> {
+    match shape {
+        Shape::Struct(members) => Some(members.contains_key(name)),
+        Shape::Map { .. } | Shape::Any => Some(true),
+        _ => None,
+    }
+}
+
+/// A shape does not say which type recurs, so it may be any that has a recursion inside it.
+fn add_recursive_parts<'a>(shape: &'a Shape, candidates: &mut Vec<&'a Shape>) {
+    if *shape == Shape::Recursive || !shape.has(&|it| *it == Shape::Recursive) {
+        return;
+    }
+    let mut open = vec![shape];
+    while let Some(next) = open.pop() {
+        match next {
+            Shape::Option(_) | Shape::Enum { .. } => open.extend(next.parts()),
+            _ if candidates.iter().any(|&it| std::ptr::eq(it, next)) => {}
+            _ => candidates.push(next),
+        }
+    }
+    shape.parts().into_iter().for_each(|part| add_recursive_parts(part, candidates));
+}
+
+/// What [`Place::of_object`] asks of a member: its text, if it is a string.
+pub fn as_word(member: &Value) -> Option<String> {
+    member.as_str().map(String::from)
+}
+
+/// The text without the member that a type with `deny_unknown_fields` has objected to, if it has.
+pub fn without_denied(json: &[u8], error: &serde_json::Error, shape: &Shape) -> Option<String> {
+    let error = error.to_string();
+    let (name, _) = error.strip_prefix("unknown field `")?.split_once('`')?;
+    let json = str::from_utf8(json).ok()?;
+    Some(without(json, &Place::at_root(shape), name)).filter(|rest| rest.len() < json.len())
+}
+
+/// Drops the member from each object that is a struct without it.
+fn without(json: &str, place: &Place, denied: &str) -> String {
+    if let Some(items) = text::items(json) {
+        let place = place.item();
+        return text::array(items.into_iter().map(|item| without(item, &place, denied)));
+    }
+    let Some(members) = text::members(json) else { return json.into() };
+    let place = place.of_object(|name| {
+        let (_, value) = members.iter().find(|(other, _)| other == name)?;
+        Some(serde_json::from_str(value).ok())
+    });
+    let rest =
+        members.into_iter().filter(|(name, _)| !(name == denied && place.surely_lacks(name)));
+    text::object(rest.map(|(name, value)| {
+        let value = without(value, &place.member(&name), denied);
+        (name, value)
+    }))
+}

@@ -1,0 +1,100 @@
+//! Notes whether a turn has met a stored member that its build lacks.
+//!
+//! A row is stored just as it was written. So a turn that has read or overwritten a row with such a
+//! member must change nothing and pass nothing on, and it waits for a build that has the member.
+
+use std::cell::{Cell, OnceCell};
+use std::sync::Arc;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::shape::{Gaps, Names, Views, ignored_members, rewrite};
+
+#[derive(Default)]
+pub struct Guard {
+    gaps: Arc<Gaps>,
+    class: &'static str,
+    /// The path of the first such member.
+    met: OnceCell<String>,
+    is_migrating: Cell<bool>,
+}
+
+/// What a turn unwinds with when it cannot even read a row rightly. It has the member's path.
+pub struct Unreadable(pub String);
+
+impl Guard {
+    pub fn new(gaps: Arc<Gaps>, class: &'static str) -> Self {
+        Self { gaps, class, ..Self::default() }
+    }
+
+    pub fn met(&self) -> Option<&str> {
+        self.met.get().map(String::as_str)
+    }
+
+    /// A migration says what the new schema has, so it may drop members that no record shows.
+    pub fn migrate(&self, migration: impl FnOnce()) {
+        self.is_migrating.set(true);
+        migration();
+        self.is_migrating.set(false);
+    }
+
+    /// Whether any row of the type could hold such a member.
+    pub(super) fn watches(&self, views: &Views) -> bool {
+        self.names().is_some() || self.has_no_record_of(views)
+    }
+
+    /// For a row that the turn reads or overwrites.
+    pub(super) fn inspect<V: Serialize + DeserializeOwned>(
+        &self,
+        field: &str,
+        views: &Views,
+        json: &[u8],
+    ) {
+        if let Some(names) = self.names() {
+            if views.is_misled_by_members {
+                self.stop_if_named(json);
+            } else if self.met().is_none()
+                && let Some(path) = names.find(json, views.shape())
+            {
+                self.met.get_or_init(|| path.into());
+            }
+        }
+        if !self.has_no_record_of(views) {
+            return;
+        }
+        for ignored in ignored_members(json, rewrite::<V>) {
+            let field = format!("{}.{field}", self.class);
+            if self.gaps.is_retired(&field, &ignored.name) {
+                continue;
+            }
+            let path = format!("{field}.{}", ignored.path);
+            self.gaps.note_unrecorded(&path);
+            // It may have been renamed, and then this build would read its default.
+            if views.hides_members && !ignored.is_null {
+                stop(path);
+            }
+            self.met.get_or_init(|| path);
+        }
+    }
+
+    /// Ends the turn if the row has the name of such a member anywhere in it.
+    pub(super) fn stop_if_named(&self, json: &[u8]) {
+        if let Some(path) = self.names().and_then(|names| names.find_anyhow(json)) {
+            stop(path.into());
+        }
+    }
+
+    fn names(&self) -> Option<&Names> {
+        self.gaps.stored_in(self.class)
+    }
+
+    fn has_no_record_of(&self, views: &Views) -> bool {
+        (views.hides_members || self.gaps.is_outdated(self.class)) && !self.is_migrating.get()
+    }
+}
+
+/// `resume_unwind` skips the panic hook, since this is no bug.
+fn stop(path: String) -> ! {
+    std::panic::resume_unwind(Box::new(Unreadable(path)))
+}
