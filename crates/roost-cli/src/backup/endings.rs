@@ -1,7 +1,7 @@
 //! The last pages that an import holds back until the whole file is in.
 //!
 //! An object's timers and messages run from its last page on. They could create an object that
-//! comes later in the file, which would then be left alone, without the state that was exported.
+//! comes later in the file, which would then be left out, without the state that was exported.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Seek, Write};

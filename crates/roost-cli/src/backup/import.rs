@@ -1,5 +1,5 @@
 //! `roost import`: puts objects back. It overwrites none, and imports a file into each id at most
-//! once, so it can always be run again.
+//! once, so it can always be run again. It succeeds only if every object of the file is in.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -8,13 +8,13 @@ use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use roost_client::{Method, Target};
 use roost_core::cluster::Slot;
 use roost_core::ids::{NodeId, ObjectKey, Version};
-use roost_core::owner::backup::{FileId, Order, PageNumber, floor_for_restore};
+use roost_core::owner::backup::{FileId, Order, PageNumber, floor_for_restore, wait_for_restore};
 use roost_node::admin::backup::{Imported, Record};
 use roost_node::config::ConfigChange;
 use roost_sdk::shape::ShapeRecord;
@@ -60,7 +60,9 @@ pub async fn run(args: Args) -> Result<()> {
 async fn raise_version_floor(shards: &Shards, header: &Header) -> Result<()> {
     let (statuses, now) = shards.report().await?;
     let known = statuses.iter().map(|it| it.version_floor).fold(header.version_floor, Version::max);
-    let floor = floor_for_restore(known, header.time()?, now);
+    let wait = wait_for_restore(known, header.time()?, now);
+    tokio::time::sleep(wait).await;
+    let floor = floor_for_restore(known, header.time()?, now + wait);
     let floor =
         floor.context("versions would pass 2^53; check the clocks and the file's header")?;
     shards.order(Order::RaiseFloor(floor)).await.map(drop)
@@ -100,15 +102,14 @@ async fn import(
         existing: Cell::new(0),
         refused: Cell::new(0),
     };
-    let stopped = "the import stopped part of the way; run again, it skips what is there";
+    let stopped = "the import stopped part of the way; run it again with the very same export, \
+                   since another one needs a fresh cluster";
     import.file(reader).await.context(stopped)?;
     let (imported, existing) = (import.imported.get(), import.existing.get());
-    let summary = format!(
-        "Imported {imported} objects, and left alone {existing} that existed or had been imported,"
-    );
+    let summary = format!("Imported {imported} objects, beside {existing} from an earlier run,");
     import.progress.into_inner().finish(&summary);
     let refused = import.refused.get();
-    ensure!(refused == 0, "{refused} objects were refused; remove the causes above and run again");
+    ensure!(refused == 0, "{refused} objects were left out; remove the causes above and run again");
     Ok(())
 }
 
@@ -238,11 +239,8 @@ impl Import<'_> {
             }
             Imported::Done => self.imported.update(|count| count + 1),
             Imported::Exists => self.existing.update(|count| count + 1),
-            Imported::Failed { detail, retryable: true } => {
-                bail!("cannot import {}: {detail}", record.name)
-            }
             // Stopping here would leave every object that waits for its last page unavailable.
-            Imported::Failed { detail, retryable: false } => {
+            Imported::Failed { detail, .. } => {
                 eprintln!("cannot import {}: {detail}", record.name);
                 self.refused.update(|count| count + 1);
             }

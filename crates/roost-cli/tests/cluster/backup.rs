@@ -32,7 +32,7 @@ fn import_from_pipe(cluster: &Cluster, path: &str, export: &str) -> bool {
 }
 
 /// An export of objects that have one record each.
-fn sealed(header: &str, records: &[&str]) -> String {
+pub fn sealed(header: &str, records: &[&str]) -> String {
     let lines = format!("{header}\n{}\n", records.join("\n"));
     let digest = ring::digest::digest(&ring::digest::SHA256, lines.as_bytes());
     let sha256: String = digest.as_ref().iter().map(|byte| format!("{byte:02x}")).collect();

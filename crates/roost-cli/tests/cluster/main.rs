@@ -15,6 +15,7 @@ mod old_folders;
 mod on_sale;
 mod operating;
 mod recovery;
+mod restore_outcomes;
 mod security;
 mod seeing_in;
 mod stalls;

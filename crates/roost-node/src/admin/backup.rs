@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use roost_core::cluster::ClusterMap;
 use roost_core::ids::SiteId;
-use roost_core::owner::backup::{Exported, FileId, ObjectPage, PageNumber, is_work};
+use roost_core::owner::backup::{Exported, FileId, ObjectPage, PageNumber, is_key, is_work};
 use roost_core::request::{Operation, Placement, Request};
 use roost_sdk::limits::{RESULT_BYTES, WRITE_BYTES};
 use serde::{Deserialize, Serialize};
@@ -43,8 +43,7 @@ pub struct Record {
 #[serde(rename_all = "snake_case")]
 pub enum Imported {
     Done,
-    /// The object was there already, or this file was imported into it before. Its rows are
-    /// untouched.
+    /// This file was imported into it before. Its rows are untouched.
     Exists,
     Failed {
         detail: String,
@@ -73,14 +72,19 @@ impl Record {
     }
 
     pub fn has_work(&self) -> bool {
-        self.page.rows.iter().any(|(row, _)| STANDARD.decode(row).is_ok_and(|row| is_work(&row)))
+        self.has_row(is_work)
     }
 
-    /// A deleted object may still have messages to send and effects to finish. One that has not is
-    /// worth keeping only for where it must be once it is written.
+    fn has_row(&self, is_sought: fn(&[u8]) -> bool) -> bool {
+        self.page.rows.iter().any(|(row, _)| STANDARD.decode(row).is_ok_and(|row| is_sought(&row)))
+    }
+
+    /// A deleted object may still have messages to send, effects to finish and repeats to refuse. One
+    /// that has not is worth keeping only for where it must be once it is written.
     fn is_void(&self) -> bool {
         let ObjectPage { schema, first, last, .. } = self.page;
-        schema.is_none() && first && last && !self.has_work() && !self.is_constrained()
+        let is_needed = self.has_work() || self.has_row(is_key) || self.is_constrained();
+        schema.is_none() && first && last && !is_needed
     }
 
     fn is_constrained(&self) -> bool {
@@ -117,8 +121,11 @@ async fn import_one(
     if object.tenant() == SYSTEM_TENANT {
         return Err(Problem::new(422, "bad_record", "that tenant is Roost's own"));
     }
-    let site = record.site.as_deref().and_then(|name| map.site_named(name));
-    let site = site.map(|site| map.site_in_service(site));
+    let named = record.site.as_deref().and_then(|name| map.site_named(name));
+    // A neighbour stands in for a site with no node, but a pin would keep the object there for good.
+    let site = named
+        .map(|site| map.site_in_service(site))
+        .filter(|&it| !record.pinned || named == Some(it));
     let ask = async |operation| {
         let request = Request { birth_site: site, ..own_request(object.clone(), operation) };
         Problem::check(node.request(request).await).map(drop)

@@ -4,6 +4,8 @@
 //! it since. The clock can: the floor is the time of the restore in microseconds, and no object
 //! takes a write every microsecond. That stays below 2^53 until the year 2255.
 
+use std::time::Duration;
+
 use roost_types::ids::Version;
 use roost_types::time::Timestamp;
 
@@ -13,6 +15,16 @@ pub const MAX_RESTORED_VERSION: Version = Version((1 << 53) - (1 << 48));
 
 /// Stands in for the time that has passed when a clock is known to be wrong.
 const BLIND_STEP: u64 = 1 << 40;
+
+/// A file or a floor that is no further ahead than this shows no wrong clock.
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
+
+/// How long a restore waits for the clock to pass all that it knows. Another import may have set the
+/// floor this very millisecond, and a blind step is one that no later restore could know of.
+pub fn wait_for_restore(known: Version, exported: Timestamp, now: Timestamp) -> Duration {
+    let passed = Timestamp(exported.0.max(known.0 / 1000).saturating_add(1));
+    Some(passed.since(now)).filter(|&wait| wait <= LONGEST_WAIT).unwrap_or_default()
+}
 
 /// The floor for a restore, `now`, of a file that was `exported` then. `known` is the higher of the
 /// file's floor and the cluster's. `None` if that would pass `MAX_RESTORED_VERSION`.
@@ -50,6 +62,14 @@ mod tests {
     fn the_floor_rises_though_the_clock_is_years_behind() {
         let first = floor(0, MONDAY, MONDAY + HOUR).unwrap();
         assert!(floor(first, MONDAY + 2 * HOUR, 0).unwrap() > first + BLIND_STEP);
+    }
+
+    #[test]
+    fn two_imports_in_one_millisecond_take_no_blind_step() {
+        let (exported, now) = (Timestamp(MONDAY), Timestamp(MONDAY + HOUR));
+        let first = floor_for_restore(Version(0), exported, now).unwrap();
+        let later = now + wait_for_restore(first, exported, now);
+        assert_eq!(floor_for_restore(first, exported, later), Some(Version(first.0 + 1000)));
     }
 
     #[test]

@@ -27,6 +27,9 @@ use crate::txn::Txn;
 /// Above any that a turn can write, and far below what the store can hold.
 const MAX_ROW_KEY_BYTES: usize = 2 * limits::KEY_BYTES;
 
+const IN_USE: &str = "a client, a message or another file has made this object, and an import \
+                      overwrites none; delete it, or import into a fresh cluster";
+
 fn is_in_use(header: &Header) -> bool {
     let has_work = header.next_task.is_some() || header.awaited > 0;
     (header.schema.is_some() || has_work) && !header.importing
@@ -108,17 +111,16 @@ pub(crate) fn import(
     if object.header.importing {
         receipts.pop(); // That file has not had its turn until its last page.
     }
-    let exists = Err(Failure::refused("exists", "an import never overwrites or revives an object"));
     if receipts.contains(&file) {
-        return (exists, None);
+        return (Err(Failure::refused("exists", "this file has been imported into it")), None);
+    }
+    if is_in_use(&object.header) {
+        // Clients of the old cluster may call it too. It gets no receipt, since the file is not in.
+        raise_restored_version(tasks.txn, object, page);
+        return (Err(Failure::refused("in_use", IN_USE)), Some(Applied::default()));
     }
     receipts.push(file);
     let mut patch = Patch::default().with(RECEIPTS.into(), &receipts);
-    if is_in_use(&object.header) {
-        // Clients of the old cluster may call it too, and it must stay deleted if it ever is.
-        raise_restored_version(tasks.txn, object, page);
-        return (exists, Some(Applied { patch, filled: false }));
-    }
     let taken: Option<PageNumber> = tasks.txn.read(&object.space, IMPORT_ROW);
     if taken.is_some_and(|taken| taken.run == number.run && taken.index >= number.index) {
         return (Ok(()), Some(Applied::default()));

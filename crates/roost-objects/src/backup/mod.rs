@@ -15,7 +15,7 @@ mod reading;
 pub use self::cut::CUT_LIFETIME;
 pub(crate) use self::cut::Cuts;
 pub use self::export::{Export, Exported, PartlyImported};
-pub use self::floor::floor_for_restore;
+pub use self::floor::{floor_for_restore, wait_for_restore};
 pub(crate) use self::import::{discard_import, import};
 pub use self::listing::registered;
 pub use self::orders::{CutStatus, Order};
@@ -37,6 +37,11 @@ const PAGE_BYTES: usize = 256 << 10;
 
 fn is_portable(row: &[u8]) -> bool {
     PORTABLE.iter().chain(&[KEY, KEY_GENERATION]).any(|prefix| row.starts_with(prefix))
+}
+
+/// Whether the row of an exported page is an idempotency record.
+pub fn is_key(row: &[u8]) -> bool {
+    row.starts_with(KEY)
 }
 
 /// Whether the row makes its object act without being called.

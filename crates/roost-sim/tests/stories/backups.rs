@@ -228,13 +228,17 @@ fn no_version_goes_back_though_the_file_lacks_the_id_or_is_restored_twice() {
 #[test]
 fn an_import_that_is_run_again_brings_back_nothing_that_was_deleted() {
     let mut sim = Sim::new(Seed(7));
-    let logs = ["imported", "left alone", "born again"].map(|id| object_key("log", id));
+    let logs = ["imported", "in use at first", "born again"].map(|id| object_key("log", id));
     logs.iter().for_each(|log| append(&mut sim, log, "exported"));
     let backup = sim.export();
 
     let mut sim = successor(sim);
     append(&mut sim, &logs[1], "newer");
     assert_eq!(sim.import(&backup), 2);
+    assert_eq!(sim.import(&backup), 0);
+    assert_eq!(entries(&mut sim, &logs[1]), json!(["newer"]));
+    delete(&mut sim, &logs[1]);
+    assert_eq!(sim.import(&backup), 1, "the file has not had its turn there");
     logs.iter().for_each(|log| delete(&mut sim, log));
     assert_eq!(sim.import(&backup), 0);
     sim.run_for(RETIREMENT);

@@ -1,0 +1,91 @@
+//! An import succeeds only if the whole file is in, and names what it left out.
+
+use std::time::{Duration, SystemTime};
+
+use serde_json::{Value, json};
+
+use crate::backup::sealed;
+use crate::harness::{Cluster, get, put, read};
+
+async fn export(cluster: &Cluster, name: &str) -> String {
+    let file = cluster.dir().join(name).display().to_string();
+    cluster.roost(&["export", &file]).await.ok();
+    file
+}
+
+/// Changes an export of one object.
+fn rewrite(file: &str, change: impl FnOnce(&mut Value, &mut Value)) {
+    let text = std::fs::read_to_string(file).unwrap();
+    let mut lines = text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let (mut header, mut record) = (lines.next().unwrap(), lines.next().unwrap());
+    change(&mut header, &mut record);
+    std::fs::write(file, sealed(&header.to_string(), &[&record.to_string()])).unwrap();
+}
+
+#[tokio::test]
+async fn an_id_that_is_in_use_fails_the_import_by_name_and_is_restored_once_it_is_deleted() {
+    let (old, new) = tokio::join!(Cluster::production(), Cluster::production());
+    for id in ["early", "other"] {
+        put(&old.client("nyc1-0"), id, "exported").await;
+    }
+    let (file, client) = (export(&old, "first").await, new.client("nyc1-0"));
+    put(&client, "early", "newer").await;
+    for _ in 0..2 {
+        let error = new.roost(&["import", &file]).await.error();
+        assert!(error.contains("register/early") && !error.contains("register/other"), "{error}");
+        assert_eq!(
+            [get(&client, "early").await, get(&client, "other").await],
+            ["newer", "exported"]
+        );
+    }
+    client.object("register", "early").delete().await.unwrap();
+    new.roost(&["import", &file]).await.ok();
+    assert_eq!(get(&client, "early").await, "exported");
+
+    let other_cut = new.roost(&["import", &export(&old, "second").await]).await.error();
+    assert!(other_cut.contains("2 objects were left out"), "{other_cut}");
+}
+
+#[tokio::test]
+async fn a_keyed_write_of_an_object_that_was_deleted_applies_once_across_a_restore() {
+    let (old, new) = tokio::join!(Cluster::production(), Cluster::production());
+    let append = async |cluster: &Cluster| {
+        let client = cluster.client("nyc1-0");
+        client
+            .object("log", "l")
+            .call_once::<u64>("k", "append", &json!({"value": 1}))
+            .await
+            .unwrap();
+    };
+    append(&old).await;
+    old.client("nyc1-0").object("log", "l").delete().await.unwrap();
+    new.roost(&["import", &export(&old, "file").await]).await.ok();
+    append(&new).await;
+    assert_eq!(read::<u64>(&new.client("nyc1-0"), "log", "l", "length").await, 0);
+    assert_eq!(new.roost(&["list", "--json"]).await.json(), json!([]));
+}
+
+#[tokio::test]
+async fn a_floor_that_is_a_moment_ahead_does_not_put_versions_days_ahead() {
+    let (old, new) = tokio::join!(Cluster::production(), Cluster::production());
+    put(&old.client("nyc1-0"), "r", 1).await;
+    let file = export(&old, "file").await;
+    let micros_in =
+        |span: Duration| (SystemTime::UNIX_EPOCH.elapsed().unwrap() + span).as_micros() as u64;
+    let floor = micros_in(Duration::from_secs(2));
+    rewrite(&file, |header, _| header["version_floor"] = floor.into());
+    new.roost(&["import", &file]).await.ok();
+    let reply = new.client("nyc1-0").object("register", "r").read::<u64>("get", &()).await;
+    assert!((floor..micros_in(Duration::from_secs(60))).contains(&reply.unwrap().version));
+}
+
+#[tokio::test]
+async fn an_object_that_is_pinned_to_a_site_with_no_node_is_refused_by_name() {
+    let (old, new) = tokio::join!(Cluster::production(), Cluster::dev());
+    put(&old.client("nyc1-0"), "r", 1).await;
+    let file = export(&old, "file").await;
+    rewrite(&file, |_, record| (record["site"], record["pinned"]) = ("lon4".into(), true.into()));
+    new.roost(&["remove", "--site", "lon4"]).await.ok();
+    let error = new.roost(&["import", &file]).await.error();
+    assert!(error.contains("register/r") && error.contains("lacks"), "{error}");
+}
