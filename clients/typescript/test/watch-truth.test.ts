@@ -114,7 +114,8 @@ test("an update that follows an error does not stop a busy loop's watch", LIMIT,
   watch.send({ error: STALLED });
   watch.send({ version: 3 });
   await once(watch.socket, "close");
-  while ((await answers.next()).value?.version !== 9);
+  for await (const { version } of answers) if (version === 9) return;
+  assert.fail("the watch ended");
 });
 
 test("one object's stall leaves the socket's other watches alone", LIMIT, async (t) => {

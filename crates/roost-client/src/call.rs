@@ -1,5 +1,7 @@
 //! One call of a method and its reply, apart from how they travel.
 
+use std::fmt::Display;
+
 use bytes::Bytes;
 use http::Method;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
@@ -130,7 +132,12 @@ pub(crate) fn path_of(prefix: &str, segments: &[&str]) -> String {
 
 /// Arguments as JSON, or `None` for `()`.
 pub(crate) fn encode(args: &impl Serialize) -> Result<Option<Box<RawValue>>, Error> {
-    let json = serde_json::value::to_raw_value(args)
-        .map_err(|error| Error::Invalid(format!("cannot write the arguments as JSON: {error}")))?;
+    let invalid =
+        |why: &dyn Display| Error::Invalid(format!("cannot write the arguments as JSON: {why}"));
+    let json = serde_json::value::to_raw_value(args).map_err(|why| invalid(&why))?;
+    // A NaN or an infinity would have been written as null.
+    if json.get().contains("null") {
+        roost_sdk::lossless::check(args, 0).map_err(|why| invalid(&why))?;
+    }
     Ok((json.get() != "null").then_some(json))
 }

@@ -14,7 +14,8 @@ mod effect;
 pub mod failed;
 mod json;
 pub mod limits;
-mod lossless;
+#[doc(hidden)]
+pub mod lossless;
 pub mod runtime;
 pub mod shape;
 mod state;

@@ -1,5 +1,6 @@
 //! What is read is what the node holds.
 
+use std::collections::BTreeMap;
 use std::process::Command;
 
 use roost_client::{Error, Method};
@@ -58,4 +59,15 @@ async fn a_write_whose_result_is_of_another_type_still_counts_in_the_session() {
     client.object("cart", "c").call::<u64>("add", &()).await.unwrap_err();
     client.object("cart", "c").snapshot::<()>("items", &()).await.unwrap();
     assert_eq!(gateway.headers("roost-min-version"), ["", "9"]);
+}
+
+#[tokio::test]
+async fn a_number_that_json_would_turn_into_null_is_refused_unsent() {
+    let gateway = Gateway::start(vec![success(1)]).await;
+    let client = gateway.client();
+    for (value, is_sent) in [(Some(f64::NAN), false), (Some(f64::INFINITY), false), (None, true)] {
+        let args = BTreeMap::from([("value", value)]);
+        assert_eq!(client.object("register", "r").call::<()>("put", &args).await.is_ok(), is_sent);
+    }
+    assert_eq!(gateway.writes().len(), 1);
 }
