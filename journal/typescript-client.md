@@ -14,7 +14,7 @@ Decided by argument; the alternatives were not built.
   reason each watch begins, and resumes, with one HTTP read. In Node a busy client's calls
   move to a socket of their own, which was [measured](call-cost.md).
 - **A real read is the heartbeat.** Browsers cannot send pings, and a pong would not show that the
-  gateway still reaches the cluster.
+  gateway still reaches the cluster. Now that a node says so itself, [a ping frame](watch-status.md) has replaced it.
 - **Keys are pooled and numbered.** A fresh key for each write leaves a record in the object for 15
   minutes. The pool has as many keys as writes have been in flight at once.
 - **A session forgets safely.** Its map of versions is bounded. Dropping an entry would let a snapshot
