@@ -423,7 +423,9 @@ impl Shards {
     }
 
     fn resume_mapped(&mut self, cx: &Context) {
-        for (shard, state) in self.unmapped.extract_if(.., |&shard, _| cx.map.has_shard(shard)) {
+        for (shard, mut state) in self.unmapped.extract_if(.., |&shard, _| cx.map.has_shard(shard))
+        {
+            state.drop_unsendable_entries(&mut self.host.storage);
             self.replicas.insert(shard, Replica::new(cx, &self.host, state));
         }
     }

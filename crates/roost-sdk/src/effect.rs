@@ -56,7 +56,9 @@ impl EffectHandlers {
         let handler = self.0.get(name).cloned().ok_or_else(missing);
         let caught = AssertUnwindSafe(async move { handler?(key, args).await }).catch_unwind();
         let panicked = |panic: Box<_>| Err(Failure::Panicked(panic_message(&*panic)));
-        caught.map(move |ended| ended.unwrap_or_else(panicked)).boxed()
+        caught
+            .map(move |ended| ended.unwrap_or_else(panicked).map_err(Failure::within_limits))
+            .boxed()
     }
 }
 
@@ -95,5 +97,14 @@ mod tests {
         };
         assert!(succeeds(RESULT_BYTES - 2));
         assert!(!succeeds(RESULT_BYTES));
+    }
+
+    #[test]
+    fn a_long_error_is_cut() {
+        let mut handlers = EffectHandlers::default();
+        handlers.insert(|_key, Download(bytes)| async move { Err("x".repeat(bytes).into()) });
+        let attempt = handlers.attempt("download", "key".into(), to_json(&Download(RESULT_BYTES)));
+        let error = attempt.now_or_never().expect("it waits for nothing").unwrap_err();
+        assert_eq!(error.to_string().len(), crate::limits::ERROR_BYTES);
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::limits::shorten;
 use crate::{Failure, Timestamp};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
@@ -77,8 +78,7 @@ impl History {
     pub fn after(earlier: Option<Self>, failure: &Failure, now: Timestamp) -> Self {
         let (since, tries, errors) =
             earlier.map_or((now, 0, 0), |it| (it.since, it.tries, it.errors));
-        let (cause, mut error) = (Cause::of(failure), failure.to_string());
-        error.truncate(error.floor_char_boundary(MAX_ERROR_BYTES));
+        let (cause, error) = (Cause::of(failure), kept_error(failure.to_string()));
         let errors = errors.saturating_add(u32::from(cause == Cause::Errored));
         Self { since, tries: tries.saturating_add(1), errors, cause, error }
     }
@@ -95,6 +95,11 @@ impl History {
             _ => Some(now + backoff(self.tries)),
         }
     }
+}
+
+/// As much of an error as is kept for an operator to see.
+pub fn kept_error(error: String) -> String {
+    shorten(error, MAX_ERROR_BYTES)
 }
 
 /// How long to wait after the given number of failures in a row.

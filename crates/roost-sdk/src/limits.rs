@@ -1,5 +1,7 @@
 //! What one turn may use. A turn that passes a limit stops there and changes nothing.
 
+use std::time::Duration;
+
 use crate::Failure;
 
 /// Rows, timers, messages and effects together.
@@ -11,6 +13,11 @@ pub const READ_BYTES: usize = 32 << 20;
 pub const RESULT_BYTES: usize = 8 << 20;
 /// One table key or timer name.
 pub const KEY_BYTES: usize = 4 << 10;
+
+/// The text of a refusal, a panic or an effect's error. A longer one is cut, and fails nothing.
+pub const ERROR_BYTES: usize = 64 << 10;
+/// A longer lifetime of idempotency keys counts as this: a thousand years.
+pub const KEY_LIFETIME: Duration = Duration::from_hours(1000 * 365 * 24);
 
 /// An object's id.
 pub const ID_BYTES: usize = 256;
@@ -26,6 +33,34 @@ pub struct InvalidId;
 /// Whether an object can have this id. A message to any other is never delivered.
 pub fn is_valid_id(id: &str) -> bool {
     (1..=ID_BYTES).contains(&id.len()) && !id.bytes().any(|byte| byte.is_ascii_control())
+}
+
+/// The start of `text`, with `…` for whatever does not fit in `limit` bytes.
+pub(crate) fn shorten(text: String, limit: usize) -> String {
+    const MARK: &str = "…";
+    match text.len() <= limit {
+        true => text,
+        false => [&text[..text.floor_char_boundary(limit - MARK.len())], MARK].concat(),
+    }
+}
+
+impl Failure {
+    /// Every failure of tenant code passes this on its way to the host, which may store it, more
+    /// than once, and must be able to send what it stores.
+    #[must_use]
+    pub fn within_limits(self) -> Self {
+        let cut = |text| shorten(text, ERROR_BYTES);
+        match self {
+            Self::Refused { code, detail } => {
+                Self::Refused { code: cut(code), detail: cut(detail) }
+            }
+            Self::NoSuchMethod => Self::NoSuchMethod,
+            Self::BadArguments(text) => Self::BadArguments(cut(text)),
+            Self::Forbidden(text) => Self::Forbidden(cut(text)),
+            Self::TooLarge(text) => Self::TooLarge(cut(text)),
+            Self::Panicked(text) => Self::Panicked(cut(text)),
+        }
+    }
 }
 
 /// Ends the turn if `used` bytes are over `limit`.

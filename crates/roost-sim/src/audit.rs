@@ -96,7 +96,8 @@ impl Sim {
         self.tally.note("effect runs");
         let result = if self.dice.chance(self.hazards.failed_effect) {
             self.tally.note("fault: effect failed");
-            Err(Failure::effect_failed("the payment server failed"))
+            let padding = " ".repeat(self.hazards.error_bytes);
+            Err(Failure::effect_failed(format!("the payment server failed{padding}")))
         } else {
             Ok(output)
         };

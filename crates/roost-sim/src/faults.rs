@@ -22,6 +22,8 @@ pub struct Hazards {
     pub slow_write: f64,
     /// The outside world fails an effect, before or after acting on it.
     pub failed_effect: f64,
+    /// The least length of that error.
+    pub error_bytes: usize,
     /// Every effect takes this long, and not up to a second.
     pub effect_time: Option<Duration>,
 }

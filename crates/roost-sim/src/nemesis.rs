@@ -123,7 +123,7 @@ impl Nemesis {
             fickle_promise: rate(&[0.01, 0.3]),
             slow_write: rate(&[0.01, 0.3]),
             failed_effect: rate(&[0.3, 0.8]),
-            effect_time: None,
+            ..Hazards::default()
         };
         let nemesis = Self {
             faults: (0..dice.usize(1..=6)).map(|_| dice.pick(&FAULTS)).collect(),

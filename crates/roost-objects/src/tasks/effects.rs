@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_sdk::failed::{Cause, Kind, NEVER, backoff};
+use roost_sdk::failed::{Cause, Kind, NEVER, backoff, kept_error};
 use roost_sdk::runtime::{Effect, Failure, Rows};
 use roost_storage::Patch;
 use roost_types::ids::LogIndex;
@@ -150,6 +150,8 @@ impl Tasks<'_, '_> {
         let record = self.effect(object, ticket.id);
         let Some(record) = record.filter(|record| record.key == ticket.key) else { return };
         let _span = record.trace.filter(|_| result.is_err()).map(|it| it.span().entered());
+        // It may come from a node of an earlier release, which set no limit.
+        let result = result.map_err(Failure::within_limits);
         match result {
             Ok(_) => self.end_effect(object, ticket.id, record, result),
             Err(_) if ticket.run != record.runs => {} // A later run has begun, and may yet succeed.
@@ -200,17 +202,19 @@ impl Tasks<'_, '_> {
         }
         let mut patch = Patch::default().remove(effect_row(id));
         if let Err(failure) = result {
+            let error = kept_error(failure.to_string());
             tracing::warn!(
-                object = ?object.key, effect = record.effect.name, error = failure.to_string(),
-                "an effect failed for good"
+                object = ?object.key, effect = record.effect.name, error, "an effect failed for good"
             );
-            record.last_error = Some(failure.to_string());
+            record.last_error = Some(error);
             // These are of no more use, and may be large. All the failures share one row.
             (record.effect.args, record.effect.then) = (Bytes::new(), None);
             let mut failed: Vec<EffectRecord> =
                 self.txn.read(&object.space, FAILED_EFFECTS_ROW).unwrap_or_default();
             failed.insert(0, record);
             failed.truncate(FAILED_EFFECTS_KEPT);
+            // An earlier release kept them whole, so the row may be as large as a link carries.
+            failed.iter_mut().for_each(|it| it.last_error = it.last_error.take().map(kept_error));
             patch = patch.with(FAILED_EFFECTS_ROW.into(), &failed);
         }
         self.save(object, patch);

@@ -14,8 +14,8 @@ use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId};
 use roost_types::time::Instant;
 use roost_types::wire::raft::{
-    AppendReject, AppendReply, Incarnations, LogEntry, Membership, Payload, PromiseLength, QUORUM,
-    Rpc, SenderInfo,
+    AppendReject, AppendReply, Incarnations, LogEntry, MAX_ENTRY_BYTES, Membership, Payload,
+    PromiseLength, QUORUM, Rpc, SenderInfo,
 };
 
 pub use self::handle::Leader;
@@ -250,6 +250,11 @@ impl Leadership {
         if self.open_bytes.take().is_some() {
             let payload =
                 Payload::Writes(host.storage.seal(member.state.shard).unwrap_or_default());
+            if payload.bytes() > MAX_ENTRY_BYTES {
+                let (shard, bytes) = (member.state.shard, payload.bytes());
+                tracing::error!(%shard, bytes, "an entry is too large to send, and is dropped");
+                return Err(StepDown::because("its writes could never commit"));
+            }
             cx.counters.entries += 1;
             self.lease.on_request(cx.now.instant);
             self.followers.on_written(cx, member.state.log(), payload.bytes() as usize);

@@ -4,6 +4,7 @@
 mod attester;
 mod checkpoint;
 mod state;
+mod unsendable;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -18,7 +18,7 @@ use crate::effect::{EffectHandlers, panic_message};
 use crate::runtime::{self, Changes, ClassInfo, Classes, Completion, Invocation, MethodInfo};
 use crate::shape::{Carried, ClassShape, Description, Gaps, Manifest};
 use crate::state::{Draft, Guard, Unreadable};
-use crate::{Caller, Class, Effect, EffectError, Failure};
+use crate::{Caller, Class, Effect, EffectError, Failure, limits};
 
 /// A tenant's classes, effect handlers and edge handlers.
 #[derive(Default)]
@@ -47,7 +47,7 @@ impl App {
             name: method.name,
             read_only: method.read_only,
             access: method.audience.access(),
-            key_lifetime: method.key_lifetime,
+            key_lifetime: method.key_lifetime.min(limits::KEY_LIFETIME),
         });
         let ClassDefinition { schema, expire_after, .. } = definition;
         let info = ClassInfo { name: C::NAME, schema, expire_after, methods: methods.collect() };
@@ -139,7 +139,7 @@ impl App {
         caller: &Caller,
     ) -> Result<(), Failure> {
         let (_, method) = self.find(class, &call.method)?;
-        method.audience.admit(caller, id, &call.args)
+        method.audience.admit(caller, id, &call.args).map_err(Failure::within_limits)
     }
 
     /// Makes one attempt at an effect. The result is JSON. An error of the handler's own is the
@@ -184,7 +184,7 @@ impl App {
             {
                 Failure::NoSuchMethod
             }
-            failure => failure,
+            failure => failure.within_limits(),
         })
     }
 

@@ -21,6 +21,7 @@ mod known_bugs;
 mod large_values;
 mod leases;
 mod lifetimes;
+mod long_errors;
 mod membership;
 mod moves;
 mod overload;

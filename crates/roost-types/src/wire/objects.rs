@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Pass, Priority};
+use crate::codec;
 use crate::ids::{ChannelSeq, MoveNumber, ObjectKey, ShardId};
 use crate::request::{Answer, AttemptId};
 use crate::rows::{Patch, row_cost};
@@ -130,6 +131,27 @@ pub struct Attempt {
 
 impl Attempt {
     pub fn bytes(&self) -> usize {
-        48 + self.answer.result.as_ref().map_or(0, Bytes::len)
+        48 + self.answer.result.as_ref().map_or_else(codec::encoded_len, Bytes::len)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roost_sdk::Failure;
+
+    use super::*;
+    use crate::ids::Version;
+    use crate::time::Timestamp;
+
+    /// Entries and chunks are closed by this size, so a low one would let them outgrow a frame.
+    #[test]
+    fn the_size_of_an_attempt_covers_its_answer_even_if_that_is_a_refusal() {
+        let text = "x".repeat(10_000);
+        for result in [Ok(text.clone().into()), Err(Failure::refused("long", text))] {
+            let id = AttemptId { stamp: Timestamp(u64::MAX), nonce: u64::MAX };
+            let answer = Answer { result, version: Version(u64::MAX) };
+            let attempt = Attempt { object: u64::MAX, id, answer };
+            assert!(attempt.bytes() >= codec::encoded_len(&attempt));
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Carries messages between the nodes, through cuts, slow links and mishaps.
 
+use roost_types::codec::MAX_FRAME_BYTES;
 use roost_types::ids::NodeId;
 use roost_types::wire::raft::ShardMessage;
 
@@ -9,7 +10,8 @@ impl Rig {
     pub(super) fn send(&mut self, from: u32, to: u32, message: ShardMessage) {
         let mut mishap = || self.random.f32() < self.mishaps;
         let (is_lost, is_repeated, is_held) = (mishap(), mishap(), mishap());
-        if is_lost || self.cuts.contains(&(from, to)) {
+        let bytes: u64 = message.messages.iter().map(|it| it.body.load_bytes()).sum();
+        if is_lost || bytes > MAX_FRAME_BYTES as u64 || self.cuts.contains(&(from, to)) {
             return;
         }
         let site = |node| self.map.node(NodeId(node)).site;

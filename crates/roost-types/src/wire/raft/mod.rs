@@ -21,6 +21,9 @@ use crate::wire::{Pass, Priority};
 /// An append ends with the entry that reaches this size. A backlog this large is never held back.
 pub const APPEND_BYTES: u64 = 128 << 10;
 
+/// No larger entry is logged. It travels whole, and the rest of its frame is for those before it.
+pub const MAX_ENTRY_BYTES: u64 = crate::codec::MAX_FRAME_BYTES as u64 - (1 << 20);
+
 /// How long news of a commit waits for a packet to ride on. It is what a lost report costs.
 const NEWS_DELAY: Duration = Duration::from_millis(2);
 
