@@ -162,7 +162,7 @@ impl Method {
                 arguments: || #carried,
                 run: |invocation, draft| {
                     let arguments: Arguments = glue::parse(&invocation.call.args)?;
-                    glue::encode_result(&state(draft).#ident(#turn #(arguments.#names),*) #refuse)
+                    glue::encode_result(invocation.caller, &state(draft).#ident(#turn #(arguments.#names),*) #refuse)
                 },
             }
         }}
@@ -230,14 +230,16 @@ impl Method {
             }
             None => (quote!(Call::<#class, #output>), &self.arguments[..]),
         };
-        let parameters = arguments.iter().map(|(name, kind)| match kind {
-            Type::Path(kind) if kind.path.is_ident("String") => quote!(#name: &str),
-            kind => quote!(#name: #kind),
-        });
-        let members = arguments.iter().map(|(argument, _)| {
+        let passed = arguments.iter().map(|(argument, kind)| {
             let name = argument.unraw().to_string();
-            quote!(.with(#name, &#argument))
+            match kind {
+                Type::Path(kind) if kind.path.is_ident("String") => {
+                    (quote!(#argument: &str), quote!(.with(#name, #argument)))
+                }
+                kind => (quote!(#argument: #kind), quote!(.with_checked(#name, &#argument))),
+            }
         });
+        let (parameters, members): (Vec<_>, Vec<_>) = passed.unzip();
         quote! {
             #[doc = #doc]
             pub fn #ident(&self, #(#parameters),*) -> ::roost_sdk::#returned {

@@ -57,7 +57,7 @@ impl Owner<'_> {
             }
             Operation::Delete => {
                 let changes = Changes { delete: true, ..Changes::default() };
-                let completion = Completion { result: NULL, changes };
+                let completion = Completion { result: NULL, changes, unfit_as_reply: None };
                 let time = object.time(self.txn.cx.now.wall);
                 self.finish_request(object, serving, time, Ok(completion));
             }
@@ -126,7 +126,7 @@ impl Owner<'_> {
         result: Result<Completion, Failure>,
     ) {
         let (result, changes) = match result {
-            Ok(Completion { result, changes }) => (Ok(result), changes),
+            Ok(Completion { result, changes, .. }) => (Ok(result), changes),
             Err(failure) => (Err(failure), Changes::default()),
         };
         if serving.reads_version.is_some() {

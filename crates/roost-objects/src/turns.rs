@@ -239,7 +239,10 @@ impl Owner<'_> {
         time: Timestamp,
         result: Result<Completion, Failure>,
     ) {
-        let Completion { result, changes } =
+        let is_awaited =
+            matches!(&due.task, Task::Message { message, .. } if message.reply.is_some());
+        let result = result.and_then(|done| done.checked(is_awaited));
+        let Completion { result, changes, .. } =
             match result.and_then(|done| self.tasks().check_backlog(object, &due.task, done)) {
                 Ok(done) => done,
                 Err(failure) => return self.tasks().on_task_failed(object, due, failure),

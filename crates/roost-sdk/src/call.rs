@@ -6,9 +6,10 @@ use std::marker::PhantomData;
 
 use bytes::Bytes;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::runtime::{self, Callback};
-use crate::{Failure, lossless};
+use crate::{Failure, lossless, state};
 
 /// A call of a method of `C` that returns `R`. [`Class::CALL`](crate::Class::CALL) builds it.
 #[must_use = "a call does nothing until it is sent or scheduled"]
@@ -61,6 +62,11 @@ impl Members {
     }
 
     pub fn with(self, name: &str, value: &(impl Serialize + ?Sized)) -> Self {
+        self.with_json(name, &to_json(value))
+    }
+
+    /// For a value that JSON might change.
+    pub fn with_checked<T: Serialize + DeserializeOwned>(self, name: &str, value: &T) -> Self {
         self.with_json(name, &to_argument(name, value))
     }
 
@@ -80,11 +86,14 @@ impl Members {
 }
 
 /// An argument of a timer, a message or an effect is stored too, and must be read as it was meant.
-pub(crate) fn to_argument(name: &str, value: &(impl Serialize + ?Sized)) -> Bytes {
-    if let Err(loss) = lossless::check(value, 1) {
-        panic!("`{name}` was given a value that could not be read back: {loss}");
-    }
-    to_json(value)
+pub(crate) fn to_argument<T: Serialize + DeserializeOwned>(name: &str, value: &T) -> Bytes {
+    lasting(|json| {
+        // It lies one level deeper than a row's value does.
+        let fits = lossless::check(value, 1).map_err(|loss| loss.to_string());
+        if let Err(loss) = fits.and_then(|_| state::encode(value, json)) {
+            panic!("`{name}` was given a value that could not be read back: {loss}");
+        }
+    })
 }
 
 pub(crate) fn to_json(value: &(impl Serialize + ?Sized)) -> Bytes {

@@ -13,7 +13,7 @@ use serde::de::DeserializeOwned;
 use crate::runtime::{Access, Invocation};
 use crate::shape::Carried;
 use crate::state::{Draft, FieldType};
-use crate::{Caller, Failure, limits};
+use crate::{Caller, Failure, limits, lossless};
 
 /// A struct of cells, tables and lists. Derive it.
 pub trait State: Sized {
@@ -64,7 +64,7 @@ pub struct MethodDefinition {
     /// `None` for an internal method.
     pub signature: Option<Signature>,
     pub arguments: fn() -> &'static [Carried],
-    pub run: fn(&Invocation<'_>, &Rc<Draft>) -> Result<Bytes, Failure>,
+    pub run: fn(&Invocation<'_>, &Rc<Draft>) -> Result<EncodedResult, Failure>,
 }
 
 /// Who may call a method. It never depends on state, so a shared watch can check each watcher.
@@ -180,8 +180,14 @@ pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Result<T, Failure> {
     parsed.map_err(|error| Failure::BadArguments(error.to_string()))
 }
 
-pub fn encode_result(result: &impl Serialize) -> Result<Bytes, Failure> {
+pub struct EncodedResult {
+    pub(crate) json: Bytes,
+    pub(crate) unfit_as_reply: Option<Failure>,
+}
+
+pub fn encode_result(caller: &Caller, result: &impl Serialize) -> Result<EncodedResult, Failure> {
     let json = crate::call::to_json_within(result, limits::RESULT_BYTES);
     limits::enforce(json.len(), limits::RESULT_BYTES, "a turn may return");
-    Ok(json)
+    let checked = matches!(caller, Caller::Object(_)).then(|| lossless::check_outcome(result));
+    Ok(EncodedResult { json, unfit_as_reply: checked.and_then(Result::err) })
 }

@@ -11,9 +11,9 @@ use futures_util::future::BoxFuture;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::Failure;
 use crate::call::to_json;
 use crate::limits::RESULT_BYTES;
+use crate::{Failure, lossless};
 
 /// The arguments of a piece of outside work. Its handler is set on the [`App`](crate::App).
 pub trait Effect: Serialize + DeserializeOwned + Send + 'static {
@@ -42,8 +42,8 @@ impl EffectHandlers {
             let attempt = serde_json::from_slice(&args).map(|effect| handler(key, effect));
             let attempt = attempt.map_err(|error| Failure::BadArguments(error.to_string()));
             async move {
-                let output = attempt?.await.and_then(|output| encode_output(&output));
-                output.map_err(|error| Failure::effect_failed(error.to_string()))
+                let output = attempt?.await;
+                encode_output(&output.map_err(|error| Failure::effect_failed(error.to_string()))?)
             }
             .boxed()
         };
@@ -63,10 +63,14 @@ impl EffectHandlers {
 }
 
 /// The output is stored and passed to a method, so it has the limit of any other result.
-fn encode_output(output: &impl Serialize) -> Result<Bytes, EffectError> {
+pub(crate) fn encode_output(output: &impl Serialize) -> Result<Bytes, Failure> {
+    // This uses up no attempt: the work is done, so its callback must not hear that it failed.
+    lossless::check_outcome(output)?;
     match to_json(output) {
         json if json.len() <= RESULT_BYTES => Ok(json),
-        _ => Err(format!("an effect may return at most {RESULT_BYTES} bytes").into()),
+        _ => Err(Failure::effect_failed(format!(
+            "an effect may return at most {RESULT_BYTES} bytes"
+        ))),
     }
 }
 

@@ -5,8 +5,13 @@ use std::fmt::Display;
 
 use serde::ser::{self, Serialize, Serializer};
 
+use crate::Failure;
+
 /// The most arrays and objects, one inside the other, that `serde_json` reads.
 const MAX_DEPTH: usize = 127;
+
+/// The name under which `serde_json` passes text that is JSON already, as a struct of one string.
+const RAW_JSON: &str = "$serde_json::private::RawValue";
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -22,14 +27,27 @@ impl ser::Error for Loss {
 /// hold a null. Only a type that reads itself in some way of its own gets those back.
 pub fn check(value: &(impl Serialize + ?Sized), depth: usize) -> Result<usize, Loss> {
     let mut options_of_null = 0;
-    value.serialize(Walk { depth, options_of_null: &mut options_of_null })?;
+    value.serialize(Walk { depth, options_of_null: &mut options_of_null, raw: None })?;
     Ok(options_of_null)
+}
+
+/// Checks a reply or an effect's output, which a callback will read inside its arguments. Its type
+/// need not be one that can be read, so any option that holds a null counts as lost.
+pub fn check_outcome(value: &(impl Serialize + ?Sized)) -> Result<(), Failure> {
+    let loss = match check(value, 2) {
+        Ok(0) => return Ok(()),
+        Ok(_) => "`Some` of a null would read as `None`".into(),
+        Err(loss) => loss.to_string(),
+    };
+    Err(Failure::Panicked(format!("a callback could not read the result back: {loss}")))
 }
 
 /// Its result says whether the value is written as null.
 struct Walk<'a> {
     depth: usize,
     options_of_null: &'a mut usize,
+    /// Within [`RAW_JSON`]: whether its text is null.
+    raw: Option<bool>,
 }
 
 impl Walk<'_> {
@@ -42,7 +60,8 @@ impl Walk<'_> {
     }
 
     fn visit(&mut self, part: &(impl Serialize + ?Sized)) -> Result<bool, Loss> {
-        part.serialize(Walk { depth: self.depth, options_of_null: self.options_of_null })
+        let Self { depth, raw, .. } = *self;
+        part.serialize(Walk { depth, options_of_null: self.options_of_null, raw })
     }
 }
 
@@ -73,7 +92,7 @@ impl Serializer for Walk<'_> {
     type Error = Loss;
 
     leaves!(true: serialize_none(), serialize_unit(), serialize_unit_struct(Name));
-    leaves!(false: serialize_bool(bool), serialize_char(char), serialize_str(&str),
+    leaves!(false: serialize_bool(bool), serialize_char(char),
         serialize_bytes(&[u8]), serialize_unit_variant(Name, u32, Name),
         serialize_u8(u8), serialize_u16(u16), serialize_u32(u32), serialize_u64(u64),
         serialize_i8(i8), serialize_i16(i16), serialize_i32(i32), serialize_i64(i64),
@@ -85,8 +104,19 @@ impl Serializer for Walk<'_> {
         serialize_tuple_struct(Name, usize) -> SerializeTupleStruct, 1;
         serialize_tuple_variant(Name, u32, Name, usize) -> SerializeTupleVariant, 2;
         serialize_map(Option<usize>) -> SerializeMap, 1;
-        serialize_struct(Name, usize) -> SerializeStruct, 1;
         serialize_struct_variant(Name, u32, Name, usize) -> SerializeStructVariant, 2;
+    }
+
+    type SerializeStruct = Self;
+
+    #[inline]
+    fn serialize_struct(self, name: Name, _: usize) -> Result<Self, Loss> {
+        Ok(Self { raw: (name == RAW_JSON).then_some(false), ..self.descend(1)? })
+    }
+
+    #[inline]
+    fn serialize_str(self, text: &str) -> Result<bool, Loss> {
+        Ok(self.raw.is_some() && text == "null")
     }
 
     fn serialize_f32(self, number: f32) -> Result<bool, Loss> {
@@ -153,6 +183,21 @@ parts! {
     SerializeTupleStruct: serialize_field();
     SerializeTupleVariant: serialize_field();
     SerializeMap: serialize_key(), serialize_value();
-    SerializeStruct: serialize_field(Name);
     SerializeStructVariant: serialize_field(Name);
+}
+
+impl ser::SerializeStruct for Walk<'_> {
+    type Ok = bool;
+    type Error = Loss;
+
+    fn serialize_field<T: Serialize + ?Sized>(&mut self, _: Name, part: &T) -> Result<(), Loss> {
+        let is_null = self.visit(part)?;
+        self.raw = self.raw.and(Some(is_null));
+        Ok(())
+    }
+
+    #[inline]
+    fn end(self) -> Result<bool, Loss> {
+        Ok(self.raw == Some(true))
+    }
 }

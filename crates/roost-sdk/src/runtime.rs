@@ -167,6 +167,15 @@ pub struct Completion {
     /// JSON.
     pub result: Bytes,
     pub changes: Changes,
+    /// Why a callback would misread `result`. It is looked for only in the turn of a message.
+    pub unfit_as_reply: Option<Failure>,
+}
+
+impl Completion {
+    /// Fails the turn if a callback awaits its result, and would misread it.
+    pub fn checked(mut self, is_awaited: bool) -> Result<Self, Failure> {
+        self.unfit_as_reply.take().filter(|_| is_awaited).map_or(Ok(self), Err)
+    }
 }
 
 #[derive(Debug, Default, PartialEq, Eq)]

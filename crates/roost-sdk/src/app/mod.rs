@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 
-use crate::class::{ClassDefinition, MethodDefinition};
+use crate::class::{ClassDefinition, EncodedResult, MethodDefinition};
 use crate::edge::{self, Edge, Objects, Route, Router};
 use crate::effect::{EffectHandlers, panic_message};
 use crate::runtime::{self, Changes, ClassInfo, Classes, Completion, Invocation, MethodInfo};
@@ -267,12 +267,12 @@ fn run_turn(
         }
         _ => {}
     }
-    let result = (method.run)(invocation, &draft)?;
+    let EncodedResult { json: result, unfit_as_reply } = (method.run)(invocation, &draft)?;
     let changes = draft.take_changes();
     // The result of a message may go to a callback, which may store it.
     let passes_it_on = || changes != Changes::default() || matches!(caller, Caller::Object(_));
     if let Some(path) = draft.guard.met().filter(|_| passes_it_on()) {
         return Err(waiting_for(path, caller));
     }
-    Ok(Completion { result, changes })
+    Ok(Completion { result, changes, unfit_as_reply })
 }

@@ -120,7 +120,7 @@ impl Host {
     }
 
     pub fn call(&mut self, object: &Address, call: &Call, caller: &Caller) -> Outcome<Bytes> {
-        let outcome = self.turn(object, call, caller);
+        let outcome = self.turn(object, call, caller, false);
         self.advance(Duration::ZERO);
         outcome
     }
@@ -232,11 +232,14 @@ impl Host {
     /// Keeps the work if it fails, under the number that it had if this is not its first try.
     fn run(&mut self, object: Address, work: Work, earlier: Option<(u64, History, bool)>) {
         let outcome = match &work {
-            Work::Message { from, message } => {
-                self.turn(&object, &message.call, &Caller::Object(from.clone()))
-            }
+            Work::Message { from, message } => self.turn(
+                &object,
+                &message.call,
+                &Caller::Object(from.clone()),
+                message.reply.is_some(),
+            ),
             Work::Timer { call, .. } | Work::Callback(call) => {
-                self.turn(&object, call, &Caller::Itself)
+                self.turn(&object, call, &Caller::Itself, false)
             }
             Work::Effect(effect) => return self.effects.push((object, effect.clone())),
         };
@@ -266,7 +269,13 @@ impl Host {
         }
     }
 
-    fn turn(&mut self, address: &Address, call: &Call, caller: &Caller) -> Outcome<Bytes> {
+    fn turn(
+        &mut self,
+        address: &Address,
+        call: &Call,
+        caller: &Caller,
+        is_awaited: bool,
+    ) -> Outcome<Bytes> {
         let object = self.objects.get(address);
         let completion = self.app.invoke_lacking(
             &self.gaps,
@@ -281,6 +290,7 @@ impl Host {
                 rows: object.map(|object| Arc::clone(&object.rows)).unwrap_or_default(),
             },
         )?;
+        let completion = completion.checked(is_awaited)?;
         if completion.changes != Changes::default() {
             self.commit(address, completion.changes);
         }

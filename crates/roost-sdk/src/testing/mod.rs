@@ -12,8 +12,8 @@ use futures_util::future::{self, BoxFuture};
 use serde::de::DeserializeOwned;
 
 use self::host::Host;
-use crate::call::to_json;
 use crate::edge::{ObjectCall, Objects, Problem, Response};
+use crate::effect::encode_output;
 use crate::failed::{Cause, Kind};
 use crate::runtime::{self, Address};
 use crate::shape::{Gaps, Misfit};
@@ -174,8 +174,11 @@ pub struct StartedEffect<E> {
 }
 
 impl<E: Effect> StartedEffect<E> {
+    /// # Panics
+    /// If a cluster would not take the output.
     pub fn succeed(self, output: E::Output) {
-        self.finish(Ok(to_json(&output)));
+        let output = encode_output(&output).unwrap_or_else(|why| panic!("{}: {why}", E::NAME));
+        self.finish(Ok(output));
     }
 
     /// Ends the effect as if all of its attempts had failed. With no callback to tell, it is kept.

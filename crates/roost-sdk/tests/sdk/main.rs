@@ -6,6 +6,7 @@ mod edge;
 mod failed_work;
 mod lacking_members;
 mod lifetime;
+mod passed_values;
 mod rewrites;
 mod rollbacks;
 mod shape_details;

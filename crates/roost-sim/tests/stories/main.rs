@@ -31,6 +31,7 @@ mod placement;
 mod raw;
 mod regions;
 mod removed_rows;
+mod replies;
 mod reservations;
 mod routing;
 mod seeds;

@@ -1,0 +1,146 @@
+//! A value that is passed to other work arrives as it was, or else the work that passed it fails.
+
+use futures_util::FutureExt;
+use roost_sdk::failed::Cause;
+use roost_sdk::serde::{Deserialize, Deserializer};
+use roost_sdk::testing::World;
+use roost_sdk::{App, Cell, Class, Effect, Failure, Json, Outcome, State, Turn, class, data};
+
+type Change = Option<Option<u64>>;
+
+/// The usual way to tell a null from a member that is missing.
+#[data]
+struct Patch {
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    holder: Change,
+}
+
+fn present<'de, D: Deserializer<'de>>(text: D) -> Result<Change, D::Error> {
+    Option::deserialize(text).map(Some)
+}
+
+#[data]
+struct Look {
+    change: Change,
+}
+
+impl Effect for Look {
+    const NAME: &'static str = "look";
+    type Output = Change;
+}
+
+#[derive(State)]
+struct Seat {
+    got: Cell<String>,
+    echoes: Cell<u64>,
+    extra: Cell<Option<Json>>,
+}
+
+#[class]
+impl Seat {
+    pub fn pass(&mut self, turn: &mut Turn<Self>, way: String, value: Option<u64>) {
+        let (id, change) = (turn.id(), Some(value));
+        match way.as_str() {
+            "timer" => turn.set_timer("t", turn.now(), Self::CALL.take(change)),
+            "message" => turn.send(id, Self::CALL.take(change)),
+            "effect" => turn.run(Look { change }),
+            "context" => turn.ask(id, Self::CALL.got(), Self::CALL.take_after(change)),
+            "patch" => turn.send(id, Self::CALL.take_patch(Patch { holder: change })),
+            "reply" => turn.ask(id, Self::CALL.echo(value), Self::CALL.hear()),
+            "unheard" => turn.send(id, Self::CALL.echo(value)),
+            _ => panic!("there is no such way"),
+        }
+    }
+
+    pub fn take(&mut self, change: Change) {
+        self.got.set(&format!("{change:?}"));
+    }
+
+    pub fn take_patch(&mut self, patch: Patch) {
+        self.take(patch.holder);
+    }
+
+    pub fn echo(&mut self, value: Option<u64>) -> Change {
+        self.echoes.update(|echoes| *echoes += 1);
+        Some(value)
+    }
+
+    pub fn keep(&mut self, value: Json) {
+        self.extra.set(&Some(value));
+    }
+
+    pub fn got(&self) -> String {
+        self.got.get()
+    }
+
+    pub fn echoes(&self) -> u64 {
+        self.echoes.get()
+    }
+
+    #[roost(internal)]
+    fn take_after(&mut self, change: Change, outcome: Outcome<String>) {
+        outcome.unwrap();
+        self.take(change);
+    }
+
+    #[roost(internal)]
+    fn hear(&mut self, outcome: Outcome<Change>) {
+        self.take(outcome.unwrap());
+    }
+}
+
+fn world() -> World {
+    World::new(App::new().with_class::<Seat>())
+}
+
+#[track_caller]
+fn assert_lost<T: std::fmt::Debug>(outcome: Outcome<T>) {
+    let is_named =
+        matches!(&outcome, Err(Failure::Panicked(why)) if why.contains("`Some` of a null"));
+    assert!(is_named, "{outcome:?}");
+}
+
+#[test]
+fn an_argument_that_would_arrive_as_none_fails_the_turn_that_passes_it() {
+    for way in ["timer", "message", "effect", "context"] {
+        assert_lost(world().call("a", Seat::CALL.pass(way, None)));
+    }
+}
+
+#[test]
+fn values_that_read_back_arrive() {
+    for way in ["timer", "message", "context", "patch", "reply"] {
+        let world = world();
+        world.call("a", Seat::CALL.pass(way, Some(1))).unwrap();
+        assert_eq!(world.call("a", Seat::CALL.got()).unwrap(), "Some(Some(1))", "{way}");
+    }
+    let world = world();
+    world.call("a", Seat::CALL.pass("patch", None)).unwrap();
+    assert_eq!(world.call("a", Seat::CALL.got()).unwrap(), "Some(None)");
+}
+
+#[test]
+fn a_reply_that_would_arrive_as_none_undoes_its_turn_but_only_if_a_callback_awaits_it() {
+    let world = world();
+    world.call("a", Seat::CALL.pass("unheard", None)).unwrap();
+    assert_eq!(world.call_json("seat", "a", "echo", "{}").unwrap(), "null");
+    world.call("a", Seat::CALL.pass("reply", None)).unwrap();
+
+    assert_eq!(Vec::from_iter(world.failed().iter().map(|it| it.cause)), [Cause::Crashed]);
+    assert_eq!(world.call("a", Seat::CALL.echoes()), Ok(2));
+    assert_eq!(world.call("a", Seat::CALL.got()).unwrap(), "");
+}
+
+#[test]
+fn an_output_that_would_arrive_as_none_is_the_builds_fault_and_uses_up_no_attempt() {
+    let app = App::new().with_effect(|_key, _: Look| async { Ok(Some(None)) });
+    assert_lost(app.run_effect("look", "key".into(), "{}".into()).now_or_never().unwrap());
+}
+
+#[test]
+fn some_of_a_null_json_is_not_stored_as_none() {
+    assert_lost(world().call_json("seat", "a", "keep", r#"{"value": null}"#));
+    for value in [r#""null""#, "[null]", "0"] {
+        world().call_json("seat", "a", "keep", &format!(r#"{{"value": {value}}}"#)).unwrap();
+    }
+}
