@@ -19,10 +19,8 @@ scans = []
 panics = []
 wide_seats = []
 migrates = []
-
-[profile.release]
-opt-level = 1
 """
+QUICK_RELEASE = ["--release", "--config", "profile.release.opt-level=1"]
 
 
 def build_all(checkout: Path) -> dict[str, str]:
@@ -36,7 +34,7 @@ def build_all(checkout: Path) -> dict[str, str]:
     with (crate / "Cargo.toml").open("a") as manifest:
         manifest.write(MORE_MANIFEST)
     for name, features in FEATURES.items():
-        options = ["--quiet", "--release", "--features", features, "--target-dir", str(folder)]
+        options = ["--quiet", *QUICK_RELEASE, "--features", features, "--target-dir", str(folder)]
         subprocess.run(["cargo", "build", *options], cwd=crate, check=True)
         shutil.copy(folder / "release/venue", folder / name)
     return {name: str(folder / name) for name in FEATURES}

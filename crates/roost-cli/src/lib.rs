@@ -20,6 +20,7 @@ mod node;
 mod objects;
 mod operator;
 mod output;
+mod overflow;
 mod remote;
 mod retire;
 mod security;
@@ -110,6 +111,7 @@ pub fn main(app: App) -> ExitCode {
 }
 
 fn run(command: Command, app: App) -> Result<ExitCode> {
+    overflow::require_checks(&app)?;
     raise_file_limit();
     allocator::purge_in_background()?;
     match command {

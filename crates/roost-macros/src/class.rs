@@ -62,6 +62,7 @@ pub fn expand(options: Options, mut block: ItemImpl) -> Result<TokenStream> {
                 ::roost_sdk::glue::ClassDefinition {
                     doc: #doc,
                     package: concat!(env!("CARGO_PKG_NAME"), " ", env!("CARGO_PKG_VERSION")),
+                    add_one: |number| number + 1,
                     schema: #schema,
                     fields: <#class as ::roost_sdk::State>::fields(),
                     expire_after: #expire_after,

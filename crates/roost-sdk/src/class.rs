@@ -48,6 +48,8 @@ pub struct ClassDefinition {
     pub doc: &'static str,
     /// The name and version of the crate that defines it.
     pub package: &'static str,
+    /// Compiled in that crate, so it overflows as the methods would.
+    pub add_one: fn(u8) -> u8,
     pub schema: u32,
     pub fields: &'static [FieldType],
     pub expire_after: Option<Duration>,

@@ -47,6 +47,9 @@ pub mod glue {
     pub use crate::state::{Draft, Field, FieldType};
 }
 
+#[cfg(panic = "abort")]
+compile_error!("a panic must undo its turn and spare its node: remove `panic = \"abort\"`");
+
 /// Runs the manual's examples as tests.
 #[cfg(doctest)]
 #[doc = include_str!("../../../docs/classes.md")]

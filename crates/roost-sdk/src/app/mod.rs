@@ -129,6 +129,14 @@ impl App {
         self.classes.iter().map(|(_, class)| class.package).collect()
     }
 
+    /// Those of [`Self::packages`] in which an integer overflow does not panic. It panics in the
+    /// others to find that out, which the panic hook sees.
+    pub fn packages_that_wrap(&self) -> BTreeSet<&'static str> {
+        let wraps = |add_one: fn(u8) -> u8| catch_unwind(|| add_one(u8::MAX)).is_ok();
+        let wrapping = self.classes.iter().filter(|(_, class)| wraps(class.add_one));
+        wrapping.map(|(_, class)| class.package).collect()
+    }
+
     /// The check that [`Classes::invoke`] starts with. A read-only method never sees its caller, so
     /// all who pass this may share one answer.
     pub fn authorize(
