@@ -1,0 +1,38 @@
+# `Some(None)` became `None` on its way
+
+Report: `tenant/some-none-argument-becomes-none`. Found by the model tester of tenants' code.
+
+## How it showed
+
+`patch(Some(None))`, meant to clear a seat's holder, arrived as `patch(None)` by timer and by message, so the seat stayed held. A reply changed in the same way, and
+`Some` of a null `Json` read from its cell as `None`. Each turn succeeded.
+
+## Cause
+
+JSON writes both as `null`. A row was read back to catch that. For an argument the count of such options was taken and thrown away, and replies and effects'
+outputs had no check. A `Json` passes through serde as a struct, so its null was not seen as one.
+
+## Fix
+
+- An argument of a timer, a message, an effect, a callback or an edge handler's call is read back by the code that reads back rows.
+- A reply that a callback awaits, and an effect's output, may hold no `Some` of a null, no NaN and nothing nested too deeply. That counts as a panic, so the work is kept
+  and the callback hears nothing false.
+- The check sees a null `Json`.
+
+## Tests
+
+`passed_values` in `roost-sdk`, and `replies` in `roost-sim`.
+
+## What failed
+
+- **Refusing every `Some` of a null in an argument.** The usual patch struct, which skips `None` and reads a null as `Some(None)`, does come back whole, and works today.
+- **Reading replies back too.** A result's type need only be `Serialize`. Choosing by trait bounds in the macro, as it does to spot a `Result`, does not compile for a
+  method that returns `&'static str`: the compiler picks the `DeserializeOwned` branch and then rejects its lifetime.
+- **Checking every result.** A client that reads `Table<K, ()>::get` or an `Option<Json>` expects `null`, and a message with no callback has no reader.
+
+## Cost
+
+- Each argument that is not a `String` is parsed once more. That was not measured.
+- Such a patch struct is refused as a reply or an output, though it would have come back whole.
+- An effect's output is checked even if it has no callback.
+- A request's result still shows `Some(None)` and NaN as `null`, to clients and to edge handlers.
