@@ -28,11 +28,11 @@ outputs had no check. A `Json` passes through serde as a struct, so its null was
 - **Refusing every `Some` of a null in an argument.** The usual patch struct, which skips `None` and reads a null as `Some(None)`, does come back whole, and works today.
 - **Reading replies back too.** A result's type need only be `Serialize`. Choosing by trait bounds in the macro, as it does to spot a `Result`, does not compile for a
   method that returns `&'static str`: the compiler picks the `DeserializeOwned` branch and then rejects its lifetime.
-- **Checking every result.** A client that reads `Table<K, ()>::get` or an `Option<Json>` expects `null`, and a message with no callback has no reader.
+- **Checking every result for it.** A client that reads `Table<K, ()>::get` or an `Option<Json>` expects `null`, and a message with no callback has no reader.
 
 ## Cost
 
 - Each argument that is not a `String` is parsed once more. That was not measured.
 - Such a patch struct is refused as a reply or an output, though it would have come back whole.
 - An effect's output is checked even if it has no callback.
-- A request's result still shows `Some(None)` and NaN as `null`, to clients and to edge handlers.
+- A request's result still shows `Some(None)` as `null`, to clients and to edge handlers.

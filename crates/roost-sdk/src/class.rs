@@ -190,6 +190,10 @@ pub struct EncodedResult {
 pub fn encode_result(caller: &Caller, result: &impl Serialize) -> Result<EncodedResult, Failure> {
     let json = crate::call::to_json_within(result, limits::RESULT_BYTES);
     limits::enforce(json.len(), limits::RESULT_BYTES, "a turn may return");
-    let checked = matches!(caller, Caller::Object(_)).then(|| lossless::check_outcome(result));
-    Ok(EncodedResult { json, unfit_as_reply: checked.and_then(Result::err) })
+    let unfit_as_reply = match caller {
+        Caller::Server(_) | Caller::User(_) => lossless::check_result(result).map(|()| None)?,
+        Caller::Object(_) => lossless::check_outcome(result).err(),
+        Caller::Itself => None,
+    };
+    Ok(EncodedResult { json, unfit_as_reply })
 }

@@ -27,8 +27,18 @@ impl ser::Error for Loss {
 /// hold a null. Only a type that reads itself in some way of its own gets those back.
 pub fn check(value: &(impl Serialize + ?Sized), depth: usize) -> Result<usize, Loss> {
     let mut options_of_null = 0;
-    value.serialize(Walk { depth, options_of_null: &mut options_of_null, raw: None })?;
+    value.serialize(Walk {
+        room: MAX_DEPTH - depth,
+        options_of_null: &mut options_of_null,
+        raw: None,
+    })?;
     Ok(options_of_null)
+}
+
+/// Checks a request's result. Its client reads it in its own way, so only a number can be wrong.
+pub fn check_result(value: &(impl Serialize + ?Sized)) -> Result<(), Failure> {
+    let walked = value.serialize(Walk { room: usize::MAX, options_of_null: &mut 0, raw: None });
+    walked.map(drop).map_err(|loss| Failure::Panicked(format!("the result cannot be sent: {loss}")))
 }
 
 /// Checks a reply or an effect's output, which a callback will read inside its arguments. Its type
@@ -44,7 +54,8 @@ pub fn check_outcome(value: &(impl Serialize + ?Sized)) -> Result<(), Failure> {
 
 /// Its result says whether the value is written as null.
 struct Walk<'a> {
-    depth: usize,
+    /// How many more levels it may nest.
+    room: usize,
     options_of_null: &'a mut usize,
     /// Within [`RAW_JSON`]: whether its text is null.
     raw: Option<bool>,
@@ -53,15 +64,15 @@ struct Walk<'a> {
 impl Walk<'_> {
     #[inline]
     fn descend(self, levels: usize) -> Result<Self, Loss> {
-        match self.depth + levels {
-            depth @ ..=MAX_DEPTH => Ok(Self { depth, ..self }),
-            _ => Err(ser::Error::custom(format_args!("it nests over {MAX_DEPTH} levels deep"))),
+        match self.room.checked_sub(levels) {
+            Some(room) => Ok(Self { room, ..self }),
+            None => Err(ser::Error::custom(format_args!("it nests over {MAX_DEPTH} levels deep"))),
         }
     }
 
     fn visit(&mut self, part: &(impl Serialize + ?Sized)) -> Result<bool, Loss> {
-        let Self { depth, raw, .. } = *self;
-        part.serialize(Walk { depth, options_of_null: self.options_of_null, raw })
+        let Self { room, raw, .. } = *self;
+        part.serialize(Walk { room, options_of_null: self.options_of_null, raw })
     }
 }
 

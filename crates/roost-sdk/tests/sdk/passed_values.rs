@@ -29,6 +29,14 @@ impl Effect for Look {
     type Output = Change;
 }
 
+#[data]
+struct Average {}
+
+impl Effect for Average {
+    const NAME: &'static str = "average";
+    type Output = f64;
+}
+
 #[derive(State)]
 struct Seat {
     got: Cell<String>,
@@ -63,6 +71,20 @@ impl Seat {
     pub fn echo(&mut self, value: Option<u64>) -> Change {
         self.echoes.update(|echoes| *echoes += 1);
         Some(value)
+    }
+
+    pub fn share(&mut self, among: u32) -> Option<f64> {
+        self.echoes.update(|echoes| *echoes += 1);
+        Some(1.0 / f64::from(among))
+    }
+
+    pub fn ask_for_share(&mut self, turn: &mut Turn<Self>, among: u32) {
+        turn.ask(turn.id(), Self::CALL.share(among), Self::CALL.hear_share());
+    }
+
+    #[roost(internal)]
+    fn hear_share(&mut self, outcome: Outcome<Option<f64>>) {
+        self.got.set(&format!("{outcome:?}"));
     }
 
     pub fn keep(&mut self, value: Json) {
@@ -143,4 +165,22 @@ fn some_of_a_null_json_is_not_stored_as_none() {
     for value in [r#""null""#, "[null]", "0"] {
         world().call_json("seat", "a", "keep", &format!(r#"{{"value": {value}}}"#)).unwrap();
     }
+}
+
+#[test]
+fn a_number_that_json_lacks_is_never_a_result_a_reply_or_an_output() {
+    let is_named =
+        |why: Failure| matches!(why, Failure::Panicked(it) if it.contains("JSON has no"));
+    let world = world();
+    assert!(world.call("a", Seat::CALL.share(0)).is_err_and(is_named));
+    for among in [2, 0] {
+        world.call("a", Seat::CALL.ask_for_share(among)).unwrap();
+    }
+    assert_eq!(Vec::from_iter(world.failed().iter().map(|it| it.cause)), [Cause::Crashed]);
+    assert_eq!(world.call("a", Seat::CALL.got()).unwrap(), "Ok(Some(0.5))");
+    assert_eq!(world.call("a", Seat::CALL.echoes()), Ok(1), "the other turns were undone");
+
+    let app = App::new().with_effect(|_key, _: Average| async { Ok(f64::NAN) });
+    let attempt = app.run_effect("average", "key".into(), "{}".into());
+    assert!(attempt.now_or_never().unwrap().is_err_and(is_named));
 }
