@@ -14,7 +14,7 @@ outputs had no check. A `Json` passes through serde as a struct, so its null was
 
 ## Fix
 
-- An argument of a timer, a message, an effect, a callback or an edge handler's call is read back by the code that reads back rows.
+- An argument of a timer, a message, an effect, a callback or an edge handler's call is read back, as a row is.
 - A reply that a callback awaits, and an effect's output, may hold no `Some` of a null, no NaN and nothing nested too deeply. That counts as a panic, so the work is kept
   and the callback hears nothing false.
 - The check sees a null `Json`.

@@ -1,6 +1,7 @@
 //! Calls as values, checked by the compiler against the method that they name.
 
 use std::cell::RefCell;
+use std::error::Error;
 use std::io;
 use std::marker::PhantomData;
 
@@ -9,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::runtime::{self, Callback};
-use crate::{Failure, lossless, state};
+use crate::{Failure, lossless};
 
 /// A call of a method of `C` that returns `R`. [`Class::CALL`](crate::Class::CALL) builds it.
 #[must_use = "a call does nothing until it is sent or scheduled"]
@@ -87,13 +88,14 @@ impl Members {
 
 /// An argument of a timer, a message or an effect is stored too, and must be read as it was meant.
 pub(crate) fn to_argument<T: Serialize + DeserializeOwned>(name: &str, value: &T) -> Bytes {
-    lasting(|json| {
-        // It lies one level deeper than a row's value does.
-        let fits = lossless::check(value, 1).map_err(|loss| loss.to_string());
-        if let Err(loss) = fits.and_then(|_| state::encode(value, json)) {
-            panic!("`{name}` was given a value that could not be read back: {loss}");
-        }
-    })
+    let encode = || -> Result<Bytes, Box<dyn Error>> {
+        let options_of_null = lossless::check(value, 1)?;
+        let json = to_json(value);
+        lossless::check_read_back(&serde_json::from_slice::<T>(&json)?, options_of_null)?;
+        Ok(json)
+    };
+    let lost = |loss| panic!("`{name}` was given a value that could not be read back: {loss}");
+    encode().unwrap_or_else(lost)
 }
 
 pub(crate) fn to_json(value: &(impl Serialize + ?Sized)) -> Bytes {

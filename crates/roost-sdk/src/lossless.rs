@@ -10,6 +10,8 @@ use crate::Failure;
 /// The most arrays and objects, one inside the other, that `serde_json` reads.
 const MAX_DEPTH: usize = 127;
 
+const SOME_OF_NULL: &str = "`Some` of a null would read as `None`";
+
 /// The name under which `serde_json` passes text that is JSON already, as a struct of one string.
 const RAW_JSON: &str = "$serde_json::private::RawValue";
 
@@ -35,6 +37,12 @@ pub fn check(value: &(impl Serialize + ?Sized), depth: usize) -> Result<usize, L
     Ok(options_of_null)
 }
 
+/// Checks that a value, as it was read back, has as many options of null as [`check`] found before.
+pub fn check_read_back(value: &impl Serialize, options_of_null: usize) -> Result<(), Loss> {
+    let is_whole = options_of_null == 0 || check(value, 0).ok() == Some(options_of_null);
+    if is_whole { Ok(()) } else { Err(ser::Error::custom(SOME_OF_NULL)) }
+}
+
 /// Checks a request's result. Its client reads it in its own way, so only a number can be wrong.
 pub fn check_result(value: &(impl Serialize + ?Sized)) -> Result<(), Failure> {
     let walked = value.serialize(Walk { room: usize::MAX, options_of_null: &mut 0, raw: None });
@@ -46,7 +54,7 @@ pub fn check_result(value: &(impl Serialize + ?Sized)) -> Result<(), Failure> {
 pub fn check_outcome(value: &(impl Serialize + ?Sized)) -> Result<(), Failure> {
     let loss = match check(value, 2) {
         Ok(0) => return Ok(()),
-        Ok(_) => "`Some` of a null would read as `None`".into(),
+        Ok(_) => SOME_OF_NULL.into(),
         Err(loss) => loss.to_string(),
     };
     Err(Failure::Panicked(format!("a callback could not read the result back: {loss}")))

@@ -20,4 +20,4 @@ pub(crate) use guard::{Guard, Unreadable};
 pub use key::{Key, KeyRef};
 pub use list::List;
 pub use table::Table;
-pub(crate) use value::{encode, parse};
+pub(crate) use value::parse;

@@ -24,10 +24,7 @@ pub fn encode<V: Serialize + DeserializeOwned>(
         return Ok(());
     }
     let read_back: V = parse(json).map_err(|error| error.to_string())?;
-    if options_of_null > 0 && lossless::check(&read_back, 0).ok() != Some(options_of_null) {
-        return Err("`Some` of a null would read as `None`".into());
-    }
-    Ok(())
+    lossless::check_read_back(&read_back, options_of_null).map_err(|loss| loss.to_string())
 }
 
 /// Appends a string unless it needs escaping, which `serde_json` would check a byte at a time.
