@@ -55,7 +55,7 @@ impl Chaos {
         }
         rig.change_map(|map| map.apply(&MapChange::Retire(vec![NodeId(node)])).unwrap());
         if self.forgetful.len() < 2 && rig.random.bool() {
-            rig.change_map(|map| map.fence(NodeId(node)));
+            rig.fence(node);
             self.forgetful.insert(node);
         }
     }
