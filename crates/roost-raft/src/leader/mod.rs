@@ -160,7 +160,8 @@ impl Leadership {
         }
         if member.state.backed() < member.state.commit() {
             let stand_ins = StandIns { cx, state: &member.state, followers: &self.followers };
-            let backed = stand_ins.backed_index(member.is_confirmed(), self.recovery.as_ref());
+            let backed =
+                stand_ins.backed_index(member.is_confirmed(), self.recovery.as_ref(), self.first);
             member.state.advance_backed(backed);
             self.needs_review |= member.state.log().membership().is_joint();
         }

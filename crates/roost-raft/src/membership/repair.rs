@@ -120,12 +120,15 @@ impl<'a> Repair<'a> {
             (Some(Substitution { stand_in, missed }), _) if stand_ins.has_returned(missed) => {
                 RepairPlan::Swap { incoming: missed, outgoing: stand_in }
             }
-            // Only the loss of a copy is worth dropping a member that may return without needing one.
-            (Some(_), RepairPlan::Swap { outgoing, .. }) if !self.has_failed(outgoing) => {
-                RepairPlan::Wait
+            (Some(Substitution { stand_in, missed }), plan @ RepairPlan::Swap { .. })
+                if self.has_failed(stand_in) && self.has_failed(missed) =>
+            {
+                plan
             }
-            (Some(_), RepairPlan::Keep) => RepairPlan::Wait,
-            (_, plan) => plan,
+            // Any other plan takes the learner's place, and so the only rows in that site. It waits
+            // until the member is back or its stand-in is whole.
+            (Some(_), _) => RepairPlan::Wait,
+            (None, plan) => plan,
         };
         match plan {
             RepairPlan::Wait => None,

@@ -4,8 +4,9 @@
 //! learner, and enters by a joint change like any voter. It then votes, promises and helps to
 //! commit, but it neither leads nor answers reads until it has been copied the rows too.
 //!
-//! The voter that it replaces stays on as the learner. If that returns within
-//! [`REPAIR_GRACE`](crate::timing::REPAIR_GRACE) the two change places again, and no row is copied.
+//! The voter that it replaces stays on as the learner until the stand-in is whole. If it returns
+//! within [`REPAIR_GRACE`](crate::timing::REPAIR_GRACE) the two change places again, and no row is
+//! copied.
 //!
 //! An entry that a stand-in helped to commit survives any two losses. One of the three members that
 //! synced it is left, and so is one of the three whole members that hold the backed entry. Nobody
@@ -97,8 +98,13 @@ impl StandIns<'_> {
     }
 
     /// The last committed entry that three whole voters have synced. While a change of voters may
-    /// still be undone, that holds for both sides.
-    pub fn backed_index(self, is_confirmed: bool, recovery: Option<&Incarnations>) -> LogIndex {
+    /// still be undone, that holds for both sides. `first` is the term's first entry.
+    pub fn backed_index(
+        self,
+        is_confirmed: bool,
+        recovery: Option<&Incarnations>,
+        first: LogIndex,
+    ) -> LogIndex {
         let Self { cx, state, followers } = self;
         // Members in a recovery are unconfirmed. With no stand-in, no log needs another's rows.
         let is_plain_recovery = recovery.is_some_and(|voters| {
@@ -120,7 +126,8 @@ impl StandIns<'_> {
             }
             membership => membership.reached_by(QUORUM, synced),
         };
-        backed.min(commit)
+        // A log that ends in an earlier term may yet be replaced by a stand-in's stale one.
+        if backed >= first { backed.min(commit) } else { LogIndex::default() }
     }
 
     /// The voter that holds only the log, and the member that it stands in for if that is still

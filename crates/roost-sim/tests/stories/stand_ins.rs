@@ -236,6 +236,51 @@ fn a_stand_in_does_not_count_on_a_whole_member_whose_disk_is_old() {
 }
 
 #[test]
+fn a_member_that_made_way_keeps_its_rows_though_another_is_overdue() {
+    for absence in [ms(1200), secs(13)] {
+        let mut metro = Metro::new(4);
+        let ([_, second, _, fourth, _], shard) = (metro.members, metro.shard);
+        metro.sim.crash_site(metro.sim.site_of(fourth));
+        metro.put_for(secs(14));
+        metro.sim.pause(second);
+        metro.put_for(absence);
+        assert_eq!(metro.status().stand_ins, [metro.sibling]);
+
+        metro.sim.resume(second);
+        let is_whole = |sim: &Sim| {
+            status_at(sim, second, shard).is_some_and(|it| it.holding == Holding::Whole)
+        };
+        assert!(!metro.put_until(secs(4), |sim| !is_whole(sim)), "it has dropped its rows");
+        assert!(metro.status().copies().contains(&second));
+        metro.finish();
+    }
+}
+
+#[test]
+fn an_entry_is_backed_only_by_logs_that_end_in_the_leaders_term() {
+    let mut metro = Metro::thinned();
+    let (far, shard) = (metro.members[4], metro.shard);
+    let leader = metro.sim.owner(&metro.register.key).unwrap();
+    let successor = if leader == metro.members[2] { metro.members[3] } else { metro.members[2] };
+    metro.sim.hang_disk(far);
+    metro.put_for(ms(400));
+    metro.sim.run_for(ms(100));
+    let before = metro.status();
+    assert!(before.backed < before.commit);
+
+    metro.sim.drain(leader);
+    let leads = |sim: &Sim| status_at(sim, successor, shard).unwrap().last > before.last;
+    assert!(metro.sim.run_until(secs(1), leads));
+    metro.sim.run_for(ms(200));
+    metro.sim.revive(far);
+    let backed = |sim: &Sim| status_at(sim, successor, shard).unwrap().backed;
+    assert!(metro.sim.run_until(secs(2), |sim| backed(sim) > before.backed));
+    assert!(backed(&metro.sim) > before.last);
+    metro.sim.undrain(leader);
+    metro.finish();
+}
+
+#[test]
 fn nobody_stands_in_while_the_quorum_is_near_anyway() {
     let mut metro = Metro::new(4);
     metro.sim.crash(metro.members[1]);
@@ -354,6 +399,8 @@ fn replacing_beside_a_stand_in() -> (Metro, NodeId) {
     for id in metro.sim.others(&[incoming]) {
         metro.sim.slow_link(id, incoming, ms(300));
     }
+    // Or it would keep the learner's place until its stand-in was whole.
+    metro.sim.retire(second);
     metro.put_for(secs(2));
     (metro, incoming)
 }
