@@ -61,6 +61,13 @@ impl<'a> FenceCheck<'a> {
         self.heard.contains(&node)
     }
 
+    /// Whether too few confirmed members answer for an ordinary election. Only then can a fence help.
+    pub fn must_recover(&self, shard: ShardId) -> bool {
+        let Some(views) = self.views.get(&shard) else { return true };
+        let is_confirmed = |node| views.get(&node).is_some_and(|it| it.confirmed);
+        sides(views).iter().any(|side| those(side, is_confirmed).len() < QUORUM)
+    }
+
     /// Why these nodes must not be fenced, and what would change that.
     pub fn objection(&self, nodes: &[NodeId]) -> Option<String> {
         let (objection, shard) = self.worst_objection(nodes)?;
@@ -136,8 +143,7 @@ impl<'a> FenceCheck<'a> {
 
         // Three voters took part in any change. One of any three knows of it, unless its disk is
         // old. Then three of the new five still know, and none of them has answered.
-        let is_confirmed = |node| views.get(&node).is_some_and(|it| it.confirmed);
-        let is_sure = is_known || sides.iter().all(|it| those(it, is_confirmed).len() >= QUORUM);
+        let is_sure = is_known || !self.must_recover(shard);
         let may_be_member = |&node: &NodeId| is_silent(node) && !self.map.is_joining(node);
         let silent: Vec<_> = self.map.node_ids().filter(may_be_member).collect();
         (!is_sure && silent.len() >= QUORUM).then_some(Objection::MayHaveMoved(silent))

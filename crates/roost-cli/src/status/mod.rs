@@ -115,8 +115,10 @@ fn findings(remote: &Remote, survey: &Survey) -> Vec<Finding> {
 fn advice_on_fence(remote: &Remote, survey: &Survey) -> Option<String> {
     let check = FenceCheck::of(&remote.config.map, survey);
     let is_down = |&node: &NodeId| remote.config.map.has_node(node) && !check.hears(node);
-    let stopped = survey.shards.values().filter(|view| !view.serving);
-    let awaited = stopped.map(|view| &view.waits_for).filter(|nodes| nodes.iter().all(is_down));
+    let stopped =
+        survey.shards.iter().filter(|(shard, it)| !it.serving && check.must_recover(**shard));
+    let awaited =
+        stopped.map(|(_, view)| &view.waits_for).filter(|nodes| nodes.iter().all(is_down));
     let nodes = BTreeSet::from_iter(awaited.flatten().copied());
     let nodes = Vec::from_iter(nodes.into_iter().filter(|&node| remote.config.admits(node)));
     let names = remote.names(&nodes);

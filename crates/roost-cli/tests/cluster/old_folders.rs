@@ -11,7 +11,7 @@ use crate::membership::start_added_node;
 const ID: &str = "r@nyc3";
 
 #[tokio::test]
-async fn one_old_disk_and_two_replaced_members_do_not_recover_without_two_that_were_removed() {
+async fn one_old_disk_and_two_stale_members_do_not_recover_without_two_that_were_removed() {
     let mut cluster = Cluster::dev().await;
     put(&cluster.client("nyc3-0"), ID, "free").await;
     let backup = cluster.dir().join("backup");
@@ -21,11 +21,6 @@ async fn one_old_disk_and_two_replaced_members_do_not_recover_without_two_that_w
     cluster.until_healthy(&NYC).await;
 
     cluster.kill(&NYC[..2]).await;
-    until("a node notes by itself that the voters have changed", async || {
-        let config = ClusterConfig::load(&cluster.dir().join("nyc3-0/charter.json")).unwrap();
-        (!config.map.landmarks().is_empty()).then_some(())
-    })
-    .await;
     cluster.roost(&["remove", "nyc4-0", "nyc5-0"]).await.ok();
     put(&cluster.client("nyc3-0"), ID, "sold").await;
 
@@ -67,4 +62,15 @@ async fn a_configuration_from_before_a_node_was_added_costs_no_data() {
     for id in ids {
         assert_eq!(get(&cluster.client("nyc2-0"), &id).await, "sold");
     }
+}
+
+#[tokio::test]
+async fn a_node_notes_outside_its_data_that_a_member_was_replaced() {
+    let mut cluster = Cluster::dev().await;
+    cluster.kill(&["nyc1-0"]).await;
+    until("a node notes by itself that the voters have changed", async || {
+        let config = ClusterConfig::load(&cluster.dir().join("nyc3-0/charter.json")).unwrap();
+        (!config.map.landmarks().is_empty()).then_some(())
+    })
+    .await;
 }
