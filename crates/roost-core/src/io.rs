@@ -61,7 +61,7 @@ pub enum Output {
     Respond(ClientId, Response),
     /// Versions only rise within a watch.
     Update(ClientId, Answer),
-    /// The watch cannot reach its object, or can again and has been sent what it missed.
+    /// The watch's last answer has not been proved current in time, or has been again.
     Stalled(ClientId, bool),
     /// May be lost, delayed, repeated or reordered, but reaches one start of the peer at most.
     Send(NodeId, PeerMessage),

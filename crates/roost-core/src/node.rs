@@ -75,7 +75,9 @@ impl Node {
                     router.on_request(cx, out, shards, client, request);
                 }
             }
-            Input::Watch(client, watch) => snapshots.on_watch(cx, shards, router, client, watch),
+            Input::Watch(client, watch) => {
+                snapshots.on_watch(cx, out, shards, router, client, watch)
+            }
             Input::Unwatch(client) => snapshots.on_unwatch(client),
             Input::Peer(from, PeerMessage::Shard(message)) => {
                 if let Some(sent) = message.polled_at(cx.incarnation) {

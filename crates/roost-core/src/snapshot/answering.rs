@@ -165,25 +165,21 @@ impl Snapshots {
         result: Option<Result<Completion, Failure>>,
     ) {
         let turn = self.turns.finish(ticket);
-        let Some(result) = result else {
-            // A watcher is still owed this version, so its next check runs the turn again.
-            if let Some(Asker::Reader(reader)) = turn.asker {
-                decline(out, reader);
-            }
-            return;
-        };
-        let result = result.map(|completion| completion.result);
-        let answer = Answer { result, version: turn.version };
-        match turn.asker {
-            Some(Asker::Reader(reader)) => {
+        let took = cx.now.instant - turn.since;
+        let answer = result
+            .map(|result| Answer { result: result.map(|it| it.result), version: turn.version });
+        match (turn.asker, answer) {
+            (Some(Asker::Reader(reader)), Some(answer)) => {
                 self.turns.remember(turn.question, &answer);
-                let timing = Timing { turn: cx.now.instant - turn.since, ..Timing::default() };
+                let timing = Timing { turn: took, ..Timing::default() };
                 respond(cx, out, reader, answer, turn.origin, timing);
             }
-            Some(Asker::Watcher(client)) => {
-                self.watches.on_answer(out, client, &turn.question, answer)
+            (Some(Asker::Reader(reader)), None) => decline(out, reader),
+            (Some(Asker::Watcher(client)), answer) => {
+                let (watch, answer) = ((client, &turn.question), answer.map(|it| (it, took)));
+                self.watches.finish_turn(cx, out, &mut self.subscriptions, watch, answer);
             }
-            None => {}
+            (None, _) => {}
         }
     }
 }

@@ -13,6 +13,7 @@
 mod answering;
 mod bundles;
 mod copy;
+mod currency;
 mod cursor;
 mod demand;
 mod feed;
@@ -21,6 +22,7 @@ mod inflow;
 mod members;
 mod outflow;
 mod outline;
+mod polls;
 mod publisher;
 mod reads;
 mod sharing;
@@ -131,14 +133,16 @@ impl Snapshots {
     pub fn on_watch(
         &mut self,
         cx: &Context,
+        out: &mut Outbox,
         shards: &Shards,
         router: &mut Router,
         client: ClientId,
         watch: Watch,
     ) {
         let location = router.locate(cx, shards, &watch.object);
-        self.subscriptions.open(cx.now.instant, &watch.object, location).watchers.insert(client);
-        self.watches.add(client, watch);
+        let subscription = self.subscriptions.open(cx.now.instant, &watch.object, location);
+        subscription.watchers.insert(client);
+        self.watches.add(cx, out, subscription, client, watch);
     }
 
     pub fn on_unwatch(&mut self, client: ClientId) {
@@ -224,18 +228,14 @@ impl Snapshots {
         self.regions.follow(&cx.map);
         self.watches_go_first = !self.watches_go_first;
         if self.watches_go_first {
-            self.next_watch_turn(cx, out).or_else(|| self.next_read_turn(cx, out, shards, router))
+            self.next_watch_turn(cx).or_else(|| self.next_read_turn(cx, out, shards, router))
         } else {
-            self.next_read_turn(cx, out, shards, router).or_else(|| self.next_watch_turn(cx, out))
+            self.next_read_turn(cx, out, shards, router).or_else(|| self.next_watch_turn(cx))
         }
     }
 
-    fn next_watch_turn(
-        &mut self,
-        cx: &Context,
-        out: &mut Outbox,
-    ) -> Option<PreparedTurn<SnapshotTicket>> {
-        self.watches.next_turn(cx, out, &mut self.subscriptions, &mut self.turns)
+    fn next_watch_turn(&mut self, cx: &Context) -> Option<PreparedTurn<SnapshotTicket>> {
+        self.watches.next_turn(cx, &mut self.subscriptions, &mut self.turns)
     }
 
     /// Does whatever is due.
@@ -264,14 +264,14 @@ impl Snapshots {
             NodeParts { shards, router, regions: &self.regions, bundles: &mut self.bundles };
         self.subscriptions.flush(cx, out, &mut parts, &mut self.watches);
         self.bundles.flush(cx, out);
-        self.watches.start_polls(cx, out, shards, router);
+        self.watches.start_polls(cx, out, &mut self.subscriptions, (shards, router));
     }
 
     /// Called after all else in a batch, since anything before may commit or respond.
     pub fn end_batch(&mut self, cx: &Context, out: &mut Outbox, shards: &mut Shards) {
         self.publisher.note_changes(shards);
         for (poll, response) in out.take_polled() {
-            self.watches.on_polled(cx, out, poll, response);
+            self.watches.on_polled(cx, out, &mut self.subscriptions, poll, response);
         }
     }
 

@@ -38,6 +38,8 @@ pub struct Subscription {
     pub copy: Option<LocalCopy>,
     pub demand: ReadDemand,
     pub watchers: BTreeSet<ClientId>,
+    /// The highest that a poll of its watches has found.
+    pub polled_version: Version,
     /// Those for whom this node is the holder.
     pub feed: Feed,
     /// The shard whose stream feeds it. With `None`, a holder does.
@@ -73,6 +75,7 @@ impl Subscription {
             copy: None,
             demand: ReadDemand::new(now),
             watchers: BTreeSet::new(),
+            polled_version: Version::default(),
             feed: Feed::default(),
             stream: None,
             is_named: false,

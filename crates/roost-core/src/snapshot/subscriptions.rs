@@ -225,7 +225,7 @@ impl Subscriptions {
         let served = subscription.served();
         let result = change(cx, out, subscription, room_bytes);
         if subscription.served() != served {
-            watches.recheck(&subscription.watchers);
+            watches.review(cx, out, subscription);
             if !subscription.feed.is_empty() {
                 let offer = subscription.offer(cx);
                 subscription.feed.push(cx, out, object, &offer);
@@ -311,7 +311,7 @@ impl Subscriptions {
         };
         let must_poll =
             !named.watchers.is_empty() && !named.awaits_birth && named.live_copy(cx).is_none();
-        watches.recheck(&named.watchers);
+        watches.review(cx, out, named);
         self.reviews.insert((next_renewal(cx, named.shard(cx), must_poll), object.clone()));
         self.urgent.insert(object);
     }

@@ -64,7 +64,7 @@ pub struct SnapshotTicket(u64);
 
 #[derive(Default)]
 pub struct Turns {
-    /// More than one only while a handler hangs.
+    /// More than one only while handlers are slow.
     running: Vec<Running>,
     started: u64,
     answers: Map<Watch, Answer>,
@@ -76,7 +76,7 @@ impl Turns {
         self.answers.get(question).filter(|answer| answer.version == version).cloned()
     }
 
-    /// An object gets no second turn while one runs, so a handler that hangs ties up one thread.
+    /// No read gets a turn while one of its object runs, so a handler that hangs ties up few threads.
     pub fn is_running(&self, object: &ObjectKey) -> bool {
         self.running.iter().any(|running| running.question.object == *object)
     }

@@ -1,160 +1,247 @@
-//! Watches. Each is answered anew from the node's copy whenever that reaches a new version.
+//! Watches. Each is current, or its clients are told that it is *stalled*, since silence would pass
+//! for no change. `currency` decides which.
+//!
+//! A watch is answered anew from the node's copy whenever that reaches a new version. The watches
+//! of one method of one object take turns, so a slow method holds up no other.
 //!
 //! While there is no copy to use, as when the object has just moved, is confined to other sites or
-//! is too large, a watch polls the owner. So it goes on for as long as reads do. When they fail
-//! too it is *stalled*, which its clients are told, since silence would pass for no change.
+//! is too large, the owner is polled. One watch asks for all, and the others ask only once its
+//! answer shows a new version.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use roost_raft::Shards;
 use roost_types::collections::Map;
-use roost_types::ids::Version;
-use roost_types::request::{Answer, Problem, Response};
+use roost_types::ids::{ObjectKey, Version};
+use roost_types::request::{Answer, Response};
 use roost_types::time::Instant;
 use roost_types::{Context, PreparedTurn};
 
+use super::copy::LocalCopy;
+use super::currency::Currency;
+use super::freshness::FRESH_FOR;
+use super::polls::{LaneId, Poll, Polls, Purpose};
+use super::subscription::Subscription;
 use super::subscriptions::Subscriptions;
 use super::turns::{Asker, ServableState, SnapshotTicket, Turns, can_run};
 use crate::io::{ClientId, Watch};
 use crate::outbox::Outbox;
 use crate::route::Router;
 
-/// However many watches lose their copy at once, they must not flood the owner.
-const MAX_POLLS: usize = 64;
-
-/// An object that awaits its birth is polled only in case word of that is lost.
-const POLL_UNBORN_EVERY: Duration = Duration::from_secs(5);
-
-/// While polls are failing, a watch that has waited this long for its own is stalled as well.
-const STALLED_AFTER: Duration = Duration::from_secs(5);
-
-/// An overloaded owner refuses some polls and answers others. A watch that has had only refusals
-/// for this long is as stale as a snapshot read may be.
-const REFUSED_FOR: Duration = Duration::from_secs(2);
+/// An object and one of its methods.
+type LineId = (ObjectKey, String);
 
 #[derive(Default)]
 pub struct Watches {
     watchers: Map<ClientId, Watcher>,
-    to_check: VecDeque<ClientId>,
-    to_poll: VecDeque<ClientId>,
-    /// The watcher behind each request that the router holds for us.
-    polls: Map<ClientId, (ClientId, Watch)>,
-    polls_started: u64,
+    /// Who waits for a turn. Each line is in `ready`, or has one turn running.
+    lines: Map<LineId, VecDeque<ClientId>>,
+    ready: VecDeque<LineId>,
+    polls: Polls,
 }
 
 struct Watcher {
     watch: Watch,
     sent: Option<Version>,
-    /// In `to_check`. Changes that come meanwhile are merged.
-    is_due: bool,
-    /// Since when it has been in `to_poll` or `polls`.
-    polling_since: Option<Instant>,
-    /// Since when every poll has been refused for overload.
-    refused_since: Option<Instant>,
-    is_stalled: bool,
-    /// It was polled when the object was known to be unborn, so it has nothing to learn until then.
-    quiet_until: Instant,
+    currency: Currency,
+    /// What the driver was last told. It may have used the id before, so it is always told once.
+    is_stalled: Option<bool>,
+    turn: TurnState,
+    /// Its poll waits or is in flight.
+    is_polling: bool,
+    /// Of its last poll.
+    has_failed: bool,
+    /// How long its method last ran.
+    took: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum TurnState {
+    Idle,
+    /// Changes that come meanwhile are merged.
+    InLine,
+    /// On a copy that was fresh until then.
+    Running(Instant),
 }
 
 impl Watcher {
-    fn set_stalled(&mut self, out: &mut Outbox, client: ClientId, is_stalled: bool) {
-        self.refused_since.take_if(|_| !is_stalled);
-        if std::mem::replace(&mut self.is_stalled, is_stalled) != is_stalled {
+    fn copy<'a>(&self, cx: &Context, subscription: &'a Subscription) -> Option<&'a LocalCopy> {
+        subscription.live_copy(cx).filter(|copy| can_run(cx, &self.watch, copy.head.schema))
+    }
+
+    fn has(&self, version: Version) -> bool {
+        self.sent >= Some(version)
+    }
+
+    fn send(&mut self, out: &mut Outbox, client: ClientId, answer: Answer, fresh_until: Instant) {
+        self.currency.prove(fresh_until);
+        if !self.has(answer.version) {
+            self.sent = Some(answer.version);
+            out.update(client, answer);
+        }
+    }
+
+    /// A first answer is not late for being of a newer version than none.
+    fn fall_behind(&mut self, now: Instant) {
+        if self.sent.is_some() {
+            self.currency.doubt(now);
+        }
+    }
+
+    fn poll(
+        &mut self,
+        cx: &Context,
+        polls: &mut Polls,
+        of: &Subscription,
+        by: (ClientId, Purpose),
+    ) {
+        let (client, purpose) = by;
+        if !std::mem::replace(&mut self.is_polling, true) {
+            let lane = LaneId { shard: of.shard(cx), purpose, is_retry: self.has_failed };
+            polls.push(lane, &of.object, client);
+        }
+    }
+
+    fn report(&mut self, now: Instant, out: &mut Outbox, client: ClientId) {
+        let is_stalled = self.currency.is_stalled(now);
+        let is_known = is_stalled || self.sent.is_some();
+        if is_known && self.is_stalled.replace(is_stalled) != Some(is_stalled) {
             out.set_stalled(client, is_stalled);
         }
     }
 }
 
 impl Watches {
-    pub fn add(&mut self, client: ClientId, watch: Watch) {
-        let quiet_until = Instant::default();
-        self.watchers.insert(
-            client,
-            Watcher {
-                watch,
-                sent: None,
-                is_due: true,
-                polling_since: None,
-                refused_since: None,
-                is_stalled: false,
-                quiet_until,
-            },
-        );
-        self.to_check.push_back(client);
+    pub fn add(
+        &mut self,
+        cx: &Context,
+        out: &mut Outbox,
+        subscription: &Subscription,
+        client: ClientId,
+        watch: Watch,
+    ) {
+        let watcher = Watcher {
+            watch,
+            sent: None,
+            currency: Currency::new(cx.now.instant),
+            is_stalled: None,
+            turn: TurnState::Idle,
+            is_polling: false,
+            has_failed: false,
+            took: Duration::ZERO,
+        };
+        self.watchers.insert(client, watcher);
+        self.check(cx, out, subscription, client);
     }
 
     pub fn remove(&mut self, client: ClientId) -> Option<Watch> {
         self.watchers.remove(&client).map(|watcher| watcher.watch)
     }
 
-    pub fn recheck(&mut self, clients: &BTreeSet<ClientId>) {
-        for &client in clients {
-            let Some(watcher) = self.watchers.get_mut(&client) else { continue };
-            if !std::mem::replace(&mut watcher.is_due, true) {
-                self.to_check.push_back(client);
+    /// Called when the subscription changes, and a few times a second whatever happens.
+    pub fn review(&mut self, cx: &Context, out: &mut Outbox, subscription: &Subscription) {
+        subscription.watchers.iter().for_each(|&client| self.check(cx, out, subscription, client));
+        self.poll_version(cx, subscription);
+    }
+
+    /// Proves the watch by the copy, or sees that it gets a newer answer. Then says how it stands.
+    fn check(&mut self, cx: &Context, out: &mut Outbox, of: &Subscription, client: ClientId) {
+        let (Some(watcher), now) = (self.watchers.get_mut(&client), cx.now.instant) else { return };
+        match watcher.copy(cx, of) {
+            Some(copy) if watcher.has(copy.head.version) => {
+                watcher.currency.prove(copy.fresh_until)
             }
+            Some(_) => {
+                watcher.fall_behind(now);
+                if watcher.turn == TurnState::Idle {
+                    watcher.turn = TurnState::InLine;
+                    let line = self.lines.entry(line_of(&watcher.watch));
+                    if let Entry::Vacant(new) = &line {
+                        self.ready.push_back(new.key().clone());
+                    }
+                    line.or_default().push_back(client);
+                }
+            }
+            None if watcher.has(of.polled_version) => {}
+            None => {
+                watcher.fall_behind(now);
+                watcher.poll(cx, &mut self.polls, of, (client, Purpose::Answer));
+            }
+        }
+        watcher.report(now, out, client);
+    }
+
+    /// Has the quickest of the watches that only a poll can prove ask for all of them.
+    ///
+    /// An object that awaits its birth is asked only as proofs run out, since word of that will come.
+    fn poll_version(&mut self, cx: &Context, of: &Subscription) {
+        let watchers = of.watchers.iter().filter_map(|&it| Some((it, self.watchers.get(&it)?)));
+        let unproved =
+            watchers.filter(|(_, it)| it.has(of.polled_version) && it.copy(cx, of).is_none());
+        let may_wait = |it: &Watcher| of.awaits_birth && it.currency.is_fresh(cx.now.instant);
+        if unproved.clone().all(|(_, it)| may_wait(it)) {
+            return;
+        }
+        if let Some((client, _)) = unproved.min_by_key(|(_, it)| (it.has_failed, it.took)) {
+            let watcher = self.watchers.get_mut(&client).expect("it was just found");
+            watcher.poll(cx, &mut self.polls, of, (client, Purpose::Version));
         }
     }
 
     pub fn next_turn(
         &mut self,
         cx: &Context,
-        out: &mut Outbox,
         subscriptions: &mut Subscriptions,
         turns: &mut Turns,
     ) -> Option<PreparedTurn<SnapshotTicket>> {
-        while let Some(client) = self.to_check.pop_front() {
-            let Some(watcher) = self.watchers.get_mut(&client) else { continue };
-            watcher.is_due = false;
-            let object = &watcher.watch.object;
-            let subscription = subscriptions.get(object).expect("a watch keeps its subscription");
-            if !subscription.awaits_birth {
-                watcher.quiet_until = Instant::default();
-            }
-            let copy = subscription.live_copy(cx);
-            if let Some(copy) = copy.filter(|copy| can_run(cx, &watcher.watch, copy.head.schema)) {
-                if watcher.sent >= Some(copy.head.version) {
-                    watcher.set_stalled(out, client, false);
-                } else if !turns.is_running(object) {
-                    let question = watcher.watch.clone();
-                    return Some(turns.start(
-                        cx,
-                        Asker::Watcher(client),
-                        question,
-                        ServableState::from(copy),
-                    ));
+        while let Some(id) = self.ready.pop_front() {
+            let line = self.lines.get_mut(&id).expect("a line that is ready exists");
+            while let Some(client) = line.pop_front() {
+                let watcher = self.watchers.get_mut(&client);
+                let is_in_line = |it: &&mut Watcher| it.turn == TurnState::InLine;
+                let Some(watcher) = watcher.filter(is_in_line) else { continue };
+                watcher.turn = TurnState::Idle;
+                let (question, asker) = (watcher.watch.clone(), Asker::Watcher(client));
+                let of = subscriptions.get(&question.object).expect("it keeps its subscription");
+                let copy = watcher.copy(cx, of).filter(|copy| !watcher.has(copy.head.version));
+                if let Some(copy) = copy.filter(|_| line_of(&question) == id) {
+                    watcher.turn = TurnState::Running(copy.fresh_until);
+                    return Some(turns.start(cx, asker, question, ServableState::from(copy)));
                 }
-                continue;
             }
-            let can_wait = watcher.sent.is_some() && cx.now.instant < watcher.quiet_until;
-            if !can_wait && watcher.polling_since.is_none() {
-                watcher.polling_since = Some(cx.now.instant);
-                if subscription.awaits_birth {
-                    watcher.quiet_until = cx.now.instant + POLL_UNBORN_EVERY;
-                }
-                self.to_poll.push_back(client);
-            }
+            self.lines.remove(&id);
         }
         None
     }
 
-    /// Sends the answer if it is news to the client, which may have stopped watching meanwhile.
-    pub fn on_answer(
+    /// `answer` comes with the time that it took. With none, the turn was skipped, and the next
+    /// review runs it again.
+    pub fn finish_turn(
         &mut self,
+        cx: &Context,
         out: &mut Outbox,
-        client: ClientId,
-        question: &Watch,
-        answer: Answer,
+        subscriptions: &mut Subscriptions,
+        (client, question): (ClientId, &Watch),
+        answer: Option<(Answer, Duration)>,
     ) {
-        if let Some(watcher) = self.watchers.get_mut(&client)
-            && watcher.watch == *question
+        if let Some(watcher) = self.watchers.get_mut(&client).filter(|it| it.watch == *question)
+            && let TurnState::Running(fresh_until) = watcher.turn
         {
-            if watcher.sent < Some(answer.version) {
-                watcher.sent = Some(answer.version);
-                out.update(client, answer);
+            watcher.turn = TurnState::Idle;
+            if let Some((answer, took)) = answer {
+                watcher.took = took;
+                watcher.send(out, client, answer, fresh_until);
+                let of = subscriptions.get(&question.object).expect("it keeps its subscription");
+                self.check(cx, out, of, client);
             }
-            watcher.set_stalled(out, client, false);
+        }
+        let id = line_of(question);
+        if self.lines[&id].is_empty() {
+            self.lines.remove(&id);
+        } else {
+            self.ready.push_back(id);
         }
     }
 
@@ -162,18 +249,17 @@ impl Watches {
         &mut self,
         cx: &mut Context,
         out: &mut Outbox,
-        shards: &Shards,
-        router: &mut Router,
+        subscriptions: &mut Subscriptions,
+        (shards, router): (&Shards, &mut Router),
     ) {
-        while self.polls.len() < MAX_POLLS
-            && let Some(client) = self.to_poll.pop_front()
-        {
-            let Some(watcher) = self.watchers.get(&client) else { continue };
-            let poll = ClientId::of_poll(self.polls_started);
-            self.polls_started += 1;
-            self.polls.insert(poll, (client, watcher.watch.clone()));
-            let request = watcher.watch.clone().into_read(watcher.sent.unwrap_or_default());
-            router.on_request(cx, out, shards, poll, request);
+        while let Some((id, poll)) = self.polls.start(cx.now.instant, |client| {
+            let watcher = self.watchers.get_mut(&client)?;
+            let of = subscriptions.get(&watcher.watch.object).expect("it keeps its subscription");
+            watcher.is_polling = watcher.copy(cx, of).is_none();
+            watcher.is_polling.then(|| watcher.watch.clone())
+        }) {
+            let sent = self.watchers[&poll.client].sent.unwrap_or_default();
+            router.on_request(cx, out, shards, id, poll.question.clone().into_read(sent));
         }
     }
 
@@ -181,49 +267,58 @@ impl Watches {
         &mut self,
         cx: &Context,
         out: &mut Outbox,
-        poll: ClientId,
+        subscriptions: &mut Subscriptions,
+        id: ClientId,
         response: Response,
     ) {
-        let (client, question) = self.polls.remove(&poll).expect("a poll gets one response");
-        self.watchers.entry(client).and_modify(|watcher| watcher.polling_since = None);
-        match response.answer {
-            Ok(answer) => self.on_answer(out, client, &question, answer),
-            Err((Problem::Overloaded, _)) => self.on_refused_poll(cx, out, client),
-            Err(_) => self.on_failed_poll(cx, out, client),
+        let answer = response.answer.ok();
+        let Poll { client, question, lane, since } = self.polls.finish(cx, id, answer.is_some());
+        // Only an owner answers a poll, so the version was the newest at some moment since.
+        let (version, fresh_until) = (answer.as_ref().map(|it| it.version), since + FRESH_FOR);
+        let Some(of) = subscriptions.get(&question.object) else { return };
+        of.polled_version = of.polled_version.max(version.unwrap_or_default());
+        if let Some(watcher) = self.watchers.get_mut(&client).filter(|it| it.watch == question) {
+            (watcher.is_polling, watcher.has_failed) = (false, answer.is_none());
+            match answer {
+                Some(answer) => {
+                    watcher.took = response.timing.turn;
+                    watcher.send(out, client, answer, fresh_until);
+                }
+                None => watcher.currency.doubt(cx.now.instant),
+            }
+            watcher.report(cx.now.instant, out, client);
         }
-    }
-
-    fn on_refused_poll(&mut self, cx: &Context, out: &mut Outbox, client: ClientId) {
-        let (Some(watcher), now) = (self.watchers.get_mut(&client), cx.now.instant) else { return };
-        if now - *watcher.refused_since.get_or_insert(now) >= REFUSED_FOR {
-            self.on_failed_poll(cx, out, client);
+        if lane.purpose == Purpose::Answer {
+            return;
         }
-    }
-
-    /// Failing polls are slow and few run at once, so most watches would be long in finding out.
-    fn on_failed_poll(&mut self, cx: &Context, out: &mut Outbox, client: ClientId) {
-        if let Some(watcher) = self.watchers.get_mut(&client) {
-            watcher.set_stalled(out, client, true);
-        }
-        for &client in &self.to_poll {
+        for &client in &of.watchers {
             let Some(watcher) = self.watchers.get_mut(&client) else { continue };
-            if watcher.polling_since.is_some_and(|since| cx.now.instant - since >= STALLED_AFTER) {
-                watcher.set_stalled(out, client, true);
+            match version {
+                Some(version) if watcher.has(version) => watcher.currency.prove(fresh_until),
+                _ => watcher.fall_behind(cx.now.instant),
+            }
+            // After a failure, the next poll waits for the next review.
+            if version.is_some() {
+                self.check(cx, out, of, client);
             }
         }
     }
 
     pub fn validate(&self) {
-        let to_check: BTreeSet<_> = self.to_check.iter().collect();
-        let polled = self.polls.values().map(|(client, _)| client);
-        let polling: BTreeSet<_> = polled.chain(&self.to_poll).collect();
+        let in_line: BTreeSet<_> = self.lines.values().flatten().collect();
+        let polling = self.polls.validate();
         for (client, watcher) in &self.watchers {
-            assert!(!watcher.is_due || to_check.contains(client), "it is never checked again");
-            assert!(watcher.polling_since.is_none() || polling.contains(client), "a poll was lost");
+            let is_in_line = watcher.turn == TurnState::InLine;
+            assert!(!is_in_line || in_line.contains(client), "it never gets its turn");
+            assert!(!watcher.is_polling || polling.contains(client), "a poll was lost");
         }
     }
 
     pub fn has_work(&self) -> bool {
-        !self.to_check.is_empty() || (!self.to_poll.is_empty() && self.polls.len() < MAX_POLLS)
+        !self.ready.is_empty() || self.polls.has_work()
     }
+}
+
+fn line_of(watch: &Watch) -> LineId {
+    (watch.object.clone(), watch.call.method.clone())
 }

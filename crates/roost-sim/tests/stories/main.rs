@@ -37,6 +37,7 @@ mod routing;
 mod seeds;
 mod shortcuts;
 mod snapshots;
+mod stalled_watches;
 mod stand_ins;
 mod stopped_clocks;
 mod tasks;
