@@ -36,6 +36,7 @@ mod lifetime;
 mod messages;
 mod migration;
 mod object;
+mod overdue;
 pub mod placement;
 mod requests;
 mod rows;
@@ -65,6 +66,7 @@ pub use self::messages::{
 use self::migration::publish_confinement;
 pub use self::object::RESERVATION_LIFETIME;
 use self::object::RunQueue;
+pub use self::overdue::{first_due, has_overdue_work};
 pub use self::rows::{DATA_PREFIX, Floor, HEADER_ROW, Header, Presence, TenantRows};
 pub use self::tasks::{
     EFFECT_BACKLOG, EFFECT_TIMEOUT, EFFECTS_AT_ONCE, EffectLoad, FailedCounts, FailedPage,

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_objects::{Presence, TenantRows, predates_restore};
+use roost_objects::{Presence, TenantRows, has_overdue_work, predates_restore};
 use roost_raft::Shards;
 use roost_storage::Space;
 use roost_types::Context;
@@ -18,7 +18,7 @@ use roost_types::time::Instant;
 use roost_types::wire::snapshot::{Origin, SnapshotMessage, Stamp};
 use roost_types::wire::{Address, Message};
 
-use super::freshness::{Echo, is_fresh, next_renewal, own_proof, stamp_now};
+use super::freshness::{Echo, FRESH_FOR, is_fresh, next_renewal, own_proof, stamp_now};
 use super::turns::ServableState;
 use crate::outbox::Outbox;
 use crate::route::Router;
@@ -69,6 +69,9 @@ impl Members {
         let committed = |space: &Space| shards.storage().committed(shard, space);
         let rows = is_proved.then(|| committed(&object.into()))?;
         let Presence::Here(header) = Presence::of(&rows) else { return None };
+        if has_overdue_work(cx, (object, &header), &rows, FRESH_FOR) {
+            return None;
+        }
         (!header.importing && !predates_restore(&header, committed)).then(|| ServableState {
             version: header.version,
             schema: header.schema,

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_objects::{DATA_PREFIX, Header, Standing, predates_restore};
+use roost_objects::{DATA_PREFIX, Header, Standing, first_due, has_overdue_work, predates_restore};
 use roost_raft::Shards;
 use roost_storage::Space;
 use roost_types::Context;
 use roost_types::collections::Map;
 use roost_types::ids::{MoveNumber, NodeId, ObjectKey, ShardId, Version};
 use roost_types::request::Location;
-use roost_types::time::Instant;
+use roost_types::time::{Instant, Timestamp};
 use roost_types::wire::snapshot::{Delta, Head, News};
 
 use super::cursor::History;
@@ -22,6 +22,10 @@ const SHARED_FOR: Duration = Duration::from_secs(300);
 /// Every stream looks at all its objects on each beat, so one that is unused this long is in no
 /// stream.
 const UNUSED_FOR: Duration = Duration::from_secs(3);
+
+/// An object whose timer is later than this is proved no longer. Its last proof then ends within two
+/// seconds of the timer's time, and readers turn to the owner, where a call runs the timer.
+const OVERDUE_AFTER: Duration = Duration::from_millis(250);
 
 /// Those of one shard.
 pub struct PublishedObjects {
@@ -45,6 +49,8 @@ pub struct PublishedObject {
     tracked_from: Option<(Version, MoveNumber)>,
     /// A row of the object has changed since `head` was read.
     is_stale: bool,
+    /// From then on a timer may be overdue, though no row has changed.
+    stale_at: Option<Timestamp>,
     /// When a stream last looked at it.
     pub used_at: Instant,
 }
@@ -73,6 +79,7 @@ impl PublishedObjects {
         });
         // What is said of an absent or empty object also depends on rows that are not tracked.
         let is_settled = source.head.as_ref().is_ok_and(|head| head.schema.is_some());
+        source.is_stale |= source.stale_at.is_some_and(|at| at <= cx.now.wall);
         if (source.is_stale || !is_settled) && source.read(cx, shards, shard, object) {
             self.last_revision += 1;
             source.revision = self.last_revision;
@@ -92,9 +99,9 @@ impl PublishedObjects {
     }
 
     pub fn validate(&self) {
-        for PublishedObject { head, revision, history, .. } in self.by_object.values() {
+        for PublishedObject { tracked_from, revision, history, .. } in self.by_object.values() {
             assert!((1..=self.last_revision).contains(revision));
-            history.validate(head.as_ref().ok().map(|head| head.version));
+            history.validate(tracked_from.map(|(version, _)| version));
         }
     }
 
@@ -123,6 +130,7 @@ impl PublishedObject {
             wanted_by: BTreeSet::new(),
             tracked_from: None,
             is_stale: true,
+            stale_at: None,
             used_at: now,
         }
     }
@@ -142,8 +150,12 @@ impl PublishedObject {
     ) -> bool {
         self.is_stale = false;
         let changes = shards.storage_mut().tracker().take_changes(shard, &Space::from(object));
-        let head = committed_head(cx, shards, shard, object);
-        let at = head.as_ref().ok().map(|head| (head.version, head.location.move_number));
+        let header = committed_header(cx, shards, shard, object);
+        let at = header.as_ref().ok().map(|header| (header.version, header.move_number));
+        let due = header.as_ref().ok().and_then(|header| first_due(cx, object, header));
+        self.stale_at = due.map(|due| due + OVERDUE_AFTER);
+        // The history goes on while a timer is overdue, so that copies can go on from where they were.
+        let head = header.and_then(|header| head_of(cx, shards, (shard, object), header));
         match (std::mem::replace(&mut self.tracked_from, at), at) {
             (before, now) if before == now => {}
             (Some((from, stay)), Some((to, same_stay))) if stay == same_stay => {
@@ -167,22 +179,34 @@ impl PublishedObject {
     }
 }
 
-fn committed_head(
+fn committed_header(
     cx: &Context,
     shards: &Shards,
     shard: ShardId,
     object: &ObjectKey,
-) -> Result<Head, News> {
+) -> Result<Header, News> {
     let committed = |space: &Space| shards.storage().committed(shard, space);
     match Standing::of(object, shard, &cx.map, committed) {
         Standing::Here(header) if header.importing => Err(News::Waiting),
         Standing::Here(header) if predates_restore(&header, committed) => Err(News::Unborn),
-        Standing::Here(Header { version, move_number, schema, confined_to, .. }) => {
-            let location = Location { shard, move_number, via: None };
-            Ok(Head { version, schema, confined_to, location, owner: cx.site() })
-        }
+        Standing::Here(header) => Ok(header),
         Standing::Absent(_) => Err(News::Unborn),
         Standing::Elsewhere(location) => Err(News::Elsewhere(location)),
         Standing::Unknown => Err(News::Unknown),
     }
+}
+
+fn head_of(
+    cx: &Context,
+    shards: &Shards,
+    (shard, object): (ShardId, &ObjectKey),
+    header: Header,
+) -> Result<Head, News> {
+    let rows = shards.storage().committed(shard, &Space::from(object));
+    if has_overdue_work(cx, (object, &header), &rows, OVERDUE_AFTER) {
+        return Err(News::Waiting);
+    }
+    let Header { version, move_number, schema, confined_to, .. } = header;
+    let location = Location { shard, move_number, via: None };
+    Ok(Head { version, schema, confined_to, location, owner: cx.site() })
 }

@@ -137,8 +137,7 @@ impl Object {
     }
 
     pub fn expires_at(&self) -> Option<Timestamp> {
-        let idle = self.expire_after.filter(|_| self.header.schema.is_some())?;
-        Some(self.header.convergence.cluster_time(self.header.time + idle))
+        self.header.expires_at(self.expire_after)
     }
 
     pub fn keys_expire_at(&self) -> Option<Timestamp> {

@@ -1,6 +1,7 @@
 //! The row that says whether an object is in a shard, and what the runtime knows of it.
 
 use std::ops::Bound;
+use std::time::Duration;
 
 use bytes::Bytes;
 use roost_sdk::runtime::{Direction, KeyRange, Rows, Stride};
@@ -91,6 +92,12 @@ impl Header {
     /// The convergence that restarts the object's time, if that is stuck in the future.
     pub(crate) fn restarted_time(&self, now: Timestamp) -> Option<Convergence> {
         self.convergence.restarted(self.time, now)
+    }
+
+    /// In the cluster's time, for a class whose objects expire after `idle`.
+    pub(crate) fn expires_at(&self, idle: Option<Duration>) -> Option<Timestamp> {
+        let idle = idle.filter(|_| self.schema.is_some())?;
+        Some(self.convergence.cluster_time(self.time + idle))
     }
 
     /// A serial is above the version, and a later life of the id starts with a version above every

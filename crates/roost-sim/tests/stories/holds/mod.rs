@@ -1,6 +1,7 @@
 //! Holds lapse on time, and purchases stay, when their site is lost and the clocks disagree.
 
 mod floods;
+mod late_snapshots;
 
 use roost_sim::{Seed, Sim, ms, object_key, secs};
 use serde_json::json;

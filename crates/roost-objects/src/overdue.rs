@@ -1,0 +1,44 @@
+//! Whether an object's committed rows are behind the time, as they are after a flood of timers.
+//!
+//! A call runs what is due before it sees the rows. A snapshot cannot, so it must not be served
+//! from rows that are too far behind.
+
+use std::time::Duration;
+
+use roost_sdk::runtime::Rows;
+use roost_types::Context;
+use roost_types::ids::ObjectKey;
+use roost_types::time::Timestamp;
+
+use crate::rows::{Header, RowsExt, TIMER, TaskId, decode};
+
+/// An object with this many timers is behind whenever any of its tasks is.
+const TIMERS_SEARCHED: usize = 128;
+
+/// No timer of the object is due before this, nor its expiry.
+pub fn first_due(cx: &Context, object: &ObjectKey, header: &Header) -> Option<Timestamp> {
+    let task = header.next_task.map(|task| header.convergence.cluster_time(task.due));
+    task.into_iter().chain(expiry(cx, object, header)).min()
+}
+
+/// Whether a timer or the expiry has been due for `span` and has yet to run. Messages that wait do not
+/// count: nobody is promised when they arrive, and a busy object always has some.
+pub fn has_overdue_work(
+    cx: &Context,
+    (object, header): (&ObjectKey, &Header),
+    space: &impl Rows,
+    span: Duration,
+) -> bool {
+    let is_past = |at: Timestamp| at + span <= cx.now.wall;
+    let is_due = |task: TaskId| is_past(header.convergence.cluster_time(task.due));
+    let has_due_timer = || {
+        let timers = space.under(TIMER, None, TIMERS_SEARCHED);
+        timers.len() == TIMERS_SEARCHED || timers.iter().any(|(_, task)| is_due(decode(task)))
+    };
+    expiry(cx, object, header).is_some_and(is_past)
+        || (header.next_task.is_some_and(is_due) && has_due_timer())
+}
+
+fn expiry(cx: &Context, object: &ObjectKey, header: &Header) -> Option<Timestamp> {
+    header.expires_at(cx.classes.class(object.class())?.expire_after)
+}
