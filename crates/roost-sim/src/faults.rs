@@ -184,6 +184,7 @@ impl Sim {
 
     /// Gets a node going, whatever stopped it.
     pub fn revive(&mut self, id: NodeId) {
+        self.machines[id.0 as usize].keeps_old_map = false;
         let is_gone = self.map.node(id).state == NodeState::Gone;
         match self.process(id) {
             _ if is_gone => return self.crash(id),

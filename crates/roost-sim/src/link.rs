@@ -39,9 +39,12 @@ impl Sim {
             if is_fenced(&machine.map, *from) {
                 return;
             }
-            if map.version > machine.map.version {
+            if map.version > machine.map.version && !machine.keeps_old_map {
                 machine.map = map.clone();
                 process.inbox.push_back(Input::Map(map.clone()).into());
+            }
+            if !machine.map.has_node(*from) {
+                return;
             }
         }
         process.inbox.push_back(arrival);

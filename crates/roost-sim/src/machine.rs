@@ -40,6 +40,8 @@ pub struct Machine {
     pub clock: Clock,
     /// Kept outside the disk, so it outlives it.
     pub map: Arc<ClusterMap>,
+    /// It cannot save a newer one, and goes on with `map`.
+    pub keeps_old_map: bool,
     /// Counts starts, so that nothing meant for one process reaches the next.
     pub life: u32,
     /// While there is no process, whether the machine is on and refuses connections.
@@ -74,7 +76,7 @@ pub struct Process {
 
 pub enum Arrival {
     Input(Box<Input>),
-    /// A real link sends a new map ahead of any message that could name what it adds.
+    /// A real link sends a new map ahead of its messages, though they may be handled before it is saved.
     Packet {
         from: NodeId,
         map: Arc<ClusterMap>,
@@ -119,6 +121,7 @@ impl Machine {
             disk_hung: false,
             clock,
             map,
+            keeps_old_map: false,
             life: 0,
             refuses: false,
             packets: 0,

@@ -42,7 +42,7 @@ impl Sim {
     }
 
     /// Returns false if that has to wait.
-    pub(crate) fn try_enlist(&mut self, id: NodeId) -> bool {
+    pub fn try_enlist(&mut self, id: NodeId) -> bool {
         let is_ready = |node: &Node| node.shards().anchored_serve(node.context());
         if self.core(id).is_some_and(is_ready) {
             self.try_change_map(&MapChange::Enlist(id));
@@ -98,6 +98,11 @@ impl Sim {
         self.map.node(id).state == NodeState::Gone
     }
 
+    /// Until it is revived, the node takes up no new map, but hears from those that have.
+    pub fn keep_old_map(&mut self, id: NodeId) {
+        self.machines[id.0 as usize].keeps_old_map = true;
+    }
+
     fn fence(&mut self, id: NodeId) {
         let statuses: Vec<_> = self.nodes().flat_map(|node| self.statuses(node)).collect();
         let map = Arc::make_mut(&mut self.map);
@@ -126,7 +131,7 @@ impl Sim {
     }
 
     pub(crate) fn fetch_map(&mut self, id: NodeId) {
-        if self.is_up(id) {
+        if self.is_up(id) && !self.machines[id.0 as usize].keeps_old_map {
             self.machines[id.0 as usize].map = self.map.clone();
             self.deliver(id, Input::Map(self.map.clone()).into());
         } else {

@@ -146,9 +146,7 @@ impl Snapshots {
             (RegionalAnswer::Answered(answer, origin), Reader::Client(client)) => {
                 cx.counters.snapshot_reads_regional += 1;
                 router.learn(cx, &read.question.object, Some(origin.location));
-                let owner = origin.owner.filter(|&site| cx.map.has_site(site));
-                let response = Response { answer: Ok(answer), owner, timing: Timing::default() };
-                out.respond(client, response);
+                out.respond(client, response(cx, answer, origin, Timing::default()));
             }
             (RegionalAnswer::Answered(..), Reader::Gateway(..)) => {
                 unreachable!("only gateways ask")
@@ -217,13 +215,18 @@ fn respond(
     match reader {
         Reader::Client(client) => {
             cx.counters.snapshot_reads_local += 1;
-            let response = Response { answer: Ok(answer), owner: origin.owner, timing };
-            out.respond(client, response);
+            out.respond(client, response(cx, answer, origin, timing));
         }
         Reader::Gateway(gateway, id) => {
             tell_gateway(out, gateway, id, RegionalAnswer::Answered(answer, origin))
         }
     }
+}
+
+/// A copy may name an owner in a site that this node's map does not have yet.
+fn response(cx: &Context, answer: Answer, origin: Origin, timing: Timing) -> Response {
+    let owner = origin.owner.filter(|&site| cx.map.has_site(site));
+    Response { answer: Ok(answer), owner, timing }
 }
 
 /// For a read whose handler did not finish.

@@ -133,7 +133,10 @@ impl Polls {
 
     /// Returns the watches whose polls wait or are in flight.
     pub fn validate(&self) -> BTreeSet<ClientId> {
-        assert_eq!(self.weight, self.in_flight.values().map(|it| weight(&it.question)).sum::<usize>());
+        assert_eq!(
+            self.weight,
+            self.in_flight.values().map(|it| weight(&it.question)).sum::<usize>()
+        );
         let mut clients = BTreeSet::from_iter(self.in_flight.values().map(|poll| poll.client));
         for (id, lane) in &self.lanes {
             assert!(lane.line.is_empty() || lane.weight > 0 || self.open.contains(id));

@@ -109,7 +109,8 @@ impl Links {
         }
     }
 
-    /// Appends all that has arrived. A new map comes before any message that needs it.
+    /// Appends all that has arrived. A peer's new map is taken up only once it is saved, so messages
+    /// may name sites, nodes and shards that the core does not know yet.
     pub fn receive(&mut self, cx: &mut Context<'_>, inputs: &mut Vec<Input>) {
         self.ready.driver.register(cx.waker());
         self.follow_config(inputs);

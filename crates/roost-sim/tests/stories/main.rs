@@ -24,6 +24,7 @@ mod lifetimes;
 mod long_errors;
 mod membership;
 mod moves;
+mod old_maps;
 mod overload;
 mod pacing;
 mod paths;
