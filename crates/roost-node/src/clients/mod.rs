@@ -18,7 +18,7 @@ use self::gate::Gate;
 use crate::config::NodeFolder;
 pub use body::{content, parse};
 pub use budget::{Budget, SMALL_BODY_BYTES, Share};
-pub use connections::{Connections, Place};
+pub use connections::{Busy, Connections, Place};
 pub use methods::Methods;
 pub use reply::{Problem, Response, json, response, write_success};
 

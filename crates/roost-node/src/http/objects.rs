@@ -16,7 +16,7 @@ use serde_json::value::RawValue;
 use super::call::{self, Ended};
 use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
-use super::{access, events};
+use super::{access, events, watching};
 use crate::Handle;
 use crate::clients::token::Grant;
 use crate::clients::{Problem, Response, call_log, content, parse, response, write_success};
@@ -63,7 +63,7 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
     let headers = &exchange.head.headers;
     let min_version = min_version(headers)?;
     if matches!(exchange.head.method, Method::GET | Method::QUERY) && events::are_wanted(headers) {
-        let after = number(headers, &LAST_EVENT_ID)?.max(min_version.0.checked_sub(1)).map(Version);
+        let after = watching::floor(number(headers, &LAST_EVENT_ID)?.map(Version), min_version);
         return Box::pin(events::watch(exchange, grant, object, call, after)).await;
     }
     let snapshot = call::wants_snapshot(text(headers, &READ)?)?.then_some(min_version);

@@ -4,6 +4,7 @@
 //! next update only when that can be sent. So a slow client costs a bounded amount of memory.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -30,11 +31,11 @@ use super::call::{self, Ended};
 use super::closing::{self, Ending, Socket};
 use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
-use super::watching::Watching;
+use super::watching::{self, Watching};
 use super::{access, events, objects};
 use crate::clients::token::Grant;
-use crate::clients::{Place, Problem, Response, parse, response, write_success};
-use crate::watch::News;
+use crate::clients::{Busy, Place, Problem, Response, parse, response, write_success};
+use crate::watch::{News, Update};
 use crate::{Handle, clock};
 
 /// How many frames are handled between two writes, at most.
@@ -297,22 +298,13 @@ impl Session {
         if !read_only {
             return Err(Problem::not_read_only());
         }
-        let Command { id, after, .. } = command;
+        let (id, after) = (command.id, watching::floor(command.after, command.min_version));
         let (node, grant, busy) = (self.node.clone(), self.grant.clone(), self.place.busy());
         let place = self.place.clone();
         let start =
             async move { Watching::start(&node, &grant, &place, object, call, after).await };
         let frames = start.map(move |started| match started {
-            Ok(watching) if watching.began_stalled => {
-                stream::iter([WatchFrame::Failed(id, request::Problem::Unavailable.into())]).boxed()
-            }
-            Ok(watching) => {
-                stream::unfold((watching, busy), move |(mut watching, busy)| async move {
-                    let news = watching.next().await;
-                    Some((news_frame(id, &news, busy.place()), (watching, busy)))
-                })
-                .boxed()
-            }
+            Ok(watching) => watch_frames(id, watching, busy),
             Err(problem) => stream::iter([WatchFrame::Failed(id, problem)]).boxed(),
         });
         let (frames, cancel) = stream::abortable(frames.flatten_stream());
@@ -346,10 +338,34 @@ fn fragment(part: Bytes, kind: Data, is_last: bool) -> Message {
     Message::Frame(Frame::message(part, OpCode::Data(kind), is_last))
 }
 
-fn news_frame(id: u64, news: &News, to: &Place) -> WatchFrame {
-    let News::Update(update) = news else {
-        return WatchFrame::Update(error_frame(Some(id), &request::Problem::Unavailable.into()));
-    };
+/// A watch that resumes may have sent nothing yet when it stalls or fails. Its client cannot tell
+/// that from a watch that did not start, so it ends too.
+fn watch_frames(id: u64, watching: Watching, busy: Busy) -> BoxStream<'static, WatchFrame> {
+    let unavailable = || Problem::from(request::Problem::Unavailable);
+    if watching.is_stalled() {
+        return stream::iter([WatchFrame::Failed(id, unavailable())]).boxed();
+    }
+    let frames = stream::unfold(Some((watching, busy, true)), move |state| async move {
+        let (mut watching, busy, is_first) = state?;
+        let frame = loop {
+            break match watching.next().await {
+                News::Update(update) => match update.fault().filter(|_| is_first) {
+                    Some(problem) => WatchFrame::Failed(id, problem.clone()),
+                    None => update_frame(id, &update, busy.place()),
+                },
+                News::Stalled if is_first => WatchFrame::Failed(id, unavailable()),
+                News::Stalled => WatchFrame::Update(error_frame(Some(id), &unavailable())),
+                // Clients take any frame that is not an error for a new version.
+                News::Current => continue,
+            };
+        };
+        let goes_on = !matches!(frame, WatchFrame::Failed(..));
+        Some((frame, goes_on.then_some((watching, busy, false))))
+    });
+    frames.boxed()
+}
+
+fn update_frame(id: u64, update: &Arc<Update>, to: &Place) -> WatchFrame {
     let first = format!("{{\"id\":{id},");
     match update.rest_of_body(to) {
         Ok(rest) if rest.len() > FRAGMENT_BYTES => WatchFrame::LargeUpdate(first.into(), rest),

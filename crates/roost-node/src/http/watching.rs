@@ -15,8 +15,6 @@ use crate::watch::{News, Watcher};
 const STARTS_WITHIN: Duration = Duration::from_millis(4500);
 
 pub struct Watching {
-    /// The object gave no first answer in time. It may yet.
-    pub began_stalled: bool,
     watcher: Watcher,
     /// The highest version that the client has.
     seen: Option<Version>,
@@ -40,15 +38,20 @@ impl Watching {
         let mut watcher =
             Watcher::new(&node.shared().watches, place.number(), Watch { object, call, caller });
         let first = tokio::time::timeout(STARTS_WITHIN, watcher.next(None)).await;
-        let began_stalled = match first {
-            Ok(News::Update(update)) => match update.problem() {
-                Some(problem) if problem.status != 409 => return Err(problem.clone()),
-                _ => false,
-            },
+        match &first {
+            Ok(News::Update(update)) if let Some(problem) = update.fault() => {
+                return Err(problem.clone());
+            }
             Ok(News::Stalled) if watcher.lacks_room() => return Err(Problem::overloaded()),
-            Ok(News::Stalled) | Err(_) => true,
-        };
-        Ok(Self { began_stalled, watcher, seen, _permit: permit })
+            Ok(_) => {}
+            Err(_) => watcher.assume_stalled(),
+        }
+        Ok(Self { watcher, seen, _permit: permit })
+    }
+
+    /// As of the last news. A watch starts stalled if its object gave no first answer in time.
+    pub fn is_stalled(&self) -> bool {
+        self.watcher.is_stalled()
     }
 
     /// Loses nothing if it is cancelled.
@@ -59,4 +62,9 @@ impl Watching {
         }
         news
     }
+}
+
+/// The version that a watch must pass, for a client that has seen `after` and wants `min_version`.
+pub fn floor(after: Option<Version>, min_version: Version) -> Option<Version> {
+    after.max(min_version.0.checked_sub(1).map(Version))
 }

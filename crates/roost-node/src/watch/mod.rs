@@ -13,7 +13,7 @@ mod update;
 
 use std::future::poll_fn;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -40,8 +40,10 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(3);
 
 pub enum News {
     Update(Arc<Update>),
-    /// This node cannot reach the object, or has no room for its answer, and goes on trying.
+    /// This node cannot prove the last answer current, or has no room for a new one. It goes on trying.
     Stalled,
+    /// The stall is over, and the watcher has missed nothing.
+    Current,
 }
 
 pub struct Watches {
@@ -76,7 +78,7 @@ struct Feed {
 struct Status {
     /// `None` while `lacks_room`.
     latest: Option<Latest>,
-    is_unreachable: bool,
+    is_unproved: bool,
     lacks_room: bool,
     /// How many stalls have begun.
     stalls: u64,
@@ -87,6 +89,8 @@ pub struct Watcher {
     feed: Arc<Feed>,
     seat: Seat,
     stalls_told: u64,
+    /// The last news was of a stall.
+    is_stalled: bool,
 }
 
 impl Watches {
@@ -108,7 +112,7 @@ impl Watches {
     }
 
     pub fn set_stalled(&self, id: ClientId, is_stalled: bool) {
-        self.feed(id).inspect(|feed| feed.change(|status| status.is_unreachable = is_stalled));
+        self.feed(id).inspect(|feed| feed.change(|status| status.is_unproved = is_stalled));
     }
 
     /// How many things are watched, and by how many watchers.
@@ -155,8 +159,8 @@ impl Feed {
             if !state.feeds.contains_key(&self.id) || !status.lacks_room {
                 return;
             }
-            // A new watch would not know that it has a stall to end.
-            if !status.is_unreachable {
+            // A new watch would only begin the wait for an answer again.
+            if !status.is_unproved {
                 self.watches.tell_core(Input::Unwatch(self.id));
                 self.watches.tell_core(Input::Watch(self.id, Watch::clone(&self.watch)));
             }
@@ -166,7 +170,7 @@ impl Feed {
 
 impl Status {
     fn is_stalled(&self) -> bool {
-        self.is_unreachable || self.lacks_room
+        self.is_unproved || self.lacks_room
     }
 }
 
@@ -189,12 +193,26 @@ impl Watcher {
         state.watchers += 1;
         let feed = Arc::clone(feed);
         state.keep_workers(&watches.workers);
-        Self { feed, seat: Seat::new(connection, state.started), stalls_told: 0 }
+        Self { feed, seat: Seat::new(connection, state.started), stalls_told: 0, is_stalled: false }
     }
 
-    /// The latest update, once there is one with a version above `after`, or word of a new stall.
+    /// The latest update, once there is one with a version above `after`, or word that a stall has begun
+    /// or ended.
     pub fn next(&mut self, after: Option<Version>) -> impl Future<Output = News> {
-        poll_fn(move |cx| self.poll_next(cx, after))
+        poll_fn(move |cx| {
+            let news = ready!(self.poll_next(cx, after));
+            self.is_stalled = matches!(news, News::Stalled);
+            Poll::Ready(news)
+        })
+    }
+
+    /// For a watcher that has given up waiting for its first answer.
+    pub fn assume_stalled(&mut self) {
+        self.is_stalled = true;
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.is_stalled
     }
 
     pub fn lacks_room(&self) -> bool {
@@ -211,6 +229,7 @@ impl Watcher {
             Some(Latest { update, .. }) if !status.is_stalled() && Some(update.version) > after => {
                 Poll::Ready(News::Update(Arc::clone(update)))
             }
+            Some(_) if self.is_stalled && !status.is_stalled() => Poll::Ready(News::Current),
             _ => {
                 status.parked.insert(&self.feed.watches.workers, &mut self.seat, cx.waker());
                 Poll::Pending

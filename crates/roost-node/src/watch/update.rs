@@ -54,8 +54,9 @@ impl Update {
         Self { version, event: event.into(), members_from, readers: Mutex::default() }
     }
 
-    pub fn problem(&self) -> Option<&Problem> {
-        self.members_from.as_ref().err()
+    /// Its error, unless that is the method's own refusal.
+    pub fn fault(&self) -> Option<&Problem> {
+        self.members_from.as_ref().err().filter(|problem| problem.status != 409)
     }
 
     /// As a server-sent event, for the connection `to`.

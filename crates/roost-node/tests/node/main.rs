@@ -18,6 +18,7 @@ mod threads;
 mod tokens;
 mod traces;
 mod trusted_keys;
+mod watch_starts;
 mod watches;
 
 use std::io::Read;
