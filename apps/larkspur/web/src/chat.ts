@@ -1,6 +1,6 @@
 // The sale's chat.
 
-import { create, element } from "./page.js";
+import { create, element, warnBy } from "./page.js";
 import { timed, type Visit } from "./visit.js";
 
 export async function joinChat({ roost, sale, buyer }: Visit) {
@@ -12,7 +12,7 @@ export async function joinChat({ roost, sale, buyer }: Visit) {
     input.value = "";
     await timed(chat.call("post", { user: buyer, text }));
   };
-  for await (const { result } of chat.watch("recent", { limit: 50 })) {
+  for await (const { result } of chat.watch("recent", { limit: 50 }, warnBy("stale-chat"))) {
     const posts = result.map(({ user, text }) =>
       create("li", user === buyer ? "own" : "", create("b", "", user), text),
     );

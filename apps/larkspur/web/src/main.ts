@@ -15,6 +15,7 @@ beginVisit().then((visit) => {
   return Promise.all([
     seating.watchChart(),
     seating.watchTickets(),
+    seating.resumePurchase(),
     waitInQueue(visit, () => seating.admit()),
     joinChat(visit),
   ]);

@@ -1,5 +1,7 @@
 // Small helpers for the document. Text always goes in as text, never as markup.
 
+import type { WatchStatus } from "roost-client";
+
 export function element<Kind extends Element = HTMLElement>(id: string): Kind {
   const found = document.querySelector<Kind>(`#${id}`);
   if (found === null) throw new Error(`the page has no #${id}`);
@@ -14,6 +16,15 @@ export function create(tag: string, className: string, ...content: (Node | strin
 
 export function say(id: string, text: string | number): void {
   element(id).textContent = String(text);
+}
+
+/** The options of a watch that shows this warning for as long as it is not current. */
+export function warnBy(id: string): { onStatus: (status: WatchStatus) => void } {
+  return {
+    onStatus: (status) => {
+      element(id).hidden = status === "current";
+    },
+  };
 }
 
 export function dollars(cents: number): string {

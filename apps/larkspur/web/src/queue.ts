@@ -1,13 +1,13 @@
 // The waiting room.
 
-import { element, say } from "./page.js";
+import { element, say, warnBy } from "./page.js";
 import { timed, type Visit } from "./visit.js";
 
 export async function waitInQueue({ roost, sale, buyer }: Visit, onAdmitted: () => void) {
   const queue = roost.object("queue", sale);
   const { result: position } = await timed(queue.call("join", { buyer }));
   // Everyone watches the same read, so the site encodes each change once.
-  for await (const { result } of queue.watch("progress")) {
+  for await (const { result } of queue.watch("progress", {}, warnBy("stale-queue"))) {
     const isIn = position < result.admitted;
     say(
       "place",

@@ -3,8 +3,8 @@
 import { RoostError } from "roost-client";
 import { drawHall, type Look, SEAT_COUNT, seatName } from "./hall.js";
 import { HOLD_MS, Holds } from "./holds.js";
-import { create, dollars, element, say } from "./page.js";
-import { cartId, purchase } from "./purchase.js";
+import { create, dollars, element, say, warnBy } from "./page.js";
+import { cartId, purchase, unfinishedOrder } from "./purchase.js";
 import { timed, type Visit } from "./visit.js";
 
 export class Seating {
@@ -31,7 +31,8 @@ export class Seating {
   }
 
   async watchChart(): Promise<void> {
-    for await (const { result } of this.#seatMap.watch("chart", { limit: SEAT_COUNT })) {
+    const charts = this.#seatMap.watch("chart", { limit: SEAT_COUNT }, warnBy("stale-seats"));
+    for await (const { result } of charts) {
       this.#chart = result;
       this.#render();
     }
@@ -39,11 +40,17 @@ export class Seating {
 
   async watchTickets(): Promise<void> {
     const { roost, sale } = this.#visit;
-    for await (const { result } of roost.object("cart", cartId(this.#visit)).watch("tickets")) {
+    const cart = roost.object("cart", cartId(this.#visit));
+    for await (const { result } of cart.watch("tickets", {}, warnBy("stale-tickets"))) {
       this.#bought = result.filter((order) => order.sale === sale).flatMap(({ seats }) => seats);
       this.#holds.remove(this.#bought);
       this.#render();
     }
+  }
+
+  /** Follows the order that was under way when the page was reloaded, if any. */
+  async resumePurchase(): Promise<void> {
+    if (unfinishedOrder(this.#visit)) await this.#buy();
   }
 
   get #seatMap() {
@@ -77,7 +84,7 @@ export class Seating {
   }
 
   async #buy(): Promise<void> {
-    const { seats } = this.#holds;
+    const { seats } = unfinishedOrder(this.#visit) ?? this.#holds;
     this.#buying = true;
     this.#render();
     try {
@@ -99,16 +106,18 @@ export class Seating {
   #render(): void {
     this.#paint((seat) => this.#look(seat));
     for (const [id, letter] of Object.entries({ free: ".", held: "h", sold: "s" })) {
-      say(id, this.#chart.split(letter).length - 1);
+      say(id, this.#chart === "" ? "–" : this.#chart.split(letter).length - 1);
     }
     const held = this.#holds.seats;
+    // After an error, the button goes on with the order whose outcome is unknown.
+    const wanted = unfinishedOrder(this.#visit)?.seats ?? held;
     const tickets = [...this.#bought, ...held];
     element("basket").replaceChildren(
       ...tickets.map((seat) => create("li", this.#look(seat), seatName(seat))),
     );
-    const total = dollars(held.length * this.#visit.terms.seat_price_cents);
-    say("buy", held.length > 0 ? `Buy ${held.length} for ${total}` : "Choose a seat");
-    element<HTMLButtonElement>("buy").disabled = this.#buying || held.length === 0;
+    const total = dollars(wanted.length * this.#visit.terms.seat_price_cents);
+    say("buy", wanted.length > 0 ? `Buy ${wanted.length} for ${total}` : "Choose a seat");
+    element<HTMLButtonElement>("buy").disabled = this.#buying || wanted.length === 0;
     say("countdown", held.length > 0 ? `held for ${clock(this.#holds.msUntilFirstEnds)}` : "");
   }
 }

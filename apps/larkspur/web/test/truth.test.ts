@@ -1,0 +1,110 @@
+// What the page says when it cannot be sure: of its seats, and of an order that is under way.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import { createServer, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { after, test } from "node:test";
+import type { Page } from "playwright-core";
+import { Roost } from "roost-client";
+import { startCluster } from "roost-client/testing";
+import type { Api } from "../src/api.js";
+import { BINARY } from "./binary.js";
+import { browser } from "./browser.js";
+
+/** Charges wait for their answers until the bank is open. */
+const bank = { isOpen: false, charges: new Set<unknown>(), waiting: [] as ServerResponse[] };
+const server = createServer((request, response) => {
+  request.resume();
+  bank.charges.add(request.headers["idempotency-key"]);
+  if (bank.isOpen) response.end();
+  else bank.waiting.push(response);
+}).listen(0, "127.0.0.1");
+await once(server, "listening");
+process.env.LARKSPUR_PAYMENT_URL = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+
+const cluster = await startCluster(BINARY);
+after(async () => {
+  await cluster.stop();
+  server.close();
+});
+
+const sites = cluster.nodes.map(({ site }) => site);
+const [near, far] = [0, -1].map((node) => cluster.nodes.at(node)?.url) as [string, string];
+const roost = new Roost<Api>({ gateways: [near] });
+
+function fault(...words: string[]): void {
+  execFileSync(BINARY, ["fault", "--dir", cluster.dir, ...words]);
+}
+
+function cutOffTheFarSite(): void {
+  fault("partition", sites.slice(-1).join(), sites.slice(0, -1).join());
+}
+
+async function enter(sale: string, url: string): Promise<Page> {
+  const page = await browser.newPage();
+  page.on("pageerror", assert.fail);
+  // With no other gateway to turn to, it must say so when this one fails it.
+  await page.route("**/v1/cluster", (route) => route.fulfill({ json: { nodes: [] } }));
+  await page.goto(`${url}/?${new URLSearchParams({ sale, buyer: "ann" })}`);
+  await page.getByText("You’re in").waitFor();
+  return page;
+}
+
+test("a reload during payment goes on with the same order", async () => {
+  const ann = await enter("paying", near);
+  await ann.getByRole("button", { name: "A1, free", exact: true }).click();
+  await ann.getByRole("button", { name: "Buy 1 for $45.00" }).click();
+  await ann.getByText("Taking payment").waitFor();
+  await ann.reload();
+  await ann.getByText("Taking payment").waitFor();
+  assert.ok(await ann.locator("#buy").isDisabled());
+
+  bank.isOpen = true;
+  for (const response of bank.waiting) response.end();
+  await ann.getByText("They’re yours").waitFor();
+  assert.equal(bank.charges.size, 1);
+  await ann.close();
+});
+
+test("the page says when its seat counts are not current, and when they are again", async () => {
+  const sale = `stale@${sites[0]}`;
+  const ann = await enter(sale, far);
+  await ann.getByRole("button", { name: "A1, free", exact: true }).waitFor();
+  const warning = ann.getByText("These seats and counts may be out of date");
+  assert.ok(await warning.isHidden());
+
+  cutOffTheFarSite();
+  await roost.object("seatmap", sale).call("hold", { buyer: "bob", seats: [0], ttl_ms: 120_000 });
+  await warning.waitFor();
+  assert.equal(await ann.locator("#held").textContent(), "0");
+
+  fault("heal");
+  await warning.waitFor({ state: "hidden" });
+  await ann.locator("#held", { hasText: "1" }).waitFor();
+  await ann.close();
+});
+
+test("an EventSource hears when its watch stalls, and when that ends with no change", async () => {
+  const id = `quiet@${sites[0]}`;
+  await roost.object("seatmap", id).call("create", { seats: 2 });
+  const page = await browser.newPage();
+  await page.goto(`${far}/healthz`);
+  await page.evaluate((path) => {
+    const source = new EventSource(path);
+    for (const type of ["message", "current", "stalled", "error"]) {
+      source.addEventListener(type, () => {
+        document.title += ` ${type}`;
+      });
+    }
+  }, `/v1/objects/seatmap/${id}/counts`);
+  const hears = (events: RegExp) =>
+    page.waitForFunction((it) => new RegExp(it).test(document.title), events.source);
+  await hears(/^message current/);
+  cutOffTheFarSite();
+  await hears(/stalled$/);
+  fault("heal");
+  await hears(/^message( current)+( stalled)+ current/);
+  await page.close();
+});
