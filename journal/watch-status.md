@@ -29,4 +29,4 @@ Where no WebSocket can open, a TypeScript watch lives on its reads. Calling each
 
 **Cost.** A ping every 3 s for each socket, or for each gateway in Rust. One repeated answer at each reconnection in Rust. Their load was not measured.
 
-**Tests.** `tests/client/watch_status.rs`, the last three of `watch-truth.test.ts`, and `a_ping_frame_is_answered_with_its_id_and_no_error`.
+**Tests.** `tests/client/watch_status.rs`, the tests of statuses in `watch-truth.test.ts`, and `a_ping_frame_is_answered_with_its_id_and_no_error`.

@@ -38,6 +38,7 @@ export class Socket {
   #secondsSincePing = 0;
   #awaitsPong = false;
   #isHeard = false;
+  #hasOpened = false;
   #isClosed = false;
 
   constructor(
@@ -56,6 +57,7 @@ export class Socket {
       throw error;
     }
     this.#socket.onopen = () => {
+      this.#hasOpened = true;
       for (const [id, { frame }] of this.#watches) this.#send(id, frame);
       this.#silentSeconds = 0;
       this.#setHeard(true);
@@ -83,7 +85,8 @@ export class Socket {
     this.#isClosed = true;
     clearInterval(this.#ticker);
     this.#socket.close(NORMAL_CLOSURE);
-    this.#onClosed(isGatewayAtFault);
+    // A proxy may pass no sockets to a healthy gateway. The watches' next reads will tell.
+    this.#onClosed(isGatewayAtFault && this.#hasOpened);
     // `ws` goes on delivering messages while it closes, and they must find nobody.
     const watches = [...this.#watches.values()];
     this.#watches.clear();

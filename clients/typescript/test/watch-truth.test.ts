@@ -194,3 +194,14 @@ test("where no socket can open, reads keep a watch current", LIMIT, async (t) =>
   await until(t, () => versions.includes(2));
   assert.deepEqual(statuses, ["current"]);
 });
+
+test("a socket that cannot open moves no call off its gateway", LIMIT, async (t) => {
+  const [near, far] = [
+    await fakeGateway(t, answer(null, 1)),
+    await fakeGateway(t, answer(null, 1)),
+  ];
+  near.sockets.shouldHandle = () => false;
+  follow(t, logAt(near, far));
+  await until(t, () => near.requests.length + far.requests.length > 2);
+  assert.equal(far.requests.length, 0);
+});

@@ -32,7 +32,7 @@ const STALL: u64 = 0;
 type Body = StreamBody<BoxStream<'static, Result<Frame<Bytes>, Infallible>>>;
 
 pub struct Live {
-    url: String,
+    pub url: String,
     /// The owner's. Each write raises it, and each read gives it.
     pub version: AtomicU64,
     fed: AtomicU64,

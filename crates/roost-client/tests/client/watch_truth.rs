@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use roost_client::{Client, Protocol, Watch};
-use tokio::time::{advance, sleep};
+use tokio::time::{advance, sleep, timeout};
 
 use crate::live::{Live, PROTOCOLS, STREAMS, at_last, until};
 use crate::scripted::{drive_the_clock, write};
@@ -93,4 +93,19 @@ async fn more_watches_than_a_connection_has_streams_leave_room_for_calls() {
     let mut watches: Vec<_> = (0..2 * STREAMS + 1).map(|_| watch_of(&client)).collect();
     assert!(join_all(watches.iter_mut().map(next_version)).await.iter().all(|&it| it == 1));
     assert_eq!(write(&client).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_goes_on_connecting_when_next_is_dropped() {
+    drive_the_clock();
+    for protocol in PROTOCOLS {
+        let (cut_off, healthy) = (Live::start().await, Live::start().await);
+        cut_off.stall();
+        let client = Client::builder([&cut_off.url, &healthy.url]).protocol(protocol);
+        let mut watch = watch_of(&client.build().unwrap());
+        // Shorter than the wait between two gateways.
+        let tick = Duration::from_millis(10);
+        at_last(async { while timeout(tick, watch.next()).await.is_err() {} }).await;
+        assert_eq!(healthy.watches_begun.load(SeqCst), 1, "{protocol:?}");
+    }
 }
