@@ -103,6 +103,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The wall clock of {{ $labels.instance }} is {{ $value }} s out; check its NTP" }
 
+      - alert: RoostTimeIsDisputed
+        expr: roost_clock_dispute_seconds != 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Most wall clocks near {{ $labels.instance }} are {{ $value }} s from the cluster's time; run roost accept-time" }
+
       - alert: RoostObjectsAreAhead
         expr: increase(roost_objects_ahead_total[10m]) > 0
         labels: { severity: ticket }

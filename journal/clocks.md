@@ -67,3 +67,5 @@ Thirteen of the fourteen stories in `wrong_clocks.rs` and `stopped_clocks.rs` fa
 the horizon against being lowered. 2,000 seeds passed, with 16,537 jumps of hours or days.
 
 Three wrong clocks that agree still ring timers and expire objects early. Nothing inside the cluster can tell them from the truth.
+
+That last claim was too strong, and the rule for an even split has changed too: see [kept-time.md](kept-time.md).

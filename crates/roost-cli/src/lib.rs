@@ -6,6 +6,7 @@
 //! }
 //! ```
 
+mod accept_time;
 mod allocator;
 mod backup;
 mod demo;
@@ -70,6 +71,8 @@ enum Command {
     Drain(membership::drain::Args),
     /// Use the new release's wire version once every node runs it. There is no way back
     FinishUpgrade(finish_upgrade::Args),
+    /// Make the cluster's time jump to what most wall clocks say, if they are right
+    AcceptTime(accept_time::Args),
     /// Add a node, in an old or a new site, and print its join token
     Add(membership::add::Args),
     /// Turn a join token into a node's folder
@@ -129,6 +132,7 @@ fn run(command: Command, app: App) -> Result<ExitCode> {
         Command::Move(args) => block_on(objects::placement::run(args)),
         Command::Drain(args) => block_on(membership::drain::run(args)),
         Command::FinishUpgrade(args) => block_on(finish_upgrade::run(args)),
+        Command::AcceptTime(args) => block_on(accept_time::run(args)),
         Command::Add(args) => block_on(membership::add::run(args)),
         Command::Join(args) => block_on(membership::join::run(args)),
         Command::Remove(args) => block_on(membership::remove::remove(args)),

@@ -55,6 +55,9 @@ pub enum Input {
     Stop,
     /// Several times a second while the node has work. Without it the node counts as calm.
     Load(Load),
+    /// An operator says that the wall clocks are right, which are about this many milliseconds ahead
+    /// of the cluster's time.
+    AcceptTime(i64),
 }
 
 pub enum Output {

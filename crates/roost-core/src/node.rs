@@ -112,6 +112,10 @@ impl Node {
                 router.undrain();
             }
             Input::Load(load) => owners.on_load(cx, load),
+            Input::AcceptTime(by_ms) => {
+                cx.clock.accept_jump(by_ms);
+                cx.now = cx.clock.now();
+            }
         }
         self.settle();
     }

@@ -28,7 +28,7 @@ static MONOTONIC: Monotonic = Monotonic::new();
 /// Zero, unless `roost fault clock` has shifted this node's wall clock.
 static WALL_OFFSET_MS: AtomicI64 = AtomicI64::new(0);
 
-/// The cluster's time less the monotonic clock, as the core last had them.
+/// What [`wall`] gives less the monotonic clock, as the core last had them.
 static CLUSTER_OFFSET_MS: AtomicI64 = AtomicI64::new(0);
 
 /// The machine's clocks, for the core to judge.
@@ -41,7 +41,8 @@ pub fn instant() -> Instant {
     Instant(MONOTONIC.read(nanos))
 }
 
-/// The cluster's time, which this machine's wall clock cannot move alone.
+/// The time that tokens expire by: the cluster's, or that of most wall clocks if they dispute it and
+/// are later. This machine's wall clock cannot move it alone.
 pub fn wall() -> Timestamp {
     Timestamp(
         (instant().0 / NANOS_PER_MILLI).saturating_add_signed(CLUSTER_OFFSET_MS.load(Relaxed)),

@@ -63,7 +63,7 @@ fn start(folder: NodeFolder, app: Arc<App>, build: Arc<Build>) -> anyhow::Result
     let inbox = Arc::new(Inbox::default());
     let faults = crate::faults::FaultsInForce::resume(&folder)?;
     let (core, disks) = open_core(&folder, &app, &inbox)?;
-    clock::follow(core.context().now);
+    clock::follow(core.context().clock.latest());
     // Until now peers and clients are refused, which sends them elsewhere faster than silence.
     let config = folder.config();
     let listen = |address, known_as| match config.mode.is_open() {

@@ -18,7 +18,7 @@ use super::dedup::{Attempts, LogAges};
 use super::directory::{Bulletins, Standing, StraySlots, send_slot};
 use super::gates::{InputGate, OutputGate, disown};
 use super::migration::{MigrationBudget, MigrationState, Migrations};
-use super::object::{Alarms, Life, Object, Objects, RunQueue, save};
+use super::object::{Alarms, LastLeap, Life, Object, Objects, RunQueue, save};
 use super::rows::{ALARMS, Header, Presence};
 use super::tasks::{EffectPlaces, FailedCounts, TaskState, Tasks};
 use super::txn::{OwnerOutputs, Txn};
@@ -44,6 +44,7 @@ pub(super) struct LeaderState {
     pub cuts: Cuts,
     /// As last seen, to notice that it has been set back.
     last_wall: Timestamp,
+    last_leap: LastLeap,
     /// When the last flush was and what it saw of the log, unless something has happened since.
     flushed: Option<(Instant, LogState)>,
     /// No turn starts until the log has room again.
@@ -81,6 +82,7 @@ impl LeaderState {
             migrations: MigrationState::default(),
             cuts: Cuts::load(log, now.instant),
             last_wall: now.wall,
+            last_leap: LastLeap::load(log),
             flushed: None,
             log_full: false,
         }
@@ -197,13 +199,14 @@ pub(super) struct Owner<'a> {
 }
 
 impl<'t> Owner<'t> {
-    pub fn new(txn: Txn<'t>, state: &'t mut LeaderState, node: &'t mut NodeShared) -> Self {
+    pub fn new(mut txn: Txn<'t>, state: &'t mut LeaderState, node: &'t mut NodeShared) -> Self {
         state.flushed = None;
         // This comes before all else, since a turn may be the first to see a clock that was set
         // back.
         if txn.cx.now.wall < std::mem::replace(&mut state.last_wall, txn.cx.now.wall) {
             state.alarms.rewind();
         }
+        state.last_leap.review(&mut txn);
         Self { txn, state, node }
     }
 
@@ -243,6 +246,7 @@ impl<'t> Owner<'t> {
         Checkout(mut object): Checkout,
         work: impl FnOnce(&mut Self, &mut Object) -> T,
     ) -> T {
+        self.state.last_leap.apply(&mut object.header, self.txn.cx.now.wall);
         let result = work(self, &mut object);
         if let Life::Left(_) = object.life {
             self.tasks().index_failed(&object.key, FailedCounts::default());

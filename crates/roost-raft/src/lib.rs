@@ -28,7 +28,7 @@
 //! | `membership` | Repair and stand-ins |
 //! | `leader` | One term of leading: commits and handovers |
 //! | `replica` | Changes of role |
-//! | `health`, `stop`, `status` | The node as a whole |
+//! | `health`, `stop`, `status`, `timekeeping` | The node as a whole |
 
 mod catch_up;
 mod election;
@@ -45,6 +45,7 @@ mod status;
 mod stop;
 #[cfg(test)]
 mod tests;
+mod timekeeping;
 mod timing;
 
 use std::collections::BTreeMap;
@@ -71,6 +72,7 @@ use self::replica::Replica;
 use self::replication::DueTimers;
 pub use self::status::{ShardRole, ShardStatus, Status};
 use self::stop::{Stop, carry_receipts_over};
+use self::timekeeping::TimeNotes;
 use self::timing::{HEARTBEAT, HEARTBEATS_PER_BROADCAST, SILENCE};
 
 pub struct Shards {
@@ -86,6 +88,7 @@ pub struct Shards {
     heartbeats: u32,
     /// The last pause of the monotonic clock that has been acted on.
     paused_at: Option<Instant>,
+    time_notes: TimeNotes,
     health: Health,
     stop: Option<Stop>,
 }
@@ -103,6 +106,7 @@ impl Shards {
             heartbeat_at: now,
             heartbeats: 0,
             paused_at: None,
+            time_notes: TimeNotes { last: restored.time },
             health: Health::new(if restored.known_shards.is_some() { now } else { now + SILENCE }),
             stop: None,
         };
@@ -111,6 +115,10 @@ impl Shards {
             tracing::warn!(%shard, "the configuration is older than the data, and waits for news");
         }
         shards.join_as_founder(cx, restored.known_shards.is_some());
+        if let Some(time) = restored.time {
+            cx.clock.resume_from(time);
+            cx.now = cx.clock.now();
+        }
         Ok(shards)
     }
 
@@ -223,12 +231,19 @@ impl Shards {
         let due = DueTimers { heartbeat, broadcast: heartbeat && self.heartbeats == 0, lazy };
         self.replicas.values_mut().for_each(|replica| replica.flush(cx, host, due));
         host.outbox.flush(cx, &host.peers, host.storage.synced());
+        if self.stop.is_none() && self.health.fault().is_none() {
+            self.time_notes.note(cx, &mut host.storage);
+        }
         if host.storage.wants_checkpoint(now) {
             let states = self.replicas.values().map(|replica| &replica.member().state);
             host.storage.checkpoint(
                 cx.now.instant,
                 &mut cx.random,
-                preamble(self.known_shards, states.chain(self.unmapped.values())),
+                preamble(
+                    self.known_shards,
+                    states.chain(self.unmapped.values()),
+                    self.time_notes.last,
+                ),
             );
             for replica in self.replicas.values_mut() {
                 carry_receipts_over(&mut self.stop, &mut host.storage, replica);
@@ -237,6 +252,9 @@ impl Shards {
         self.host.storage.flush(cx.now.instant);
         if heartbeat {
             self.host.peers.review(now);
+            cx.clock.set_shards(
+                self.members().flat_map(|it| it.member().state.log().membership().sides()),
+            );
             self.health.sample(cx, &self.replicas);
         }
     }

@@ -180,7 +180,7 @@ impl Sim {
         let outcome = match (&response.answer, &waiting.ask) {
             (Ok(answer), Some(ask)) => ask.outcome_of(answer),
             (Err((problem, outcome)), ask) => {
-                ask.iter().for_each(|ask| self.judge_failure(&waiting, ask, *problem, *outcome));
+                ask.iter().for_each(|ask| self.judge_failure(&waiting, ask, *problem));
                 match outcome {
                     request::Outcome::NotApplied => Outcome::NotApplied,
                     request::Outcome::Unknown => Outcome::Unknown,
@@ -197,25 +197,14 @@ impl Sim {
         self.end(client, waiting, outcome, Some(response));
     }
 
-    fn judge_failure(
-        &mut self,
-        waiting: &Waiting,
-        ask: &Ask,
-        problem: Problem,
-        outcome: request::Outcome,
-    ) {
+    fn judge_failure(&mut self, waiting: &Waiting, ask: &Ask, problem: Problem) {
         let is_excused = match problem {
             Problem::KeyReused | Problem::KeyAmbiguous => false,
             Problem::KeySuperseded => {
                 self.tally.note("requests superseded");
                 ask.key.is_some_and(|(name, sequence)| self.clients.sequences[&name] > sequence)
             }
-            // If a try of a write without a key is lost, and its stamp is too far off for the owner
-            // to deduplicate another, the gateway can do no more.
-            Problem::Unavailable | Problem::Overloaded | Problem::OldBuild => {
-                let is_in_doubt = outcome == request::Outcome::Unknown && ask.key.is_none();
-                waiting.may_fail || (is_in_doubt && self.may_stamp_far_off())
-            }
+            Problem::Unavailable | Problem::Overloaded | Problem::OldBuild => waiting.may_fail,
         };
         let Waiting { gateway, sent, .. } = waiting;
         assert!(is_excused, "{problem:?} at node {gateway}, asked at {sent:?}: {ask:?}");

@@ -120,6 +120,7 @@ impl Sim {
     /// Makes the monotonic clock run fast or slow.
     pub fn drift_clock(&mut self, id: NodeId, ppm: i32) {
         self.machines[id.0 as usize].clock.set_drift(self.now, ppm);
+        self.time_errors.drifting_since.get_or_insert(self.now);
         self.fault(id, "fault: clock drifts");
         self.wake(id);
     }

@@ -49,6 +49,7 @@ mod scenario;
 mod strangers;
 mod tally;
 mod thin_quorums;
+mod time_errors;
 mod trace;
 mod traffic;
 mod wall_clocks;
@@ -108,7 +109,7 @@ pub struct Sim {
     cpu_costs: Option<CpuCosts>,
     /// Of all nodes, since it was last taken.
     work: Work,
-    wall_clocks: wall_clocks::WallClocks,
+    time_errors: time_errors::TimeErrors,
     clients: clients::Clients,
     watches: BTreeMap<ClientId, watches::Watching>,
     audit: audit::Audit,
@@ -181,7 +182,7 @@ impl Sim {
             slow_methods: BTreeMap::new(),
             cpu_costs: None,
             work: Work::default(),
-            wall_clocks: Default::default(),
+            time_errors: Default::default(),
             clients: Default::default(),
             watches: Default::default(),
             audit: Default::default(),

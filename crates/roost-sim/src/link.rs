@@ -64,6 +64,7 @@ impl Sim {
         // As on TCP, all copies of a packet reach the same process.
         let life = arrivals[1].map(|_| self.machines[to.0 as usize].life);
         for at in arrivals.into_iter().flatten() {
+            self.time_errors.longest_delay = self.time_errors.longest_delay.max(at - self.now);
             let map = self.machines[from.0 as usize].map.clone();
             let arrival = Arrival::Packet { from, map, bytes: packet.clone() };
             self.events.plan(at, Event::Arrive { to, life, arrival });

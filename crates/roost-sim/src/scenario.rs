@@ -91,6 +91,7 @@ fn storm(sim: &mut Sim, traffic: &mut Traffic) {
     sim.assert_history();
     sim.heal();
     sim.wait_until_healthy();
+    sim.restore_time();
     sim.run_for(secs(3)); // For slow turns to end.
     sim.demand_answers_but_from(&[]);
     traffic.run_for(sim, ms(500));

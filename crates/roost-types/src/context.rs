@@ -41,7 +41,7 @@ impl Context {
             me,
             incarnation,
             now,
-            clock: ClusterClock::new(now),
+            clock: ClusterClock::new(me, now),
             map,
             classes,
             random: fastrand::Rng::with_seed(incarnation.0 as u64),

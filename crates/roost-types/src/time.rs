@@ -1,6 +1,8 @@
 //! Time as the driver reports it, the time of day that nodes agree on, and deadlines.
 
 mod backoff;
+mod clock_quorum;
+mod clock_report;
 mod cluster_clock;
 mod era;
 mod liveness;
@@ -10,7 +12,9 @@ use std::ops::{Add, Sub};
 use std::time::Duration;
 
 pub use backoff::{RetryTimer, backoff};
-pub use cluster_clock::{ClockReport, ClusterClock};
+pub use clock_quorum::MAX_STEERING;
+pub use clock_report::ClockReport;
+pub use cluster_clock::ClusterClock;
 pub use era::Era;
 pub use liveness::Liveness;
 pub use roost_sdk::runtime::Timestamp;

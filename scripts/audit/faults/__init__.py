@@ -71,6 +71,7 @@ WRONG_CLOCKS = Menu(
         clocks.step_by_seconds,
         clocks.step_by_hours,
         clocks.step_by_a_month,
+        clocks.step_every_clock,
         clocks.start_with_a_fast_clock,
         clocks.fail_over_to_wrong_clocks,
         clocks.cut_off_a_fast_clock,

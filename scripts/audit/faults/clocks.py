@@ -84,6 +84,15 @@ def step_by_a_month(stage: Stage) -> None:
     step_both_ways(stage, MONTH)
 
 
+def step_every_clock(stage: Stage) -> None:
+    """A time server fails, one way and then the other, and no operator believes it."""
+    with keeping_time(stage, stage.one_site()):
+        for sign in stage.dice.sample([1, -1], 2):
+            with wrong(stage, stage.cluster.nodes, sign * MONTH):
+                time.sleep(3)
+            time.sleep(0.5)
+
+
 def start_with_a_fast_clock(stage: Stage) -> None:
     """The node has no memory of the right time, and takes its shards back."""
     site = stage.one_site()

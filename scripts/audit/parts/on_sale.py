@@ -45,7 +45,7 @@ def under_wrong_clocks(lab: Lab, record: Record) -> None:
 
 
 def set_every_clock_wrong(cluster: Cluster) -> None:
-    """The cluster cannot but follow them, there and back, which leaves some objects ahead."""
+    """An operator has the cluster follow them, there and back, which leaves some objects ahead."""
 
     def open_a_hall(node: Node) -> None:
         User(cluster, node, [], node.name).write(f"seatmap/ahead-{node.name}", "create", seats=1)
@@ -62,7 +62,8 @@ def set_every_clock_wrong(cluster: Cluster) -> None:
         cluster.record.holds_ahead.append(Span(hall, began, now()))
 
     with ThreadPoolExecutor(len(cluster.nodes)) as pool:
-        for offset_s, act in (HOUR_S, open_a_hall), (0, hold_a_seat):
+        for offset_s, jump_s, act in (HOUR_S, HOUR_S, open_a_hall), (0, -HOUR_S, hold_a_seat):
             cluster.shift_clocks(cluster.nodes, offset_s)
             time.sleep(CLOCKS_AGREE_WITHIN_S)
+            cluster.run("accept-time", f"--by-seconds={jump_s}")
             list(pool.map(act, cluster.nodes))

@@ -39,6 +39,9 @@ const LAST_BACKOFF: Duration = Duration::from_millis(160);
 /// Bounds the work of one tick, since requests that leave the backlog only to be parked are not
 /// paced.
 const MAX_RELEASED_AT_ONCE: usize = 64;
+/// Nodes that keep the time differ only until a jump has reached them all. A skew that outlived that
+/// would spoil the stamp of a later write, which cannot be replaced once a try is in doubt.
+const SKEW_LIFE: Duration = Duration::from_secs(2);
 /// About 60,000 small requests. Those for a shard with no leader may take half.
 const MAX_BYTES: usize = 64 << 20;
 
@@ -49,8 +52,9 @@ pub(super) struct Gateway {
     /// Both start at random, so that they do not repeat after a restart.
     last_id: u64,
     last_nonce: u64,
-    /// How far, in milliseconds, the clocks of shards that refused a stamp are ahead of this one.
-    skews: Map<ShardId, i64>,
+    /// How far, in milliseconds, the clocks of shards that refused a stamp were ahead of this one, and
+    /// when.
+    skews: Map<ShardId, (i64, Instant)>,
     throttles: Throttles,
 }
 
@@ -236,7 +240,8 @@ impl Gateway {
             Verdict::BadStamp { shard_time } => {
                 let (era, time) = Era::split(shard_time);
                 cx.clock.learn_era(era);
-                self.skews.insert(pending.shard, time.0.wrapping_sub(cx.now.wall.0) as i64);
+                let skew = time.0.wrapping_sub(cx.now.wall.0) as i64;
+                self.skews.insert(pending.shard, (skew, now));
             }
             Verdict::Declined(Problem::Overloaded) => self.throttles.on_overloaded(now, object),
             Verdict::OverShare => self.throttles.on_over_share(now, &pending.request),
@@ -310,7 +315,8 @@ impl Gateway {
     }
 
     fn stamp(&mut self, cx: &Context, shard: ShardId) -> AttemptId {
-        let skew = self.skews.get(&shard).copied().unwrap_or(0);
+        let is_current = |at| !cx.clock.keeps_time() || cx.now.instant - at < SKEW_LIFE;
+        let skew = self.skews.get(&shard).filter(|it| is_current(it.1)).map_or(0, |it| it.0);
         self.last_nonce = self.last_nonce.wrapping_add(1);
         AttemptId {
             stamp: cx.clock.era().stamp(Timestamp(cx.now.wall.0.saturating_add_signed(skew))),

@@ -22,6 +22,7 @@ use bytes::Bytes;
 use http::Method;
 use roost_core::cluster::NodeState;
 use roost_core::ids::{NodeId, ObjectKey};
+use roost_core::io::Input;
 use roost_core::request::{Operation, Request};
 use roost_sdk::App;
 use roost_sdk::runtime::Caller;
@@ -135,6 +136,10 @@ pub(crate) async fn serve(
         "/v1/admin/drain" if methods.take(Method::PUT) => json(&drains::begin(node, parse(body)?)),
         "/v1/admin/drain" if methods.take(Method::DELETE) => {
             json(&drains::take_back(node, parse(body)?))
+        }
+        "/v1/admin/time" if methods.take(Method::PUT) => {
+            node.input(Input::AcceptTime(parse(body)?));
+            json(&())
         }
         "/v1/admin/leave" if methods.take(Method::PUT) => json(&node.with_files(leave).await?),
         "/v1/admin/certificate" if methods.take(Method::GET) => json(&folder.certificate()),

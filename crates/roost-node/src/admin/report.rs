@@ -33,6 +33,9 @@ pub struct NodeReport {
     pub certificate_expiry: Option<i64>,
     #[serde(rename = "edition")]
     pub config_version: ConfigVersion,
+    /// How far most wall clocks are ahead of the node's time, if that awaits an operator.
+    #[serde(default)]
+    pub clock_dispute_ms: Option<i64>,
     pub status: Status,
     /// `None` if the disk does not answer.
     pub disk: Option<Usage>,
@@ -59,6 +62,7 @@ impl NodeReport {
                 effect_backlog: effects.is_overloaded.then_some(effects.waiting),
                 certificate_expiry,
                 config_version,
+                clock_dispute_ms: cx.clock.dispute_ms(),
                 status,
                 disk: None,
             }

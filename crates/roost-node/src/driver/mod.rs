@@ -189,8 +189,8 @@ impl Driver {
             self.core_due = core.wake_at();
             self.cadence.on_batch(began, &self.outputs);
         }
-        clock::follow(core.context().now);
         self.disks.follow(&core.context().map);
+        clock::follow(core.context().clock.latest());
         for output in self.outputs.drain(..) {
             match output {
                 Output::Send(peer, message) => {

@@ -71,6 +71,9 @@ fn core(page: &mut Page, node: &Handle) {
     let skew_ms = node.with_node(|core| core.context().clock.skew_ms());
     let help = "How far this machine's wall clock is ahead of the cluster's time.";
     page.gauge("roost_clock_skew_seconds", help, skew_ms as f64 / 1e3);
+    let dispute_ms = node.with_node(|core| core.context().clock.dispute_ms()).unwrap_or(0);
+    let help = "How far most wall clocks are ahead of the cluster's time, if too far to follow.";
+    page.gauge("roost_clock_dispute_seconds", help, dispute_ms as f64 / 1e3);
     let metrics = &node.shared().metrics;
     page.counter("roost_batches_total", "Batches ended.", metrics.batches.get());
     page.counter("roost_fsyncs_total", "Syncs of the log.", metrics.fsyncs.get());

@@ -5,6 +5,7 @@
 
 mod alarms;
 mod clock_survey;
+mod leap;
 mod rate;
 mod receipts;
 mod reservation;
@@ -21,6 +22,7 @@ use roost_types::request::{Location, Operation};
 use roost_types::time::{Instant, Timestamp};
 
 pub use self::alarms::{Alarms, disarm, object_of_alarm};
+pub use self::leap::LastLeap;
 use self::rate::TurnRate;
 pub use self::receipts::{receipts, store_retired_receipts};
 use self::reservation::Reservation;

@@ -33,6 +33,15 @@ impl Convergence {
         (is_stopped && restarted != self).then_some(restarted)
     }
 
+    /// What is left of this one once the cluster's time has leapt to `leap`. If the last write came
+    /// before that, the object runs on from the write, as nothing says how much time has really passed.
+    pub fn after_leap(self, stored: Timestamp, leap: Timestamp) -> Self {
+        if self == Self::default() || self.cluster_time(stored) >= leap {
+            return self;
+        }
+        Self::default().restarted(stored, leap).unwrap_or_default()
+    }
+
     pub fn is_over(self, now: Timestamp) -> bool {
         self.meets_at <= now
     }
@@ -73,6 +82,18 @@ mod tests {
             assert!(at(time.0) <= at(time.0 + 1));
             let alarm = convergence.cluster_time(time).0;
             assert!(at(alarm) >= time && at(alarm - 2) < time, "{time:?}");
+        }
+    }
+
+    #[test]
+    fn a_leap_forward_uses_up_the_lead() {
+        let stored = NOW + HOUR * 2;
+        let convergence = Convergence::default().restarted(stored, NOW).unwrap();
+        assert_eq!(convergence.after_leap(stored, NOW), convergence);
+        for leap in [1, 2, 3].map(|hours| NOW + HOUR * hours) {
+            let after = convergence.after_leap(stored, leap);
+            assert_eq!(after.object_time(leap), stored.max(leap));
+            assert_eq!(after.after_leap(stored, leap), after);
         }
     }
 

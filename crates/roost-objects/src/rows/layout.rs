@@ -112,7 +112,7 @@ pub static VERSION_FLOOR: Space = space(b"V");
 /// Object key: how much failed work it has. The empty key: the sum.
 pub static FAILING_OBJECTS: Space = space(b"X");
 
-/// The empty key: about when an alarm was last set.
+/// The empty key: about when an alarm was last set. `leap`: where the time last leapt forward to.
 pub static LAST_ALARM_SET: Space = space(b"T");
 
 /// The first slot's space sorts after this, and nothing else does.

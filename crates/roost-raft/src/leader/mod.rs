@@ -187,10 +187,11 @@ impl Leadership {
         })
     }
 
-    /// Also starts to serve, once the lease is held and the rows are current.
+    /// Also starts to serve, once the lease is held, the rows are current and the time is known.
     fn renew_lease(&mut self, cx: &Context, host: &mut Host, member: &Member) {
         self.lease.renew(cx, member, &self.followers, self.recovery.as_ref());
-        if member.state.commit() >= self.first && self.lease.start_serving(cx.now.instant) {
+        let is_ready = member.state.commit() >= self.first && cx.clock.keeps_time();
+        if is_ready && self.lease.start_serving(cx.now.instant) {
             self.needs_broadcast = true;
             let (shard, term) = (member.state.shard, member.state.term());
             tracing::debug!(%shard, %term, "serving");

@@ -6,12 +6,13 @@ use bytes::Bytes;
 use roost_storage::{Damage, Replay, Storage};
 use roost_types::codec;
 use roost_types::ids::ShardId;
+use roost_types::time::Timestamp;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::state::{Logged, PersistentState, SavedState};
 
-/// Sums up every record before a checkpoint.
+/// Sums up every record before a checkpoint. The last time that was noted follows it, if any was.
 #[derive(Default, Serialize, Deserialize)]
 struct Preamble {
     known_shards: u32,
@@ -24,9 +25,14 @@ pub fn founding_preamble() -> Bytes {
     codec::encode(&Preamble::default())
 }
 
-pub fn preamble<'a>(known_shards: u32, states: impl Iterator<Item = &'a PersistentState>) -> Bytes {
+pub fn preamble<'a>(
+    known_shards: u32,
+    states: impl Iterator<Item = &'a PersistentState>,
+    time: Option<Timestamp>,
+) -> Bytes {
     let states = states.map(|state| (state.shard, state.save())).collect();
-    codec::encode(&Preamble { known_shards, states })
+    let preamble = Preamble { known_shards, states };
+    time.map_or_else(|| codec::encode(&preamble), |time| codec::encode(&(&preamble, time)))
 }
 
 #[derive(Default)]
@@ -34,6 +40,7 @@ pub struct Restored {
     /// `None` on an empty disk.
     pub known_shards: Option<u32>,
     pub states: BTreeMap<ShardId, PersistentState>,
+    pub time: Option<Timestamp>,
 }
 
 pub fn restore(storage: &mut Storage, replay: Replay) -> Result<Restored, Damage> {
@@ -41,6 +48,7 @@ pub fn restore(storage: &mut Storage, replay: Replay) -> Result<Restored, Damage
     if let Some(bytes) = replay.preamble {
         let Preamble { known_shards, states } = decode(&bytes)?;
         restored.known_shards = Some(known_shards);
+        restored.time = codec::decode::<(Preamble, _)>(&bytes).ok().map(|(_, time)| time);
         for (shard, saved) in states {
             restored.states.insert(shard, PersistentState::restore(shard, saved));
         }
@@ -53,6 +61,7 @@ pub fn restore(storage: &mut Storage, replay: Replay) -> Result<Restored, Damage
                 state.replay(storage, record);
             }
             Logged::KnownShards(count) => restored.known_shards = Some(count),
+            Logged::Time(time) => restored.time = Some(time),
         }
     }
     Ok(restored)

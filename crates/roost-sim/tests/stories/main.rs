@@ -17,6 +17,7 @@ mod far_objects;
 mod full_networks;
 mod full_nodes;
 mod holds;
+mod kept_time;
 mod known_bugs;
 mod large_values;
 mod leases;

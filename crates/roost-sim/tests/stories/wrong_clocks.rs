@@ -44,12 +44,6 @@ fn assert_a_new_hold_lapses(sim: &mut Sim, hall: &ObjectKey, slack: Duration) {
     assert_lapses(sim, hall, asked, slack);
 }
 
-/// Long enough for the nodes to hear of it from each other.
-fn step_every_clock(sim: &mut Sim, offset_ms: i64) {
-    sim.nodes().for_each(|id| sim.step_clock(id, offset_ms));
-    sim.run_for(ms(700));
-}
-
 fn move_to(sim: &mut Sim, object: &ObjectKey, site: &str) {
     let placement = Placement { site: Some(sim.site(site)), ..Placement::default() };
     place(sim, object, placement).result.unwrap();
@@ -108,9 +102,9 @@ fn a_start_with_a_wrong_clock_does_no_harm_alone_or_after_a_power_cut() {
 }
 
 /// The power fails everywhere, and only the first four nodes return, two of them with a wrong clock.
-/// Every shard must serve, and every node must go by the earlier of the two times.
+/// Every shard must serve, and every node must go by the true time.
 #[track_caller]
-fn assert_an_even_split_takes_the_earlier_time(sites: usize, wrong: [&str; 2], offset_ms: i64) {
+fn assert_an_even_split_takes_the_true_time(sites: usize, wrong: [&str; 2], offset_ms: i64) {
     let mut sim = Sim::in_world(Seed(7), &metros(&[sites]), 1);
     sim.nodes().for_each(|id| sim.crash(id));
     sim.nodes().skip(4).for_each(|id| sim.declare_lost(id));
@@ -122,14 +116,14 @@ fn assert_an_even_split_takes_the_earlier_time(sites: usize, wrong: [&str; 2], o
         let (hall, gateway) = (object_key("seatmap", &format!("gig@{site}")), sim.node(site));
         write(&mut sim, gateway, &hall, "create", json!({"seats": 1}));
         let error_ms = time_of(&mut sim, &hall).1;
-        assert!((error_ms - offset_ms.min(0)).abs() < 1000, "{site} is {error_ms} ms out");
+        assert!(error_ms.abs() < 125, "{site} is {error_ms} ms out");
     }
 }
 
 #[test]
 fn four_members_whose_clocks_are_evenly_split_after_a_power_cut_serve() {
     for offset_ms in [DAY_MS, -DAY_MS] {
-        assert_an_even_split_takes_the_earlier_time(5, ["nyc1", "nyc2"], offset_ms);
+        assert_an_even_split_takes_the_true_time(5, ["nyc1", "nyc2"], offset_ms);
     }
 }
 
@@ -138,7 +132,7 @@ fn four_members_whose_clocks_are_evenly_split_after_a_power_cut_serve() {
 #[test]
 fn a_leader_serves_whose_peers_clocks_are_evenly_split_only_over_all_its_shards() {
     for wrong in [["nyc1", "nyc2"], ["nyc1", "nyc3"], ["nyc1", "nyc4"]] {
-        assert_an_even_split_takes_the_earlier_time(6, wrong, -DAY_MS);
+        assert_an_even_split_takes_the_true_time(6, wrong, -DAY_MS);
     }
 }
 
@@ -150,11 +144,12 @@ fn a_paced_queue_admits_through_a_glitch_of_one_clock_or_of_all() {
         write(&mut sim, owner, &queue, "pace", json!({"per_second": 1}));
         sim.nodes().take(wrong).for_each(|id| sim.step_clock(id, HOUR_MS));
         sim.run_for(secs(1));
+        sim.accept_time();
         for buyer in 0..10 {
             write(&mut sim, owner, &queue, "join", json!({"buyer": buyer.to_string()}));
         }
-        sim.nodes().for_each(|id| sim.step_clock(id, 0));
-        sim.run_for(ms(5500));
+        sim.set_time(0);
+        sim.run_for(ms(4800));
         let admitted = read(&mut sim, owner, &queue, "progress", json!({}))["admitted"].as_u64();
         assert!(matches!(admitted, Some(4 | 5)), "{admitted:?} with {wrong} wrong");
     }
@@ -174,9 +169,9 @@ fn a_clock_that_is_a_month_fast_deletes_no_cart() {
 #[test]
 fn an_object_that_is_ahead_keeps_time_through_a_move_and_a_failover_and_converges() {
     let (mut sim, hall, _) = cluster_with_hall();
-    step_every_clock(&mut sim, 20_000);
+    sim.set_time(20_000);
     assert_a_new_hold_lapses(&mut sim, &hall, ms(50));
-    step_every_clock(&mut sim, 0);
+    sim.set_time(0);
 
     let mut last = Timestamp(0);
     let mut assert_runs_on = |sim: &mut Sim, asked| {
@@ -203,7 +198,7 @@ fn an_object_that_is_ahead_keeps_time_through_a_move_and_a_failover_and_converge
 fn the_timers_of_sleeping_objects_that_are_ahead_ring_with_no_call_to_wake_them() {
     const HALLS: u64 = 200;
     let (mut sim, _, owner) = cluster_with_hall();
-    step_every_clock(&mut sim, DAY_MS);
+    sim.set_time(DAY_MS);
     for hall in (0..HALLS).map(|n| object_key("seatmap", &format!("{n}@nyc1"))) {
         write(&mut sim, owner, &hall, "create", json!({"seats": 1}));
         write(
@@ -214,10 +209,10 @@ fn the_timers_of_sleeping_objects_that_are_ahead_ring_with_no_call_to_wake_them(
             json!({"buyer": "ann", "seats": [0], "ttl_ms": 9000}),
         );
     }
+    sim.set_time(0);
     sim.nodes().for_each(|id| sim.crash(id));
-    step_every_clock(&mut sim, 0);
     sim.heal();
-    sim.run_for(secs(9));
+    sim.run_for(secs(8));
     assert_eq!(sim.total(|counters| counters.turns), 0);
     sim.run_for(secs(6));
     assert_eq!(sim.total(|counters| counters.turns), HALLS);
@@ -226,9 +221,9 @@ fn the_timers_of_sleeping_objects_that_are_ahead_ring_with_no_call_to_wake_them(
 #[test]
 fn an_object_that_is_ahead_is_imported_with_its_timers_running() {
     let (mut before, hall, _) = cluster_with_hall();
-    step_every_clock(&mut before, 400 * DAY_MS);
+    before.set_time(400 * DAY_MS);
     hold_for_two_seconds(&mut before, &hall);
-    step_every_clock(&mut before, 0);
+    before.set_time(0);
     let backup = before.export();
 
     let mut sim = Sim::in_world(Seed(8), &metros(&[5]), 1);
@@ -256,8 +251,10 @@ fn shards_refuse_no_stamps_once_clocks_are_right_wherever_objects_have_moved() {
         };
         write_for_a_while(&mut sim, lon, "lon1");
         sim.nodes().take(wrong).for_each(|id| sim.step_clock(id, DAY_MS));
+        sim.run_for(secs(1));
+        sim.accept_time();
         write_for_a_while(&mut sim, nyc, "nyc1");
-        step_every_clock(&mut sim, 0);
+        sim.set_time(0);
         registers("nyc1").for_each(|register| move_to(&mut sim, &register, "lon1"));
         sim.run_for(secs(5));
 
@@ -278,10 +275,10 @@ fn a_write_that_was_stamped_in_the_future_does_not_run_again_when_that_time_come
     let (mut sim, _, owner) = cluster_with_hall();
     let (log, gateway) = (object_key("log", "sales@nyc1"), sim.node("nyc3"));
     write(&mut sim, owner, &log, "append", json!({"value": 0}));
-    step_every_clock(&mut sim, 60_000);
+    sim.set_time(60_000);
     let mut copies = sim.tap(|sim| _ = write(sim, gateway, &log, "append", json!({"value": 1})));
     copies.retain(|packet| (packet.from, packet.to) == (gateway, owner));
-    step_every_clock(&mut sim, 0);
+    sim.set_time(0);
     write(&mut sim, gateway, &log, "append", json!({"value": 2}));
     sim.run_for(secs(59));
     copies.into_iter().for_each(|packet| sim.replay(packet));
@@ -294,9 +291,9 @@ fn an_object_that_was_moved_in_the_future_still_follows_its_users() {
     let (mut sim, register) = (Sim::new(Seed(7)), object_key("register", "price@nyc1"));
     let (nyc, lon) = (sim.node("nyc1"), sim.node("lon1"));
     write(&mut sim, nyc, &register, "put", json!({"value": 0}));
-    step_every_clock(&mut sim, DAY_MS);
+    sim.set_time(DAY_MS);
     move_to(&mut sim, &register, "nyc2");
-    step_every_clock(&mut sim, 0);
+    sim.set_time(0);
     for value in 0..150 {
         write(&mut sim, lon, &register, "put", json!({"value": value}));
         sim.run_for(ms(50));

@@ -1,28 +1,37 @@
-//! The time of day that a node goes by, which no one or two wall clocks can move.
+//! The time of day that a node goes by. It is kept, not read: wall clocks steer it, but never make
+//! it jump, however many of them agree.
 //!
 //! Members of shards report their clocks in every message. A node follows its own wall clock until
-//! that jumps or two peers contradict it, and again once a quorum vouches for it. In between, time
-//! advances by the monotonic clock, and is set only when a quorum says that it is too early or too
-//! late. A quorum is at least three clocks, so one of them is right.
+//! that jumps or is contradicted, and again once three of one shard vouch for it. In between, time
+//! advances by the monotonic clock, and is steered slowly towards what three of one shard prove.
+//! If that is far off, the time is *disputed*, and stays as it is until an operator accepts the
+//! jump: what it would expire cannot be brought back.
 //!
-//! A node that has just started has no time to advance from. It takes that of peers which have one,
-//! or, when all have started together, what most of their wall clocks say. If those are evenly
-//! split it takes the earlier time, since what a later one expires cannot be brought back.
+//! A node that has just started takes the time of peers which have kept it. Only if none has do the
+//! wall clocks set it, and never to earlier than the logs prove.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
+use super::clock_quorum::{
+    MAX_STEERING_MS, QUORUM, Range, TOLERANCE_MS, WHOLE_SHARD, Walls, overrule,
+};
+use super::clock_report::{ClockReport, Knowledge, Reading, millis, signed};
 use super::{Era, Instant, Now, Timestamp};
 use crate::ids::NodeId;
 
-/// Wall clocks this close agree. It is also the most by which a wrong one can move the time, either
-/// way, so a timer can be moved by twice as much.
-const TOLERANCE_MS: i64 = 125;
+/// Steering gains or loses one part in this many at most, which outruns any monotonic clock's drift.
+const STEERING_RATE: u32 = 8;
 
-/// One more than the number of wrong clocks that do no harm.
-const QUORUM: usize = 3;
+/// The most that is steered at once. So short a step back leaves no object ahead.
+const MAX_STEP: Duration = Duration::from_millis(2 * TOLERANCE_MS as u64);
+
+/// Times that differ by no more are the same. Nodes that chased each other's rounding would all fall
+/// behind, by a millisecond a second.
+const ROUNDING_MS: i64 = 3;
+
+/// How long members that have all just started wait to hear from one that may have kept the time.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 /// A reading counts for this long. A shard's leader and followers hear each other thrice as often.
 const READING_LIFE: Duration = Duration::from_secs(2);
@@ -37,81 +46,95 @@ const REVIEW_EVERY: Duration = Duration::from_millis(50);
 /// Far less than the margin between a lease and the promises that it rests on.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(10);
 
-/// What a node says of its clocks as it sends a message.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct ClockReport {
-    wall: Timestamp,
-    /// How far `wall` is ahead of the time that the sender goes by, once it is sure of that.
-    skew_ms: Option<i64>,
-    era: Era,
-    /// How long ago the sender got the message that it echoes.
-    held_ms: u32,
-}
-
-/// Where a clock stands, in milliseconds. A reading is as old as its message, so it is a range.
-#[derive(Clone, Copy)]
-struct Range {
-    /// The best guess too, since most messages are quick.
-    earliest: i64,
-    latest: i64,
-}
-
-struct Reading {
-    report: ClockReport,
-    received: Instant,
-    round_trip: Duration,
-}
-
-impl Reading {
-    fn wall_at(&self, now: Instant) -> Range {
-        let age = millis(now - self.received);
-        let wall = signed(self.report.wall) + age;
-        Range { earliest: wall, latest: wall + millis(self.round_trip) + age / 8 }
-    }
-
-    fn time_at(&self, now: Instant) -> Option<Range> {
-        let (Range { earliest, latest }, skew) = (self.wall_at(now), self.report.skew_ms?);
-        Some(Range { earliest: earliest.saturating_sub(skew), latest: latest.saturating_sub(skew) })
-    }
-}
-
 pub struct ClusterClock {
+    me: NodeId,
+    /// The voters of each shard that this node is in.
+    shards: Vec<Vec<NodeId>>,
     /// The machine's clocks, as last read.
     machine: Now,
     /// The time is the monotonic clock plus this.
     offset_ms: i64,
     /// While this holds, the time is the machine's wall clock.
     follows_wall: bool,
-    /// The time has been judged against enough other clocks since the node started.
-    is_sure: bool,
+    /// `None` once the node keeps the time.
+    start: Option<Starting>,
     readings: BTreeMap<NodeId, Reading>,
     review_at: Instant,
+    /// The steering that the time up to here allows has been used.
+    steered_until: Instant,
+    /// How far the wall clocks are ahead of the time, if too far to steer by.
+    dispute_ms: Option<i64>,
+    leapt_to: Option<Timestamp>,
     paused_at: Option<Instant>,
     era: Era,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Starting {
+    /// The last time in the node's log, as an offset, so that it runs on from the start.
+    logged_offset_ms: Option<i64>,
+    /// Since when the clocks of a shard's quorum have been heard.
+    heard_since: Option<Instant>,
+}
+
 impl ClusterClock {
-    pub fn new(machine: Now) -> Self {
+    pub fn new(me: NodeId, machine: Now) -> Self {
         Self {
+            me,
+            shards: Vec::new(),
             machine,
             offset_ms: offset_of(machine),
             follows_wall: true,
-            is_sure: false,
+            start: Some(Starting::default()),
             readings: BTreeMap::new(),
             review_at: machine.instant,
+            steered_until: machine.instant,
+            dispute_ms: None,
+            leapt_to: None,
             paused_at: None,
             era: Era::default(),
         }
     }
 
+    /// Takes the last time that the node's log noted before this start.
+    pub fn resume_from(&mut self, logged: Timestamp) {
+        let offset_ms = offset_of(Now { wall: logged, ..self.machine });
+        self.start = Some(Starting { logged_offset_ms: Some(offset_ms), heard_since: None });
+        self.set(self.time_ms().max(signed(logged)));
+    }
+
+    pub fn set_shards<'a>(&mut self, voters: impl Iterator<Item = &'a [NodeId]>) {
+        self.shards = voters.map(Vec::from).collect();
+        self.shards.iter_mut().for_each(|voters| voters.sort_unstable());
+        self.shards.sort_unstable();
+        self.shards.dedup();
+    }
+
     /// The monotonic clock as last read, and the time of day then.
     pub fn now(&self) -> Now {
-        Now { wall: Timestamp(self.time_ms().max(0).unsigned_abs()), ..self.machine }
+        Now { wall: timestamp(self.time_ms()), ..self.machine }
+    }
+
+    /// As [`Self::now`], but by the wall clocks if they dispute it and are later. It is for what must
+    /// not outlast its time, and loses nothing by ending early.
+    pub fn latest(&self) -> Now {
+        let ahead_ms = self.dispute_ms.unwrap_or(0).max(0);
+        Now { wall: timestamp(self.time_ms() + ahead_ms), ..self.machine }
     }
 
     /// How far the machine's wall clock is ahead of the time that the node goes by.
     pub fn skew_ms(&self) -> i64 {
         signed(self.machine.wall) - self.time_ms()
+    }
+
+    /// How far most wall clocks are ahead of the time, if that is too far to follow unasked.
+    pub fn dispute_ms(&self) -> Option<i64> {
+        self.dispute_ms
+    }
+
+    /// Where the time last jumped forward to, unless it has jumped back since.
+    pub fn leapt_to(&self) -> Option<Timestamp> {
+        self.leapt_to
     }
 
     /// When the monotonic clock was last suspected of having stood still, as it does while some
@@ -120,9 +143,9 @@ impl ClusterClock {
         self.paused_at
     }
 
-    /// Whether the time has been judged against enough clocks to outvote two wrong ones.
-    pub fn is_sure(&self) -> bool {
-        self.is_sure
+    /// Until this holds the time is a guess, and no object may go by it.
+    pub fn keeps_time(&self) -> bool {
+        self.start.is_none()
     }
 
     /// The latest that this node has heard of.
@@ -138,7 +161,9 @@ impl ClusterClock {
     pub fn advance(&mut self, machine: Now) {
         let before = std::mem::replace(&mut self.machine, machine);
         let jump = offset_of(machine) - offset_of(before);
-        if jump.abs() > TOLERANCE_MS + millis(machine.instant - before.instant) / 8 {
+        // A process that was frozen for long must not take any jump for drift.
+        let drift = millis((machine.instant - before.instant).min(READING_LIFE) / STEERING_RATE);
+        if jump.abs() > TOLERANCE_MS + drift {
             self.follows_wall = false;
             // After a pause, a hypervisor or its agent often sets the wall clock alone.
             self.paused_at = (jump > 0).then_some(machine.instant).or(self.paused_at);
@@ -147,14 +172,26 @@ impl ClusterClock {
         }
     }
 
+    /// Ends the dispute in favour of the wall clocks, if they are still about `by_ms` ahead, which is
+    /// what the operator agreed to. So a second order changes nothing.
+    pub fn accept_jump(&mut self, by_ms: i64) {
+        self.review();
+        let is_agreed = |it: &mut i64| it.abs_diff(by_ms) <= MAX_STEERING_MS.unsigned_abs();
+        if let Some(jump_ms) = self.dispute_ms.take_if(is_agreed) {
+            tracing::warn!(jump_ms, "the cluster's time jumps, by an operator's order");
+            self.set(self.time_ms() + jump_ms);
+        }
+    }
+
     /// For a message that echoes one which came `held` ago.
     pub fn report(&self, held: Duration) -> ClockReport {
-        ClockReport {
-            wall: self.machine.wall,
-            skew_ms: self.is_sure.then(|| self.skew_ms()),
-            era: self.era,
-            held_ms: held.as_millis().try_into().unwrap_or(u32::MAX),
-        }
+        let knows = match self.logged_ms() {
+            Some(logged) => Knowledge::AtLeast(timestamp(logged)),
+            None if self.keeps_time() => Knowledge::Time { skew_ms: self.skew_ms() },
+            None => Knowledge::Nothing,
+        };
+        let held_ms = held.as_millis().try_into().unwrap_or(u32::MAX);
+        ClockReport { wall: self.machine.wall, knows, era: self.era, held_ms }
     }
 
     /// Takes a peer's report, from a message that echoes the one which this node sent at `echoed`.
@@ -172,104 +209,141 @@ impl ClusterClock {
             return;
         }
         self.readings.insert(peer, Reading { report, received: now, round_trip });
-        if now >= self.review_at || !(self.follows_wall && self.is_sure) {
+        if now >= self.review_at || !(self.follows_wall && self.keeps_time()) {
             self.review_at = now + REVIEW_EVERY;
             self.review();
         }
     }
 
     fn review(&mut self) {
-        let (now, own) = (self.machine.instant, signed(self.machine.wall));
+        let now = self.machine.instant;
         self.readings.retain(|_, reading| now - reading.received < READING_LIFE);
-        let peers = || self.readings.values().map(|reading| reading.wall_at(now));
-        // A late message looks like a clock that is behind. So a reading that fits the time which
-        // this node has kept is no reason to leave that for its wall clock.
-        let kept = (self.is_sure && self.skew_ms().abs() > TOLERANCE_MS).then(|| self.time_ms());
-        let vouching = peers().filter(|peer| {
-            (own - peer.earliest).abs() <= TOLERANCE_MS
-                && kept.is_none_or(|kept| !peer.widened().contains(kept))
-        });
-        let contradicting = peers().filter(|peer| !peer.widened().contains(own)).count();
-
-        if 1 + vouching.count() >= majority(1 + self.readings.len()).max(QUORUM) {
-            (self.follows_wall, self.is_sure) = (true, true);
-            self.offset_ms = offset_of(self.machine);
-            return;
+        let walls = self.walls();
+        if !self.keeps_time() {
+            self.find_time(&walls);
         }
-        // One peer that disagrees may itself be wrong. But one is enough to distrust a wall clock
-        // that was never confirmed.
-        self.follows_wall &= contradicting < if self.is_sure { 2 } else { 1 };
-        if !self.follows_wall {
-            self.set_by_peers();
+        if self.keeps_time() {
+            self.keep_time(&walls);
         }
     }
 
-    fn set_by_peers(&mut self) {
-        let (now, own) = (self.machine.instant, signed(self.machine.wall));
-        let times: Vec<_> = self.readings.values().filter_map(|it| it.time_at(now)).collect();
-        let mut walls: Vec<_> = self.readings.values().map(|it| it.wall_at(now)).collect();
-        walls.push(Range { earliest: own, latest: own });
+    fn find_time(&mut self, walls: &Walls) {
+        let (now, own, mut times) = (self.machine.instant, signed(self.machine.wall), self.times());
+        let logged = self.readings.values().filter_map(Reading::logged).chain(self.logged_ms());
+        let floor = walls.floor(logged.collect()).unwrap_or(0);
+        let Some(start) = &mut self.start else { return };
+        start.heard_since = start.heard_since.or(Some(now)).filter(|_| !walls.by_shard.is_empty());
+        let has_waited = start.heard_since.is_some_and(|since| now - since >= PATIENCE);
 
-        // Peers that have kept time outvote wall clocks that are too few to decide.
-        let time = overrule(self.time_ms(), &times, if self.is_sure { 2 } else { 1 });
-        let time = refine(time, &times);
-        self.is_sure |= !times.is_empty();
-        let time = overrule(time, &walls, if self.is_sure { QUORUM } else { 1 });
-        self.is_sure |= walls.len() >= 2 * QUORUM - 1;
-        let time = if self.is_sure { time } else { time.min(ceiling_of_half(&walls)) };
-        self.offset_ms += time - self.time_ms();
+        // A lone peer that is behind the logs has been paused, with its clocks stopped.
+        if times.iter().filter(|time| time.is_far_behind(floor)).count() == 1 {
+            times.retain(|time| !time.is_far_behind(floor));
+        }
+        let time = if !times.is_empty() {
+            let is_right = times.iter().all(|time| time.widened().contains(own));
+            // From below, since a late message makes a time look later than it may be.
+            if is_right { own } else { overrule(0, &times, 1) }
+        } else if has_waited || walls.by_shard.iter().any(|shard| shard.len() >= WHOLE_SHARD) {
+            walls.surely_reached(floor, own)
+        } else {
+            return;
+        };
+        self.set(time);
+        self.start = None;
+    }
+
+    fn keep_time(&mut self, walls: &Walls) {
+        let (own, bounds) = (signed(self.machine.wall), walls.bounds());
+        let is_vouched_for = bounds.widened().contains(own) && self.is_vouched_for();
+        self.follows_wall &=
+            is_vouched_for || walls.all.iter().all(|clock| clock.widened().contains(own));
+        let error = |time| if is_vouched_for { own } else { bounds.nearest_to(time) } - time;
+        let is_disputed = |time| error(time).abs() > MAX_STEERING_MS;
+
+        let mut time = self.time_ms();
+        if !self.follows_wall {
+            // A node that leads nothing may hear only one peer. Its own wall clock can second that.
+            let times = self.times();
+            let is_seconded = times.iter().all(|time| time.widened().contains(own));
+            // Peers that lag in steering, or have yet to accept a jump, must not hold this node back.
+            let theirs = overrule(time, &times, if is_seconded { 1 } else { 2 });
+            let is_closer = is_disputed(time) || error(theirs).abs() <= error(time).abs();
+            if is_closer && (theirs - time).abs() > ROUNDING_MS {
+                time = theirs;
+            }
+            if !is_disputed(time) {
+                time += self.steer_by(error(time));
+            }
+            self.set(time);
+            self.follows_wall &= is_vouched_for;
+        }
+        let dispute_ms = is_disputed(time).then(|| error(time));
+        if let (None, Some(ahead_ms)) = (self.dispute_ms, dispute_ms) {
+            tracing::warn!(ahead_ms, "most wall clocks dispute the cluster's time, which stays");
+        }
+        self.dispute_ms = dispute_ms;
+    }
+
+    /// Whether three clocks of one shard agree with this node's.
+    fn is_vouched_for(&self) -> bool {
+        let own = signed(self.machine.wall);
+        // A late message looks like a clock that is behind. So a reading that fits the time which
+        // this node has kept is no reason to leave that for its wall clock.
+        let kept = (self.skew_ms().abs() > TOLERANCE_MS).then(|| self.time_ms());
+        let vouches = |node: NodeId| {
+            node == self.me
+                || self.wall_of(node).is_some_and(|peer| {
+                    (own - peer.earliest).abs() <= TOLERANCE_MS
+                        && kept.is_none_or(|kept| !peer.widened().contains(kept))
+                })
+        };
+        self.shards.iter().any(|voters| voters.iter().filter(|&&it| vouches(it)).count() >= QUORUM)
+    }
+
+    /// As much of `wanted_ms` as the time since the last steering allows.
+    fn steer_by(&mut self, wanted_ms: i64) -> i64 {
+        let now = self.machine.instant;
+        let since = self.steered_until.max(now - MAX_STEP * STEERING_RATE);
+        let allowed_ms = millis((now - since) / STEERING_RATE);
+        let step_ms = wanted_ms.clamp(-allowed_ms, allowed_ms);
+        self.steered_until = since + Duration::from_millis(step_ms.unsigned_abs()) * STEERING_RATE;
+        step_ms
+    }
+
+    fn set(&mut self, time_ms: i64) {
+        let step_ms = time_ms - self.time_ms();
+        if self.keeps_time() && step_ms.abs() > MAX_STEERING_MS {
+            self.leapt_to = (step_ms > 0).then(|| timestamp(time_ms));
+        }
+        self.offset_ms += step_ms;
+        self.follows_wall = self.skew_ms() == 0;
+    }
+
+    fn walls(&self) -> Walls {
+        let read = |voters: &Vec<_>| voters.iter().filter_map(|&it| self.wall_of(it)).collect();
+        let by_shard = self.shards.iter().map(read).filter(|it: &Vec<_>| it.len() >= QUORUM);
+        let all = self.readings.keys().chain([&self.me]).filter_map(|&it| self.wall_of(it));
+        Walls { all: all.collect(), by_shard: by_shard.collect() }
+    }
+
+    fn wall_of(&self, node: NodeId) -> Option<Range> {
+        let own = signed(self.machine.wall);
+        let own = (node == self.me).then_some(Range { earliest: own, latest: own });
+        own.or_else(|| Some(self.readings.get(&node)?.wall_at(self.machine.instant)))
+    }
+
+    /// Of the peers that keep it.
+    fn times(&self) -> Vec<Range> {
+        self.readings.values().filter_map(|it| it.time_at(self.machine.instant)).collect()
+    }
+
+    fn logged_ms(&self) -> Option<i64> {
+        Some(instant_ms(self.machine.instant) + self.start?.logged_offset_ms?)
     }
 
     fn time_ms(&self) -> i64 {
         instant_ms(self.machine.instant) + self.offset_ms
     }
-}
-
-impl Range {
-    fn contains(self, time: i64) -> bool {
-        (self.earliest..=self.latest).contains(&time)
-    }
-
-    fn widened(self) -> Self {
-        Self { earliest: self.earliest - TOLERANCE_MS, latest: self.latest + TOLERANCE_MS }
-    }
-}
-
-/// Leaves `time` as it is, unless most of the clocks, and `at_least` so many, are surely all ahead
-/// of it or all behind it. Then it goes only as far as all of those are sure of.
-fn overrule(time: i64, clocks: &[Range], at_least: usize) -> i64 {
-    clamp(time, clocks, majority(clocks.len()).max(at_least))
-}
-
-/// Goes as far as two of the clocks are sure of, if most allow that time. Otherwise the slowest
-/// reading of a majority would decide how close the time comes.
-fn refine(time: i64, clocks: &[Range]) -> i64 {
-    let closer = clamp(time, clocks, 2);
-    let allowing = clocks.iter().filter(|clock| clock.contains(closer)).count();
-    if allowing >= majority(clocks.len()) { closer } else { time }
-}
-
-/// The nearest to `time` that `needed` of the clocks are not surely ahead of, nor surely behind.
-fn clamp(time: i64, clocks: &[Range], needed: usize) -> i64 {
-    let sorted = |bound: fn(&Range) -> i64| {
-        let mut bounds: Vec<_> = clocks.iter().map(bound).collect();
-        bounds.sort_unstable();
-        bounds
-    };
-    let floor = sorted(|clock| clock.earliest).into_iter().nth_back(needed - 1);
-    let ceiling = sorted(|clock| clock.latest).into_iter().nth(needed - 1);
-    time.max(floor.unwrap_or(time)).min(ceiling.unwrap_or(i64::MAX))
-}
-
-/// The time that half of the clocks, and two at least, are surely not past.
-fn ceiling_of_half(clocks: &[Range]) -> i64 {
-    let mut bounds: Vec<_> = clocks.iter().map(|clock| clock.latest).collect();
-    bounds.sort_unstable();
-    bounds.get(clocks.len().div_ceil(2).max(2) - 1).copied().unwrap_or(i64::MAX)
-}
-
-fn majority(count: usize) -> usize {
-    count / 2 + 1
 }
 
 /// How far the wall clock is ahead of the monotonic one, which only a jump changes by much.
@@ -281,13 +355,8 @@ fn instant_ms(instant: Instant) -> i64 {
     (instant.0 / 1_000_000).cast_signed()
 }
 
-fn millis(span: Duration) -> i64 {
-    span.as_millis() as i64
-}
-
-/// Leaves room for sums, whatever a peer has sent.
-fn signed(time: Timestamp) -> i64 {
-    time.0.min(u64::MAX >> 2).cast_signed()
+fn timestamp(time_ms: i64) -> Timestamp {
+    Timestamp(time_ms.max(0).unsigned_abs())
 }
 
 #[cfg(test)]

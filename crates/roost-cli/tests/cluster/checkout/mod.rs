@@ -4,6 +4,7 @@
 
 mod buyers;
 mod cards;
+mod clock_jumps;
 mod payment_server;
 mod restore;
 mod wrong_clocks;

@@ -8,15 +8,15 @@ use super::payment_server::JINXED_CARD;
 use super::{SALE, cluster_with_payments};
 use crate::harness::{Cluster, call, read, until};
 
-const HOUR_MS: i64 = 3_600_000;
+pub const HOUR_MS: i64 = 3_600_000;
 const OWNER: &str = "nyc1-0";
 
-async fn shift_clock(cluster: &Cluster, node: &str, offset_ms: i64) {
+pub async fn shift_clock(cluster: &Cluster, node: &str, offset_ms: i64) {
     cluster.roost(&["fault", "clock", node, "--offset-ms", &offset_ms.to_string()]).await.ok();
 }
 
 /// Waits until the node's metric says that its wall clock is that far out, to the second.
-async fn until_skew_is(cluster: &Cluster, node: &str, offset_ms: i64) {
+pub async fn until_skew_is(cluster: &Cluster, node: &str, offset_ms: i64) {
     until(&format!("{node} reports its skew"), async || {
         let page = cluster.client(node).request_bytes(Method::GET, "/metrics", &()).await.ok()?;
         let page = String::from_utf8_lossy(&page);
@@ -27,12 +27,12 @@ async fn until_skew_is(cluster: &Cluster, node: &str, offset_ms: i64) {
     .await;
 }
 
-async fn hold(client: &Client, buyer: &str, seat: u64, ttl_ms: u64) {
+pub async fn hold(client: &Client, buyer: &str, seat: u64, ttl_ms: u64) {
     let hold = json!({"buyer": buyer, "seats": [seat], "ttl_ms": ttl_ms});
     call(client, "seatmap", SALE, "hold", hold).await;
 }
 
-async fn until_chart_is(client: &Client, expected: &str) {
+pub async fn until_chart_is(client: &Client, expected: &str) {
     let chart = async || read::<String>(client, "seatmap", SALE, "chart").await;
     until(&format!("the chart is {expected}"), async || (chart().await == expected).then_some(()))
         .await;

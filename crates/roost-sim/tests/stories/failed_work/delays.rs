@@ -96,7 +96,7 @@ fn a_new_owner_whose_time_is_behind_does_not_ring_a_failed_timer_early() {
     let mut sim = cluster_of(with_book::<BookThatPanicsAtTwo>());
     tell(&mut sim, &book(), "enter_after", json!({"number": 2, "after_ms": 60_000}));
     for offset_ms in [70_000, 0] {
-        sim.nodes().for_each(|id| sim.step_clock(id, offset_ms));
+        sim.set_time(offset_ms);
         sim.run_for(secs(5));
     }
     assert_eq!(count_failed(&sim), 1);
@@ -113,9 +113,9 @@ fn work_that_fails_while_all_clocks_are_a_day_ahead_is_tried_again_once_they_are
     tell(&mut sim, &book(), "enter_after", json!({"number": 2, "after_ms": 0}));
     tell(&mut sim, &ann(), "mail", json!({"token": 1}));
     let tries = |sim: &mut Sim| [book(), ann()].map(|it| only_failed(sim, &it).tries);
-    sim.nodes().for_each(|id| sim.step_clock(id, 86_400_000));
+    sim.set_time(86_400_000);
     sim.run_for(secs(5));
-    sim.nodes().for_each(|id| sim.step_clock(id, 0));
+    sim.set_time(0);
     sim.run_for(secs(5));
     let before = tries(&mut sim);
     sim.run_for(secs(60));

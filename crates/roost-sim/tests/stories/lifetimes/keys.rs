@@ -125,7 +125,7 @@ fn a_key_outlasts_a_jump_of_every_clock_and_the_failover_after_it() {
     sim.run_for(minutes(14));
     let first = append(&mut sim, &log, "key");
     sim.run_for(minutes(2));
-    sim.nodes().for_each(|node| sim.step_clock(node, 24 * 3600 * 1000));
+    sim.set_time(24 * 3600 * 1000);
     sim.run_for(minutes(1));
     sim.restart(sim.node("nyc1"));
     sim.run_for(minutes(12) - secs(5));

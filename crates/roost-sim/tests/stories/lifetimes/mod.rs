@@ -86,7 +86,7 @@ fn a_cart_expires_thirty_days_after_its_last_write_though_it_sleeps() {
     let (mut sim, cart) = (Sim::new(Seed(7)), object_key("cart", "ann@nyc1"));
     let home = sim.node("nyc1");
     let exists_on_day = |sim: &mut Sim, day: i64| {
-        sim.nodes().for_each(|id| sim.step_clock(id, day * DAY_MS));
+        sim.set_time(day * DAY_MS);
         sim.run_for(secs(90));
         rows_anywhere(sim, &cart) > 0
     };

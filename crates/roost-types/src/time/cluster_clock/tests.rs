@@ -14,7 +14,7 @@ struct Members {
 impl Members {
     fn start(errors_ms: [i64; 5]) -> Self {
         let mut members = Self { elapsed_ms: 0, errors_ms, running: 5, clocks: Vec::new() };
-        members.clocks = (0..5).map(|node| ClusterClock::new(members.machine(node))).collect();
+        members.clocks = (0..5).map(|node| members.new_clock(node)).collect();
         members.run_for(300);
         members
     }
@@ -25,7 +25,13 @@ impl Members {
     }
 
     fn restart(&mut self, node: usize) {
-        self.clocks[node] = ClusterClock::new(self.machine(node));
+        self.clocks[node] = self.new_clock(node);
+    }
+
+    fn new_clock(&self, node: usize) -> ClusterClock {
+        let mut clock = ClusterClock::new(NodeId(node as u32), self.machine(node));
+        clock.set_shards([&[0, 1, 2, 3, 4].map(NodeId)[..]].into_iter());
+        clock
     }
 
     fn run_for(&mut self, span_ms: i64) {
@@ -86,19 +92,20 @@ fn members_that_start_together_outvote_two_wrong_clocks() {
 }
 
 #[test]
-fn four_members_that_start_together_and_are_evenly_split_all_take_the_earlier_time() {
+fn four_members_with_no_logs_that_start_together_and_are_evenly_split_all_take_the_earlier_time() {
     for error_ms in [HOUR, -HOUR] {
         let mut members = Members::start([error_ms, 0, error_ms, 0, 0]);
         members.running = 4;
         (0..4).for_each(|node| members.restart(node));
-        members.run_for(300);
+        members.run_for(2300);
         let earlier = TRUE_START + members.elapsed_ms + error_ms.min(0);
         assert!(members.clocks[..4].iter().all(|clock| clock.time_ms() == earlier), "{error_ms}");
 
         members.restart(4);
         members.running = 5;
         members.run_for(300);
-        assert_eq!(members.worst_error_ms(), 0, "a fifth clock decides");
+        members.clocks.iter_mut().for_each(|clock| clock.accept_jump(HOUR));
+        assert_eq!(members.worst_error_ms(), 0, "a fifth clock and an operator decide");
     }
 }
 
@@ -127,11 +134,15 @@ fn a_clock_that_creeps_away_is_left_behind() {
 }
 
 #[test]
-fn all_follow_when_most_clocks_are_set() {
+fn all_follow_when_most_clocks_are_set_and_an_operator_accepts_just_that_jump() {
     let mut members = Members::start([-HOUR; 5]);
     members.errors_ms = [0, 0, 0, -HOUR, -HOUR];
     members.run_for(200);
-    assert_eq!(members.worst_error_ms(), 0);
+    for (accepted_ms, error_ms) in [(-HOUR, HOUR), (HOUR / 2, HOUR), (HOUR, 0), (HOUR, 0)] {
+        members.clocks.iter_mut().for_each(|clock| clock.accept_jump(accepted_ms));
+        members.run_for(200);
+        assert_eq!(members.worst_error_ms(), error_ms);
+    }
     assert_eq!(members.clocks[4].skew_ms(), -HOUR);
 }
 
@@ -162,7 +173,7 @@ fn a_peer_that_has_waited_longer_than_this_clock_has_run_shows_a_pause() {
 fn a_slow_reading_does_not_take_the_time_further_back_than_it_proves() {
     let readings = [(-HOUR, -HOUR), (-HOUR, -HOUR), (-1, -1), (-56, 58), (-1142, 56)];
     let clocks = readings.map(|(earliest, latest)| Range { earliest, latest });
-    assert_eq!(overrule(0, &clocks, QUORUM), -1);
+    assert_eq!(Range::allowed_by(&clocks, QUORUM).nearest_to(0), -1);
 }
 
 /// Node 0 hears nodes 1 and 2 at once. To and from the others, messages take so long.
@@ -212,4 +223,84 @@ fn a_clock_that_is_fast_when_a_timer_is_set_and_slow_when_it_is_due_moves_it_by_
         });
         assert!(fast - slow <= 250, "{} ms with an error of {error_ms}", fast - slow);
     }
+}
+
+#[test]
+fn tokens_go_by_the_later_side_of_a_dispute_and_not_by_two_clocks() {
+    for (errors, ahead_ms) in [([HOUR; 5], HOUR), ([-HOUR; 5], 0), ([HOUR, HOUR, 0, 0, 0], 0)] {
+        let mut members = Members::start([0; 5]);
+        members.errors_ms = errors;
+        members.run_for(200);
+        let expected = TRUE_START + members.elapsed_ms + ahead_ms;
+        assert!(members.clocks.iter().all(|clock| signed(clock.latest().wall) == expected));
+    }
+}
+
+#[test]
+fn two_clocks_that_creep_together_do_not_outvote_the_one_other_that_is_left() {
+    let mut members = Members::start([0; 5]);
+    members.running = 3;
+    for _ in 0..600 {
+        members.errors_ms[..2].iter_mut().for_each(|error_ms| *error_ms += 8);
+        members.run_for(100);
+        assert!(members.worst_error_ms() <= TOLERANCE_MS + 30);
+    }
+}
+
+#[test]
+fn a_process_that_was_frozen_for_a_day_does_not_take_a_jump_for_drift() {
+    let mut members = Members::start([0; 5]);
+    (members.elapsed_ms, members.errors_ms) = (members.elapsed_ms + 24 * HOUR, [HOUR; 5]);
+    members.run_for(200);
+    assert_eq!(members.worst_error_ms(), 0);
+}
+
+#[test]
+fn a_lone_peer_whose_clocks_stood_still_does_not_take_the_time_below_the_logs() {
+    let mut members = Members::start([-HOUR; 5]);
+    members.errors_ms = [-HOUR, 0, 0, 0, 0];
+    for node in 1..5 {
+        members.restart(node);
+        members.clocks[node].resume_from(timestamp(TRUE_START));
+    }
+    members.run_for(300);
+    assert_eq!(members.worst_error_ms(), 0);
+}
+
+/// Node 0 is in two shards, with nodes 1 and 2. The other two of each are wrong, so four of the seven
+/// clocks that it hears are.
+#[test]
+fn wrong_clocks_of_different_shards_do_not_add_up() {
+    for (error_ms, has_kept_time) in [(5000, true), (-5000, true), (HOUR, false), (-HOUR, false)] {
+        let mut members = Members::start([0; 5]);
+        if !has_kept_time {
+            members.restart(0);
+        }
+        let shards = [[0, 1, 2, 3, 4], [0, 1, 2, 5, 6]].map(|it| it.map(NodeId));
+        members.clocks[0].set_shards(shards.iter().map(|it| &it[..]));
+        members.running = 1;
+        for _ in 0..100 {
+            members.run_for(100);
+            let now = members.machine(0);
+            for peer in (1..7).rev() {
+                let wall = timestamp(signed(now.wall) + if peer > 2 { error_ms } else { 0 });
+                let report =
+                    ClusterClock::new(NodeId(peer), Now { wall, ..now }).report(Duration::ZERO);
+                members.clocks[0].hear(NodeId(peer), report, now.instant);
+            }
+            assert_eq!(members.worst_error_ms(), 0, "{error_ms}");
+        }
+        assert!(members.clocks[0].keeps_time());
+    }
+}
+
+#[test]
+fn a_node_that_hears_one_peer_follows_it_through_a_jump_that_its_own_clock_made_too() {
+    let mut members = Members::start([-HOUR; 5]);
+    members.errors_ms = [0; 5];
+    members.run_for(200);
+    members.clocks[0].accept_jump(HOUR);
+    members.running = 2;
+    members.run_for(2500);
+    assert_eq!(members.worst_error_ms(), 0);
 }

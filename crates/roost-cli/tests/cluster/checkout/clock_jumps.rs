@@ -1,0 +1,56 @@
+//! A sale whose wall clocks all jump, and the operator who says whether they are right.
+
+use serde_json::{Value, json};
+
+use super::wrong_clocks::{HOUR_MS, hold, shift_clock, until_chart_is, until_skew_is};
+use super::{SALE, cluster_with_payments};
+use crate::harness::{Cluster, call, read, until};
+
+const MONTH_MS: i64 = 40 * 24 * HOUR_MS;
+
+async fn shift_every_clock(cluster: &Cluster, offset_ms: i64) {
+    for node in cluster.names() {
+        shift_clock(cluster, &node, offset_ms).await;
+    }
+}
+
+async fn until_every_skew_is(cluster: &Cluster, skew_ms: i64) {
+    for node in cluster.names() {
+        until_skew_is(cluster, &node, skew_ms).await;
+    }
+}
+
+#[tokio::test]
+async fn the_time_follows_a_jump_of_every_clock_only_when_an_operator_accepts_it() {
+    let (cluster, _payments) = cluster_with_payments(1).await;
+    let client = cluster.client("nyc1-0");
+    call(&client, "seatmap", SALE, "create", json!({"seats": 2})).await;
+    call(&client, "cart", "ann@nyc1", "add", json!({"item": "scarf", "qty": 1})).await;
+    hold(&client, "ann", 0, 600_000).await;
+
+    for offset_ms in [-MONTH_MS, 0, MONTH_MS, 0, HOUR_MS] {
+        shift_every_clock(&cluster, offset_ms).await;
+        until_every_skew_is(&cluster, offset_ms).await;
+        hold(&client, "bob", 1, 200).await;
+        until_chart_is(&client, "h.").await;
+    }
+
+    until("the jump is disputed", async || {
+        (cluster.metric("nyc1-0", "roost_clock_dispute_seconds").await > 3599.0).then_some(())
+    })
+    .await;
+    assert!(
+        cluster.roost(&["accept-time"]).await.error().contains("s ahead of the cluster's time")
+    );
+    let wrong_way = cluster.roost(&["accept-time", "--by-seconds", "-3600"]).await;
+    assert!(wrong_way.error().contains("that is not the jump"));
+    until_chart_is(&client, "h.").await;
+
+    // The second finds nothing to do.
+    for _ in 0..2 {
+        cluster.roost(&["accept-time", "--by-seconds", "3600"]).await.ok();
+        until_every_skew_is(&cluster, 0).await;
+    }
+    until_chart_is(&client, "..").await;
+    assert_eq!(read::<Value>(&client, "cart", "ann@nyc1", "items").await, json!({"scarf": 1}));
+}

@@ -1,0 +1,187 @@
+//! Checks every leader's time against the truth, by what `docs/clocks.md` promises.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use roost_core::ids::NodeId;
+use roost_core::time::MAX_STEERING;
+
+use crate::Sim;
+use crate::clock::MAX_DRIFT_PPM;
+use crate::dice::{ms, secs};
+use crate::machine::Machine;
+
+/// This many wrong clocks in each shard must not move any leader's time.
+pub const HARMLESS: usize = 2;
+
+/// Either way, so that no timer moves by more than 250 ms.
+const TOLERANCE: Duration = ms(125);
+
+/// No reading that took longer is used.
+const MAX_ROUND_TRIP: Duration = ms(1500);
+
+/// What a clock showed may count for this long after it was set.
+pub const READING_LIFE: Duration = ms(3500);
+
+/// A node that hears too few right clocks drifts, but no outage here lasts long enough for more.
+const MAX_DRIFT: Duration = secs(1);
+
+/// In milliseconds: the furthest behind the truth, and the furthest ahead.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Spread(i64, i64);
+
+impl Spread {
+    fn cover(&mut self, error_ms: i64) {
+        *self = Self(self.0.min(error_ms), self.1.max(error_ms));
+    }
+
+    fn distance_to(self, error_ms: i64) -> Duration {
+        ms(error_ms.abs_diff(error_ms.clamp(self.0, self.1)))
+    }
+}
+
+#[derive(Default)]
+pub struct TimeErrors {
+    /// When a wall clock was first set.
+    first_step: Option<Duration>,
+    /// The wrong offsets that clocks have had, each with the time at which it ended.
+    former_offsets: Vec<(Duration, NodeId, i64)>,
+    pub drifting_since: Option<Duration>,
+    /// That any packet has been on its way.
+    pub longest_delay: Duration,
+    /// The start of each node that has come to keep the time.
+    keepers: BTreeMap<NodeId, u32>,
+    /// Where leaders' times may be, since more clocks were wrong than is harmless.
+    excused: Spread,
+    was_outvoted: bool,
+    /// Where leaders' times have been.
+    seen: Spread,
+}
+
+impl TimeErrors {
+    pub fn on_step(&mut self, now: Duration, id: NodeId, before_ms: i64) {
+        self.first_step.get_or_insert(now);
+        self.former_offsets.extend((before_ms != 0).then_some((now, id, before_ms)));
+    }
+
+    pub fn may_be_wrong(&self) -> bool {
+        self.excused != Spread::default()
+    }
+
+    pub fn end_excuses(&mut self) {
+        (self.excused, self.was_outvoted) = Default::default();
+    }
+}
+
+impl Sim {
+    /// Checks the time that the node has just gone by, if that may have been an object's.
+    pub(crate) fn assert_time_of(&mut self, id: NodeId) {
+        let Some(node) = self.core(id) else { return };
+        let (clock, life) = (&node.context().clock, self.machines[id.0 as usize].life);
+        let leads = node.shards().readable().any(|shard| node.shards().leads(shard));
+        let error_ms = clock.now().wall.0.wrapping_sub(self.true_time().0).cast_signed();
+        let has_just_begun =
+            clock.keeps_time() && self.time_errors.keepers.insert(id, life) != Some(life);
+        if self.time_errors.first_step.is_none() {
+            return;
+        }
+        if has_just_begun {
+            self.excuse_a_start_with_no_keeper(id);
+        }
+        if ms(error_ms.unsigned_abs()) > TOLERANCE {
+            self.excuse_steering_by_most_clocks();
+        }
+        if leads {
+            let excess = self.time_errors.excused.distance_to(error_ms);
+            assert!(excess <= self.leeway(), "node {id} leads with a time {error_ms} ms out");
+            self.time_errors.seen.cover(error_ms);
+        }
+    }
+
+    /// How early a hold may have lapsed. Clocks tick in whole milliseconds.
+    pub(crate) fn clock_error(&self) -> Duration {
+        let Spread(behind, ahead) = self.time_errors.seen;
+        ms(ahead.abs_diff(behind) + 1)
+    }
+
+    pub(crate) fn all_keep_true_time(&self) -> Result<(), String> {
+        self.nodes().try_for_each(|id| {
+            let Some(node) = self.core(id) else { return Ok(()) };
+            let skew_ms = node.context().clock.skew_ms();
+            let is_true = ms(skew_ms.unsigned_abs()) <= TOLERANCE
+                || node.shards().readable().next().is_none();
+            is_true.then_some(()).ok_or(format!("the time of node {id} is {} ms out", -skew_ms))
+        })
+    }
+
+    pub(crate) fn excuse_any_clocks_time(&mut self) {
+        for (_, offset_ms) in self.wrong_offsets() {
+            self.time_errors.excused.cover(offset_ms);
+        }
+    }
+
+    fn leeway(&self) -> Duration {
+        let errors = &self.time_errors;
+        let was_paused = self.tally.get("fault: pause") > 0;
+        let round_trip = if was_paused { MAX_ROUND_TRIP } else { 2 * errors.longest_delay };
+        let drifted = errors.drifting_since.map(|since| self.now - since).unwrap_or_default();
+        let drift = drifted.mul_f64(f64::from(MAX_DRIFT_PPM) / 1e6);
+        round_trip.clamp(TOLERANCE, MAX_ROUND_TRIP)
+            + if errors.was_outvoted { drift } else { drift.min(MAX_DRIFT) }
+    }
+
+    /// Three wrong clocks of a shard may steer the time to theirs, but only if that is near.
+    fn excuse_steering_by_most_clocks(&mut self) {
+        let reach = MAX_STEERING + self.leeway();
+        let (errors, wrong) = (&self.time_errors, self.wrong_offsets());
+        let is_new = |it: &i64| (ms(1)..=reach).contains(&errors.excused.distance_to(*it));
+        let near: Vec<_> = wrong.iter().map(|it| it.1).filter(is_new).collect();
+        if (!near.is_empty() || !errors.was_outvoted) && self.is_outvoted() {
+            self.time_errors.was_outvoted = true;
+            near.into_iter().for_each(|offset_ms| self.time_errors.excused.cover(offset_ms));
+        }
+    }
+
+    /// Three nodes that have all just started may have only their wall clocks and logs. Two wrong
+    /// clocks must not make them early even so, nor late unless a member is missing, and then only by
+    /// a time that no log rules out.
+    fn excuse_a_start_with_no_keeper(&mut self, id: NodeId) {
+        let keeps = |it| self.core(it).is_some_and(|node| node.context().clock.keeps_time());
+        if self.nodes().filter(|&it| it == id || !keeps(it)).count() <= HARMLESS {
+            return;
+        }
+        if self.is_outvoted() {
+            return self.excuse_any_clocks_time();
+        }
+        let is_running = |it: &Machine| it.process.as_ref().is_some_and(|it| !it.paused);
+        if self.machines.iter().all(is_running) && self.network.is_sound() {
+            return;
+        }
+        // Any log is from after the simulation began. In its first moments there may be none.
+        let has_logs = self.time_errors.first_step > Some(READING_LIFE);
+        for (_, offset_ms) in self.wrong_offsets() {
+            if !has_logs || ms(offset_ms.unsigned_abs()) <= self.now + MAX_STEERING + MAX_ROUND_TRIP
+            {
+                self.time_errors.excused.cover(offset_ms.min(0));
+            }
+        }
+    }
+
+    /// Whether three clocks of one shard are wrong at once.
+    fn is_outvoted(&self) -> bool {
+        let wrong: BTreeSet<_> = self.wrong_offsets().into_iter().map(|(id, _)| id).collect();
+        let is_outvoted =
+            |voters: &[NodeId]| voters.iter().filter(|it| wrong.contains(it)).count() > HARMLESS;
+        let mut shards = self.nodes().flat_map(|id| self.statuses(id));
+        wrong.len() > HARMLESS && shards.any(|shard| shard.voters.iter().any(|it| is_outvoted(it)))
+    }
+
+    /// What the clocks show that are wrong, and what they showed in readings that may still count.
+    fn wrong_offsets(&self) -> Vec<(NodeId, i64)> {
+        let former = self.time_errors.former_offsets.iter().rev();
+        let former = former.take_while(|(ended, ..)| self.now - *ended < READING_LIFE);
+        let present =
+            self.nodes().map(|id| (id, self.machines[id.0 as usize].clock.wall_offset_ms));
+        present.filter(|it| it.1 != 0).chain(former.map(|&(_, id, offset)| (id, offset))).collect()
+    }
+}

@@ -1,0 +1,289 @@
+//! The cluster keeps its time, whatever most wall clocks do, until an operator says otherwise.
+
+use roost_core::ids::{NodeId, ObjectKey};
+use roost_sim::{Hazards, Seed, Sim, metros, ms, object_key, secs};
+use serde_json::json;
+
+use crate::raw::{read, write};
+use crate::{cluster_with_register, put, restart_in_turn};
+
+const HOUR_MS: i64 = 3_600_000;
+const DAY_MS: i64 = 24 * HOUR_MS;
+
+/// One shard's five members, with a cart that lasts 30 days and a seat that is held for 10 minutes.
+struct Shop {
+    sim: Sim,
+    cart: ObjectKey,
+    hall: ObjectKey,
+}
+
+impl Shop {
+    fn open() -> Self {
+        let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+        let (cart, hall) = (object_key("cart", "ann@nyc1"), object_key("seatmap", "gig@nyc1"));
+        write(&mut sim, NodeId(0), &cart, "add", json!({"item": "scarf", "qty": 1}));
+        write(&mut sim, NodeId(0), &hall, "create", json!({"seats": 2}));
+        let mut shop = Self { sim, cart, hall };
+        shop.hold(0, 600_000);
+        shop
+    }
+
+    fn hold(&mut self, seat: u32, ttl_ms: u64) {
+        let hold = json!({"buyer": "ann", "seats": [seat], "ttl_ms": ttl_ms});
+        write(&mut self.sim, NodeId(2), &self.hall, "hold", hold);
+    }
+
+    fn chart(&mut self) -> serde_json::Value {
+        read(&mut self.sim, NodeId(2), &self.hall, "chart", json!({}))
+    }
+
+    fn step_first_clocks(&mut self, count: usize, offset_ms: i64) {
+        self.sim.nodes().take(count).for_each(|id| self.sim.step_clock(id, offset_ms));
+    }
+
+    /// Only the first `returning` nodes come back, with the first `wrong` clocks out.
+    fn cut_power(&mut self, outage_s: u64, returning: usize, wrong: usize, offset_ms: i64) {
+        self.sim.nodes().for_each(|id| self.sim.crash(id));
+        self.sim.nodes().skip(returning).for_each(|id| self.sim.declare_lost(id));
+        self.sim.run_for(secs(outage_s));
+        self.step_first_clocks(wrong, offset_ms);
+        self.sim.nodes().take(returning).for_each(|id| self.sim.start(id));
+        self.sim.run_for(secs(10));
+    }
+
+    #[track_caller]
+    fn assert_nothing_is_lost(&mut self) {
+        assert_eq!(self.chart(), "h.");
+        let items = read(&mut self.sim, NodeId(2), &self.cart, "items", json!({}));
+        assert_eq!(items, json!({"scarf": 1}));
+    }
+
+    #[track_caller]
+    fn assert_errors_within(&self, allowed: std::ops::RangeInclusive<i64>) {
+        for node in self.sim.nodes().filter_map(|id| self.sim.core(id)) {
+            // A node's time is as old as its last step.
+            let context = node.context();
+            let error_ms = context.now.wall.0.wrapping_sub(self.sim.true_time().0).cast_signed();
+            let allowed = allowed.start() - 300..=*allowed.end();
+            assert!(allowed.contains(&error_ms), "node {} is {error_ms} ms out", context.me);
+        }
+    }
+}
+
+fn assert_a_jump_and_its_end_change_nothing(offset_ms: i64) {
+    for wrong in [3, 5] {
+        let mut shop = Shop::open();
+        for offset_ms in [offset_ms, 0] {
+            shop.step_first_clocks(wrong, offset_ms);
+            shop.sim.run_for(secs(20));
+            shop.assert_nothing_is_lost();
+        }
+        shop.assert_errors_within(0..=5);
+        shop.sim.finish();
+    }
+}
+
+#[test]
+fn clocks_that_go_back_and_are_put_right_free_no_seat_and_delete_no_cart() {
+    [-HOUR_MS, -40 * DAY_MS].into_iter().for_each(assert_a_jump_and_its_end_change_nothing);
+}
+
+#[test]
+fn clocks_that_jump_forward_free_no_seat_and_delete_no_cart() {
+    [HOUR_MS, 31 * DAY_MS].into_iter().for_each(assert_a_jump_and_its_end_change_nothing);
+}
+
+#[test]
+fn clocks_that_step_to_and_fro_take_no_object_further_than_they_ever_went() {
+    let mut shop = Shop::open();
+    shop.hold(1, 20_000);
+    let due = shop.sim.now() + secs(20);
+    for offset_ms in [2300, 0].into_iter().cycle() {
+        shop.step_first_clocks(3, offset_ms);
+        shop.sim.run_for(ms(700));
+        if shop.chart() == "h." {
+            break;
+        }
+        // A write fixes the hall's time, which is ahead once the clocks are back.
+        let seat = json!({"buyer": "ann", "seats": [0]});
+        write(&mut shop.sim, NodeId(2), &shop.hall, "release", seat);
+        shop.hold(0, 600_000);
+    }
+    assert!(shop.sim.now() + ms(2300) > due, "{:?} early", due - shop.sim.now());
+}
+
+#[test]
+fn members_that_restart_with_fast_clocks_take_the_time_from_one_that_stayed_up() {
+    for restarted in [3, 4] {
+        let mut shop = Shop::open();
+        let nodes: Vec<_> = shop.sim.nodes().collect();
+        let (restarted, others) = nodes.split_at(restarted);
+        restarted.iter().for_each(|&id| shop.sim.crash(id));
+        shop.step_first_clocks(5, 31 * DAY_MS);
+        // They hear each other first, and could have a leader by the time that they hear more.
+        shop.sim.partition(restarted, others);
+        restarted.iter().for_each(|&id| shop.sim.start(id));
+        shop.sim.run_for(ms(1500));
+        shop.sim.heal();
+        shop.sim.run_for(secs(10));
+        shop.assert_nothing_is_lost();
+        shop.assert_errors_within(0..=250);
+    }
+}
+
+#[test]
+fn two_slow_clocks_after_a_power_cut_lose_nothing_when_they_are_put_right() {
+    let mut shop = Shop::open();
+    shop.cut_power(5, 4, 2, -40 * DAY_MS);
+    shop.assert_nothing_is_lost();
+    shop.step_first_clocks(2, 0);
+    shop.sim.run_for(secs(10));
+    shop.assert_nothing_is_lost();
+}
+
+#[test]
+fn two_clocks_that_are_behind_the_logs_have_no_say_however_few_members_return() {
+    for returning in [3, 4] {
+        let mut shop = Shop::open();
+        shop.cut_power(60, returning, 2, -HOUR_MS);
+        shop.assert_errors_within(0..=5);
+    }
+}
+
+#[test]
+fn two_fast_clocks_do_not_outvote_the_one_other_member_that_returns() {
+    let mut shop = Shop::open();
+    shop.cut_power(5, 3, 2, 31 * DAY_MS);
+    shop.assert_nothing_is_lost();
+    shop.assert_errors_within(0..=5);
+}
+
+#[test]
+fn with_every_clock_slow_the_time_goes_on_from_where_the_logs_end() {
+    // A quiet node has only checkpoints to keep the time in.
+    for (quiet_s, stale_ms) in [(0, 1000), (600, 60_000)] {
+        let mut shop = Shop::open();
+        shop.sim.run_for(secs(quiet_s));
+        shop.cut_power(20, 5, 5, -40 * DAY_MS);
+        shop.assert_errors_within(-20_000 - stale_ms..=-20_000);
+    }
+}
+
+#[test]
+fn an_operator_makes_the_time_follow_the_clocks_either_way() {
+    for offset_ms in [-HOUR_MS, HOUR_MS] {
+        let mut shop = Shop::open();
+        shop.sim.set_time(offset_ms);
+        shop.sim.run_for(secs(5));
+        shop.assert_errors_within(offset_ms..=offset_ms);
+        assert_eq!(shop.chart(), if offset_ms < 0 { "h." } else { ".." });
+        // A jump that was accepted is what the logs prove from then on.
+        shop.cut_power(1, 5, 5, offset_ms);
+        shop.assert_errors_within(offset_ms..=offset_ms + 5);
+    }
+}
+
+#[test]
+fn a_member_that_missed_a_jump_back_does_not_undo_it_after_a_power_cut() {
+    let mut shop = Shop::open();
+    shop.sim.crash(NodeId(0));
+    shop.sim.run_for(secs(3));
+    shop.sim.set_time(-DAY_MS);
+    shop.sim.run_for(secs(1));
+    shop.cut_power(1, 5, 5, -DAY_MS);
+    shop.assert_errors_within(-DAY_MS..=5 - DAY_MS);
+}
+
+#[test]
+fn a_jump_back_that_was_accepted_by_mistake_is_undone_with_no_loss() {
+    for fails_over in [false, true] {
+        let mut shop = Shop::open();
+        shop.sim.set_time(-40 * DAY_MS);
+        shop.sim.run_for(secs(10));
+        assert!(shop.sim.total(|counters| counters.objects_ahead) >= 2);
+        shop.sim.set_time(0);
+        if fails_over {
+            shop.sim.run_for(ms(20));
+            shop.cut_power(1, 5, 0, 0);
+        }
+        shop.sim.run_for(secs(500));
+        shop.assert_nothing_is_lost();
+        shop.sim.run_for(secs(100));
+        assert_eq!(shop.chart(), "..");
+    }
+}
+
+#[test]
+fn clocks_that_are_corrected_by_a_few_seconds_are_followed_with_no_operator() {
+    for offset_ms in [-8000, 8000] {
+        let mut shop = Shop::open();
+        shop.step_first_clocks(5, offset_ms);
+        shop.sim.run_for(secs(70));
+        shop.assert_errors_within(offset_ms..=offset_ms);
+        assert_eq!(shop.sim.total(|counters| counters.objects_ahead), 0);
+    }
+}
+
+#[test]
+fn clocks_that_go_back_and_are_put_right_do_not_end_a_checkouts_lock() {
+    let mut shop = Shop::open();
+    let (queue, order) = (object_key("queue", "gig@nyc1"), object_key("checkout", "ann~1@nyc1"));
+    write(&mut shop.sim, NodeId(2), &queue, "join", json!({"buyer": "ann"}));
+    write(&mut shop.sim, NodeId(2), &queue, "admit", json!({"count": 1}));
+    shop.sim.set_hazards(Hazards { failed_effect: 1.0, ..Hazards::default() });
+    let start = json!({"sale": "gig@nyc1", "seats": [0], "card": "visa"});
+    write(&mut shop.sim, NodeId(2), &order, "start", start);
+    shop.sim.run_for(ms(50));
+    for offset_ms in [-HOUR_MS, 0] {
+        shop.step_first_clocks(3, offset_ms);
+        shop.sim.run_for(ms(400));
+    }
+    shop.sim.heal();
+    shop.sim.run_for(secs(20));
+    assert_eq!(read(&mut shop.sim, NodeId(2), &order, "status", json!({}))["stage"], "sold");
+}
+
+#[test]
+fn the_time_does_not_creep_during_a_long_dispute() {
+    let mut shop = Shop::open();
+    // Each start gives a monotonic clock its own fraction of a millisecond.
+    restart_in_turn(&mut shop.sim);
+    shop.step_first_clocks(5, HOUR_MS);
+    shop.sim.run_for(secs(500));
+    shop.assert_errors_within(0..=5);
+}
+
+#[test]
+fn a_gateway_forgets_that_a_shards_time_once_differed_from_its_own() {
+    let (mut sim, register, _) = cluster_with_register();
+    let gateway = sim.node("lon1");
+    sim.nodes().take(5).for_each(|id| sim.step_clock(id, -HOUR_MS));
+    sim.run_for(secs(1));
+    sim.accept_time();
+    put(&mut sim, gateway, &register, 2);
+    sim.set_time(0);
+    sim.run_for(secs(3));
+    // A stamp that is refused cannot be replaced if an earlier try of it is in doubt.
+    let before = sim.total(|counters| counters.retries);
+    put(&mut sim, gateway, &register, 3);
+    assert_eq!(sim.total(|counters| counters.retries), before);
+}
+
+/// No node can tell this from an outage of a month: see `journal/kept-time.md`.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_three_fast_clocks_after_a_power_cut_expire_objects() {
+    let mut shop = Shop::open();
+    shop.cut_power(5, 5, 3, 31 * DAY_MS);
+    assert_eq!(shop.chart(), "h.", "KNOWN BUG: a hold of ten minutes lapsed in seconds");
+}
+
+/// No node can tell this from a shorter outage and two fast clocks.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_clock_that_is_slow_by_less_than_an_outage_makes_the_time_late() {
+    let mut shop = Shop::open();
+    shop.hold(1, 100_000);
+    shop.cut_power(120, 3, 1, -60_000);
+    assert_eq!(shop.chart(), "h.", "KNOWN BUG: a hold is 30 s overdue");
+}

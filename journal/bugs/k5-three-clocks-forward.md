@@ -1,0 +1,23 @@
+# Three clocks that jumped forward rang timers and expired objects for good
+
+Report: `tenant/known/k5-three-clocks-forward` (K5).
+
+**Who found it.** The manual listed it as beyond repair. The model tester of tenants showed it on real processes, and a model reviewer saw
+that it is not, while a member stays up.
+
+**How it showed.** Three of five clocks were 31 days fast for 8 s. A cart was deleted, and a ten-minute hold lapsed.
+
+**Cause.** A quorum of wall clocks set a node's time by any amount, although its monotonic clock showed that no such time had passed.
+
+**Fix.** The time [is kept, not read](../kept-time.md). A jump of over 10 s is disputed until the clocks come back or an operator runs
+`roost accept-time`. Members that restart with fast clocks take the time from one that stayed up, and no shard serves before it has the time.
+
+**What we tried.** The rule for running nodes alone would not do: three members that reboot with a bad time server hear each other first, and
+are a quorum. So they wait 2 s for the others. Holding back only turns during that wait was rejected, since an object that arrives from
+another shard would still be saved by the wrong time.
+
+**Tests.** `clocks_that_jump_forward_free_no_seat_and_delete_no_cart` and `members_that_restart_with_fast_clocks_take_the_time_from_one_that_stayed_up`
+in `stories/kept_time.rs` fail on the old core. `checkout/clock_jumps.rs` runs the command on real processes.
+
+**Cost, and what is left.** See the decision, which shows why fast clocks are still followed after every member has restarted.
+`known_bug_three_fast_clocks_after_a_power_cut_expire_objects` shows that.
