@@ -89,6 +89,16 @@ impl Audience {
     }
 
     pub(crate) fn admit(&self, caller: &Caller, id: &str, args: &[u8]) -> Result<(), Failure> {
+        match (self, caller) {
+            (Self::UserNamedBy(named), Caller::User(user)) if named(args)? != *user => {
+                Err(Failure::Forbidden("you may not act as another user".into()))
+            }
+            _ => self.admit_unread(caller, id),
+        }
+    }
+
+    /// The checks that need no arguments.
+    pub(crate) fn admit_unread(&self, caller: &Caller, id: &str) -> Result<(), Failure> {
         let objection = match (self, caller) {
             (Self::Internal, Caller::Server(_) | Caller::User(_)) => {
                 "only timers, messages and effects may call this method"
@@ -96,9 +106,6 @@ impl Audience {
             (Self::Servers, Caller::User(_)) => "this method is closed to users",
             (Self::Owner, Caller::User(user)) if owner_of(id) != Some(user) => {
                 "this object is not yours: its id must be your name, `~` and a suffix"
-            }
-            (Self::UserNamedBy(named), Caller::User(user)) if named(args)? != *user => {
-                "you may not act as another user"
             }
             _ => return Ok(()),
         };

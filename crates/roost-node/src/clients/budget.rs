@@ -6,9 +6,6 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 
-/// A body up to this size is bounded well enough by the number of requests.
-pub const SMALL_BODY_BYTES: usize = 2048;
-
 #[derive(Clone)]
 pub struct Budget {
     used: Arc<AtomicUsize>,
@@ -41,24 +38,18 @@ impl Budget {
     }
 }
 
-impl Share {
-    pub fn merge(&mut self, mut other: Self) {
-        self.amount += std::mem::take(&mut other.amount);
+/// Keeps `guard` for as long as anything refers to the bytes.
+pub fn attach(bytes: impl Into<Bytes>, guard: impl Send + 'static) -> Bytes {
+    struct Guarded<G> {
+        bytes: Bytes,
+        _guard: G,
     }
-
-    /// Holds this share for as long as anything refers to the bytes.
-    pub fn cover(self, bytes: Vec<u8>) -> Bytes {
-        struct Covered {
-            bytes: Vec<u8>,
-            _share: Share,
+    impl<G> AsRef<[u8]> for Guarded<G> {
+        fn as_ref(&self) -> &[u8] {
+            &self.bytes
         }
-        impl AsRef<[u8]> for Covered {
-            fn as_ref(&self) -> &[u8] {
-                &self.bytes
-            }
-        }
-        Bytes::from_owner(Covered { bytes, _share: self })
     }
+    Bytes::from_owner(Guarded { bytes: bytes.into(), _guard: guard })
 }
 
 impl Drop for Share {

@@ -3,9 +3,10 @@
 //! A connection is *busy* while the node owes it something: an answer to a whole request, or a
 //! watch. Any other is closed in time, and sooner if a new client needs its place.
 //! An HTTP/2 stream that is owed nothing is *stalled*: it waits for its client to send or to read.
+//! A connection that takes nothing of the large bodies on offer is closed, busy or not.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use crate::clock;
 
 const FIRST_REQUEST_WITHIN: Duration = Duration::from_secs(10);
 const NEXT_REQUEST_WITHIN: Duration = Duration::from_secs(120);
+pub const TAKES_SOMETHING_WITHIN: Duration = Duration::from_secs(30);
 /// Of the process's file descriptors, this share is kept for links and the disk.
 const RESERVED_SHARE: usize = 4;
 /// A full node closes up to this share of its connections at once, so it seldom has to search.
@@ -51,6 +53,24 @@ struct Activity {
     closed: Notify,
     /// Its intake has a standing queue, in which the calls now being parsed waited too long.
     is_late: AtomicBool,
+    offers: AtomicUsize,
+    /// The [`Instant`] at which it is closed, if it still has offers and has taken none.
+    takes_by: AtomicU64,
+    /// Its socket takes no more for now. The kernel then knows better whether the client reads.
+    is_full: AtomicBool,
+}
+
+impl Activity {
+    fn await_taking(&self, now: Instant) {
+        self.takes_by.store((now + TAKES_SOMETHING_WITHIN).0, Relaxed);
+    }
+
+    fn takes_nothing(&self, now: Instant) -> bool {
+        if self.is_full.load(Relaxed) {
+            self.await_taking(now);
+        }
+        self.offers.load(Acquire) > 0 && Instant(self.takes_by.load(Relaxed)) <= now
+    }
 }
 
 /// A connection's place among the open ones, which it keeps until the last clone is dropped.
@@ -65,6 +85,9 @@ struct Held {
 
 /// Keeps its connection from being closed as idle.
 pub struct Busy(Place);
+
+/// A piece of a large body, which is dropped once the client has taken it.
+pub struct Offer(Arc<Activity>);
 
 /// One HTTP/2 stream, answered or not.
 pub struct Stream {
@@ -102,6 +125,9 @@ impl Connections {
             expires,
             closed: Notify::new(),
             is_late: false.into(),
+            offers: 0.into(),
+            takes_by: 0.into(),
+            is_full: false.into(),
         });
         open.admitted += 1;
         let id = open.admitted;
@@ -124,6 +150,9 @@ impl Connections {
         let mut open = self.open.lock();
         let expired: Vec<_> = open.idle().filter(|&(expires, _)| expires <= now).collect();
         open.close(expired);
+        let deaf = open.by_id.iter().filter(|(_, activity)| activity.takes_nothing(now));
+        let deaf: Vec<_> = deaf.map(|(&id, _)| ((), id)).collect();
+        open.close(deaf);
     }
 
     pub fn count(&self) -> usize {
@@ -168,6 +197,19 @@ impl Place {
         Busy(self.clone())
     }
 
+    pub fn offer(&self) -> Offer {
+        let activity = &self.0.activity;
+        if activity.offers.load(Relaxed) == 0 {
+            activity.await_taking(clock::instant());
+        }
+        activity.offers.fetch_add(1, Release);
+        Offer(Arc::clone(activity))
+    }
+
+    pub fn set_full(&self, is_full: bool) {
+        self.0.activity.is_full.store(is_full, Relaxed);
+    }
+
     pub fn is_late(&self) -> bool {
         self.0.activity.is_late.load(Relaxed)
     }
@@ -202,6 +244,13 @@ impl Drop for Busy {
     fn drop(&mut self) {
         self.0.renew();
         (self.0).0.activity.busy.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Drop for Offer {
+    fn drop(&mut self) {
+        self.0.await_taking(clock::instant());
+        self.0.offers.fetch_sub(1, Relaxed);
     }
 }
 
@@ -254,6 +303,21 @@ mod tests {
             open(&stuck, MAX_STALLED_STREAMS + STREAMS_PER_SEARCH),
         ];
         assert_eq!([&watching, &slow, &stuck].map(is_lost), [false, false, true]);
+    }
+
+    #[test]
+    fn a_connection_that_takes_no_offer_is_closed_however_busy_it_is() {
+        let connections = Connections::new(10);
+        let places = [(); 3].map(|()| connections.admit().unwrap());
+        let [deaf, served, backed_up] = &places;
+        let _busy = places.each_ref().map(Place::busy);
+        let _offers = [deaf.offer(), backed_up.offer()];
+        drop(served.offer());
+        backed_up.set_full(true);
+        connections.close_expired(clock::instant() + FIRST_REQUEST_WITHIN);
+        assert!(!is_lost(deaf));
+        connections.close_expired(clock::instant() + TAKES_SOMETHING_WITHIN);
+        assert_eq!(places.each_ref().map(is_lost), [true, false, false]);
     }
 
     #[test]

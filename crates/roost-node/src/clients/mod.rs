@@ -8,6 +8,7 @@ pub mod call_log;
 pub mod connections;
 mod gate;
 mod informed;
+mod memory;
 mod methods;
 mod rate;
 pub mod reply;
@@ -17,13 +18,13 @@ pub mod token;
 use self::gate::Gate;
 use crate::config::NodeFolder;
 pub use body::{content, parse};
-pub use budget::{Budget, SMALL_BODY_BYTES, Share};
+pub use budget::{Budget, Share};
 pub use connections::{Busy, Connections, Place};
+pub use memory::{Account, Charge, Memory, SMALL_BODY_BYTES};
 pub use methods::Methods;
 pub use reply::{Problem, Response, json, response, write_success};
 
 const MAX_CALLS: usize = 50_000;
-const MAX_BYTES: usize = 256 << 20;
 const MAX_READ_AHEAD_BYTES: usize = 64 << 20;
 const MAX_HANDLERS: usize = 10_000;
 
@@ -37,8 +38,8 @@ pub struct Clients {
     pub log: call_log::CallLog,
     /// Bytes that flooded connections have read and not yet parsed.
     pub read_ahead: Budget,
-    /// Bytes of large bodies, on their way in or out.
-    pub bytes: Budget,
+    /// Large bodies, on their way in or out.
+    pub memory: Memory,
     /// Edge handlers that are running.
     pub handlers: Budget,
     /// Turns true as the node stops, which ends every watch and WebSocket.
@@ -55,7 +56,7 @@ impl Clients {
             admission: admission::Admission::default(),
             log: call_log::CallLog::default(),
             read_ahead: Budget::new(MAX_READ_AHEAD_BYTES),
-            bytes: Budget::new(MAX_BYTES),
+            memory: Memory::default(),
             handlers: Budget::new(MAX_HANDLERS),
             stopping: Default::default(),
         }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_util::FutureExt;
 use roost_core::ids::{ObjectKey, SiteId, Version};
 use roost_core::request::{IdempotencyKey, Operation, Outcome, Request};
@@ -13,7 +12,7 @@ use super::intake::PORTION_BYTES;
 use crate::clients::admission::RetryAfter;
 pub use crate::clients::call_log::Ended;
 use crate::clients::call_log::Traced;
-use crate::clients::{Clients, Place, Problem, SMALL_BODY_BYTES};
+use crate::clients::{Clients, Place, Problem};
 use crate::counters::Kind;
 use crate::{Handle, clock};
 
@@ -199,16 +198,4 @@ fn busy(node: &Handle, request: &Request, RetryAfter(seconds): RetryAfter) -> Pr
         .with_retry_after(seconds);
     node.shared().clients.log.on_refused(request, &problem);
     problem
-}
-
-/// Counts large bytes against the node's memory while they last. With none left they are refused,
-/// unless they answer a write: that has happened, and its client must hear so.
-pub fn hold(node: &Handle, bytes: Vec<u8>, answers_write: bool) -> Result<Bytes, Problem> {
-    if bytes.len() <= SMALL_BODY_BYTES {
-        return Ok(bytes.into());
-    }
-    let memory = &node.shared().clients.bytes;
-    let share =
-        if answers_write { Some(memory.overdraw(bytes.len())) } else { memory.take(bytes.len()) };
-    Ok(share.ok_or_else(Problem::overloaded)?.cover(bytes))
 }

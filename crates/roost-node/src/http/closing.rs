@@ -3,8 +3,6 @@
 use std::time::Duration;
 
 use futures_util::{FutureExt, SinkExt};
-use hyper::upgrade::Upgraded;
-use hyper_util::rt::TokioIo;
 use tokio::io::{self, AsyncWriteExt};
 use tokio::time::timeout;
 use tokio_tungstenite::WebSocketStream;
@@ -12,11 +10,12 @@ use tokio_tungstenite::tungstenite::Error;
 use tokio_tungstenite::tungstenite::protocol::CloseFrame;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 
+use super::socket_meter::Meter;
 use crate::clients::Problem;
 
 const CLOSES_WITHIN: Duration = Duration::from_secs(1);
 
-pub type Socket = WebSocketStream<TokioIo<Upgraded>>;
+pub type Socket = WebSocketStream<Meter>;
 
 pub enum Ending {
     /// The client has sent its Close, or has gone.
@@ -27,6 +26,10 @@ pub enum Ending {
 impl Ending {
     pub fn stopping() -> Self {
         Self::ByNode(CloseCode::Away, "stopping".into())
+    }
+
+    pub fn slow_message() -> Self {
+        Self::ByNode(CloseCode::Away, "slow_body".into())
     }
 }
 
@@ -43,6 +46,9 @@ impl From<Error> for Ending {
             Error::Capacity(_) => Self::ByNode(CloseCode::Size, "too_large".into()),
             Error::Utf8(_) => Self::ByNode(CloseCode::Invalid, "not_utf8".into()),
             Error::Protocol(_) => Self::ByNode(CloseCode::Protocol, "bad_frame".into()),
+            Error::Io(why) if why.kind() == io::ErrorKind::QuotaExceeded => {
+                Self::ByNode(CloseCode::Again, "overloaded".into())
+            }
             _ => Self::ByClient,
         }
     }
@@ -59,7 +65,7 @@ pub async fn close(socket: &mut Socket, ending: Ending) {
         }
         // Dropping a connection with unread bytes resets it, and the Close might never be read.
         socket.get_mut().shutdown().await.ok()?;
-        io::copy(socket.get_mut(), &mut io::sink()).await.ok()
+        io::copy(&mut socket.get_mut().io, &mut io::sink()).await.ok()
     };
     let _ = timeout(CLOSES_WITHIN, handshake).await;
 }

@@ -1,6 +1,8 @@
 //! Serves the tenant's own routes, and lets their handlers call objects.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,7 +25,7 @@ use super::upload::MAX_BODY_BYTES;
 use super::{access, call, objects};
 use crate::Handle;
 use crate::clients::token::Grant;
-use crate::clients::{Problem, Response, call_log};
+use crate::clients::{Account, Problem, Response, call_log};
 use crate::config::DEFAULT_TENANT;
 
 const ANSWERS_WITHIN: Duration = Duration::from_secs(30);
@@ -41,7 +43,13 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     {
         return Err(call::old_build("no route matches"));
     }
-    let body = exchange.raw_body(MAX_BODY_BYTES).await?;
+    let asker = identity.as_ref().map(|it| it.caller.clone());
+    // The router words the refusal, for which it needs no body.
+    let is_admitted = node.app().route_admits(method, path, asker.as_ref());
+    if is_admitted && !method.is_safe() {
+        exchange.account().admit_write()?;
+    }
+    let body = if is_admitted { exchange.raw_body(MAX_BODY_BYTES).await? } else { Bytes::new() };
     let _busy = exchange.place.busy();
     let share = node.shared().clients.handlers.take(1).ok_or_else(Problem::overloaded)?;
 
@@ -49,7 +57,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let has_session = exchange.head.headers.contains_key(&objects::MIN_VERSION);
     let request = exchange.take_request(body);
     let tenant = identity.as_ref().map_or(DEFAULT_TENANT, |identity| &identity.tenant).into();
-    let asker = identity.map(|it| it.caller.clone());
+    let has_written = Arc::new(AtomicBool::new(false));
     let objects = TenantObjects {
         node: node.clone(),
         grant,
@@ -58,6 +66,8 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         trace,
         has_session,
         seen: Arc::default(),
+        account: exchange.account(),
+        has_written: Arc::clone(&has_written),
     };
     let handler = node.app().serve(request, asker, Arc::new(objects));
     // The inner timeout frees the handler's memory. The outer one answers even if it blocks.
@@ -70,6 +80,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         let late = Problem::new(504, "handler_timeout", "the edge handler did not answer in time");
         return Err(late.with_outcome(Outcome::Unknown));
     };
+    exchange.may_overdraw |= has_written.load(Relaxed);
     Ok(response.map(|body| Either::Left(Full::new(body))))
 }
 
@@ -84,6 +95,9 @@ struct TenantObjects {
     has_session: bool,
     /// The latest version that the handler has had of each object, behind which no snapshot may be.
     seen: Arc<Mutex<HashMap<ObjectKey, Version>>>,
+    account: Account,
+    /// Even the handler of a `GET` may.
+    has_written: Arc<AtomicBool>,
 }
 
 impl TenantObjects {
@@ -94,6 +108,10 @@ impl TenantObjects {
         let object = call::object_key(&self.node, &self.tenant, &to.class, &to.id)?;
         let read_only = call::is_read_only(&self.node, &to.class, &call.method)?;
         call::authorize(&self.node, &object, &call, &caller)?;
+        if !read_only && !self.has_written.load(Relaxed) {
+            self.account.admit_write()?;
+            self.has_written.store(true, Relaxed);
+        }
         let least = || self.seen.lock().get(&object).copied().unwrap_or_default();
         let operation =
             call::operation(call, read_only, (snapshot && !self.has_session).then(least));

@@ -20,6 +20,7 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
+use crate::clients::budget::attach;
 use crate::clients::{Budget, Place};
 
 /// About a hundred small calls.
@@ -29,7 +30,7 @@ const MAX_PORTIONS_AHEAD: usize = 256;
 
 pub struct Intake<S> {
     socket: S,
-    /// Is told whether the calls that are handed on should be shed.
+    /// Is told whether the calls that are handed on should be shed, and whether the socket is full.
     place: Place,
     /// For what all connections have read ahead.
     memory: Budget,
@@ -57,7 +58,7 @@ impl<S: AsyncRead + Unpin> Intake<S> {
             let mut portion = ReadBuf::uninit(&mut space);
             let _ = Pin::new(&mut self.socket).poll_read(cx, &mut portion)?;
             if !portion.filled().is_empty() {
-                self.ahead.push_back((Instant::now(), share.cover(portion.filled().to_vec())));
+                self.ahead.push_back((Instant::now(), attach(portion.filled().to_vec(), share)));
             }
             if portion.remaining() > 0 {
                 break;
@@ -110,7 +111,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Intake<S> {
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write(cx, bytes)
+        let written = Pin::new(&mut self.socket).poll_write(cx, bytes);
+        self.place.set_full(written.is_pending());
+        written
     }
 
     fn poll_write_vectored(
@@ -118,7 +121,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Intake<S> {
         cx: &mut Context<'_>,
         parts: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.socket).poll_write_vectored(cx, parts)
+        let written = Pin::new(&mut self.socket).poll_write_vectored(cx, parts);
+        self.place.set_full(written.is_pending());
+        written
     }
 
     fn is_write_vectored(&self) -> bool {

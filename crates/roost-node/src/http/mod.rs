@@ -7,6 +7,7 @@ mod access;
 mod call;
 mod closing;
 mod cors;
+mod download;
 mod edge;
 mod events;
 mod health;
@@ -15,6 +16,8 @@ mod objects;
 mod routes;
 mod server;
 mod socket;
+mod socket_calls;
+mod socket_meter;
 mod upload;
 mod watching;
 

@@ -45,8 +45,12 @@ pub async fn call(exchange: &mut Exchange) -> Result<Response, Problem> {
     };
     let read_only = call::is_read_only(&exchange.node, object.class(), &method)?;
     let args = match exchange.head.method {
-        Method::POST => arguments(exchange.body(MAX_BODY_BYTES).await?)?,
-        Method::QUERY if read_only => arguments(exchange.body(MAX_BODY_BYTES).await?)?,
+        ref verb if verb == Method::POST || verb == Method::QUERY && read_only => {
+            let (app, caller) = (exchange.node.app(), &grant.identity.caller);
+            app.authorize_unread(object.class(), object.id(), &method, caller)?;
+            exchange.may_overdraw = !read_only;
+            arguments(exchange.body(MAX_BODY_BYTES).await?)?
+        }
         Method::GET | Method::HEAD if read_only => match exchange.head.uri.query() {
             Some(query) => {
                 exchange.node.app().arguments_from_query(object.class(), &method, query)?
@@ -173,21 +177,24 @@ fn send<'a>(
     let birth_site =
         text(&head.headers, &BIRTH_SITE)?.map(|name| birth_site(node, name)).transpose()?;
     let (caller, wrote) = (grant.identity.caller.clone(), operation.writes());
+    if wrote {
+        exchange.account().admit_write()?;
+    }
     let min_version = if wrote { Version(0) } else { min_version(&head.headers)? };
     let trace = call_log::trace_in(&head.headers).map(Box::new);
     let request = Request { object, operation, caller, key, birth_site, trace };
     let sent = call::send(node, Some(place), request)?;
-    Ok(sent.map(move |ended| Ok(reply(node, ended.no_older_than(min_version), wrote))))
+    Ok(sent.map(move |ended| Ok(reply(node, ended.no_older_than(min_version)))))
 }
 
-fn reply(node: &Handle, ended: Ended, wrote: bool) -> Response {
+fn reply(node: &Handle, ended: Ended) -> Response {
     let (timing, owner) = (server_timing(&ended), ended.owner);
-    let body = ended.result.and_then(|(result, version)| {
+    let body = ended.result.map(|(result, version)| {
         let mut body = Vec::with_capacity(result.len() + 48);
         body.push(b'{');
         write_success(&mut body, &result, version);
         body.push(b'}');
-        call::hold(node, body, wrote)
+        body
     });
     let mut reply = body.map_or_else(Response::from, |body| response("application/json", body));
     if let Some(Ok(owner)) = owner.map(|site| HeaderValue::from_str(&node.map().site(site).name)) {

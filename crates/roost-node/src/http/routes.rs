@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use http::request::Parts;
 use http::{Method, Request};
+use http_body_util::{Either, Full};
 use hyper::body::Incoming;
 use serde_json::json as object;
 
@@ -10,7 +11,7 @@ use super::server::MAX_HEAD_BYTES;
 use super::upload::{MAX_BODY_BYTES, Upload};
 use super::{access, call, cors, edge, events, health, objects, socket};
 use crate::clients::token::Grant;
-use crate::clients::{Methods, Place, Problem, Response, json, parse, reply, response};
+use crate::clients::{Account, Methods, Place, Problem, Response, json, parse, reply, response};
 use crate::faults::Faults;
 use crate::inbox::Event;
 use crate::{Handle, admin, link, metrics};
@@ -26,6 +27,8 @@ pub struct Exchange {
     upload: Upload,
     /// Once its token has been checked.
     grant: Option<Grant>,
+    /// For an answer that cannot be refused, since the request may have changed something.
+    pub may_overdraw: bool,
 }
 
 impl Exchange {
@@ -39,11 +42,33 @@ impl Exchange {
     /// As it was sent, even if that is compressed.
     pub async fn raw_body(&mut self, max_bytes: usize) -> Result<Bytes, Problem> {
         self.place.renew();
-        let body = self.upload.read(max_bytes, &self.node.shared().clients.bytes).await?;
+        let account = self.account();
+        let body = self.upload.read(max_bytes, &account).await?;
         // A client can make its body take as long as it likes the key to last.
         let config = self.node.folder().config();
         self.grant.iter().try_for_each(|grant| grant.check_not_withdrawn(&config))?;
         Ok(body)
+    }
+
+    /// That of the anonymous, until a token has been checked.
+    pub fn account(&self) -> Account {
+        self.node.shared().clients.memory.account(self.grant.as_ref().map(|it| &it.identity))
+    }
+
+    /// Counts a large answer against the caller while it waits to be read.
+    fn hold(&self, response: Response) -> Result<Response, Problem> {
+        let (head, body) = response.into_parts();
+        let body = match body {
+            Either::Left(whole) => Either::Left(Full::new(match whole.into_inner() {
+                Some(own) if own.is_unique() => {
+                    self.account().hold_answer(own, self.may_overdraw)?
+                }
+                // Such as a file in the binary, which costs no more for this caller.
+                shared => shared.unwrap_or_default(),
+            })),
+            stream => stream,
+        };
+        Ok(Response::from_parts(head, body))
     }
 
     /// Takes the whole request, for a handler that knows nothing of connections.
@@ -96,12 +121,15 @@ pub fn respond(
     let (head, body) = request.into_parts();
     let is_probe = health::is_probe(head.uri.path());
     let is_head = head.method == Method::HEAD;
-    let mut exchange = Exchange { node, place, head, upload: Upload::new(body), grant: None };
+    // A scrape may overdraw too, so that anonymous uploads cannot blind the operator.
+    let (upload, may_overdraw) = (Upload::new(body), !head.method.is_safe() || is_probe);
+    let mut exchange = Exchange { node, place, head, upload, grant: None, may_overdraw };
     async move {
         let mut response = match cors::check(&exchange.node, &exchange.head) {
             Ok(origin) => {
                 let routed = route(&mut exchange).await;
-                let mut response = routed.unwrap_or_else(|problem| exchange.refuse(problem));
+                let response = routed.unwrap_or_else(|problem| exchange.refuse(problem));
+                let mut response = exchange.hold(response).unwrap_or_else(|it| exchange.refuse(it));
                 if let Some(origin) = origin {
                     cors::allow(origin, &mut response);
                 }

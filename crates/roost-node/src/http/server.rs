@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::FutureExt;
+use http::{Request, Version};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto;
@@ -15,9 +16,11 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{MissedTickBehavior, interval, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::download::Download;
 use super::intake::Intake;
 use super::routes;
 use crate::clients::Place;
+use crate::clients::connections::TAKES_SOMETHING_WITHIN;
 use crate::workers::Socket;
 use crate::{Handle, clock, net};
 
@@ -25,8 +28,6 @@ pub const MAX_HEAD_BYTES: usize = 64 << 10;
 const STREAMS_PER_CONNECTION: u32 = 16_384;
 /// What one HTTP/2 connection may have sent and the node not yet read.
 const WINDOW_BYTES: u32 = 4 << 20;
-/// The kernel drops a client that takes none of what is sent to it for this long.
-const STALL_TIMEOUT_MS: u32 = 30_000;
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
 /// How long a stopping node gives the requests that it has accepted.
 const FINISH_WITHIN: Duration = Duration::from_secs(2);
@@ -65,7 +66,8 @@ pub async fn serve(node: &Handle, listener: TcpListener, stop: impl Future<Outpu
 
 fn prepare(socket: TcpStream, client: &Client) -> std::io::Result<Intake<Socket>> {
     socket.set_nodelay(true)?;
-    set_tcp_user_timeout(&socket, STALL_TIMEOUT_MS)?;
+    // The kernel drops a client that leaves its socket unread.
+    set_tcp_user_timeout(&socket, TAKES_SOMETHING_WITHIN.as_millis() as u32)?;
     let memory = client.node.shared().clients.read_ahead.clone();
     Ok(Intake::new(Socket::new(socket), client.place.clone(), memory))
 }
@@ -123,8 +125,10 @@ impl Client {
     async fn speak(self, io: impl AsyncRead + AsyncWrite + Unpin + Send + 'static) {
         let Self { node, place, stopping } = self;
         let protocols = protocols(Streams(node.clone(), place.clone()));
-        let service = service_fn(move |request| {
-            routes::respond(node.clone(), place.clone(), request).map(Ok::<_, Infallible>)
+        let service = service_fn(move |request: Request<_>| {
+            let reader = (request.version() == Version::HTTP_2).then(|| place.clone());
+            routes::respond(node.clone(), place.clone(), request)
+                .map(|response| Ok::<_, Infallible>(response.map(|it| Download::new(it, reader))))
         });
         let _ = stopping
             .watch(protocols.serve_connection_with_upgrades(TokioIo::new(io), service))

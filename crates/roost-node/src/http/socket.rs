@@ -1,15 +1,15 @@
 //! One WebSocket that carries many calls and watches.
 //!
 //! Nothing is read while the client is not taking what was written, and a watch is asked for its
-//! next update only when that can be sent. So a slow client costs a bounded amount of memory.
+//! next update only when that can be sent. Answers that wait count against their caller.
+//! So a slow client costs a bounded amount of memory.
 
 use std::borrow::Cow;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use futures_util::future::BoxFuture;
-use futures_util::stream::{self, AbortHandle, BoxStream, FuturesUnordered, SelectAll};
+use futures_util::stream::{self, AbortHandle, BoxStream, SelectAll};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use http::{Method, Request};
 use hyper::upgrade::OnUpgrade;
@@ -30,18 +30,20 @@ use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
 use super::call::{self, Ended};
 use super::closing::{self, Ending, Socket};
 use super::routes::Exchange;
+use super::socket_calls::Calls;
+use super::socket_meter::Meter;
 use super::upload::MAX_BODY_BYTES;
 use super::watching::{self, Watching};
 use super::{access, events, objects};
 use crate::clients::token::Grant;
-use crate::clients::{Busy, Place, Problem, Response, parse, response, write_success};
+use crate::clients::{Account, Busy, Place, Problem, Response, parse, response, write_success};
 use crate::watch::{News, Update};
 use crate::{Handle, clock};
 
 /// How many frames are handled between two writes, at most.
 const FRAMES_PER_WRITE: usize = 128;
-/// Each frame is copied into its socket's buffer, which never shrinks. So a larger update, which is
-/// shared, is sent in fragments of this size.
+/// Each frame is copied into its socket's buffer, which never shrinks. So a larger update or
+/// answer is sent in fragments of this size.
 const FRAGMENT_BYTES: usize = 16 << 10;
 
 pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
@@ -54,19 +56,21 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
     let upgrade =
         upgrade.ok_or_else(|| Problem::new(400, "not_a_websocket", "it needs HTTP/1.1"))?;
     let (node, place) = (exchange.node.clone(), exchange.place.clone());
+    let account = exchange.account();
     let conversation = async move {
         let config = WebSocketConfig::default()
             .read_buffer_size(4 << 10)
             .write_buffer_size(16 << 10)
             .max_frame_size(Some(MAX_BODY_BYTES))
             .max_message_size(Some(MAX_BODY_BYTES));
-        let io = TokioIo::new(upgrade.await.ok()?);
+        let io = Meter::new(TokioIo::new(upgrade.await.ok()?), account.open_charge());
         let mut socket = WebSocketStream::from_raw_socket(io, Role::Server, Some(config)).await;
         let session = Session {
+            calls: Calls::new(node.shared().clients.calls.clone(), place.clone()),
             node,
             grant,
+            account,
             place: place.clone(),
-            calls: FuturesUnordered::new(),
             updates: SelectAll::new(),
             watches: HashMap::default(),
             unsent: Bytes::new(),
@@ -118,11 +122,11 @@ struct Session {
     node: Handle,
     grant: Grant,
     place: Place,
-    /// Each gives the frame that answers it.
-    calls: FuturesUnordered<BoxFuture<'static, Bytes>>,
+    account: Account,
+    calls: Calls,
     updates: SelectAll<BoxStream<'static, WatchFrame>>,
     watches: HashMap<u64, AbortHandle>,
-    /// The rest of the update that is being sent. No other message may come between its fragments.
+    /// The rest of the message that is being sent. No other message may come between its fragments.
     unsent: Bytes,
 }
 
@@ -142,7 +146,10 @@ impl Session {
             let first = tokio::select! {
                 biased;
                 _ = stopping.wait_for(|&stopping| stopping) => Err(Ending::stopping()),
-                _ = keepalives.tick() => self.while_authorized(Message::Ping(Bytes::new())),
+                _ = keepalives.tick() => match socket.get_ref().is_overdue() {
+                    true => Err(Ending::slow_message()),
+                    false => self.while_authorized(Message::Ping(Bytes::new())),
+                },
                 next = self.next_to_send(socket) => next,
             };
             if let Err(ending) = self.send_batch(socket, first).await {
@@ -150,10 +157,14 @@ impl Session {
             }
         };
         self.updates.clear();
+        // An update may have been refused after it was split.
+        self.unsent = Bytes::new();
         // Nothing may follow a client's Close but its echo.
         while matches!(ending, Ending::ByNode(..))
             && let Some(answer) = self.calls.next().await
-            && socket.send(text(answer)).await.is_ok()
+            && let first = self.begin_answer(answer)
+            && self.feed(socket, first).await.is_ok()
+            && self.calls.during(socket.flush()).await.is_ok()
         {}
         Box::pin(closing::close(socket, ending)).await;
     }
@@ -165,18 +176,33 @@ impl Session {
         mut next: Result<Message, Ending>,
     ) -> Result<(), Ending> {
         for sent in 1.. {
-            socket.feed(next?).await?;
-            while !self.unsent.is_empty() {
-                let rest = self.unsent.slice(self.unsent.len().min(FRAGMENT_BYTES)..);
-                let mut part = std::mem::replace(&mut self.unsent, rest);
-                part.truncate(FRAGMENT_BYTES);
-                socket.feed(fragment(part, Data::Continue, self.unsent.is_empty())).await?;
-            }
+            self.feed(socket, next?).await?;
             let more = (sent < FRAMES_PER_WRITE).then(|| self.next_to_send(socket).now_or_never());
             let Some(more) = more.flatten() else { break };
             next = more;
         }
-        Ok(socket.flush().await?)
+        Ok(self.calls.during(socket.flush()).await?)
+    }
+
+    /// Writes `first`, and the rest of its message if it is a fragment.
+    async fn feed(&mut self, socket: &mut Socket, first: Message) -> Result<(), Ending> {
+        self.calls.during(socket.feed(first)).await?;
+        while !self.unsent.is_empty() {
+            let rest = self.unsent.slice(self.unsent.len().min(FRAGMENT_BYTES)..);
+            let mut part = std::mem::replace(&mut self.unsent, rest);
+            part.truncate(FRAGMENT_BYTES);
+            let next = fragment(part, Data::Continue, self.unsent.is_empty());
+            self.calls.during(socket.feed(next)).await?;
+        }
+        Ok(())
+    }
+
+    fn begin_answer(&mut self, mut answer: Bytes) -> Message {
+        if answer.len() <= FRAGMENT_BYTES {
+            return text(answer);
+        }
+        self.unsent = answer.split_off(FRAGMENT_BYTES);
+        fragment(answer, Data::Text, false)
     }
 
     /// Takes the client's commands until there is something to send.
@@ -184,8 +210,8 @@ impl Session {
         loop {
             tokio::select! {
                 biased;
-                Some(answer) = self.calls.next() => return Ok(text(answer)),
-                message = socket.next() => match message.ok_or(Ending::ByClient)?? {
+                Some(answer) = self.calls.next() => return Ok(self.begin_answer(answer)),
+                message = receive(socket) => match message? {
                     message @ (Message::Text(_) | Message::Binary(_)) => {
                         if let Err((id, problem)) = self.on_frame(&message.into_data()) {
                             return Ok(self.error(id, &problem));
@@ -258,7 +284,7 @@ impl Session {
         let object = call::object_key(node, &identity.tenant, &command.class, &command.object)?;
         let read_only = call::is_read_only(node, &command.class, &command.method)?;
         let args = match command.args {
-            Some(args) => call::hold(node, args.get().into(), false)?,
+            Some(args) => self.account.hold(Vec::from(args.get()))?,
             None => objects::NO_ARGUMENTS,
         };
         let call = Call { method: std::mem::take(&mut command.method), args };
@@ -271,6 +297,9 @@ impl Session {
         if command.read.is_some() && !read_only {
             return Err(Problem::not_read_only());
         }
+        if !read_only {
+            self.account.admit_write()?;
+        }
         let snapshot =
             call::wants_snapshot(command.read.as_deref())?.then_some(command.min_version);
         let request = request::Request {
@@ -282,13 +311,19 @@ impl Session {
             trace: command.trace,
         };
         let sent = call::send(&self.node, Some(&self.place), request)?;
-        let (node, id) = (self.node.clone(), command.id);
+        let (node, account, id) = (self.node.clone(), self.account.clone(), command.id);
         let min_version = if read_only { command.min_version } else { Version(0) };
         self.calls.push(Box::pin(sent.map(move |ended| {
-            let frame = answer_frame(&node, id, ended.no_older_than(min_version), !read_only);
-            let status = frame.as_ref().map_or_else(|problem| problem.status, |_| 200);
-            node.shared().metrics.count_response(status);
-            frame.unwrap_or_else(|problem| error_frame(Some(id), &problem))
+            let frame = answer_frame(&node, id, ended.no_older_than(min_version));
+            let (status, frame) = match frame {
+                Ok(frame) => (200, frame),
+                Err(problem) => (problem.status, error_frame(Some(id), &problem)),
+            };
+            let held = account.hold_answer(frame, !read_only);
+            node.shared()
+                .metrics
+                .count_response(held.as_ref().map_or_else(|it| it.status, |_| status));
+            held.unwrap_or_else(|problem| error_frame(Some(id), &problem))
         })));
         Ok(())
     }
@@ -315,11 +350,17 @@ impl Session {
     }
 }
 
+async fn receive(socket: &mut Socket) -> Result<Message, Ending> {
+    let message = socket.next().await.ok_or(Ending::ByClient)??;
+    socket.get_mut().on_message(&message);
+    Ok(message)
+}
+
 fn text(frame: Bytes) -> Message {
     Message::Text(frame.try_into().expect("JSON is UTF-8"))
 }
 
-fn answer_frame(node: &Handle, id: u64, ended: Ended, wrote: bool) -> Result<Bytes, Problem> {
+fn answer_frame(node: &Handle, id: u64, ended: Ended) -> Result<Bytes, Problem> {
     let (result, version) = ended.result?;
     let mut frame = Vec::with_capacity(result.len() + 96);
     frame.extend_from_slice(b"{\"id\":");
@@ -331,7 +372,7 @@ fn answer_frame(node: &Handle, id: u64, ended: Ended, wrote: bool) -> Result<Byt
         serde_json::to_writer(&mut frame, &node.map().site(owner).name).expect("it is a string");
     }
     frame.push(b'}');
-    call::hold(node, frame, wrote)
+    Ok(frame.into())
 }
 
 fn fragment(part: Bytes, kind: Data, is_last: bool) -> Message {

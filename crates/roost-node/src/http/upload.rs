@@ -1,4 +1,4 @@
-//! Reads a request's body, within limits of size, time and the node's memory.
+//! Reads a request's body, within limits of size, time and its caller's share of memory.
 
 use std::time::Duration;
 
@@ -7,10 +7,11 @@ use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use tokio::time::timeout;
 
-use crate::clients::{Budget, Problem, SMALL_BODY_BYTES};
+use crate::clients::budget::attach;
+use crate::clients::{Account, Problem, SMALL_BODY_BYTES};
 
 pub const MAX_BODY_BYTES: usize = 2 << 20;
-const ARRIVES_WITHIN: Duration = Duration::from_secs(30);
+pub const ARRIVES_WITHIN: Duration = Duration::from_secs(30);
 const DISCARDED_WITHIN: Duration = Duration::from_secs(5);
 
 /// `None` once there is nothing more to read.
@@ -25,9 +26,9 @@ impl Upload {
         self.0.is_none()
     }
 
-    pub async fn read(&mut self, max_bytes: usize, memory: &Budget) -> Result<Bytes, Problem> {
+    pub async fn read(&mut self, max_bytes: usize, account: &Account) -> Result<Bytes, Problem> {
         let Some(body) = &mut self.0 else { return Ok(Bytes::new()) };
-        let read = timeout(ARRIVES_WITHIN, collect(body, max_bytes, memory)).await;
+        let read = timeout(ARRIVES_WITHIN, collect(body, max_bytes, account)).await;
         let bytes =
             read.map_err(|_| Problem::new(408, "slow_body", "the body did not arrive"))??;
         self.0 = None;
@@ -35,14 +36,18 @@ impl Upload {
     }
 }
 
-async fn collect(body: &mut Incoming, max_bytes: usize, memory: &Budget) -> Result<Bytes, Problem> {
+async fn collect(
+    body: &mut Incoming,
+    max_bytes: usize,
+    account: &Account,
+) -> Result<Bytes, Problem> {
     let too_large =
         || Problem::new(413, "too_large", format!("a body has at most {max_bytes} bytes"));
     if body.size_hint().lower() > max_bytes as u64 {
         return Err(too_large());
     }
     // Memory is counted as it arrives, so promising a large body reserves nothing.
-    let (mut bytes, mut share) = (Vec::new(), None);
+    let (mut bytes, mut charge) = (Vec::new(), None);
     while !body.is_end_stream()
         && let Some(frame) = body.frame().await
     {
@@ -52,13 +57,12 @@ async fn collect(body: &mut Incoming, max_bytes: usize, memory: &Budget) -> Resu
             return Err(too_large());
         }
         if bytes.len() + chunk.len() > SMALL_BODY_BYTES {
-            let more = memory.take(chunk.len()).ok_or_else(Problem::overloaded)?;
-            share.get_or_insert_with(|| memory.overdraw(0)).merge(more);
+            charge.get_or_insert_with(|| account.open_charge()).grow(chunk.len())?;
         }
         bytes.extend_from_slice(chunk);
     }
-    Ok(match share {
-        Some(share) => share.cover(bytes),
+    Ok(match charge {
+        Some(charge) => attach(bytes, charge),
         None => bytes.into(),
     })
 }

@@ -9,6 +9,7 @@ mod edge_answers;
 mod effect_backlogs;
 mod http;
 mod links;
+mod memory_shares;
 mod pings;
 mod restarts;
 mod slow_clients;

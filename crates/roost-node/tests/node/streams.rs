@@ -66,6 +66,7 @@ impl Socket {
 
     pub async fn send_raw(&mut self, bytes: &[u8]) {
         self.0.get_mut().write_all(bytes).await.unwrap();
+        self.0.get_mut().flush().await.unwrap();
     }
 
     pub async fn close(&mut self, code: u16) {

@@ -150,6 +150,17 @@ impl App {
         method.audience.admit(caller, id, &call.args).map_err(Failure::within_limits)
     }
 
+    /// As much of [`authorize`](Self::authorize) as needs no arguments, for before they are read.
+    pub fn authorize_unread(
+        &self,
+        class: &str,
+        id: &str,
+        method: &str,
+        caller: &Caller,
+    ) -> Result<(), Failure> {
+        self.find(class, method)?.1.audience.admit_unread(caller, id)
+    }
+
     /// Makes one attempt at an effect. The result is JSON. An error of the handler's own is the
     /// refusal `effect_failed`, and any other failure is the build's.
     pub fn run_effect(
@@ -198,6 +209,11 @@ impl App {
 
     pub fn has_route(&self, method: &http::Method, path: &str) -> bool {
         self.router.has(method, path)
+    }
+
+    /// Whether [`serve`](Self::serve) would run a handler for this caller.
+    pub fn route_admits(&self, method: &http::Method, path: &str, caller: Option<&Caller>) -> bool {
+        self.router.admits(method, path, caller)
     }
 
     /// Answers a request for a path outside Roost's own, with a 404 if no route matches.

@@ -32,6 +32,18 @@ enum Audience {
     Anyone,
 }
 
+impl Audience {
+    fn admit(self, caller: Option<&Caller>) -> Result<(), Problem> {
+        match (self, caller) {
+            (Self::Servers | Self::Users, None) => Err(Problem::no_token()),
+            (Self::Servers, Some(Caller::User(_))) => {
+                Err(Failure::Forbidden("this route is closed to users".into()).into())
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
 impl Route {
     pub fn new(method: Method, path: &'static str) -> Self {
         Self { method, path, audience: Audience::Servers }
@@ -115,6 +127,10 @@ impl Router {
         self.route(method, path).is_some()
     }
 
+    pub fn admits(&self, method: &Method, path: &str, caller: Option<&Caller>) -> bool {
+        self.route(method, path).is_some_and(|matched| matched.value.0.admit(caller).is_ok())
+    }
+
     /// `HEAD` goes to the `GET` route, unless it has its own.
     fn route<'a>(&self, method: &Method, path: &'a str) -> Option<Match<'_, 'a>> {
         let at = |method| self.paths.get(method)?.at(path).ok();
@@ -140,13 +156,7 @@ impl Router {
         let matched = self.route(edge.request.method(), edge.request.uri().path());
         let matched = matched.expect("a request with no route has been refused");
         let (audience, handler) = matched.value;
-        match (audience, &edge.caller) {
-            (Audience::Servers | Audience::Users, None) => return Err(Problem::no_token()),
-            (Audience::Servers, Some(Caller::User(_))) => {
-                return Err(Failure::Forbidden("this route is closed to users".into()).into());
-            }
-            _ => {}
-        }
+        audience.admit(edge.caller.as_ref())?;
         for (name, encoded) in matched.params.iter() {
             let value = percent_decode_str(encoded).decode_utf8();
             let value = value.map_err(|why| Problem::new(StatusCode::BAD_REQUEST, "bad_path", why));

@@ -1,0 +1,64 @@
+//! Hands a large body to HTTP/2 piece by piece, so that a client which takes none of it is seen.
+//!
+//! The kernel drops a client that leaves its socket unread. One that reads its socket and withholds
+//! HTTP/2's window looks healthy from there.
+
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use hyper::body::{Frame, SizeHint};
+
+use crate::clients::budget::attach;
+use crate::clients::reply::Body;
+use crate::clients::{Place, SMALL_BODY_BYTES};
+
+/// One frame of HTTP/2.
+const PIECE_BYTES: usize = 16 << 10;
+
+pub struct Download {
+    body: Body,
+    /// `None` over HTTP/1.1, whose bodies pass as they are.
+    place: Option<Place>,
+    /// What is left of the body's last chunk.
+    rest: Bytes,
+}
+
+impl Download {
+    pub fn new(body: Body, place: Option<Place>) -> Self {
+        Self { body, place, rest: Bytes::new() }
+    }
+}
+
+impl hyper::body::Body for Download {
+    type Data = Bytes;
+    type Error = <Body as hyper::body::Body>::Error;
+
+    fn poll_frame(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
+        let Self { body, place, rest } = self.get_mut();
+        let Some(place) = place else { return Pin::new(body).poll_frame(cx) };
+        if rest.is_empty() {
+            let next = ready!(Pin::new(body).poll_frame(cx));
+            match next.as_ref().and_then(|frame| frame.as_ref().ok()?.data_ref()) {
+                Some(chunk) if chunk.len() > SMALL_BODY_BYTES => rest.clone_from(chunk),
+                _ => return Poll::Ready(next),
+            }
+        }
+        // An empty slice, unlike what is left by a split, no longer keeps the chunk in memory.
+        let length = rest.len().min(PIECE_BYTES);
+        let piece = rest.slice(..length);
+        *rest = rest.slice(length..);
+        Poll::Ready(Some(Ok(Frame::data(attach(piece, place.offer())))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.rest.is_empty() && self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.body.size_hint() + SizeHint::with_exact(self.rest.len() as u64)
+    }
+}

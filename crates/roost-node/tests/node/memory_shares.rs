@@ -1,0 +1,253 @@
+//! Large bodies count against their caller, so one who hoards them shuts out nobody else.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::select_all;
+use http::{Request, Response};
+use http_body_util::Full;
+use hyper::body::Incoming;
+use hyper::client::conn::http2;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use roost_node::config::Mode;
+use roost_sdk::edge::{self, Edge, Route};
+use roost_sdk::{App, Cell, State, class};
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::task::JoinHandle;
+use tokio::time::timeout;
+
+use crate::client::{Client, Io};
+use crate::cluster::{Cluster, eventually};
+use crate::streams::Socket;
+use crate::tokens::{Signer, bearing};
+
+/// With the rest of its answer, a page is just under 1 MiB.
+const PAGE_BYTES: usize = (1 << 20) - 1024;
+const READ: &str = "/v1/objects/press/p@a/page";
+const WRITE: &str = "/v1/objects/press/p@a/print";
+const PATIENCE: Duration = Duration::from_secs(90);
+
+#[derive(State)]
+pub struct Press {
+    printed: Cell<u64>,
+}
+
+#[class]
+impl Press {
+    #[roost(users)]
+    pub fn page(&self) -> String {
+        "x".repeat(PAGE_BYTES)
+    }
+
+    #[roost(users)]
+    pub fn print(&mut self) -> String {
+        self.printed.update(|printed| *printed += 1);
+        self.page()
+    }
+
+    pub fn printed(&self) -> u64 {
+        self.printed.get()
+    }
+}
+
+pub fn add_to(app: App) -> App {
+    let weigh = |edge: Edge| async move { Ok(edge::json(&edge.request().body().len())) };
+    let poster = |_| async { Ok(edge::respond("text/plain", "x".repeat(PAGE_BYTES))) };
+    let file = |_| async { Ok(edge::respond("text/plain", &[b'x'; 100_000][..])) };
+    app.with_class::<Press>()
+        .with_route(Route::post("/weigh").public(), weigh)
+        .with_route(Route::get("/poster").public(), poster)
+        .with_route(Route::get("/file").public(), file)
+}
+
+struct Shop {
+    cluster: Cluster,
+    signer: Signer,
+}
+
+impl Shop {
+    async fn open() -> Self {
+        let (mut plan, signer) = (Cluster::plan(Mode::Production, 0.0), Signer::new("ours"));
+        plan.config.token_keys = vec![signer.public_key(None)];
+        plan.settings[0].limits.user_requests_per_second = 100_000;
+        let shop = Self { cluster: plan.launch().await, signer };
+        assert_eq!(shop.client("server", "shop").send("POST", WRITE, "").await.status, 200);
+        shop
+    }
+
+    fn token(&self, role: &str, name: &str) -> String {
+        self.signer.sign(role, name, "default", 600)
+    }
+
+    fn query(&self, role: &str, name: &str) -> String {
+        format!("?access_token={}", self.token(role, name))
+    }
+
+    fn client(&self, role: &str, name: &str) -> Client {
+        bearing(&self.cluster.client(0), &self.token(role, name))
+    }
+
+    async fn begin_upload(&self, path: &str) -> Box<dyn Io> {
+        let mut io = self.cluster.client(0).connect().await.unwrap();
+        let head = format!("POST {path} HTTP/1.1\r\nhost: a\r\ncontent-length: 2097152\r\n\r\n");
+        io.write_all(head.as_bytes()).await.unwrap();
+        io.flush().await.unwrap();
+        io
+    }
+
+    async fn assert_others_are_served(&self) {
+        for other in [self.client("server", "shop"), self.client("user", "bob")] {
+            assert_eq!(other.send("POST", "/weigh", vec![0; 2 << 20]).await.status, 200);
+            assert_eq!(other.get(READ).await.status, 200);
+        }
+    }
+}
+
+/// An HTTP/2 client that hears the head of each answer, and gives no window for its body.
+struct NonReader {
+    sender: http2::SendRequest<Full<Bytes>>,
+    connection: JoinHandle<hyper::Result<()>>,
+    unread: Vec<Response<Incoming>>,
+}
+
+impl NonReader {
+    async fn connect(shop: &Shop) -> Self {
+        let io = TokioIo::new(shop.cluster.client(0).connect().await.unwrap());
+        let mut builder = http2::Builder::new(TokioExecutor::new());
+        let (sender, connection) =
+            builder.initial_stream_window_size(0).handshake(io).await.unwrap();
+        Self { sender, connection: tokio::spawn(connection), unread: Vec::new() }
+    }
+
+    /// How many times the request is answered before it is refused.
+    async fn hoard(&mut self, method: &str, path: &str) -> usize {
+        for answered in 0..300 {
+            let request = Request::builder().method(method).uri(format!("https://node{path}"));
+            let response = self.sender.send_request(request.body(Full::default()).unwrap()).await;
+            match response.unwrap() {
+                response if response.status() == 429 => return answered,
+                response if response.status() == 200 => self.unread.push(response),
+                response => panic!("{response:?}"),
+            }
+        }
+        panic!("the node keeps every answer");
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_may_not_be_made_is_refused_before_its_body() {
+    let shop = Shop::open().await;
+    let ann = shop.query("user", "ann");
+    for (path, status) in [
+        ("/nothing-here".into(), "404"),
+        ("/poster".into(), "405"),
+        ("/echo".into(), "401"),
+        (format!("/echo{ann}"), "403"),
+        (format!("/v1/objects/counter/c/write_note{ann}"), "403"),
+    ] {
+        let mut line = [0; 12];
+        shop.begin_upload(&path).await.read_exact(&mut line).await.unwrap();
+        assert_eq!(str::from_utf8(&line[9..]), Ok(status), "{path}");
+    }
+}
+
+#[tokio::test]
+async fn unfinished_uploads_with_no_token_shut_out_nobody_who_has_one() {
+    let shop = Shop::open().await;
+    let (anonymous, mut uploads) = (shop.cluster.client(0), Vec::new());
+    while anonymous.send("POST", "/weigh", vec![0; 2 << 20]).await.status == 200 {
+        let mut upload = shop.begin_upload("/weigh").await;
+        upload.write_all(&vec![0; (2 << 20) - 8]).await.unwrap();
+        upload.flush().await.unwrap();
+        uploads.push(upload);
+    }
+    shop.assert_others_are_served().await;
+    for path in ["/file", "/metrics"] {
+        assert_eq!(anonymous.get(path).await.status, 200);
+    }
+}
+
+#[tokio::test]
+async fn each_caller_keeps_only_its_share_of_answers_unread() {
+    let shop = Shop::open().await;
+    let mut deaf = NonReader::connect(&shop).await;
+    assert_eq!(deaf.hoard("GET", "/poster").await, 16);
+    assert_eq!(deaf.hoard("GET", &format!("{READ}{}", shop.query("user", "ann"))).await, 16);
+    assert_eq!(deaf.hoard("GET", &format!("{READ}{}", shop.query("server", "batch"))).await, 128);
+    shop.assert_others_are_served().await;
+}
+
+#[tokio::test]
+async fn an_http2_client_that_takes_nothing_is_closed_and_gets_its_share_back() {
+    let shop = Shop::open().await;
+    let mut deaf = NonReader::connect(&shop).await;
+    deaf.hoard("GET", &format!("{READ}{}", shop.query("user", "ann"))).await;
+    let _ = timeout(PATIENCE, &mut deaf.connection).await.expect("the node closes it");
+    let ann = shop.client("user", "ann");
+    eventually("her answers are freed", async || ann.get(READ).await.status == 200).await;
+}
+
+#[tokio::test]
+async fn a_caller_who_leaves_the_answers_to_writes_unread_is_refused_before_the_next_applies() {
+    let shop = Shop::open().await;
+    let mut deaf = NonReader::connect(&shop).await;
+    assert_eq!(deaf.hoard("POST", &format!("{WRITE}{}", shop.query("user", "ann"))).await, 17);
+    let refused = shop.client("user", "ann").send("POST", WRITE, "").await;
+    assert_eq!(refused.refusal(), (429, "overloaded"));
+    assert_eq!(refused.json["outcome"], "not_applied");
+    let printed = shop.client("server", "shop").get("/v1/objects/press/p@a/printed").await;
+    assert_eq!(printed.result(), 1 + 17);
+    assert_eq!(shop.client("user", "bob").send("POST", WRITE, "").await.status, 200);
+}
+
+#[tokio::test]
+async fn answers_that_wait_for_a_slow_websocket_count_against_its_caller() {
+    const CALLS: usize = 60;
+    let shop = Shop::open().await;
+    let mut slow = Socket::open(&shop.cluster.client(0), &shop.query("user", "ann")).await;
+    let call =
+        |id| json!({"id": id, "op": "call", "class": "press", "object": "p@a", "method": "page"});
+    let frames = (0..CALLS).flat_map(|id| {
+        let text = call(id).to_string().into_bytes();
+        [vec![0x81, 0x80 | text.len() as u8, 0, 0, 0, 0], text].concat()
+    });
+    slow.send_raw(&Vec::from_iter(frames)).await;
+    let ann = shop.client("user", "ann");
+    eventually("her share is full", async || {
+        ann.send("POST", "/weigh", vec![0; 2 << 20]).await.status == 429
+    })
+    .await;
+    shop.assert_others_are_served().await;
+
+    for _ in 0..CALLS {
+        let answer = slow.next().await;
+        match answer["result"].as_str() {
+            Some(page) => assert_eq!(page.len(), PAGE_BYTES),
+            None => assert_eq!(answer["error"]["code"], "overloaded"),
+        }
+    }
+    eventually("her answers are freed", async || ann.get(READ).await.status == 200).await;
+}
+
+#[tokio::test]
+async fn unfinished_websocket_messages_count_against_their_caller_and_whole_ones_are_freed() {
+    let shop = Shop::open().await;
+    let (client, ann) = (shop.cluster.client(0), shop.query("user", "ann"));
+    let mut prompt = Socket::open(&client, &ann).await;
+    for id in 0..20 {
+        prompt.send_text(&format!(r#"{{"id":{id},"op":"ping"}}{}"#, " ".repeat(1 << 20))).await;
+        assert_eq!(prompt.next().await, json!({"id": id}));
+    }
+
+    let header = [&[0x81, 0xff][..], &(2u64 << 20).to_be_bytes(), &[0; 4]].concat();
+    let mut sockets = Vec::new();
+    for _ in 0..9 {
+        let mut socket = Socket::open(&client, &ann).await;
+        socket.send_raw(&[&header[..], &vec![b' '; (2 << 20) - 8]].concat()).await;
+        sockets.push(socket);
+    }
+    let first_closed = select_all(sockets.iter_mut().map(|it| Box::pin(it.close_code())));
+    assert_eq!(timeout(PATIENCE, first_closed).await.unwrap().0, Some(1013));
+    shop.assert_others_are_served().await;
+}
