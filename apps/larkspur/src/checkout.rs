@@ -165,7 +165,7 @@ impl Checkout {
 
     #[roost(internal)]
     fn on_place(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Option<Place>>) {
-        let Ok(Some(Place { admitted: true, .. })) = outcome else {
+        let Ok(Some(Place { admitted: true, .. } | Place { admitting: true, .. })) = outcome else {
             return self.give_up(turn, order, Reason::NotAdmitted);
         };
         let Order { reference, buyer, sale, seats, pay_within, .. } = &order;

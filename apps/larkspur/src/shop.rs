@@ -37,13 +37,22 @@ struct Opening {
 /// and keeps any pace that has been set since.
 async fn open_sale(edge: Edge) -> Result<Response, Problem> {
     let (sale, opening) = (edge.parameter("sale"), edge.body::<Opening>()?);
-    let pace = match edge.call(sale, SeatMap::CALL.create(opening.seats)).await {
+    // Until then no queue guards its hall. Afterwards each finds it by itself.
+    let is_guarded = edge.is_upgrade_finished();
+    let create = match is_guarded {
+        true => SeatMap::CALL.create_guarded(opening.seats),
+        false => SeatMap::CALL.create(opening.seats),
+    };
+    let pace = match edge.call(sale, create).await {
         Ok(()) => Queue::CALL.pace(opening.admitted_per_second),
         Err(problem) if problem.code == "exists" => {
             Queue::CALL.first_pace(opening.admitted_per_second)
         }
         Err(problem) => return Err(problem),
     };
+    if is_guarded {
+        edge.call(sale, Queue::CALL.guard_hall()).await?;
+    }
     edge.call(sale, pace).await?;
     Ok(edge::json(&edge.call(sale, SeatMap::CALL.counts()).await?))
 }

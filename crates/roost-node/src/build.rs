@@ -133,7 +133,11 @@ impl Build {
     pub fn gaps(&self, config: &ClusterConfig) -> Arc<Gaps> {
         let (mut cached, changes) = (self.gaps.lock(), config.change_count());
         cached.take_if(|(as_of, _)| *as_of < changes);
-        let find = || (changes, Arc::new(config.shapes.gaps_of(&self.description)));
+        let find = || {
+            let mut gaps = config.shapes.gaps_of(&self.description);
+            gaps.is_upgrading = !config.map.wire_5_in_force();
+            (changes, Arc::new(gaps))
+        };
         Arc::clone(&cached.get_or_insert_with(find).1)
     }
 

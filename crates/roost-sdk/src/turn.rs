@@ -40,6 +40,11 @@ impl<'a, C> Turn<'a, C> {
         self.invocation.version
     }
 
+    /// False while a node may run Roost's last release, or go back to it: until `roost finish-upgrade`.
+    pub fn is_upgrade_finished(&self) -> bool {
+        !self.draft.guard.gaps().is_upgrading
+    }
+
     /// Makes `call` once, no earlier than `at`. Replaces any timer of the same name.
     pub fn set_timer<R>(&mut self, name: &str, at: Timestamp, call: Call<C, R>) {
         self.draft.set_timer(name, Some(Timer { at, call: call.untyped }));

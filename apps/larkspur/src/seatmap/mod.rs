@@ -28,6 +28,11 @@ pub struct SeatMap {
     /// The seats that each user had after their last hold. Some may have been given up since.
     user_seats: Table<String, Seats>,
     chart: chart::Pages,
+    /// Whether a user must be in `admitted` to hold seats.
+    is_guarded: Cell<bool>,
+    /// The first `admissions` buyers of the sale's queue.
+    admitted: Table<String, ()>,
+    admissions: Cell<u64>,
 }
 
 #[data]
@@ -85,6 +90,8 @@ pub enum SeatRefusal {
     NotHeld(u64),
     #[error("a user may hold {MAX_USER_SEATS} seats at once")]
     TooManySeats,
+    #[error("the queue has not admitted the buyer")]
+    NotAdmitted,
 }
 
 type Result<T> = std::result::Result<T, SeatRefusal>;
@@ -101,7 +108,14 @@ impl SeatMap {
         Ok(())
     }
 
-    /// Keeps free seats for the buyer for `ttl_ms`. A user gets ten seats and ten minutes at most.
+    /// Like `create`, but no user can hold seats until the queue's `guard_hall` lets them in.
+    pub fn create_guarded(&mut self, turn: &mut Turn<Self>, seats: u64) -> Result<()> {
+        self.is_guarded.set(&turn.is_upgrade_finished());
+        self.create(seats)
+    }
+
+    /// Keeps free seats for the buyer for `ttl_ms`. A user gets ten seats and ten minutes at most,
+    /// and must have been admitted if a queue guards the hall.
     #[roost(user = buyer)]
     pub fn hold(
         &mut self,
@@ -112,6 +126,9 @@ impl SeatMap {
     ) -> Result<()> {
         let mut ttl = Duration::from_millis(ttl_ms);
         if let Caller::User(_) = turn.caller() {
+            if self.is_guarded.get() && !self.admitted.contains(&buyer) {
+                return Err(SeatRefusal::NotAdmitted);
+            }
             self.ration(&buyer, &seats)?;
             ttl = ttl.min(MAX_USER_HOLD);
         }
@@ -208,6 +225,23 @@ impl SeatMap {
     #[roost(internal)]
     pub fn unlock(&mut self, turn: &mut Turn<Self>, order: String, seats: Seats) -> Result<()> {
         self.change(turn, &seats, None, locked_by(&order))
+    }
+
+    /// Takes the queue's buyers from position `from` on, unless some before them are missing, and
+    /// returns how many it has. `is_all` says that nobody behind them has seen an admission.
+    #[roost(internal)]
+    pub fn let_in(&mut self, from: u64, buyers: Vec<String>, is_all: bool) -> u64 {
+        let known = self.admissions.get();
+        if from > known {
+            return known;
+        }
+        buyers.iter().for_each(|buyer| self.admitted.insert(buyer, &()));
+        if is_all {
+            self.is_guarded.set(&true);
+        }
+        let known = known.max(from + buyers.len() as u64);
+        self.admissions.set(&known);
+        known
     }
 
     #[roost(internal)]

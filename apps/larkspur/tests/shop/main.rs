@@ -1,5 +1,6 @@
 //! The shop's classes on a hand-driven clock.
 
+mod admission;
 mod cart;
 mod chat;
 mod checkout;

@@ -57,7 +57,7 @@ fn opened_sale_admits_its_queue_at_a_steady_pace() {
     }
     world.call(HALL, Queue::CALL.join("dee")).unwrap();
     world.advance(Duration::from_secs(1));
-    let place = Place { position: 3, admitted: true };
+    let place = Place { position: 3, admitted: true, admitting: false };
     assert_eq!(world.call(HALL, Queue::CALL.position("dee")), Ok(Some(place)));
 }
 

@@ -7,7 +7,7 @@ export interface Api {
     buy: {
       args: { buyer: string; seats: Array<number> };
       result: null;
-      refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats";
+      refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats" | "not_admitted";
       readOnly: false;
     };
     /** A letter for each seat from `from` on: `.` is free, `h` held and `s` sold. It covers `limit` seats, 10,000 at most. */
@@ -27,28 +27,35 @@ export interface Api {
     create: {
       args: { seats: number };
       result: null;
-      refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats";
+      refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats" | "not_admitted";
       readOnly: false;
     };
-    /** Keeps free seats for the buyer for `ttl_ms`. A user gets ten seats and ten minutes at most. */
+    /** Like `create`, but no user can hold seats until the queue's `guard_hall` lets them in. */
+    create_guarded: {
+      args: { seats: number };
+      result: null;
+      refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats" | "not_admitted";
+      readOnly: false;
+    };
+    /** Keeps free seats for the buyer for `ttl_ms`. A user gets ten seats and ten minutes at most, and must have been admitted if a queue guards the hall. */
     hold: {
       args: { buyer: string; seats: Array<number>; ttl_ms: number };
       result: null;
-      refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats";
+      refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats" | "not_admitted";
       readOnly: false;
     };
     /** Frees seats that the buyer holds. */
     release: {
       args: { buyer: string; seats: Array<number> };
       result: null;
-      refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats";
+      refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats" | "not_admitted";
       readOnly: false;
     };
     /** One seat's state, and who has it. */
     seat: {
       args: { seat: number };
       result: Seat;
-      refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats";
+      refusal: "exists" | "no_such_seat" | "taken" | "not_held" | "too_many_seats" | "not_admitted";
       readOnly: true;
     };
     /** The sold seats numbered `from` and up, in order: 10,000 unless `limit` says otherwise. */
@@ -82,6 +89,13 @@ export interface Api {
       refusal: never;
       readOnly: false;
     };
+    /** From now on the hall with this id refuses holds to users who are not admitted. It does nothing until an upgrade of Roost is finished. */
+    guard_hall: {
+      args: { [key: string]: never };
+      result: null;
+      refusal: never;
+      readOnly: false;
+    };
     /** Returns the buyer's position, the same one if they have joined before. */
     join: {
       args: { buyer: string };
@@ -89,7 +103,7 @@ export interface Api {
       refusal: never;
       readOnly: false;
     };
-    /** From now on admits `per_second` buyers each second. Zero, as at first, admits nobody. */
+    /** From now on admits `per_second` buyers each second. Zero, as at first, admits nobody. A queue with a pace guards the hall that has its id, if there is one. */
     pace: {
       args: { per_second: number };
       result: null;
@@ -244,7 +258,7 @@ export interface Api {
 
 export type Counts = { free: number; held: number; sold: number };
 
-export type Place = { admitted: boolean; position: number };
+export type Place = { admitted: boolean; admitting?: boolean; position: number };
 
 export type Post = { text: string; user: string };
 

@@ -103,6 +103,11 @@ impl Edge {
         })
     }
 
+    /// As [`Turn::is_upgrade_finished`](crate::Turn::is_upgrade_finished).
+    pub fn is_upgrade_finished(&self) -> bool {
+        !self.objects.gaps().is_upgrading
+    }
+
     pub fn mint_id(&self) -> String {
         self.objects.mint_id()
     }

@@ -22,6 +22,8 @@ const MAX_UNRECORDED: usize = 16;
 /// The default is that of a build which lacks nothing.
 #[derive(Debug, Default)]
 pub struct Gaps {
+    /// Whether nodes may still run Roost's last release, or go back to it.
+    pub is_upgrading: bool,
     pub(super) missing: Vec<String>,
     pub(super) retired: BTreeSet<String>,
     /// Those of a lower schema than the newest. The record no longer has their members.

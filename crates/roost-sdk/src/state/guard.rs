@@ -28,6 +28,10 @@ impl Guard {
         Self { gaps, class, ..Self::default() }
     }
 
+    pub fn gaps(&self) -> &Gaps {
+        &self.gaps
+    }
+
     pub fn met(&self) -> Option<&str> {
         self.met.get().map(String::as_str)
     }

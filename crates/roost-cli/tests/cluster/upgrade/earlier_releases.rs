@@ -3,6 +3,7 @@
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use super::queued_sale;
 use crate::harness::{Cluster, NYC, ROOST, Writers, call, read, until};
 
 async fn founded_by(variable: &str) -> Cluster {
@@ -43,6 +44,7 @@ async fn sell(cluster: &Cluster, seat: usize) {
     call(&client, "seatmap", "hall", "buy", json!({"buyer": claim["buyer"], "seats": [seat]}))
         .await;
     assert_sold(cluster, seat + 1).await;
+    queued_sale::wait_and_hold(cluster, seat as u64).await;
 }
 
 /// Repeats the keyed write of every sale so far.
@@ -59,6 +61,7 @@ async fn assert_sold(cluster: &Cluster, seats: usize) {
 
 async fn open_sale(cluster: &Cluster) -> Writers {
     call(&cluster.client("nyc1-0"), "seatmap", "hall", "create", json!({"seats": 10})).await;
+    queued_sale::open(cluster).await;
     sell(cluster, 0).await;
     Writers::start(cluster, &NYC)
 }
@@ -96,6 +99,12 @@ async fn finish_upgrade(cluster: &Cluster) {
     until("every node has the new formats", is_marked).await;
 }
 
+/// The sale was opened by an earlier release, which also admitted its first buyer.
+async fn assert_hall_is_guarded(cluster: &Cluster) {
+    assert_eq!(queued_sale::hold(cluster, "eve", 9).await.as_deref(), Some("not_admitted"));
+    assert_eq!(queued_sale::hold(cluster, "buyer-0", 9).await, None);
+}
+
 fn assert_all_was_understood(cluster: &Cluster) {
     for name in NYC {
         let log = cluster.log(name);
@@ -126,6 +135,7 @@ async fn the_last_release_works_beside_this_one_and_can_return_until_the_upgrade
     roll_out(&mut cluster, &writers, &NYC, ROOST).await;
     finish_upgrade(&cluster).await;
     sell(&cluster, 4).await;
+    assert_hall_is_guarded(&cluster).await;
     assert_all_was_understood(&cluster);
 
     cluster.kill(&["nyc5-0"]).await;
@@ -164,6 +174,7 @@ async fn the_first_release_stops_under_load_and_starts_as_this_one() {
     cluster.start(&NYC);
     writers.make_progress(20).await;
     sell(&cluster, 2).await;
+    assert_hall_is_guarded(&cluster).await;
     assert_all_was_understood(&cluster);
     writers.verify(&cluster.client("nyc1-0")).await;
 }

@@ -4,6 +4,7 @@ mod box_office;
 mod deploys;
 mod earlier_releases;
 mod failed_work;
+mod queued_sale;
 mod releases;
 mod shop;
 

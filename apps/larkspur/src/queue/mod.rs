@@ -1,12 +1,16 @@
 //! A waiting room. Each buyer gets one position for good, and admission goes in that order.
 
+mod roll;
+
 use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
-use roost_sdk::{Cell, Class, State, Table, Turn, class, data};
+use roost_sdk::{Cell, Class, Outcome, State, Table, Turn, class, data};
 
+use self::roll::Roll;
 use crate::page::DEFAULT_PAGE;
+use crate::seatmap::Counts;
 
 #[derive(State)]
 pub struct Queue {
@@ -14,6 +18,11 @@ pub struct Queue {
     positions: Table<String, u64>,
     /// While this is above zero and anyone waits, the door timer is set. `None` until it is first set.
     admitted_per_second: Cell<Option<u64>>,
+    has_sought_hall: Cell<bool>,
+    /// `None` unless the queue guards a hall.
+    roll: Cell<Option<Roll>>,
+    /// The reverse of `positions`, which only a roll needs.
+    by_position: Table<u64, String>,
 }
 
 #[data]
@@ -28,6 +37,9 @@ pub struct Progress {
 pub struct Place {
     pub position: u64,
     pub admitted: bool,
+    /// The buyer's turn has come, and `admitted` follows once the hall has heard.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub admitting: bool,
 }
 
 /// A first-come, first-served waiting room.
@@ -36,12 +48,16 @@ impl Queue {
     /// Returns the buyer's position, the same one if they have joined before.
     #[roost(user = buyer)]
     pub fn join(&mut self, turn: &mut Turn<Self>, buyer: String) -> u64 {
+        self.seek_hall(turn);
         if let Some(position) = self.positions.get(&buyer) {
             return position;
         }
         let Progress { joined: position, admitted } = self.progress.get();
         self.progress.set(&Progress { joined: position + 1, admitted });
         self.positions.insert(&buyer, &position);
+        if self.roll.get().is_some() {
+            self.by_position.insert(&position, &buyer);
+        }
         if position == admitted {
             self.schedule_door(turn);
         }
@@ -49,10 +65,14 @@ impl Queue {
     }
 
     /// From now on admits `per_second` buyers each second. Zero, as at first, admits nobody.
+    /// A queue with a pace guards the hall that has its id, if there is one.
     pub fn pace(&mut self, turn: &mut Turn<Self>, per_second: u64) {
         if self.admitted_per_second.update(|pace| pace.replace(per_second)).unwrap_or(0) == 0 {
             self.schedule_door(turn);
         }
+        // The hall may have been created since the last pace.
+        self.has_sought_hall.take();
+        self.seek_hall(turn);
     }
 
     /// Like `pace`, unless the pace has been set before, even to zero.
@@ -62,25 +82,40 @@ impl Queue {
         }
     }
 
+    /// From now on the hall with this id refuses holds to users who are not admitted. It does nothing
+    /// until an upgrade of Roost is finished.
+    pub fn guard_hall(&mut self, turn: &mut Turn<Self>) {
+        if turn.is_upgrade_finished() || self.roll.get().is_some() {
+            self.begin_roll(turn);
+        }
+    }
+
     /// Lets in up to `count` more of those who wait, and returns how many are admitted in all.
-    pub fn admit(&mut self, count: u64) -> u64 {
-        self.progress.update(|progress| {
+    pub fn admit(&mut self, turn: &mut Turn<Self>, count: u64) -> u64 {
+        let admitted = self.progress.update(|progress| {
             progress.admitted += count.min(progress.joined - progress.admitted);
             progress.admitted
-        })
+        });
+        self.seek_hall(turn);
+        self.send_news(turn);
+        admitted
     }
 
     /// Null for a buyer who has not joined.
     #[roost(user = buyer)]
     pub fn position(&self, buyer: String) -> Option<Place> {
         let position = self.positions.get(&buyer)?;
-        Some(Place { position, admitted: position < self.progress.get().admitted })
+        let admitted = position < self.progress().admitted;
+        let admitting = !admitted && position < self.progress.get().admitted;
+        Some(Place { position, admitted, admitting })
     }
 
     /// The same for every buyer, so a crowd can share one watch of it.
     #[roost(users)]
     pub fn progress(&self) -> Progress {
-        self.progress.get()
+        let Progress { joined, admitted } = self.progress.get();
+        let shown = self.roll.get().map_or(admitted, |roll| roll.shown);
+        Progress { joined, admitted: admitted.min(shown) }
     }
 
     /// The positions of the buyers whose names sort after `after`, 10,000 by default.
@@ -91,9 +126,29 @@ impl Queue {
 
     #[roost(internal)]
     fn open_door(&mut self, turn: &mut Turn<Self>) {
-        if self.admit(self.admitted_per_second.get().unwrap_or(0)) < self.progress.get().joined {
+        let pace = self.admitted_per_second.get().unwrap_or(0);
+        if self.admit(turn, pace) < self.progress.get().joined {
             self.schedule_door(turn);
         }
+    }
+
+    #[roost(internal)]
+    fn on_hall_sought(&mut self, turn: &mut Turn<Self>, outcome: Outcome<Counts>) {
+        match outcome {
+            Ok(Counts { free: 0, held: 0, sold: 0 }) => {}
+            Ok(_) => self.begin_roll(turn),
+            Err(_) => self.has_sought_hall.set(&false),
+        }
+    }
+
+    #[roost(internal)]
+    fn index(&mut self, turn: &mut Turn<Self>, after: String) {
+        self.index_page(turn, Some(after));
+    }
+
+    #[roost(internal)]
+    fn on_let_in(&mut self, turn: &mut Turn<Self>, from: u64, to: u64, outcome: Outcome<u64>) {
+        self.on_page_answered(turn, (from, to), outcome);
     }
 
     fn schedule_door(&self, turn: &mut Turn<Self>) {

@@ -1,0 +1,82 @@
+//! In a sale with a queue, a user holds seats only once admitted.
+
+use std::time::Duration;
+
+use larkspur::queue::Queue;
+use larkspur::seatmap::SeatMap;
+use roost_sdk::http::Request;
+use roost_sdk::testing::World;
+use roost_sdk::{Class, Outcome};
+
+use crate::{HALL, assert_refused, hall_of};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn open_sale(world: &World) {
+    let opening = r#"{"seats":9,"admitted_per_second":1}"#;
+    let response = world.request(Request::post("/shop/sales/hall").body(opening).unwrap());
+    assert_eq!(response.status(), 200);
+}
+
+fn join(world: &World, buyer: &str) {
+    world.user(buyer).call(HALL, Queue::CALL.join(buyer)).unwrap();
+}
+
+fn hold(world: &World, buyer: &str, seat: u64) -> Outcome<()> {
+    world.user(buyer).call(HALL, SeatMap::CALL.hold(buyer, [seat].into(), 60_000))
+}
+
+#[test]
+fn a_user_who_skips_the_queue_or_still_waits_in_it_holds_nothing() {
+    let world = World::new(larkspur::app());
+    open_sale(&world);
+    assert_refused(hold(&world, "eve", 0), "not_admitted");
+    join(&world, "ann");
+    join(&world, "bob");
+    world.advance(SECOND);
+    hold(&world, "ann", 0).unwrap();
+    assert_refused(hold(&world, "bob", 1), "not_admitted");
+    world.call(HALL, Queue::CALL.admit(1)).unwrap();
+    hold(&world, "bob", 1).unwrap();
+    assert_refused(hold(&world, "eve", 2), "not_admitted");
+    world.call(HALL, SeatMap::CALL.hold("the press", [2].into(), 1)).unwrap();
+}
+
+#[test]
+fn a_user_cannot_close_a_hall_that_has_no_queue_by_joining_one() {
+    let world = hall_of(3);
+    join(&world, "eve");
+    world.advance(SECOND);
+    hold(&world, "ann", 0).unwrap();
+}
+
+#[test]
+fn a_hall_that_is_given_a_queue_lets_in_all_who_were_admitted_before() {
+    let world = hall_of(9);
+    let buyer = |number: u64| format!("{:\u{1}>200}", 2600 - number);
+    (0..2600).for_each(|number| join(&world, &buyer(number)));
+    world.call(HALL, Queue::CALL.admit(2500)).unwrap();
+    world.call(HALL, Queue::CALL.pace(0)).unwrap();
+    hold(&world, &buyer(2499), 0).unwrap();
+    world.call(HALL, Queue::CALL.admit(1)).unwrap();
+    let place = || world.call(HALL, Queue::CALL.position(&buyer(2500))).unwrap().unwrap();
+    assert!(!place().admitted && place().admitting, "the hall has yet to hear");
+    assert_eq!(world.call(HALL, Queue::CALL.progress()).unwrap().admitted, 2500);
+
+    world.advance(SECOND);
+    assert!(place().admitted);
+    (0..=2500).for_each(|number| assert_refused(hold(&world, &buyer(number), 0), "taken"));
+    assert_refused(hold(&world, &buyer(2501), 1), "not_admitted");
+}
+
+#[test]
+fn a_hall_that_is_deleted_and_opened_again_hears_of_every_admission_again() {
+    let world = World::new(larkspur::app());
+    open_sale(&world);
+    join(&world, "ann");
+    world.advance(SECOND);
+    world.delete::<SeatMap>(HALL);
+    open_sale(&world);
+    hold(&world, "ann", 0).unwrap();
+    assert_refused(hold(&world, "eve", 1), "not_admitted");
+}
