@@ -253,7 +253,7 @@ impl Watches {
         (shards, router): (&Shards, &mut Router),
     ) {
         while let Some((id, poll)) = self.polls.start(cx.now.instant, |client| {
-            let watcher = self.watchers.get_mut(&client)?;
+            let watcher = self.watchers.get_mut(&client).filter(|it| it.is_polling)?;
             let of = subscriptions.get(&watcher.watch.object).expect("it keeps its subscription");
             watcher.is_polling = watcher.copy(cx, of).is_none();
             watcher.is_polling.then(|| watcher.watch.clone())

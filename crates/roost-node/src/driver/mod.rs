@@ -207,6 +207,7 @@ impl Driver {
                 Output::RunEffect(effect) => tenant::run_effect(&self.node, effect),
             }
         }
+        self.node.shared().watches.on_round();
         self.answers.deliver(&self.node.shared().workers);
         self.node.shared().metrics.fsyncs.set(self.disks.fsyncs());
     }

@@ -8,11 +8,14 @@
 //! updates may take of the node's memory is in `memory`.
 
 mod fan_out;
+mod guard;
 mod memory;
 mod update;
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -27,6 +30,7 @@ use self::fan_out::{FanOut, Parked, Seat};
 use self::memory::{Latest, UpdateMemory};
 pub use self::update::Update;
 use crate::inbox::{Event, Inbox};
+use crate::side_thread;
 use crate::workers::Workers;
 
 /// Keeps the ids of watches apart from those of requests.
@@ -52,6 +56,8 @@ pub struct Watches {
     state: Mutex<State>,
     fan_out: FanOut,
     memory: UpdateMemory,
+    /// How many the driver has ended.
+    rounds: AtomicU64,
 }
 
 /// Is locked before any feed's status, if both are.
@@ -65,6 +71,8 @@ struct State {
     /// Kept for them.
     workers: usize,
     started: u64,
+    /// The thread of `guard` is running.
+    is_guarded: bool,
 }
 
 struct Feed {
@@ -80,6 +88,7 @@ struct Status {
     latest: Option<Latest>,
     is_unproved: bool,
     lacks_room: bool,
+    lacks_driver: bool,
     /// How many stalls have begun.
     stalls: u64,
     parked: Parked,
@@ -95,8 +104,13 @@ pub struct Watcher {
 
 impl Watches {
     pub fn new(inbox: Arc<Inbox>, workers: Arc<Workers>) -> Self {
-        let (state, fan_out, memory) = Default::default();
-        Self { inbox, workers, state, fan_out, memory }
+        let (state, fan_out, memory, rounds) = Default::default();
+        Self { inbox, workers, state, fan_out, memory, rounds }
+    }
+
+    /// Called by the driver once it has passed on all that the core had to say.
+    pub fn on_round(&self) {
+        self.rounds.fetch_add(1, Relaxed);
     }
 
     pub fn publish(&self, id: ClientId, answer: Answer) {
@@ -170,7 +184,7 @@ impl Feed {
 
 impl Status {
     fn is_stalled(&self) -> bool {
-        self.is_unproved || self.lacks_room
+        self.is_unproved || self.lacks_room || self.lacks_driver
     }
 }
 
@@ -178,6 +192,10 @@ impl Watcher {
     /// `connection` is the number of its client's.
     pub fn new(watches: &Arc<Watches>, connection: u64, watch: Watch) -> Self {
         let state = &mut *watches.state.lock();
+        if !state.is_guarded {
+            let watches = Arc::downgrade(watches);
+            state.is_guarded = side_thread::spawn("watches", move || guard::run(&watches)).is_ok();
+        }
         state.started += 1;
         let id = state.ids.get(&watch).copied().unwrap_or_else(|| {
             let (id, shared) = (ClientId(WATCH_IDS | state.started), Arc::new(watch.clone()));

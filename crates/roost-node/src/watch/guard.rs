@@ -1,0 +1,69 @@
+//! Stalls every watch while the driver stands still, as it does in a read of a hung disk.
+//!
+//! The core says when a watch is stalled, but only while it runs. Clients on other threads would
+//! go on getting pongs and heartbeats, and take the silence for no change.
+
+use std::sync::Weak;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::Duration;
+
+use super::Watches;
+
+/// While it has a watch, the core wants a round more often than this.
+const TICK: Duration = Duration::from_millis(500);
+/// Ticks are counted, so that a pause of the whole process raises no alarm here.
+const STUCK_TICKS: u32 = 4;
+
+/// Returns once nothing is watched.
+pub fn run(watches: &Weak<Watches>) {
+    let (mut last_round, mut idle_ticks) = (None, 0);
+    loop {
+        thread::sleep(TICK);
+        let Some(watches) = watches.upgrade() else { return };
+        let (round, was_stuck) = (Some(watches.rounds.load(Relaxed)), idle_ticks >= STUCK_TICKS);
+        idle_ticks = if round == last_round { idle_ticks + 1 } else { 0 };
+        last_round = round;
+        let state = &mut *watches.state.lock();
+        if state.feeds.is_empty() {
+            state.is_guarded = false;
+            return;
+        }
+        let is_stuck = idle_ticks >= STUCK_TICKS;
+        if is_stuck != was_stuck {
+            for (feed, _) in state.feeds.values() {
+                feed.change(|status| status.lacks_driver = is_stuck);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use roost_core::ids::{ObjectKey, Version};
+    use roost_core::io::Watch;
+    use roost_core::request::Answer;
+    use roost_sdk::runtime::{Call, Caller};
+    use tokio::time::timeout;
+
+    use super::*;
+    use crate::watch::{News, Watcher};
+    use crate::workers::Workers;
+
+    #[tokio::test]
+    async fn watches_are_stalled_for_as_long_as_the_driver_runs_no_round() {
+        let watches = Arc::new(Watches::new(Arc::default(), Arc::new(Workers::for_this_machine())));
+        let object = ObjectKey::new("t", "hall", "h").unwrap();
+        let call = Call { method: "counts".to_owned(), args: "{}".into() };
+        let mut watcher = Watcher::new(&watches, 0, Watch { object, call, caller: Caller::Itself });
+        watches.publish(watcher.feed.id, Answer { result: Ok("1".into()), version: Version(1) });
+
+        let at_last = Duration::from_secs(60);
+        let mut next = async || timeout(at_last, watcher.next(Some(Version(1)))).await.unwrap();
+        assert!(matches!(next().await, News::Stalled));
+        watches.on_round();
+        assert!(matches!(next().await, News::Current));
+    }
+}
