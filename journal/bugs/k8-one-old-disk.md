@@ -11,4 +11,4 @@ Covers `member-leads/k8-one-old-disk` and K8. Listed by a model's reading, and s
 **Wrong guess.** That it was enough to tell `remove` from `declare-lost`. Both lose the same witnesses, and so does emptying a former member's disk.
 
 **Tests.** `one_old_disk_brings_back_no_membership_*` and `a_former_member_whose_disk_was_emptied_still_vetoes_by_its_own_map` in `roost-raft`; `old_folders` on real processes; the story in `departures.rs`,
-which fails with `IgnoredLandmark` planted. About one random seed in fifty now removes members beside old disks, and the simulator's retirements end in a fence.
+which fails with `IgnoredLandmark` planted. About one random seed in fifty now removes members beside old disks, and the simulator's retirements end in a fence. With the bug planted, 7 of seeds 0 to 699 fail.
