@@ -110,6 +110,15 @@ def clients_get_no_final_error(record: DeployRecord) -> Iterator[str]:
             yield f"{name}: {send}"
 
 
+def waiting_calls_are_served(record: DeployRecord) -> Iterator[str]:
+    """Deploys: an old build puts off a write to a scanned ticket, and a later build then takes it."""
+    if not record.waiting:
+        yield "no transfer waited for a build with scanners"
+    for call in record.waiting:
+        if not call.answer or call.answer.status != 200:
+            yield f"it waited, and was not served: {call}"
+
+
 def allowed_changes_deploy(record: DeployRecord) -> Iterator[str]:
     """Deploys: a change that the manual allows rolls out node by node, and back."""
     for it in record.deployments:
@@ -182,6 +191,10 @@ CHECKS: Checks[DeployRecord] = {
     ],
     failures_are_listed: [lambda r: replace(r, failures_listed=[])],
     clients_get_no_final_error: [lambda r: adding(r, Call(HALL, "sell", {}, "write"), NOT_FOUND)],
+    waiting_calls_are_served: [
+        lambda r: replace(r, waiting=[]),
+        lambda r: replace(r, waiting=[replace(call, sends=call.sends[:1]) for call in r.waiting]),
+    ],
     allowed_changes_deploy: [deployments_with(became_healthy=False)],
     unfit_builds_are_refused: [deployments_with(became_healthy=True), deployments_with(log="")],
     status_shows_builds: [one_build_shown],

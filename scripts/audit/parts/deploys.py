@@ -18,7 +18,7 @@ from record import Call, Json, Record, now
 from repeating import repeating
 from users import User, unique
 
-SEATS_PER_S, USERS_PER_NODE = 5, 4
+SEATS_PER_S, USERS_PER_NODE, TRANSFERRERS_PER_NODE = 5, 3, 2
 DWELL_S, UNFIT_DWELL_S, STARTS_WITHIN_S, WORK_ENDS_WITHIN_S = 0.5, 4, 20, 30
 
 
@@ -45,6 +45,8 @@ class DeployRecord(Record):
     restored: Record = field(default_factory=Record)
     """A cluster with the fixed build, and an export that was taken at that time."""
     paid_in_the_file: list[Call] = field(default_factory=list)
+    waiting: list[Call] = field(default_factory=list)
+    """Transfers that an old build put off, and that are sent again after the last deploy."""
 
 
 class Trial:
@@ -59,16 +61,29 @@ class Trial:
     def objects(self, *classes: str) -> list[str]:
         return [f"{name}/{site}" for name in classes for site in self.sites]
 
+    def pick_seat(self, user: User) -> tuple[str, int]:
+        site = user.dice.choice([user.home.site, *self.sites])
+        return site, user.dice.randrange(int(now() * SEATS_PER_S) % 100 + 20)
+
     def act(self, user: User) -> None:
-        dice, site = user.dice, user.dice.choice([user.home.site, *self.sites])
-        hall, seat = f"hall/{site}", dice.randrange(int(now() * SEATS_PER_S) % 100 + 20)
-        match dice.choice(["sell", "transfer", "scan", "pay"]):
+        site, seat = self.pick_seat(user)
+        match user.dice.choice(["sell", "scan", "pay"]):
             case "pay":
-                user.write(f"till/{site}", "pay", till=site, books=dice.choice(self.sites))
+                user.write(f"till/{site}", "pay", till=site, books=user.dice.choice(self.sites))
             case "scan":
-                user.write(hall, "scan", seat=seat)
-            case method:
-                user.write(hall, method, seat=seat, holder=unique("holder"))
+                user.write(f"hall/{site}", "scan", seat=seat)
+            case _:
+                user.write(f"hall/{site}", "sell", seat=seat, holder=unique("holder"))
+
+    def transfer(self, user: User) -> None:
+        """A scanned ticket waits for a build with scanners, so this leaves it until the end."""
+        site, seat = self.pick_seat(user)
+        args = {"seat": seat, "holder": unique("holder")}
+        call = Call(f"hall/{site}", "transfer", args, "write", unique("key"))
+        if user.send(call).body.get("code") == "old_build":
+            self.record.waiting.append(call)
+        elif not call.answer:
+            user.insist(call)
 
     def move_something(self) -> None:
         with suppress(Stuck):
@@ -173,8 +188,12 @@ def perform(lab: Lab, record: DeployRecord) -> None:
         lab.dice,
         lab.folder / "export.jsonl",
     )
-    users = [User(cluster, node, [], str(dice.random())) for node in cluster.nodes * USERS_PER_NODE]
+    users, transferrers = (
+        [User(cluster, node, [], str(dice.random())) for node in cluster.nodes * count]
+        for count in (USERS_PER_NODE, TRANSFERRERS_PER_NODE)
+    )
     load = [lambda user=user: trial.act(user) for user in users]
+    load += [lambda user=user: trial.transfer(user) for user in transferrers]
     with repeating([*load, trial.move_something], pause_s=0.02):
         time.sleep(1)
         for build in ["second", "first", "second", "bad"]:
@@ -187,6 +206,9 @@ def perform(lab: Lab, record: DeployRecord) -> None:
         trial.blunder(dice.choice(cluster.nodes), "stock")
         trial.roll_out("migrating")
         trial.blunder(dice.choice(cluster.nodes), "second")
+    with suppress(Stuck):
+        for call in record.waiting:
+            users[0].insist(call)
     await_messages(cluster, [call for call in record.calls if call.method == "pay"], dice)
     read_halls(cluster)
     cluster.stop(SIGKILL)

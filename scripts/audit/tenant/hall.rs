@@ -1,4 +1,4 @@
-//! Tickets, which every build rewrites, and which only some builds know to be scanned.
+//! Tickets, which only some builds know to be scanned. The others may rewrite only unscanned ones.
 
 use roost_sdk::{Refusal, State, Table, class, data};
 
