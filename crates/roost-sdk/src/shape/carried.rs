@@ -72,9 +72,9 @@ impl Carried {
             return gaps.anywhere().find(json, self.views.shape()).map(String::from);
         }
         let mut ignored = ignored_members(json, self.rewrite);
-        ignored.retain(|it| !it.is_null || gaps.anywhere().null_counts(&it.name));
+        ignored.retain(|it| !it.is_null || gaps.anywhere().null_counts(it.name()));
         let path = (!ignored.is_empty()).then(path)?;
-        let first = ignored.iter().find(|it| !gaps.is_retired(&path, &it.name))?;
-        Some(format!("{path}.{}", first.path))
+        let first = ignored.iter().find(|it| !gaps.is_retired(&path, it.name()))?;
+        Some(first.path_in(&path))
     }
 }

@@ -185,14 +185,17 @@ impl DetailRecord {
         }
         // Work can hold members that no record has: see `Carried`.
         let is_inside =
-            |work: &String| path.strip_prefix(work).is_some_and(|it| it.starts_with('.'));
+            |path: &str, work: &str| path.strip_prefix(work).is_some_and(|it| it.starts_with('.'));
         let stored = self.all.rows.values().flat_map(|(_, facts)| facts.members());
         let stored = Vec::from_iter(stored.filter(|(other, ..)| other == path));
         let carried = self.all.work.values().flat_map(Facts::members);
         let alike = carried.filter(|it| stored.iter().any(|of| (of.1, &of.2) == (it.1, &it.2)));
-        retired.extend(alike.map(|(path, ..)| path));
-        let exists = !stored.is_empty() || self.all.work.keys().any(is_inside);
-        retired.extend(exists.then(|| path.to_owned()));
+        let mut paths = Vec::from_iter(alike.map(|(path, ..)| path));
+        let exists = !stored.is_empty() || self.all.work.keys().any(|work| is_inside(path, work));
+        paths.extend(exists.then(|| path.to_owned()));
+        // No build with that member is awaited, so what the others cannot read is simply wrong.
+        self.newest.retain(|work, _| !paths.iter().any(|path| is_inside(path, work)));
+        retired.extend(paths);
         exists
     }
 

@@ -88,8 +88,22 @@ fn form(shape: &Shape) -> Option<String> {
             Some(shape.to_string())
         }
         Shape::List { unique: Some(_), .. } => Some(shape.to_string()),
+        Shape::Struct(members) if looks_keyed_by_enum(members) => {
+            let keys = Vec::from_iter(members.keys().map(String::as_str)).join(" | ");
+            Some(format!("a map whose keys are {keys}"))
+        }
         _ => None,
     }
+}
+
+/// schemars describes such a map as a strict struct with one optional member for each variant. What
+/// gives it away is that these are all alike, and show no default to be optional by.
+fn looks_keyed_by_enum(members: &BTreeMap<String, Member>) -> bool {
+    members.values().next().is_some_and(|first| {
+        let is_optional = first.has_default || matches!(first.shape, Shape::Option(_));
+        let is_entry = first.is_in_strict && !first.required && !is_optional;
+        is_entry && members.values().all(|it| it == first)
+    })
 }
 
 impl Facts {

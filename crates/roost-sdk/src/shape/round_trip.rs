@@ -3,17 +3,18 @@
 //! A member is ignored if it is gone once the value has been read and written again, and if
 //! changing it changes nothing. The second test clears one that is read under an alias or converted.
 
-use std::collections::BTreeMap;
+use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::catch_unwind;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde_json::Value;
+use serde_json::{Map, Value};
 
 use super::text;
 
-/// Each test reads the whole value again. Only a map that is converted to something else has more
-/// members to test than this.
+/// Each test reads the whole value again. Only a large collection whose items all lose a member
+/// that is read, as in a conversion, needs more. The rest then count as read too.
 const MAX_TESTS: usize = 256;
 
 /// No type takes this for what it had before.
@@ -29,19 +30,29 @@ pub fn rewrite<T: Serialize + DeserializeOwned>(json: &str) -> Option<String> {
 }
 
 pub struct Ignored {
-    /// The names that lead to it, with dots between them, and its own.
-    pub path: String,
-    pub name: String,
+    /// Those that lead to it, and last its own.
+    pub names: Vec<String>,
     pub is_null: bool,
+}
+
+impl Ignored {
+    pub fn name(&self) -> &str {
+        self.names.last().expect("a member has a name")
+    }
+
+    /// As `roost retire` names it, given the path of the whole value.
+    pub fn path_in(&self, value: &str) -> String {
+        format!("{value}.{}", self.names.join("."))
+    }
 }
 
 /// The names that lead to a member. Items of arrays share theirs, since a set may change its order.
 type Path<'a> = Vec<&'a str>;
 
-#[derive(Default)]
-struct Tally {
-    count: usize,
-    has_value: bool,
+/// One of the members that a path leads to.
+struct Found<'a> {
+    value: &'a Value,
+    holder: &'a Map<String, Value>,
 }
 
 /// Outermost first. A value that cannot be read has none.
@@ -54,45 +65,67 @@ fn search(json: &[u8], rewrite: Rewrite) -> Option<Vec<Ignored>> {
     let rewritten = rewrite(json).filter(|rewritten| rewritten != json)?;
     let (before, after) = (parse(json)?, parse(&rewritten)?);
     let (mut given, mut kept) = (BTreeMap::new(), BTreeMap::new());
-    tally(&before, &mut Vec::new(), &mut given);
-    tally(&after, &mut Vec::new(), &mut kept);
-    given.retain(|path, given| kept.get(path).is_none_or(|kept| kept.count < given.count));
+    collect(&before, &mut Vec::new(), &mut given);
+    collect(&after, &mut Vec::new(), &mut kept);
 
-    let (mut ignored, mut tests) = (Vec::<(&Path, &Tally)>::new(), 0..MAX_TESTS);
-    let meaning = sorted(after.clone());
+    let (mut ignored, mut tests) = (Vec::<(&Path, bool)>::new(), 0..MAX_TESTS);
+    let meaning = LazyCell::new(|| sorted(after.clone()));
     for (path, given) in &given {
-        if ignored.last().is_some_and(|(outer, _)| path.starts_with(outer)) {
+        let kept = kept.get(path).map_or(&[][..], Vec::as_slice);
+        let is_inside_last = ignored.last().is_some_and(|(outer, _)| path.starts_with(outer));
+        if kept.len() >= given.len() || is_inside_last {
             continue;
         }
-        // If some items have kept it, then changing it in all of them would prove nothing.
-        let is_ignored = kept.contains_key(path)
-            || tests.next().is_some() && {
-                let changed = rewrite(&with_other_value(json, path));
-                changed.and_then(|it| parse(&it)).is_some_and(|it| sorted(it) == meaning)
-            };
-        ignored.extend(is_ignored.then_some((path, given)));
+        let changes_nothing = |&nth: &usize| {
+            let changed = rewrite(&with_other_value(json, path, &mut Some(nth)));
+            changed.and_then(|it| parse(&it)).is_some_and(|it| sorted(it) == *meaning)
+        };
+        let mut suspects = suspects(given, kept).into_iter().take_while(|_| tests.next().is_some());
+        ignored.extend(suspects.find(changes_nothing).map(|it| (path, given[it].value.is_null())));
     }
-    let describe = |(path, given): (&Path, &Tally)| {
-        let name = (*path.last()?).into();
-        Some(Ignored { path: path.join("."), name, is_null: !given.has_value })
+    let describe = |(path, is_null): (&Path, bool)| Ignored {
+        names: path.iter().map(|&name| name.into()).collect(),
+        is_null,
     };
-    ignored.into_iter().map(describe).collect()
+    Some(ignored.into_iter().map(describe).collect())
+}
+
+/// The positions in `given` that are worth a test, nulls last. Items may be of different variants,
+/// of which only some read the member.
+fn suspects(given: &[Found], kept: &[Found]) -> Vec<usize> {
+    let mut unexplained = BTreeMap::<String, isize>::new();
+    for (found, change) in given.iter().map(|it| (it, 1)).chain(kept.iter().map(|it| (it, -1))) {
+        *unexplained.entry(found.value.to_string()).or_default() += change;
+    }
+    // If no item has kept the member, then one speaks for all that have the same members.
+    let mut kinds = BTreeSet::new();
+    let is_suspect = |&nth: &usize| match (&given[nth], kept) {
+        (Found { value, holder }, []) => {
+            kinds.insert((value.is_null(), Vec::from_iter(holder.keys())))
+        }
+        (Found { value, .. }, _) => unexplained[&value.to_string()] > 0,
+    };
+    let mut suspects = Vec::from_iter((0..given.len()).filter(is_suspect));
+    suspects.sort_by_key(|&nth| given[nth].value.is_null());
+    suspects
 }
 
 fn parse(json: &str) -> Option<Value> {
     serde_json::from_str(json).ok()
 }
 
-fn tally<'a>(value: &'a Value, path: &mut Path<'a>, found: &mut BTreeMap<Path<'a>, Tally>) {
+fn collect<'a>(
+    value: &'a Value,
+    path: &mut Path<'a>,
+    all: &mut BTreeMap<Path<'a>, Vec<Found<'a>>>,
+) {
     match value {
-        Value::Array(items) => items.iter().for_each(|item| tally(item, path, found)),
-        Value::Object(members) => {
-            for (name, member) in members {
+        Value::Array(items) => items.iter().for_each(|item| collect(item, path, all)),
+        Value::Object(holder) => {
+            for (name, value) in holder {
                 path.push(name);
-                let so_far = found.entry(path.clone()).or_default();
-                so_far.count += 1;
-                so_far.has_value |= !member.is_null();
-                tally(member, path, found);
+                all.entry(path.clone()).or_default().push(Found { value, holder });
+                collect(value, path, all);
                 path.pop();
             }
         }
@@ -100,15 +133,21 @@ fn tally<'a>(value: &'a Value, path: &mut Path<'a>, found: &mut BTreeMap<Path<'a
     }
 }
 
-/// Works on the text, since a [`Value`] would round long numbers.
-fn with_other_value(json: &str, path: &[&str]) -> String {
-    let Some((next, rest)) = path.split_first() else { return OTHER_VALUE.into() };
+/// Changes one of the members at the path, counting `to_pass` down to it. Works on the text, since a
+/// [`Value`] would round long numbers.
+fn with_other_value(json: &str, path: &[&str], to_pass: &mut Option<usize>) -> String {
+    let Some(left) = *to_pass else { return json.into() };
+    let Some((next, rest)) = path.split_first() else {
+        *to_pass = left.checked_sub(1);
+        return if left == 0 { OTHER_VALUE } else { json }.into();
+    };
     if let Some(items) = text::items(json) {
-        return text::array(items.into_iter().map(|item| with_other_value(item, path)));
+        return text::array(items.into_iter().map(|item| with_other_value(item, path, to_pass)));
     }
     let Some(members) = text::members(json) else { return json.into() };
     text::object(members.into_iter().map(|(name, value)| {
-        let value = if name == *next { with_other_value(value, rest) } else { value.into() };
+        let value =
+            if name == *next { with_other_value(value, rest, to_pass) } else { value.into() };
         (name, value)
     }))
 }

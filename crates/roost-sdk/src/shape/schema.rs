@@ -146,7 +146,7 @@ impl Reader<'_> {
         if let Some(value) = entry.filter(|_| in_detail) {
             members.insert(OTHER_MEMBERS.into(), Member::new(false, self.read(value)));
         }
-        as_map_keyed_by_enum(&members).unwrap_or(Shape::Struct(members))
+        Shape::Struct(members)
     }
 
     fn read_tagged(&mut self, schemas: &[Value]) -> Shape {
@@ -177,19 +177,6 @@ impl Reader<'_> {
         };
         if is_optional { Shape::Option(shape.into()) } else { shape }
     }
-}
-
-/// schemars describes such a map as a strict struct with one optional member for each variant. What
-/// gives it away is that these are all alike, and have no default to be optional by.
-fn as_map_keyed_by_enum(members: &BTreeMap<String, Member>) -> Option<Shape> {
-    let first = members.values().next()?;
-    let is_entry = first.is_in_strict && !first.required && !first.has_default;
-    let is_entry = is_entry && !matches!(first.shape, Shape::Option(_));
-    (is_entry && members.values().all(|it| it == first)).then(|| Shape::Map {
-        integer_keys: false,
-        keys: Some(Vec::from_iter(members.keys().map(String::as_str)).join(" | ")),
-        value: first.shape.clone().into(),
-    })
 }
 
 fn items(list: &Value) -> &[Value] {

@@ -14,6 +14,8 @@ pub struct Views {
     pub(crate) hides_members: bool,
     /// An untagged enum has a strict variant, which an unknown member turns into another variant.
     pub(crate) is_misled_by_members: bool,
+    /// It may have an untagged enum, which reads a value as the first variant that will take it.
+    pub(crate) may_confuse_variants: bool,
 }
 
 #[derive(Debug)]
@@ -25,15 +27,30 @@ pub struct Schemas {
 impl Views {
     pub fn new(schemas: Option<Schemas>, probed: Shape) -> Self {
         let read = schemas.as_ref().map_or(&probed, |it| &it.read);
-        // A manifest shows nothing of a probed map unless its keys are text or integers.
-        let is_hidden = |shape: &Shape| match shape {
-            Shape::Map { integer_keys: false, keys: Some(_), .. } => schemas.is_none(),
-            shape => *shape == Shape::Unknown,
-        };
+        let hides_members = read.has(&|shape| is_hidden(shape, schemas.is_some()));
         let may_be_strict = |it: &Shape| it.is_strict() || *it == Shape::Recursive;
         let is_misled_by_members = read.has(&Shape::is_strict)
             && read.has(&|shape| shape.is_untagged() && shape.has(&may_be_strict));
-        Self { hides_members: read.has(&is_hidden), is_misled_by_members, schemas, probed }
+        let may_confuse_variants = hides_members || read.has(&Shape::is_untagged);
+        Self { schemas, probed, hides_members, is_misled_by_members, may_confuse_variants }
+    }
+
+    /// Whether the member to which these names lead may be in a part that hides its members.
+    pub(crate) fn hides(&self, names: &[String]) -> bool {
+        self.hides_members && self.hides_within(self.shape(), names)
+    }
+
+    fn hides_within(&self, shape: &Shape, names: &[String]) -> bool {
+        let Some((name, rest)) = names.split_first() else { return false };
+        match shape {
+            _ if is_hidden(shape, self.schemas.is_some()) => true,
+            Shape::Recursive => true,
+            Shape::Struct(members) => {
+                members.get(name).is_some_and(|it| self.hides_within(&it.shape, rest))
+            }
+            Shape::Map { value, .. } => self.hides_within(value, rest),
+            _ => shape.parts().into_iter().any(|part| self.hides_within(part, names)),
+        }
     }
 
     /// For generic code, which cannot ask whether a type has a schema.
@@ -44,5 +61,13 @@ impl Views {
     /// What the type reads.
     pub(crate) fn shape(&self) -> &Shape {
         self.schemas.as_ref().map_or(&self.probed, |it| &it.read)
+    }
+}
+
+fn is_hidden(shape: &Shape, has_schema: bool) -> bool {
+    match shape {
+        // A manifest shows nothing of a probed map unless its keys are text or integers.
+        Shape::Map { integer_keys: false, keys: Some(_), .. } => !has_schema,
+        shape => *shape == Shape::Unknown,
     }
 }

@@ -12,7 +12,7 @@ use super::scan::Scan;
 use super::{Draft, Key, KeyRef, value};
 use crate::call::{lasting, with_scratch};
 use crate::limits;
-use crate::shape::{FieldShape, Views};
+use crate::shape::{FieldShape, Views, ignored_members, rewrite};
 
 /// What `#[derive(State)]` finds out about a field.
 pub struct FieldType {
@@ -128,10 +128,18 @@ impl Field {
 
     fn encode<V: Serialize + DeserializeOwned>(&self, value: &V) -> Bytes {
         lasting(|json| {
-            if let Err(why) = value::encode(value, json) {
+            if let Err(why) =
+                value::encode(value, json).and_then(|()| self.check_variants::<V>(json))
+            {
                 panic!("`{}` was given a value that could not be read back: {why}", self.name);
             }
         })
+    }
+
+    fn check_variants<V: Serialize + DeserializeOwned>(&self, json: &[u8]) -> Result<(), String> {
+        let ignored = self.views.may_confuse_variants.then(|| ignored_members(json, rewrite::<V>));
+        let lost = ignored.into_iter().flatten().find(|member| !member.is_null);
+        lost.map_or(Ok(()), |lost| Err(format!("`{}` would be lost", lost.path_in(self.name))))
     }
 
     fn decode<V: Serialize + DeserializeOwned>(&self, key_bytes: usize, json: &[u8]) -> V {

@@ -69,13 +69,15 @@ impl Guard {
         }
         for ignored in ignored_members(json, rewrite::<V>) {
             let field = format!("{}.{field}", self.class);
-            if self.gaps.is_retired(&field, &ignored.name) {
+            let is_hidden = views.hides(&ignored.names);
+            let is_unrecorded = is_hidden || self.gaps.is_outdated(self.class);
+            if !is_unrecorded || self.gaps.is_retired(&field, ignored.name()) {
                 continue;
             }
-            let path = format!("{field}.{}", ignored.path);
+            let path = ignored.path_in(&field);
             self.gaps.note_unrecorded(&path);
             // It may have been renamed, and then this build would read its default.
-            if views.hides_members && !ignored.is_null {
+            if is_hidden && !ignored.is_null {
                 stop(path);
             }
             self.met.get_or_init(|| path);

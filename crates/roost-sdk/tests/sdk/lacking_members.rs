@@ -279,6 +279,59 @@ fn a_member_that_is_renamed_where_no_shape_shows_it_is_never_read_as_its_default
     assert_eq!(get(&world), Ok(json!({"state": "Paid", "refunded_cents": 900})));
 }
 
+/// Lists of a hidden enum, whose variants have the same members.
+macro_rules! hidden_lists {
+    ($($module:ident { $($held:tt)* } { $($sold:tt)* })*) => {$(
+        shelf! { $module,
+            pub type Thing = Vec<Seat>;
+
+            #[derive(Serialize, Deserialize)]
+            #[serde(tag = "state")]
+            pub enum Seat { Held { $($held)* }, Sold { $($sold)* } }
+        }
+    )*};
+}
+
+hidden_lists! {
+    with_nulls { note: Option<u8> } { note: Option<u8> }
+    skipping { #[serde(skip_serializing_if = "Option::is_none")] note: Option<u8> } {}
+}
+
+#[test]
+fn a_member_that_is_only_left_out_is_told_from_one_that_another_variant_ignores() {
+    let seat = |state: &str, note: Option<u8>| json!({"state": state, "note": note});
+    let cases = [
+        (json!([seat("Held", None), seat("Held", Some(1))]), Ok(Value::Null)),
+        (json!([seat("Held", None), seat("Sold", Some(1))]), WAITS),
+        (json!([seat("Held", Some(1)), seat("Sold", Some(1))]), WAITS),
+    ];
+    for (stored, expected) in cases {
+        let world = rolled_back([skipping::app, with_nulls::app], &stored);
+        assert_eq!(call(&world, "rewrite", json!({})), expected, "{stored}");
+    }
+}
+
+/// With no schema, and with one part that hides its members.
+macro_rules! partly_hidden {
+    ($($module:ident { $($note:tt)* })*) => {$(
+        shelf! { $module,
+            #[derive(Serialize, Deserialize)]
+            pub struct Thing { any: Value, $($note)* }
+        }
+    )*};
+}
+
+partly_hidden! { unnoted {} noted { note: Option<String> } }
+
+#[test]
+fn a_type_that_hides_one_part_keeps_the_usual_rule_for_the_rest() {
+    let world = rolled_back([unnoted::app, noted::app], &json!({"any": {"note": 1}, "note": "x"}));
+    assert_eq!(get(&world), Ok(json!({"any": {"note": 1}})));
+    assert_eq!(call(&world, "rewrite", json!({})), WAITS);
+    world.retire("shelf.things.note");
+    assert_eq!(call(&world, "rewrite", json!({})), Ok(Value::Null));
+}
+
 /// A wallet that takes tickets as arguments, and edge handlers that pass them on.
 macro_rules! wallets {
     ($($module:ident { $($paid:tt)* })*) => {$(
@@ -334,6 +387,7 @@ fn an_old_build_takes_no_argument_or_body_that_has_a_member_it_lacks() {
     assert_eq!(put(&json!({"holder": "ann", "of_no_build": 1})), (None, 200));
     world.retire("wallet.tickets.paid_cents");
     assert_eq!(put(&paid), (None, 200), "it is retired from the arguments too");
+    assert!(matches!(put(&json!({"holder": 7})), (Some(Failure::BadArguments(_)), 422)));
 }
 
 #[test]

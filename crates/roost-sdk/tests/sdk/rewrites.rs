@@ -190,3 +190,31 @@ fn a_write_that_could_not_be_read_back_fails_its_turn() {
     assert_eq!(world.call("a", Gauge::CALL.nest(127)), Ok(1));
     assert_eq!(world.call("a", Gauge::CALL.level()), Ok(Some(1.0)));
 }
+
+#[data]
+#[serde(untagged)]
+enum Fare {
+    Plain { cents: u64 },
+    Tipped { cents: u64, tip: u64 },
+}
+
+#[derive(State)]
+struct Meter {
+    fares: Table<u8, Fare>,
+}
+
+#[class]
+impl Meter {
+    pub fn charge(&mut self, cents: u64, tip: Option<u64>) {
+        self.fares
+            .insert(&0, &tip.map_or(Fare::Plain { cents }, |tip| Fare::Tipped { cents, tip }));
+    }
+}
+
+#[test]
+fn a_variant_that_would_be_read_as_another_with_fewer_members_fails_its_turn() {
+    let world = World::new(App::new().with_class::<Meter>());
+    assert_eq!(world.call("a", Meter::CALL.charge(900, None)), Ok(()));
+    let failure = world.call("a", Meter::CALL.charge(900, Some(50))).unwrap_err();
+    assert!(failure.to_string().ends_with("`fares.tip` would be lost"), "{failure}");
+}
