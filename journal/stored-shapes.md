@@ -4,6 +4,8 @@ A deploy must not erase or misread data. In 0.1.0 it did both, with no error: an
 `scanned` that a newer one had added, a table whose keys went from `u32` to `u64` found every seat free, and a stock `roost` in
 a tenant's cluster led shards and answered 404. Six of the seven tests in `rewrites.rs` fail on that release.
 
+The merge that is described below was [later replaced](members-that-a-build-lacks.md), and the gaps of the last sections closed.
+
 ## Where a shape comes from
 
 | Option | |
