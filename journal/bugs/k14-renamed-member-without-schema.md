@@ -18,7 +18,7 @@ a read, and `roost status` names the member. See [the rule that replaced the mer
 
 ## Tests
 
-`a_member_that_is_renamed_where_no_shape_shows_it_is_never_read_as_its_default` in `lacking_members.rs`, the two tests after it, and
+`a_member_that_is_renamed_where_no_shape_shows_it_is_never_read_as_its_default` in `lacking_members.rs`, the three tests after it, and
 `so_does_every_value_of_a_type_with_no_schema`.
 
 ## What was tried or weighed
@@ -32,4 +32,5 @@ would have stalled sound programs.
 ## Cost
 
 Each read and write of such a value takes one more round trip, which was not measured. A program whose rows hold a member that it has dropped from
-such a type stalls on them until the type has `#[data]`. A renaming in the very deploy that adds `#[data]` is still not seen.
+such a type stalls on them until the type has `#[data]`. The check goes on after that, until the schema is raised,
+since the renaming may come in the very deploy that adds `#[data]`. That part waits for `finish-upgrade`.

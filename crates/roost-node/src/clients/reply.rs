@@ -198,7 +198,8 @@ impl From<request::Problem> for Problem {
             Overloaded => Self::new(429, "overloaded", "too much is waiting; try again shortly"),
             Unavailable => Self::new(503, "unavailable", "the owner did not answer in time"),
             OldBuild => {
-                let detail = "the owner's build lacks this class or method, or the object's schema";
+                let detail =
+                    "the owner's build lacks the class, method, member or schema that this needs";
                 Self::new(503, "old_build", detail)
             }
             KeyReused => Self::new(422, "key_reused", "the key was first used for another call"),

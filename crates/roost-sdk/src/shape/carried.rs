@@ -69,7 +69,7 @@ impl Carried {
         is_from_a_build: bool,
     ) -> Option<String> {
         if !is_from_a_build {
-            return gaps.anywhere().find(json, self.views.shape()).map(String::from);
+            return gaps.anywhere().find_read_by(json, &self.views).map(String::from);
         }
         let mut ignored = ignored_members(json, self.rewrite);
         ignored.retain(|it| !it.is_null || gaps.anywhere().null_counts(it.name()));

@@ -183,7 +183,6 @@ impl DetailRecord {
             self.newest.remove(path);
             return true;
         }
-        // Work can hold members that no record has: see `Carried`.
         let is_inside =
             |path: &str, work: &str| path.strip_prefix(work).is_some_and(|it| it.starts_with('.'));
         let stored = self.all.rows.values().flat_map(|(_, facts)| facts.members());
@@ -191,7 +190,10 @@ impl DetailRecord {
         let carried = self.all.work.values().flat_map(Facts::members);
         let alike = carried.filter(|it| stored.iter().any(|of| (of.1, &of.2) == (it.1, &it.2)));
         let mut paths = Vec::from_iter(alike.map(|(path, ..)| path));
-        let exists = !stored.is_empty() || self.all.work.keys().any(|work| is_inside(path, work));
+        // Work, and rows that a type with hidden members wrote, can hold members of no record.
+        let hidden = self.all.rows.values().flat_map(|(_, facts)| facts.hidden());
+        let exists =
+            !stored.is_empty() || self.all.work.keys().chain(hidden).any(|it| is_inside(path, it));
         paths.extend(exists.then(|| path.to_owned()));
         // No build with that member is awaited, so what the others cannot read is simply wrong.
         self.newest.retain(|work, _| !paths.iter().any(|path| is_inside(path, work)));
@@ -214,6 +216,17 @@ impl DetailRecord {
             lacks.extend(recorded.members_lacking_from(built).map(|lack| (class, lack)));
         }
         lacks
+    }
+
+    /// The class and the name of each field in which the build shows what an earlier one hid.
+    pub fn fields_revealed_by<'a>(&self, build: &'a Description) -> Vec<(&'a str, String)> {
+        let mut fields = Vec::new();
+        for (class, recorded, built) in self.all.shared_rows(&build.details) {
+            let names =
+                recorded.revealed_by(built).filter_map(|it| it[class.len()..].split('.').nth(1));
+            fields.extend(names.map(|field| (class, field.into())));
+        }
+        fields
     }
 
     pub fn member_paths(&self) -> BTreeSet<String> {

@@ -22,6 +22,8 @@ enum Fact {
     Declared(String),
     /// The same, according to a probe.
     Probed(String),
+    /// The type does not say what is here.
+    Hidden,
     /// All of its members are listed.
     Struct,
     Member(String),
@@ -152,6 +154,7 @@ impl Facts {
                     self.add_at(&format!("{path}.{name}"), way, sight);
                 }
             }
+            Shape::Unknown => drop(spot.insert(Fact::Hidden)),
             _ => {}
         }
         self.extend_spot(path, way, spot);
@@ -213,6 +216,17 @@ impl Facts {
             ));
         }
         objections
+    }
+
+    /// The paths at which some build has hidden its members.
+    pub fn hidden(&self) -> impl Iterator<Item = &String> {
+        self.spots().filter(|(.., spot)| spot.contains(&Fact::Hidden)).map(|(path, ..)| path)
+    }
+
+    /// Those of them at which `built` hides nothing.
+    pub fn revealed_by<'a>(&'a self, built: &'a Self) -> impl Iterator<Item = &'a String> {
+        let hides = |spot: &Spot| spot.contains(&Fact::Hidden);
+        self.shared_with(built).filter(move |it| hides(it.1) && !hides(it.2)).map(|it| it.0)
     }
 
     /// The path of each member, with the names of all the members of its struct.

@@ -28,6 +28,8 @@ pub struct Gaps {
     pub(super) retired: BTreeSet<String>,
     /// Those of a lower schema than the newest. The record no longer has their members.
     pub(super) outdated_classes: BTreeSet<String>,
+    /// By class, the fields whose type has hidden its members in another build.
+    pub(super) once_hidden: BTreeMap<String, BTreeSet<String>>,
     /// By class.
     stored: BTreeMap<String, Names>,
     /// Those of any row, argument or effect, since values go from each of them to the others.
@@ -102,6 +104,10 @@ impl Gaps {
         self.outdated_classes.contains(class)
     }
 
+    pub(crate) fn was_hidden(&self, class: &str, field: &str) -> bool {
+        self.once_hidden.get(class).is_some_and(|fields| fields.contains(field))
+    }
+
     /// Whether a member of that name is retired anywhere in a field, an argument or an effect.
     pub(crate) fn is_retired(&self, within: &str, name: &str) -> bool {
         let (start, end) = (format!("{within}."), format!(".{name}"));
@@ -149,6 +155,10 @@ impl Names {
         self.0.is_empty()
     }
 
+    pub fn has(&self, name: &str) -> bool {
+        self.0.contains_key(name)
+    }
+
     pub fn null_counts(&self, name: &str) -> bool {
         self.0.get(name).is_some_and(|lack| lack.null_counts)
     }
@@ -167,6 +177,14 @@ impl Names {
             Ok(value) => self.find_at(&value, &Place::at_root(shape)),
             // serde can skip what it cannot parse, such as very deep nesting.
             Err(_) => self.find_anyhow(json),
+        }
+    }
+
+    /// The same, but any mention counts if even a null would make the type read another variant.
+    pub fn find_read_by(&self, json: &[u8], views: &Views) -> Option<&str> {
+        match views.is_misled_by_members {
+            true => self.find_anyhow(json),
+            false => self.find(json, views.shape()),
         }
     }
 

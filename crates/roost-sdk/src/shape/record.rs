@@ -223,6 +223,10 @@ impl ShapeRecord {
             gaps.add_member(*class, lack);
         }
 
+        for (class, field) in self.details.iter().flat_map(|it| it.fields_revealed_by(build)) {
+            gaps.once_hidden.entry(class.into()).or_default().insert(field);
+        }
+
         let classes = self.classes_lacking_from(&build.manifest);
         gaps.missing.extend(classes.map(|name| format!("class {name}")));
         for (name, ours) in &build.manifest.classes {

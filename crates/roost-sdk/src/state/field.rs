@@ -154,6 +154,6 @@ impl Field {
     }
 
     fn is_watched<V>(&self) -> bool {
-        !value::is_plain::<V>() && self.draft.guard.watches(self.views)
+        !value::is_plain::<V>() && self.draft.guard.watches(self.name, self.views)
     }
 }

@@ -44,8 +44,8 @@ impl Guard {
     }
 
     /// Whether any row of the type could hold such a member.
-    pub(super) fn watches(&self, views: &Views) -> bool {
-        self.names().is_some() || self.has_no_record_of(views)
+    pub(super) fn watches(&self, field: &str, views: &Views) -> bool {
+        self.names().is_some() || self.has_no_record_of(field, views)
     }
 
     /// For a row that the turn reads or overwrites.
@@ -64,23 +64,26 @@ impl Guard {
                 self.met.get_or_init(|| path.into());
             }
         }
-        if !self.has_no_record_of(views) {
+        if !self.has_no_record_of(field, views) {
             return;
         }
+        let (class, gaps) = (self.class, &self.gaps);
         for ignored in ignored_members(json, rewrite::<V>) {
-            let field = format!("{}.{field}", self.class);
+            let (name, value) = (ignored.name(), format!("{class}.{field}"));
+            // Nothing would show that a hidden member is in use again, so none can be retired.
             let is_hidden = views.hides(&ignored.names);
-            let is_unrecorded = is_hidden || self.gaps.is_outdated(self.class);
-            if !is_unrecorded || self.gaps.is_retired(&field, ignored.name()) {
-                continue;
+            let is_recorded =
+                gaps.is_retired(&value, name) || self.names().is_some_and(|it| it.has(name));
+            let may_be_renamed = is_hidden || !is_recorded && gaps.was_hidden(class, field);
+            if may_be_renamed || !is_recorded && gaps.is_outdated(class) {
+                let path = ignored.path_in(&value);
+                gaps.note_unrecorded(&path);
+                // This build would then read its default.
+                if may_be_renamed && !ignored.is_null {
+                    stop(path);
+                }
+                self.met.get_or_init(|| path);
             }
-            let path = ignored.path_in(&field);
-            self.gaps.note_unrecorded(&path);
-            // It may have been renamed, and then this build would read its default.
-            if is_hidden && !ignored.is_null {
-                stop(path);
-            }
-            self.met.get_or_init(|| path);
         }
     }
 
@@ -95,8 +98,10 @@ impl Guard {
         self.gaps.stored_in(self.class)
     }
 
-    fn has_no_record_of(&self, views: &Views) -> bool {
-        (views.hides_members || self.gaps.is_outdated(self.class)) && !self.is_migrating.get()
+    fn has_no_record_of(&self, field: &str, views: &Views) -> bool {
+        let Self { class, gaps, .. } = self;
+        (views.hides_members || gaps.was_hidden(class, field) || gaps.is_outdated(class))
+            && !self.is_migrating.get()
     }
 }
 

@@ -279,6 +279,22 @@ fn a_member_that_is_renamed_where_no_shape_shows_it_is_never_read_as_its_default
     assert_eq!(get(&world), Ok(json!({"state": "Paid", "refunded_cents": 900})));
 }
 
+shelf! { revealed,
+    #[data]
+    #[serde(tag = "state")]
+    pub enum Thing { Paid { refunded_cents: Option<u64> } }
+}
+
+#[test]
+fn nor_is_one_that_is_renamed_as_its_type_gains_a_schema() {
+    let world = World::new(refunded::app());
+    put(&world, &json!({"state": "Paid", "refunded": 900})).unwrap();
+    world.deploy(revealed::app());
+    assert_eq!(get(&world), WAITS);
+    world.retire("shelf.things.refunded");
+    assert_eq!(get(&world), Ok(json!({"state": "Paid", "refunded_cents": null})));
+}
+
 /// Lists of a hidden enum, whose variants have the same members.
 macro_rules! hidden_lists {
     ($($module:ident { $($held:tt)* } { $($sold:tt)* })*) => {$(

@@ -82,6 +82,23 @@ fn keys_and_flattened_maps_are_compared_inside_tagged_enums_too() {
 }
 
 #[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_the_width_of_an_integer_key_inside_a_tagged_enum_can_change() {
+    macro_rules! keyed {
+        ($key:ty) => {
+            seats!(
+                #[serde(tag = "state")]
+                enum Seat {
+                    Sold { by: BTreeMap<$key, bool> },
+                }
+            )
+        };
+    }
+    let refusal = refusal_of_last([keyed!(u64), keyed!(u8)]);
+    assert!(refusal.is_some(), "KNOWN BUG: a build that cannot read some keys is admitted");
+}
+
+#[test]
 fn a_build_may_not_leave_out_a_member_that_another_requires() {
     macro_rules! coupons {
         ($build:ident $(, $attribute:meta)?) => {

@@ -217,3 +217,21 @@ fn a_variant_that_only_a_newer_build_reads_is_retried_and_other_mistakes_are_fin
     world.retire("show.sell()");
     assert!(is_final(r#"{"what": "Box"}"#));
 }
+
+#[test]
+fn an_argument_is_not_read_as_another_variant_for_a_null_that_the_build_lacks() {
+    macro_rules! tickets {
+        ($($note:tt)*) => {
+            selling! { Ticket,
+                #[serde(deny_unknown_fields)]
+                struct Paid { cents: u64, $($note)* }
+                #[serde(untagged)]
+                enum Ticket { Paid(Paid), Free {} }
+            }
+        };
+    }
+    let world = World::new(tickets!(note: Option<String>));
+    world.deploy(tickets!());
+    let sold = world.call_json("show", "s", "sell", r#"{"what": {"cents": 9, "note": null}}"#);
+    assert_eq!(sold, Err(Failure::NoSuchMethod));
+}
