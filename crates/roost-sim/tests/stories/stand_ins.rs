@@ -301,6 +301,31 @@ fn a_stand_in_becomes_whole_if_the_member_stays_away() {
 }
 
 #[test]
+fn a_shard_keeps_one_learner_while_it_replaces_a_dead_stand_in() {
+    let mut metro = Metro::new(3);
+    let (missed, stand_in) = (metro.members[1], metro.sibling);
+    metro.sim.destroy(missed);
+    metro.put_for(secs(3));
+    assert_eq!(metro.status().stand_ins, [stand_in]);
+    metro.sim.crash(stand_in);
+    metro.put_for(secs(12));
+    metro.sim.start(missed);
+
+    let mut learners = Vec::new();
+    for _ in 0..250 {
+        metro.put_for(ms(20));
+        let status = metro.status();
+        let learner = status.members.iter().copied().find(|it| !status.voters[0].contains(it));
+        learners.extend(learner.filter(|it| learners.last() != Some(it)));
+    }
+    assert!(learners.len() <= 3, "it had {} learners in 5 s", learners.len());
+    metro.pace_copies(FAST);
+    metro.put_for(secs(5));
+    assert_eq!(metro.status().copies().len(), 5);
+    metro.finish();
+}
+
+#[test]
 fn a_stand_in_is_not_counted_as_a_copy_and_its_node_stays_healthy() {
     let metro = Metro::thinned();
     let status = metro.status();
