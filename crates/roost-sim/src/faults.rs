@@ -74,6 +74,14 @@ impl Sim {
         self.fault(id, "fault: pause");
     }
 
+    /// As [`pause_machine`](Self::pause_machine), but the wall clock stands still too. From then on
+    /// the node's leases and time are not checked, so only its answers can show that it is wrong.
+    pub fn hide_pause(&mut self, id: NodeId, during: impl FnOnce(&mut Self)) {
+        let paused_for = self.pause_machine(id, during);
+        self.step_clock(id, -(paused_for.as_millis() as i64));
+        self.process(id).expect("it is paused").missed_a_pause = true;
+    }
+
     pub fn resume(&mut self, id: NodeId) {
         let Some(process) = self.process(id) else { return };
         process.paused = false;
@@ -85,7 +93,14 @@ impl Sim {
         self.fault(id, "fault: disk hung");
     }
 
+    /// Makes each write take this long, until the node is [revived](Self::revive).
+    pub fn slow_disk(&mut self, id: NodeId, latency: Duration) {
+        self.machines[id.0 as usize].slow_disk = Some(latency);
+        self.fault(id, "fault: slow disk");
+    }
+
     fn free_disk(&mut self, id: NodeId) {
+        self.machines[id.0 as usize].slow_disk = None;
         self.machines[id.0 as usize].disk_hung = false;
         self.finish_writing(id);
     }

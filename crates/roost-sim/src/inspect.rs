@@ -121,8 +121,10 @@ impl Sim {
 
     /// Every lease that is in force by the node's own clock, though it may be paused.
     pub(crate) fn leases_of(&self, id: NodeId) -> impl Iterator<Item = ShardId> {
-        let now = self.machines[id.0 as usize].clock.read(self.now).instant;
-        self.core(id).map(Node::shards).into_iter().flat_map(move |shards| {
+        let machine = &self.machines[id.0 as usize];
+        let now = machine.clock.read(self.now).instant;
+        let process = machine.process.iter().filter(|process| !process.missed_a_pause);
+        process.map(|process| process.node.shards()).flat_map(move |shards| {
             shards.readable().filter(move |shard| shards.holds_lease(*shard, now))
         })
     }

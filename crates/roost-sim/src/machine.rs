@@ -37,6 +37,8 @@ pub struct Machine {
     pub process: Option<Process>,
     pub disk: MemoryDisk,
     pub disk_hung: bool,
+    /// How long each write takes, if the disk is slow.
+    pub slow_disk: Option<Duration>,
     pub clock: Clock,
     /// Kept outside the disk, so it outlives it.
     pub map: Arc<ClusterMap>,
@@ -56,6 +58,8 @@ pub struct Process {
     classes: Arc<dyn Classes>,
     pub flaw: Option<Flaw>,
     pub paused: bool,
+    /// No clock has shown it a pause, so it may be wrong about its leases and the time.
+    pub missed_a_pause: bool,
     /// Steps left until it dies in the middle of one.
     pub doomed_in: Option<u32>,
     /// Disk tasks in flight, each with the time from which it may finish.
@@ -119,6 +123,7 @@ impl Machine {
             process: None,
             disk,
             disk_hung: false,
+            slow_disk: None,
             clock,
             map,
             keeps_old_map: false,
@@ -175,6 +180,7 @@ impl Sim {
             classes: self.classes.clone(),
             flaw: None,
             paused: false,
+            missed_a_pause: false,
             doomed_in: None,
             writing: Vec::new(),
             inbox: VecDeque::new(),
@@ -288,8 +294,10 @@ impl Sim {
         let is_doomed = process.doomed_in == Some(0);
         process.doomed_in = process.doomed_in.map(|steps| steps.saturating_sub(1));
         (self.steps, self.last_stepped) = (self.steps + 1, id);
-        self.assert_leases_of(id);
-        self.assert_time_of(id);
+        if !process.missed_a_pause {
+            self.assert_leases_of(id);
+            self.assert_time_of(id);
+        }
 
         if is_doomed {
             outputs.retain(|_| self.dice.bool());
@@ -356,7 +364,9 @@ impl Sim {
     }
 
     fn start_writing(&mut self, id: NodeId, task: DiskTask) {
-        let latency = if self.dice.chance(self.hazards.slow_write) {
+        let latency = if let Some(latency) = self.machines[id.0 as usize].slow_disk {
+            latency
+        } else if self.dice.chance(self.hazards.slow_write) {
             self.tally.note("fault: slow disk write");
             self.dice.span(ms(2)..ms(600))
         } else if matches!(task, DiskTask::Append(..)) {

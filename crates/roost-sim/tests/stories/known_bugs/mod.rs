@@ -1,3 +1,14 @@
 //! Bugs that are still open. Each test asserts a promise that is broken today, and is expected to
 //! fail. When one is fixed, move its test among the others, and drop its line from the README.
+
+mod confinements;
+mod cut_links;
+mod hidden_pauses;
+mod joins;
+mod loads;
+mod lost_regions;
+mod orders;
+mod repairs;
 mod restores;
+mod setup;
+mod slow_machines;

@@ -1,0 +1,113 @@
+//! Promises that a steady load breaks, with no fault.
+
+use std::collections::BTreeMap;
+
+use roost_core::cluster::Noise;
+use roost_core::request::Operation;
+use roost_sdk::{Class as _, runtime};
+use roost_sim::diarist::Diarist;
+use roost_sim::{
+    CpuCosts, NetworkFaults, Seed, Sim, Strangers, Task, diarist_key, first_sites, metros, ms,
+    plain_request, secs, us,
+};
+use serde_json::json;
+
+use super::setup::{cluster, pin, put_off_checkpoints, register_in};
+use crate::raw::{write, write_request};
+
+// Its commits cross an ocean, and another shard sends its object 100 messages a second.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_drained_node_hands_over_a_shard_that_keeps_getting_messages() {
+    let (mut sim, hall) = (cluster(&[2, 5], 1), "hall@nyc1");
+    let (drained, gateway) = (sim.node("nyc1"), sim.node("lon1"));
+    write(&mut sim, drained, &diarist_key(hall), "chime", json!({"times": 1}));
+    pin(&mut sim, &diarist_key(hall), "nyc1");
+    let mut orders = (0..).map(|number| format!("{number}@lon1"));
+    let mut send = |sim: &mut Sim| {
+        let order = orders.next().unwrap();
+        sim.begin_task(gateway, &order, Task::Send { to: hall.to_owned() });
+        sim.run_for(ms(10));
+    };
+    (0..200).for_each(|_| send(&mut sim));
+    sim.drain(drained);
+    let has_handed_over = (0..1000).any(|_| {
+        send(&mut sim);
+        sim.core(drained).unwrap().shards().leads_nothing()
+    });
+    assert!(has_handed_over, "KNOWN BUG: it still leads after 10 s");
+}
+
+// One caller's objects send it a third more messages than it can handle.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_one_callers_messages_get_no_other_callers_reads_refused() {
+    let (mut sim, hall) = (cluster(&[5], 1), "hall@nyc1");
+    let (greedy, reader) = (sim.node("nyc2"), sim.node("nyc3"));
+    write(&mut sim, reader, &diarist_key(hall), "chime", json!({"times": 1}));
+    ["receive", "charge"].into_iter().for_each(|method| sim.slow_down(method, ms(20)));
+    let read = plain_request(&diarist_key(hall), Operation::Read(Diarist::CALL.diary().into()));
+    let mut reads = Vec::new();
+    for number in 0..1000 {
+        let order = format!("{number}@nyc2");
+        sim.begin_task(greedy, &order, Task::Send { to: hall.to_owned() });
+        if number % 20 == 0 {
+            reads.push(sim.begin_request(reader, read.clone()));
+        }
+        sim.run_for(ms(15));
+    }
+    let refused = reads.into_iter().filter(|&it| sim.wait_for(it).unwrap().answer.is_err()).count();
+    assert!(refused == 0, "KNOWN BUG: {refused} of 50 reads were refused");
+}
+
+// Each node can send 200 packets a second, enough while idle, and gets 90 requests a second.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_load_on_a_narrow_network_costs_no_shard_its_lease() {
+    let mut sim = Sim::in_world(Seed(7), &first_sites(20), 2);
+    sim.run_for(secs(3));
+    sim.nodes().for_each(|id| sim.cap_network(id, 200));
+    let mut load = Strangers::default();
+    load.run(&mut sim, 0, 2);
+    assert!(load.seconds.iter().all(|second| second.shards_without_lease == 0));
+    load.run(&mut sim, 90, 2);
+    let worst = load.seconds.iter().map(|second| second.shards_without_lease).max().unwrap();
+    assert!(worst == 0, "KNOWN BUG: {worst} shards had no lease");
+}
+
+// Five sites each take their share of the brief's peak, on links and processors as measured.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_near_writes_take_under_ten_milliseconds_at_p99_at_a_sites_peak() {
+    // Five sites' share of 2 million requests a second over 240.
+    let gap = us(24);
+    // Round trips of 2.2 to 3.4 ms, as between the benchmark's machines.
+    let mut world = metros(&[5]);
+    world.rtt_ms.iter_mut().flatten().filter(|rtt| **rtt > 0.0).for_each(|rtt| *rtt += 0.8);
+    let mut sim = Sim::in_world(Seed(7), &world, 1);
+    put_off_checkpoints(&mut sim);
+    let sites = ["nyc1", "nyc2", "nyc3", "nyc4", "nyc5"];
+    let registers = sites.map(|site| register_in(&mut sim, site).key);
+    let noise = Noise::ROUGH;
+    sim.set_network_faults(NetworkFaults { noise, ..NetworkFaults::default() });
+    sim.charge_for_cpu(CpuCosts::MEASURED);
+    let (mut sent, mut times) = (BTreeMap::new(), Vec::new());
+    for number in 0..40_000 {
+        let (gateway, register) = (sim.node(sites[number % 5]), &registers[number / 5 % 5]);
+        if number % 4 == 0 {
+            let put = write_request(register, "put", json!({"value": number}));
+            sent.insert(sim.begin_request(gateway, put), sim.now());
+        } else {
+            let get = runtime::Call { method: "get".to_owned(), args: "{}".into() };
+            sim.begin_request(gateway, plain_request(register, Operation::Read(get)));
+        }
+        sim.run_for(gap);
+        for (client, response) in sim.poll_all() {
+            assert!(response.unwrap().answer.is_ok());
+            times.extend(sent.remove(&client).map(|at| sim.now() - at));
+        }
+    }
+    times.sort();
+    let p99 = times[times.len() * 99 / 100];
+    assert!(p99 < ms(10), "KNOWN BUG: the p99 is {p99:?}");
+}
