@@ -25,7 +25,7 @@ fn known_bug_a_cluster_is_healthy_after_removing_a_node_that_never_started() {
         sim.run_for(secs(5));
         assert!(is_healthy(&sim, neighbour));
     }
-    // As `roost remove` does for a node that is joining and does not answer.
+    // The steps of `roost remove`, which foresees the harm and so refuses to take them.
     sim.declare_lost(no_show);
     sim.retire(no_show);
     sim.run_for(secs(30));
