@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use futures_util::{FutureExt, SinkExt};
+use hyper::upgrade::Upgraded;
+use hyper_util::rt::TokioIo;
 use tokio::io::{self, AsyncWriteExt};
 use tokio::time::timeout;
 use tokio_tungstenite::WebSocketStream;
@@ -15,7 +17,7 @@ use crate::clients::Problem;
 
 const CLOSES_WITHIN: Duration = Duration::from_secs(1);
 
-pub type Socket = WebSocketStream<Meter>;
+pub type Socket = WebSocketStream<Meter<TokioIo<Upgraded>>>;
 
 pub enum Ending {
     /// The client has sent its Close, or has gone.

@@ -5,6 +5,7 @@
 //! So a slow client costs a bounded amount of memory.
 
 use std::borrow::Cow;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use foldhash::HashMap;
 use futures_util::stream::{self, AbortHandle, BoxStream, SelectAll};
 use futures_util::{FutureExt, SinkExt, StreamExt};
 use http::{Method, Request};
-use hyper::upgrade::OnUpgrade;
+use hyper::upgrade::{OnUpgrade, Upgraded};
 use hyper_util::rt::TokioIo;
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::request;
@@ -20,6 +21,8 @@ use roost_core::trace::TraceId;
 use roost_sdk::runtime::Call;
 use serde::Deserialize;
 use serde_json::value::RawValue;
+use tokio::sync::watch;
+use tokio::time::Interval;
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::Message;
 use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
@@ -58,14 +61,11 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
     let (node, place) = (exchange.node.clone(), exchange.place.clone());
     let account = exchange.account();
     let conversation = async move {
-        let config = WebSocketConfig::default()
-            .read_buffer_size(4 << 10)
-            .write_buffer_size(16 << 10)
-            .max_frame_size(Some(MAX_BODY_BYTES))
-            .max_message_size(Some(MAX_BODY_BYTES));
         let io = Meter::new(TokioIo::new(upgrade.await.ok()?), account.open_charge());
-        let mut socket = WebSocketStream::from_raw_socket(io, Role::Server, Some(config)).await;
-        let session = Session {
+        let mut socket = socket_over(io).await;
+        let mut stopping = node.shared().clients.stopping.subscribe();
+        let mut keepalives = events::keepalives();
+        let mut session = Session {
             calls: Calls::new(node.shared().clients.calls.clone(), place.clone()),
             node,
             grant,
@@ -75,15 +75,29 @@ pub fn open(exchange: &mut Exchange) -> Result<Response, Problem> {
             watches: HashMap::default(),
             unsent: Bytes::new(),
         };
-        tokio::select! {
-            biased;
-            () = session.run(&mut socket) => {}
-            () = place.lost() => closing::close_idle(&mut socket),
+        loop {
+            tokio::select! {
+                biased;
+                flow = session.run(&mut socket, &mut stopping, &mut keepalives) => flow.continue_value()?,
+                () = place.lost() => {
+                    closing::close_idle(&mut socket);
+                    return Some(());
+                }
+            }
+            socket = socket_over(socket.into_inner().renewed()).await;
         }
-        Some(())
     };
     exchange.node.shared().workers.spawn(exchange.place.number(), conversation.map(drop).boxed());
     Ok(accepted)
+}
+
+async fn socket_over(io: Meter<TokioIo<Upgraded>>) -> Socket {
+    let config = WebSocketConfig::default()
+        .read_buffer_size(4 << 10)
+        .write_buffer_size(16 << 10)
+        .max_frame_size(Some(MAX_BODY_BYTES))
+        .max_message_size(Some(MAX_BODY_BYTES));
+    WebSocketStream::from_raw_socket(io, Role::Server, Some(config)).await
 }
 
 #[derive(Deserialize)]
@@ -139,9 +153,13 @@ enum WatchFrame {
 }
 
 impl Session {
-    async fn run(mut self, socket: &mut Socket) {
-        let mut stopping = self.node.shared().clients.stopping.subscribe();
-        let mut keepalives = events::keepalives();
+    /// Continues if the socket must be renewed. All that was written to it has then been flushed.
+    async fn run(
+        &mut self,
+        socket: &mut Socket,
+        stopping: &mut watch::Receiver<bool>,
+        keepalives: &mut Interval,
+    ) -> ControlFlow<()> {
         let ending = loop {
             let first = tokio::select! {
                 biased;
@@ -155,6 +173,9 @@ impl Session {
             if let Err(ending) = self.send_batch(socket, first).await {
                 break ending;
             }
+            if socket.get_ref().is_spent() {
+                return ControlFlow::Continue(());
+            }
         };
         self.updates.clear();
         // An update may have been refused after it was split.
@@ -167,6 +188,7 @@ impl Session {
             && self.calls.during(socket.flush()).await.is_ok()
         {}
         Box::pin(closing::close(socket, ending)).await;
+        ControlFlow::Break(())
     }
 
     /// Sends `next` and whatever else is ready in one write.
@@ -211,10 +233,15 @@ impl Session {
             tokio::select! {
                 biased;
                 Some(answer) = self.calls.next() => return Ok(self.begin_answer(answer)),
-                message = receive(socket) => match message? {
+                message = socket.next() => match message.ok_or(Ending::ByClient)?? {
                     message @ (Message::Text(_) | Message::Binary(_)) => {
+                        socket.get_mut().on_message();
                         if let Err((id, problem)) = self.on_frame(&message.into_data()) {
                             return Ok(self.error(id, &problem));
+                        }
+                        if socket.get_ref().is_spent() {
+                            // A socket is renewed after a write, and this one says nothing.
+                            return Ok(Message::Ping(Bytes::new()));
                         }
                     }
                     Message::Close(_) => return Err(Ending::ByClient),
@@ -348,12 +375,6 @@ impl Session {
         self.updates.push(frames.boxed());
         Ok(())
     }
-}
-
-async fn receive(socket: &mut Socket) -> Result<Message, Ending> {
-    let message = socket.next().await.ok_or(Ending::ByClient)??;
-    socket.get_mut().on_message(&message);
-    Ok(message)
 }
 
 fn text(frame: Bytes) -> Message {

@@ -251,3 +251,28 @@ async fn unfinished_websocket_messages_count_against_their_caller_and_whole_ones
     assert_eq!(timeout(PATIENCE, first_closed).await.unwrap().0, Some(1013));
     shop.assert_others_are_served().await;
 }
+
+#[tokio::test]
+async fn a_websocket_keeps_no_memory_of_a_large_message_and_loses_none_that_follow() {
+    const SOCKETS: usize = 150;
+    let shop = Shop::open().await;
+    let (client, ann) = (shop.cluster.client(0), shop.query("user", "ann"));
+    let ping = |id: u64, bytes: usize| {
+        let mut text = json!({"id": id, "op": "ping"}).to_string().into_bytes();
+        text.resize(bytes, b' ');
+        [&[0x81, 0xff][..], &(bytes as u64).to_be_bytes(), &[0; 4], &text].concat()
+    };
+    let pings = [ping(0, 100_000), ping(1, 2 << 20), ping(2, 50)].concat();
+    let resident = async || client.metric("process_resident_memory_bytes").await;
+    let (before, mut sockets) = (resident().await, Vec::new());
+    for _ in 0..SOCKETS {
+        let mut socket = Socket::open(&client, &ann).await;
+        socket.send_raw(&pings).await;
+        for id in 0..3 {
+            assert_eq!(socket.next().await, json!({"id": id}));
+        }
+        sockets.push(socket);
+    }
+    let grown = resident().await - before;
+    assert!(before > 0.0 && grown < (SOCKETS << 20) as f64, "it grew by {grown} bytes");
+}
