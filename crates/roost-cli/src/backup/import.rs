@@ -8,7 +8,7 @@ use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use roost_client::{Method, Target};
@@ -42,19 +42,23 @@ pub struct Args {
     /// From `roost export`, or - for standard input. A file is checked whole before any of it is
     /// used
     file: PathBuf,
+    /// A part of the app that the file has, and that has been retired since, named as for
+    /// `roost retire`. May be repeated
+    #[arg(long, value_name = "NAME")]
+    retire: Vec<String>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let remote = Remote::connect_agreed(args.target).await?;
     if super::is_pipe(&args.file) {
-        return import(remote, Reader::begin(std::io::stdin().lock())?, None).await;
+        return import(remote, Reader::begin(std::io::stdin().lock())?, None, &args.retire).await;
     }
     let cannot_import = || format!("cannot import {}", args.file.display());
     let open = || Reader::begin(BufReader::new(File::open(&args.file)?));
     // A pipe may have a path too, and can be read only once.
     let total = args.file.is_file().then(|| open()?.1.verify());
     let total = total.transpose().with_context(cannot_import)?;
-    import(remote, open().with_context(cannot_import)?, total).await
+    import(remote, open().with_context(cannot_import)?, total, &args.retire).await
 }
 
 async fn raise_version_floor(shards: &Shards, header: &Header) -> Result<()> {
@@ -69,25 +73,38 @@ async fn raise_version_floor(shards: &Shards, header: &Header) -> Result<()> {
 }
 
 /// Fails if the cluster's build would misread the file. Later builds are then held to it too.
-async fn record_shapes(remote: &mut Remote, shapes: &ShapeRecord) -> Result<()> {
+async fn record_shapes(
+    remote: &mut Remote,
+    mut shapes: ShapeRecord,
+    retired: &[String],
+) -> Result<()> {
+    for name in retired {
+        ensure!(
+            shapes.retire(name),
+            "the file has no field, member, method or effect named {name:?}"
+        );
+    }
     let mut with_the_file = remote.config.shapes.clone();
-    with_the_file.import(shapes)?;
+    if let Err(misfit) = with_the_file.import(&shapes) {
+        bail!("{misfit}. To retire what only the file has, import it with `--retire NAME`");
+    }
     if with_the_file == remote.config.shapes {
         return Ok(());
     }
-    remote.propose(ConfigChange::RecordImport(shapes.clone())).await
+    remote.propose(ConfigChange::RecordImport(shapes)).await
 }
 
 async fn import(
     mut remote: Remote,
     (header, reader): (Header, Reader<impl BufRead>),
     total: Option<u64>,
+    retired: &[String],
 ) -> Result<()> {
     if header.cut.is_none() {
         eprintln!("{NOT_ONE_CUT}");
     }
-    if let Some(shapes) = &header.shapes {
-        record_shapes(&mut remote, shapes).await.context("nothing was imported")?;
+    if let Some(shapes) = header.shapes.clone() {
+        record_shapes(&mut remote, shapes, retired).await.context("nothing was imported")?;
     }
     let shards = Shards::find(remote).await?;
     raise_version_floor(&shards, &header).await.context("nothing was imported")?;

@@ -4,6 +4,7 @@ mod box_office;
 mod deploys;
 mod earlier_releases;
 mod failed_work;
+mod older_exports;
 mod queued_sale;
 mod releases;
 mod shop;
@@ -77,6 +78,8 @@ fn tenant_node() {
         "plain office" => box_office::plain::app(),
         "office with tips" => box_office::with_tips::app(),
         "office with gratuities" => box_office::with_gratuities::app(),
+        "counter with notes" => older_exports::with_notes::app(),
+        "counter with tags" => older_exports::with_tags::app(),
         "faulty" => failed_work::faulty(),
         "mended" => failed_work::mended(),
         "stock" => larkspur::app(),
