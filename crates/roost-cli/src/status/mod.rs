@@ -87,7 +87,7 @@ impl Status {
             advice: advice_on_fence(remote, survey)
                 .into_iter()
                 .chain(advice_on_disks(&nodes, is_whole))
-                .chain(general_advice(remote, &nodes))
+                .chain(general_advice(remote, survey, &nodes))
                 .collect(),
             nodes,
         }
@@ -149,7 +149,7 @@ fn advice_on_disks(nodes: &[NodeLine], is_whole: bool) -> Vec<String> {
     aside.into_iter().chain(full).collect()
 }
 
-fn general_advice(remote: &Remote, nodes: &[NodeLine]) -> Vec<String> {
+fn general_advice(remote: &Remote, survey: &Survey, nodes: &[NodeLine]) -> Vec<String> {
     let (config, mut advice) = (&remote.config, Vec::new());
     let is_stranded = |&node: &NodeId| !config.admits(node) && config.map.is_in_service(node);
     let stranded: Vec<_> = config.map.node_ids().filter(is_stranded).collect();
@@ -161,9 +161,13 @@ fn general_advice(remote: &Remote, nodes: &[NodeLine]) -> Vec<String> {
     }
     let is_awaited = |node: &&NodeLine| node.state == State::Joining && !node.is_running();
     for NodeLine { name, .. } in nodes.iter().filter(is_awaited) {
-        advice.push(format!(
-            "{name} was added but is not running. Start it, or `roost remove {name}`."
-        ));
+        // Its removal begins with a fence.
+        let node = Vec::from_iter(config.map.node_named(name));
+        let or_remove = match FenceCheck::of(&config.map, survey).objection(&node) {
+            None => format!(", or `roost remove {name}`"),
+            Some(_) => String::new(),
+        };
+        advice.push(format!("{name} was added but is not running. Start it{or_remove}."));
     }
     advice.extend(advice_on_builds(nodes));
     let least_days = nodes.iter().filter_map(|node| node.certificate_days_left).min();

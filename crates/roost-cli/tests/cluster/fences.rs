@@ -158,3 +158,21 @@ async fn removing_a_fenced_node_leaves_alone_the_one_that_has_its_address_now() 
     assert_eq!(drain.unwrap_err().refusal(), Some("other_node"));
     until_status_says(&cluster, "is healthy").await;
 }
+
+#[tokio::test]
+async fn a_node_that_never_started_is_not_fenced_if_that_would_end_its_shards() {
+    let mut cluster = Cluster::production().await;
+    let address = cluster.free_address();
+    let token = cluster.roost(&["add", "nyc1", &address]).await.ok();
+    roost(&["join", "--dir", cluster.dir().join("nyc1-1").to_str().unwrap(), &token]).await.ok();
+    for name in &NYC[1..3] {
+        cluster.kill(&[name]).await;
+        std::fs::remove_dir_all(cluster.data_dir(name)).unwrap();
+        cluster.start(&[name]);
+        cluster.until_healthy(&NYC).await;
+    }
+    until_status_says(&cluster, "nyc1-1 was added but is not running. Start it.").await;
+    let refusal = cluster.roost(&["remove", "nyc1-1"]).await.error();
+    assert!(refusal.contains("nothing was fenced"), "{refusal}");
+    start_added_node(&mut cluster, "nyc1-1").await;
+}
