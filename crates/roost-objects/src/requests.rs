@@ -36,7 +36,7 @@ impl Owner<'_> {
     /// Takes the object's next request. Returns a turn if that needs a handler.
     pub fn start_request(&mut self, object: &mut Object) -> Option<PreparedTurn<OwnerTicket>> {
         let (arrived, delivery) = self.state.input.dequeue(&mut object.waiting)?;
-        let (key, began) = (KeyRow::of(&delivery.request), self.txn.cx.now.instant);
+        let (key, began) = (KeyRow::of(&self.txn, &delivery.request), self.txn.cx.now.instant);
         let mut serving = Serving { delivery, key, arrived, began, reads_version: None };
         self.lift_if_empty(object);
         if let Some(verdict) = self.verdict_on_repeat(object, &mut serving) {
@@ -54,6 +54,9 @@ impl Owner<'_> {
                 let result = self.tasks().on_failed_order(object, order);
                 let applied = (result.is_ok() && order.writes()).then(Applied::default);
                 self.conclude(object, serving, result, applied);
+            }
+            Operation::Delete if object.has_due_task_for_newer_build(self.txn.cx.now.wall) => {
+                self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::OldBuild));
             }
             Operation::Delete => {
                 let changes = Changes { delete: true, ..Changes::default() };

@@ -116,8 +116,11 @@ impl Owner<'_> {
     fn step(&mut self, object: &mut Object) -> Option<PreparedTurn<OwnerTicket>> {
         let wall = self.txn.cx.now.wall;
         self.shed_late_requests(object, None);
-        // Due tasks come before any call, but a runaway timer must not lock operators out.
-        let is_order = object.next_operation().is_some_and(|operation| operation.call().is_none());
+        // Due tasks come before any call, but a runaway timer must not lock operators out. A delete
+        // waits as a call does, since it would drop the timers that it passed.
+        let is_order = object
+            .next_operation()
+            .is_some_and(|it| it.call().is_none() && !matches!(it, Operation::Delete));
         if !is_order && object.has_due_task(wall) {
             let (call, caller, due) = self.tasks().start_task(object)?;
             return Some(self.start_turn(object, call, caller, TurnCause::Task(Box::new(due))));

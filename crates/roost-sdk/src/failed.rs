@@ -55,6 +55,11 @@ impl Cause {
         }
     }
 
+    /// Whether the work keeps its object from expiring. An exhausted effect outlasts that.
+    pub fn defers_expiry(self) -> bool {
+        self != Self::Exhausted
+    }
+
     /// Whether a deploy is the likely cure, so that a new owner tries the work at once.
     pub fn blames_the_build(self) -> bool {
         matches!(self, Self::Unsupported | Self::Crashed)

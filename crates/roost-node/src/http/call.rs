@@ -93,7 +93,11 @@ pub fn idempotency_key(
     sequence: Option<u64>,
 ) -> Result<Option<IdempotencyKey>, Problem> {
     match text.map(|text| IdempotencyKey { text, sequence: sequence.unwrap_or(0) }) {
-        Some(key) if (1..=IDEMPOTENCY_KEY_BYTES).contains(&key.name().len()) => Ok(Some(key)),
+        Some(key)
+            if !key.trimmed_name().is_empty() && key.name().len() <= IDEMPOTENCY_KEY_BYTES =>
+        {
+            Ok(Some(key))
+        }
         Some(_) => {
             let detail = format!("a key has 1 to {IDEMPOTENCY_KEY_BYTES} bytes");
             Err(Problem::new(400, "bad_key", detail))

@@ -10,6 +10,7 @@ mod effect_backlogs;
 mod http;
 mod links;
 mod memory_shares;
+mod padded_keys;
 mod pings;
 mod restarts;
 mod slow_clients;

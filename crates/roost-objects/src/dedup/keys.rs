@@ -4,6 +4,7 @@
 //! Dropping a generation is one edit, however many keys it has.
 
 use std::cmp::Ordering;
+use std::time::Duration;
 
 use bytes::Bytes;
 use roost_sdk::runtime::{Caller, Rows};
@@ -48,29 +49,46 @@ impl<Expiry> KeyRecord<Expiry> {
 /// The row under which a write's answer is kept.
 pub struct KeyRow {
     name: Vec<u8>,
-    /// The name that release 0.1.0 gave it, if the key came in quotes.
-    quoted_name: Option<Vec<u8>>,
+    /// The name that an earlier release gave it, if the key came in quotes or with padding.
+    verbatim_name: Option<Vec<u8>>,
     sequence: u64,
-    /// The row of the session's write before this one, once it has been looked for.
-    earlier: Option<Bytes>,
+    /// Of the session's write before this one, once it has been looked for.
+    earlier: Option<Replaced>,
+}
+
+/// A record that a later one takes the place of. It is all that refuses the session's earlier
+/// writes, so the later one must last as long.
+#[derive(Clone, Copy)]
+struct Replaced {
+    id: GenerationId,
+    /// Only a legacy key has an expiry of its own.
+    expires: Option<Timestamp>,
+}
+
+impl Replaced {
+    fn of(id: GenerationId, stored: &[u8]) -> Self {
+        let expiry = || decode::<KeyRecord<Timestamp>>(stored).expires;
+        Self { id, expires: (id == GenerationId::LEGACY).then(expiry) }
+    }
 }
 
 impl KeyRow {
     /// A key belongs to its caller, so nobody can guess their way to another's answer.
-    pub fn of(request: &Request) -> Option<Self> {
-        Self::of_caller(request, &request.caller)
+    pub fn of(txn: &Txn<'_>, request: &Request) -> Option<Self> {
+        Self::of_caller(txn, request, &request.caller)
     }
 
-    fn of_caller(request: &Request, caller: &Caller) -> Option<Self> {
+    fn of_caller(txn: &Txn<'_>, request: &Request, caller: &Caller) -> Option<Self> {
         let key = request.key.as_ref()?;
         let name_of = |text: &str| {
             let mut name = Vec::with_capacity(USUAL_NAME_BYTES);
             codec::encode_into(&(caller, text), &mut name);
             name
         };
-        let text = key.name();
-        let quoted_name = (text != key.text).then(|| name_of(&key.text));
-        Some(Self { name: name_of(&text), quoted_name, sequence: key.sequence, earlier: None })
+        // An owner of the last release would look only for the padded name.
+        let text = if txn.cx.map.wire_5_in_force() { key.trimmed_name() } else { key.name() };
+        let verbatim_name = (text != key.text).then(|| name_of(&key.text));
+        Some(Self { name: name_of(&text), verbatim_name, sequence: key.sequence, earlier: None })
     }
 }
 
@@ -126,7 +144,8 @@ pub fn recall_key(
         return Ok(Some(answer));
     }
     // A record in the shared scope may be of this write, or hold another user's answer.
-    let shared = request.unscoped_caller().and_then(|caller| KeyRow::of_caller(request, &caller));
+    let shared =
+        request.unscoped_caller().and_then(|caller| KeyRow::of_caller(txn, request, &caller));
     let Some(mut shared) = shared else { return Ok(None) };
     recall_row(txn, object, request, &mut shared)?.map_or(Ok(None), |_| Err(Problem::KeyAmbiguous))
 }
@@ -137,14 +156,14 @@ fn recall_row(
     request: &Request,
     key: &mut KeyRow,
 ) -> Result<Option<Answer>, Problem> {
-    if let Some(quoted) = &key.quoted_name
-        && let Some((id, stored)) = find_key(txn, object, quoted)
+    if let Some(verbatim) = &key.verbatim_name
+        && let Some((id, stored)) = find_key(txn, object, verbatim)
         && let Some(answer) = recall(id, &stored, request, key.sequence)?
     {
         return Ok(Some(answer));
     }
     let Some((id, stored)) = find_key(txn, object, &key.name) else { return Ok(None) };
-    key.earlier = Some(id.row(&key.name));
+    key.earlier = Some(Replaced::of(id, &stored));
     recall(id, &stored, request, key.sequence)
 }
 
@@ -166,10 +185,32 @@ pub fn record_key(
     let method =
         class.zip(request.operation.call()).and_then(|(class, call)| class.method(&call.method));
     let lifetime = method.map_or(MIN_LIFETIME, |method| method.key_lifetime.max(MIN_LIFETIME));
-    let id = object.header.keys.admit(object.header.time, lifetime + MARGIN, txn.log().committed());
+    let id = file(txn, object, object.header.time, lifetime + MARGIN, key.earlier);
     let (sequence, fingerprint) = (key.sequence, fingerprint_of(request));
     let record = KeyRecord { sequence, fingerprint, expires: (), answer: answer.clone() };
-    key.earlier.into_iter().fold(patch, Patch::remove).with(id.row(&key.name), &record)
+    let earlier = key.earlier.map(|it| it.id.row(&key.name));
+    earlier.into_iter().fold(patch, Patch::remove).with(id.row(&key.name), &record)
+}
+
+/// The generation for a record that must last for `lifetime`, and as long as any that it replaces.
+fn file(
+    txn: &Txn<'_>,
+    object: &mut Object,
+    now: Timestamp,
+    lifetime: Duration,
+    replaced: Option<Replaced>,
+) -> GenerationId {
+    let (keys, committed) = (&mut object.header.keys, txn.log().committed());
+    match replaced {
+        Some(Replaced { expires: Some(at), .. }) => {
+            keys.admit(now, lifetime.max(at.since(now)), committed)
+        }
+        Some(Replaced { id, .. }) if keys.expiry_of(id) >= Some(now + lifetime) => {
+            keys.readmit(id, committed);
+            id
+        }
+        _ => keys.admit(now, lifetime, committed),
+    }
 }
 
 /// Takes in a row that [`export_key`] made. It replaces any key of that name.
@@ -182,9 +223,10 @@ pub fn import_key(
 ) -> Patch {
     let (name, now) = (&row[KEY.len()..], txn.cx.now.wall);
     let record: KeyRecord<Timestamp> = decode(value);
-    let earlier = find_key(txn, object, name).map(|(id, _)| id.row(name));
+    let earlier = find_key(txn, object, name).map(|(id, stored)| Replaced::of(id, &stored));
     let lifetime = record.expires.since(now).max(MIN_LIFETIME);
-    let id = object.header.keys.admit(now, lifetime, txn.log().committed());
+    let id = file(txn, object, now, lifetime, earlier);
+    let earlier = earlier.map(|it| it.id.row(name));
     earlier.into_iter().fold(patch, Patch::remove).with(id.row(name), &record.expiring(()))
 }
 

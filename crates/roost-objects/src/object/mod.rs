@@ -100,7 +100,15 @@ impl Object {
     }
 
     pub fn has_due_task(&self, wall: Timestamp) -> bool {
-        self.can_run() && self.header.next_task.is_some_and(|task| task.due <= self.time(wall))
+        self.can_run() && self.is_first_task_due(wall)
+    }
+
+    pub fn has_due_task_for_newer_build(&self, wall: Timestamp) -> bool {
+        !self.can_run() && !self.header.importing && self.is_first_task_due(wall)
+    }
+
+    fn is_first_task_due(&self, wall: Timestamp) -> bool {
+        self.header.next_task.is_some_and(|task| task.due <= self.time(wall))
     }
 
     pub fn alarm_has_rung(&self, wall: Timestamp) -> bool {

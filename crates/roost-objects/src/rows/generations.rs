@@ -111,6 +111,11 @@ impl Generations {
         generation.id
     }
 
+    /// Takes a key into a generation that lasts long enough for it already.
+    pub fn readmit(&mut self, id: GenerationId, committed: LogIndex) {
+        self.0.iter_mut().filter(|it| it.id == id).for_each(|it| it.committed = committed);
+    }
+
     /// Keeps the generation until `at`, or longer.
     pub fn postpone(&mut self, id: GenerationId, at: Timestamp) {
         self.0.iter_mut().filter(|it| it.id == id).for_each(|it| it.expires = it.expires.max(at));

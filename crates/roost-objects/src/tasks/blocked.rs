@@ -39,11 +39,10 @@ impl Tasks<'_, '_> {
             && !self.txn.space(&object.space).under(BLOCKER, None, 1).is_empty()
     }
 
-    /// Failed work that a deploy may yet fix keeps its object alive. Operators are alerted to it,
-    /// and can discard it.
+    /// Failed work that may yet succeed keeps its object alive. Operators can list and discard it.
     pub fn has_work_that_defers_expiry(&self, object: &Object) -> bool {
         let counts = self.failed_counts(&object.key);
-        Cause::ALL.into_iter().any(|cause| cause.blames_the_build() && counts.of(cause) > 0)
+        Cause::ALL.into_iter().any(|cause| cause.defers_expiry() && counts.of(cause) > 0)
             || self.has_failed_message(object)
     }
 

@@ -80,7 +80,7 @@ impl KeptWork {
 
     pub fn defers_expiry(&self, object: &Address) -> bool {
         let mut kept = self.all.values().filter(|kept| kept.object == *object);
-        kept.any(|it| it.work.kind() == Kind::Message || it.history.cause.blames_the_build())
+        kept.any(|it| it.work.kind() == Kind::Message || it.history.cause.defers_expiry())
     }
 
     pub fn cancel_timers(&mut self, of: &Address, is_cancelled: impl Fn(&String) -> bool) {

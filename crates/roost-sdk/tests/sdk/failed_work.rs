@@ -232,3 +232,13 @@ fn on_a_deleted_object_a_callback_that_refuses_ends_and_one_that_panics_waits() 
     world.advance(Duration::from_hours(1));
     assert_eq!(only_failed(&world, Kind::Callback, Cause::Crashed).tries, 1);
 }
+
+#[test]
+fn an_object_does_not_expire_with_a_timer_that_refuses() {
+    let world = World::new(app());
+    world.call("b", Book::CALL.enter(1)).unwrap();
+    world.call("b", Book::CALL.enter_by_timer(0)).unwrap();
+    world.advance(Duration::from_hours(3));
+    only_failed(&world, Kind::Timer, Cause::Errored);
+    assert_eq!(numbers(&world), [1]);
+}

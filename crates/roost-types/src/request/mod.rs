@@ -115,10 +115,17 @@ impl IdempotencyKey {
     /// clients write it bare, so `"k1"` and `k1` have one name. A key that is quoted twice keeps
     /// its quotes, since release 0.1.0 stored `k1` under the name `"k1"`.
     pub fn name(&self) -> Cow<'_, str> {
-        unquoted(&self.text)
-            .filter(|name| unquoted(name).is_none())
-            .map_or(Cow::Borrowed(&self.text), Cow::Owned)
+        name_of(&self.text)
     }
+
+    /// As [`Self::name`], without the padding that HTTP/1.1 drops and other protocols keep.
+    pub fn trimmed_name(&self) -> Cow<'_, str> {
+        name_of(self.text.trim_matches([' ', '\t']))
+    }
+}
+
+fn name_of(text: &str) -> Cow<'_, str> {
+    unquoted(text).filter(|name| unquoted(name).is_none()).map_or(Cow::Borrowed(text), Cow::Owned)
 }
 
 /// `None` unless all of `text` is one quoted string, with only `\"` and `\\` for escapes.

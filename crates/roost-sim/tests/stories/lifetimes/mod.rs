@@ -1,6 +1,8 @@
 //! What is left of an object or a key, and for how long.
 
+mod deletes;
 mod keys;
+mod sessions;
 
 use std::time::Duration;
 
@@ -98,14 +100,17 @@ fn a_cart_expires_thirty_days_after_its_last_write_though_it_sleeps() {
 }
 
 #[test]
-fn a_timer_that_keeps_refusing_does_not_keep_its_object_from_expiring() {
+fn a_timer_that_keeps_refusing_keeps_its_object_until_it_succeeds() {
     let (mut sim, draft) = (Sim::new(Seed(7)), object_key("draft", "ann@nyc1"));
     let home = sim.node("nyc1");
     sim.install(App::new().with_class::<Draft>());
     restart_in_turn(&mut sim);
     write(&mut sim, home, &draft, "save", json!({"text": ""}));
-    sim.run_for(secs(59));
+    sim.run_for(secs(130));
     assert_eq!(inspect(&mut sim, &draft).timers.len(), 1);
+    write(&mut sim, home, &draft, "save", json!({"text": "done"}));
+    sim.run_for(secs(59));
+    assert!(inspect(&mut sim, &draft).exists);
     sim.run_for(secs(2));
     assert!(!inspect(&mut sim, &draft).exists);
 }

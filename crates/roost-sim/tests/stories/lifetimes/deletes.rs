@@ -1,0 +1,82 @@
+//! A delete drops no timer that was due before it came.
+
+use roost_core::request::{Operation, Problem};
+use roost_sdk::{App, Class, List, State, Turn, class};
+use roost_sim::{Seed, Sim, metros, object_key, plain_request, secs};
+use serde_json::json;
+
+use crate::raw::{answer, read, write, write_request};
+use crate::restart_in_turn;
+
+#[derive(State)]
+struct Auction {
+    results: List<u64>,
+}
+
+#[class]
+impl Auction {
+    /// Tells the ledger after so many more timers, the first of which is due after `wait`.
+    pub fn close(&mut self, turn: &mut Turn<Self>, steps: u64, wait: u64) {
+        match steps.checked_sub(1) {
+            Some(steps) => turn.set_timer("t", turn.now() + secs(wait), Self::CALL.close(steps, 0)),
+            None => turn.send("ledger@nyc3", Self::CALL.enter(1)),
+        }
+    }
+
+    pub fn enter(&mut self, result: u64) {
+        self.results.push(&result);
+    }
+
+    pub fn results(&self) -> u64 {
+        self.results.len()
+    }
+}
+
+/// The build before, whose schema is lower.
+#[derive(State)]
+struct OldAuction {}
+
+#[class(name = "auction", schema = 0)]
+impl OldAuction {
+    pub fn results(&self) -> u64 {
+        0
+    }
+}
+
+fn deploy(sim: &mut Sim, app: App) {
+    sim.install(app);
+    restart_in_turn(sim);
+}
+
+fn results(sim: &mut Sim) -> serde_json::Value {
+    read(sim, sim.node("nyc1"), &object_key("auction", "ledger@nyc3"), "results", json!({}))
+}
+
+#[test]
+fn a_delete_waits_for_timers_that_are_due() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    deploy(&mut sim, App::new().with_class::<Auction>());
+    let (node, auction) = (sim.node("nyc1"), object_key("auction", "vase@nyc1"));
+    write(&mut sim, node, &auction, "enter", json!({"result": 0}));
+
+    sim.begin_request(node, write_request(&auction, "close", json!({"steps": 500, "wait": 0})));
+    answer(&mut sim, node, plain_request(&auction, Operation::Delete));
+    sim.run_for(secs(1));
+    assert_eq!(results(&mut sim), 1);
+    assert_eq!(read(&mut sim, node, &auction, "results", json!({})), 0);
+}
+
+#[test]
+fn a_delete_waits_for_a_due_timer_that_only_a_newer_build_can_run() {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    deploy(&mut sim, App::new().with_class::<Auction>());
+    let (node, auction) = (sim.node("nyc1"), object_key("auction", "vase@nyc1"));
+    write(&mut sim, node, &auction, "close", json!({"steps": 1, "wait": 60}));
+    deploy(&mut sim, App::new().with_class::<OldAuction>());
+    sim.run_for(secs(60));
+
+    let delete = sim.request(node, plain_request(&auction, Operation::Delete)).unwrap().answer;
+    assert!(matches!(delete, Err((Problem::OldBuild, _))), "{delete:?}");
+    deploy(&mut sim, App::new().with_class::<Auction>());
+    assert_eq!(results(&mut sim), 1);
+}
