@@ -287,3 +287,14 @@ fn known_bug_a_clock_that_is_slow_by_less_than_an_outage_makes_the_time_late() {
     shop.cut_power(120, 3, 1, -60_000);
     assert_eq!(shop.chart(), "h.", "KNOWN BUG: a hold is 30 s overdue");
 }
+
+/// The restart looks like an outage, which an object that is ahead rightly counts as time.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_jump_back_that_is_undone_by_a_restart_of_all_nodes_expires_objects() {
+    let mut shop = Shop::open();
+    shop.sim.set_time(-HOUR_MS);
+    shop.sim.run_for(secs(10));
+    shop.cut_power(1, 5, 5, 0);
+    assert_eq!(shop.chart(), "h.", "KNOWN BUG: a hold of ten minutes lapsed in seconds");
+}
