@@ -43,6 +43,7 @@ mod nemesis;
 mod network;
 mod on_call;
 mod payments;
+mod replaying_bank;
 mod restores;
 mod run;
 mod scenario;

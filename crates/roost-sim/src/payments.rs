@@ -7,6 +7,8 @@ use larkspur::payments::{Charge, Refund, Verdict};
 use roost_core::io::EffectRun;
 use roost_sdk::Effect;
 
+use crate::replaying_bank::ReplayingBank;
+
 #[derive(Default)]
 pub struct Payments {
     /// The effect that first came under each key.
@@ -14,6 +16,8 @@ pub struct Payments {
     /// By the order's id.
     pub charged: BTreeSet<String>,
     pub refunded: BTreeSet<String>,
+    /// If set, it answers instead.
+    pub(crate) replaying: Option<ReplayingBank>,
 }
 
 fn order_of(reference: &str) -> String {
@@ -22,12 +26,16 @@ fn order_of(reference: &str) -> String {
 
 impl Payments {
     /// `None` if the effect is not one of Larkspur's.
-    pub(crate) fn serve(&mut self, EffectRun { name, key, args, .. }: &EffectRun) -> Option<Bytes> {
+    pub(crate) fn serve(&mut self, run: &EffectRun) -> Option<Bytes> {
+        let EffectRun { name, key, args, .. } = run;
         // A diarist's effect may have the same name, but it is for no order.
         let is_for_an_order = serde_json::from_slice::<serde_json::Value>(args)
             .is_ok_and(|args| args.get("reference").is_some());
         if !(is_for_an_order && [Charge::NAME, Refund::NAME].contains(&name.as_str())) {
             return None;
+        }
+        if let Some(bank) = &mut self.replaying {
+            return Some(bank.serve(run));
         }
         let effect = (name.clone(), args.clone());
         let earlier = self.effects.insert(key.clone(), effect.clone());

@@ -8,6 +8,7 @@ mod cluster;
 mod edge_answers;
 mod effect_backlogs;
 mod http;
+mod known_bugs;
 mod links;
 mod memory_shares;
 mod padded_keys;

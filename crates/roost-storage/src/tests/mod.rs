@@ -1,4 +1,5 @@
 mod checkpoints;
+mod known_bugs;
 mod layers;
 mod log;
 mod queues;

@@ -23,7 +23,7 @@ fn book() -> ObjectKey {
     object_key("book", "b@lon1")
 }
 
-fn cluster_of(app: App) -> Sim {
+pub fn cluster_of(app: App) -> Sim {
     let mut sim = Sim::new(Seed(7));
     sim.install(app);
     sim.nodes().for_each(|id| sim.restart(id));
@@ -32,7 +32,7 @@ fn cluster_of(app: App) -> Sim {
     sim
 }
 
-fn deploy(sim: &mut Sim, app: App) {
+pub fn deploy(sim: &mut Sim, app: App) {
     sim.install(app);
     restart_in_turn(sim);
     sim.run_for(secs(3));

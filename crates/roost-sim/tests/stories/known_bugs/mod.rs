@@ -1,14 +1,20 @@
 //! Bugs that are still open. Each test asserts a promise that is broken today, and is expected to
 //! fail. When one is fixed, move its test among the others, and drop its line from the README.
 
+mod callbacks;
 mod confinements;
 mod cut_links;
+mod expiry;
+mod heavy_load;
 mod hidden_pauses;
 mod joins;
+mod late_requests;
 mod loads;
 mod lost_regions;
 mod orders;
 mod repairs;
+mod repeated_effects;
 mod restores;
 mod setup;
 mod slow_machines;
+mod unlisted_work;

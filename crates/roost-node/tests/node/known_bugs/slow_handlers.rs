@@ -1,0 +1,155 @@
+//! Tenant code that is slow, or never returns, harms more than itself.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use roost_sdk::edge::{self, Route};
+use roost_sdk::serde_json::{Value, json};
+use roost_sdk::{App, Cell, Class, State, Turn, class};
+
+use crate::client::{Client, Reply};
+use crate::cluster::{Cluster, SITES, eventually};
+
+const FOR_EVER_MS: u64 = 3_600_000;
+const BLOCKING: &str = "the edge handler blocks";
+
+pub fn add_to(app: App) -> App {
+    app.with_class::<Offer>().with_route(Route::get("/announce-and-block").public(), |_| async {
+        tracing::info!("{BLOCKING}");
+        sleep(Duration::from_millis(FOR_EVER_MS));
+        Ok(edge::json(&()))
+    })
+}
+
+#[derive(State)]
+pub struct Offer {
+    is_closed: Cell<bool>,
+}
+
+#[class]
+impl Offer {
+    /// Its timer is due at once, and its turn takes `millis`.
+    pub fn close_now(&mut self, turn: &mut Turn<Self>, millis: u64) {
+        self.is_closed.set(&false);
+        turn.set_timer("close", turn.now(), Self::CALL.close(millis));
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.is_closed.get()
+    }
+
+    #[roost(internal)]
+    fn close(&mut self, millis: u64) {
+        sleep(Duration::from_millis(millis));
+        self.is_closed.set(&true);
+    }
+}
+
+async fn offer(client: &Client, id: &str, method: &str, args: Value) -> Reply {
+    client.send("POST", &format!("/v1/objects/offer/{id}/{method}"), args.to_string()).await
+}
+
+/// Whether `holds` does when it is asked within `limit`.
+async fn comes_within(limit: Duration, mut holds: impl AsyncFnMut() -> bool) -> bool {
+    let deadline = Instant::now() + limit;
+    while Instant::now() < deadline {
+        if holds().await {
+            return true;
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    false
+}
+
+// The timer's method is stuck on four other objects of the node.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_no_call_passes_a_due_timer_whose_method_is_slow_elsewhere() {
+    const STUCK_THREADS: &str = r#"roost_slow_threads{class="offer",method="close"}"#;
+    let cluster = Cluster::start().await;
+    let (client, mut stuck) = (cluster.client(0), 0);
+    eventually("all of the method's threads are taken", async || {
+        stuck += 1;
+        offer(&client, &format!("stuck{stuck}@a"), "close_now", json!({"millis": FOR_EVER_MS}))
+            .await;
+        client.metric(STUCK_THREADS).await == 4.0
+    })
+    .await;
+
+    // A call may wait or be refused, and on a starved machine another node may serve for a while.
+    let mut nth = 0;
+    let is_passed = comes_within(Duration::from_secs(30), async || {
+        nth += 1;
+        let id = format!("offer{nth}@a");
+        offer(&client, &id, "close_now", json!({"millis": 0})).await.status == 200
+            && offer(&client, &id, "is_closed", json!({})).await.json["result"] == false
+    });
+    assert!(!is_passed.await, "KNOWN BUG: a call ran ahead of a timer that was due");
+}
+
+// An edge handler blocks its thread, on whichever node owns the object.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_handler_that_blocks_holds_up_no_effect() {
+    let cluster = Cluster::start().await;
+    for node in 0..SITES.len() {
+        let client = cluster.client(node);
+        tokio::spawn(async move { client.get("/announce-and-block").await });
+        eventually(BLOCKING, async || cluster.log(node).contains(BLOCKING)).await;
+    }
+    let client = cluster.client(0);
+    until_applied(&client, "c@a/add", json!({"amount": 1})).await;
+    until_applied(&client, "c@a/double", json!({})).await;
+    let is_doubled = async || client.read("c@a/total").await.json["result"] == 2;
+    let has_run = comes_within(Duration::from_secs(10), is_doubled).await;
+    assert!(has_run, "KNOWN BUG: an effect that takes no time has not run after 10 s");
+}
+
+/// Calls a counter once, however many tries that takes.
+async fn until_applied(client: &Client, call: &str, args: Value) {
+    let keyed = client.with("idempotency-key", call);
+    eventually(call, async || keyed.call(call, args.to_string()).await.status == 200).await;
+}
+
+// A timer's turn never returns, so it holds the object under any later owner too.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_an_object_outlives_a_turn_that_never_returns() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    let hang = json!({"millis": FOR_EVER_MS});
+    let keyed = client.with("idempotency-key", "hang");
+    let is_stuck = || (0..SITES.len()).any(|node| cluster.log(node).contains(r#"method="close""#));
+    eventually("the timer hangs", async || {
+        offer(&keyed, "o@a", "close_now", hang.clone()).await.status == 200 || is_stuck()
+    })
+    .await;
+    let answers = async || offer(&client, "o@a", "is_closed", json!({})).await.status == 200;
+    let is_free = comes_within(Duration::from_secs(10), answers).await;
+    assert!(is_free, "KNOWN BUG: the object still answers nobody after 10 s");
+}
+
+// Three hundred objects of one node each get a call whose turn takes 0.4 s.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_slow_method_serves_again_within_five_seconds_of_its_loads_end() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client(0);
+    let stall = async |id: &str, millis: u64| {
+        client.call(&format!("{id}/stall"), json!({"millis": millis}).to_string()).await.status
+    };
+    // A failover would leave the queue behind, so the promise must hold several times.
+    for round in 0..3 {
+        let ids: Vec<_> = (0..=300).map(|nth| format!("c{round}-{nth}@a")).collect();
+        let create =
+            async |id| until_applied(&client, &format!("{id}/add"), json!({"amount": 1})).await;
+        join_all(ids.iter().map(create)).await;
+        let (bystander, loaded) = ids.split_first().unwrap();
+        join_all(loaded.iter().map(|id| stall(id, 400))).await;
+
+        let is_served = async || stall(bystander, 0).await == 200;
+        let is_back = comes_within(Duration::from_secs(5), is_served).await;
+        assert!(is_back, "KNOWN BUG: the method still serves nobody 5 s after its last answer");
+    }
+}

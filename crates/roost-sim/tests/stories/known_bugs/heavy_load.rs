@@ -1,0 +1,121 @@
+//! Load that a node cannot serve should be refused in time, and harm nobody else.
+
+use roost_core::codec;
+use roost_core::ids::{NodeId, ObjectKey, Version};
+use roost_core::io::PeerMessage;
+use roost_core::request::Operation;
+use roost_core::wire::packet::{Datagram, DatagramBody};
+use roost_sdk::runtime;
+use roost_sim::{
+    Call, Class, CpuCosts, Hazards, Object, Packet, Seed, Sim, metros, ms, object_key,
+    plain_request, secs,
+};
+use serde_json::{Value, json};
+
+use crate::raw::{pinned, place, write, write_request};
+
+fn one_metro() -> (Sim, NodeId) {
+    let sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    let node = sim.node("nyc1");
+    (sim, node)
+}
+
+fn register(sim: &mut Sim, name: &str) -> ObjectKey {
+    let register = object_key("register", &format!("{name}@nyc1"));
+    write(sim, sim.node("nyc1"), &register, "put", json!({"value": 0}));
+    register
+}
+
+fn call(method: &str, args: Value) -> runtime::Call {
+    runtime::Call { method: method.to_owned(), args: args.to_string().into() }
+}
+
+// A node that has time for about 1,000 turns a second gets 10,000 distinct snapshot reads.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_each_snapshot_read_is_answered_or_refused_within_five_seconds() {
+    let (mut sim, node) = one_metro();
+    let log = object_key("log", "sales@nyc1");
+    write(&mut sim, node, &log, "append", json!({"value": 1}));
+    sim.run_for(secs(1));
+    // Each step then runs one turn, and takes up to 2 ms.
+    sim.set_hazards(Hazards { held_batch: 1.0, ..Hazards::default() });
+    for from in 0..10_000 {
+        let call = call("read", json!({"from": from}));
+        let read = Operation::SnapshotRead { call, min_version: Version::default() };
+        sim.begin_request(node, plain_request(&log, read));
+    }
+    sim.run_for(secs(5));
+    let waiting = sim.requests_in_flight();
+    assert!(waiting == 0, "KNOWN BUG: {waiting} reads have no answer after 5 s");
+}
+
+// One caller has 24 writes of 1.9 MB in flight to one object.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_one_callers_large_bodies_get_no_other_objects_calls_refused() {
+    let (mut sim, node) = one_metro();
+    let large = register(&mut sim, "large");
+    let neighbour = (0..100).find_map(|nth| {
+        let other = register(&mut sim, &nth.to_string());
+        (sim.holding_lease(&other) == sim.holding_lease(&large)).then_some(other)
+    });
+    let neighbour = neighbour.expect("some object is in the same shard");
+    sim.slow_down("put", ms(20));
+    let value = "x".repeat(1_900_000);
+    for _ in 0..24 {
+        sim.begin_request(node, write_request(&large, "put", json!({"value": value})));
+    }
+    let mut read = plain_request(&neighbour, Operation::Read(call("get", json!({}))));
+    read.caller = runtime::Caller::Server("polite".to_owned());
+    let answer = sim.request(node, read).unwrap().answer;
+    assert!(answer.is_ok(), "KNOWN BUG: another caller's read of another object got {answer:?}");
+}
+
+// One client writes, a call at a time, and each write takes its owner's thread 60 ms, as a large one does.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_leader_that_is_only_busy_keeps_its_shards() {
+    let (mut sim, node) = one_metro();
+    let hot = register(&mut sim, "hot");
+    place(&mut sim, &hot, pinned(true));
+    sim.run_for(secs(10));
+    let before = sim.total(|counters| counters.elections);
+    sim.charge_for_cpu(CpuCosts { write: ms(60), ..CpuCosts::MEASURED });
+    let end = sim.now() + secs(20);
+    while sim.now() < end {
+        sim.request(node, write_request(&hot, "put", json!({"value": 1})));
+        sim.run_for(ms(20));
+    }
+    let elections = sim.total(|counters| counters.elections) - before;
+    assert!(elections == 0, "KNOWN BUG: there were {elections} elections with no fault");
+}
+
+fn messages_in(packet: &Packet) -> usize {
+    let count = |message| match message {
+        PeerMessage::Route(Datagram { body: DatagramBody::Packet(it), .. }) => it.envelopes.len(),
+        _ => 1,
+    };
+    codec::decode::<Vec<PeerMessage>>(&packet.bytes).unwrap().into_iter().map(count).sum()
+}
+
+// One node has idle watches of many objects. Steps take no time here, so their work is counted.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_the_upkeep_of_idle_watches_is_done_in_short_steps() {
+    const WATCHES: usize = 5000;
+    /// Several times as many objects as a slice of background work may touch.
+    const MOST_IN_A_STEP: usize = 300;
+    let mut sim = Sim::new(Seed(7));
+    let objects = (0..WATCHES).map(|nth| register(&mut sim, &nth.to_string()));
+    let objects: Vec<_> = objects.map(|key| Object { class: Class::Register, key }).collect();
+    let gateway = sim.node("lon1");
+    for object in objects.iter().cycle().take(WATCHES) {
+        sim.watch(gateway, object, Call::Get);
+        sim.run_for(ms(1));
+    }
+    sim.run_for(secs(5));
+    let packets = sim.tap(|sim| sim.run_for(secs(5)));
+    let most = packets.iter().filter(|it| it.from == gateway).map(messages_in).max().unwrap();
+    assert!(most <= MOST_IN_A_STEP, "KNOWN BUG: one step sent one peer {most} messages");
+}

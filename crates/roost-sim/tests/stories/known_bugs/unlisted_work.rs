@@ -1,0 +1,55 @@
+//! Work that waits for another build should be shown to operators.
+
+use roost_core::owner::{FailedOrder, FailedPage};
+use roost_core::request::Operation;
+use roost_sdk::{App, Cell, Class, State, Turn, class};
+use roost_sim::{object_key, plain_request, secs};
+use serde_json::json;
+
+use crate::failed_work::{cluster_of, deploy};
+use crate::raw::{answer, inspect, write};
+
+/// Defines a build of the class `payout`.
+macro_rules! payout {
+    ($build:ident, $schema:literal $(, $migrate:ident)?) => {
+        #[derive(State)]
+        struct $build {
+            is_paid: Cell<bool>,
+        }
+
+        #[class(name = "payout", schema = $schema)]
+        impl $build {
+            $(#[roost(migrate)]
+            fn $migrate(&mut self, _from: u32) {})?
+
+            pub fn plan(&mut self, turn: &mut Turn<Self>) {
+                turn.set_timer("pay", turn.now() + secs(60), Self::CALL.pay());
+            }
+
+            #[roost(internal)]
+            fn pay(&mut self) {
+                self.is_paid.set(&true);
+            }
+        }
+    };
+}
+
+payout!(Payout, 1);
+payout!(NewerPayout, 2, migrate);
+
+// A timer comes due after a rollback, on an object that the newer build stored with a higher schema.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_work_that_waits_for_a_newer_schema_is_listed() {
+    let mut sim = cluster_of(App::new().with_class::<NewerPayout>());
+    let (payout, gateway) = (object_key("payout", "ann@nyc1"), sim.node("nyc4"));
+    write(&mut sim, gateway, &payout, "plan", json!({}));
+    deploy(&mut sim, App::new().with_class::<Payout>());
+    sim.run_for(secs(120));
+    assert_eq!(inspect(&mut sim, &payout).timers.len(), 1, "the timer waits");
+
+    let list = plain_request(&payout, Operation::Failed(FailedOrder::List { after: 0 }));
+    let page = answer(&mut sim, gateway, list).result.unwrap();
+    let FailedPage { work, .. } = serde_json::from_slice(&page).unwrap();
+    assert!(work.len() == 1, "KNOWN BUG: a timer is a minute late, and the list is {work:?}");
+}
