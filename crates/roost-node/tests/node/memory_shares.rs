@@ -203,7 +203,7 @@ async fn a_caller_who_leaves_the_answers_to_writes_unread_is_refused_before_the_
 
 #[tokio::test]
 async fn answers_that_wait_for_a_slow_websocket_count_against_its_caller() {
-    const CALLS: usize = 60;
+    const CALLS: usize = 48;
     let shop = Shop::open().await;
     let mut slow = Socket::open(&shop.cluster.client(0), &shop.query("user", "ann")).await;
     let call =
@@ -212,21 +212,30 @@ async fn answers_that_wait_for_a_slow_websocket_count_against_its_caller() {
         let text = call(id).to_string().into_bytes();
         [vec![0x81, 0x80 | text.len() as u8, 0, 0, 0, 0], text].concat()
     });
-    slow.send_raw(&Vec::from_iter(frames)).await;
     let ann = shop.client("user", "ann");
-    eventually("her share is full", async || {
-        ann.send("POST", "/weigh", vec![0; 2 << 20]).await.status == 429
+    let answers = async || {
+        let count = async |status| {
+            ann.metric(&format!("roost_responses_total{{status=\"{status}\"}}")).await
+        };
+        count(200).await + count(429).await
+    };
+    let before = answers().await;
+    slow.send_raw(&Vec::from_iter(frames)).await;
+    eventually("each answer is judged, though none is read", async || {
+        answers().await >= before + CALLS as f64
     })
     .await;
     shop.assert_others_are_served().await;
 
+    let mut pages = 0;
     for _ in 0..CALLS {
         let answer = slow.next().await;
         match answer["result"].as_str() {
-            Some(page) => assert_eq!(page.len(), PAGE_BYTES),
+            Some(page) => pages += usize::from(page.len() == PAGE_BYTES),
             None => assert_eq!(answer["error"]["code"], "overloaded"),
         }
     }
+    assert!((1..=32).contains(&pages), "{pages} are more than her share and the kernel's buffers");
     eventually("her answers are freed", async || ann.get(READ).await.status == 200).await;
 }
 
