@@ -32,6 +32,7 @@ The first rolling run seemed to fail. Its script had started a node while the ol
 
 - `roost-sim`, `long_errors`: a key, a timer, a reply and nine effects.
 - `roost-raft`, `large_entries`: the step down, and the start from such a log. The rig's links now drop what a real one would.
+  The second test at first passed without the fix, since a checkpoint had left its planted entry out.
 - `roost-types`: `the_size_of_an_attempt_covers_its_answer_even_if_that_is_a_refusal`.
 
 ## What was weighed and dropped

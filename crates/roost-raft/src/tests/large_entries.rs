@@ -37,6 +37,8 @@ fn a_leader_that_logged_such_an_entry_under_an_earlier_release_drops_it_as_it_st
     let mut rig = Rig::serving(5, 1, 7);
     rig.write_for(ms(20));
     rig.run_for(ms(100));
+    // A checkpoint would leave out a record that the running member knows nothing of.
+    rig.machine(0).are_checkpoints_hung = true;
     rig.drive(0, |process| {
         let leader = process.shards.leader(SHARD).expect("the anchor leads");
         let (term, commit) = (leader.term(), leader.committed());
@@ -47,8 +49,6 @@ fn a_leader_that_logged_such_an_entry_under_an_earlier_release_drops_it_as_it_st
         let entries = vec![LogEntry { term, payload }];
         storage.log(&Logged::Shard(SHARD, StateChange::Entries { after: commit, entries, commit }));
     });
-    // A checkpoint would leave out a record that the running member knows nothing of.
-    rig.machine(0).are_checkpoints_hung = true;
     rig.run_for(ms(100));
 
     rig.restart_all();
