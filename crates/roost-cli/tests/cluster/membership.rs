@@ -240,3 +240,15 @@ async fn a_site_that_is_lost_does_not_count_among_the_five_that_a_removal_must_l
     let refusal = ended.expect("no site can take their place").error();
     assert!(refusal.contains("fewer than five sites"), "{refusal}");
 }
+
+#[tokio::test]
+async fn a_node_that_has_left_stays_closed_though_its_configuration_changes_as_it_stops() {
+    let mut cluster = Cluster::empty();
+    cluster.init().await;
+    let path = cluster.dir().join("nyc1-0");
+    let folder = roost_node::config::NodeFolder::open(&path).unwrap();
+    folder.close_for_good().unwrap();
+    folder.revise(|config| config.declare_lost(roost_core::ids::NodeId(4))).unwrap();
+    let saved = ClusterConfig::load(&path.join("charter.json")).unwrap();
+    assert!(!saved.admits(folder.me) && saved.nodes().count() == 3);
+}

@@ -1,8 +1,10 @@
 //! A node's folder, while the node runs. A change is on disk before anything acts on it.
 
+use std::borrow::Cow;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
@@ -25,6 +27,8 @@ pub struct NodeFolder {
     credentials: Mutex<Credentials>,
     /// Held while the configuration or the credentials change, so that changes take turns.
     changing: Mutex<()>,
+    /// The node has left, and every configuration that it still saves must say so.
+    is_closed: AtomicBool,
     _lock: File,
 }
 
@@ -59,6 +63,7 @@ impl NodeFolder {
             config: watch::Sender::new(config.into()),
             credentials: credentials.into(),
             changing: Mutex::default(),
+            is_closed: AtomicBool::new(false),
             _lock: lock,
         })
     }
@@ -129,7 +134,7 @@ impl NodeFolder {
         if new.config_version() == old.config_version() && new.map.version == old.map.version {
             return Ok(());
         }
-        new.save(&self.path.join(CONFIG_FILE))?;
+        self.save(&new)?;
         if new.authorities != old.authorities {
             let mut credentials = self.credentials.lock();
             let Credentials { identity, public, .. } = &*credentials;
@@ -144,9 +149,16 @@ impl NodeFolder {
     /// finish its requests.
     pub fn close_for_good(&self) -> Result<()> {
         let _turn = self.changing.lock();
-        let mut last = ClusterConfig::clone(&self.config());
-        last.declare_lost(self.me)?;
-        last.save(&self.path.join(CONFIG_FILE))
+        self.is_closed.store(true, Ordering::Relaxed);
+        self.save(&self.config())
+    }
+
+    fn save(&self, config: &ClusterConfig) -> Result<()> {
+        let mut config = Cow::Borrowed(config);
+        if self.is_closed.load(Ordering::Relaxed) {
+            config.to_mut().declare_lost(self.me)?;
+        }
+        config.save(&self.path.join(CONFIG_FILE))
     }
 
     /// Takes a new certificate for the same key, if peers would accept it.
