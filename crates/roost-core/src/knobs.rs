@@ -13,6 +13,8 @@ pub struct Knobs<'a> {
 
 impl Knobs<'_> {
     /// Leaders ask for promises of about this length, whatever their demand.
+    // Off by default, since demand picks better lengths. It gains no speed, and only lets the
+    // simulator reach short leases with little load. See journal/short-promises.md.
     pub fn force_promises(self, length: Option<Duration>) {
         self.shards.force_promises(length);
     }

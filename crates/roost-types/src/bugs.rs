@@ -2,6 +2,9 @@
 //!
 //! They exist only where debug assertions do. A Cargo feature would not do: building the whole
 //! workspace would switch it on for the server too.
+//!
+//! Each is off by default, since it breaks a promise and gains nothing. Only the story that expects
+//! a check to catch it turns it on. See `journal/simulator.md`.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {

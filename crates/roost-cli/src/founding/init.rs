@@ -31,9 +31,15 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 1, conflicts_with_all = ["node", "nodes"])]
     #[arg(value_parser = nodes_per_site())]
     nodes_per_site: u16,
+    // Off by default, since anyone who reaches such a cluster controls it. It gains no speed. Give
+    // it to try load and faults on a private network. See
+    // journal/bugs/test-bed-on-every-interface.md.
     /// Emulate the topology's links, allow `roost fault`, and ask for no tokens
     #[arg(long)]
     test_bed: bool,
+    // Off by default, since tokens would travel in the clear. It spares the node its clients' TLS,
+    // which was not measured apart from tokens; journal/call-cost.md has both together. Give it only
+    // if a proxy ends TLS and the path from there is private.
     /// Serve clients without TLS, behind a proxy that has it
     #[arg(long)]
     plain_http: bool,

@@ -34,6 +34,8 @@ pub struct DeclareLostArgs {
     /// Nodes, as `roost status` names them. This cannot be undone
     #[arg(value_name = "NODE", required = true)]
     nodes: Vec<String>,
+    // Off by default, since a fence cannot be undone. It gains no speed. Give it only when the other
+    // shards matter more than those that it may end. See journal/fences.md.
     /// Go on even if some shard could then never recover, or that cannot be ruled out
     #[arg(long)]
     force: bool,

@@ -68,18 +68,26 @@ impl Builder {
     /// lanes. Each call then goes to the one that handles its object, which saves a hop. Objects'
     /// lanes differ by `tenant`, which is `default` unless the token names another. Further sites
     /// are expected to follow in the same way.
+    // Off by default, since only the caller knows which gateways make up a site. On thirty machines
+    // at 240,000 requests/s, it took near writes' p99 from 136 to 33 ms on an early build. Turn it
+    // on for a server whose site has several nodes. See journal/separate-machines.md.
     pub fn by_lane(self, nodes: usize, tenant: impl Into<String>) -> Self {
         let count = nodes.min(self.gateways.len());
         Self { lanes: Lanes { count, tenant: tenant.into() }, ..self }
     }
 
     /// Returns the first error of each call instead of trying again.
+    // Off by default, since a failover then shows as an error. It gains a quick failure, which was
+    // not measured. Turn it on to ask one node, or to retry by yourself. See
+    // journal/client-sessions.md.
     pub fn without_retries(mut self) -> Self {
         self.retry = false;
         self
     }
 
     /// Sends every call however busy the gateway is, as a browser does. This is for load tests.
+    // Off by default, since such clients lengthen an overload. It gains only a harsher test, so turn
+    // it on only to play browsers. journal/one-rule-for-load.md has the figures of both kinds.
     pub fn without_holding_back(mut self) -> Self {
         self.holds_back = false;
         self

@@ -23,6 +23,9 @@ pub(crate) fn attempt_timeout_of(call: &Call<'_>) -> Duration {
 }
 
 /// How calls travel to a gateway.
+// The three fixed protocols are off by default, since `Auto` is within about a tenth of the best for
+// small calls: 3.1 µs of a client's CPU for a busy read, against 2.9 on a WebSocket, 9.1 on HTTP/2
+// and 13 on HTTP/1.1. Fix one only if a proxy needs it. See journal/call-cost.md.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[cfg_attr(feature = "clap", derive(clap::ValueEnum))]
 pub enum Protocol {
