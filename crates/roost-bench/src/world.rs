@@ -170,6 +170,14 @@ impl World {
 }
 
 #[cfg(test)]
+impl World {
+    pub fn without_nodes() -> Self {
+        let cluster = serde_json::from_str(r#"{"nodes": []}"#).unwrap();
+        Self { map: Geography::two_metros(), cluster, nodes_by_site: Vec::new() }
+    }
+}
+
+#[cfg(test)]
 impl Geography {
     /// Five sites around New York, then five around London.
     pub fn two_metros() -> Self {

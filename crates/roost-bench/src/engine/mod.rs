@@ -2,6 +2,8 @@
 
 mod caller;
 mod fleet;
+#[cfg(test)]
+mod known_bugs;
 mod padding;
 mod schedule;
 mod senders;

@@ -9,6 +9,7 @@ mod dev;
 mod disks;
 mod fences;
 mod format_1;
+mod known_bugs;
 mod legacy_keys;
 mod membership;
 mod old_folders;

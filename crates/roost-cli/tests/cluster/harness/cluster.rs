@@ -306,7 +306,9 @@ impl Drop for Cluster {
         if self.dev.is_some() {
             self.stop_dev(Signal::TERM);
         }
-        if std::thread::panicking() {
+        // A test of a known bug panics on every run, and would fill the disk with its folders.
+        let is_expected = std::thread::current().name().is_some_and(|it| it.contains("known_bug_"));
+        if std::thread::panicking() && !is_expected {
             self.dir.disable_cleanup(true);
             eprintln!("the cluster's logs and disks are in {}", self.dir().display());
         }

@@ -56,6 +56,11 @@ impl Ran {
         stderr
     }
 
+    /// The message of a command that has failed, if it has.
+    pub fn failure(self) -> Option<String> {
+        (!self.0.status.success()).then(|| self.error())
+    }
+
     /// The message of a command that must have failed.
     #[track_caller]
     pub fn error(self) -> String {

@@ -1,0 +1,46 @@
+//! Bugs of the generator that are still open. Each test fails once its bug is gone.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Instant;
+
+use roost_check::{Call, Class};
+use roost_client::Client;
+
+use super::caller::Caller;
+use crate::analysis::Analysis;
+use crate::faults::SlowLinks;
+use crate::job::{Job, Object, Sample};
+use crate::run::{Clock, Run, SampleLog, Window};
+use crate::world::World;
+
+/// The generator has too many requests in flight, and gives one up without sending it.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_request_that_was_never_sent_does_not_count_as_unanswered() {
+    let (clock, sample_log) = (Clock::showing(0, Instant::now()), SampleLog::new().unwrap());
+    let run = Arc::new(Run::new(World::without_nodes(), "test".into(), clock, 0, &[0]));
+    let caller = Caller {
+        run: Arc::clone(&run),
+        client: Client::builder(["http://127.0.0.1:1"]).build().unwrap(),
+        session: 0,
+        fresh_keys: false,
+        recorder: Rc::new(RefCell::new(sample_log.recorder())),
+    };
+    caller.recorder.borrow_mut().record(&Sample::put(0, 0, 0.0));
+    let register = Object::new(Class::Register, 'r', 1, 0);
+    caller.give_up(&Job::new(0, register, Call::Put { value: 1 }), 0);
+    drop(caller);
+
+    let analysis = Analysis {
+        map: &run.world.map,
+        run: &run.name,
+        window: Window { start: 0, end: 1_000_000 },
+        slow_links: &SlowLinks::default(),
+        clock_error: 0,
+        usage: None,
+    };
+    let figures = analysis.of(sample_log.finish().unwrap(), None, None).unwrap().figures;
+    assert!(figures.unanswered == 0, "KNOWN BUG: the cluster is blamed for it");
+}

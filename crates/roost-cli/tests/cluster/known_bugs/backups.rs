@@ -1,0 +1,103 @@
+//! Exports that fail, and files that cannot be restored.
+
+use std::process::Stdio;
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpListener;
+use tokio::process::Command;
+use tokio::time::timeout;
+
+use super::LONDON;
+use crate::backup::sealed;
+use crate::harness::{Cluster, NYC, ROOST, get, put, roost};
+use crate::membership::start_added_node;
+
+async fn confine(cluster: &Cluster, sites: &str) {
+    put(&cluster.client("lon1-0"), "private@lon1", "kept").await;
+    cluster.roost(&["move", "register", "private@lon1", "--confine", sites]).await.ok();
+}
+
+/// The object is confined to the nine sites that have nodes. Then a nearer site gets one.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_confined_object_is_restored_into_the_same_sites() {
+    let (mut old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
+    old.roost(&["remove", "--site", "lon4"]).await.ok();
+    confine(&old, "lon1,lon2,lon3,lon5,nyc1,nyc2,nyc3,nyc4,nyc5").await;
+    let address = old.free_address();
+    old.roost(&["add", "lon4", &address]).await.ok();
+    start_added_node(&mut old, "lon4-1").await;
+    assert_eq!(get(&old.client("lon1-0"), "private@lon1").await, "kept");
+    let file = old.dir().join("export.jsonl").display().to_string();
+    old.roost(&["export", &file]).await.ok();
+
+    if let Some(error) = new.roost(&["import", &file]).await.failure() {
+        assert!(!error.contains("no_place"), "KNOWN BUG: {error}");
+        panic!("{error}");
+    }
+    assert_eq!(get(&new.client("lon1-0"), "private@lon1").await, "kept");
+}
+
+/// The new cluster lacks one of the five sites of a confinement.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_an_object_that_an_import_refuses_stops_no_export() {
+    let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
+    confine(&old, LONDON).await;
+    let export = old.roost(&["export", "-"]).await.ok();
+    let export = export.replace("lon4", "mars");
+    let [header, record, _] = export.lines().collect::<Vec<_>>()[..] else { panic!() };
+    let file = new.dir().join("export.jsonl").display().to_string();
+    std::fs::write(&file, sealed(header, &[record])).unwrap();
+
+    let refusal = new.roost(&["import", &file]).await.failure();
+    assert!(refusal.is_none_or(|it| it.contains("register/private@lon1")));
+    let failure = new.roost(&["export", "-"]).await.failure();
+    assert!(failure.is_none(), "KNOWN BUG: {failure:?}");
+}
+
+/// One machine takes connections and says nothing. Another crashes as the export's survey ends.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_an_export_outlasts_a_failover_beside_a_silent_site() {
+    let mut cluster = Cluster::production().await;
+    let token = cluster.token(&["admin", "backups"]).await;
+    let trusted = cluster.target.authority.as_ref().unwrap().display().to_string();
+    cluster.kill(&["nyc1-0"]).await;
+    cluster.until_healthy(&NYC[1..]).await;
+    put(&cluster.client("nyc3-0"), "r@nyc3", 1).await;
+    let report = cluster.roost(&["inspect", "register", "r@nyc3", "--json"]).await.json();
+    let leader = report["owner"].as_str().unwrap();
+    let url = cluster.node(if leader == "nyc4-0" { "nyc5-0" } else { "nyc4-0" }).url.clone();
+    let address = cluster.node("nyc1-0").url.trim_start_matches("https://");
+    let silent = TcpListener::bind(address).await.unwrap();
+
+    // Given one URL, the command first calls the silent machine in its survey.
+    let args = ["export", "-", "--url", &url, "--token", &token, "--authority", &trusted];
+    let crash = async {
+        let survey = silent.accept().await.unwrap();
+        cluster.kill(&[leader]).await;
+        drop(survey);
+    };
+    let failure = tokio::join!(roost(&args), crash).0.failure();
+    assert!(failure.is_none(), "KNOWN BUG: {failure:?}");
+}
+
+/// Its output is not read. It then polls nothing: neither a signal, as here, nor its nodes' replies.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_an_export_goes_on_listening_while_its_output_waits() {
+    let cluster = Cluster::production().await;
+    put(&cluster.client("nyc1-0"), "r", "x".repeat(900_000)).await;
+    let mut command = Command::new(ROOST);
+    command.args(["export", "-", "--dir"]).arg(cluster.dir()).kill_on_drop(true);
+    let mut export = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut output = export.stdout.take().unwrap();
+    output.read_exact(&mut vec![0; 100_000]).await.unwrap();
+
+    kill_process(Pid::from_raw(export.id().unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+    let ended = timeout(Duration::from_secs(10), export.wait()).await;
+    assert!(ended.is_ok(), "KNOWN BUG: a write to its output blocks its only thread");
+}

@@ -1,0 +1,94 @@
+//! Commands that hang, race or check too little.
+
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
+use roost_client::Method;
+use roost_node::admin::NodeReport;
+use roost_node::config::Settings;
+use rustix::process::Signal;
+use tokio::time::timeout;
+
+use super::{LONDON, holds_within};
+use crate::harness::{Cluster, NYC, put, until};
+
+/// An object is confined to five sites, and one of those is removed.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_removal_ends_or_names_the_confined_object_that_holds_it_up() {
+    let cluster = Cluster::dev().await;
+    put(&cluster.client("lon1-0"), "private@lon1", 1).await;
+    cluster.roost(&["move", "register", "private@lon1", "--confine", LONDON]).await.ok();
+
+    let removal = cluster.roost(&["remove", "--site", "lon4"]);
+    let has_ended = timeout(Duration::from_secs(25), removal).await.is_ok();
+    let status = cluster.status().await.to_string();
+    assert!(has_ended || status.contains("private"), "KNOWN BUG: it waits, and nothing says why");
+}
+
+/// Two runs of `certs new-authority` overlap, which they do in most rounds.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_the_operators_file_trusts_the_authority_that_will_renew() {
+    let cluster = Cluster::production().await;
+    let read = |file| fs::read_to_string(cluster.dir().join("operator").join(file)).unwrap();
+    let run = async || cluster.roost(&["certs", "new-authority"]).await.failure();
+    for _ in 0..60 {
+        let failures = tokio::join!(run(), run());
+        assert!(failures.0.is_none() || failures.1.is_none(), "{failures:?}");
+        let is_trusted = read("trusted.pem").contains(&read("authority.crt"));
+        assert!(is_trusted, "KNOWN BUG: `certs renew` would now lock every client out");
+    }
+}
+
+/// Two of five nodes are down, and a third is drained by the admin call and not by the command.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_no_node_says_that_it_is_drained_while_its_shards_need_it() {
+    let mut cluster = Cluster::production().await;
+    let token = cluster.token(&["admin", "on-call"]).await;
+    let admin = cluster.builder("nyc3-0").token(token).without_retries().build().unwrap();
+    cluster.kill(&NYC[..2]).await;
+    cluster.until_healthy(&NYC[2..]).await;
+    cluster.roost(&["drain", "nyc3-0"]).await.error();
+
+    let is_drained = holds_within(60, async || {
+        let report = admin.request::<NodeReport>(Method::PUT, "/v1/admin/drain", &1).await;
+        report.is_ok_and(|report| report.drained)
+    });
+    assert!(!is_drained.await, "KNOWN BUG: stopping it would stop every shard");
+}
+
+/// The signal comes while the node reads its settings, which are a pipe here so that it waits.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_sighup_ends_no_node_that_is_starting() {
+    let mut cluster = Cluster::empty();
+    cluster.init().await;
+    let settings = cluster.dir().join("nyc1-0/node.toml");
+    fs::remove_file(&settings).unwrap();
+    assert!(Command::new("mkfifo").arg(&settings).status().unwrap().success());
+    cluster.start(&["nyc1-0"]);
+    let sender = async || tokio::net::unix::pipe::OpenOptions::new().open_sender(&settings).ok();
+    let _open = until("the node reads its settings", sender).await;
+
+    cluster.signal("nyc1-0", Signal::HUP);
+    let exit = timeout(Duration::from_secs(10), cluster.exit_code("nyc1-0")).await;
+    assert!(exit != Ok(None), "KNOWN BUG: the signal ended it");
+    assert!(exit.is_err(), "{}", cluster.log("nyc1-0"));
+}
+
+/// The nodes are known by names, which may have only IPv6 addresses. None is looked up or started.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_node_that_is_known_by_a_name_listens_on_ipv6_too() {
+    let (mut lists, mut cluster) = (Cluster::empty(), Cluster::empty());
+    lists.init().await;
+    let nodes = lists.dir().join("nodes.txt");
+    let named = fs::read_to_string(&nodes).unwrap().replace("127.0.0.1", "roost.test");
+    fs::write(nodes, named).unwrap();
+    cluster.init_from(lists.dir()).await;
+    let address = Settings::load(&cluster.dir().join("nyc1-0")).unwrap().peer_listen;
+    assert!(address.is_ipv6(), "KNOWN BUG: it listens only on {address}");
+}

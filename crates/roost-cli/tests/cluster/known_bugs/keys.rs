@@ -1,0 +1,40 @@
+//! Keys that are taken though they should be refused.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
+use base64::Engine;
+use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+use serde_json::json;
+
+use crate::harness::Cluster;
+
+/// The operator's token key has mode 640.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_secret_that_its_group_can_read_is_refused() {
+    let mut cluster = Cluster::empty();
+    cluster.init().await;
+    let is_refused = async |mode| {
+        let key = cluster.dir().join("operator/token.key");
+        fs::set_permissions(key, Permissions::from_mode(mode)).unwrap();
+        cluster.roost(&["token", "server", "shop"]).await.failure().is_some()
+    };
+    assert!(!is_refused(0o600).await && is_refused(0o604).await);
+    assert!(is_refused(0o640).await, "KNOWN BUG: other users of its group can read it");
+}
+
+/// A tenant's RSA key says that it is for encryption.
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_key_that_is_not_for_signatures_is_not_trusted_for_tokens() {
+    let cluster = Cluster::production().await;
+    let (file, modulus) = (cluster.dir().join("key.json"), URL_SAFE_NO_PAD.encode([0xc5; 256]));
+    let add = async |purpose| {
+        let key = json!({"kid": purpose, "use": purpose, "kty": "RSA", "n": modulus, "e": "AQAB"});
+        fs::write(&file, key.to_string()).unwrap();
+        cluster.roost(&["key", "add", "default", file.to_str().unwrap()]).await
+    };
+    add("sig").await.ok();
+    assert!(add("enc").await.failure().is_some(), "KNOWN BUG: it now vouches for tokens");
+}

@@ -1,0 +1,38 @@
+//! Bugs of the store that are still open. Each test fails once its bug is gone.
+
+use super::*;
+use crate::disk::store::policy::{MAX_RUNS, TABLE_BYTES};
+
+/// A view, such as an export's, keeps more in old tables than the disk has free.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_runs_stay_few_while_a_view_is_kept_on_a_tight_disk() {
+    let folder = tempdir().unwrap();
+    let mut store = Store::open_intact(folder.path());
+    (0..4).for_each(|first| checkpoint(&mut store, (first..40_000).step_by(4).map(put)));
+    store.capacity = Some(store.tables.file_bytes() * 3 / 2);
+    let _view = store.view();
+    settle(&mut store, Effort::Sweep);
+    for number in 0..2 * MAX_RUNS as u32 {
+        checkpoint(&mut store, [put(number), put(39_000 + number)]);
+        settle(&mut store, Effort::Usual);
+    }
+    assert!(store.free_bytes().unwrap() > 8 * TABLE_BYTES);
+    assert!(store.run_count() <= MAX_RUNS, "KNOWN BUG: {} runs", store.run_count());
+}
+
+/// Nearly all of a store is overwritten, but that is less than a full table.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_the_space_of_a_few_overwritten_rows_comes_back() {
+    let [folder, fresh] = [(); 2].map(|()| tempdir().unwrap());
+    let short = || (0..50).map(|number| (key(number), Some("short".into())));
+    checkpoint(&mut Store::open_intact(fresh.path()), short());
+    let mut store = Store::open_intact(folder.path());
+    let long = Bytes::from(vec![1; 1000]);
+    checkpoint(&mut store, (0..50).map(|number| (key(number), Some(long.clone()))));
+    checkpoint(&mut store, short());
+    settle(&mut store, Effort::Sweep);
+    let (used, needed) = (disk_bytes(folder.path()), disk_bytes(fresh.path()));
+    assert!(used <= needed * 4 / 3 + TABLE_BYTES / 2, "KNOWN BUG: {used} bytes for {needed}");
+}
