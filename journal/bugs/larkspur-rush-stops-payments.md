@@ -26,6 +26,10 @@ would add a message or an effect, and says so. [The journal of the effect queue]
 
 Larkspur's backlog was gone 35 s after the rush.
 
+In another run on real processes, 24,000 checkouts came in 13 s. The node took 12,979, refused the rest, and `roost status` called it `overloaded`. Then the bank
+was out for 8 s, and the node was killed. 28 s later 10,786 orders were sold, 2,193 were refunded and none was open. Why so many were refunded was not traced. Four nodes
+then ran 1,024 charges each, which may have slowed the test's bank past Larkspur's 3 s.
+
 ## Tests
 
 - `roost-node`, `effect_backlogs`: real processes. An effect that waited is begun once, and a full node refuses and says so.
