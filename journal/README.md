@@ -63,6 +63,17 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [client-sessions](client-sessions.md) | The Rust client's keys and versions, in bounded memory |
 | [typescript-client](typescript-client.md) | Watches share one WebSocket, and a browser's calls stay on HTTP |
 | [call-cost](call-cost.md) | A busy client's calls move to a WebSocket, which no call waits for |
+| **Correctness** | |
+| [bugs/](bugs) | One file for each bug: who found it, its cause, its fix or why it is still open, and its test |
+| [recovery-rule](recovery-rule.md) | Which disks a recovery may trust, with the argument and a model |
+| [fences](fences.md) | A fence's check is current, covers every shard, and holds until it acts |
+| [data-labels](data-labels.md) | The log and the store each say whose they are; what becomes of data with no label |
+| [kept-time](kept-time.md) | The cluster keeps its time, and wall clocks only steer it |
+| [members-that-a-build-lacks](members-that-a-build-lacks.md) | A row is stored as written, and a build that lacks a member waits. It replaces the merge of [stored-shapes](stored-shapes.md) |
+| [effect-queue](effect-queue.md) | Effects wait for a place before their time starts, and a full node refuses new work |
+| [watches-are-current-or-stalled](watches-are-current-or-stalled.md) | A node calls a watch stalled unless it is proved current |
+| [watch-status](watch-status.md) | How both clients tell their users of a stall |
+| [memory-shares](memory-shares.md) | Large bodies count against their caller |
 | **Checking** | |
 | [history-checker](history-checker.md) | Histories are sorted by version, not searched |
 | [simulator](simulator.md) | How we know that the simulator looks in the right places, and the bugs that it found |

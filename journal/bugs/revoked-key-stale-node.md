@@ -27,3 +27,5 @@ command again and only then pauses the node, holds.
 **What is left.** A write that was admitted before the removal and answered `unknown` may still commit, like any such write. A node of d031bd6 checks nothing twice.
 
 **Cost.** A removal takes 6 s, and needs every node up or fenced to succeed. A node that starts with fewer than two peers in reach answers tokens with 503 after a second.
+A model tester of the fix showed that this also stops `declare-lost --force` when only two of five nodes return (`declare-lost-uninformed`). That stays: no shard could recover there, and an exception for
+admins would let a removed admin key fence nodes.

@@ -12,6 +12,9 @@ as well. That would shut out live tokens, so `finish-upgrade` names such keys an
 **Also considered.** Having the operator remove each key and add it again leaves a gap in which good tokens get a final 401. Changing a key in place needs a new kind of change,
 which cannot be used before the upgrade that it is a condition of.
 
+The first fix made that check in the command. A model tester of the fix ran d031bd6's `finish-upgrade` against upgraded nodes, which passed it by and shut users out for good
+(`old-cli-finishes-upgrade`). The node now makes it.
+
 **Tests.** `a_token_that_is_meant_for_another_service_is_refused`, whose two cases with no `aud` were the bug and now expect a refusal;
 `a_tenants_key_from_the_last_release_needs_no_audience_until_the_upgrade_is_finished`; and the refusal in both tests of `upgrade::earlier_releases`.
 

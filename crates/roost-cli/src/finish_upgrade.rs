@@ -3,7 +3,8 @@
 use anyhow::{Context, Result};
 use roost_client::Target;
 use roost_core::cluster::MapChange;
-use roost_node::config::{ClusterConfig, ConfigChange, DEFAULT_AUDIENCE};
+use roost_node::admin::Proposal;
+use roost_node::config::ConfigChange;
 
 use crate::output;
 use crate::remote::Remote;
@@ -32,10 +33,9 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let common = newest.iter().map(|&(_, version)| version).min().context("there is no node")?;
     if common > remote.config.map.wire_version {
-        if !args.tokens_have_audience {
-            require_audiences(&remote.config)?;
-        }
-        remote.propose(ConfigChange::Map(MapChange::RaiseWireVersion(common))).await?;
+        let change = ConfigChange::Map(MapChange::RaiseWireVersion(common));
+        let tokens_have_audience = args.tokens_have_audience;
+        remote.submit(Proposal { after: 0, change, tokens_have_audience }).await?;
     }
     // Fences that the last release made came without landmarks.
     let landmarks = Survey::take(&remote).await.landmarks();
@@ -49,16 +49,4 @@ pub async fn run(args: Args) -> Result<()> {
         remote.names(behind.iter().map(|(node, _)| node))
     );
     output::print(&format_args!("Wire version {in_force} is in force.\n"))
-}
-
-fn require_audiences(config: &ClusterConfig) -> Result<()> {
-    let of_tenants = config.token_keys.iter().filter(|key| key.tenant.is_some());
-    let loose = of_tenants.filter(|key| config.required_audience(key).is_none());
-    let ids: Vec<_> = loose.map(|key| &key.id).collect();
-    anyhow::ensure!(
-        ids.is_empty(),
-        "the keys {ids:?} accept tokens with no `aud`, which will be refused after the upgrade; \
-         once all their tokens have {DEFAULT_AUDIENCE:?} there, give --tokens-have-audience"
-    );
-    Ok(())
 }

@@ -255,7 +255,18 @@ impl Import<'_> {
                 return self.endings.borrow_mut().add(record, number);
             }
             Imported::Done => self.imported.update(|count| count + 1),
+            // An owner on the last release says this of any id that is in use.
+            Imported::Exists if !self.remote.config.map.wire_5_in_force() => {
+                let doubt =
+                    "it exists, and until `roost finish-upgrade` nothing shows from which file";
+                eprintln!("cannot vouch for {}: {doubt}", record.name);
+                self.refused.update(|count| count + 1);
+            }
             Imported::Exists => self.existing.update(|count| count + 1),
+            // Going on would start work that could create it, and so keep its backup out.
+            Imported::Failed { detail, retryable: true, is_claimed: false } => {
+                bail!("cannot import {}: {detail}", record.name)
+            }
             // Stopping here would leave every object that waits for its last page unavailable.
             Imported::Failed { detail, .. } => {
                 eprintln!("cannot import {}: {detail}", record.name);

@@ -74,7 +74,12 @@ impl Remote {
     /// Changes the configuration, and has every running node take that up. The others hear it from
     /// their peers once they are back.
     pub async fn propose(&mut self, change: ConfigChange) -> Result<()> {
-        let (client, mut proposal) = (self.client()?, Proposal { after: 0, change });
+        self.submit(Proposal { after: 0, change, tokens_have_audience: false }).await
+    }
+
+    /// As [`Self::propose`]. It sets the proposal's `after` by itself.
+    pub async fn submit(&mut self, mut proposal: Proposal) -> Result<()> {
+        let client = self.client()?;
         loop {
             proposal.after = self.config.change_count();
             match client.request(Method::PUT, "/v1/admin/amendments", &proposal).await {

@@ -1,11 +1,14 @@
 //! An import succeeds only if the whole file is in, and names what it left out.
 
+use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
+use tokio::process::Command;
 
 use crate::backup::sealed;
-use crate::harness::{Cluster, get, put, read};
+use crate::harness::{Cluster, ROOST, call, get, put, read, until};
 
 async fn export(cluster: &Cluster, name: &str) -> String {
     let file = cluster.dir().join(name).display().to_string();
@@ -88,4 +91,66 @@ async fn an_object_that_is_pinned_to_a_site_with_no_node_is_refused_by_name() {
     new.roost(&["remove", "--site", "lon4"]).await.ok();
     let error = new.roost(&["import", &file]).await.error();
     assert!(error.contains("register/r") && error.contains("lacks"), "{error}");
+}
+
+async fn create_hall_with_timer(cluster: &Cluster) {
+    let client = cluster.client("nyc1-0");
+    call(&client, "seatmap", "hall@nyc1", "create", json!({"seats": 3})).await;
+    let hold = json!({"buyer": "ada", "seats": [1], "ttl_ms": 600_000});
+    call(&client, "seatmap", "hall@nyc1", "hold", hold).await;
+}
+
+async fn hall_has_started(cluster: &Cluster) -> bool {
+    cluster.roost(&["inspect", "seatmap", "hall@nyc1", "--json"]).await.json()["exists"] == true
+}
+
+/// Its work could create the object that is missing, which no later run could then restore.
+#[tokio::test]
+async fn no_work_starts_while_an_outage_keeps_an_object_of_the_file_out() {
+    let (old, mut new) = tokio::join!(Cluster::dev(), Cluster::dev());
+    create_hall_with_timer(&old).await;
+    put(&old.client("lon1-0"), "r@lon1", 1).await;
+    let export = old.roost(&["export", "-"]).await.ok();
+    drop(old);
+    let (header, records) = export.split_at(export.find('\n').unwrap() + 1);
+
+    let mut import = Command::new(ROOST);
+    import.args(["import", "-", "--dir"]).arg(new.dir()).stdin(Stdio::piped()).kill_on_drop(true);
+    let mut import = import.spawn().unwrap();
+    let mut input = import.stdin.take().unwrap();
+    input.write_all(header.as_bytes()).await.unwrap();
+    let client = new.client("lon1-0");
+    until("the import has raised every floor", async || {
+        for id in (0..100).map(|n| format!("unborn{n}@lon{}", n % 5 + 1)) {
+            let read = client.object("register", &id).read::<Value>("get", &()).await.unwrap();
+            (read.version > 1 << 40).then_some(())?;
+        }
+        Some(())
+    })
+    .await;
+    new.kill(&["lon3-0", "lon4-0", "lon5-0"]).await;
+    input.write_all(records.as_bytes()).await.unwrap();
+    drop(input);
+    assert!(!import.wait().await.unwrap().success());
+    assert!(!hall_has_started(&new).await);
+}
+
+#[tokio::test]
+async fn a_confined_object_that_cannot_be_placed_for_now_holds_up_no_other() {
+    let (old, mut new) = tokio::join!(Cluster::dev(), Cluster::dev());
+    create_hall_with_timer(&old).await;
+    put(&old.client("nyc1-0"), "r@nyc1", 1).await;
+    old.roost(&["move", "register", "r@nyc1", "--confine", "nyc1,nyc2,nyc3,nyc4,nyc5"]).await.ok();
+    let file = new.dir().join("file").display().to_string();
+    old.roost(&["export", &file]).await.ok();
+    drop(old);
+
+    new.kill(&["nyc5-0"]).await;
+    until("the shard has a member outside", async || {
+        let report = new.roost(&["inspect", "register", "r@nyc1", "--json"]).await.json();
+        report.to_string().contains("\"lon").then_some(())
+    })
+    .await;
+    assert!(new.roost(&["import", &file]).await.error().contains("register/r@nyc1"));
+    assert!(hall_has_started(&new).await);
 }

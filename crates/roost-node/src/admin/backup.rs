@@ -48,6 +48,9 @@ pub enum Imported {
     Failed {
         detail: String,
         retryable: bool,
+        /// The id is being imported, so messages to it wait, and none can create it.
+        #[serde(default)]
+        is_claimed: bool,
     },
 }
 
@@ -98,12 +101,15 @@ pub(super) async fn import(
     (file, records): (FileId, Vec<(Record, PageNumber)>),
 ) -> Vec<Imported> {
     let outcomes = stream::iter(records).map(|(record, number)| async move {
-        match import_one(node, file, &record, number).await {
+        let mut is_claimed = !record.page.first;
+        match import_one(node, file, &record, number, &mut is_claimed).await {
             Ok(()) => Imported::Done,
             Err(problem) if problem.code == "exists" => Imported::Exists,
-            Err(problem) => {
-                Imported::Failed { detail: problem.to_string(), retryable: problem.retryable }
-            }
+            Err(problem) => Imported::Failed {
+                detail: problem.to_string(),
+                retryable: problem.retryable,
+                is_claimed,
+            },
         }
     });
     outcomes.buffered(OBJECTS_AT_ONCE).collect().await
@@ -114,6 +120,7 @@ async fn import_one(
     file: FileId,
     record: &Record,
     number: PageNumber,
+    is_claimed: &mut bool,
 ) -> Result<(), Problem> {
     let (object, map) = (record.name.key()?, node.map());
     let page = record.page.recoded(|text| STANDARD.decode(text).map(Bytes::from));
@@ -139,6 +146,7 @@ async fn import_one(
         let placement = placement(&map, record, site)?;
         let claim = ObjectPage { last: false, rows: Vec::new(), ..page };
         ask(Operation::Import(claim.into(), number, file)).await?;
+        *is_claimed = true;
         ask(Operation::Place(placement)).await?;
     }
     ask(Operation::Import(ObjectPage { first: false, ..page }.into(), number.next(), file)).await

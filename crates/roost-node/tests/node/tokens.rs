@@ -67,6 +67,15 @@ async fn production() -> (Cluster, Signer, Signer) {
     (plan.launch().await, ours, rivals)
 }
 
+async fn before_upgrade() -> (Cluster, Signer, Signer) {
+    let (ours, rivals) = (Signer::new("ours"), Signer::new("rivals"));
+    let mut plan = Cluster::plan(Mode::Production, 0.0);
+    plan.config.token_keys = vec![ours.public_key(None), rivals.public_key(Some("default"))];
+    Arc::make_mut(&mut plan.config.map).wire_version = 4;
+    plan.config.tenants.insert("rival".into(), Quota::default());
+    (plan.launch().await, ours, rivals)
+}
+
 pub fn bearing(client: &Client, token: &str) -> Client {
     client.with("authorization", format!("Bearer {token}"))
 }
@@ -76,7 +85,7 @@ pub async fn apply(admin: &Client, change: ConfigChange) {
     eventually("the change is made", async || {
         let config = admin.get("/v1/admin/charter").await.json;
         let after = config["amendments"].as_array().unwrap().len();
-        let proposal = json!({ "after": after, "amendment": change });
+        let proposal = json!({ "after": after, "amendment": change, "tokens_have_audience": true });
         admin.send("PUT", "/v1/admin/amendments", proposal.to_string()).await.status == 200
     })
     .await;
@@ -351,14 +360,14 @@ async fn a_socket_whose_token_has_lapsed_is_closed_with_a_code() {
 /// The samples were signed by Node.js, with keys that were then thrown away.
 #[tokio::test]
 async fn es256_and_rs256_tokens_are_checked_against_their_keys() {
-    let (cluster, ours, _) = production().await;
+    // Before the upgrade is finished, since the samples have no audience.
+    let (cluster, ours, _) = before_upgrade().await;
     let client = cluster.client(0);
     let admin = bearing(&client, &ours.sign("admin", "ada", "default", 600));
     let samples: [Value; 2] = serde_json::from_str(include_str!("signed_by_node_js.json")).unwrap();
     for mut sample in samples {
         let key = serde_json::from_value(sample["key"].take()).unwrap();
-        // As the cluster's own key, since the samples have no audience.
-        apply(&admin, ConfigChange::AddTokenKey(TokenKey { tenant: None, ..key })).await;
+        apply(&admin, ConfigChange::AddTokenKey(key)).await;
         let token = sample["token"].as_str().unwrap();
         assert_eq!(bearing(&client, token).read("c@a/total").await.result(), 0);
 
@@ -426,11 +435,7 @@ async fn a_node_that_starts_with_an_old_configuration_admits_no_token_of_a_remov
 
 #[tokio::test]
 async fn a_tenants_key_from_the_last_release_needs_no_audience_until_the_upgrade_is_finished() {
-    let (ours, rivals) = (Signer::new("ours"), Signer::new("rivals"));
-    let mut plan = Cluster::plan(Mode::Production, 0.0);
-    plan.config.token_keys = vec![ours.public_key(None), rivals.public_key(Some("default"))];
-    Arc::make_mut(&mut plan.config.map).wire_version = 4;
-    let cluster = plan.launch().await;
+    let (cluster, ours, rivals) = before_upgrade().await;
     let client = cluster.client(0);
     assert!(rivals.is_accepted(&client, json!({}), json!({})).await);
     let admin = bearing(&client, &ours.sign("admin", "ada", "default", 600));

@@ -28,7 +28,7 @@ use crate::txn::Txn;
 const MAX_ROW_KEY_BYTES: usize = 2 * limits::KEY_BYTES;
 
 const IN_USE: &str = "a client, a message or another file has made this object, and an import \
-                      overwrites none; delete it, or import into a fresh cluster";
+                      overwrites none; use a fresh cluster, or delete it if all that it holds can go";
 
 fn is_in_use(header: &Header) -> bool {
     let has_work = header.next_task.is_some() || header.awaited > 0;

@@ -133,6 +133,9 @@ async fn the_last_release_works_beside_this_one_and_can_return_until_the_upgrade
     roll_out(&mut cluster, &writers, &NYC, &last).await;
     sell(&cluster, 3).await;
     roll_out(&mut cluster, &writers, &NYC, ROOST).await;
+    cluster.binary.clone_from(&last);
+    assert!(cluster.roost(&["finish-upgrade"]).await.error().contains("no `aud`"));
+    cluster.binary = ROOST.into();
     finish_upgrade(&cluster).await;
     sell(&cluster, 4).await;
     assert_hall_is_guarded(&cluster).await;
@@ -148,11 +151,14 @@ async fn the_last_release_works_beside_this_one_and_can_return_until_the_upgrade
     writers.verify(&cluster.client("nyc5-0")).await;
     cluster.kill(&NYC).await;
 
-    let (by_last, by_this) = tokio::join!(founded_by("ROOST_LAST"), Cluster::production());
-    for restored in [by_last, by_this] {
+    let (mut by_last, by_this) = tokio::join!(founded_by("ROOST_LAST"), Cluster::production());
+    for restored in [&by_last, &by_this] {
         restored.roost(&["import", &export]).await.ok();
-        assert_sold(&restored, 2).await;
+        assert_sold(restored, 2).await;
     }
+    // Its owners do not say whether this file filled an id, so this release's command cannot either.
+    by_last.binary = ROOST.into();
+    assert!(by_last.roost(&["import", &export]).await.error().contains("cannot vouch for"));
 }
 
 #[tokio::test]
