@@ -6,5 +6,5 @@
 mod repair;
 mod stand_in;
 
-pub use self::repair::{Confinement, Repair};
+pub use self::repair::{Confinement, Interruption, Repair};
 pub use self::stand_in::{StandIns, direct_stand_ins};

@@ -3,7 +3,7 @@
 //! One rule covers a dead member, a node that returns and a changed map. The shard should have a
 //! working node in each of the five sites nearest its anchor, and moves towards that one member at
 //! a time: a learner, then a joint membership, then the new one. A [stand-in](super::stand_in) goes
-//! the same way, and goes first.
+//! the same way, and goes first, but only once while failed voters are being replaced.
 
 use roost_types::Context;
 use roost_types::bugs::Bug;
@@ -47,6 +47,11 @@ impl Confinement {
     }
 }
 
+/// Whether a stand-in has had the learner's place since a voter failed. Each one costs the repair its
+/// copy, so a member that paused again and again would keep the repair from ever ending.
+#[derive(Default)]
+pub struct Interruption(bool);
+
 /// One review of a shard's members.
 pub struct Repair<'a> {
     cx: &'a Context,
@@ -63,6 +68,7 @@ impl<'a> Repair<'a> {
         state: &'a PersistentState,
         followers: &'a Followers,
         confinement: &'a Confinement,
+        Interruption(was_interrupted): &mut Interruption,
     ) -> Self {
         let now = cx.now.instant;
         // Silence is counted across terms, or a shard whose leaders kept changing would never be repaired.
@@ -71,9 +77,17 @@ impl<'a> Repair<'a> {
             host.peers.missed_for(now, it.node, it.heard.quiet_for(now)) >= REPAIR_GRACE
         });
         let overdue = overdue.map(|it| it.node).collect();
-        let wanted =
-            StandIns { cx, state, followers }.wanted(host, |site| confinement.allows(site));
-        Self { cx, state, followers, confinement, findings: SilentMembers { overdue, wanted } }
+        let stand_ins = StandIns { cx, state, followers };
+        let wanted = stand_ins.wanted(host, |site| confinement.allows(site));
+        let findings = SilentMembers { overdue, wanted };
+        let mut repair = Self { cx, state, followers, confinement, findings };
+
+        let is_due = state.log().membership().voters.iter().any(|&it| repair.has_failed(it));
+        *was_interrupted = is_due && (*was_interrupted || stand_ins.current().is_some());
+        if *was_interrupted && wanted.is_some() && repair.has_replacement_in_view(host) {
+            repair.findings.wanted = None;
+        }
+        repair
     }
 
     /// What the leader should append now, if anything.
@@ -153,6 +167,15 @@ impl<'a> Repair<'a> {
                 && !self.state.attested.has_stopped(it.node, it.incarnation())
         };
         self.state.log().membership().has_quorum(|node| self.followers.get(node).is_none_or(runs))
+    }
+
+    /// With no node to turn to there is no copy to protect.
+    fn has_replacement_in_view(&self, host: &mut Host) -> bool {
+        match self.plan(host, None) {
+            RepairPlan::Keep => false,
+            RepairPlan::Wait => self.state.log().membership().learner.is_some(),
+            RepairPlan::Swap { .. } => true,
+        }
     }
 
     fn has_failed(&self, voter: NodeId) -> bool {

@@ -257,6 +257,27 @@ fn a_member_that_made_way_keeps_its_rows_though_another_is_overdue() {
 }
 
 #[test]
+fn a_member_that_pauses_again_and_again_does_not_keep_a_dead_one_from_being_replaced() {
+    let mut metro = Metro::new(4);
+    let [_, second, _, fourth, _] = metro.members;
+    metro.pace_copies(10 * SLOW);
+    metro.sim.crash_site(metro.sim.site_of(fourth));
+    let is_replaced = (0..30).any(|_| {
+        metro.sim.pause(second);
+        metro.put_for(ms(1200));
+        metro.sim.resume(second);
+        metro.put_for(ms(2800));
+        !metro.status().members.contains(&fourth)
+    });
+    assert!(is_replaced, "{} copies were begun", metro.copies_begun());
+
+    metro.sim.pause(second);
+    metro.put_for(secs(2));
+    assert_eq!(metro.status().stand_ins, [metro.sibling], "stand-ins are back after the repair");
+    metro.finish();
+}
+
+#[test]
 fn an_entry_is_backed_only_by_logs_that_end_in_the_leaders_term() {
     let mut metro = Metro::thinned();
     let (far, shard) = (metro.members[4], metro.shard);
