@@ -16,6 +16,8 @@ That fails if the witness has an old disk, which an unconfirmed member cannot ru
 | Look only at silent nodes near the anchor | No proof, since repair goes as far as it must. |
 | **Refuse if three or more other nodes are silent** | A later membership has three good members, and any that answered would have shown it. |
 
+Later the check learnt to [compare logs with landmarks](bugs/fence-ignores-landmark.md), and to [spare emptied founders](bugs/unstarted-node-blocks-fence.md).
+
 ## Two commands at once
 
 | Option | Why not, or why |

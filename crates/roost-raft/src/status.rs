@@ -52,6 +52,12 @@ pub struct ShardStatus {
     #[serde(default)]
     pub commit_term: Term,
     pub last: LogIndex,
+    /// The term in which that entry was made. The last release does not say.
+    #[serde(default)]
+    pub last_term: Option<Term>,
+    /// This member votes for no log that ends before this entry.
+    #[serde(default)]
+    pub landmark: (Term, LogIndex),
     /// Voters, and any learner or outgoing voter.
     pub members: Vec<NodeId>,
     /// The five voters. While one is being replaced, the five from before follow.
@@ -132,6 +138,8 @@ impl ShardStatus {
             commit: state.commit(),
             commit_term: state.committed_base().position.term,
             last: state.log().last_index(),
+            last_term: Some(state.log().last().term),
+            landmark: cx.map.landmarks().get(&state.shard).copied().unwrap_or_default(),
             members: state.log().membership().nodes().collect(),
             voters: state.log().membership().sides().map(<[_]>::to_vec).collect(),
             electorate: state.sides().map(<[_]>::to_vec).collect(),

@@ -61,7 +61,7 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
     if map.shards.iter().any(|shard| nodes.contains(&shard.anchor)) {
         remote.propose(ConfigChange::Map(MapChange::Retire(nodes.clone()))).await?;
     }
-    until_replaced(&mut remote, &nodes).await;
+    until_replaced(&mut remote, &nodes).await?;
     // A node that does not answer is serving no clients, so fencing it is enough.
     let running = nodes.iter().filter(|&&node| remote.config.admits(node));
     join_all(running.map(|&node| stop(&remote, node))).await;
@@ -84,17 +84,39 @@ fn require_five_sites_without(config: &ClusterConfig, nodes: &[NodeId]) -> Resul
     Ok(())
 }
 
-async fn until_replaced(remote: &mut Remote, nodes: &[NodeId]) {
+async fn until_replaced(remote: &mut Remote, nodes: &[NodeId]) -> Result<()> {
     let mut reported = String::new();
     loop {
         let survey = Survey::take_afresh(remote).await;
-        let Some(hindrance) = hindrance(remote, &survey, nodes) else { return };
+        let Some(hindrance) = hindrance(remote, &survey, nodes) else { return Ok(()) };
+        if let Some(founders) = founders_to_fence_first(remote, &survey, nodes) {
+            fence(remote, &founders, Caution::Checked).await?;
+            continue;
+        }
         if hindrance != reported {
             eprintln!("{hindrance}");
             reported = hindrance;
         }
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
+}
+
+/// Those of the nodes that are down, and that only unfounded shards still need. Such a shard can
+/// replace none of the nodes until it is founded, and it is not founded until these are fenced.
+fn founders_to_fence_first(
+    remote: &Remote,
+    survey: &Survey,
+    nodes: &[NodeId],
+) -> Option<Vec<NodeId>> {
+    let map = &remote.config.map;
+    let check = FenceCheck::of(map, survey);
+    let awaited: Vec<_> = map.shard_ids().flat_map(|it| check.awaited_founders(it)).collect();
+    let founders: Vec<_> = nodes.iter().copied().filter(|it| awaited.contains(it)).collect();
+    let mut founded = survey.shards.iter().filter(|(shard, _)| !check.has_no_entries(**shard));
+    let are_replaced =
+        founded.all(|(_, it)| it.serving && !founders.iter().any(|&node| it.needs(node)));
+    (!founders.is_empty() && are_replaced && check.objection(&founders).is_none())
+        .then_some(founders)
 }
 
 /// Why the nodes cannot be stopped yet.
@@ -113,14 +135,19 @@ fn hindrance(remote: &Remote, survey: &Survey, nodes: &[NodeId]) -> Option<Strin
     let leaving = survey.answers().filter(|(node, _)| nodes.contains(node));
     let held = leaving.flat_map(|(_, report)| &report.status.shards).map(|status| status.shard);
     let mut unfounded = held.filter(|&it| map.has_shard(it) && !survey.shards.contains_key(&it));
+    let check = FenceCheck::of(map, survey);
     if let Some(shard) = unfounded.next() {
-        let name = remote.name(map.shard(shard).anchor);
+        let anchor = map.shard(shard).anchor;
+        let name = remote.name(anchor);
+        let advice = match check.hears(anchor) {
+            true => "If that stays, see `roost status`".to_owned(),
+            false => format!("Start it, or `roost remove {name}`"),
+        };
         return Some(format!(
-            "The shards of {name}, which has yet to join, need them until it has. Start it, or \
-             `roost remove {name}`."
+            "The shards of {name}, which has yet to join, need them until it has. {advice}."
         ));
     }
-    FenceCheck::of(map, survey).objection(nodes).map(|why| format!("They must stay: {why}."))
+    check.objection(nodes).map(|why| format!("They must stay: {why}."))
 }
 
 /// Fenced while it ran, a node would leave its clients' requests waiting until they timed out.

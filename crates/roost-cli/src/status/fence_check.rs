@@ -6,7 +6,7 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roost_core::cluster::{ClusterMap, MEMBERS, NodeState};
+use roost_core::cluster::{ClusterMap, Landmarks, MEMBERS, NodeState};
 use roost_core::ids::{LogIndex, NodeId, ShardId};
 use roost_core::shard::{Holding, ShardRole, ShardStatus};
 
@@ -22,6 +22,8 @@ pub struct FenceCheck<'a> {
     /// The nodes that answer, and take part in their shards.
     heard: BTreeSet<NodeId>,
     views: BTreeMap<ShardId, Views<'a>>,
+    /// Those that a fence would bring.
+    landmarks: Landmarks,
 }
 
 /// The worst first.
@@ -30,6 +32,8 @@ enum Objection {
     /// These voters would be fenced, or have had an empty disk.
     TooManyLost(Vec<NodeId>),
     NoRowsLeft,
+    /// No log that is left has every entry that is known to be committed.
+    OnlyOldLogsLeft,
     /// So might these silent voters be.
     SilentVoters(Vec<NodeId>),
     Unheard,
@@ -40,14 +44,16 @@ enum Objection {
 impl<'a> FenceCheck<'a> {
     pub fn of(map: &'a ClusterMap, survey: &'a Survey) -> Self {
         let sound = survey.answers().filter(|(_, report)| report.status.fault.is_none());
-        Self::new(map, sound.map(|(node, report)| (node, &report.status.shards[..])))
+        let answers = sound.map(|(node, report)| (node, &report.status.shards[..]));
+        Self::new(map, answers, survey.landmarks())
     }
 
     fn new(
         map: &'a ClusterMap,
         answers: impl Iterator<Item = (NodeId, &'a [ShardStatus])>,
+        landmarks: Landmarks,
     ) -> Self {
-        let mut check = Self { map, heard: BTreeSet::new(), views: BTreeMap::new() };
+        let mut check = Self { map, heard: BTreeSet::new(), views: BTreeMap::new(), landmarks };
         for (node, statuses) in answers {
             check.heard.insert(node);
             for status in statuses {
@@ -68,6 +74,20 @@ impl<'a> FenceCheck<'a> {
         sides(views).iter().any(|side| those(side, is_confirmed).len() < QUORUM)
     }
 
+    /// Whether members answer, and all have empty logs, as before a shard is founded.
+    pub fn has_no_entries(&self, shard: ShardId) -> bool {
+        let is_empty = |it: &&ShardStatus| it.last == LogIndex::default();
+        self.views.get(&shard).is_some_and(|views| views.values().all(is_empty))
+    }
+
+    /// The silent founders that keep the shard from being founded, though its anchor runs.
+    pub fn awaited_founders(&self, shard: ShardId) -> Vec<NodeId> {
+        let info = self.map.shard(shard);
+        let is_due = self.hears(info.anchor) && self.has_no_entries(shard);
+        let is_fenced = |node| self.map.node(node).state == NodeState::Gone;
+        those(&info.founders, |node| is_due && !self.hears(node) && !is_fenced(node))
+    }
+
     /// Why these nodes must not be fenced, and what would change that.
     pub fn objection(&self, nodes: &[NodeId]) -> Option<String> {
         let (objection, shard) = self.worst_objection(nodes)?;
@@ -85,6 +105,10 @@ impl<'a> FenceCheck<'a> {
             Objection::NoRowsLeft => format!(
                 "shard {shard} would have no member left with all its data, and could never \
                  recover. Bring one back if you can"
+            ),
+            Objection::OnlyOldLogsLeft => format!(
+                "shard {shard} would be left with logs that lack committed entries, and could never \
+                 recover. Bring back a member that has them if you can"
             ),
             Objection::SilentVoters(silent) => {
                 format!("{doubt}, since it lacks an answer from {}. Start those", names(&silent))
@@ -107,10 +131,9 @@ impl<'a> FenceCheck<'a> {
     fn objection_of(&self, shard: ShardId, nodes: &[NodeId]) -> Option<Objection> {
         let Some(views) = self.views.get(&shard) else { return Some(Objection::Unheard) };
         let sides = sides(views);
-        let serves = views.values().any(|it| it.role == ShardRole::Leader && it.serving);
+        let serves = views.values().copied().any(leads);
         let anchor = self.map.shard(shard).anchor;
-        let is_unfounded =
-            self.map.is_joining(anchor) && views.values().all(|it| it.last == LogIndex::default());
+        let is_unfounded = self.map.is_joining(anchor) && self.has_no_entries(shard);
         // Either way its voters are certain.
         let is_known = serves || is_unfounded;
         if is_known && !sides.iter().copied().flatten().any(|voter| nodes.contains(voter)) {
@@ -122,8 +145,11 @@ impl<'a> FenceCheck<'a> {
                 || self.map.find_node(node).is_some_and(|info| info.state == NodeState::Gone)
         };
         let has_log = |it: &&ShardStatus| it.holding != Holding::Blank && !it.was_emptied;
-        let is_lost =
+        let is_spoiled =
             |node| is_fenced(node) || (self.hears(node) && !views.get(&node).is_some_and(has_log));
+        // Emptied founders lost nothing, and the shard is founded with them while its node is joining.
+        let ignores_emptied = is_unfounded && !is_fenced(anchor);
+        let is_lost = |node| if ignores_emptied { is_fenced(node) } else { is_spoiled(node) };
         // A node that has yet to start has nothing to lose.
         let is_unstarted = |node| is_unfounded && node == anchor;
         let is_silent = |node| !self.hears(node) && !is_fenced(node) && !is_unstarted(node);
@@ -137,8 +163,18 @@ impl<'a> FenceCheck<'a> {
         if let Some(objection) = sides.iter().filter_map(of_side).min() {
             return Some(objection);
         }
-        if !views.iter().any(|(&node, it)| it.holding == Holding::Whole && !is_lost(node)) {
+        if !views.iter().any(|(&node, it)| it.holding == Holding::Whole && !is_spoiled(node)) {
             return Some(Objection::NoRowsLeft);
+        }
+        // Reports are not of one moment, so the logs of a busy shard may seem to trail its commit.
+        // But its leader has every committed entry, and so has one of any three confirmed voters.
+        let left = |node| views.get(&node).filter(|_| !is_spoiled(node));
+        let is_confirmed = |node| left(node).is_some_and(|it| it.confirmed);
+        let is_current = |node| left(node).is_some_and(|it| leads(it) || self.reaches_landmark(it));
+        if sides.iter().any(|side| those(side, is_confirmed).len() < QUORUM)
+            && !sides.iter().copied().flatten().copied().any(is_current)
+        {
+            return Some(Objection::OnlyOldLogsLeft);
         }
 
         // Three voters took part in any change. One of any three knows of it, unless its disk is
@@ -148,6 +184,18 @@ impl<'a> FenceCheck<'a> {
         let silent: Vec<_> = self.map.node_ids().filter(may_be_member).collect();
         (!is_sure && silent.len() >= QUORUM).then_some(Objection::MayHaveMoved(silent))
     }
+
+    /// Whether a recovery could begin from this log, once the fence has brought its landmarks.
+    fn reaches_landmark(&self, status: &ShardStatus) -> bool {
+        let known = [self.map.landmarks(), &self.landmarks].map(|it| it.get(&status.shard));
+        let (term, index) = known.into_iter().flatten().max().copied().unwrap_or_default();
+        matches!(status.holding, Holding::Whole | Holding::LogOnly)
+            && (status.last_term.unwrap_or(term), status.last) >= (term, index)
+    }
+}
+
+fn leads(status: &ShardStatus) -> bool {
+    status.role == ShardRole::Leader && status.serving
 }
 
 /// Each five that a recovery might need: those of the latest commit, and any that follow it in some

@@ -169,6 +169,7 @@ fn general_advice(remote: &Remote, survey: &Survey, nodes: &[NodeLine]) -> Vec<S
         };
         advice.push(format!("{name} was added but is not running. Start it{or_remove}."));
     }
+    advice.extend(advice_on_founders(remote, survey));
     advice.extend(advice_on_builds(nodes));
     let least_days = nodes.iter().filter_map(|node| node.certificate_days_left).min();
     if let Some(days) = least_days.filter(|&days| days < RENEW_WITHIN_DAYS) {
@@ -178,6 +179,24 @@ fn general_advice(remote: &Remote, survey: &Survey, nodes: &[NodeLine]) -> Vec<S
         advice.push("An old authority is still trusted. `roost certs renew` ends that.".to_owned());
     }
     advice
+}
+
+/// Names what keeps each running node from joining. Its shards are in no finding.
+fn advice_on_founders(remote: &Remote, survey: &Survey) -> BTreeSet<String> {
+    let map = &remote.config.map;
+    let check = FenceCheck::of(map, survey);
+    let advice = |shard| {
+        let (anchor, awaited) = (map.shard(shard).anchor, check.awaited_founders(shard));
+        (map.is_joining(anchor) && !awaited.is_empty()).then(|| {
+            let (name, names) = (remote.name(anchor), remote.names(&awaited));
+            let or_remove = match check.objection(&awaited) {
+                None => format!(", or `roost remove {names}`"),
+                Some(_) => String::new(),
+            };
+            format!("{name} cannot join while it waits for {names}. Start those{or_remove}.")
+        })
+    };
+    map.shard_ids().filter_map(advice).collect()
 }
 
 /// Says which nodes run which build, unless all run one that lacks nothing.

@@ -60,12 +60,7 @@ impl Survey {
 
     /// The latest entry of each shard that any member knows to be committed.
     pub fn landmarks(&self) -> Landmarks {
-        let mut landmarks = Landmarks::new();
-        for status in self.answers().flat_map(|(_, report)| &report.status.shards) {
-            let latest = landmarks.entry(status.shard).or_default();
-            *latest = (status.commit_term, status.commit).max(*latest);
-        }
-        landmarks
+        landmarks_of(self.answers().flat_map(|(_, report)| &report.status.shards))
     }
 
     fn of(remote: &Remote, reports: Vec<(NodeId, Result<NodeReport, Error>)>) -> Self {
@@ -95,6 +90,15 @@ impl Survey {
         shards.retain(|&shard, view| view.serving || !map.is_joining(map.shard(shard).anchor));
         Self { shards, reports }
     }
+}
+
+pub(super) fn landmarks_of<'a>(statuses: impl Iterator<Item = &'a ShardStatus>) -> Landmarks {
+    let mut landmarks = Landmarks::new();
+    for status in statuses {
+        let latest = landmarks.entry(status.shard).or_default();
+        *latest = (status.commit_term, status.commit).max(status.landmark).max(*latest);
+    }
+    landmarks
 }
 
 /// The latest leader knows best. Its followers only repeat what it last told them.

@@ -9,7 +9,7 @@ use roost_node::config::ClusterConfig;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
-use crate::harness::{Cluster, NYC, ROOST, get, put, roost, until};
+use crate::harness::{Cluster, NYC, ROOST, copy_folder, get, put, roost, until};
 use crate::membership::start_added_node;
 
 /// Its shard's members are [`NYC`].
@@ -175,4 +175,65 @@ async fn a_node_that_never_started_is_not_fenced_if_that_would_end_its_shards() 
     let refusal = cluster.roost(&["remove", "nyc1-1"]).await.error();
     assert!(refusal.contains("nothing was fenced"), "{refusal}");
     start_added_node(&mut cluster, "nyc1-1").await;
+}
+
+#[tokio::test]
+async fn the_only_members_whose_disks_are_not_known_to_be_old_are_not_fenced() {
+    let mut cluster = Cluster::dev().await;
+    let (old, intact) = NYC.split_at(3);
+    put(&cluster.client("nyc1-0"), ID, "free").await;
+    cluster.kill(old).await;
+    let backup = |cluster: &Cluster, name: &str| cluster.dir().join(format!("backup-{name}"));
+    old.iter().for_each(|name| copy_folder(&cluster.data_dir(name), &backup(&cluster, name)));
+    cluster.start(old);
+    put(&cluster.client("nyc1-0"), ID, "sold").await;
+    cluster.until_healthy(&cluster.names()).await;
+    // Any fence brings a landmark for every shard.
+    cluster.roost(&["declare-lost", "lon5-0"]).await.ok();
+
+    cluster.kill(&NYC).await;
+    for name in old {
+        std::fs::remove_dir_all(cluster.data_dir(name)).unwrap();
+        copy_folder(&backup(&cluster, name), &cluster.data_dir(name));
+    }
+    cluster.start(old);
+    until_status_says(&cluster, "7 of 9 nodes are running").await;
+    let refusal = cluster.roost(&["declare-lost", "nyc4-0", "nyc5-0"]).await.error();
+    assert!(refusal.contains("logs that lack committed entries"), "{refusal}");
+    until_status_says(&cluster, "Do not fence nyc4-0 nyc5-0").await;
+    cluster.start(intact);
+    assert_eq!(get(&cluster.client("nyc1-0"), ID).await, "sold");
+}
+
+#[tokio::test]
+async fn a_live_and_a_dead_founder_of_a_joining_nodes_shards_are_removed_together() {
+    let mut cluster = Cluster::dev().await;
+    let address = cluster.free_address();
+    cluster.roost(&["add", "nyc1", &address]).await.ok();
+    cluster.kill(&["nyc3-0"]).await;
+    cluster.relist().await;
+    cluster.start(&["nyc1-1"]);
+    until_status_says(&cluster, "nyc1-1 cannot join while it waits for nyc3-0").await;
+
+    cluster.roost(&["remove", "nyc2-0", "nyc3-0"]).await.ok();
+    until_status_says(&cluster, "is healthy").await;
+}
+
+#[tokio::test]
+async fn emptied_founders_of_a_node_that_has_yet_to_start_block_neither_a_fence_nor_its_joining() {
+    let mut cluster = Cluster::dev().await;
+    let address = cluster.free_address();
+    cluster.roost(&["add", "nyc1", &address]).await.ok();
+    let names = cluster.names();
+    let running: Vec<_> = names.iter().filter(|name| *name != "nyc1-1").cloned().collect();
+    for name in &NYC[1..3] {
+        cluster.kill(&[name]).await;
+        std::fs::remove_dir_all(cluster.data_dir(name)).unwrap();
+        cluster.start(&[name]);
+        cluster.until_healthy(&running).await;
+    }
+    cluster.kill(&["nyc4-0"]).await;
+    cluster.roost(&["remove", "nyc4-0"]).await.ok();
+    start_added_node(&mut cluster, "nyc1-1").await;
+    until_status_says(&cluster, "is healthy").await;
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use roost_types::Context;
-use roost_types::ids::{Incarnation, NodeId};
+use roost_types::ids::{Incarnation, LogIndex, NodeId};
 use roost_types::time::Instant;
 use roost_types::wire::raft::{Incarnations, SenderInfo, Trust, VoteRound};
 
@@ -58,8 +58,15 @@ impl Campaign {
         }
 
         let is_lost = |node| roster::is_lost(&cx.map, node);
+        let is_emptied = |node| trust(node) == Some(Trust::Blank);
+        // Every founder syncs a shard's first entry before anything commits. So one whose log is
+        // intact and empty shows that the emptied disks held nothing.
+        let is_unfounded = state.log().last_index() == LogIndex::default()
+            && !is_emptied(cx.me)
+            && cx.map.has_shard(state.shard)
+            && cx.map.is_joining(cx.map.shard(state.shard).anchor);
         if member.is_before_landmark(cx, state.log().last())
-            || state.has_lost_too_much(|node| is_lost(node) || trust(node) == Some(Trust::Blank))
+            || state.has_lost_too_much(|node| is_lost(node) || (is_emptied(node) && !is_unfounded))
         {
             return None;
         }

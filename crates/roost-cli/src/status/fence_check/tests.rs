@@ -1,8 +1,9 @@
 use roost_core::cluster::{MapChange, Topology};
-use roost_core::ids::SiteId;
+use roost_core::ids::{SiteId, Term};
 use serde_json::json;
 
 use super::*;
+use crate::status::survey::landmarks_of;
 
 const FOUNDERS: [u32; 5] = [0, 1, 2, 3, 4];
 
@@ -46,7 +47,8 @@ impl Case {
 
     fn objection(&self, nodes: &[u32]) -> Option<Objection> {
         let answers = self.answers.iter().map(|(&node, statuses)| (NodeId(node), &statuses[..]));
-        FenceCheck::new(&self.map, answers).objection_of(self.shard, &ids(nodes))
+        let landmarks = landmarks_of(self.answers.values().flatten());
+        FenceCheck::new(&self.map, answers, landmarks).objection_of(self.shard, &ids(nodes))
     }
 }
 
@@ -137,7 +139,38 @@ fn restarted_members_are_not_believed_while_a_later_quorum_could_be_silent() {
 }
 
 #[test]
-fn the_shards_of_a_node_that_has_yet_to_start_count_too() {
+fn the_only_logs_that_reach_a_landmark_may_not_be_fenced_whoever_knows_of_it() {
+    let tellers: [fn(&mut Case); 4] = [
+        |case| case.map.raise_landmarks(&[(ShardId(0), (Term(1), LogIndex(12)))].into()),
+        |case| case.status(1).landmark = (Term(1), LogIndex(12)),
+        |case| case.status(1).landmark = (Term(2), LogIndex(5)),
+        |case| {
+            *case.status(3) = restarted(&[FOUNDERS], 12);
+            case.status(3).commit_term = Term(1);
+        },
+    ];
+    for tell in tellers {
+        let mut case = Case::new(&[FOUNDERS], &[4]);
+        (0..3).for_each(|node| case.status(node).last_term = Some(Term(1)));
+        tell(&mut case);
+        assert_eq!(case.objection(&[3, 4]), Some(Objection::OnlyOldLogsLeft));
+        (case.status(2).last_term, case.status(2).last) = (Some(Term(2)), LogIndex(12));
+        assert_eq!(case.objection(&[3, 4]), None);
+        case.status(2).holding = Holding::Partial;
+        assert_eq!(case.objection(&[3, 4]), Some(Objection::OnlyOldLogsLeft));
+    }
+}
+
+#[test]
+fn three_confirmed_members_may_trail_a_commit_that_was_reported_later() {
+    let mut case = Case::new(&[FOUNDERS], &[4]);
+    *case.status(3) = restarted(&[FOUNDERS], 12);
+    (0..3).for_each(|node| case.status(node).confirmed = true);
+    assert_eq!(case.objection(&[3, 4]), None);
+}
+
+/// The shard of node 10, which has been added.
+fn unfounded() -> Case {
     let mut map = world();
     map.apply(&MapChange::AddNode { site: SiteId(0), absent: Vec::new() }).unwrap();
     let shard = map.shard_ids().last().unwrap();
@@ -145,6 +178,23 @@ fn the_shards_of_a_node_that_has_yet_to_start_count_too() {
     for status in case.answers.values_mut().flatten() {
         (status.shard, status.commit, status.last) = (shard, LogIndex(0), LogIndex(0));
     }
+    case
+}
+
+#[test]
+fn the_shards_of_a_node_that_has_yet_to_start_count_too() {
+    let case = unfounded();
     assert_eq!(case.objection(&[1, 2]), None);
     assert_eq!(case.objection(&[1, 2, 3]), too_many(&[1, 2, 3]));
+}
+
+#[test]
+fn emptied_founders_are_no_loss_while_an_intact_one_shows_that_nothing_was_logged() {
+    let mut case = unfounded();
+    (1..3).for_each(|node| case.status(node).holding = Holding::Blank);
+    assert_eq!(case.objection(&[3]), None);
+    assert_eq!(case.objection(&[3, 4]), Some(Objection::NoRowsLeft));
+    assert_eq!(case.objection(&[10]), too_many(&[10, 1, 2]));
+    case.status(4).last = LogIndex(1);
+    assert_eq!(case.objection(&[3]), too_many(&[1, 2, 3]));
 }
