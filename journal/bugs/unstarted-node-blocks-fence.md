@@ -21,6 +21,6 @@ the model of recoveries has no joining nodes.
 **Tests.** `emptied_founders_of_a_node_that_has_yet_to_start_block_neither_a_fence_nor_its_joining` and `emptied_founders_are_no_loss_while_an_intact_one_shows_that_nothing_was_logged`.
 
 **Left.** Such a node must still be started before it can be removed: `known_bug_a_cluster_is_healthy_after_removing_a_node_that_never_started`. A founding that is interrupted, with three founders emptied or
-fenced, does not resume. That is by reading, and has no test.
+fenced, does not resume. `known_bug_a_node_joins_though_it_crashes_while_founding_its_shards_on_emptied_neighbours` shows that.
 
 **Cost.** None known. Nothing was timed.

@@ -34,6 +34,36 @@ fn known_bug_a_cluster_is_healthy_after_removing_a_node_that_never_started() {
     assert!(sick.is_empty(), "KNOWN BUG: {sick:?} fail their health check: {:?}", sim.health());
 }
 
+// Three neighbours get new disks, one at a time, and the added node crashes as it founds its shards.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_node_joins_though_it_crashes_while_founding_its_shards_on_emptied_neighbours() {
+    let mut sim = cluster(&[5], 1);
+    let added = sim.add_node(sim.site("nyc3"));
+    sim.crash(added);
+    sim.run_for(secs(5));
+    let neighbours = ["nyc1", "nyc2", "nyc4"].map(|site| sim.node(site));
+    for neighbour in neighbours {
+        sim.destroy(neighbour);
+        sim.start(neighbour);
+        sim.run_for(secs(5));
+    }
+    sim.start(added);
+    let shard = sim.map().shard_ids().last().unwrap();
+    let has_begun = |sim: &Sim| {
+        let mut statuses = sim.nodes().flat_map(|id| sim.statuses(id));
+        statuses.any(|it| it.shard == shard && it.last.0 > 0)
+    };
+    assert!(sim.run_until(secs(10), has_begun));
+    neighbours.into_iter().for_each(|id| sim.pause(id));
+    sim.run_for(ms(200));
+    sim.crash(added);
+    neighbours.into_iter().for_each(|id| sim.resume(id));
+    sim.start(added);
+    let may_join = sim.run_until(secs(30), |sim| is_ready_to_join(sim, added));
+    assert!(may_join, "KNOWN BUG: no empty log is left to show that the shard held nothing");
+}
+
 // Two of five sites are dead, and each gets a new node.
 #[test]
 #[should_panic(expected = "KNOWN BUG")]
