@@ -21,6 +21,8 @@ pub fn add_to(app: App) -> App {
     .with_route(Route::post("/take-last/{id}"), |edge: Edge| async move {
         let (id, amount) = (edge.parameter("id"), edge.body::<u64>()?);
         let key = edge.request().headers()["idempotency-key"].to_str().unwrap();
+        // A refusal that the handler expects, and goes on from.
+        _ = edge.call("full@a", Counter::CALL.add(1)).key(format!("{key}/first")).await;
         if edge.call(id, Counter::CALL.total()).await? == 1 {
             return Err(Problem::new(StatusCode::CONFLICT, "sold_out", "none is left"));
         }
@@ -46,12 +48,12 @@ async fn a_handlers_snapshot_is_never_behind_what_it_or_its_client_has_seen() {
 #[tokio::test]
 async fn a_keyed_repeat_that_fails_before_its_write_does_not_deny_that_it_applied() {
     let cluster = Cluster::start().await;
+    cluster.client(0).add("full@a", u64::MAX).await;
     let keyed = cluster.client(0).with("idempotency-key", "order-1");
     assert_eq!(keyed.send("POST", "/take-last/c@a", "1").await.json, 1);
     let repeat = keyed.send("POST", "/take-last/c@a", "1").await;
     assert_eq!((repeat.refusal(), &repeat.json["outcome"]), ((409, "sold_out"), &json!("unknown")));
 
-    cluster.client(0).add("full@a", u64::MAX).await;
     let refused = keyed.send("POST", "/take-last/full@a", "1").await;
     assert_eq!(refused.refusal(), (409, "overflow"));
     assert_eq!(refused.json["outcome"], "not_applied", "the object keeps that under the key");

@@ -1,8 +1,8 @@
 //! Keeps count of a handler's writes, so that its failure never hides one that took effect.
 
-use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -16,21 +16,24 @@ pub(super) struct CountedWrites {
     objects: Arc<dyn Objects>,
     /// Writes that were sent, less those known to have changed nothing.
     unrefuted: Arc<AtomicUsize>,
-    /// The request has a key, so an earlier send of it may have written. Only a refusal that an
-    /// object keeps under a key shows that none did.
-    may_have_run: Arc<AtomicBool>,
+    /// The request has a key, so an earlier send of it may have written.
+    is_keyed: bool,
+    /// The last refusal that an object keeps under a key. A send that ends with it ends where every
+    /// earlier one did.
+    kept_refusal: Arc<Mutex<Option<Problem>>>,
 }
 
 impl CountedWrites {
     pub fn new(objects: Arc<dyn Objects>, request: &http::Request<Bytes>) -> Self {
         let is_keyed =
             !request.method().is_safe() && request.headers().contains_key("idempotency-key");
-        Self { objects, unrefuted: Arc::default(), may_have_run: Arc::new(is_keyed.into()) }
+        Self { objects, unrefuted: Arc::default(), is_keyed, kept_refusal: Arc::default() }
     }
 
     /// Makes the problem's outcome that of the whole request, and not just of its last step.
     pub fn qualify(&self, problem: Problem) -> Problem {
-        match self.unrefuted.load(Relaxed) > 0 || self.may_have_run.load(Relaxed) {
+        let is_kept = self.kept_refusal.lock().is_ok_and(|kept| kept.as_ref() == Some(&problem));
+        match self.unrefuted.load(Relaxed) > 0 || (self.is_keyed && !is_kept) {
             true => Problem { outcome: "unknown", ..problem },
             false => problem,
         }
@@ -43,14 +46,17 @@ impl Objects for CountedWrites {
             return self.objects.call(call);
         }
         self.unrefuted.fetch_add(1, Relaxed);
-        let (is_keyed, may_have_run) = (call.idempotency_key.is_some(), self.may_have_run.clone());
+        let (is_keyed, kept) = (call.idempotency_key.is_some(), self.kept_refusal.clone());
         let (answer, unrefuted) = (self.objects.call(call), Arc::clone(&self.unrefuted));
         Box::pin(async move {
             let answer = answer.await;
-            if let Err(Problem { outcome: "not_applied", status, .. }) = &answer {
+            if let Err(problem @ Problem { outcome: "not_applied", status, .. }) = &answer {
                 unrefuted.fetch_sub(1, Relaxed);
-                if is_keyed && *status == StatusCode::CONFLICT {
-                    may_have_run.store(false, Relaxed);
+                if is_keyed
+                    && *status == StatusCode::CONFLICT
+                    && let Ok(mut kept) = kept.lock()
+                {
+                    *kept = Some(problem.clone());
                 }
             }
             answer
