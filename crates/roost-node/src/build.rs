@@ -18,6 +18,7 @@ use roost_sdk::shape::{Description, Gaps, Misfit};
 use xxhash_rust::xxh3::Xxh3;
 
 use crate::config::{ClusterConfig, ConfigChange, NodeFolder, files};
+use crate::known_gaps::KnownGaps;
 
 /// In a node's folder: the digest of the manifest that it last served with.
 const LAST_MANIFEST_FILE: &str = "last-build";
@@ -51,8 +52,7 @@ pub struct Build {
     start: Start,
     /// Unset until the cluster has decided.
     verdict: OnceLock<Result<(), Misfit>>,
-    /// As of a configuration with that many changes.
-    gaps: Mutex<Option<(usize, Arc<Gaps>)>>,
+    gaps: Mutex<KnownGaps>,
 }
 
 /// What the node served with before it was started.
@@ -75,7 +75,7 @@ impl Build {
             [Some(true), Some(true) | None] => Start::SameBuild,
             _ => Start::OtherBuild,
         };
-        let (name, verdict, gaps) = (describe_build(app), OnceLock::new(), Mutex::new(None));
+        let (name, verdict, gaps) = (describe_build(app), OnceLock::new(), Mutex::default());
         let build = Self { name, description, start, verdict, gaps };
         build.review(folder, false);
         build.refusal().map_or(Ok(build), |misfit| Err(misfit.into()))
@@ -131,14 +131,12 @@ impl Build {
 
     /// What this build lacks of the others.
     pub fn gaps(&self, config: &ClusterConfig) -> Arc<Gaps> {
-        let (mut cached, changes) = (self.gaps.lock(), config.change_count());
-        cached.take_if(|(as_of, _)| *as_of < changes);
-        let find = || {
-            let mut gaps = config.shapes.gaps_of(&self.description);
-            gaps.is_upgrading = !config.map.wire_5_in_force();
-            (changes, Arc::new(gaps))
-        };
-        Arc::clone(&cached.get_or_insert_with(find).1)
+        self.gaps.lock().of(&self.description, config)
+    }
+
+    /// Has [`Self::gaps`] take a peer's news into account, before it is saved.
+    pub fn hear(&self, config: &ClusterConfig, news: &[u8]) {
+        self.gaps.lock().hear(config, news);
     }
 
     pub fn is_admitted(&self) -> bool {

@@ -20,6 +20,7 @@ mod handle;
 mod http;
 mod in_cluster;
 mod inbox;
+mod known_gaps;
 mod link;
 pub mod log_queue;
 mod metrics;

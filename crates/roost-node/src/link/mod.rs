@@ -166,7 +166,10 @@ impl Links {
                     inputs.push(Input::Peer(peer, message));
                 }
             }
-            Frame::News(news) => drop(tokio::spawn(learn(self.node.clone(), peer, news))),
+            Frame::News(news) => {
+                self.node.shared().build.hear(&self.node.folder().config(), &news);
+                tokio::spawn(learn(self.node.clone(), peer, news));
+            }
             Frame::Ping(sent) => link.send_control(&Frame::Pong(sent)),
             Frame::Pong(sent) => link.on_pong(clock::instant() - sent),
             #[cfg(feature = "next-release")]

@@ -8,6 +8,7 @@ mod older_exports;
 mod queued_sale;
 mod releases;
 mod shop;
+mod unsaved_news;
 
 use std::path::Path;
 use std::process::{Command, Stdio};
