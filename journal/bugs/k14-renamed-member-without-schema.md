@@ -32,5 +32,5 @@ would have stalled sound programs.
 ## Cost
 
 Each read and write of such a value takes one more round trip, which was not measured. A program whose rows hold a member that it has dropped from
-such a type stalls on them until the type has `#[data]`. The check goes on after that, until the schema is raised,
+such a type stalls on them until [the member is retired](upgrade-makes-rows-unreadable.md). The check goes on after the type has `#[data]`, until the schema is raised,
 since the renaming may come in the very deploy that adds `#[data]`. That part waits for `finish-upgrade`.

@@ -42,7 +42,7 @@ pub mod glue {
         Returned, Signature, any, codes, encode_result, parse, refused,
     };
     pub use crate::shape::describe::{
-        Argument, ByProbing, BySchema, Describe, Unusable, list_words_together,
+        Argument, ByProbing, BySchema, Describe, Unusable, list_words_together, with_alias,
     };
     pub use crate::state::{Draft, Field, FieldType};
 }

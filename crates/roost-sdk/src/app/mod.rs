@@ -298,5 +298,6 @@ fn run_turn(
     if let Some(path) = draft.guard.met().filter(|_| passes_it_on()) {
         return Err(waiting_for(path, caller));
     }
+    let result = if draft.guard.met().is_some() { edge::mark_as_partial(&result) } else { result };
     Ok(Completion { result, changes, unfit_as_reply })
 }

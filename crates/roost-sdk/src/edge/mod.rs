@@ -62,9 +62,17 @@ pub struct Edge {
     met: MetMember,
 }
 
-/// The path of a member that this build lacks, once a result has had one. The handler then makes no
-/// more writes, since it might store that result without the member.
+/// Why the handler makes no more writes, once a result has met a member that this build or its
+/// object's lacks. The handler might store that result without the member.
 type MetMember = Arc<OnceLock<String>>;
+
+/// Ends the result of a turn that read a row without one of its members. It is still the same JSON
+/// to every client and every release, and no other result ends so.
+const PARTIAL_MARK: &[u8] = b" ";
+
+pub(crate) fn mark_as_partial(result: &[u8]) -> Bytes {
+    [result, PARTIAL_MARK].concat().into()
+}
 
 impl Edge {
     pub fn request(&self) -> &http::Request<Bytes> {
@@ -166,12 +174,16 @@ impl<R: DeserializeOwned> IntoFuture for EdgeCall<R> {
         Box::pin(async move {
             let caller = caller.ok_or_else(Problem::no_token)?;
             let call = ObjectCall { to, call, caller, idempotency_key, snapshot };
-            if let Some(path) = met.get().filter(|_| objects.writes(&call)) {
-                return Err(Problem::old_build(Gaps::failure_at(path)));
+            if let Some(why) = met.get().filter(|_| objects.writes(&call)) {
+                return Err(Problem::old_build(why));
             }
             let (result, gaps) = (objects.call(call).await?, objects.gaps());
             if let Some(path) = gaps.find_in::<R>(&result) {
-                met.get_or_init(|| path.into());
+                met.get_or_init(|| Gaps::failure_at(path).to_string());
+            } else if result.ends_with(PARTIAL_MARK) {
+                met.get_or_init(|| {
+                    "a result came from a row with a member that its build lacks".into()
+                });
             }
             serde_json::from_slice(&result).map_err(|error| match gaps.is_behind() {
                 true => {

@@ -48,8 +48,8 @@ impl Carried {
             if argument.is_outcome {
                 value = text::members(value)?.into_iter().find(|(name, _)| name == "Ok")?.1;
             }
-            let path = || format!("{}.{name}", method_path(class, &call.method));
-            argument.find(path, value.as_bytes(), gaps, is_from_a_build)
+            let work = || method_path(class, &call.method);
+            argument.find(work, value.as_bytes(), gaps, is_from_a_build)
         })
     }
 
@@ -63,7 +63,7 @@ impl Carried {
     /// say which count. What a build wrote has none, so there every member that is ignored counts.
     fn find(
         &self,
-        path: impl FnOnce() -> String,
+        work: impl FnOnce() -> String,
         json: &[u8],
         gaps: &Gaps,
         is_from_a_build: bool,
@@ -73,8 +73,14 @@ impl Carried {
         }
         let mut ignored = ignored_members(json, self.rewrite);
         ignored.retain(|it| !it.is_null || gaps.anywhere().null_counts(it.name()));
-        let path = (!ignored.is_empty()).then(path)?;
-        let first = ignored.iter().find(|it| !gaps.is_retired(&path, it.name()))?;
+        ignored.retain(|it| !self.views.only_writes(it) || gaps.anywhere().has(it.name()));
+        let work = (!ignored.is_empty()).then(work)?;
+        let path =
+            if self.name.is_empty() { work.clone() } else { format!("{work}.{}", self.name) };
+        let first = ignored.iter().find(|it| {
+            !gaps.is_retired(&path, &self.views, it)
+                && !gaps.was_dropped_earlier(&work, &self.views, it)
+        })?;
         Some(first.path_in(&path))
     }
 }

@@ -63,6 +63,11 @@ impl Description {
         digest(self)
     }
 
+    /// The path of each method and effect.
+    pub(super) fn work_paths(&self) -> impl Iterator<Item = &String> {
+        self.details.work.keys()
+    }
+
     pub(super) fn member_paths(&self) -> BTreeSet<String> {
         self.details.member_paths()
     }
@@ -145,9 +150,25 @@ pub struct DetailRecord {
     newest: BTreeMap<String, String>,
     /// The methods and routes that were retired, and have not been deployed since.
     pub(super) forgotten: BTreeSet<String>,
+    /// Earlier builds, here or where an import came from, gave only their manifests.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) began_late: bool,
 }
 
 impl DetailRecord {
+    pub fn new(began_late: bool) -> Self {
+        Self { began_late, ..Self::default() }
+    }
+
+    /// Whether no recorded build gives the method or the effect anything that this one does not.
+    pub fn has_only(&self, work: &str, build: &Description) -> bool {
+        match self.all.work.get(work) {
+            Some(recorded) => Some(recorded) == build.details.work.get(work),
+            // It has either been retired, or is about to be recorded.
+            None => !self.has(build),
+        }
+    }
+
     pub fn has(&self, build: &Description) -> bool {
         self.builds.contains(&build.digest())
     }

@@ -9,6 +9,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Member, Shape, Views};
 
+/// Of more items than this that are all alike, the first stands for the rest. Otherwise a grid
+/// would have the facts of its item a thousand times over.
+const MAX_ALIKE: usize = 4;
+
 /// By path, as `roost retire` names it, and then by the variants and collections on the way.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Facts(BTreeMap<String, BTreeMap<String, Spot>>);
@@ -129,7 +133,9 @@ impl Facts {
                 self.add_at(path, &format!("{way}[]"), sight.into(inner, inside));
             }
             Shape::Tuple(items) => {
-                for (position, item) in items.iter().enumerate() {
+                let is_array = items.len() > MAX_ALIKE && items.iter().all(|it| *it == items[0]);
+                let described = if is_array { &items[..1] } else { items };
+                for (position, item) in described.iter().enumerate() {
                     let sight = sight.into(item, |it| it.parts().get(position).copied());
                     self.add_at(&format!("{path}.{position}"), way, sight);
                 }
@@ -264,6 +270,7 @@ fn facts_of_struct(members: &BTreeMap<String, Member>, sight: Sight) -> Vec<Fact
         let is_plain_option =
             matches!(member.shape, Shape::Option(_)) && is_always_written && !member.has_default;
         facts.push(Fact::Member(name.clone()));
+        facts.extend(member.aliases.iter().cloned().map(Fact::Alias));
         facts.extend(member.required.then(|| Fact::Requires(name.clone())));
         facts.extend((!is_always_written).then(|| Fact::MayOmit(name.clone())));
         facts.extend((!is_plain_option).then(|| Fact::NullCounts(name.clone())));

@@ -12,8 +12,9 @@ use serde_json::Value;
 
 use super::details::method_path;
 use super::facts::Lack;
+use super::holders::holders;
 use super::place::{Place, as_word};
-use super::{Shape, Views};
+use super::{Ignored, Shape, Views};
 use crate::runtime::{Call, Failure};
 
 /// Bounds what [`Gaps::missing`] says of members that only a row has shown.
@@ -30,6 +31,9 @@ pub struct Gaps {
     pub(super) outdated_classes: BTreeSet<String>,
     /// By class, the fields whose type has hidden its members in another build.
     pub(super) once_hidden: BTreeMap<String, BTreeSet<String>>,
+    /// The methods and effects for which a build with no details may have left work, and to which no
+    /// build with details gives more than this one.
+    pub(super) inherited_work: BTreeSet<String>,
     /// By class.
     stored: BTreeMap<String, Names>,
     /// Those of any row, argument or effect, since values go from each of them to the others.
@@ -108,10 +112,26 @@ impl Gaps {
         self.once_hidden.get(class).is_some_and(|fields| fields.contains(field))
     }
 
-    /// Whether a member of that name is retired anywhere in a field, an argument or an effect.
-    pub(crate) fn is_retired(&self, within: &str, name: &str) -> bool {
-        let (start, end) = (format!("{within}."), format!(".{name}"));
-        self.retired.iter().any(|path| path.starts_with(&start) && path.ends_with(&end))
+    /// `within` is the path of the field, argument or effect that has the member.
+    pub(crate) fn is_retired(&self, within: &str, views: &Views, member: &Ignored) -> bool {
+        if self.retired.is_empty() {
+            return false;
+        }
+        let holders = holders(views.shape(), &member.names);
+        let paths = holders.iter().map(|holder| format!("{within}{}", holder.path));
+        let retired = paths.filter(|path| self.retired.contains(path)).count();
+        // Where the shape leaves it open which member this is, one that is in use comes first.
+        retired > 0 && (retired == holders.len() || !self.anywhere.has(member.name()))
+            || self.retired.contains(&member.path_in(within))
+    }
+
+    /// Whether a member of waiting work was dropped from the app while Roost's last release ran it.
+    /// That release asked for no retiring, and would have run the work without the member.
+    pub(super) fn was_dropped_earlier(&self, work: &str, views: &Views, member: &Ignored) -> bool {
+        self.inherited_work.contains(work)
+            && (self.is_upgrading || !views.hides(&member.names))
+            && !self.anywhere.has(member.name())
+            && !views.may_have_renamed(member)
     }
 
     pub(crate) fn note_unrecorded(&self, path: &str) {

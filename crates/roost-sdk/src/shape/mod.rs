@@ -14,6 +14,7 @@ pub(crate) mod describe;
 mod details;
 mod facts;
 mod gaps;
+mod holders;
 mod place;
 mod probe;
 mod record;
@@ -33,7 +34,7 @@ pub use self::gaps::Gaps;
 pub(crate) use self::gaps::Names;
 pub(crate) use self::place::without_denied;
 pub use self::record::{Misfit, ShapeRecord};
-pub(crate) use self::round_trip::{ignored_members, rewrite};
+pub(crate) use self::round_trip::{Ignored, ignored_members, rewrite};
 pub use self::views::Views;
 
 /// How far into a type its shape goes. Any deeper, and a cluster's configuration that held it could
@@ -126,11 +127,14 @@ pub struct Member {
     /// A detail: its struct denies unknown members.
     #[serde(skip)]
     is_in_strict: bool,
+    /// A detail: the other names under which it is read, according to a schema.
+    #[serde(skip)]
+    aliases: Vec<String>,
 }
 
 impl Member {
     fn new(required: bool, shape: Shape) -> Self {
-        Self { required, shape, has_default: false, is_in_strict: false }
+        Self { required, shape, has_default: false, is_in_strict: false, aliases: Vec::new() }
     }
 }
 
@@ -157,6 +161,29 @@ impl Shape {
             Self::Enum { variants, .. } => variants.values().collect(),
             _ => Vec::new(),
         }
+    }
+
+    /// The same, each with its path, given this one's.
+    fn parts_at(&self, path: &str) -> Vec<(&Self, String)> {
+        match self {
+            Self::Struct(members) => {
+                members.iter().map(|(name, it)| (&it.shape, format!("{path}.{name}"))).collect()
+            }
+            Self::Tuple(items) => {
+                items.iter().zip(0..).map(|(it, nth)| (it, format!("{path}.{nth}"))).collect()
+            }
+            _ => self.parts().into_iter().map(|part| (part, path.into())).collect(),
+        }
+    }
+
+    /// This shape and all inside it, each with its path.
+    fn places(&self, path: &str) -> Vec<(&Self, String)> {
+        let (mut open, mut places) = (vec![(self, path.to_owned())], Vec::new());
+        while let Some((shape, path)) = open.pop() {
+            open.extend(shape.parts_at(&path));
+            places.push((shape, path));
+        }
+        places
     }
 
     /// Whether this shape passes the test, or any inside it does.

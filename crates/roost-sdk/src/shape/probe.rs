@@ -123,6 +123,10 @@ impl Search<'_> {
     fn tuple(&mut self, asker: &'static str, length: usize) -> Shape {
         self.within.push(asker);
         let mut items = Vec::new();
+        // Each probe must pass all the earlier items, which in a grid takes minutes.
+        if self.grain == Grain::Detail && asker.split('<').next().is_some_and(is_array_visitor) {
+            items = vec![self.shape_at(Step::After(Vec::new())); length];
+        }
         while items.len() < length {
             items.push(self.shape_at(Step::After(items.iter().map(sample).collect())));
         }
@@ -150,6 +154,11 @@ impl Search<'_> {
         };
         Shape::Struct(members.iter().map(member).collect())
     }
+}
+
+/// If serde renames it, arrays are probed item by item again.
+fn is_array_visitor(name: &str) -> bool {
+    name.starts_with("serde") && name.ends_with("::ArrayVisitor")
 }
 
 /// A value that a type of this shape most likely accepts.

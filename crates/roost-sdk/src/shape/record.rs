@@ -15,7 +15,7 @@ use super::compare::Differences;
 use super::details::{DetailRecord, method_path};
 use super::facts::Lack;
 use super::gaps::NewerArguments;
-use super::{ClassShape, Description, Fields, Gaps, Manifest, Shape};
+use super::{ClassShape, Description, Fields, Gaps, Manifest};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShapeRecord {
@@ -76,6 +76,7 @@ impl ShapeRecord {
     /// the build has is in use again, even if it was retired.
     pub fn deploy(&mut self, build: &Description) -> Result<(), Misfit> {
         let (mut next, is_new) = (self.clone(), !self.has_details_of(build));
+        next.start_details();
         next.admit(&build.manifest)?;
         let details = next.details.get_or_insert_default();
         let problems = if is_new { details.objections_to(build, &next.retired) } else { vec![] };
@@ -89,9 +90,20 @@ impl ShapeRecord {
     }
 
     /// Takes in the details of a build that was admitted by its manifest alone. It is serving, so
-    /// it is too late to refuse it, but later builds are held to it.
+    /// it is too late to refuse it, but later builds are held to it. What it has is in use, though
+    /// it may be retired: manifests alone never bring a part back.
     pub fn add_running(&mut self, build: &Description) {
-        self.details.get_or_insert_default().add(build);
+        self.start_details().add(build);
+        self.put_back_in_use(build, false);
+    }
+
+    fn start_details(&mut self) -> &mut DetailRecord {
+        self.details.get_or_insert_with(|| DetailRecord::new(!self.builds.is_empty()))
+    }
+
+    /// Whether some build may have left work that no details describe.
+    fn has_undescribed_builds(&self) -> bool {
+        self.details.as_ref().is_none_or(|details| details.began_late)
     }
 
     /// A method or a route that a later build merely dropped stays out, or that build would seem to
@@ -166,6 +178,7 @@ impl ShapeRecord {
             next.classes.insert(name.clone(), merged);
         }
         if let Some(details) = &mut next.details {
+            details.began_late |= exported.has_undescribed_builds();
             if let Some(theirs) = &exported.details {
                 problems.extend(details.import(theirs, &next.retired));
             }
@@ -225,6 +238,12 @@ impl ShapeRecord {
 
         for (class, field) in self.details.iter().flat_map(|it| it.fields_revealed_by(build)) {
             gaps.once_hidden.entry(class.into()).or_default().insert(field);
+        }
+
+        if self.has_undescribed_builds() {
+            let is_settled =
+                |path: &&String| self.details.as_ref().is_none_or(|it| it.has_only(path, build));
+            gaps.inherited_work.extend(build.work_paths().filter(is_settled).cloned());
         }
 
         let classes = self.classes_lacking_from(&build.manifest);
@@ -347,21 +366,6 @@ fn fold(
 
 /// The path of every field and member.
 fn places(class: &str, fields: &Fields) -> Vec<String> {
-    let mut open: Vec<_> =
-        fields.iter().map(|(name, field)| (format!("{class}.{name}"), &field.value)).collect();
-    let mut places = Vec::new();
-    while let Some((path, shape)) = open.pop() {
-        let below = |name: &dyn fmt::Display| format!("{path}.{name}");
-        match shape {
-            Shape::Struct(members) => {
-                open.extend(members.iter().map(|(name, it)| (below(name), &it.shape)));
-            }
-            Shape::Tuple(items) => {
-                open.extend(items.iter().enumerate().map(|(position, it)| (below(&position), it)));
-            }
-            _ => open.extend(shape.parts().into_iter().map(|part| (path.clone(), part))),
-        }
-        places.push(path);
-    }
-    places
+    let places = fields.iter().flat_map(|(name, it)| it.value.places(&format!("{class}.{name}")));
+    places.map(|(_, path)| path).collect()
 }

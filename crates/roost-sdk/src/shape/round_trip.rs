@@ -17,6 +17,9 @@ use super::text;
 /// that is read, as in a conversion, needs more. The rest then count as read too.
 const MAX_TESTS: usize = 256;
 
+/// How many items of a collection speak for the rest on whether a member that they write is read.
+const MAX_ALIKE_TESTS: usize = 8;
+
 /// No type takes this for what it had before.
 const OTHER_VALUE: &str = r#"[[["\u0000"]]]"#;
 
@@ -33,6 +36,12 @@ pub struct Ignored {
     /// Those that lead to it, and last its own.
     pub names: Vec<String>,
     pub is_null: bool,
+    /// The type writes it again, though not from what it read, as with `skip_deserializing`.
+    pub is_written: bool,
+    /// The names of all the members of the object that holds it.
+    pub(super) siblings: Vec<String>,
+    /// Some member of the value is new after the round trip, and so was read as its default.
+    pub(super) is_beside_default: bool,
 }
 
 impl Ignored {
@@ -68,24 +77,39 @@ fn search(json: &[u8], rewrite: Rewrite) -> Option<Vec<Ignored>> {
     collect(&before, &mut Vec::new(), &mut given);
     collect(&after, &mut Vec::new(), &mut kept);
 
-    let (mut ignored, mut tests) = (Vec::<(&Path, bool)>::new(), 0..MAX_TESTS);
+    let (mut ignored, mut tests) = (Vec::<(&[&str], &Found, bool)>::new(), 0..MAX_TESTS);
     let meaning = LazyCell::new(|| sorted(after.clone()));
-    for (path, given) in &given {
-        let kept = kept.get(path).map_or(&[][..], Vec::as_slice);
-        let is_inside_last = ignored.last().is_some_and(|(outer, _)| path.starts_with(outer));
-        if kept.len() >= given.len() || is_inside_last {
+    let changes_nothing = |path: &[&str], nth: usize| {
+        let changed = rewrite(&with_other_value(json, path, &mut Some(nth)));
+        changed.and_then(|it| parse(&it)).is_some_and(|it| sorted(it) == *meaning)
+    };
+    for (path, found) in &given {
+        let left = kept.get(path).map_or(&[][..], Vec::as_slice);
+        let is_inside_last = ignored.last().is_some_and(|(outer, ..)| path.starts_with(outer));
+        if left.len() >= found.len() || is_inside_last {
             continue;
         }
-        let changes_nothing = |&nth: &usize| {
-            let changed = rewrite(&with_other_value(json, path, &mut Some(nth)));
-            changed.and_then(|it| parse(&it)).is_some_and(|it| sorted(it) == *meaning)
+        let mut suspects = suspects(found, left).into_iter().take_while(|_| tests.next().is_some());
+        let Some(nth) = suspects.find(|&nth| changes_nothing(path, nth)) else { continue };
+        // It may be gone only because it is inside a member that is written and never read.
+        let is_unread = |outer: &&[&str]| {
+            let count = given[*outer].len();
+            kept.get(*outer).is_some_and(|it| it.len() == count)
+                && (0..count.min(MAX_ALIKE_TESTS)).all(|nth| changes_nothing(outer, nth))
         };
-        let mut suspects = suspects(given, kept).into_iter().take_while(|_| tests.next().is_some());
-        ignored.extend(suspects.find(changes_nothing).map(|it| (path, given[it].value.is_null())));
+        ignored.push(match (1..path.len()).map(|end| &path[..end]).find(is_unread) {
+            Some(outer) => (outer, &given[outer][0], true),
+            None => (path, &found[nth], false),
+        });
     }
-    let describe = |(path, is_null): (&Path, bool)| Ignored {
+    let is_beside_default =
+        kept.iter().any(|(path, kept)| given.get(path).is_none_or(|it| it.len() < kept.len()));
+    let describe = |(path, found, is_written): (&[&str], &Found, bool)| Ignored {
         names: path.iter().map(|&name| name.into()).collect(),
-        is_null,
+        is_null: found.value.is_null(),
+        is_written,
+        siblings: found.holder.keys().cloned().collect(),
+        is_beside_default,
     };
     Some(ignored.into_iter().map(describe).collect())
 }

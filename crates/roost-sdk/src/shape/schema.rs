@@ -16,6 +16,9 @@ const MAX_ARRAY_ITEMS: u64 = 32;
 /// In detail, the member that stands for the entries of a flattened map.
 const OTHER_MEMBERS: &str = "*";
 
+/// In detail, the keyword that lists a member's aliases.
+const ALIASES: &str = "x-aliases";
+
 /// What the type reads.
 pub(super) fn shape_of<T: JsonSchema>(grain: Grain) -> Shape {
     shape_by::<T>(SchemaSettings::default(), grain)
@@ -49,6 +52,17 @@ pub fn list_words_together(schema: &mut Schema) {
     if variants.iter().all(|variant| variant["type"] == "string") {
         let words = variants.iter().flat_map(|it| items(&it["enum"]).iter().chain(it.get("const")));
         *schema = schemars::json_schema!({"type": "string", "enum": json!(Vec::from_iter(words))});
+    }
+}
+
+/// `#[data]` applies this to a member for each of its aliases. A probe cannot see those inside a tagged,
+/// untagged or flattened type.
+pub fn with_alias(alias: &'static str) -> impl FnMut(&mut Schema) {
+    move |schema| {
+        if IS_IN_DETAIL.get() {
+            let known = schema.get(ALIASES).map_or(&[][..], items);
+            schema.insert(ALIASES.into(), [known, &[alias.into()]].concat().into());
+        }
     }
 }
 
@@ -140,7 +154,9 @@ impl Reader<'_> {
             let required = items(&schema["required"]).iter().any(|it| it == name);
             let has_default = in_detail && !member["default"].is_null();
             let (shape, is_in_strict) = (self.read(member), in_detail && is_strict);
-            (name.clone(), Member { required, shape, has_default, is_in_strict })
+            let aliases = items(&member[ALIASES]).iter().filter_map(Value::as_str);
+            let aliases = aliases.map(String::from).collect();
+            (name.clone(), Member { required, shape, has_default, is_in_strict, aliases })
         });
         let mut members: BTreeMap<_, _> = members.collect();
         if let Some(value) = entry.filter(|_| in_detail) {

@@ -2,7 +2,8 @@
 
 use serde::de::DeserializeOwned;
 
-use super::{Grain, Shape, probe};
+use super::holders::{Holder, holders};
+use super::{Grain, Ignored, Shape, probe};
 
 /// No one source shows everything. A schema sees into tagged and flattened types, and a probe sees
 /// aliases, the keys of maps and what `deserialize_with` asks for.
@@ -51,6 +52,23 @@ impl Views {
             Shape::Map { value, .. } => self.hides_within(value, rest),
             _ => shape.parts().into_iter().any(|part| self.hides_within(part, names)),
         }
+    }
+
+    /// Whether the type writes the member and ignores it on purpose.
+    pub(crate) fn only_writes(&self, member: &Ignored) -> bool {
+        let has_it = |it: &&Holder| matches!(it.shape, Shape::Struct(all) if all.contains_key(member.name()));
+        let count = |shape| holders(shape, &member.names).iter().filter(has_it).count();
+        member.is_written
+            || self.schemas.as_ref().is_some_and(|it| count(&it.written) > count(&it.read))
+    }
+
+    /// Whether the type reads a default, which may be this member under a new name.
+    pub(crate) fn may_have_renamed(&self, member: &Ignored) -> bool {
+        let is_filled = |holder: &Holder| match holder.shape {
+            Shape::Struct(members) => members.keys().all(|name| member.siblings.contains(name)),
+            _ => true,
+        };
+        member.is_beside_default || !holders(self.shape(), &member.names).iter().any(is_filled)
     }
 
     /// For generic code, which cannot ask whether a type has a schema.

@@ -138,7 +138,8 @@ impl Field {
 
     fn check_variants<V: Serialize + DeserializeOwned>(&self, json: &[u8]) -> Result<(), String> {
         let ignored = self.views.may_confuse_variants.then(|| ignored_members(json, rewrite::<V>));
-        let lost = ignored.into_iter().flatten().find(|member| !member.is_null);
+        let lost =
+            ignored.into_iter().flatten().find(|it| !it.is_null && !self.views.only_writes(it));
         lost.map_or(Ok(()), |lost| Err(format!("`{}` would be lost", lost.path_in(self.name))))
     }
 

@@ -70,16 +70,19 @@ impl Guard {
         let (class, gaps) = (self.class, &self.gaps);
         for ignored in ignored_members(json, rewrite::<V>) {
             let (name, value) = (ignored.name(), format!("{class}.{field}"));
-            // Nothing would show that a hidden member is in use again, so none can be retired.
+            if views.only_writes(&ignored) || gaps.is_retired(&value, views, &ignored) {
+                continue;
+            }
             let is_hidden = views.hides(&ignored.names);
-            let is_recorded =
-                gaps.is_retired(&value, name) || self.names().is_some_and(|it| it.has(name));
+            let is_recorded = self.names().is_some_and(|it| it.has(name));
             let may_be_renamed = is_hidden || !is_recorded && gaps.was_hidden(class, field);
             if may_be_renamed || !is_recorded && gaps.is_outdated(class) {
                 let path = ignored.path_in(&value);
                 gaps.note_unrecorded(&path);
-                // This build would then read its default.
-                if may_be_renamed && !ignored.is_null {
+                // A member that is merely gone cannot be retired yet, and the last release reads on.
+                let is_readable = gaps.is_upgrading && !views.may_have_renamed(&ignored);
+                // This build would otherwise read its default.
+                if may_be_renamed && !ignored.is_null && !is_readable {
                     stop(path);
                 }
                 self.met.get_or_init(|| path);

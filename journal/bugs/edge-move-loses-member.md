@@ -1,0 +1,31 @@
+# An edge handler moved a ticket without its newer member
+
+Found by a model tester of [the rule that replaced the merge](../members-that-a-build-lacks.md).
+
+## How it showed
+
+After a rollback, a handler read a ticket in one hall, put it in another and released the first. It answered 200, and `scanned` was gone. d031bd6 does the same.
+
+## Cause
+
+The handler looked for the member in the result, but an old owner had dropped it before encoding that.
+
+## Fix
+
+A turn that has met such a member ends its result with a space. The JSON means the same, and a handler that sees the space makes no more writes.
+This also covers a new handler with an old owner.
+
+A client that reads a value from an old build and writes it to another row itself is not guarded, and nor is the data of a refusal.
+
+## Tests
+
+`an_edge_handler_does_not_write_on_what_an_old_owner_has_read_in_part` in `member_paths.rs`.
+
+## What was tried or weighed
+
+A flag in the reply would be cleaner, but changes the wire, and could not pass through d031bd6. To hold such reads back would stop all reading after
+a rollback, since an owner cannot tell a handler's call from a client's.
+
+## Cost
+
+A handler that reads such a row and then writes waits, even if it writes nothing of what it read.
