@@ -155,20 +155,30 @@ impl Sim {
 
     /// A cluster whose nodes have only just started, for the first time.
     pub fn cold(seed: Seed, topology: &Topology, nodes_per_site: u16) -> Self {
-        Self::founded_at(Duration::ZERO, seed, topology, nodes_per_site)
+        Self::founded_at(Duration::ZERO, seed, ClusterMap::found(topology, nodes_per_site))
+    }
+
+    /// A cluster none of whose nodes has heard of `finish-upgrade`.
+    pub fn under_wire_4(seed: Seed, topology: &Topology) -> Self {
+        let mut map = ClusterMap::found(topology, 1);
+        map.wire_version = 4;
+        let mut sim = Self::founded_at(Duration::ZERO, seed, map);
+        sim.wait_until_healthy();
+        sim
     }
 
     /// Ends this cluster. After `wait`, another is founded with the same payment server.
     pub fn into_successor(mut self, topology: &Topology, wait: Duration) -> Self {
-        let mut next = Self::founded_at(self.now + wait, Seed(self.dice.u64(..)), topology, 1);
+        let map = ClusterMap::found(topology, 1);
+        let mut next = Self::founded_at(self.now + wait, Seed(self.dice.u64(..)), map);
         next.payments = std::mem::take(&mut self.payments);
         next.wait_until_healthy();
         next
     }
 
-    fn founded_at(now: Duration, seed: Seed, topology: &Topology, nodes_per_site: u16) -> Self {
+    fn founded_at(now: Duration, seed: Seed, map: ClusterMap) -> Self {
         trace::init();
-        let map = Arc::new(ClusterMap::found(topology, nodes_per_site));
+        let map = Arc::new(map);
         let machine = |_| Machine::new(map.clone(), founding_disk());
         let mut sim = Self {
             seed,

@@ -7,6 +7,7 @@ use std::cmp::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use roost_sdk::edge::TRUSTED_CALLER;
 use roost_sdk::runtime::{Caller, Rows};
 use roost_storage::Patch;
 use roost_types::codec;
@@ -49,8 +50,9 @@ impl<Expiry> KeyRecord<Expiry> {
 /// The row under which a write's answer is kept.
 pub struct KeyRow {
     name: Vec<u8>,
-    /// The name that an earlier release gave it, if the key came in quotes or with padding.
-    verbatim_name: Option<Vec<u8>>,
+    /// If the key came in quotes or with padding: what an earlier release named it, and what an
+    /// owner does that heard of the upgrade before this one.
+    other_names: Vec<Vec<u8>>,
     sequence: u64,
     /// Of the session's write before this one, once it has been looked for.
     earlier: Option<Replaced>,
@@ -80,16 +82,27 @@ impl KeyRow {
 
     fn of_caller(txn: &Txn<'_>, request: &Request, caller: &Caller) -> Option<Self> {
         let key = request.key.as_ref()?;
-        let name_of = |text: &str| {
-            let mut name = Vec::with_capacity(USUAL_NAME_BYTES);
-            codec::encode_into(&(caller, text), &mut name);
-            name
-        };
+        let trimmed = key.trimmed_name();
         // An owner of the last release would look only for the padded name.
-        let text = if txn.cx.map.wire_5_in_force() { key.trimmed_name() } else { key.name() };
-        let verbatim_name = (text != key.text).then(|| name_of(&key.text));
-        Some(Self { name: name_of(&text), verbatim_name, sequence: key.sequence, earlier: None })
+        let text = if txn.cx.map.wire_5_in_force() { trimmed.clone() } else { key.name() };
+        let others = [key.text.as_str(), &trimmed].into_iter().filter(|other| *other != text);
+        let other_names = others.map(|other| name_of(caller, other)).collect();
+        let name = name_of(caller, &text);
+        Some(Self { name, other_names, sequence: key.sequence, earlier: None })
     }
+}
+
+fn name_of(caller: &Caller, text: &str) -> Vec<u8> {
+    let mut name = Vec::with_capacity(USUAL_NAME_BYTES);
+    codec::encode_into(&(caller, text), &mut name);
+    name
+}
+
+/// Names a record that an object has for as long as any trusted key with a scope. Nodes hear of the
+/// upgrade one by one, so an owner's map cannot say whether there are such keys. No real key is
+/// empty.
+fn scope_mark() -> Vec<u8> {
+    name_of(&Caller::Server(TRUSTED_CALLER.into()), "")
 }
 
 fn fingerprint_of(request: &Request) -> u64 {
@@ -136,7 +149,9 @@ pub fn recall_key(
     request: &Request,
     key: &mut KeyRow,
 ) -> Result<Option<Answer>, Problem> {
-    if request.has_shared_key() && txn.cx.map.wire_5_in_force() {
+    if request.has_shared_key()
+        && (txn.cx.map.wire_5_in_force() || find_key(txn, object, &scope_mark()).is_some())
+    {
         // Its gateway has yet to hear of the upgrade, and another may have sent the key with a scope.
         return Err(Problem::Unavailable);
     }
@@ -156,11 +171,12 @@ fn recall_row(
     request: &Request,
     key: &mut KeyRow,
 ) -> Result<Option<Answer>, Problem> {
-    if let Some(verbatim) = &key.verbatim_name
-        && let Some((id, stored)) = find_key(txn, object, verbatim)
-        && let Some(answer) = recall(id, &stored, request, key.sequence)?
-    {
-        return Ok(Some(answer));
+    for name in &key.other_names {
+        if let Some((id, stored)) = find_key(txn, object, name)
+            && let Some(answer) = recall(id, &stored, request, key.sequence)?
+        {
+            return Ok(Some(answer));
+        }
     }
     let Some((id, stored)) = find_key(txn, object, &key.name) else { return Ok(None) };
     key.earlier = Some(Replaced::of(id, &stored));
@@ -179,17 +195,26 @@ pub fn record_key(
     request: &Request,
     key: KeyRow,
     answer: &Answer,
-    patch: Patch,
+    mut patch: Patch,
 ) -> Patch {
     let class = txn.cx.classes.class(object.key.class());
     let method =
         class.zip(request.operation.call()).and_then(|(class, call)| class.method(&call.method));
     let lifetime = method.map_or(MIN_LIFETIME, |method| method.key_lifetime.max(MIN_LIFETIME));
-    let id = file(txn, object, object.header.time, lifetime + MARGIN, key.earlier);
+    let mark = request.unscoped_caller().map(|_| {
+        let name = scope_mark();
+        let earlier = find_key(txn, object, &name).map(|(id, stored)| Replaced::of(id, &stored));
+        let answer = Answer { result: Ok(Bytes::new()), version: answer.version };
+        (name, earlier, KeyRecord { sequence: 0, fingerprint: 0, expires: (), answer })
+    });
     let (sequence, fingerprint) = (key.sequence, fingerprint_of(request));
     let record = KeyRecord { sequence, fingerprint, expires: (), answer: answer.clone() };
-    let earlier = key.earlier.map(|it| it.id.row(&key.name));
-    earlier.into_iter().fold(patch, Patch::remove).with(id.row(&key.name), &record)
+    for (name, earlier, record) in mark.into_iter().chain([(key.name, key.earlier, record)]) {
+        let id = file(txn, object, object.header.time, lifetime + MARGIN, earlier);
+        let earlier = earlier.map(|it| it.id.row(&name));
+        patch = earlier.into_iter().fold(patch, Patch::remove).with(id.row(&name), &record);
+    }
+    patch
 }
 
 /// The generation for a record that must last for `lifetime`, and as long as any that it replaces.
