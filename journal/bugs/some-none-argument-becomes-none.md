@@ -34,5 +34,5 @@ outputs had no check. A `Json` passes through serde as a struct, so its null was
 
 - Each argument that is not a `String` is parsed once more. That was not measured.
 - Such a patch struct is refused as a reply or an output, though it would have come back whole.
-- An effect's output is checked even if it has no callback.
+- The check went too far in two ways: see [unread outputs](unread-output-repeats-effect.md) and [null replies](null-reply-blocks-sender.md).
 - A request's result still shows `Some(None)` as `null`, to clients and to edge handlers.

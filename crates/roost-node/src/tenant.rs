@@ -34,7 +34,7 @@ pub fn run_effect(node: &Handle, effect: EffectRun) {
     if !node.shared().build.is_admitted() {
         return;
     }
-    let EffectRun { ticket, name, key, args, trace } = effect;
+    let EffectRun { ticket, name, key, args, is_awaited, trace } = effect;
     let runtime = node.shared().tenant.runtime().clone();
     let (node, ordered) = (node.clone(), Instant::now());
     runtime.spawn(async move {
@@ -43,7 +43,7 @@ pub fn run_effect(node: &Handle, effect: EffectRun) {
         }
         let attempt = node
             .app()
-            .run_effect(&name, key, args)
+            .attempt_effect(&name, key, args, is_awaited)
             .instrument(trace.map_or_else(Span::none, |trace| trace.span()));
         if let Some(result) = in_time(ordered, attempt).await {
             node.input(Input::EffectDone(ticket, result));

@@ -28,7 +28,7 @@ pub trait Effect: Serialize + DeserializeOwned + Send + 'static {
 pub type EffectError = Box<dyn std::error::Error + Send + Sync>;
 
 type Attempt = BoxFuture<'static, Result<Bytes, Failure>>;
-type Handler = dyn Fn(String, Bytes) -> Attempt + Send + Sync;
+type Handler = dyn Fn(String, Bytes, bool) -> Attempt + Send + Sync;
 
 #[derive(Default)]
 pub(crate) struct EffectHandlers(BTreeMap<&'static str, Arc<Handler>>);
@@ -38,12 +38,13 @@ impl EffectHandlers {
     where
         F: Future<Output = Result<E::Output, EffectError>> + Send + 'static,
     {
-        let untyped = move |key, args: Bytes| {
+        let untyped = move |key, args: Bytes, is_awaited| {
             let attempt = serde_json::from_slice(&args).map(|effect| handler(key, effect));
             let attempt = attempt.map_err(|error| Failure::BadArguments(error.to_string()));
             async move {
                 let output = attempt?.await;
-                encode_output(&output.map_err(|error| Failure::effect_failed(error.to_string()))?)
+                let output = output.map_err(|error| Failure::effect_failed(error.to_string()))?;
+                encode_output(&output, is_awaited)
             }
             .boxed()
         };
@@ -51,10 +52,11 @@ impl EffectHandlers {
         assert!(earlier.is_none(), "two effects are named `{}`", E::NAME);
     }
 
-    pub fn attempt(&self, name: &str, key: String, args: Bytes) -> Attempt {
+    pub fn attempt(&self, name: &str, key: String, args: Bytes, is_awaited: bool) -> Attempt {
         let missing = || Failure::BadArguments(format!("the effect `{name}` has no handler"));
         let handler = self.0.get(name).cloned().ok_or_else(missing);
-        let caught = AssertUnwindSafe(async move { handler?(key, args).await }).catch_unwind();
+        let caught =
+            AssertUnwindSafe(async move { handler?(key, args, is_awaited).await }).catch_unwind();
         let panicked = |panic: Box<_>| Err(Failure::Panicked(panic_message(&*panic)));
         caught
             .map(move |ended| ended.unwrap_or_else(panicked).map_err(Failure::within_limits))
@@ -63,7 +65,11 @@ impl EffectHandlers {
 }
 
 /// The output is stored and passed to a method, so it has the limit of any other result.
-pub(crate) fn encode_output(output: &impl Serialize) -> Result<Bytes, Failure> {
+pub(crate) fn encode_output(output: &impl Serialize, is_awaited: bool) -> Result<Bytes, Failure> {
+    if !is_awaited {
+        // Nothing that is wrong with an unread output is a reason to do the work again.
+        return Ok(to_json(&()));
+    }
     // This uses up no attempt: the work is done, so its callback must not hear that it failed.
     lossless::check_outcome(output)?;
     match to_json(output) {
@@ -96,7 +102,8 @@ mod tests {
         let mut handlers = EffectHandlers::default();
         handlers.insert(|_key, Download(bytes)| async move { Ok("x".repeat(bytes)) });
         let succeeds = |bytes| {
-            let attempt = handlers.attempt("download", "key".into(), to_json(&Download(bytes)));
+            let attempt =
+                handlers.attempt("download", "key".into(), to_json(&Download(bytes)), true);
             attempt.now_or_never().expect("it waits for nothing").is_ok()
         };
         assert!(succeeds(RESULT_BYTES - 2));
@@ -107,7 +114,8 @@ mod tests {
     fn a_long_error_is_cut() {
         let mut handlers = EffectHandlers::default();
         handlers.insert(|_key, Download(bytes)| async move { Err("x".repeat(bytes).into()) });
-        let attempt = handlers.attempt("download", "key".into(), to_json(&Download(RESULT_BYTES)));
+        let attempt =
+            handlers.attempt("download", "key".into(), to_json(&Download(RESULT_BYTES)), true);
         let error = attempt.now_or_never().expect("it waits for nothing").unwrap_err();
         assert_eq!(error.to_string().len(), crate::limits::ERROR_BYTES);
     }

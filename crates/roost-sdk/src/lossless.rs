@@ -1,11 +1,12 @@
 //! Finds what JSON would lose of a value in silence: `serde_json` writes a NaN as null, writes
 //! `Some(None)` as it does `None`, and writes deeper than it reads.
 
+use std::any::type_name;
 use std::fmt::Display;
 
 use serde::ser::{self, Serialize, Serializer};
 
-use crate::Failure;
+use crate::{Failure, Json};
 
 /// The most arrays and objects, one inside the other, that `serde_json` reads.
 const MAX_DEPTH: usize = 127;
@@ -28,13 +29,28 @@ impl ser::Error for Loss {
 /// Checks a value that will lie `depth` levels down in its text. Returns how many of its options
 /// hold a null. Only a type that reads itself in some way of its own gets those back.
 pub fn check(value: &(impl Serialize + ?Sized), depth: usize) -> Result<usize, Loss> {
-    let mut options_of_null = 0;
-    value.serialize(Walk {
-        room: MAX_DEPTH - depth,
-        options_of_null: &mut options_of_null,
-        raw: None,
-    })?;
+    walk(value, MAX_DEPTH - depth).map(|options| options.typed + options.untyped)
+}
+
+/// How many options hold a null.
+#[derive(Default)]
+struct OptionsOfNull {
+    /// Such as `Some(None)` and `Some(())`.
+    typed: usize,
+    /// Those of a [`Json`] or a `Value`, where it is not the program that chooses the null.
+    untyped: usize,
+}
+
+fn walk(value: &(impl Serialize + ?Sized), room: usize) -> Result<OptionsOfNull, Loss> {
+    let mut options_of_null = OptionsOfNull::default();
+    value.serialize(Walk { room, options_of_null: &mut options_of_null, raw: None })?;
     Ok(options_of_null)
+}
+
+/// To serde a null `Value` is the same as `()`, so only its name tells them apart.
+fn is_untyped_json<T: ?Sized>() -> bool {
+    let name = type_name::<T>().trim_start_matches('&');
+    name == type_name::<serde_json::Value>() || name == type_name::<Json>()
 }
 
 /// Checks that a value, as it was read back, has as many options of null as [`check`] found before.
@@ -45,15 +61,16 @@ pub fn check_read_back(value: &impl Serialize, options_of_null: usize) -> Result
 
 /// Checks a request's result. Its client reads it in its own way, so only a number can be wrong.
 pub fn check_result(value: &(impl Serialize + ?Sized)) -> Result<(), Failure> {
-    let walked = value.serialize(Walk { room: usize::MAX, options_of_null: &mut 0, raw: None });
+    let walked = walk(value, usize::MAX);
     walked.map(drop).map_err(|loss| Failure::Panicked(format!("the result cannot be sent: {loss}")))
 }
 
 /// Checks a reply or an effect's output, which a callback will read inside its arguments. Its type
-/// need not be one that can be read, so any option that holds a null counts as lost.
+/// need not be one that can be read, so an option that holds a null counts as lost. One of untyped
+/// JSON passes, as `None`: whoever supplied that null could otherwise hold up the work for good.
 pub fn check_outcome(value: &(impl Serialize + ?Sized)) -> Result<(), Failure> {
-    let loss = match check(value, 2) {
-        Ok(0) => return Ok(()),
+    let loss = match walk(value, MAX_DEPTH - 2) {
+        Ok(OptionsOfNull { typed: 0, .. }) => return Ok(()),
         Ok(_) => SOME_OF_NULL.into(),
         Err(loss) => loss.to_string(),
     };
@@ -64,7 +81,7 @@ pub fn check_outcome(value: &(impl Serialize + ?Sized)) -> Result<(), Failure> {
 struct Walk<'a> {
     /// How many more levels it may nest.
     room: usize,
-    options_of_null: &'a mut usize,
+    options_of_null: &'a mut OptionsOfNull,
     /// Within [`RAW_JSON`]: whether its text is null.
     raw: Option<bool>,
 }
@@ -151,7 +168,8 @@ impl Serializer for Walk<'_> {
 
     fn serialize_some<T: Serialize + ?Sized>(mut self, value: &T) -> Result<bool, Loss> {
         let is_null = self.visit(value)?;
-        *self.options_of_null += usize::from(is_null);
+        let OptionsOfNull { typed, untyped } = self.options_of_null;
+        *(if is_untyped_json::<T>() { untyped } else { typed }) += usize::from(is_null);
         Ok(is_null)
     }
 

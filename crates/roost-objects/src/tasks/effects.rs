@@ -129,7 +129,8 @@ impl Tasks<'_, '_> {
         let wait = EFFECT_TIMEOUT + backoff(record.runs.saturating_sub(answered));
         let index = self.plan_next_run(object, id, &mut record, wait);
         self.places.take(self.txn.cx.now.instant, (object.key.clone(), id), record.runs);
-        let EffectRecord { effect: Effect { name, args, .. }, key, runs: run, trace, .. } = record;
+        let EffectRecord { effect: Effect { name, args, then, .. }, key, runs: run, trace, .. } =
+            record;
         let ticket = EffectTicket {
             shard: self.txn.shard,
             object: object.key.clone(),
@@ -137,7 +138,14 @@ impl Tasks<'_, '_> {
             id,
             run,
         };
-        let run = EffectRun { ticket, name, key, args, trace: trace.map(Box::new) };
+        let run = EffectRun {
+            ticket,
+            name,
+            key,
+            args,
+            is_awaited: then.is_some(),
+            trace: trace.map(Box::new),
+        };
         self.output.hold(index, HeldOutput::Effect(run));
     }
 

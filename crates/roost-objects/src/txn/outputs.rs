@@ -64,5 +64,7 @@ pub struct EffectRun {
     /// The same on every run of this effect, and on no other effect.
     pub key: String,
     pub args: Bytes,
+    /// Whether a callback will read its output.
+    pub is_awaited: bool,
     pub trace: Option<Box<TraceId>>,
 }

@@ -169,7 +169,19 @@ impl App {
         key: String,
         args: Bytes,
     ) -> BoxFuture<'static, Result<Bytes, Failure>> {
-        self.effects.attempt(name, key, args)
+        self.attempt_effect(name, key, args, true)
+    }
+
+    /// As [`Self::run_effect`], but the output is null unless a callback awaits it.
+    #[doc(hidden)]
+    pub fn attempt_effect(
+        &self,
+        name: &str,
+        key: String,
+        args: Bytes,
+        is_awaited: bool,
+    ) -> BoxFuture<'static, Result<Bytes, Failure>> {
+        self.effects.attempt(name, key, args, is_awaited)
     }
 
     /// Fails if the effect has a member that this build lacks, and so must wait for another.

@@ -177,7 +177,8 @@ impl<E: Effect> StartedEffect<E> {
     /// # Panics
     /// If a cluster would not take the output.
     pub fn succeed(self, output: E::Output) {
-        let output = encode_output(&output).unwrap_or_else(|why| panic!("{}: {why}", E::NAME));
+        let output = encode_output(&output, self.effect.then.is_some())
+            .unwrap_or_else(|why| panic!("{}: {why}", E::NAME));
         self.finish(Ok(output));
     }
 

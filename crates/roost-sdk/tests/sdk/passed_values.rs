@@ -3,6 +3,7 @@
 use futures_util::FutureExt;
 use roost_sdk::failed::Cause;
 use roost_sdk::serde::{Deserialize, Deserializer};
+use roost_sdk::serde_json::Value;
 use roost_sdk::testing::World;
 use roost_sdk::{App, Cell, Class, Effect, Failure, Json, Outcome, State, Turn, class, data};
 
@@ -89,6 +90,24 @@ impl Seat {
 
     pub fn keep(&mut self, value: Json) {
         self.extra.set(&Some(value));
+    }
+
+    pub fn look(&mut self, turn: &mut Turn<Self>) {
+        turn.run(Look { change: None });
+    }
+
+    pub fn setting(&self) -> (Option<Value>, Option<Json>) {
+        (Some(Value::Null), Some(Json::default()))
+    }
+
+    pub fn ask_for_setting(&mut self, turn: &mut Turn<Self>) {
+        turn.ask(turn.id(), Self::CALL.setting(), Self::CALL.hear_setting());
+        turn.send(turn.id(), Self::CALL.echo(None));
+    }
+
+    #[roost(internal)]
+    fn hear_setting(&mut self, outcome: Outcome<(Option<Value>, Option<Json>)>) {
+        self.got.set(&format!("{outcome:?}"));
     }
 
     pub fn got(&self) -> String {
@@ -183,4 +202,33 @@ fn a_number_that_json_lacks_is_never_a_result_a_reply_or_an_output() {
     let app = App::new().with_effect(|_key, _: Average| async { Ok(f64::NAN) });
     let attempt = app.run_effect("average", "key".into(), "{}".into());
     assert!(attempt.now_or_never().unwrap().is_err_and(is_named));
+}
+
+#[test]
+fn an_effect_with_no_callback_succeeds_whatever_its_output() {
+    let app = App::new().with_effect(|_key, _: Look| async { Ok(Some(None)) });
+    let attempt = app.attempt_effect("look", "key".into(), "{}".into(), false);
+    assert_eq!(attempt.now_or_never().unwrap().unwrap(), "null");
+
+    let world = world();
+    world.call("a", Seat::CALL.look()).unwrap();
+    world.take_effect::<Look>().unwrap().succeed(Some(None));
+    assert!(world.failed().is_empty());
+}
+
+#[test]
+fn a_json_null_in_a_reply_holds_up_neither_its_callback_nor_its_sender() {
+    let world = world();
+    world.call("a", Seat::CALL.ask_for_setting()).unwrap();
+    assert!(world.call("a", Seat::CALL.got()).unwrap().starts_with("Ok("));
+    assert_eq!(world.call("a", Seat::CALL.echoes()), Ok(1));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_some_of_a_json_null_reaches_a_callback_as_none() {
+    let world = world();
+    world.call("a", Seat::CALL.ask_for_setting()).unwrap();
+    let got = world.call("a", Seat::CALL.got()).unwrap();
+    assert!(!got.contains("None"), "KNOWN BUG: the callback heard {got}");
 }
