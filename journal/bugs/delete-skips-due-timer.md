@@ -9,4 +9,5 @@ Report: `edge-leads/delete-skips-due-timer`. Found by the model tester of the ed
   There a `DELETE` now gets `old_build` while one is.
 - **Test.** `lifetimes::deletes` in `roost-sim`.
 - **Dropped.** Letting a `DELETE` pass after a minute of unbroken timers. It would stop a runaway, but would cut short an honest chain that is as long.
+- **Later.** [A `DELETE` passes a timer that does nothing but set itself](runaway-timer-cannot-be-deleted.md).
 - **Cost.** A timer that sets itself for now without end can no longer be stopped by deleting its object. It takes a deploy. `inspect`, `move` and `failed` still pass it.

@@ -118,9 +118,10 @@ impl Owner<'_> {
         self.shed_late_requests(object, None);
         // Due tasks come before any call, but a runaway timer must not lock operators out. A delete
         // waits as a call does, since it would drop the timers that it passed.
-        let is_order = object
-            .next_operation()
-            .is_some_and(|it| it.call().is_none() && !matches!(it, Operation::Delete));
+        let is_order = object.next_operation().is_some_and(|operation| match operation {
+            Operation::Delete => self.tasks().is_only_spinning(object, wall),
+            operation => operation.call().is_none(),
+        });
         if !is_order && object.has_due_task(wall) {
             let (call, caller, due) = self.tasks().start_task(object)?;
             return Some(self.start_turn(object, call, caller, TurnCause::Task(Box::new(due))));
@@ -252,7 +253,11 @@ impl Owner<'_> {
             };
         self.tasks().end_task(object, due.id, &due.task);
         object.header.time = object.header.time.max(time);
+        let is_only_repeated = due.task.is_only_repeated_by(&changes);
         let applied = self.apply(object, changes, time, ChainStart::Task(due.lineage));
+        if is_only_repeated {
+            self.tasks().note_spin(object, &due.task);
+        }
         self.tasks().answer_task(object, due.task, due.lineage, &Ok(result));
         self.save(object, applied.unwrap_or_default().patch);
     }

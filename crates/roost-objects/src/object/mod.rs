@@ -71,6 +71,8 @@ pub struct Object {
     pub awaited_task: Option<TaskId>,
     /// Since when it has run timers and nothing for its callers.
     pub timers_since: Option<Instant>,
+    /// The next try of a timer that did nothing but set itself for now.
+    pub spinning: Option<TaskId>,
     /// The end of the last long run of timers. A wait for those is no sign of overload.
     pub held_until: Instant,
     pub demand: Demand,

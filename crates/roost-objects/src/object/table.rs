@@ -98,6 +98,7 @@ impl Objects {
             queued: None,
             awaited_task: None,
             timers_since: None,
+            spinning: None,
             held_until: Instant::default(),
             demand: Demand::default(),
             rate: TurnRate::default(),

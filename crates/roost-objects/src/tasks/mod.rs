@@ -13,6 +13,7 @@ mod failed_orders;
 mod held_mail;
 mod mail;
 mod queue;
+mod spinning;
 
 use roost_raft::Leader;
 use roost_storage::{Patch, Space, SpaceView};

@@ -65,7 +65,7 @@ impl Task {
     }
 }
 
-fn timer_row(name: &str) -> Bytes {
+pub(super) fn timer_row(name: &str) -> Bytes {
     row(&[TIMER, name.as_bytes()])
 }
 

@@ -23,6 +23,19 @@ impl Auction {
         }
     }
 
+    /// Never ends. If it `writes`, each turn changes a row too.
+    pub fn spin(&mut self, turn: &mut Turn<Self>, writes: bool) {
+        if writes {
+            self.results.push(&0);
+        }
+        turn.set_timer("spin", turn.now(), Self::CALL.spin(writes));
+    }
+
+    pub fn close_and_spin(&mut self, turn: &mut Turn<Self>, steps: u64) {
+        self.close(turn, steps, 0);
+        self.spin(turn, false);
+    }
+
     pub fn enter(&mut self, result: u64) {
         self.results.push(&result);
     }
@@ -79,4 +92,31 @@ fn a_delete_waits_for_a_due_timer_that_only_a_newer_build_can_run() {
     assert!(matches!(delete, Err((Problem::OldBuild, _))), "{delete:?}");
     deploy(&mut sim, App::new().with_class::<Auction>());
     assert_eq!(results(&mut sim), 1);
+}
+
+/// Whether a delete that follows this call gets through, and what the ledger then holds.
+fn delete_after(method: &str, args: serde_json::Value) -> Option<serde_json::Value> {
+    let mut sim = Sim::in_world(Seed(7), &metros(&[5]), 1);
+    deploy(&mut sim, App::new().with_class::<Auction>());
+    let (node, auction) = (sim.node("nyc1"), object_key("auction", "vase@nyc1"));
+    write(&mut sim, node, &auction, "enter", json!({"result": 0}));
+
+    sim.begin_request(node, write_request(&auction, method, args));
+    sim.request(node, plain_request(&auction, Operation::Delete)).unwrap().answer.ok()?;
+    sim.run_for(secs(1));
+    assert_eq!(read(&mut sim, node, &auction, "results", json!({})), 0);
+    Some(results(&mut sim))
+}
+
+#[test]
+fn a_delete_passes_a_timer_that_only_sets_itself_but_no_other_beside_it() {
+    assert_eq!(delete_after("spin", json!({"writes": false})), Some(json!(0)));
+    assert_eq!(delete_after("close_and_spin", json!({"steps": 500})), Some(json!(1)));
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_runaway_timer_that_writes_shuts_out_a_delete() {
+    let deleted = delete_after("spin", json!({"writes": true}));
+    assert!(deleted.is_some(), "KNOWN BUG: the object cannot be deleted");
 }
