@@ -26,3 +26,8 @@ A body that something else refers to, such as a file in the binary, costs nothin
 The numbers of calls in flight and of edge handlers are still limits for the whole node.
 
 The shares take one lock for each large chunk. Small calls take it only for a write while over 16 MiB are held. The cost was not measured.
+
+## Later changes
+
+A model tester broke three of these rules. [Scrapes](bugs/anonymous-non-reader-blinds-metrics.md) no longer overdraw, [the anonymous](bugs/anonymous-get-bodies-close-public-pages.md) have a share each way,
+and [an overdraft](bugs/write-answers-starve-tenants.md) counts against its caller alone.

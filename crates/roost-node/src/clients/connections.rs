@@ -81,6 +81,7 @@ struct Held {
     id: u64,
     activity: Arc<Activity>,
     open: Arc<Mutex<Open>>,
+    scrapes: Budget,
 }
 
 /// Keeps its connection from being closed as idle.
@@ -132,7 +133,8 @@ impl Connections {
         open.admitted += 1;
         let id = open.admitted;
         open.by_id.insert(id, Arc::clone(&activity));
-        Some(Place(Arc::new(Held { id, activity, open: Arc::clone(&self.open) })))
+        let held = Held { id, activity, open: Arc::clone(&self.open), scrapes: Budget::new(1) };
+        Some(Place(Arc::new(held)))
     }
 
     /// `None` if the node has as many as it can hold.
@@ -204,6 +206,11 @@ impl Place {
         }
         activity.offers.fetch_add(1, Release);
         Offer(Arc::clone(activity))
+    }
+
+    /// Room for one answer of `/metrics`, which no other client can take.
+    pub fn room_for_scrape(&self) -> Option<Share> {
+        self.0.scrapes.take(1)
     }
 
     pub fn set_full(&self, is_full: bool) {

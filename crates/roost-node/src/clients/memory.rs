@@ -1,8 +1,8 @@
 //! Shares the node's memory for large bodies among its callers, so that none can shut out the rest.
 //!
 //! A byte counts against its caller and each group that the caller is in, and is refused if any of
-//! them is full. The answer to a write is different, since the write has happened. It may overdraw,
-//! and the caller's next writes are refused on entry instead.
+//! them is full. The answer to a write is different, since the write has happened. It may overdraw
+//! at its caller's cost alone, and the caller's next writes are refused on entry instead.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -25,7 +25,7 @@ const NODE_BYTES: usize = 256 << 20;
 const TENANT_BYTES: usize = 192 << 20;
 /// For one server, and for all of a tenant's users together.
 const SERVER_BYTES: usize = 128 << 20;
-/// For one user, and for all callers with no token together. It holds the largest result.
+/// For one user, and each way for all callers with no token together. It holds the largest result.
 const USER_BYTES: usize = 16 << 20;
 /// Writes that were in flight together may take a caller to this many times its share.
 const MAX_OVERDRAFT: usize = 2;
@@ -37,7 +37,7 @@ pub struct Memory(Arc<Usage>);
 struct Usage {
     /// No entry is zero.
     by_holder: Mutex<HashMap<Holder, usize>>,
-    /// The node's entry, which spares most writes the lock.
+    /// All that is held, which spares most writes the lock.
     total: AtomicUsize,
 }
 
@@ -47,7 +47,22 @@ enum Holder {
     Tenant(String),
     UsersOf(String),
     Caller(Arc<Identity>),
-    Anonymous,
+    /// Apart from the answers, so that one stranger's uploads stop no visitor's page.
+    AnonymousUploads,
+    AnonymousAnswers,
+    OutsizeOf(Option<Arc<Identity>>),
+    OverdraftOf(Option<Arc<Identity>>),
+}
+
+/// What a charge is for, which decides the shares that it counts against.
+#[derive(Clone, Copy)]
+enum Purpose {
+    Upload,
+    Answer,
+    /// An answer of this size, which the caller's own share could never hold. It may have one.
+    Outsize(usize),
+    /// The answer to a write, for which some share had no room.
+    Overdraft,
 }
 
 /// One caller's use of the memory.
@@ -61,6 +76,7 @@ pub struct Account {
 /// Bytes that count against an account until this is dropped.
 pub struct Charge {
     account: Account,
+    purpose: Purpose,
     bytes: usize,
 }
 
@@ -73,48 +89,75 @@ impl Memory {
 impl Account {
     /// An empty charge, to grow as bytes arrive.
     pub fn open_charge(&self) -> Charge {
-        Charge { account: self.clone(), bytes: 0 }
+        Charge { account: self.clone(), purpose: Purpose::Upload, bytes: 0 }
     }
 
-    /// Counts a large body while it lasts, or refuses it.
+    /// Counts a large request while it lasts, or refuses it.
     pub fn hold(&self, body: impl Into<Bytes>) -> Result<Bytes, Problem> {
-        self.hold_if(body.into(), Limit::Shares)
+        let body = body.into();
+        if body.len() <= SMALL_BODY_BYTES {
+            return Ok(body);
+        }
+        let charge = self.charge(body.len(), Purpose::Upload)?;
+        Ok(attach(body, charge))
     }
 
     /// Like [`hold`](Self::hold), but the answer to a write is dropped only when its own caller is
     /// far past its share. The caller then hears that the outcome is unknown, as if it had been lost.
     pub fn hold_answer(&self, body: impl Into<Bytes>, wrote: bool) -> Result<Bytes, Problem> {
-        if !wrote {
-            return self.hold(body);
-        }
-        self.hold_if(body.into(), Limit::Overdraft).map_err(|it| it.with_outcome(Outcome::Unknown))
-    }
-
-    /// Refuses a caller who has a part in an overdraft. One who holds nothing can always write.
-    pub fn admit_write(&self) -> Result<(), Problem> {
-        let usage = &self.memory.0;
-        if usage.total.load(Relaxed) <= USER_BYTES {
-            return Ok(());
-        }
-        let (shares, used) = (self.shares(), usage.by_holder.lock());
-        let is_overdrawn = shares.iter().any(|(holder, limit)| used.get(holder) > Some(limit));
-        if is_overdrawn && used.contains_key(&shares[0].0) { Err(no_room()) } else { Ok(()) }
-    }
-
-    fn hold_if(&self, body: Bytes, limit: Limit) -> Result<Bytes, Problem> {
-        if body.len() <= SMALL_BODY_BYTES {
+        let body = body.into();
+        let bytes = body.len();
+        if bytes <= SMALL_BODY_BYTES {
             return Ok(body);
         }
-        let mut charge = self.open_charge();
-        charge.grow_within(body.len(), limit)?;
-        Ok(attach(body, charge))
+        let is_outsize = bytes > self.ordinary_shares()[0].1;
+        let purpose = if is_outsize { Purpose::Outsize(bytes) } else { Purpose::Answer };
+        let charge = match self.charge(bytes, purpose) {
+            Err(_) if wrote => self
+                .charge(bytes, Purpose::Overdraft)
+                .map_err(|it| it.with_outcome(Outcome::Unknown)),
+            charge => charge,
+        };
+        Ok(attach(body, charge?))
     }
 
-    /// Those whom a byte counts against, with their limits. The caller's own is first.
-    fn shares(&self) -> Vec<(Holder, usize)> {
+    /// Refuses a caller who has an overdraft. One who holds nothing can always write.
+    pub fn admit_write(&self) -> Result<(), Problem> {
+        let usage = &self.memory.0;
+        let is_overdrawn = usage.total.load(Relaxed) > USER_BYTES
+            && usage.by_holder.lock().contains_key(&Holder::OverdraftOf(self.identity.clone()));
+        if is_overdrawn { Err(no_room()) } else { Ok(()) }
+    }
+
+    fn charge(&self, bytes: usize, purpose: Purpose) -> Result<Charge, Problem> {
+        let mut charge = Charge { account: self.clone(), purpose, bytes: 0 };
+        charge.grow(bytes)?;
+        Ok(charge)
+    }
+
+    /// Those whom a byte counts against, with their limits.
+    fn shares(&self, purpose: Purpose) -> Vec<(Holder, usize)> {
+        let mut shares = self.ordinary_shares();
+        match purpose {
+            Purpose::Upload if self.identity.is_none() => shares[0].0 = Holder::AnonymousUploads,
+            Purpose::Upload | Purpose::Answer => {}
+            Purpose::Outsize(bytes) => {
+                shares[0] = (Holder::OutsizeOf(self.identity.clone()), bytes)
+            }
+            Purpose::Overdraft => {
+                shares.truncate(1);
+                shares[0].1 *= MAX_OVERDRAFT;
+                shares.push((Holder::OverdraftOf(self.identity.clone()), usize::MAX));
+            }
+        }
+        shares
+    }
+
+    /// The caller's own is first.
+    fn ordinary_shares(&self) -> Vec<(Holder, usize)> {
         let node = (Holder::Node, NODE_BYTES);
         let Some(identity) = &self.identity else {
-            return vec![(Holder::Anonymous, USER_BYTES), node];
+            return vec![(Holder::AnonymousAnswers, USER_BYTES), node];
         };
         let own = |limit| (Holder::Caller(Arc::clone(identity)), limit);
         let tenant = (Holder::Tenant(identity.tenant.clone()), TENANT_BYTES);
@@ -130,26 +173,11 @@ impl Account {
     }
 }
 
-#[derive(Clone, Copy)]
-enum Limit {
-    Shares,
-    Overdraft,
-}
-
 impl Charge {
     pub fn grow(&mut self, bytes: usize) -> Result<(), Problem> {
-        self.grow_within(bytes, Limit::Shares)
-    }
-
-    fn grow_within(&mut self, bytes: usize, limit: Limit) -> Result<(), Problem> {
-        let (usage, shares) = (&self.account.memory.0, self.account.shares());
+        let (usage, shares) = (&self.account.memory.0, self.account.shares(self.purpose));
         let mut used = usage.by_holder.lock();
-        let fits = |holder, limit| used.get(holder).unwrap_or(&0) + bytes <= limit;
-        let has_room = match limit {
-            Limit::Shares => shares.iter().all(|(holder, limit)| fits(holder, *limit)),
-            Limit::Overdraft => fits(&shares[0].0, shares[0].1 * MAX_OVERDRAFT),
-        };
-        if !has_room {
+        if shares.iter().any(|(holder, limit)| used.get(holder).unwrap_or(&0) + bytes > *limit) {
             return Err(no_room());
         }
         if bytes > 0 {
@@ -165,7 +193,7 @@ impl Charge {
         if bytes == 0 {
             return;
         }
-        let (usage, shares) = (&self.account.memory.0, self.account.shares());
+        let (usage, shares) = (&self.account.memory.0, self.account.shares(self.purpose));
         let mut used = usage.by_holder.lock();
         for (holder, _) in shares {
             let held = used.get_mut(&holder).expect("counted when it grew");
@@ -251,5 +279,16 @@ mod tests {
         assert!(user(&memory, 100).admit_write().is_ok());
         drop(unread);
         assert!(ann.admit_write().is_ok());
+    }
+
+    #[test]
+    fn one_tenants_overdrafts_take_nothing_from_another() {
+        let (memory, answer) = (Memory::default(), Bytes::from(vec![0; 4 * MIB]));
+        let mut unread = Vec::new();
+        for rival in [server(&memory, "rival", "a"), server(&memory, "rival", "b")] {
+            unread.extend((0..60).map(|_| rival.hold_answer(answer.clone(), true).unwrap()));
+            assert!(rival.admit_write().is_err());
+        }
+        assert_eq!(all_it_can_take(&server(&memory, "shop", "a")).bytes, 64 * MIB);
     }
 }

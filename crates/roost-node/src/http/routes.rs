@@ -10,6 +10,7 @@ use serde_json::json as object;
 use super::server::MAX_HEAD_BYTES;
 use super::upload::{MAX_BODY_BYTES, Upload};
 use super::{access, call, cors, edge, events, health, objects, socket};
+use crate::clients::budget::attach;
 use crate::clients::token::Grant;
 use crate::clients::{Account, Methods, Place, Problem, Response, json, parse, reply, response};
 use crate::faults::Faults;
@@ -121,8 +122,7 @@ pub fn respond(
     let (head, body) = request.into_parts();
     let is_probe = health::is_probe(head.uri.path());
     let is_head = head.method == Method::HEAD;
-    // A scrape may overdraw too, so that anonymous uploads cannot blind the operator.
-    let (upload, may_overdraw) = (Upload::new(body), !head.method.is_safe() || is_probe);
+    let (upload, may_overdraw) = (Upload::new(body), !head.method.is_safe());
     let mut exchange = Exchange { node, place, head, upload, grant: None, may_overdraw };
     async move {
         let mut response = match cors::check(&exchange.node, &exchange.head) {
@@ -170,7 +170,7 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
     let _busy = exchange.upload.is_over().then(|| exchange.place.busy());
     match uri.path() {
         "/healthz" => health::check(node).map(|()| response("text/plain", "ok\n")),
-        "/metrics" => Ok(response("text/plain; version=0.0.4", metrics::render(node).await)),
+        "/metrics" => Ok(scrape(exchange).await),
         "/v1/socket" => socket::open(exchange),
         "/v1/ids" => {
             exchange.admit().and_then(|_| exchange.require(Method::POST))?;
@@ -204,6 +204,17 @@ async fn route_others(exchange: &mut Exchange) -> Result<Response, Problem> {
         path if path.starts_with("/v1/") => Err(Problem::not_found()),
         _ => edge::serve(exchange).await,
     }
+}
+
+/// A scrape has no token, so its room is its connection's. Otherwise anyone could blind the operator.
+async fn scrape(exchange: &mut Exchange) -> Response {
+    let text = Bytes::from(metrics::render(&exchange.node).await);
+    let text = match exchange.place.room_for_scrape() {
+        // Bytes with an owner are not unique, so `hold` leaves them uncounted.
+        Some(room) => attach(text, room),
+        None => text,
+    };
+    response("text/plain; version=0.0.4", text)
 }
 
 async fn administer(exchange: &mut Exchange, max_bytes: usize) -> Result<Response, Problem> {

@@ -55,7 +55,9 @@ pub fn add_to(app: App) -> App {
     let weigh = |edge: Edge| async move { Ok(edge::json(&edge.request().body().len())) };
     let poster = |_| async { Ok(edge::respond("text/plain", "x".repeat(PAGE_BYTES))) };
     let file = |_| async { Ok(edge::respond("text/plain", &[b'x'; 100_000][..])) };
+    let atlas = |_| async { Ok(edge::respond("text/plain", "x".repeat(17 << 20))) };
     app.with_class::<Press>()
+        .with_route(Route::get("/atlas").public(), atlas)
         .with_route(Route::post("/weigh").public(), weigh)
         .with_route(Route::get("/poster").public(), poster)
         .with_route(Route::get("/file").public(), file)
@@ -122,7 +124,7 @@ impl NonReader {
 
     /// How many times the request is answered before it is refused.
     async fn hoard(&mut self, method: &str, path: &str) -> usize {
-        for answered in 0..300 {
+        for answered in 0..5000 {
             let request = Request::builder().method(method).uri(format!("https://node{path}"));
             let response = self.sender.send_request(request.body(Full::default()).unwrap()).await;
             match response.unwrap() {
@@ -163,9 +165,39 @@ async fn unfinished_uploads_with_no_token_shut_out_nobody_who_has_one() {
         uploads.push(upload);
     }
     shop.assert_others_are_served().await;
-    for path in ["/file", "/metrics"] {
-        assert_eq!(anonymous.get(path).await.status, 200);
+    for path in ["/file", "/metrics", "/poster", "/atlas"] {
+        assert_eq!(anonymous.get(path).await.status, 200, "{path}");
     }
+}
+
+#[tokio::test]
+async fn a_page_larger_than_its_callers_share_is_served_one_at_a_time() {
+    let shop = Shop::open().await;
+    let mut deaf = NonReader::connect(&shop).await;
+    assert_eq!(deaf.hoard("GET", "/atlas").await, 1);
+    assert_eq!(shop.cluster.client(0).get("/poster").await.status, 200);
+}
+
+#[tokio::test]
+async fn scrapes_that_are_left_unread_stop_no_other_connections() {
+    let shop = Shop::open().await;
+    let mut deaf = NonReader::connect(&shop).await;
+    deaf.hoard("GET", "/poster").await;
+    deaf.hoard("GET", "/metrics").await;
+    let operator = shop.cluster.client(0);
+    for _ in 0..3 {
+        assert_eq!(operator.get("/metrics").await.status, 200);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_visitor_who_leaves_pages_unread_stops_no_other_visitors_page() {
+    let shop = Shop::open().await;
+    let mut deaf = NonReader::connect(&shop).await;
+    deaf.hoard("GET", "/poster").await;
+    let status = shop.cluster.client(0).get("/poster").await.status;
+    assert_eq!(status, 200, "KNOWN BUG: callers with no token have one share for answers");
 }
 
 #[tokio::test]
