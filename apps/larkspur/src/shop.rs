@@ -38,7 +38,12 @@ struct Opening {
 async fn open_sale(edge: Edge) -> Result<Response, Problem> {
     let (sale, opening) = (edge.parameter("sale"), edge.body::<Opening>()?);
     // Until then no queue guards its hall. Afterwards each finds it by itself.
-    let is_guarded = edge.is_upgrade_finished();
+    let mut is_guarded = edge.is_upgrade_finished();
+    if is_guarded {
+        edge.call(sale, Queue::CALL.guard_hall()).await?;
+        // Buyers who are in already must not be refused. The hall is then guarded once it has them.
+        is_guarded = edge.call(sale, Queue::CALL.progress()).await?.admitted == 0;
+    }
     let create = match is_guarded {
         true => SeatMap::CALL.create_guarded(opening.seats),
         false => SeatMap::CALL.create(opening.seats),
@@ -50,9 +55,6 @@ async fn open_sale(edge: Edge) -> Result<Response, Problem> {
         }
         Err(problem) => return Err(problem),
     };
-    if is_guarded {
-        edge.call(sale, Queue::CALL.guard_hall()).await?;
-    }
     edge.call(sale, pace).await?;
     Ok(edge::json(&edge.call(sale, SeatMap::CALL.counts()).await?))
 }

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::time::Duration;
 
-use roost_sdk::{Cell, Class, Outcome, State, Table, Turn, class, data};
+use roost_sdk::{Cell, Class, Outcome, State, Table, Timestamp, Turn, class, data};
 
 use self::roll::Roll;
 use crate::page::DEFAULT_PAGE;
@@ -18,7 +18,7 @@ pub struct Queue {
     positions: Table<String, u64>,
     /// While this is above zero and anyone waits, the door timer is set. `None` until it is first set.
     admitted_per_second: Cell<Option<u64>>,
-    has_sought_hall: Cell<bool>,
+    hall_sought_at: Cell<Option<Timestamp>>,
     /// `None` unless the queue guards a hall.
     roll: Cell<Option<Roll>>,
     /// The reverse of `positions`, which only a roll needs.
@@ -71,7 +71,7 @@ impl Queue {
             self.schedule_door(turn);
         }
         // The hall may have been created since the last pace.
-        self.has_sought_hall.take();
+        self.hall_sought_at.take();
         self.seek_hall(turn);
     }
 
@@ -134,10 +134,8 @@ impl Queue {
 
     #[roost(internal)]
     fn on_hall_sought(&mut self, turn: &mut Turn<Self>, outcome: Outcome<Counts>) {
-        match outcome {
-            Ok(Counts { free: 0, held: 0, sold: 0 }) => {}
-            Ok(_) => self.begin_roll(turn),
-            Err(_) => self.has_sought_hall.set(&false),
+        if outcome.is_ok_and(|Counts { free, held, sold }| (free, held, sold) != (0, 0, 0)) {
+            self.begin_roll(turn);
         }
     }
 

@@ -7,7 +7,7 @@
 use std::ops::Bound;
 use std::time::Duration;
 
-use roost_sdk::{Class, Outcome, Turn, data};
+use roost_sdk::{Class, Outcome, Timestamp, Turn, data};
 
 use super::Queue;
 use crate::seatmap::SeatMap;
@@ -22,6 +22,8 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// How far the hall has been told. Each number counts buyers from the front.
 #[data]
 pub struct Roll {
+    /// Tells this roll from that of a deleted queue with the same id.
+    began: Timestamp,
     /// Whether `by_position` has those who joined before the roll began.
     is_indexed: bool,
     sent: u64,
@@ -30,15 +32,15 @@ pub struct Roll {
 }
 
 impl Queue {
-    /// Asks, once, whether a paced queue has a hall.
+    /// Asks whether a paced queue has a hall yet, once a second at most.
     /// Any user can join any queue, so only a pace shows that the hall is meant to have one.
     pub(super) fn seek_hall(&mut self, turn: &mut Turn<Self>) {
         if turn.is_upgrade_finished()
             && self.admitted_per_second.get().is_some()
             && self.roll.get().is_none()
-            && !self.has_sought_hall.get()
+            && self.hall_sought_at.get().is_none_or(|at| at + RETRY_AFTER <= turn.now())
         {
-            self.has_sought_hall.set(&true);
+            self.hall_sought_at.set(&Some(turn.now()));
             turn.ask(turn.id(), SeatMap::CALL.counts(), Self::CALL.on_hall_sought());
         }
     }
@@ -48,7 +50,7 @@ impl Queue {
             return self.send_page(turn);
         }
         let shown = self.progress.get().admitted;
-        self.roll.set(&Some(Roll { is_indexed: false, sent: 0, shown }));
+        self.roll.set(&Some(Roll { began: turn.now(), is_indexed: false, sent: 0, shown }));
         self.index_page(turn, None);
     }
 
@@ -78,7 +80,7 @@ impl Queue {
         let page = page_of(unsent.map(|(position, buyer)| (buyer, position)));
         let (from, to) = (roll.sent, roll.sent + page.len() as u64);
         let buyers = page.into_iter().map(|(buyer, _)| buyer).collect();
-        let let_in = SeatMap::CALL.let_in(from, buyers, to >= roll.shown);
+        let let_in = SeatMap::CALL.let_in(roll.began, from, buyers, to >= roll.shown);
         turn.ask(turn.id(), let_in, Self::CALL.on_let_in(from, to));
         self.roll.set(&Some(Roll { sent: to, ..roll }));
     }

@@ -30,8 +30,10 @@ pub struct SeatMap {
     chart: chart::Pages,
     /// Whether a user must be in `admitted` to hold seats.
     is_guarded: Cell<bool>,
-    /// The first `admissions` buyers of the sale's queue.
-    admitted: Table<String, ()>,
+    /// When the queue began to send its buyers. A queue that is deleted and made again begins anew.
+    roll: Cell<Timestamp>,
+    /// The first `admissions` buyers of the sale's queue. Only those with the present `roll` count.
+    admitted: Table<String, Timestamp>,
     admissions: Cell<u64>,
 }
 
@@ -126,7 +128,7 @@ impl SeatMap {
     ) -> Result<()> {
         let mut ttl = Duration::from_millis(ttl_ms);
         if let Caller::User(_) = turn.caller() {
-            if self.is_guarded.get() && !self.admitted.contains(&buyer) {
+            if self.is_guarded.get() && self.admitted.get(&buyer) != Some(self.roll.get()) {
                 return Err(SeatRefusal::NotAdmitted);
             }
             self.ration(&buyer, &seats)?;
@@ -230,12 +232,16 @@ impl SeatMap {
     /// Takes the queue's buyers from position `from` on, unless some before them are missing, and
     /// returns how many it has. `is_all` says that nobody behind them has seen an admission.
     #[roost(internal)]
-    pub fn let_in(&mut self, from: u64, buyers: Vec<String>, is_all: bool) -> u64 {
+    pub fn let_in(&mut self, roll: Timestamp, from: u64, buyers: Vec<String>, is_all: bool) -> u64 {
+        if roll != self.roll.get() {
+            self.roll.set(&roll);
+            self.admissions.set(&0);
+        }
         let known = self.admissions.get();
         if from > known {
             return known;
         }
-        buyers.iter().for_each(|buyer| self.admitted.insert(buyer, &()));
+        buyers.iter().for_each(|buyer| self.admitted.insert(buyer, &roll));
         if is_all {
             self.is_guarded.set(&true);
         }

@@ -80,3 +80,55 @@ fn a_hall_that_is_deleted_and_opened_again_hears_of_every_admission_again() {
     hold(&world, "ann", 0).unwrap();
     assert_refused(hold(&world, "eve", 1), "not_admitted");
 }
+
+/// Its queue is too long to be indexed in one turn.
+fn sale_opened_after_ann_was_admitted() -> World {
+    let world = World::new(larkspur::app());
+    join(&world, "ann");
+    (0..2500).for_each(|number| join(&world, &number.to_string()));
+    world.call(HALL, Queue::CALL.admit(1)).unwrap();
+    open_sale(&world);
+    world
+}
+
+#[test]
+fn a_buyer_who_was_admitted_before_the_sale_opened_holds_at_once() {
+    let world = sale_opened_after_ann_was_admitted();
+    hold(&world, "ann", 0).unwrap();
+    world.advance(SECOND);
+    assert_refused(hold(&world, "eve", 1), "not_admitted");
+}
+
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_sale_whose_queue_admitted_before_it_opened_refuses_skippers_at_once() {
+    let held = hold(&sale_opened_after_ann_was_admitted(), "eve", 0);
+    assert!(held.is_err(), "KNOWN BUG: the hall is unguarded until it has the earlier admissions");
+}
+
+#[test]
+fn a_queue_that_was_paced_before_its_hall_was_created_guards_it() {
+    let world = World::new(larkspur::app());
+    world.call(HALL, Queue::CALL.pace(1)).unwrap();
+    join(&world, "ann");
+    world.call(HALL, SeatMap::CALL.create(9)).unwrap();
+    world.advance(2 * SECOND);
+    hold(&world, "ann", 0).unwrap();
+    assert_refused(hold(&world, "eve", 1), "not_admitted");
+}
+
+#[test]
+fn a_sale_that_is_deleted_and_opened_again_forgets_the_old_queues_admissions() {
+    let world = World::new(larkspur::app());
+    open_sale(&world);
+    join(&world, "eve");
+    world.delete::<SeatMap>(HALL);
+    world.advance(SECOND);
+    world.delete::<Queue>(HALL);
+    open_sale(&world);
+    assert_refused(hold(&world, "eve", 0), "not_admitted");
+    join(&world, "ann");
+    world.advance(SECOND);
+    hold(&world, "ann", 0).unwrap();
+    assert_refused(hold(&world, "eve", 1), "not_admitted");
+}
