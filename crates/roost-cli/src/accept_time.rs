@@ -15,6 +15,8 @@ use crate::remote::Remote;
 const ROUNDS: usize = 20;
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(250);
 
+const MAX_SILENT: usize = 2;
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -50,12 +52,17 @@ pub async fn run(Args { target, by_seconds }: Args) -> Result<()> {
     bail!("the time of {names} is still disputed: {}", advice(&disputes))
 }
 
-/// Nodes that do not answer will take the time of those that do, so those must be most.
+/// Nodes that do not answer take the time only from members of their own shards, so most of every
+/// shard must answer. Any three might be most of one.
 async fn survey(remote: &Remote) -> Result<Disputes> {
     let reports = remote.reports_of(remote.config.nodes()).await;
     let silent: Vec<_> = reports.iter().filter(|it| it.1.is_err()).map(|it| it.0).collect();
     let names = remote.names(&silent);
-    ensure!(2 * silent.len() < reports.len(), "most nodes must answer, and these do not: {names}");
+    ensure!(
+        silent.len() <= MAX_SILENT && 2 * silent.len() < reports.len(),
+        "most members of every shard must answer, and these nodes do not: {names}. \
+         Start them, or declare them lost"
+    );
     let dispute =
         |(node, report): (_, Result<NodeReport, _>)| Some((node, report.ok()?.clock_dispute_ms?));
     Ok(reports.into_iter().filter_map(dispute).collect())

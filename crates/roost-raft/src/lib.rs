@@ -255,6 +255,10 @@ impl Shards {
             cx.clock.set_shards(
                 self.members().flat_map(|it| it.member().state.log().membership().sides()),
             );
+            cx.clock.set_lost(|node| {
+                roster::is_lost(&cx.map, node) || !roster::is_present(&cx.map, node)
+            });
+            cx.clock.witnesses().into_iter().for_each(|node| self.host.outbox.ping(node));
             self.health.sample(cx, &self.replicas);
         }
     }

@@ -144,16 +144,26 @@ impl Sim {
 
     /// Three nodes that have all just started may have only their wall clocks and logs. Two wrong
     /// clocks must not make them early even so, nor late unless a member is missing, and then only by
-    /// a time that no log rules out.
+    /// a time that no log rules out. Nothing is excused if two members in reach have kept the time.
     fn excuse_a_start_with_no_keeper(&mut self, id: NodeId) {
         let keeps = |it| self.core(it).is_some_and(|node| node.context().clock.keeps_time());
         if self.nodes().filter(|&it| it == id || !keeps(it)).count() <= HARMLESS {
             return;
         }
+        let is_running = |it: &Machine| it.process.as_ref().is_some_and(|it| !it.paused);
+        if self.network.is_sound() {
+            let is_keeper = |it: &&NodeId| {
+                **it != id && keeps(**it) && is_running(&self.machines[it.0 as usize])
+            };
+            let has_keepers = |voters: &Vec<NodeId>| voters.iter().filter(is_keeper).count() >= 2;
+            let shards = self.statuses(id);
+            if !shards.is_empty() && shards.iter().all(|it| it.voters.iter().all(has_keepers)) {
+                return;
+            }
+        }
         if self.is_outvoted() {
             return self.excuse_any_clocks_time();
         }
-        let is_running = |it: &Machine| it.process.as_ref().is_some_and(|it| !it.paused);
         if self.machines.iter().all(is_running) && self.network.is_sound() {
             return;
         }

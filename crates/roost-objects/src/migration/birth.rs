@@ -113,6 +113,6 @@ impl Migrations<'_, '_> {
 
     /// Staying far from its users is better than waiting in the channel to a shard that is down.
     fn is_worth_leaving_for(&self, site: SiteId, shard: ShardId) -> bool {
-        site != self.txn.site() && !self.channels.is_stalled(shard)
+        site != self.txn.site() && !self.channels.is_stalled(shard) && !self.txn.cx.clock.is_late()
     }
 }

@@ -132,7 +132,9 @@ impl Migrations<'_, '_> {
     }
 
     pub(super) fn may_move(&self, object: &Object) -> bool {
-        self.budget.has_room_for_transfer() && !self.state.transfers.contains_key(&object.key)
+        self.budget.has_room_for_transfer()
+            && !self.state.transfers.contains_key(&object.key)
+            && !self.txn.cx.clock.is_late()
     }
 
     /// `None` if the order must [wait](Self::park) for a move. It then follows the object, and is

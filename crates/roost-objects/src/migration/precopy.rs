@@ -41,6 +41,8 @@ pub enum AbortReason {
     Outrun,
     #[error("its shard changed its leader")]
     NewLeader,
+    #[error("the time of its shard is behind the wall clocks, so its timers might ring early")]
+    Late,
     #[error("it was no longer wanted")]
     Cancelled,
 }
@@ -222,6 +224,9 @@ impl Migrations<'_, '_> {
     /// Sends what is due. Returns the transfer, for [`Self::cut_over`], once little is left.
     pub fn advance_transfer(&mut self, key: &ObjectKey) -> Option<Transfer> {
         let (now, limits) = (self.txn.cx.now.instant, self.txn.cx.scheduler.limits);
+        if self.txn.cx.clock.is_late() {
+            self.give_up_transfer(key, AbortReason::Late);
+        }
         let mut transfer = self.state.transfers.remove(key)?;
         let changed_bytes = changes(self.txn.state, key).bytes();
         if !transfer.reader.has_more()

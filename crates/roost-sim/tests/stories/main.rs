@@ -26,6 +26,7 @@ mod long_errors;
 mod membership;
 mod moves;
 mod old_maps;
+mod one_time;
 mod overload;
 mod pacing;
 mod paths;

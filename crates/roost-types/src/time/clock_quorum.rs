@@ -89,6 +89,20 @@ impl Walls {
         }
     }
 
+    /// Whether two clocks of a shard are surely later than this, so that more might prove it late.
+    pub fn doubt(&self, time: i64) -> bool {
+        self.has_two(|clock| clock.widened().earliest > time)
+    }
+
+    /// Whether two clocks of a shard agree with this.
+    pub fn second(&self, time: i64) -> bool {
+        self.has_two(|clock| clock.widened().contains(time))
+    }
+
+    fn has_two(&self, test: impl Fn(&Range) -> bool) -> bool {
+        self.by_shard.iter().any(|shard| shard.iter().filter(|it| test(it)).count() >= 2)
+    }
+
     /// The time that these logs prove. One or two may have missed a correction, so it takes a quorum
     /// of logs to outvote a quorum of clocks.
     pub fn floor(&self, mut logged: Vec<i64>) -> Option<i64> {

@@ -5,12 +5,13 @@
 //! that jumps or is contradicted, and again once three of one shard vouch for it. In between, time
 //! advances by the monotonic clock, and is steered slowly towards what three of one shard prove.
 //! If that is far off, the time is *disputed*, and stays as it is until an operator accepts the
-//! jump: what it would expire cannot be brought back.
+//! jump: what it would expire cannot be brought back. But a node that is behind both those clocks
+//! and a peer's time has been paused, and catches up at once.
 //!
 //! A node that has just started takes the time of peers which have kept it. Only if none has do the
 //! wall clocks set it, and never to earlier than the logs prove.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::clock_quorum::{
@@ -33,6 +34,16 @@ const ROUNDING_MS: i64 = 3;
 /// How long members that have all just started wait to hear from one that may have kept the time.
 const PATIENCE: Duration = Duration::from_secs(2);
 
+/// How long they wait for more clocks if theirs disagree, since a late start takes an operator to mend.
+const PATIENCE_IN_DOUBT: Duration = Duration::from_secs(30);
+
+/// A lone peer whose time is behind the wall clocks by up to this is taken to have been paused.
+/// Any further, and believing the clocks could delete what is meant to last for days.
+const LONGEST_PAUSE_MS: i64 = 24 * 3_600_000;
+
+/// How far a node follows its wall clock while too few others vouch for it.
+const MAX_CREEP_MS: i64 = TOLERANCE_MS / 2;
+
 /// A reading counts for this long. A shard's leader and followers hear each other thrice as often.
 const READING_LIFE: Duration = Duration::from_secs(2);
 
@@ -50,20 +61,24 @@ pub struct ClusterClock {
     me: NodeId,
     /// The voters of each shard that this node is in.
     shards: Vec<Vec<NodeId>>,
+    /// Voters that are not worth waiting for.
+    lost: Vec<NodeId>,
     /// The machine's clocks, as last read.
     machine: Now,
     /// The time is the monotonic clock plus this.
     offset_ms: i64,
     /// While this holds, the time is the machine's wall clock.
     follows_wall: bool,
+    /// The offset when it was last set or vouched for.
+    checked_offset_ms: i64,
     /// `None` once the node keeps the time.
     start: Option<Starting>,
     readings: BTreeMap<NodeId, Reading>,
     review_at: Instant,
     /// The steering that the time up to here allows has been used.
     steered_until: Instant,
-    /// How far the wall clocks are ahead of the time, if too far to steer by.
-    dispute_ms: Option<i64>,
+    /// How far the wall clocks are ahead of the time.
+    lag_ms: i64,
     leapt_to: Option<Timestamp>,
     paused_at: Option<Instant>,
     era: Era,
@@ -82,14 +97,16 @@ impl ClusterClock {
         Self {
             me,
             shards: Vec::new(),
+            lost: Vec::new(),
             machine,
             offset_ms: offset_of(machine),
             follows_wall: true,
+            checked_offset_ms: offset_of(machine),
             start: Some(Starting::default()),
             readings: BTreeMap::new(),
             review_at: machine.instant,
             steered_until: machine.instant,
-            dispute_ms: None,
+            lag_ms: 0,
             leapt_to: None,
             paused_at: None,
             era: Era::default(),
@@ -110,6 +127,25 @@ impl ClusterClock {
         self.shards.dedup();
     }
 
+    pub fn set_lost(&mut self, is_lost: impl Fn(NodeId) -> bool) {
+        self.lost = self.shards.iter().flatten().copied().filter(|&it| is_lost(it)).collect();
+    }
+
+    /// The members to ask for their clocks. Followers do not otherwise hear each other, which
+    /// matters only while some clock or time that this node hears is not its own.
+    pub fn witnesses(&self) -> BTreeSet<NodeId> {
+        let (time, times) = (self.time_ms(), self.times());
+        if self.walls().all.iter().chain(&times).all(|it| it.widened().contains(time)) {
+            return BTreeSet::new();
+        }
+        self.awaited().collect()
+    }
+
+    fn awaited(&self) -> impl Iterator<Item = NodeId> {
+        let voters = self.shards.iter().flatten().copied();
+        voters.filter(|it| *it != self.me && !self.lost.contains(it))
+    }
+
     /// The monotonic clock as last read, and the time of day then.
     pub fn now(&self) -> Now {
         Now { wall: timestamp(self.time_ms()), ..self.machine }
@@ -118,7 +154,7 @@ impl ClusterClock {
     /// As [`Self::now`], but by the wall clocks if they dispute it and are later. It is for what must
     /// not outlast its time, and loses nothing by ending early.
     pub fn latest(&self) -> Now {
-        let ahead_ms = self.dispute_ms.unwrap_or(0).max(0);
+        let ahead_ms = self.dispute_ms().unwrap_or(0).max(0);
         Now { wall: timestamp(self.time_ms() + ahead_ms), ..self.machine }
     }
 
@@ -129,7 +165,13 @@ impl ClusterClock {
 
     /// How far most wall clocks are ahead of the time, if that is too far to follow unasked.
     pub fn dispute_ms(&self) -> Option<i64> {
-        self.dispute_ms
+        Some(self.lag_ms).filter(|lag_ms| lag_ms.abs() > MAX_STEERING_MS)
+    }
+
+    /// Whether the wall clocks say that the time is late. Another shard's may not be, and a timer
+    /// that went there would ring early by the difference.
+    pub fn is_late(&self) -> bool {
+        self.lag_ms > millis(MAX_STEP)
     }
 
     /// Where the time last jumped forward to, unless it has jumped back since.
@@ -167,19 +209,29 @@ impl ClusterClock {
             self.follows_wall = false;
             // After a pause, a hypervisor or its agent often sets the wall clock alone.
             self.paused_at = (jump > 0).then_some(machine.instant).or(self.paused_at);
+        } else if self.has_crept() {
+            self.follows_wall = false;
         } else if self.follows_wall {
             self.offset_ms = offset_of(machine);
         }
+    }
+
+    /// A node that could never hear a quorum has nothing better than its wall clock.
+    fn has_crept(&self) -> bool {
+        (offset_of(self.machine) - self.checked_offset_ms).abs() > MAX_CREEP_MS
+            && self.keeps_time()
+            && self.shards.iter().any(|voters| voters.len() >= QUORUM)
     }
 
     /// Ends the dispute in favour of the wall clocks, if they are still about `by_ms` ahead, which is
     /// what the operator agreed to. So a second order changes nothing.
     pub fn accept_jump(&mut self, by_ms: i64) {
         self.review();
-        let is_agreed = |it: &mut i64| it.abs_diff(by_ms) <= MAX_STEERING_MS.unsigned_abs();
-        if let Some(jump_ms) = self.dispute_ms.take_if(is_agreed) {
+        let is_agreed = |it: &i64| it.abs_diff(by_ms) <= MAX_STEERING_MS.unsigned_abs();
+        if let Some(jump_ms) = self.dispute_ms().filter(is_agreed) {
             tracing::warn!(jump_ms, "the cluster's time jumps, by an operator's order");
             self.set(self.time_ms() + jump_ms);
+            self.lag_ms = 0;
         }
     }
 
@@ -233,20 +285,42 @@ impl ClusterClock {
         let floor = walls.floor(logged.collect()).unwrap_or(0);
         let Some(start) = &mut self.start else { return };
         start.heard_since = start.heard_since.or(Some(now)).filter(|_| !walls.by_shard.is_empty());
-        let has_waited = start.heard_since.is_some_and(|since| now - since >= PATIENCE);
+        let waited = start.heard_since.map(|since| now - since).unwrap_or_default();
+        let is_whole = walls.by_shard.iter().any(|shard| shard.len() >= WHOLE_SHARD);
+        let has_waited = |patience| is_whole || waited >= patience;
 
-        // A lone peer that is behind the logs has been paused, with its clocks stopped.
-        if times.iter().filter(|time| time.is_far_behind(floor)).count() == 1 {
+        // Peers that are behind the logs have been paused, with their clocks stopped.
+        if times.iter().filter(|time| time.is_far_behind(floor)).count() < QUORUM {
             times.retain(|time| !time.is_far_behind(floor));
         }
-        let time = if !times.is_empty() {
-            let is_right = times.iter().all(|time| time.widened().contains(own));
-            // From below, since a late message makes a time look later than it may be.
-            if is_right { own } else { overrule(0, &times, 1) }
-        } else if has_waited || walls.by_shard.iter().any(|shard| shard.len() >= WHOLE_SHARD) {
-            walls.surely_reached(floor, own)
+        // So may a lone one that is behind the wall clocks. It takes a quorum of those to tell.
+        if let [lone] = times[..] {
+            let is_paused =
+                |by: i64| (TOLERANCE_MS..=LONGEST_PAUSE_MS).contains(&(by - lone.latest));
+            let is_outvoted = is_paused(walls.bounds().earliest.max(0));
+            if is_outvoted && has_waited(PATIENCE) {
+                times.clear();
+            } else if (is_outvoted || is_paused(own)) && !has_waited(PATIENCE) {
+                // Tokens go by the guess, and one wall clock is a worse one.
+                return self.set(lone.earliest);
+            }
+        }
+        let time = if times.is_empty() {
+            let reached = walls.surely_reached(floor, own);
+            let may_learn = self.awaited().any(|it| !self.readings.contains_key(&it));
+            if !has_waited(if may_learn && walls.doubt(reached) {
+                PATIENCE_IN_DOUBT
+            } else {
+                PATIENCE
+            }) {
+                return;
+            }
+            reached
+        } else if times.iter().all(|time| time.widened().contains(own)) {
+            own
         } else {
-            return;
+            // From below, since a late message makes a time look later than it may be.
+            overrule(0, &times, 1)
         };
         self.set(time);
         self.start = None;
@@ -266,10 +340,22 @@ impl ClusterClock {
             let times = self.times();
             let is_seconded = times.iter().all(|time| time.widened().contains(own));
             // Peers that lag in steering, or have yet to accept a jump, must not hold this node back.
-            let theirs = overrule(time, &times, if is_seconded { 1 } else { 2 });
+            let mut theirs = overrule(time, &times, if is_seconded { 1 } else { 2 });
+            // Two peers that were paused do not outvote a time that two wall clocks bear out.
+            if time - theirs > MAX_STEERING_MS && !is_disputed(time) && walls.second(time) {
+                theirs = overrule(time, &times, QUORUM);
+            }
             let is_closer = is_disputed(time) || error(theirs).abs() <= error(time).abs();
             if is_closer && (theirs - time).abs() > ROUNDING_MS {
                 time = theirs;
+            }
+            // Neither a peer nor the wall clocks could take the time forward alone.
+            let furthest = times.iter().map(|time| time.earliest).max().unwrap_or(time);
+            let confirmed = furthest.min(bounds.earliest);
+            if confirmed > time + TOLERANCE_MS {
+                time = confirmed;
+                // Or nodes that catch up with each other's steering would add it up.
+                self.steered_until = self.machine.instant;
             }
             if !is_disputed(time) {
                 time += self.steer_by(error(time));
@@ -277,11 +363,14 @@ impl ClusterClock {
             self.set(time);
             self.follows_wall &= is_vouched_for;
         }
-        let dispute_ms = is_disputed(time).then(|| error(time));
-        if let (None, Some(ahead_ms)) = (self.dispute_ms, dispute_ms) {
+        if is_vouched_for {
+            self.checked_offset_ms = self.offset_ms;
+        }
+        let ahead_ms = error(time);
+        if is_disputed(time) && self.dispute_ms().is_none() {
             tracing::warn!(ahead_ms, "most wall clocks dispute the cluster's time, which stays");
         }
-        self.dispute_ms = dispute_ms;
+        self.lag_ms = ahead_ms;
     }
 
     /// Whether three clocks of one shard agree with this node's.
@@ -316,6 +405,7 @@ impl ClusterClock {
             self.leapt_to = (step_ms > 0).then(|| timestamp(time_ms));
         }
         self.offset_ms += step_ms;
+        self.checked_offset_ms = self.offset_ms;
         self.follows_wall = self.skew_ms() == 0;
     }
 

@@ -54,3 +54,18 @@ async fn the_time_follows_a_jump_of_every_clock_only_when_an_operator_accepts_it
     until_chart_is(&client, "..").await;
     assert_eq!(read::<Value>(&client, "cart", "ann@nyc1", "items").await, json!({"scarf": 1}));
 }
+
+#[tokio::test]
+async fn no_jump_is_accepted_while_most_members_of_a_shard_may_be_silent() {
+    let (mut cluster, _payments) = cluster_with_payments(1).await;
+    shift_every_clock(&cluster, HOUR_MS).await;
+    until_every_skew_is(&cluster, HOUR_MS).await;
+    let names = cluster.names();
+    assert!(names.len() > 6, "most nodes must still answer");
+    let silent = &names[names.len() - 3..];
+    cluster.kill(silent).await;
+
+    let error = cluster.roost(&["accept-time", "--by-seconds", "3600"]).await.error();
+    assert!(silent.iter().all(|name| error.contains(name)), "{error}");
+    until_skew_is(&cluster, &names[0], HOUR_MS).await;
+}

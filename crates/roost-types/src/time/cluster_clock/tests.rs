@@ -97,7 +97,7 @@ fn four_members_with_no_logs_that_start_together_and_are_evenly_split_all_take_t
         let mut members = Members::start([error_ms, 0, error_ms, 0, 0]);
         members.running = 4;
         (0..4).for_each(|node| members.restart(node));
-        members.run_for(2300);
+        members.run_for(millis(PATIENCE_IN_DOUBT) + 300);
         let earlier = TRUE_START + members.elapsed_ms + error_ms.min(0);
         assert!(members.clocks[..4].iter().all(|clock| clock.time_ms() == earlier), "{error_ms}");
 
