@@ -95,6 +95,8 @@ impl Follower {
     async fn drain(&self, gateway: &Arc<Gateway>, mut feed: Feed) -> Error {
         let (shared, url) = (&self.client.0, &gateway.endpoint.url);
         let silent = || Error::lost(url, "it has fallen silent");
+        let mut beats = pulse::follow(gateway, &shared.http);
+        self.mailbox.set_gateway_late(*beats.borrow() == Beat::Late);
         let answers = async {
             loop {
                 let answer = feed.next(url).await;
@@ -109,7 +111,6 @@ impl Follower {
             }
         };
         let pulse_stopped = async {
-            let mut beats = pulse::follow(gateway, &shared.http);
             while beats.changed().await.is_ok() && *beats.borrow() != Beat::Missing {
                 self.mailbox.set_gateway_late(*beats.borrow() == Beat::Late);
             }

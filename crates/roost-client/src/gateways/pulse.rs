@@ -6,10 +6,10 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use http::Method;
+use http::{Method, StatusCode};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Gateway;
 use crate::transport::ATTEMPT_TIMEOUT;
@@ -45,9 +45,12 @@ impl Pulse {
 /// The gateway's pulse is taken for as long as any such receiver lasts.
 pub(crate) fn follow(gateway: &Arc<Gateway>, http: &Arc<Http>) -> watch::Receiver<Beat> {
     let mut taker = gateway.pulse.taker();
-    let beats = gateway.pulse.beats.subscribe();
+    let mut beats = gateway.pulse.beats.subscribe();
     // The task ends with its runtime, which the client may outlive.
     if taker.as_ref().is_none_or(JoinHandle::is_finished) {
+        // The last beat is of watches that ended, perhaps long ago.
+        gateway.pulse.beats.send_replace(Beat::Prompt);
+        beats.mark_unchanged();
         *taker = Some(tokio::spawn(take_while_followed(gateway.clone(), http.clone())));
     }
     beats
@@ -70,11 +73,16 @@ async fn take_while_followed(gateway: Arc<Gateway>, http: Arc<Http>) {
 
 async fn take_once(gateway: &Gateway, http: &Http) {
     let Gateway { endpoint, pulse: Pulse { beats, .. }, .. } = gateway;
-    sleep(ASK_EVERY).await;
+    // Only a prompt answer ends a stall, so a late one is followed up at once.
+    if *beats.borrow() != Beat::Late {
+        sleep(ASK_EVERY).await;
+    }
+    let asked_at = Instant::now();
     let answered = async {
         while !is_answered(gateway, http).await {
             sleep(ASK_AGAIN_AFTER).await;
         }
+        if asked_at.elapsed() < LATE_AFTER { Beat::Prompt } else { Beat::Late }
     };
     let missing = async {
         sleep(LATE_AFTER).await;
@@ -82,17 +90,24 @@ async fn take_once(gateway: &Gateway, http: &Http) {
         sleep(ATTEMPT_TIMEOUT - LATE_AFTER).await;
         endpoint.trickle.until_dry_for(ATTEMPT_TIMEOUT).await;
     };
-    let beat =
-        tokio::select! { biased; () = answered => Beat::Prompt, () = missing => Beat::Missing };
+    let beat = tokio::select! { biased; beat = answered => beat, () = missing => Beat::Missing };
     beats.send_if_modified(|last| std::mem::replace(last, beat) != beat);
 }
 
-/// Any status will do, since an unhealthy node says for itself which of its watches are stalled.
+/// An unhealthy node will do, since it says for itself which of its watches are stalled.
 async fn is_answered(gateway: &Gateway, http: &Http) -> bool {
+    match status_of("/healthz", gateway, http).await {
+        Some(StatusCode::OK | StatusCode::SERVICE_UNAVAILABLE) => true,
+        // That was a proxy, which must at least pass the API. This path comes second because a
+        // node counts its 404 among the failed requests.
+        Some(_) => status_of("/v1/", gateway, http).await.is_some(),
+        None => false,
+    }
+}
+
+async fn status_of(path: &str, gateway: &Gateway, http: &Http) -> Option<StatusCode> {
     let endpoint = &gateway.endpoint;
-    let Ok(probe) = request(http.head(Method::HEAD, endpoint, "/healthz"), None) else {
-        return false;
-    };
+    let probe = request(http.head(Method::HEAD, endpoint, path), None).ok()?;
     // On the watches' own connection, it also shows if that alone is dead or backed up.
-    http.send_among_watches(endpoint, probe).await.is_ok()
+    Some(http.send_among_watches(endpoint, probe).await.ok()?.status)
 }

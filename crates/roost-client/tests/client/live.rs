@@ -1,14 +1,14 @@
 //! A gateway that keeps the rules of a node, for one object whose feed a test moves by hand.
 
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::stream::{self, BoxStream};
 use futures_util::{SinkExt, StreamExt};
-use http::{Method, Request, Response};
+use http::{Method, Request, Response, StatusCode};
 use http_body_util::StreamBody;
 use hyper::body::{Frame, Incoming};
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -31,6 +31,14 @@ const STALL: u64 = 0;
 
 type Body = StreamBody<BoxStream<'static, Result<Frame<Bytes>, Infallible>>>;
 
+/// What stands before the node, and answers some requests even while that is frozen.
+pub enum Proxy {
+    /// It has its own 404 for every path outside `/v1/`.
+    OfTheApi,
+    /// It gives each request but a watch to another node.
+    Balancer,
+}
+
 pub struct Live {
     pub url: String,
     /// The owner's. Each write raises it, and each read gives it.
@@ -39,6 +47,7 @@ pub struct Live {
     updates: broadcast::Sender<u64>,
     /// Answers over HTTP wait while this is true.
     pub frozen: watch::Sender<bool>,
+    pub proxy: OnceLock<Proxy>,
     pub watches_begun: AtomicUsize,
 }
 
@@ -52,6 +61,7 @@ impl Live {
             fed: 1.into(),
             updates: broadcast::Sender::new(1024),
             frozen: Default::default(),
+            proxy: OnceLock::new(),
             watches_begun: 0.into(),
         });
         let server = live.clone();
@@ -107,13 +117,22 @@ impl Live {
         self: Arc<Self>,
         request: Request<Incoming>,
     ) -> Result<Response<Body>, Infallible> {
-        let _ = self.frozen.subscribe().wait_for(|frozen| !frozen).await;
+        let is_watch = request.headers().contains_key("accept");
+        match self.proxy.get() {
+            Some(Proxy::OfTheApi) if !request.uri().path().starts_with("/v1/") => {
+                let mut response = Response::new(StreamBody::new(stream::empty().boxed()));
+                *response.status_mut() = StatusCode::NOT_FOUND;
+                return Ok(response);
+            }
+            Some(Proxy::Balancer) if !is_watch => {}
+            _ => drop(self.frozen.subscribe().wait_for(|frozen| !frozen).await),
+        }
         let event = |version| match version {
             STALL => ": stalled\n\n".to_owned(),
             _ => format!("data: {}\n\n", success(version).1),
         };
         let parts = match request.method() {
-            _ if request.headers().contains_key("accept") => self.watch().map(event).boxed(),
+            _ if is_watch => self.watch().map(event).boxed(),
             &Method::HEAD => stream::empty().boxed(),
             method => stream::iter([success(self.call(method == Method::POST)).1]).boxed(),
         };

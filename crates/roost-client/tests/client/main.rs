@@ -7,6 +7,7 @@ mod scripted;
 mod slow_links;
 mod upgrade;
 mod values;
+mod watch_paths;
 mod watch_status;
 mod watch_truth;
 mod watches;

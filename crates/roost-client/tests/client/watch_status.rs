@@ -10,7 +10,7 @@ use crate::live::{Live, PROTOCOLS, at_last};
 use crate::scripted::{drive_the_clock, write};
 use crate::watch_truth::{next_version, watch_of};
 
-async fn until_it_is(watch: &Watch<()>, status: WatchStatus) {
+pub async fn until_it_is(watch: &Watch<()>, status: WatchStatus) {
     at_last(watch.status().wait_for(|&it| it == status)).await.unwrap();
 }
 
