@@ -26,6 +26,8 @@ Where no WebSocket can open, a TypeScript watch lives on its reads. Calling each
 | It thawed | 0.1 s |
 
 **Still slower.** The Rust ping shares a connection only with HTTP/2 watches, and only with one of their connections. Another that dies alone is noticed after 10 to 20 s.
+A model tester then found where the status was wrong: on [a slow link](bugs/slow-link-watch-says-current.md), [behind nginx](bugs/rust-watch-current-behind-nginx.md)
+and [in Chromium with no sockets](bugs/chromium-watch-without-sockets.md).
 
 **Cost.** A ping every 3 s for each socket, or for each gateway in Rust. One repeated answer at each reconnection in Rust. Their load was not measured.
 

@@ -10,6 +10,8 @@ import { StatusReporter, type WatchStatus } from "./watch-status.js";
 
 /** A feed lags writes by less than this, so an answer that is behind is usually soon replaced. */
 const CATCH_UP_AFTER_MS = 250;
+/** Often enough that each read is answered while the one before it still vouches for the watch. */
+const POLL_EVERY_MS = 1_500;
 
 /** What is watched, as one session sees it. */
 export interface Subject {
@@ -42,6 +44,7 @@ export class Watch {
   /** Since when each answer has been behind the session. */
   #behindSince: number | undefined;
   #isCatchingUp = false;
+  #stopPolling = () => {};
 
   constructor(subject: Subject, sockets: WatchSockets, { onStatus, signal }: WatchOptions) {
     this.#subject = subject;
@@ -95,11 +98,10 @@ export class Watch {
     this.#status.raiseSoon("unfed");
     for (let failures = 0; ; failures++) {
       if (failures > 0) await sleep(backoffMs(failures), signal);
-      if (!(await this.#read(true))) continue;
-      this.#status.clear("unfed");
-      // Where no socket can open, these reads keep the watch current.
-      this.#status.raiseSoon("unfed");
+      this.#stopPolling();
+      if (!(await this.#refresh(signal))) continue;
       await isMoreWanted;
+      this.#startPolling();
 
       let hadContact = false;
       const onAnswer = (answer: Answer) => {
@@ -108,6 +110,7 @@ export class Watch {
       };
       const onContact = (isHeard: boolean) => {
         hadContact = true;
+        this.#stopPolling();
         if (isHeard) this.#status.clear("unfed");
         else this.#status.raise("unfed");
       };
@@ -121,6 +124,35 @@ export class Watch {
     }
   }
 
+  /** Where no socket can open, these reads keep the watch current. */
+  async #refresh(signal: AbortSignal): Promise<boolean> {
+    if (!(await this.#read(true, signal)) || signal.aborted) return false;
+    this.#status.clear("unfed");
+    this.#status.raiseSoon("unfed");
+    return true;
+  }
+
+  /** A socket can take seconds to open or fail, above all in a browser where others have failed. */
+  #startPolling(): void {
+    if (this.#ended.signal.aborted) return;
+    const stopped = new AbortController();
+    let isReading = false;
+    const timer = setInterval(async () => {
+      if (isReading) return;
+      isReading = true;
+      try {
+        await this.#refresh(stopped.signal);
+      } catch (error) {
+        if (!stopped.signal.aborted) this.#fail(error);
+      }
+      isReading = false;
+    }, POLL_EVERY_MS);
+    this.#stopPolling = () => {
+      clearInterval(timer);
+      stopped.abort();
+    };
+  }
+
   /** Whether a socket's error may be over by the next read, which then decides. */
   #isPassing(error: unknown): boolean {
     if (!(error instanceof RoostError)) return false;
@@ -129,9 +161,9 @@ export class Watch {
   }
 
   /** Says whether it was answered, and throws an error that no retry would mend. */
-  async #read(snapshot: boolean): Promise<boolean> {
+  async #read(snapshot: boolean, signal = this.#ended.signal): Promise<boolean> {
     try {
-      this.#offer(await this.#subject.read(snapshot, this.#ended.signal));
+      this.#offer(await this.#subject.read(snapshot, signal));
       return true;
     } catch (error) {
       if (error instanceof RoostError && error.retryable) return false;
@@ -189,6 +221,7 @@ export class Watch {
 
   #end(): void {
     this.#status.stop();
+    this.#stopPolling();
     this.#ended.abort();
     this.#wake();
   }

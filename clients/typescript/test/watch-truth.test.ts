@@ -79,6 +79,7 @@ test("a watch keeps the arguments that it was given", LIMIT, async (t) => {
 });
 
 test("a watch yields nothing behind its client's write, and asks the owner", LIMIT, async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval"] });
   const gateway = await watchedGateway(t, answer(null, 1), answer(null, 5));
   const log = logAt(gateway);
   const { versions } = follow(t, log);
@@ -91,6 +92,7 @@ test("a watch yields nothing behind its client's write, and asks the owner", LIM
 });
 
 test("an answer that waited for a slow loop is held to the session too", LIMIT, async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval"] });
   const gateway = await watchedGateway(t, answer(null, 1), answer(null, 5));
   const log = logAt(gateway);
   const answers = log.watch("length", {}, { signal: t.signal });
@@ -105,6 +107,7 @@ test("an answer that waited for a slow loop is held to the session too", LIMIT, 
 });
 
 test("an update that follows an error does not stop a busy loop's watch", LIMIT, async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval"] });
   const gateway = await watchedGateway(t, answer(null, 1), answer(null, 9));
   const answers = logAt(gateway).watch("length", {}, { signal: t.signal });
   await answers.next();

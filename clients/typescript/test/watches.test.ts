@@ -24,6 +24,7 @@ function watchAt(gateways: { url: string }[], signal?: AbortSignal) {
 }
 
 test("a watch resumes at the next gateway with no step back", async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval"] });
   const first = await fakeGateway(t, answer(null, 5));
   const second = await fakeGateway(t, answer(null, 5));
   const stop = new AbortController();
@@ -86,6 +87,7 @@ test("a watch follows the calls that have left a frozen gateway", {
 });
 
 test("a watch stays through a stall that moves a call", { timeout: 30_000 }, async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval"] });
   const held: ServerResponse[] = [];
   const stalled = await fakeGateway(t, answer(null, 1), (response) => held.push(response));
   const spare = await fakeGateway(t, (response) => {
