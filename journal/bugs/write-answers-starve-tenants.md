@@ -2,7 +2,7 @@
 
 **Found by** a model tester of [the memory shares](../memory-shares.md).
 
-**How it showed.** Two servers of one tenant pipelined writes with answers of 4 MiB, and hardly read. Another tenant's reads of 5 KB were refused.
+**How it showed.** Users or servers of one tenant pipelined writes with large answers, and did not read them. Another tenant's reads of 5 KB were refused.
 
 **Cause.** An overdraft was bounded only for its caller, but counted against every group, the node too.
 
@@ -13,3 +13,6 @@
 **Test.** `one_tenants_overdrafts_take_nothing_from_another` failed before the fix.
 
 **Cost.** Overdrafts come on top of the node's 256 MiB, and as before are bounded only for each caller. An answer that overdraws takes the lock twice, which was not measured.
+
+**Still open.** So a crowd that leaves large answers to writes unread can grow a node without limit. One run of the tester's script took a debug build from 48 to 1,592 MiB of resident memory, against 263 MiB with reads.
+How much of that was overdraft was not measured. `known_bug_the_overdrafts_of_a_crowd_stay_within_twice_the_nodes_memory` shows it.

@@ -291,4 +291,14 @@ mod tests {
         }
         assert_eq!(all_it_can_take(&server(&memory, "shop", "a")).bytes, 64 * MIB);
     }
+
+    #[test]
+    #[should_panic(expected = "KNOWN BUG")]
+    fn known_bug_the_overdrafts_of_a_crowd_stay_within_twice_the_nodes_memory() {
+        let (memory, answer) = (Memory::default(), Bytes::from(vec![0; 8 * MIB]));
+        let answers = (0..100).map(|name| user(&memory, name).hold_answer(answer.clone(), true));
+        let _unread = Vec::from_iter(answers);
+        let held = memory.0.total.load(Relaxed);
+        assert!(held <= MAX_OVERDRAFT * NODE_BYTES, "KNOWN BUG: only each caller's are bounded");
+    }
 }
