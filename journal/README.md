@@ -69,6 +69,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [fences](fences.md) | A fence's check is current, covers every shard, and holds until it acts |
 | [data-labels](data-labels.md) | The log and the store each say whose they are; what becomes of data with no label |
 | [kept-time](kept-time.md) | The cluster keeps its time, and wall clocks only steer it |
+| [one-time](one-time.md) | What the first version of that got wrong: members and metros that kept different times |
 | [members-that-a-build-lacks](members-that-a-build-lacks.md) | A row is stored as written, and a build that lacks a member waits. It replaces the merge of [stored-shapes](stored-shapes.md) |
 | [effect-queue](effect-queue.md) | Effects wait for a place before their time starts, and a full node refuses new work |
 | [watches-are-current-or-stalled](watches-are-current-or-stalled.md) | A node calls a watch stalled unless it is proved current |

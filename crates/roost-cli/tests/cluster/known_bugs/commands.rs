@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use tokio::time::timeout;
 
 use super::{LONDON, holds_within};
-use crate::harness::{Cluster, NYC, put, until};
+use crate::harness::{Cluster, NYC, ROOST, put, until};
 
 /// An object is confined to five sites, and one of those is removed.
 #[tokio::test]
@@ -69,7 +69,10 @@ async fn known_bug_sighup_ends_no_node_that_is_starting() {
     let settings = cluster.dir().join("nyc1-0/node.toml");
     fs::remove_file(&settings).unwrap();
     assert!(Command::new("mkfifo").arg(&settings).status().unwrap().success());
-    cluster.start(&["nyc1-0"]);
+    // Under `nohup` the node would inherit a SIGHUP that is ignored.
+    let mut node = Command::new("env");
+    node.args(["--default-signal=HUP", ROOST, "node", "--dir"]).arg(cluster.dir().join("nyc1-0"));
+    cluster.start_as("nyc1-0", &mut node);
     let sender = async || tokio::net::unix::pipe::OpenOptions::new().open_sender(&settings).ok();
     let _open = until("the node reads its settings", sender).await;
 
