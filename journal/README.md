@@ -75,6 +75,7 @@ Entries describe their own day. The present is in [docs/](../docs). The readings
 | [watches-are-current-or-stalled](watches-are-current-or-stalled.md) | A node calls a watch stalled unless it is proved current |
 | [watch-status](watch-status.md) | How both clients tell their users of a stall |
 | [memory-shares](memory-shares.md) | Large bodies count against their caller |
+| [cost-of-fixes](cost-of-fixes.md) | The on-sale before and after these fixes |
 | **Checking** | |
 | [history-checker](history-checker.md) | Histories are sorted by version, not searched |
 | [simulator](simulator.md) | How we know that the simulator looks in the right places, and the bugs that it found |
