@@ -6,13 +6,15 @@ Found in this round by a model tester of the clients, and reported as `edge-keye
 
 **Cause.** The outcome counted only the writes of this run.
 
-**Fix.** Any error of a handler is `unknown` if its request is unsafe and has an `Idempotency-Key`, unless it is an object's refusal of its keyed write. That refusal is kept under the key, so it speaks for every try.
-At first any such refusal along the way counted. A model tester of the fix showed a handler that tolerates one and goes on (`keyed-repeat-after-tolerated-refusal`).
+**Fix.** Any error of a handler is `unknown` if its request is unsafe and has an `Idempotency-Key`.
+
+Two exceptions were tried, to keep `not_applied` for a refusal that an object keeps under the key, and model testers of the fix broke both. Counting any such refusal fails for a handler that tolerates one and
+goes on (`keyed-repeat-after-tolerated-refusal`). Counting only the one that ends the request fails for a handler that branches on what its first send wrote (`keyed-repeat-other-path`). A refusal speaks for one write, never for a request.
 
 The report was of a 503, and the first idea was to treat only retryable errors so, as the node does for its own. A final one is worse: the first try takes the last seat, and the repeat's own check says "sold out, not applied".
 
-**Test.** `a_keyed_repeat_that_fails_before_its_write_does_not_deny_that_it_applied`, which has both cases.
+**Test.** `a_keyed_repeat_that_fails_before_its_write_does_not_deny_that_it_applied`, which has those cases.
 
 **What is left.** A handler that makes its key from the path or the body gets no such care, since nothing shows that a request may be a repeat before the write is reached.
 
-**Cost.** A keyed request with a bad body now says `unknown`, where `not_applied` was true.
+**Cost.** A keyed request with a bad body, or whose one write is refused, now says `unknown`, where `not_applied` was true.

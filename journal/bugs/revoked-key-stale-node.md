@@ -20,6 +20,8 @@ from before the removal, for the calls that reached it before its first link.
 | A node that starts reads the ledger first | A region's outage would then shut every node that restarts elsewhere. It stays as the way out for a node with no shards, which may meet no peer. |
 | Count the calls in flight under each configuration | The count falls when a client hangs up, while its request goes on. The gateway's deadline covers those too. |
 
+At first a node that had yet to hear also held up `/healthz` and `/metrics` if the request brought a token. The test of the next release caught that.
+
 **Tests.** `a_removal_fails_until_every_node_has_heard_of_it`, `a_node_that_starts_with_an_old_configuration_admits_no_token_of_a_removed_key` and
 `a_write_whose_body_arrives_after_its_key_was_removed_is_refused`. The first script now stops at the command's refusal. A copy that expects the refusal, runs the
 command again and only then pauses the node, holds.

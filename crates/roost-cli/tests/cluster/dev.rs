@@ -62,3 +62,17 @@ async fn a_bad_topology_is_refused_by_its_file_and_its_cause_and_starts_nothing(
     assert!(error.contains("uneven.json") && error.contains("nyc1 to lon2 is 28.9"), "{error}");
     assert_eq!(std::fs::read_dir(cluster.dir()).unwrap().count(), 1);
 }
+
+#[tokio::test]
+async fn the_hall_of_a_sale_is_born_in_the_metro_that_opens_it() {
+    let cluster = Cluster::dev().await;
+    let opening = serde_json::json!({"seats": 10, "admitted_per_second": 1});
+    for sale in (0..12).map(|n| format!("show{n}")) {
+        let (client, path) = (cluster.client("nyc1-0"), format!("/shop/sales/{sale}"));
+        let open =
+            async || client.request_bytes(roost_client::Method::POST, &path, &opening).await.ok();
+        crate::harness::until("the sale is open", open).await;
+        let hall = cluster.roost(&["inspect", "seatmap", &sale, "--json"]).await.json();
+        assert!(hall["site"].as_str().unwrap().starts_with("nyc"), "{hall}");
+    }
+}

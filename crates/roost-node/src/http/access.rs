@@ -8,6 +8,7 @@ use http::header::AUTHORIZATION;
 use http::request::Parts;
 use roost_sdk::runtime::Caller;
 
+use super::health;
 use crate::clients::Problem;
 use crate::clients::token::{Grant, Identity};
 use crate::{Handle, clock};
@@ -22,7 +23,8 @@ const DESCRIPTIONS: [&str; 3] = ["/v1/cluster", "/v1/admin/node", "/v1/admin/cha
 /// Holds a request with a token until the node can know whether its key has been removed.
 pub async fn until_informed(node: &Handle, request: &Parts) -> Result<(), Problem> {
     let only_asks = request.method == Method::GET && DESCRIPTIONS.contains(&request.uri.path());
-    if only_asks || token_in(request).is_none() {
+    // A probe needs no token, so one that it brings anyway must not hold it up.
+    if only_asks || health::is_probe(request.uri.path()) || token_in(request).is_none() {
         return Ok(());
     }
     let informed = async {

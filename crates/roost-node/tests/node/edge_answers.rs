@@ -56,5 +56,5 @@ async fn a_keyed_repeat_that_fails_before_its_write_does_not_deny_that_it_applie
 
     let refused = keyed.send("POST", "/take-last/full@a", "1").await;
     assert_eq!(refused.refusal(), (409, "overflow"));
-    assert_eq!(refused.json["outcome"], "not_applied", "the object keeps that under the key");
+    assert_eq!(refused.json["outcome"], "unknown", "an earlier send may have gone another way");
 }

@@ -424,6 +424,7 @@ async fn a_node_that_starts_with_an_old_configuration_admits_no_token_of_a_remov
     // It needs no object, so only the token can be why it is refused.
     let rival = bearing(&cluster.client(0), &token);
     assert_eq!(rival.send("POST", "/v1/ids", "").await.refusal(), (503, "unavailable"));
+    assert_eq!(rival.get("/metrics").await.status, 200);
     (1..5).for_each(|node| cluster.spawn(node));
     eventually("it hears from its peers", async || {
         let status = rival.call("c@a/add", r#"{"amount":1}"#).await.status;
