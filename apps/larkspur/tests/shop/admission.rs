@@ -132,3 +132,39 @@ fn a_sale_that_is_deleted_and_opened_again_forgets_the_old_queues_admissions() {
     hold(&world, "ann", 0).unwrap();
     assert_refused(hold(&world, "eve", 1), "not_admitted");
 }
+
+#[track_caller]
+fn assert_eve_is_kept_out(world: &World) {
+    world.advance(10 * SECOND);
+    let held = hold(world, "eve", 0);
+    assert!(held.is_err(), "KNOWN BUG: a user who never joined holds a seat");
+    assert_refused(held, "not_admitted");
+}
+
+/// The hall is deleted and made again by `create`, and nobody is admitted afterwards.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_hall_that_is_created_again_is_guarded_from_the_next_join_or_pace() {
+    let world = World::new(larkspur::app());
+    open_sale(&world);
+    world.call(HALL, Queue::CALL.pace(0)).unwrap();
+    world.delete::<SeatMap>(HALL);
+    world.call(HALL, SeatMap::CALL.create(9)).unwrap();
+    world.advance(2 * SECOND);
+    join(&world, "ann");
+    world.call(HALL, Queue::CALL.pace(0)).unwrap();
+    assert_eve_is_kept_out(&world);
+}
+
+/// The hall is created, and a buyer joins and is admitted, all within a second of the pace.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_hall_created_just_after_the_pace_is_guarded_from_the_next_join() {
+    let world = World::new(larkspur::app());
+    world.call(HALL, Queue::CALL.pace(0)).unwrap();
+    world.advance(SECOND / 4);
+    world.call(HALL, SeatMap::CALL.create(9)).unwrap();
+    join(&world, "ann");
+    world.call(HALL, Queue::CALL.admit(1)).unwrap();
+    assert_eve_is_kept_out(&world);
+}

@@ -35,6 +35,8 @@ type Body = StreamBody<BoxStream<'static, Result<Frame<Bytes>, Infallible>>>;
 pub enum Proxy {
     /// It has its own 404 for every path outside `/v1/`.
     OfTheApi,
+    /// It has its own 404 for every path outside `/v1/objects/`.
+    OfObjects,
     /// It gives each request but a watch to another node.
     Balancer,
 }
@@ -118,8 +120,13 @@ impl Live {
         request: Request<Incoming>,
     ) -> Result<Response<Body>, Infallible> {
         let is_watch = request.headers().contains_key("accept");
+        let passed = match self.proxy.get() {
+            Some(Proxy::OfTheApi) => "/v1/",
+            Some(Proxy::OfObjects) => "/v1/objects/",
+            Some(Proxy::Balancer) | None => "/",
+        };
         match self.proxy.get() {
-            Some(Proxy::OfTheApi) if !request.uri().path().starts_with("/v1/") => {
+            _ if !request.uri().path().starts_with(passed) => {
                 let mut response = Response::new(StreamBody::new(stream::empty().boxed()));
                 *response.status_mut() = StatusCode::NOT_FOUND;
                 return Ok(response);

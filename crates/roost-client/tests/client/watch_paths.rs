@@ -130,6 +130,18 @@ async fn known_bug_another_node_behind_a_balancer_does_not_vouch_for_a_frozen_on
     assert!(!is_wrong, "KNOWN BUG: the watch of a frozen node is current");
 }
 
+/// The proxy has its own 404 for both paths at which the client asks for a sign of life.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_a_proxy_that_passes_only_objects_does_not_vouch_for_a_frozen_node() {
+    drive_the_clock();
+    let (live, mut watch) = behind(Proxy::OfObjects, Protocol::Auto).await;
+    live.frozen.send_replace(true);
+    live.version.store(2, SeqCst);
+    let is_wrong = stays_current_with_no_news(&mut watch).await;
+    assert!(!is_wrong, "KNOWN BUG: the watch of a frozen node is current");
+}
+
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "KNOWN BUG")]
 async fn known_bug_a_backed_up_watch_is_stalled_without_http2_too() {

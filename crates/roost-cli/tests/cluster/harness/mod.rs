@@ -34,6 +34,10 @@ async fn run(binary: &str, args: &[&str]) -> Ran {
 pub struct Ran(Output);
 
 impl Ran {
+    pub fn has_succeeded(&self) -> bool {
+        self.0.status.success()
+    }
+
     /// The standard output of a command that must have succeeded.
     #[track_caller]
     pub fn ok(self) -> String {

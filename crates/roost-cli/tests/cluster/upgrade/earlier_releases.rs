@@ -184,3 +184,28 @@ async fn the_first_release_stops_under_load_and_starts_as_this_one() {
     assert_all_was_understood(&cluster);
     writers.verify(&cluster.client("nyc1-0")).await;
 }
+
+/// An owner on the last release skips an id that is in use, and the import is run again as advised.
+#[tokio::test]
+#[ignore = "needs the last release's binary, which scripts/test builds"]
+#[should_panic(expected = "KNOWN BUG")]
+async fn known_bug_an_import_that_the_last_release_left_short_succeeds_only_once_all_is_in() {
+    let (source, mut cluster) = tokio::join!(Cluster::production(), founded_by("ROOST_LAST"));
+    for (cluster, item) in [(&source, "ticket"), (&cluster, "poster")] {
+        let args = json!({"item": item, "qty": 1});
+        call(&cluster.client("nyc1-0"), "cart", "ann", "add", args).await;
+    }
+    let export = source.dir().join("carts.jsonl").display().to_string();
+    source.roost(&["export", &export]).await.ok();
+    cluster.binary = ROOST.into();
+    cluster.roost(&["import", &export]).await.error();
+
+    cluster.end(&NYC, Signal::TERM).await;
+    cluster.start(&NYC);
+    cluster.until_healthy(&NYC).await;
+    finish_upgrade(&cluster).await;
+    let has_succeeded = cluster.roost(&["import", &export]).await.has_succeeded();
+    let items = read::<Value>(&cluster.client("nyc1-0"), "cart", "ann", "items").await;
+    let is_in = items.get("ticket").is_some();
+    assert!(is_in || !has_succeeded, "KNOWN BUG: the import succeeded, and the cart has {items}");
+}
