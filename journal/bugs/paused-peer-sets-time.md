@@ -1,6 +1,7 @@
 # Nodes that started took a paused peer's time
 
-Report: `fix-clocks/paused-peer-sets-time`.
+Report: `fix-clocks/paused-peer-sets-time`. **Only the case of one paused machine is fixed.** With two, the time can still fall below the logs, and
+[an expired token writes again](expired-token-still-revives.md).
 
 **Who found it.** A model tester of the change that made the cluster [keep its time](../kept-time.md).
 
@@ -10,10 +11,11 @@ With two paused, whose wall clocks stayed behind, the time fell below the logs a
 **Cause.** A node that started believed any peer that kept a time, unless exactly one was far behind the logs.
 
 **Fix.** It ignores one or two peers that are far behind the logs, and a lone one that is behind three wall clocks by up to a day. Two peers cannot then pull
-it back from a time that two wall clocks bear out. That was not enough at first: the paused nodes led every shard, so the two that started never heard
+it back by over 10 s from a time that two wall clocks bear out, once it has heard both clocks. That was not enough at first: the paused nodes led every shard, so the two that started never heard
 each other. A node that hears any clock or time unlike its own now pings all its fellow members.
 
 **Tests.** In `stories/one_time.rs`, seen to fail without the fix: `members_that_start_believe_their_wall_clocks_over_one_peer_that_was_paused` and `two_paused_peers_do_not_take_the_time_below_the_logs`.
 
 **Cost, and what is left.** One member that stays up no longer guards four that restart against clocks that are fast by up to a day. Two paused peers still
-outvote a node that returns alone. See [the decision](../one-time.md).
+outvote a node that returns alone, and often two that return together: the second test passes, but the report's script failed 3 of 5 runs. One paused peer
+[can outvote a member that ran on](one-paused-beats-a-right-keeper.md). See [the decision](../one-time.md).

@@ -114,7 +114,8 @@ impl Sim {
         })
     }
 
-    pub(crate) fn excuse_any_clocks_time(&mut self) {
+    /// Lets leaders go by any wall clock's time, so that a story can show what harm that does.
+    pub fn excuse_any_clocks_time(&mut self) {
         for (_, offset_ms) in self.wrong_offsets() {
             self.time_errors.excused.cover(offset_ms);
         }

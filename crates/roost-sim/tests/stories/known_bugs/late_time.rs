@@ -1,0 +1,155 @@
+//! One or two machines whose clocks stood still make the time late for members with right clocks.
+
+use std::time::Duration;
+
+use roost_core::ids::{NodeId, ObjectKey};
+use roost_sim::{Sim, ms, object_key, secs};
+use serde_json::json;
+
+use super::setup::{cluster, nodes_in};
+use crate::raw::{read, write};
+
+/// A hall of one seat in New York, and the five members there.
+fn open_hall(sites: &[usize]) -> (Sim, ObjectKey, Vec<NodeId>) {
+    let mut sim = cluster(sites, 1);
+    let (hall, members) = (object_key("seatmap", "gig@nyc1"), nodes_in(&sim, "nyc"));
+    write(&mut sim, members[0], &hall, "create", json!({"seats": 1}));
+    sim.run_for(secs(5));
+    (sim, hall, members)
+}
+
+fn hold(sim: &mut Sim, gateway: NodeId, hall: &ObjectKey, ttl_ms: u64) {
+    write(sim, gateway, hall, "hold", json!({"buyer": "ann", "seats": [0], "ttl_ms": ttl_ms}));
+}
+
+fn is_held(sim: &mut Sim, gateway: NodeId, hall: &ObjectKey) -> bool {
+    read(sim, gateway, hall, "chart", json!({})) == "h"
+}
+
+/// Stops all of the machines' clocks `during` a story. They stay paused.
+fn freeze(sim: &mut Sim, machines: &[NodeId], during: &dyn Fn(&mut Sim)) {
+    match machines {
+        [] => during(sim),
+        [first, rest @ ..] => sim.hide_pause(*first, |sim| freeze(sim, rest, during)),
+    }
+    // Or the simulator's own check would end the story before its promise is tried.
+    sim.excuse_any_clocks_time();
+}
+
+/// They hear only one right member at first. Two might pull them forward, which is a race.
+fn resume_two(sim: &mut Sim, members: &[NodeId]) {
+    sim.partition(&members[1..3], &members[3..4]);
+    members[1..3].iter().for_each(|&id| sim.resume(id));
+    sim.run_for(secs(2));
+    sim.mend_links();
+}
+
+fn run_until(sim: &mut Sim, end: Duration) {
+    sim.run_for(end.saturating_sub(sim.now()));
+}
+
+// Two machines are paused for 8 s with all their clocks, and a third crashes just before they resume.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_hold_lasts_its_time_when_its_hall_moves_after_two_machines_were_paused() {
+    let (mut sim, hall, members) = open_hall(&[5, 5]);
+    freeze(&mut sim, &members[1..3], &|sim| {
+        sim.run_for(ms(5500));
+        sim.crash(members[4]);
+        sim.run_for(ms(2500));
+    });
+    resume_two(&mut sim, &members);
+    sim.run_for(secs(2));
+    let due = sim.now() + secs(8);
+    hold(&mut sim, members[0], &hall, 8000);
+    let (london, site) = (sim.node("lon1"), sim.site("lon1"));
+    sim.begin_move(london, &hall, site);
+    sim.run_for(secs(3));
+    let is_held = is_held(&mut sim, london, &hall);
+    assert!(sim.now() + secs(2) < due, "the read came too late to tell");
+    assert!(is_held, "KNOWN BUG: a hold of 8 s lapsed {:?} early or more", due - sim.now());
+}
+
+// With one member down, two machines are paused for 8 s with all their clocks.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_hold_lapses_on_time_if_two_members_ran_on_while_two_were_paused() {
+    let (mut sim, hall, members) = open_hall(&[5]);
+    sim.crash(members[4]);
+    sim.run_for(secs(3));
+    hold(&mut sim, members[0], &hall, 14_000);
+    let due = sim.now() + secs(14);
+    freeze(&mut sim, &members[1..3], &|sim| sim.run_for(secs(8)));
+    resume_two(&mut sim, &members);
+    run_until(&mut sim, due + secs(2));
+    assert!(!is_held(&mut sim, members[0], &hall), "KNOWN BUG: a hold is 2 s overdue");
+}
+
+// Two machines are paused for 60 s with all their clocks. Two others restart, and the fifth is lost.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_the_time_stays_above_the_logs_when_members_restart_beside_two_paused_ones() {
+    let (mut sim, hall, members) = open_hall(&[5]);
+    freeze(&mut sim, &members[..2], &|sim| {
+        sim.run_for(secs(60));
+        hold(sim, members[3], &hall, 1000);
+        members[2..].iter().for_each(|&id| sim.crash(id));
+        sim.run_for(secs(2));
+    });
+    // Logs have the time to the second.
+    let logged = sim.true_time().0 - 3000;
+    members[..2].iter().for_each(|&id| sim.resume(id));
+    // Otherwise it is a race whether they hear each other in time.
+    sim.partition(&members[2..3], &members[3..4]);
+    members[2..4].iter().for_each(|&id| sim.start(id));
+    sim.run_for(secs(12));
+    sim.declare_lost(members[4]);
+    sim.run_for(secs(5));
+    sim.mend_links();
+    sim.run_for(secs(5));
+    // The hall is served, so the time is no longer a guess.
+    is_held(&mut sim, members[3], &hall);
+    let time = sim.core(members[3]).unwrap().context().now.wall.0;
+    assert!(time >= logged, "KNOWN BUG: the time is {} ms below the logs", logged - time);
+}
+
+// Three members are down, and a fourth is paused for 8 s with all its clocks. One returns first.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_a_hold_lapses_on_time_if_one_member_ran_on_while_one_was_paused() {
+    let (mut sim, hall, members) = open_hall(&[5]);
+    hold(&mut sim, members[0], &hall, 20_000);
+    let due = sim.now() + secs(20);
+    members[2..].iter().for_each(|&id| sim.crash(id));
+    freeze(&mut sim, &members[1..2], &|sim| sim.run_for(secs(8)));
+    sim.resume(members[1]);
+    sim.run_for(secs(1));
+    // So it cannot settle on the right member's time before it has heard the paused one.
+    sim.partition(&members[..1], &members[2..3]);
+    sim.start(members[2]);
+    sim.run_for(secs(1));
+    sim.mend_links();
+    sim.run_for(secs(3));
+    members[3..].iter().for_each(|&id| sim.start(id));
+    run_until(&mut sim, due + secs(2));
+    assert!(!is_held(&mut sim, members[0], &hall), "KNOWN BUG: a hold is 2 s overdue");
+}
+
+// After a power cut, two machines boot with the time at which they stopped, beside one right clock.
+#[test]
+#[should_panic(expected = "KNOWN BUG")]
+fn known_bug_members_wait_for_more_clocks_after_a_power_cut_if_two_of_three_are_slow() {
+    let (mut sim, hall, members) = open_hall(&[5]);
+    hold(&mut sim, members[0], &hall, 25_000);
+    members.iter().for_each(|&id| sim.crash(id));
+    sim.run_for(secs(25));
+    let slow = &members[1..3];
+    slow.iter().for_each(|&id| sim.step_clock(id, -25_000));
+    members[..3].iter().for_each(|&id| sim.start(id));
+    sim.run_for(secs(5));
+    members[3..].iter().for_each(|&id| sim.start(id));
+    sim.run_for(secs(1));
+    slow.iter().for_each(|&id| sim.step_clock(id, 0));
+    sim.run_for(secs(4));
+    assert!(!is_held(&mut sim, members[0], &hall), "KNOWN BUG: a hold is 10 s overdue");
+}
