@@ -1,0 +1,17 @@
+**Open.** A keyed request that meets a deploy still gets 503 after it.
+
+Found by a model tester of the second fixes to stored shapes and effects, on real nodes of ce19bd8.
+Its script showed the bug in two runs of two, and not with the trigger left out.
+
+**How it showed.** A handler makes a keyed call that changes nothing (get or create), then a keyed write. During a deploy the first call reads a row with a new
+member on an old owner, so the request gets the retryable 503 `old_build`. Every retry under that key gets it too once all nodes are new
+(watched for 20 s; by reading, for the key's lifetime). Another key works.
+
+**Cause.** The trailing space of `mark_as_partial` is kept in the key's record and replayed, even for a result of `()`.
+
+**d031bd6.** It does not have this bug, which came with 16a2706.
+
+**Fix.** Not tried. Dropping the mark on replay would let the handler write on a partial value, as in
+[edge-move-loses-member](edge-move-loses-member.md). Such a result might go unrecorded instead, as its turn changed nothing.
+
+**Test.** None. `World` does not model idempotency keys, so it needs real nodes.

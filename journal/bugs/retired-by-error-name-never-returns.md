@@ -1,0 +1,18 @@
+**Open.** A member that is retired by the name in its error stays retired.
+
+Found by a model tester of the second fixes to stored shapes and effects, on real nodes of ce19bd8.
+Its script showed the bug in two runs of two, and not with the trigger left out.
+
+**How it showed.** A timer's argument is `Vec<(u32, Line)>`, all `#[data]`. After a rollback its error names `shop.arrive().v.note`, and `roost retire` accepts
+that. `note` is deployed again, and at the next rollback the timer runs and stores the value without it. Arrays and maps (`v.k1.note`) do the
+same. `roost status` gives another name, `v.1.note`.
+
+**Cause.** The error uses `Ignored::path_in`, which has map keys and lacks tuple positions. `DetailRecord::retire` takes any path inside a method, and
+the last clause of `Gaps::is_retired` (from 16a2706) honours it, but `put_back_in_use` knows only the shape's paths.
+
+**d031bd6.** It has no guard on arguments at all, so by reading it loses the member too (not run).
+
+**Fix.** Not tried. Have the error give the shape's path. Retirements that are already recorded under the other name must end too.
+
+**Test.** `known_bug_a_member_retired_by_the_name_in_its_error_is_guarded_when_it_comes_back`,
+in `crates/roost-sdk/tests/sdk/known_bugs/members_and_nulls.rs`.
