@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use roost_objects::Owners;
-use roost_raft::Shards;
+use roost_raft::{ReadBarrier, Shards};
 use roost_sdk::runtime::Classes;
 use roost_storage::{Damage, Disk};
 use roost_types::Context;
 use roost_types::background::Scheduler;
 use roost_types::cluster::ClusterMap;
-use roost_types::ids::{Incarnation, NodeId};
+use roost_types::ids::{Incarnation, NodeId, ShardId};
 use roost_types::time::{Instant, Now};
 use roost_types::wire::{Address, Message, PeerMessage};
 
@@ -198,6 +198,11 @@ impl Node {
         let others =
             [self.owners.wake_at(&self.cx), self.snapshots.wake_at(), self.router.wake_at()];
         others.into_iter().flatten().fold(self.shards.wake_at(), Instant::min)
+    }
+
+    /// For a read of the shard's committed rows that the driver makes itself.
+    pub fn begin_read(&mut self, shard: ShardId) -> Option<ReadBarrier> {
+        Some(self.shards.leader(shard)?.read_barrier(self.cx.now.instant))
     }
 
     /// For background work that the driver does itself.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roost_raft::Leader;
+use roost_raft::{Leader, RollCall};
 use roost_storage::{Patch, Space, SpaceView};
 use roost_types::Context;
 use roost_types::background::Job;
@@ -56,14 +56,19 @@ pub(super) struct LeaderState {
 struct LogState {
     committed: LogIndex,
     synced: LogIndex,
-    is_leased: bool,
+    unanswered: RollCall,
     has_room: bool,
 }
 
 impl LogState {
-    fn of(log: &Leader<'_>, now: Instant) -> Self {
+    fn of(log: &Leader<'_>) -> Self {
         let (committed, synced) = (log.committed(), log.synced());
-        Self { committed, synced, is_leased: log.holds_lease(now), has_room: log.has_room() }
+        Self {
+            committed,
+            synced,
+            unanswered: log.first_unanswered_roll_call(),
+            has_room: log.has_room(),
+        }
     }
 }
 
@@ -106,7 +111,7 @@ impl LeaderState {
         let now = cx.now.instant;
         self.flushed.is_none_or(|(at, seen)| {
             now - at >= CHORES_EVERY
-                || seen != LogState::of(log, now)
+                || seen != LogState::of(log)
                 || self.wake_at(cx).is_some_and(|at| at <= now)
         })
     }
@@ -339,19 +344,16 @@ impl<'t> Owner<'t> {
         let Self { txn, state, .. } = self;
         state.channels.flush(txn, epoch);
         state.objects.evict_idle_objects(txn);
-        let seen = LogState { has_room: !state.log_full, ..LogState::of(txn.log(), now) };
+        let seen = LogState { has_room: !state.log_full, ..LogState::of(txn.log()) };
+        state.output.call_roll(|| txn.call_roll());
+        state.output.pass_called(seen.unanswered);
         state.output.take_shortcuts(|index, gateway| txn.try_shortcut(index, gateway));
         let (sender, me) = ((txn.shard, epoch), txn.cx.me);
         let (out, log) = txn.outputs_and_log();
         let condition = |index, gateway| log.condition(me, index, gateway);
-        let sent = state.output.send_provisional(
-            out,
-            now,
-            seen.synced.max(seen.committed),
-            seen.is_leased,
-            condition,
-        );
-        state.output.release(out, now, sender, seen.committed, seen.is_leased);
+        let sent =
+            state.output.send_provisional(out, now, seen.synced.max(seen.committed), condition);
+        state.output.release(out, now, sender, seen.committed);
         txn.cx.counters.provisional_replies += sent;
         state.flushed = Some((now, seen));
     }

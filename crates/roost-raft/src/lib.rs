@@ -2,8 +2,8 @@
 //!
 //! An entry is committed once members in three of five sites have synced it, and from then on it is
 //! in the log of every later leader. That holds through any loss or delay of messages, any crash,
-//! and up to two members at once that return with an old or empty disk. A leader that
-//! [holds its lease](Leader::holds_lease) has everything that is committed in its log.
+//! and up to two members at once that return with an old or empty disk. A leader whose
+//! [roll call](Leader::call_roll) is answered had everything that was committed in its log.
 //!
 //! The protocol is Raft, with these additions:
 //!
@@ -24,7 +24,7 @@
 //! | `host` | What a node's shards share: the disk, the outbox, and what it knows of its peers |
 //! | `member` | What holds in every role: confirmation, clean stops and removal |
 //! | `election`, `catch_up` | Votes and timers; copies for members that the log cannot reach |
-//! | `replication` | Followers' progress, the lease, and following a leader |
+//! | `replication` | Followers' progress, the lease, roll calls, and following a leader |
 //! | `membership` | Repair and stand-ins |
 //! | `leader` | One term of leading: commits and handovers |
 //! | `replica` | Changes of role |
@@ -64,12 +64,13 @@ use self::health::Health;
 pub use self::health::Unhealthy;
 use self::host::Host;
 pub use self::host::{RaftOutputs, ShardEvent};
-pub use self::leader::Leader;
 use self::leader::Leadership;
+pub use self::leader::{Leader, ReadBarrier};
 pub use self::log::founding_preamble;
 use self::log::{Logged, PersistentState, StateChange, preamble, restore};
 use self::replica::Replica;
 use self::replication::DueTimers;
+pub use self::replication::RollCall;
 pub use self::status::{ShardRole, ShardStatus, Status};
 use self::stop::{Stop, carry_receipts_over};
 use self::timekeeping::TimeNotes;
@@ -296,10 +297,16 @@ impl Shards {
             .is_some_and(|it| it.lease().is_serving())
     }
 
-    /// As [`Leader::holds_lease`].
+    /// Whether this node leads and, if its clock has run on, no other can have been elected by `now`.
     pub fn holds_lease(&self, shard: ShardId, now: Instant) -> bool {
         let leadership = self.replicas.get(&shard).and_then(Replica::leadership);
         leadership.is_some_and(|leadership| leadership.lease().is_held(now))
+    }
+
+    /// `None` if this node no longer leads in the barrier's term.
+    pub fn has_passed(&self, shard: ShardId, barrier: ReadBarrier) -> Option<bool> {
+        let replica = self.replicas.get(&shard)?;
+        barrier.is_passed(replica.leadership()?, replica.member())
     }
 
     /// If this node holds the lease: the latest moment at which its committed rows were sure to have

@@ -77,17 +77,17 @@ pub struct Summary {
     pub size_is_exact: bool,
 }
 
-/// The shard's committed rows, once they have every write that has been answered by now. Only the
-/// leaseholder can tell, and a gateway may see a commit just before it does.
+/// The shard's committed rows, once they have every write that has been answered by now.
 async fn current_view(node: &Handle, shard: ShardId) -> Option<ShardView> {
     let asked = clock::now().instant;
+    let barrier = node.with_node(|core| core.begin_read(shard))?;
     while clock::now().instant < asked + COMMIT_TIMEOUT {
-        let (current_at, view) = node.with_node(|core| {
-            let current_at = core.shards().current_at(shard, clock::now().instant)?;
-            Some((current_at, core.shards().storage().shard_view(shard)))
+        let view = node.with_node(|core| {
+            let has_passed = core.shards().has_passed(shard, barrier)?;
+            Some(has_passed.then(|| core.shards().storage().shard_view(shard)))
         })?;
-        if current_at >= asked {
-            return Some(view);
+        if view.is_some() {
+            return view;
         }
         tokio::time::sleep(COMMIT_POLL).await;
     }

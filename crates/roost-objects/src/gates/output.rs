@@ -1,12 +1,13 @@
 //! Holds whatever would leave an object until every write that it may have seen is durable.
 //!
-//! An answer that committed nothing itself also waits for the lease, checked after its turn. If the
-//! leader steps down, each held request is told exactly what is known of it.
+//! An answer that committed nothing itself also waits for a roll call that began after its turn. If
+//! the leader steps down, each held request is told exactly what is known of it.
 //!
 //! A reply with a shortcut leaves sooner, as a provisional one, and its gateway holds it instead.
 
 use std::collections::VecDeque;
 
+use roost_raft::RollCall;
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, ObjectKey, ShardId};
 use roost_types::request::{Delivery, Location, Reply, ReplyTo, Timing, Verdict};
@@ -53,10 +54,6 @@ impl HeldOutput {
         Self::Reply(HeldReply { to, verdict, logged: false, timing, since: None })
     }
 
-    fn needs_lease(&self) -> bool {
-        matches!(self, Self::Reply(reply) if !reply.logged)
-    }
-
     fn send(self, out: &mut OwnerOutputs, now: Instant, (from, epoch): (ShardId, Epoch)) {
         match self {
             Self::Reply(held) => {
@@ -79,9 +76,11 @@ impl HeldOutput {
 pub struct OutputGate {
     /// Sorted by index.
     held: VecDeque<(LogIndex, HeldOutput)>,
-    /// Durable, but the lease had run out. A renewal proves that no other leader came between.
-    unleased: Vec<HeldOutput>,
-    /// Until the next flush decides which way they go.
+    /// Replies that logged nothing, until the next flush calls the roll for them.
+    uncalled: Vec<(LogIndex, HeldReply)>,
+    /// The same, until it is answered. Sorted by roll call.
+    called: VecDeque<(RollCall, LogIndex, HeldReply)>,
+    /// Logged answers, until the next flush decides which way they go.
     new_answers: Vec<(LogIndex, HeldReply)>,
     /// Replies with a shortcut, until the leader has synced their entry. Sorted by index.
     unsynced: VecDeque<(LogIndex, HeldReply)>,
@@ -91,10 +90,27 @@ impl OutputGate {
     pub fn hold(&mut self, until: LogIndex, held: HeldOutput) {
         let until = if Bug::OpenOutputGate.is_planted() { LogIndex(0) } else { until };
         match held {
+            HeldOutput::Reply(reply) if !reply.logged => self.uncalled.push((until, reply)),
             HeldOutput::Reply(reply @ HeldReply { verdict: Verdict::Answered { .. }, .. }) => {
                 self.new_answers.push((until, reply));
             }
             held => insert(&mut self.held, until, held),
+        }
+    }
+
+    /// Calls the roll if any new reply needs that.
+    pub fn call_roll(&mut self, call_roll: impl FnOnce() -> RollCall) {
+        if !self.uncalled.is_empty() {
+            let call = call_roll();
+            self.called.extend(self.uncalled.drain(..).map(|(until, reply)| (call, until, reply)));
+        }
+    }
+
+    /// Replies whose roll call is before `unanswered` now wait only for their entry. Comes before
+    /// [`Self::release`].
+    pub fn pass_called(&mut self, unanswered: RollCall) {
+        while let Some((_, until, reply)) = self.called.pop_front_if(|it| it.0 < unanswered) {
+            insert(&mut self.held, until, HeldOutput::Reply(reply));
         }
     }
 
@@ -117,13 +133,12 @@ impl OutputGate {
         out: &mut OwnerOutputs,
         now: Instant,
         through: LogIndex,
-        leased: bool,
         condition: impl Fn(LogIndex, NodeId) -> Option<Condition>,
     ) -> u64 {
         let mut sent = 0;
         while let Some((index, held)) = self.unsynced.pop_front_if(|(index, _)| *index <= through) {
             let to = held.to;
-            match condition(index, to.gateway).filter(|_| held.logged || leased) {
+            match condition(index, to.gateway) {
                 Some(condition) => {
                     sent += 1;
                     let reply = held.into_reply(now);
@@ -144,24 +159,16 @@ impl OutputGate {
         now: Instant,
         sender: (ShardId, Epoch),
         committed: LogIndex,
-        leased: bool,
     ) {
-        if leased {
-            self.unleased.drain(..).for_each(|held| held.send(out, now, sender));
-        }
         while let Some((_, held)) = self.held.pop_front_if(|(index, _)| *index <= committed) {
-            if held.needs_lease() && !leased {
-                self.unleased.push(held);
-            } else {
-                held.send(out, now, sender);
-            }
+            held.send(out, now, sender);
         }
     }
 
     pub fn validate(&self) {
         assert!(self.held.iter().map(|(index, _)| index).is_sorted());
         assert!(self.unsynced.iter().map(|(index, _)| index).is_sorted());
-        assert!(self.unleased.iter().all(HeldOutput::needs_lease));
+        assert!(self.called.iter().map(|(call, ..)| call).is_sorted());
     }
 
     /// The leader has stepped down. Sends what is committed, and tells the other requests what is
@@ -175,15 +182,19 @@ impl OutputGate {
         leader: Option<NodeId>,
     ) {
         self.take_shortcuts(|_, _| false);
-        self.send_provisional(out, now, LogIndex(u64::MAX), false, |_, _| None);
+        self.send_provisional(out, now, LogIndex(u64::MAX), |_, _| None);
         // Even if its entry is committed, the news of that will no longer go out.
         for (_, held) in &self.held {
             if let HeldOutput::Provisional(to) = held {
                 out.post_verdict(*to, Verdict::Unknown { shard });
             }
         }
-        self.release(out, now, (shard, epoch), committed, false);
-        for held in self.unleased.into_iter().chain(self.held.into_iter().map(|(_, held)| held)) {
+        self.release(out, now, (shard, epoch), committed);
+        let called = self.called.into_iter().map(|(.., reply)| reply);
+        for reply in called.chain(self.uncalled.into_iter().map(|(_, reply)| reply)) {
+            disown(out, shard, leader, reply.to);
+        }
+        for (_, held) in self.held {
             match held {
                 HeldOutput::Reply(HeldReply { to, logged: true, .. }) => {
                     out.post_verdict(to, Verdict::Unknown { shard });
@@ -259,30 +270,34 @@ mod tests {
     #[test]
     fn a_provisional_reply_waits_for_the_leaders_sync_and_replaces_the_usual_one() {
         let (mut gate, mut out) = gate_with_answer(true);
-        gate.send_provisional(&mut out, NOW, BEFORE, true, condition);
+        gate.send_provisional(&mut out, NOW, BEFORE, condition);
         assert!(sent(&mut out).is_empty());
-        gate.send_provisional(&mut out, NOW, ENTRY, false, condition);
-        gate.release(&mut out, NOW, SENDER, ENTRY, true);
+        gate.send_provisional(&mut out, NOW, ENTRY, condition);
+        gate.release(&mut out, NOW, SENDER, ENTRY);
         assert_eq!(sent(&mut out), ["provisional"]);
     }
 
     #[test]
-    fn an_answer_that_logged_nothing_leaves_neither_way_without_the_lease() {
+    fn an_answer_that_logged_nothing_leaves_neither_way_until_its_own_roll_call_is_answered() {
         let (mut gate, mut out) = gate_with_answer(false);
-        gate.send_provisional(&mut out, NOW, ENTRY, false, condition);
-        gate.release(&mut out, NOW, SENDER, ENTRY, false);
-        assert!(sent(&mut out).is_empty());
-        gate.release(&mut out, NOW, SENDER, ENTRY, true);
-        assert_eq!(sent(&mut out), ["answer"]);
+        gate.call_roll(|| RollCall(Instant(5)));
+        for (unanswered, committed, released) in
+            [(5, ENTRY, &[][..]), (6, BEFORE, &[]), (6, ENTRY, &["answer"])]
+        {
+            gate.pass_called(RollCall(Instant(unanswered)));
+            gate.send_provisional(&mut out, NOW, ENTRY, condition);
+            gate.release(&mut out, NOW, SENDER, committed);
+            assert_eq!(sent(&mut out), released);
+        }
     }
 
     #[test]
     fn an_answer_whose_shortcut_has_closed_waits_for_the_commit() {
         let (mut gate, mut out) = gate_with_answer(true);
-        gate.send_provisional(&mut out, NOW, ENTRY, true, |_, _| None);
-        gate.release(&mut out, NOW, SENDER, BEFORE, true);
+        gate.send_provisional(&mut out, NOW, ENTRY, |_, _| None);
+        gate.release(&mut out, NOW, SENDER, BEFORE);
         assert!(sent(&mut out).is_empty());
-        gate.release(&mut out, NOW, SENDER, ENTRY, true);
+        gate.release(&mut out, NOW, SENDER, ENTRY);
         assert_eq!(sent(&mut out), ["answer"]);
     }
 
@@ -295,7 +310,7 @@ mod tests {
             (ENTRY, ENTRY, &["provisional", "unknown"]),
         ] {
             let (mut gate, mut out) = gate_with_answer(true);
-            gate.send_provisional(&mut out, NOW, synced, true, condition);
+            gate.send_provisional(&mut out, NOW, synced, condition);
             gate.close(&mut out, NOW, SENDER, committed, None);
             assert_eq!(sent(&mut out), messages);
         }
@@ -312,7 +327,7 @@ mod tests {
     #[test]
     fn each_output_waits_for_its_own_entry_in_whatever_order_they_were_held() {
         let (mut gate, mut out) = gate_with_answer(true);
-        gate.send_provisional(&mut out, NOW, ENTRY, true, |_, _| None);
+        gate.send_provisional(&mut out, NOW, ENTRY, |_, _| None);
         gate.hold(ENTRY.next(), message());
         gate.hold(BEFORE, message());
         gate.validate();
@@ -322,17 +337,17 @@ mod tests {
             (ENTRY, &["answer"]),
             (ENTRY.next(), &["message"]),
         ] {
-            gate.release(&mut out, NOW, SENDER, committed, true);
+            gate.release(&mut out, NOW, SENDER, committed);
             assert_eq!(sent(&mut out), released);
         }
     }
 
     #[test]
-    fn a_reply_that_waits_for_the_lease_holds_up_nothing_else() {
+    fn a_reply_that_waits_for_a_roll_call_holds_up_nothing_else() {
         let (mut gate, mut out) = (OutputGate::default(), OwnerOutputs::default());
         gate.hold(BEFORE, redirect());
         gate.hold(ENTRY, message());
-        gate.release(&mut out, NOW, SENDER, ENTRY, false);
+        gate.release(&mut out, NOW, SENDER, ENTRY);
         gate.validate();
         assert_eq!(sent(&mut out), ["message"]);
     }

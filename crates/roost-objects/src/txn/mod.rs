@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use roost_raft::Leader;
+use roost_raft::{Leader, RollCall};
 use roost_storage::{Patch, Space, SpaceView};
 use roost_types::Context;
 use roost_types::cluster::Slot;
@@ -178,6 +178,10 @@ impl<'a> Txn<'a> {
 
     pub fn try_shortcut(&mut self, index: LogIndex, gateway: NodeId) -> bool {
         self.log.try_shortcut(self.cx, index, gateway)
+    }
+
+    pub fn call_roll(&mut self) -> RollCall {
+        self.log.call_roll(self.cx.now.instant)
     }
 
     pub fn count_request(&mut self, site: SiteId, writes: bool) {

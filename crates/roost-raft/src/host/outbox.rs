@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use roost_storage::RecordSeq;
 use roost_types::Context;
 use roost_types::ids::NodeId;
+use roost_types::time::Instant;
 use roost_types::wire::Priority;
 use roost_types::wire::raft::{CommitNews, RaftMessage, SendStamp, ShardMessage};
 
@@ -27,6 +28,8 @@ pub struct RaftOutputs {
 #[derive(Default)]
 pub struct RaftOutbox {
     pub outputs: RaftOutputs,
+    /// What every message so far was stamped with, at the latest.
+    flushed_at: Instant,
     /// A node has few peers, so this is searched from end to end.
     outgoing: Vec<OpenMessage>,
     /// Each waits for its record to be synced.
@@ -64,10 +67,15 @@ impl RaftOutbox {
         self.outgoing.is_empty()
     }
 
+    pub fn flushed_at(&self) -> Instant {
+        self.flushed_at
+    }
+
     pub fn flush(&mut self, cx: &mut Context, peers: &Peers, synced: RecordSeq) {
         while let Some((_, to, message)) = self.held.pop_front_if(|(seq, ..)| *seq <= synced) {
             self.send(to, message);
         }
+        self.flushed_at = cx.now.instant;
         let from = SendStamp { incarnation: cx.incarnation, at: cx.now.instant };
         for OpenMessage { to, ping, messages, .. } in self.outgoing.drain(..) {
             if roster::is_present(&cx.map, to) {

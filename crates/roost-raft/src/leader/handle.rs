@@ -2,6 +2,7 @@
 
 use roost_storage::{Patch, Space, SpaceView, Storage};
 use roost_types::Context;
+use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId, SiteId, Term};
 use roost_types::time::Instant;
 use roost_types::wire::raft::{Condition, Payload};
@@ -10,11 +11,29 @@ use super::Leadership;
 use crate::host::{Host, Peers};
 use crate::member::Member;
 use crate::membership::Confinement;
-use crate::replication::Forecast;
+use crate::replication::{Forecast, RollCall};
 use crate::roster;
 
 /// The most that may be written and not yet committed, give or take a turn.
 const UNCOMMITTED_BYTES: u64 = 2 << 20;
+
+/// Once a leader has [passed](crate::Shards::has_passed) it, its committed rows have every write
+/// that had been answered before. A gateway may answer one that the leader has yet to commit.
+#[derive(Clone, Copy)]
+pub struct ReadBarrier {
+    term: Term,
+    index: LogIndex,
+    call: RollCall,
+}
+
+impl ReadBarrier {
+    /// `None` if the term has ended.
+    pub(crate) fn is_passed(self, leadership: &Leadership, member: &Member) -> Option<bool> {
+        let is_answered = self.call < leadership.roll_calls.first_unanswered();
+        (member.state.term() == self.term)
+            .then(|| is_answered && member.state.commit() >= self.index)
+    }
+}
 
 /// Exists only while the leader serves.
 pub struct Leader<'a> {
@@ -22,6 +41,7 @@ pub struct Leader<'a> {
     member: &'a Member,
     storage: &'a mut Storage,
     peers: &'a Peers,
+    next_roll_call: RollCall,
 }
 
 impl<'a> Leader<'a> {
@@ -30,8 +50,15 @@ impl<'a> Leader<'a> {
         member: &'a Member,
         host: &'a mut Host,
     ) -> Option<Self> {
-        let Host { storage, peers, .. } = host;
-        leadership.lease.is_serving().then_some(Self { leadership, member, storage, peers })
+        let Host { storage, peers, outbox, .. } = host;
+        let next_roll_call = RollCall(outbox.flushed_at());
+        leadership.lease.is_serving().then_some(Self {
+            leadership,
+            member,
+            storage,
+            peers,
+            next_roll_call,
+        })
     }
 
     pub fn term(&self) -> Term {
@@ -90,9 +117,24 @@ impl<'a> Leader<'a> {
         self.leadership.shortcuts.condition(me, self.member, index, gateway)
     }
 
-    /// Whether no other leader can have committed anything by `now`.
-    pub fn holds_lease(&self, now: Instant) -> bool {
-        self.leadership.lease.is_held(now)
+    /// Once this has been answered, no other leader had been elected by now.
+    pub fn call_roll(&mut self, now: Instant) -> RollCall {
+        self.leadership.wake();
+        self.leadership.roll_calls.begin(self.next_roll_call, now);
+        self.next_roll_call
+    }
+
+    pub fn read_barrier(&mut self, now: Instant) -> ReadBarrier {
+        let index = self.member.state.log().last_index();
+        ReadBarrier { term: self.term(), index, call: self.call_roll(now) }
+    }
+
+    /// Every roll call before this one has been answered.
+    pub fn first_unanswered_roll_call(&self) -> RollCall {
+        if Bug::UncheckedLease.is_planted() {
+            return RollCall(Instant(u64::MAX));
+        }
+        self.leadership.roll_calls.first_unanswered()
     }
 
     /// False while too much is uncommitted, while the lead is about to be handed over, and while a

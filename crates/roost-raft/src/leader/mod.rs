@@ -18,7 +18,7 @@ use roost_types::wire::raft::{
     PromiseLength, QUORUM, Rpc, SenderInfo,
 };
 
-pub use self::handle::Leader;
+pub use self::handle::{Leader, ReadBarrier};
 use self::handover::Handover;
 pub use self::handover::HandoverBackoff;
 use self::siting::Siting;
@@ -28,8 +28,8 @@ use crate::log::{PersistentState, StateChange};
 use crate::member::Member;
 use crate::membership::{Confinement, Interruption, Repair, StandIns, direct_stand_ins};
 use crate::replication::{
-    AppendSender, DueTimers, Fanout, FollowerProgress, Followers, Forecast, Lease, Shortcuts,
-    WriteThrottle,
+    AppendSender, DueTimers, Fanout, FollowerProgress, Followers, Forecast, Lease, RollCalls,
+    Shortcuts, WriteThrottle,
 };
 use crate::timing::LONGEST_LAG;
 
@@ -56,6 +56,7 @@ pub struct Leadership {
     fanout: Fanout,
     shortcuts: Shortcuts,
     lease: Lease,
+    roll_calls: RollCalls,
     throttle: WriteThrottle,
     confinement: Confinement,
     interruption: Interruption,
@@ -190,7 +191,10 @@ impl Leadership {
 
     /// Also starts to serve, once the lease is held, the rows are current and the time is known.
     fn renew_lease(&mut self, cx: &Context, host: &mut Host, member: &Member) {
-        self.lease.renew(cx, member, &self.followers, self.recovery.as_ref());
+        if let Some(sent_at) = self.lease.renew(cx, member, &self.followers, self.recovery.as_ref())
+        {
+            self.roll_calls.on_quorum(sent_at);
+        }
         let is_ready = member.state.commit() >= self.first && cx.clock.keeps_time();
         if is_ready && self.lease.start_serving(cx.now.instant) {
             self.needs_broadcast = true;
@@ -321,6 +325,7 @@ impl Leadership {
             due,
             eager,
             heartbeats,
+            roll_call: self.roll_calls.plan(cx, &host.peers, followers, state.log()),
             stand_in_limit: StandIns { cx, state, followers }.limit(self.first),
             floor,
             needed,
@@ -360,6 +365,7 @@ impl Leadership {
         let timers = [
             self.followers.wake_at(state),
             self.fanout.wake_at(),
+            self.roll_calls.wake_at(),
             self.throttle.wake_at(),
             handover,
         ];

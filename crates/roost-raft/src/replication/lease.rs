@@ -105,14 +105,15 @@ impl Lease {
         now < self.deadline
     }
 
-    /// Works the lease out from the followers' latest promises.
+    /// Works the lease out from the followers' latest promises. Returns when the latest message
+    /// that a quorum has answered was sent.
     pub fn renew(
         &mut self,
         cx: &Context,
         member: &Member,
         followers: &Followers,
         recovery: Option<&Incarnations>,
-    ) {
+    ) -> Option<Instant> {
         let (now, membership) = (cx.now.instant, member.state.log().membership());
         let reached = |of_follower: &dyn Fn(&FollowerProgress) -> Option<Instant>, own| {
             membership.reached_by(QUORUM, |node| match followers.get(node) {
@@ -123,8 +124,9 @@ impl Lease {
         let leased = reached(&|it| Some(it.lease_until(cx)), now + PromiseLength::LONGEST.lease());
         self.until = leased.unwrap_or_default();
 
+        let answered = reached(&|it| it.promised, now);
         let supported_at = match recovery {
-            None => reached(&|it| it.promised, now),
+            None => answered,
             // A recovery has no lease, and may have to wait for a copy. It lasts while all answer.
             Some(voters) => followers
                 .iter()
@@ -133,6 +135,7 @@ impl Lease {
                 .min(),
         };
         supported_at.into_iter().for_each(|at| self.on_support(at));
+        answered
     }
 
     /// Enough members still followed this leader `at` that moment.

@@ -1,14 +1,15 @@
 //! Getting a leader's entries to its followers, and their acks and promises back.
 //!
 //! A leader has [`Followers`], a [`Fanout`] that picks which of them get an entry first, a [`Lease`],
-//! [`Shortcuts`] and a [`WriteThrottle`]. At each flush an [`AppendSender`] sends what is due. The
-//! other end is a [`Follower`].
+//! [`RollCalls`], [`Shortcuts`] and a [`WriteThrottle`]. At each flush an [`AppendSender`] sends what
+//! is due. The other end is a [`Follower`].
 
 mod fanout;
 mod follower;
 mod followers;
 mod lease;
 mod progress;
+mod roll_call;
 mod send;
 mod shortcut;
 mod throttle;
@@ -18,6 +19,7 @@ pub use self::follower::Follower;
 pub use self::followers::Followers;
 pub use self::lease::Lease;
 pub use self::progress::FollowerProgress;
+pub use self::roll_call::{RollCall, RollCalls};
 pub use self::send::{AppendSender, DueTimers};
 pub use self::shortcut::{Forecast, Shortcuts};
 pub use self::throttle::WriteThrottle;

@@ -62,6 +62,8 @@ pub struct FollowerProgress {
     /// The commit index that it was last told, and when.
     pub(super) told_commit: LogIndex,
     pub(super) told_at: Instant,
+    /// When it was last sent something that it must acknowledge.
+    pub(super) asked_at: Instant,
     pub(super) copy: Option<CopySender>,
     /// Holds the shard's writers back while the follower answers but cannot catch up.
     backpressure: Backpressure,
@@ -96,6 +98,7 @@ impl FollowerProgress {
             retry: RetryTimer::new(now, FIRST_RETRY, SILENCE),
             told_commit: LogIndex::default(),
             told_at: now,
+            asked_at: Instant::default(),
             copy: None,
             backpressure: Backpressure::default(),
             able_since: None,

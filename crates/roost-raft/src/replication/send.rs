@@ -9,6 +9,7 @@ use super::fanout::Recipients;
 use super::followers::Followers;
 use super::lease::Heartbeats;
 use super::progress::FollowerProgress;
+use super::roll_call::Asking;
 use crate::catch_up::CopySender;
 use crate::host::Host;
 use crate::member::Member;
@@ -32,6 +33,7 @@ pub struct AppendSender<'a> {
     /// Who gets new entries at once.
     pub eager: Recipients,
     pub heartbeats: Heartbeats,
+    pub roll_call: Option<Asking>,
     /// No append to a member that holds only the log begins after this entry.
     pub stand_in_limit: LogIndex,
     /// These go in every [`AppendEntries`].
@@ -68,7 +70,8 @@ impl AppendSender<'_> {
             let is_listening = !follower.is_silent(now) && follower.takes_entries();
             // While entries flow, the next one brings the commit index.
             let is_idle = now - follower.told_at >= LAZY_DELAY / 2;
-            if self.heartbeats.include(cx, &host.peers, follower) {
+            let is_called = self.roll_call.is_some_and(|asking| asking.includes(now, follower));
+            if is_called || self.heartbeats.include(cx, &host.peers, follower) {
                 self.send(host, follower, AppendKind::Heartbeat);
             } else if self.due.lazy && is_listening && is_idle && lacks_commit(follower) {
                 self.send(host, follower, AppendKind::Commit);
@@ -108,6 +111,7 @@ impl AppendSender<'_> {
         let state = &self.member.state;
         (follower.told_commit, follower.told_at) = (state.commit(), self.now);
         if kind.is_question() {
+            follower.asked_at = self.now;
             host.peers.on_question(self.now, follower.node);
         }
         let append = AppendEntries {

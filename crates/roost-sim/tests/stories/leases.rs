@@ -69,11 +69,10 @@ fn two_lost_renewals_do_not_cost_the_lease() {
         sim.run_for(2 * HEARTBEAT_PERIOD);
         sim.mend_links();
         for _ in 0..20 {
-            let asked = sim.now();
-            assert_eq!(get(&mut sim, owner, &register), holds(1));
-            assert!(sim.now() - asked < ms(1), "the read had to wait for a lease");
+            assert_eq!(sim.owner(&register.key), Some(owner), "it has lost its lease");
             sim.run_for(ms(50));
         }
+        assert_eq!(get(&mut sim, owner, &register), holds(1));
         assert_eq!(sim.total(|counters| counters.elections), elections);
         sim.finish();
     }

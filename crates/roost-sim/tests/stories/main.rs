@@ -36,6 +36,7 @@ mod regions;
 mod removed_rows;
 mod replies;
 mod reservations;
+mod roll_calls;
 mod routing;
 mod seeds;
 mod shortcuts;

@@ -66,7 +66,7 @@ fn a_neighbours_write_or_refusal_takes_one_hop_more_than_a_local_write() {
 }
 
 #[test]
-fn so_does_a_read_or_a_refusal_that_has_seen_a_write_in_flight() {
+fn a_read_or_a_refusal_that_has_seen_a_write_in_flight_takes_two_hops_more() {
     let (mut sim, register, owner) = metro_with_register();
     let gateway = sim.node("nyc7");
     let local = median(&mut sim, 10, |sim, value| time_to_put(sim, owner, &register, value));
@@ -78,7 +78,7 @@ fn so_does_a_read_or_a_refusal_that_has_seen_a_write_in_flight() {
             assert!(sim.wait_for(asked).unwrap().timing.commit > HOP);
             sim.now() - start
         });
-        assert_one_hop_more(time, local);
+        assert_one_hop_more(time, local + HOP);
     }
     sim.finish();
 }

@@ -16,6 +16,6 @@ mod orders;
 mod repairs;
 mod repeated_effects;
 mod restores;
-mod setup;
+pub mod setup;
 mod slow_machines;
 mod unlisted_work;
