@@ -5,7 +5,8 @@
 //!    and sends a receipt.
 //! 3. The member syncs the receipts after all else that it has logged. A disk that holds them
 //!    therefore holds its last term, and every entry that it acknowledged.
-//! 4. The next incarnation shows the receipts, and is confirmed once enough attesters vouch.
+//! 4. The next incarnation shows the receipts, and is confirmed once enough attesters vouch. If
+//!    only two do, a third voter must *second* them: it would know if both had been fenced.
 //!
 //! A copy of that disk holds the receipts too. But it is old only if some later incarnation has
 //! counted, and then one of any sufficient group of attesters has vouched for that one, or has the

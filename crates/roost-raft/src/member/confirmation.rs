@@ -3,9 +3,12 @@
 //! A node cannot tell that its disk is old, so every start is unconfirmed, and its votes and acks
 //! count only towards a recovery. Either the log or the attesters of a clean stop confirm it.
 
+use std::collections::BTreeSet;
+
 use roost_types::Context;
 use roost_types::bugs::Bug;
 use roost_types::ids::{LogIndex, NodeId};
+use roost_types::wire::raft::QUORUM;
 
 use crate::log::{PersistentState, vouchers_needed};
 
@@ -14,13 +17,16 @@ pub enum Confirmation {
         /// The entry that named this incarnation is committed, and lies at or before this index.
         named_by: Option<LogIndex>,
         /// The attesters of the last clean stop that have vouched for this incarnation.
-        vouchers: Vec<NodeId>,
+        vouchers: BTreeSet<NodeId>,
+        /// The voters that know of no fence which could hold two vouchers.
+        seconders: BTreeSet<NodeId>,
     },
     Confirmed,
 }
 
 impl Confirmation {
-    pub const NONE: Self = Self::Pending { named_by: None, vouchers: Vec::new() };
+    pub const NONE: Self =
+        Self::Pending { named_by: None, vouchers: BTreeSet::new(), seconders: BTreeSet::new() };
 
     pub fn new() -> Self {
         if Bug::UnconfirmedVote.is_planted() { Self::Confirmed } else { Self::NONE }
@@ -40,13 +46,28 @@ impl Confirmation {
         named_by.is_some_and(|index| index <= state.durable())
     }
 
-    pub fn on_vouched(&mut self, state: &PersistentState, attester: NodeId) {
-        let Self::Pending { vouchers, .. } = self else { return };
-        if !state.receipts().contains_key(&attester) || vouchers.contains(&attester) {
-            return;
+    pub fn on_vouched(&mut self, cx: &Context, state: &PersistentState, attester: NodeId) {
+        if let Self::Pending { vouchers, .. } = self
+            && state.receipts().contains_key(&attester)
+        {
+            vouchers.insert(attester);
+            self.count_vouchers(cx, state);
         }
-        vouchers.push(attester);
-        if vouchers.len() >= vouchers_needed(state.receipts().len()) {
+    }
+
+    pub fn on_seconded(&mut self, cx: &Context, state: &PersistentState, voter: NodeId) {
+        if let Self::Pending { seconders, .. } = self {
+            seconders.insert(voter);
+            self.count_vouchers(cx, state);
+        }
+    }
+
+    /// Two vouchers may both have been declared lost without knowing it. A third peer would know.
+    fn count_vouchers(&mut self, cx: &Context, state: &PersistentState) {
+        let Self::Pending { vouchers, seconders, .. } = self else { return };
+        let is_seconded = vouchers.union(seconders).count() >= QUORUM || !cx.map.wire_5_in_force();
+        let is_vouched = vouchers.len() >= vouchers_needed(state.receipts().len());
+        if is_vouched && is_seconded && !state.receipts().is_empty() {
             assert!(state.is_whole(), "receipts are dropped with the rows");
             tracing::info!(shard = %state.shard, "confirmed by the attesters of a clean stop");
             *self = Self::Confirmed;

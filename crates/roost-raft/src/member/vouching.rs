@@ -6,6 +6,7 @@ use roost_types::wire::raft::{Rpc, SenderInfo, StopMessage, StopReceipt};
 
 use super::Member;
 use crate::host::Host;
+use crate::roster;
 use crate::timing::PROMISE;
 
 impl Member {
@@ -26,6 +27,13 @@ impl Member {
             for (&attester, &receipt) in self.state.receipts() {
                 self.send(host, attester, Rpc::Stop(StopMessage::Resuming(receipt)));
             }
+            if !self.state.receipts().is_empty() && cx.map.wire_5_in_force() {
+                let voters = &self.state.log().membership().voters;
+                for &voter in voters.iter().filter(|&&voter| voter != cx.me) {
+                    let question = StopMessage::Seconding { voters: voters.clone() };
+                    self.send(host, voter, Rpc::Stop(question));
+                }
+            }
         }
     }
 
@@ -43,9 +51,17 @@ impl Member {
                 vouches.then_some(StopMessage::Vouched(from.incarnation))
             }
             StopMessage::Vouched(incarnation) if incarnation == cx.incarnation => {
-                return self.confirmation.on_vouched(&self.state, from.node);
+                return self.confirmation.on_vouched(cx, &self.state, from.node);
             }
-            StopMessage::Vouched(_) | StopMessage::Attested(..) => None,
+            StopMessage::Seconding { voters } => {
+                let fenced = voters.iter().filter(|&&voter| roster::is_lost(&cx.map, voter));
+                let seconds = self.state.is_whole() && fenced.count() < 2;
+                seconds.then_some(StopMessage::Seconded(from.incarnation))
+            }
+            StopMessage::Seconded(incarnation) if incarnation == cx.incarnation => {
+                return self.confirmation.on_seconded(cx, &self.state, from.node);
+            }
+            StopMessage::Vouched(_) | StopMessage::Seconded(_) | StopMessage::Attested(..) => None,
         };
         if let Some(answer) = answer {
             self.send(host, from.node, Rpc::Stop(answer));

@@ -191,8 +191,8 @@ fn an_empty_disk_with_an_old_map_does_not_take_a_shard_for_new() {
 
 /// Node 0 stops cleanly before three attesters. Two of them are then cut off, still running, and are
 /// fenced and replaced. Node 0 comes back among those two alone, with its disk from that stop.
-/// Returns whether they confirm it.
-fn fenced_attesters_confirm(with_old_map: bool) -> bool {
+/// So do the `returning` nodes, as they are. Returns whether node 0 is confirmed.
+fn fenced_attesters_confirm(with_old_map: bool, returning: &[u32]) -> bool {
     let mut rig = Rig::serving(7, 1, 1);
     rig.crash(4);
     rig.drive(0, |it| it.shards.stop(&it.cx));
@@ -209,18 +209,19 @@ fn fenced_attesters_confirm(with_old_map: bool) -> bool {
     attesters.into_iter().for_each(|(node, process)| rig.machine(node).process = process);
     rig.machine(0).disk = old_disk;
     rig.start_with_map(0, &if with_old_map { old_map } else { rig.map.clone() });
+    returning.iter().for_each(|&node| rig.start(node));
     rig.run_for(ms(3000));
     rig.status(0).unwrap().confirmed
 }
 
 #[test]
 fn fenced_attesters_do_not_confirm_old_data() {
-    assert!(!fenced_attesters_confirm(false));
+    assert!(!fenced_attesters_confirm(false, &[]));
 }
 
-/// None of the three can know of anything that happened after the stop.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_fenced_attesters_confirm_a_whole_old_folder() {
-    assert!(!fenced_attesters_confirm(true), "KNOWN BUG: an old disk counts");
+fn fenced_attesters_do_not_confirm_a_whole_old_folder() {
+    for returning in [&[][..], &[3], &[4]] {
+        assert!(!fenced_attesters_confirm(true, returning), "an old disk counts");
+    }
 }

@@ -76,9 +76,8 @@ fn vouched_for_before(sim: &mut Sim, register: &Object, _: NodeId) {
     sim.isolate(&[absent]);
     sim.stop_cleanly(&[first, second]);
     let stopped_disk = sim.copy_disk(second);
-    sim.start(second);
+    [second, first].into_iter().for_each(|id| sim.start(id));
     assert_eq!(get(sim, third, register), holds(1));
-    sim.start(first);
     sim.run_for(secs(2));
     return_with_old_disk(sim, register, stopped_disk);
 }

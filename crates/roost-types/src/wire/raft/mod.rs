@@ -331,6 +331,12 @@ pub enum StopMessage {
     Attested(Incarnation, StopReceipt),
     Resuming(StopReceipt),
     Vouched(Incarnation),
+    /// From wire version 5 on: asks whether those who vouch may have been declared lost.
+    Seconding {
+        voters: Vec<NodeId>,
+    },
+    /// At most one of them has, as far as the sender knows. For this incarnation.
+    Seconded(Incarnation),
 }
 
 /// Names one entry of one shard.
