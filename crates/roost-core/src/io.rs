@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 pub use roost_objects::EffectRun;
+pub use roost_objects::Lifespans;
 use roost_objects::placement::Load;
 use roost_objects::{EffectTicket, backup};
 use roost_sdk::runtime::{Call, Caller, Failure};
@@ -58,6 +59,8 @@ pub enum Input {
     /// An operator says that the wall clocks are right, which are about this many milliseconds ahead
     /// of the cluster's time.
     AcceptTime(i64),
+    /// Every node runs a build with these spans, which are this build's. It holds until the next start.
+    Deployed(Lifespans),
 }
 
 pub enum Output {

@@ -11,7 +11,8 @@ use super::rows::ALARMS;
 
 impl Owner<'_> {
     pub fn do_background_work(&mut self) {
-        for key in self.state.alarms.survey.step(&mut self.txn) {
+        let stopped = self.state.alarms.survey.step(&mut self.txn);
+        for key in stopped.into_iter().chain(self.state.lifespans.step(&mut self.txn)) {
             self.with_object(&key, |owner, object| owner.save(object, Patch::default()));
         }
         self.advance_transfers();

@@ -18,7 +18,9 @@ use super::dedup::{Attempts, LogAges};
 use super::directory::{Bulletins, Standing, StraySlots, send_slot};
 use super::gates::{InputGate, OutputGate, disown};
 use super::migration::{MigrationBudget, MigrationState, Migrations};
-use super::object::{Alarms, LastLeap, Life, Object, Objects, RunQueue, save};
+use super::object::{
+    Alarms, LastLeap, Life, LifespanSweep, Lifespans, Object, Objects, RunQueue, save,
+};
 use super::rows::{ALARMS, Header, Presence};
 use super::tasks::{EffectPlaces, FailedCounts, TaskState, Tasks};
 use super::txn::{OwnerOutputs, Txn};
@@ -37,6 +39,7 @@ pub(super) struct LeaderState {
     pub output: OutputGate,
     pub attempts: Attempts,
     pub alarms: Alarms,
+    pub lifespans: LifespanSweep,
     pub channels: Channels,
     pub stray_slots: StraySlots,
     pub tasks: TaskState,
@@ -81,6 +84,7 @@ impl LeaderState {
             output: OutputGate::default(),
             attempts: Attempts::load(log),
             alarms: Alarms::load(log),
+            lifespans: LifespanSweep::load(log),
             channels: Channels::load(log),
             stray_slots: StraySlots::default(),
             tasks: TaskState::load(log, now.instant),
@@ -123,13 +127,12 @@ impl LeaderState {
         }
         let alarm = self.alarms.next().map(|at| now.instant + at.since(now.wall));
         let queued = |queue| self.has_turns(queue, now).then_some(now.instant);
+        let reviews =
+            [self.alarms.survey.wake_at(), self.lifespans.wake_at(), self.tasks.wake_at()];
         let background = [
             (Job::Alarms, queued(RunQueue::Alarms).or(alarm)),
             (Job::Backups, queued(RunQueue::Imports)),
-            (
-                Job::Reviews,
-                self.alarms.survey.wake_at().into_iter().chain(self.tasks.wake_at()).min(),
-            ),
+            (Job::Reviews, reviews.into_iter().flatten().min()),
         ];
         let background = background
             .into_iter()
@@ -194,6 +197,8 @@ pub(super) struct NodeShared {
     pub bulletins: Bulletins,
     pub log_ages: LogAges,
     pub effects: EffectPlaces,
+    /// Those of this build, once every node has had them.
+    pub lifespans: Option<Lifespans>,
 }
 
 /// A leader at work on one input. It routes between the parts, none of which can reach it.
@@ -212,6 +217,7 @@ impl<'t> Owner<'t> {
             state.alarms.rewind();
         }
         state.last_leap.review(&mut txn);
+        state.lifespans.review(&mut txn, node.lifespans.as_ref());
         Self { txn, state, node }
     }
 
@@ -252,6 +258,9 @@ impl<'t> Owner<'t> {
         work: impl FnOnce(&mut Self, &mut Object) -> T,
     ) -> T {
         self.state.last_leap.apply(&mut object.header, self.txn.cx.now.wall);
+        if let Some(span) = object.expire_after {
+            object.rollout = self.state.lifespans.rollout(object.key.class(), span);
+        }
         let result = work(self, &mut object);
         if let Life::Left(_) = object.life {
             self.tasks().index_failed(&object.key, FailedCounts::default());

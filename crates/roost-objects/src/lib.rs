@@ -64,8 +64,8 @@ pub use self::messages::{
     DirectoryMessage, EffectTicket, FailedOrder, LocationChange, OwnerMessage,
 };
 use self::migration::publish_confinement;
-pub use self::object::RESERVATION_LIFETIME;
 use self::object::RunQueue;
+pub use self::object::{Lifespans, RESERVATION_LIFETIME};
 pub use self::overdue::{first_due, has_overdue_work};
 pub use self::rows::{DATA_PREFIX, Floor, HEADER_ROW, Header, Presence, TenantRows};
 pub use self::tasks::{
@@ -168,6 +168,11 @@ impl Owners {
         if let Some(mut owner) = self.owner(cx, shards, shard) {
             owner.state.cuts.on_order(&mut owner.txn, order);
         }
+    }
+
+    /// Every node runs a build with these spans, which are this build's.
+    pub fn on_deployed(&mut self, lifespans: Lifespans) {
+        self.shared.lifespans = Some(lifespans);
     }
 
     pub fn on_load(&mut self, cx: &mut Context, load: Load) {

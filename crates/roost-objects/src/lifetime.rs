@@ -24,7 +24,7 @@ impl Owner<'_> {
         }
         if is_due(object.expires_at()) && self.tasks().has_work_that_defers_expiry(object) {
             // The work might have put the expiry off, had it run in time.
-            object.header.time = object.time(wall);
+            object.renew(object.time(wall));
         } else if is_due(object.expires_at()) {
             self.apply(
                 object,

@@ -10,15 +10,19 @@ use roost_types::Context;
 use roost_types::ids::ObjectKey;
 use roost_types::time::Timestamp;
 
-use crate::rows::{Header, RowsExt, TIMER, TaskId, decode};
+use crate::rows::{Header, LastWrite, RowsExt, TIMER, TaskId, decode};
 
 /// An object with this many timers is behind whenever any of its tasks is.
 const TIMERS_SEARCHED: usize = 128;
 
 /// No timer of the object is due before this, nor its expiry.
-pub fn first_due(cx: &Context, object: &ObjectKey, header: &Header) -> Option<Timestamp> {
+pub fn first_due(
+    cx: &Context,
+    (object, header): (&ObjectKey, &Header),
+    space: &impl Rows,
+) -> Option<Timestamp> {
     let task = header.next_task.map(|task| header.convergence.cluster_time(task.due));
-    task.into_iter().chain(expiry(cx, object, header)).min()
+    task.into_iter().chain(expiry(cx, (object, header), space)).min()
 }
 
 /// Whether a timer or the expiry has been due for `span` and has yet to run. Messages that wait do not
@@ -35,10 +39,16 @@ pub fn has_overdue_work(
         let timers = space.under(TIMER, None, TIMERS_SEARCHED);
         timers.len() == TIMERS_SEARCHED || timers.iter().any(|(_, task)| is_due(decode(task)))
     };
-    expiry(cx, object, header).is_some_and(is_past)
+    expiry(cx, (object, header), space).is_some_and(is_past)
         || (header.next_task.is_some_and(is_due) && has_due_timer())
 }
 
-fn expiry(cx: &Context, object: &ObjectKey, header: &Header) -> Option<Timestamp> {
-    header.expires_at(cx.classes.class(object.class())?.expire_after)
+/// By this build's span.
+pub(crate) fn expiry(
+    cx: &Context,
+    (object, header): (&ObjectKey, &Header),
+    space: &impl Rows,
+) -> Option<Timestamp> {
+    let span = cx.classes.class(object.class())?.expire_after?;
+    header.expires_at(LastWrite::of(header, space).at, span)
 }

@@ -122,6 +122,10 @@ impl Owner<'_> {
             Operation::Delete => self.tasks().is_only_spinning(object, wall),
             operation => operation.call().is_none(),
         });
+        if !is_order && object.expired_before_first_task(wall) {
+            self.do_chores(object);
+            return None;
+        }
         if !is_order && object.has_due_task(wall) {
             let (call, caller, due) = self.tasks().start_task(object)?;
             return Some(self.start_turn(object, call, caller, TurnCause::Task(Box::new(due))));
@@ -281,7 +285,7 @@ impl Owner<'_> {
         self.txn.cx.counters.writes += 1;
         self.txn.cx.counters.births += u64::from(fills && was_empty);
         raise_version(&self.txn, object);
-        object.header.time = object.header.time.max(time);
+        object.renew(time);
         if delete {
             self.erase(object);
         }

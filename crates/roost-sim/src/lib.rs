@@ -101,6 +101,8 @@ pub struct Sim {
     /// The newest. Each machine has its own copy.
     map: Arc<ClusterMap>,
     classes: Arc<dyn Classes>,
+    /// Of that build, if a test installed it.
+    lifespans: Option<roost_core::io::Lifespans>,
     /// By node id.
     machines: Vec<Machine>,
     network: network::Network,
@@ -186,6 +188,7 @@ impl Sim {
             now,
             events: event_queue::EventQueue::new(),
             classes: Arc::new(larkspur::app().with_class::<diarist::Diarist>()),
+            lifespans: None,
             machines: map.nodes.iter().map(machine).collect(),
             map,
             network: Default::default(),

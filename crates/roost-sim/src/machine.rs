@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use roost_core::cadence::Cadence;
-use roost_core::cluster::ClusterMap;
+use roost_core::cluster::{ClusterMap, NodeState};
 use roost_core::codec::MAX_FRAME_BYTES;
 use roost_core::ids::{Incarnation, NodeId};
-use roost_core::io::{Input, Output, PeerMessage};
+use roost_core::io::{Input, Lifespans, Output, PeerMessage};
 use roost_core::storage::{Disk, DiskTask, MemoryDisk};
 use roost_core::time::{Instant, Now};
 use roost_core::turn::FinishedTurn;
@@ -50,6 +50,8 @@ pub struct Machine {
     pub refuses: bool,
     /// Sent by it or to it.
     pub packets: u64,
+    /// Of the build that it last started with, if a test installed that.
+    lifespans: Option<Lifespans>,
 }
 
 pub struct Process {
@@ -130,6 +132,7 @@ impl Machine {
             life: 0,
             refuses: false,
             packets: 0,
+            lifespans: None,
         }
     }
 }
@@ -137,6 +140,7 @@ impl Machine {
 impl Sim {
     /// Sets the build that nodes run from their next start on.
     pub fn install(&mut self, app: roost_sdk::App) {
+        self.lifespans = Some(Lifespans::of(app.classes()));
         self.classes = Arc::new(app);
     }
 
@@ -192,7 +196,23 @@ impl Sim {
             idle_steps: 0,
             meter: Meter::default(),
         });
+        machine.lifespans = self.lifespans.clone();
+        self.announce_deploy();
         self.plan_wake(id);
+    }
+
+    /// Tells the nodes if all have the same spans, which real ones learn from the ledger.
+    fn announce_deploy(&mut self) {
+        let Some(spans) = self.lifespans.clone().filter(|_| self.map.wire_5_in_force()) else {
+            return;
+        };
+        let nodes =
+            Vec::from_iter(self.nodes().filter(|&it| self.map.node(it).state != NodeState::Gone));
+        if nodes.iter().all(|it| self.machines[it.0 as usize].lifespans == self.lifespans) {
+            for id in nodes {
+                self.deliver_after(Duration::ZERO, id, Input::Deployed(spans.clone()).into());
+            }
+        }
     }
 
     pub(crate) fn process(&mut self, id: NodeId) -> Option<&mut Process> {

@@ -152,7 +152,8 @@ impl PublishedObject {
         let changes = shards.storage_mut().tracker().take_changes(shard, &Space::from(object));
         let header = committed_header(cx, shards, shard, object);
         let at = header.as_ref().ok().map(|header| (header.version, header.move_number));
-        let due = header.as_ref().ok().and_then(|header| first_due(cx, object, header));
+        let rows = || shards.storage().committed(shard, &Space::from(object));
+        let due = header.as_ref().ok().and_then(|header| first_due(cx, (object, header), &rows()));
         self.stale_at = due.map(|due| due + OVERDUE_AFTER);
         // The history goes on while a timer is overdue, so that copies can go on from where they were.
         let head = header.and_then(|header| head_of(cx, shards, (shard, object), header));

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use roost_core::ids::ObjectKey;
+use roost_core::ids::{NodeId, ObjectKey};
 use roost_core::request::Operation;
 use roost_sdk::runtime::Call;
 use roost_sdk::{Class, List, Refusal, State, Table, Timestamp, Turn, class};
@@ -28,6 +28,8 @@ pub struct Ledger {
     /// Each joining node's identity, sealed under its join token, and when that ends. A used one
     /// stays without its identity, so that a late copy of the invitation cannot renew it.
     invitations: Table<String, (Option<String>, Timestamp)>,
+    /// By node: the `expire_after` of its build's classes.
+    lifespans: Table<u32, String>,
 }
 
 #[derive(Debug, thiserror::Error, Refusal)]
@@ -77,6 +79,16 @@ impl Ledger {
         self.invitations.insert(&id, &(None, end));
         Ok(sealed)
     }
+
+    #[roost(internal)]
+    pub fn set_lifespans(&mut self, node: u32, spans: String) {
+        self.lifespans.insert(&node, &spans);
+    }
+
+    #[roost(internal)]
+    pub fn nodes_with_lifespans(&self, spans: String) -> Vec<u32> {
+        self.lifespans.iter().filter(|(_, it)| *it == spans).map(|(node, _)| node).collect()
+    }
 }
 
 /// Brings this node's configuration up to the ledger.
@@ -113,6 +125,14 @@ pub async fn invite(node: &Handle, id: &str, sealed: &str) -> Result<(), Problem
 
 pub async fn redeem(node: &Handle, id: &str) -> Result<String, Problem> {
     call(node, Operation::Write, "redeem", json!({"id": id})).await
+}
+
+pub async fn set_lifespans(node: &Handle, spans: &str) -> Result<(), Problem> {
+    call(node, Operation::Write, "set_lifespans", json!({"node": node.me(), "spans": spans})).await
+}
+
+pub async fn nodes_with_lifespans(node: &Handle, spans: &str) -> Result<Vec<NodeId>, Problem> {
+    call(node, Operation::Read, "nodes_with_lifespans", json!({"spans": spans})).await
 }
 
 async fn call<R: DeserializeOwned>(

@@ -13,6 +13,7 @@ pub mod failed;
 mod fences;
 mod landmarks;
 mod ledger;
+mod lifespans;
 mod report;
 mod upkeep;
 

@@ -7,6 +7,7 @@ mod client;
 mod cluster;
 mod edge_answers;
 mod effect_backlogs;
+mod expiry;
 mod http;
 mod known_bugs;
 mod links;
@@ -37,5 +38,9 @@ fn node_process() {
         std::process::exit(1);
     });
     tracing_subscriber::fmt().with_writer(std::io::stderr).init();
-    roost_node::run(roost_node::config::NodeFolder::open(folder).unwrap(), app::app()).unwrap();
+    roost_node::run(
+        roost_node::config::NodeFolder::open(folder).unwrap(),
+        expiry::add_to(app::app()),
+    )
+    .unwrap();
 }

@@ -164,6 +164,7 @@ fn take_page(tasks: &mut Tasks<'_, '_>, object: &mut Object, page: &ObjectPage, 
     if page.last {
         tasks.txn.cx.counters.births += 1;
         object.header.schema = page.schema;
+        object.last_write.at = object.header.time;
         tasks.adopt_failed_work(object);
     }
 }

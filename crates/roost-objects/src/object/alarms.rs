@@ -112,13 +112,15 @@ pub fn disarm(txn: &mut Txn<'_>, object: &mut Object) {
     }
 }
 
-fn keep_time_running(txn: &mut Txn<'_>, Object { key, header, .. }: &mut Object) {
+fn keep_time_running(txn: &mut Txn<'_>, Object { key, header, last_write, .. }: &mut Object) {
     let now = txn.cx.now.wall;
     if let Some(convergence) = header.restarted_time(now) {
         let ahead = header.time.since(now);
         tracing::debug!(object = ?key, ?ahead, "its time runs slow until it is true again");
         txn.cx.counters.objects_ahead += 1;
         header.convergence = convergence;
+        // Wrong clocks may have made the time since the last write look longer than it was.
+        last_write.at = header.time;
     } else if header.convergence.is_over(now) {
         header.convergence = Convergence::default();
     }

@@ -6,6 +6,7 @@
 mod alarms;
 mod clock_survey;
 mod leap;
+mod lifespans;
 mod rate;
 mod receipts;
 mod reservation;
@@ -23,6 +24,8 @@ use roost_types::time::{Instant, Timestamp};
 
 pub use self::alarms::{Alarms, disarm, object_of_alarm};
 pub use self::leap::LastLeap;
+use self::lifespans::Rollout;
+pub use self::lifespans::{LifespanSweep, Lifespans};
 use self::rate::TurnRate;
 pub use self::receipts::{receipts, store_retired_receipts};
 use self::reservation::Reservation;
@@ -32,7 +35,7 @@ pub use self::save::{Applied, raise_version, rise_to_floor, save};
 pub use self::table::Objects;
 use crate::gates::FairQueue;
 use crate::placement::Demand;
-use crate::rows::{Header, TaskId};
+use crate::rows::{Header, LastWrite, TaskId};
 
 /// Requests that wait behind timers for this long are not shed, since they are not the overload.
 const LONG_RUN_OF_TIMERS: Duration = Duration::from_millis(2);
@@ -62,6 +65,10 @@ pub struct Object {
     /// Of its class in this build, which may lack the class.
     pub class_schema: Option<u32>,
     pub expire_after: Option<Duration>,
+    /// How far that span has come among the nodes.
+    pub rollout: Rollout,
+    /// Kept only if its class expires.
+    pub last_write: LastWrite,
     pub waiting: FairQueue,
     /// A turn that may write is running, so no other may start.
     pub running: bool,
@@ -118,7 +125,25 @@ impl Object {
     }
 
     pub fn has_chores(&self, wall: Timestamp) -> bool {
-        self.alarm_has_rung(wall) || (self.can_run() && self.header.restarted_time(wall).is_some())
+        let has_stopped = self.can_run() && self.header.restarted_time(wall).is_some();
+        self.alarm_has_rung(wall) || has_stopped || self.has_expired(wall)
+    }
+
+    fn has_expired(&self, wall: Timestamp) -> bool {
+        let is_certain = matches!(self.rollout, Rollout::Complete) && self.can_run();
+        (is_certain || self.alarm_has_rung(wall)) && self.expires_at().is_some_and(|at| at <= wall)
+    }
+
+    /// Whether it expired before its first task was due, so that the task must not see its data.
+    pub fn expired_before_first_task(&self, wall: Timestamp) -> bool {
+        let due = self.header.next_task.map(|task| self.header.convergence.cluster_time(task.due));
+        self.has_expired(wall) && self.expires_at() < due
+    }
+
+    /// Makes its expiry count from `time`.
+    pub fn renew(&mut self, time: Timestamp) {
+        self.header.time = self.header.time.max(time);
+        self.last_write.at = self.header.time;
     }
 
     pub fn on_timer(&mut self, now: Instant) {
@@ -149,7 +174,16 @@ impl Object {
     }
 
     pub fn expires_at(&self) -> Option<Timestamp> {
-        self.header.expires_at(self.expire_after)
+        let written = self.last_write.at;
+        let span = match self.rollout {
+            Rollout::Shortening { since, earlier }
+                if self.header.convergence.cluster_time(written) < since =>
+            {
+                earlier
+            }
+            _ => self.expire_after,
+        };
+        self.header.expires_at(written, span?)
     }
 
     pub fn keys_expire_at(&self) -> Option<Timestamp> {

@@ -26,8 +26,11 @@ pub fn save(txn: &mut Txn<'_>, alarms: &mut Alarms, object: &mut Object, patch: 
         register(txn, object);
     }
     assert!(object.life == Life::Here, "{:?} was written after it left", object.key);
-    let patch = end_reservation(txn, object, patch);
+    let mut patch = end_reservation(txn, object, patch);
     alarms.arm(txn, object);
+    if object.expire_after.is_some() && object.header.schema.is_some() {
+        patch = object.last_write.save(&object.header, patch);
+    }
     txn.write(&object.space, patch.with(HEADER_ROW.into(), &object.header.row()))
 }
 

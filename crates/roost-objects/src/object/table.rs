@@ -10,13 +10,14 @@ use roost_types::ids::ObjectKey;
 use roost_types::request::Delivery;
 use roost_types::time::{Instant, Timestamp};
 
+use super::lifespans::Rollout;
 use super::rate::TurnRate;
 use super::reservation::Reservation;
 use super::run_queue::{RunQueue, RunQueues};
 use super::{Life, Object};
 use crate::gates::FairQueue;
 use crate::placement::Demand;
-use crate::rows::{Header, Presence, RowsExt, TASK, TaskId};
+use crate::rows::{Header, LastWrite, Presence, RowsExt, TASK, TaskId};
 use crate::txn::Txn;
 
 const IDLE: Duration = Duration::from_secs(30);
@@ -84,6 +85,8 @@ impl Objects {
         let space = Space::from(key);
         let may_be_reserved = life == Life::Here && header.schema.is_none();
         let reservation = may_be_reserved.then(|| Reservation::of(&txn.space(&space)));
+        let expire_after = class.and_then(|class| class.expire_after);
+        let last_write = expire_after.map(|_| LastWrite::of(&header, &txn.space(&space)));
         Box::new(Object {
             key: key.clone(),
             space,
@@ -92,7 +95,9 @@ impl Objects {
             life,
             instance: self.instances,
             class_schema: class.map(|class| class.schema),
-            expire_after: class.and_then(|class| class.expire_after),
+            expire_after,
+            rollout: Rollout::default(),
+            last_write: last_write.unwrap_or_default(),
             waiting: FairQueue::default(),
             running: false,
             queued: None,

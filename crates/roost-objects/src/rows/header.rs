@@ -59,7 +59,7 @@ pub struct Header {
     /// Until then, requests from the site that set the object up for others do not draw it.
     pub(crate) set_up_from: Option<(SiteId, Timestamp)>,
     pub(crate) hysteresis: Hysteresis,
-    /// The time of the last write. No turn sees an earlier one.
+    /// The object's clock, as last stored. No turn sees an earlier time.
     pub(crate) time: Timestamp,
     /// How `time` runs on. It is stored beside the header, and begins anew after a move.
     #[serde(skip)]
@@ -94,10 +94,9 @@ impl Header {
         self.convergence.restarted(self.time, now)
     }
 
-    /// In the cluster's time, for a class whose objects expire after `idle`.
-    pub(crate) fn expires_at(&self, idle: Option<Duration>) -> Option<Timestamp> {
-        let idle = idle.filter(|_| self.schema.is_some())?;
-        Some(self.convergence.cluster_time(self.time + idle))
+    /// In the cluster's time, if the object lasts for `idle` after a write at `written`.
+    pub(crate) fn expires_at(&self, written: Timestamp, idle: Duration) -> Option<Timestamp> {
+        self.schema.map(|_| self.convergence.cluster_time(written + idle))
     }
 
     /// A serial is above the version, and a later life of the id starts with a version above every

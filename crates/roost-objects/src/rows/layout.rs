@@ -64,6 +64,10 @@ pub const RECEIPTS: &[u8] = b"r";
 /// The object is empty, and is kept here for those who use its id.
 pub const RESERVATION_ROW: &[u8] = b"v";
 
+/// A version and when it was written, if the header's time has moved on since. Earlier releases
+/// carry it along unread.
+pub const LAST_WRITE_ROW: &[u8] = b"u";
+
 /// The other rows are a copy that is still arriving.
 pub const STAGING_ROW: &[u8] = b"s";
 
@@ -114,6 +118,9 @@ pub static FAILING_OBJECTS: Space = space(b"X");
 
 /// The empty key: about when an alarm was last set. `leap`: where the time last leapt forward to.
 pub static LAST_ALARM_SET: Space = space(b"T");
+
+/// The empty key: each class's `expire_after`, as every node last had it.
+pub static LIFESPANS: Space = space(b"U");
 
 /// The first slot's space sorts after this, and nothing else does.
 pub static BEFORE_SLOTS: Space = space(b"s");

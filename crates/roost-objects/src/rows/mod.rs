@@ -4,6 +4,7 @@ mod convergence;
 mod floor;
 mod generations;
 mod header;
+mod last_write;
 mod layout;
 mod lineage;
 
@@ -16,12 +17,13 @@ pub use self::convergence::Convergence;
 pub use self::floor::{Floor, SlotState, floor_in, version_floor};
 pub use self::generations::{GenerationId, Generations, MARGIN, MIN_LIFETIME};
 pub use self::header::{Header, HeaderRow, Presence, TenantRows};
+pub use self::last_write::LastWrite;
 pub use self::layout::{
     ALARMS, ATTEMPTS, AWAITED, BEFORE_SLOTS, BOOKMARKS, CHANNELS, CONFINEMENTS, CUTS, DATA_PREFIX,
     EFFECT, FAILED, FAILED_EFFECTS_ROW, FAILING_OBJECTS, HEADER_ROW, HELD_MAIL, IMPORT_ROW, KEY,
-    KEY_GENERATION, LAST_ALARM_SET, OLD_THROUGH, OUTBOX, OWED, PAST_MOVES_ROW, PatchExt, RECEIPTS,
-    RESERVATION_ROW, RESIDENTS, RowsExt, SLOT_TRAFFIC, STAGING_ROW, TASK, TIMER, TRANSFERS, UNSENT,
-    VERSION_FLOOR, decode, number, row, slot_space,
+    KEY_GENERATION, LAST_ALARM_SET, LIFESPANS, OLD_THROUGH, OUTBOX, OWED, PAST_MOVES_ROW, PatchExt,
+    RECEIPTS, RESERVATION_ROW, RESIDENTS, RowsExt, SLOT_TRAFFIC, STAGING_ROW, TASK, TIMER,
+    TRANSFERS, UNSENT, VERSION_FLOOR, decode, number, row, slot_space,
 };
 pub use self::lineage::{Descendants, Lineage, LineageStep};
 

@@ -289,7 +289,6 @@ impl Tasks<'_, '_> {
                 self.answer_task(object, task, lineage, &Err(failure));
             }
         }
-        // A failure is not a write, so it does not put the object's expiry off.
         self.save(object, Patch::default());
     }
 
@@ -314,8 +313,7 @@ impl Tasks<'_, '_> {
         let not_before = self.failed_work(object, id.serial).map_or(id.due, |it| it.not_before);
         let now = object.time(self.txn.cx.now.wall).max(not_before);
         if now.since(id.due) > SUSPICIOUSLY_LATE {
-            // As `schedule_after` does. Doing so at every failure would keep the object from
-            // expiring.
+            // As `schedule_after` does.
             object.header.time = now;
         }
         let due = history.next_try(kind, object.header.schema.is_some(), now)?;

@@ -1,5 +1,7 @@
 //! A shard as the owner of its objects sees it.
 
+use std::ops::Bound;
+
 use roost_storage::{Patch, Space, SpaceView, Storage};
 use roost_types::Context;
 use roost_types::bugs::Bug;
@@ -68,6 +70,11 @@ impl<'a> Leader<'a> {
     /// With uncommitted writes.
     pub fn space(&self, space: &Space) -> SpaceView {
         self.storage.latest(self.member.state.shard, space)
+    }
+
+    /// The first space at or after `from` that has, or lately had, committed rows.
+    pub fn next_committed_space(&self, from: Bound<&Space>) -> Option<Space> {
+        self.storage.shard_view(self.member.state.shard).next_known_space(from)
     }
 
     /// Adds to the open entry and returns its index. Visible in [`Self::space`] at once.

@@ -4,7 +4,6 @@
 mod callbacks;
 mod confinements;
 mod cut_links;
-mod expiry;
 mod heavy_load;
 mod hidden_pauses;
 mod joins;

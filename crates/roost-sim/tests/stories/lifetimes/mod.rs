@@ -1,6 +1,7 @@
 //! What is left of an object or a key, and for how long.
 
 mod deletes;
+mod expiry;
 mod keys;
 mod sessions;
 
