@@ -39,6 +39,7 @@ mod object;
 mod overdue;
 pub mod placement;
 mod requests;
+mod restores;
 mod rows;
 mod tasks;
 mod turns;

@@ -10,7 +10,7 @@ use roost_types::ids::Version;
 use roost_types::request::{Answer, Delivery, Operation, Problem, Timing, Verdict};
 use roost_types::time::{Instant, Timestamp};
 
-use super::backup::import;
+use super::backup::is_bare_claim;
 use super::dedup::{KeyRow, recall_key, record_key};
 use super::directory::predates_restore;
 use super::gates::{Excess, HeldOutput, HeldReply};
@@ -19,7 +19,7 @@ use super::migration::BirthHints;
 use super::object::{Applied, Life, Object};
 use super::turns::{ChainStart, OwnerTicket, TurnCause};
 
-const NULL: Bytes = Bytes::from_static(b"null");
+pub const NULL: Bytes = Bytes::from_static(b"null");
 
 /// A request that has passed the input gate.
 pub struct Serving {
@@ -46,9 +46,10 @@ impl Owner<'_> {
         let request = &serving.delivery.request;
         match &request.operation {
             Operation::Inspect => self.conclude(object, serving, Ok(self.inspect(object)), None),
-            Operation::Import(page, number, file) => {
-                let (result, applied) = import(&mut self.tasks(), object, page, *number, *file);
-                self.conclude(object, serving, result.map(|()| NULL), applied);
+            Operation::Import(..) => self.serve_import(object, serving),
+            Operation::Place(order) if is_bare_claim(&self.txn, object) => {
+                let order = order.clone();
+                self.serve_claim_order(object, serving, &order);
             }
             &Operation::Failed(order) => {
                 let result = self.tasks().on_failed_order(object, order);
@@ -114,6 +115,10 @@ impl Owner<'_> {
         };
         let location = object.location(self.txn.shard);
         match earlier {
+            // The key may go with the rest of an import that is given up.
+            Ok(Some(_)) | Err(_) if object.header.importing && serving.key.is_some() => {
+                Some(Verdict::Declined(Problem::Unavailable))
+            }
             Ok(answer) => {
                 answer.map(|answer| Verdict::Answered { answer, recorded: true, location })
             }
@@ -151,7 +156,7 @@ impl Owner<'_> {
     }
 
     /// Records the answer if it must hold for other tries, saves what was applied, and replies.
-    fn conclude(
+    pub fn conclude(
         &mut self,
         object: &mut Object,
         mut serving: Serving,

@@ -11,12 +11,13 @@ use roost_storage::Patch;
 use roost_types::codec;
 use roost_types::ids::{ObjectKey, Version};
 use roost_types::time::Timestamp;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::PORTABLE;
 use super::floor::MAX_RESTORED_VERSION;
 use crate::dedup::{KeyRecord, import_key};
 use crate::messages::{MailItem, ObjectPage, PageNumber};
-use crate::object::{Applied, Object, raise_version, receipts, rise_to_floor};
+use crate::object::{Applied, Life, Object, raise_version, receipts, rise_to_floor};
 use crate::rows::{
     AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, FileId, Header, IMPORT_ROW, KEY,
     Lineage, PatchExt, RECEIPTS, RowsExt, TASK, TIMER, TaskId, UNSENT, decode,
@@ -29,6 +30,14 @@ const MAX_ROW_KEY_BYTES: usize = 2 * limits::KEY_BYTES;
 
 const IN_USE: &str = "a client, a message or another file has made this object, and an import \
                       overwrites none; use a fresh cluster, or delete it if all that it holds can go";
+
+const STILL_WORKING: &str = "it is empty, but has messages or effects to see through; let them \
+                             end, or discard those that `roost failed list` shows";
+
+const UNPROVEN: &str = "an earlier release met it with this file, and did not record whether it \
+                        restored it or left it out; check it, or use a fresh cluster";
+
+const LAPSED: &str = "it was deleted during the import, or another import of it began";
 
 fn is_in_use(header: &Header) -> bool {
     let has_work = header.next_task.is_some() || header.awaited > 0;
@@ -107,37 +116,69 @@ pub(crate) fn import(
         return (Err(failure), None);
     }
     rise_to_floor(tasks.txn, object);
-    let mut receipts = receipts(tasks.txn, object);
-    if object.header.importing {
-        receipts.pop(); // That file has not had its turn until its last page.
-    }
-    if receipts.contains(&file) {
-        return (Err(Failure::refused("exists", "this file has been imported into it")), None);
+    let earlier = settled_receipts(tasks.txn, object);
+    let refusals = [
+        (whole_receipt(file), "exists", "this file has been imported into it"),
+        (file, "unproven", UNPROVEN),
+        (lapsed_receipt(number.run), "import_lapsed", LAPSED),
+    ];
+    if let Some((_, code, detail)) = refusals.iter().find(|(it, ..)| earlier.contains(it)) {
+        return (Err(Failure::refused(*code, *detail)), None);
     }
     if is_in_use(&object.header) {
         // Clients of the old cluster may call it too. It gets no receipt, since the file is not in.
         raise_restored_version(tasks.txn, object, page);
-        return (Err(Failure::refused("in_use", IN_USE)), Some(Applied::default()));
+        let detail = if object.header.schema.is_some() { IN_USE } else { STILL_WORKING };
+        return (Err(Failure::refused("in_use", detail)), Some(Applied::default()));
     }
-    receipts.push(file);
-    let mut patch = Patch::default().with(RECEIPTS.into(), &receipts);
     let taken: Option<PageNumber> = tasks.txn.read(&object.space, IMPORT_ROW);
     if taken.is_some_and(|taken| taken.run == number.run && taken.index >= number.index) {
         return (Ok(()), Some(Applied::default()));
     }
     if page.first {
         discard_import(tasks.txn, object);
+        object.header.keys.close();
         raise_restored_version(tasks.txn, object, page);
     } else if taken.map(PageNumber::next) != Some(number) {
-        return (Err(Failure::refused("import_lapsed", "another import of it began")), None);
+        return (Err(Failure::refused("import_lapsed", LAPSED)), None);
     }
+    let mut receipts = settled_receipts(tasks.txn, object);
+    receipts.push(file);
+    receipts.extend(page.last.then_some(whole_receipt(file)));
+    let mut patch = Patch::default().with(RECEIPTS.into(), &receipts);
     if !page.last {
         patch = patch.with(IMPORT_ROW.into(), &number);
     } else if !page.first {
         patch = patch.remove(IMPORT_ROW);
     }
     take_page(tasks, object, page, file);
-    (Ok(()), Some(Applied { patch, filled: page.last }))
+    // An id that was unborn can still leave for its site in one record, whatever is to follow.
+    (Ok(()), Some(Applied { patch, filled: page.last || object.life == Life::Unborn }))
+}
+
+/// Without that of an unfinished import, which is the last.
+fn settled_receipts(txn: &Txn<'_>, object: &Object) -> Vec<FileId> {
+    let mut receipts = receipts(txn, object);
+    receipts.pop_if(|_| object.header.importing);
+    receipts
+}
+
+/// Shows that the last page of the file came. Its plain receipt does not: earlier releases gave that
+/// to ids that they skipped too.
+fn whole_receipt(file: FileId) -> FileId {
+    FileId(!file.0)
+}
+
+/// Keeps the late pages of a run from beginning again what was given up.
+fn lapsed_receipt(run: u64) -> FileId {
+    FileId(xxh3_64(&run.to_be_bytes()))
+}
+
+/// Whether the object is the empty page that an import sends ahead of a pin or a confinement.
+pub(crate) fn is_bare_claim(txn: &Txn<'_>, object: &Object) -> bool {
+    let rows = txn.space(&object.space);
+    rows.read::<PageNumber>(IMPORT_ROW).is_some_and(|taken| taken.index == 0)
+        && PORTABLE.iter().all(|prefix| rows.under(prefix, None, 1).is_empty())
 }
 
 fn take_page(tasks: &mut Tasks<'_, '_>, object: &mut Object, page: &ObjectPage, file: FileId) {
@@ -174,11 +215,21 @@ fn raise_restored_version(txn: &Txn<'_>, object: &mut Object, page: &ObjectPage)
     object.header.version = object.header.version.max(Version(page.version.0 + RESTORE_GAP));
 }
 
-/// Drops what an unfinished import brought, but for idempotency records, which do no harm.
+/// Drops all that an unfinished import brought. Another run may then import the same file.
 pub(crate) fn discard_import(txn: &mut Txn<'_>, object: &mut Object) {
-    if std::mem::take(&mut object.header.importing) {
-        let cleared = PORTABLE.into_iter().map(Bytes::from_static).collect();
-        txn.write(&object.space, Patch { cleared, ..Patch::default() }.remove(IMPORT_ROW));
-        (object.header.unsent, object.header.awaited, object.header.next_task) = (0, 0, None);
+    if !object.header.importing {
+        return;
     }
+    let mut receipts = settled_receipts(txn, object);
+    let taken: Option<PageNumber> = txn.read(&object.space, IMPORT_ROW);
+    receipts.extend(taken.map(|taken| lapsed_receipt(taken.run)));
+    let mut cleared: Vec<_> = PORTABLE.into_iter().map(Bytes::from_static).collect();
+    let header = &mut object.header;
+    for id in Vec::from_iter(header.keys.open_ids()) {
+        header.keys.remove(id);
+        cleared.push(id.row(b""));
+    }
+    (header.importing, header.unsent, header.awaited, header.next_task) = (false, 0, 0, None);
+    let patch = Patch { cleared, ..Patch::default() }.remove(IMPORT_ROW);
+    txn.write(&object.space, patch.with(RECEIPTS.into(), &receipts));
 }

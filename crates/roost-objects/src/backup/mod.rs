@@ -16,7 +16,7 @@ pub use self::cut::CUT_LIFETIME;
 pub(crate) use self::cut::Cuts;
 pub use self::export::{Export, Exported, PartlyImported};
 pub use self::floor::{floor_for_restore, wait_for_restore};
-pub(crate) use self::import::{discard_import, import};
+pub(crate) use self::import::{discard_import, import, is_bare_claim};
 pub use self::listing::registered;
 pub use self::orders::{CutStatus, Order};
 pub use self::reading::{CutAnswer, Filter, Query};

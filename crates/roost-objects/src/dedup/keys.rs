@@ -238,7 +238,8 @@ fn file(
     }
 }
 
-/// Takes in a row that [`export_key`] made. It replaces any key of that name.
+/// Takes in a row that [`export_key`] made. It stands before any key of that name that is not of a
+/// later write. The id's own keys, in closed generations, stay in case the import is given up.
 pub fn import_key(
     txn: &Txn<'_>,
     object: &mut Object,
@@ -248,7 +249,12 @@ pub fn import_key(
 ) -> Patch {
     let (name, now) = (&row[KEY.len()..], txn.cx.now.wall);
     let record: KeyRecord<Timestamp> = decode(value);
-    let earlier = find_key(txn, object, name).map(|(id, stored)| Replaced::of(id, &stored));
+    let found = find_key(txn, object, name);
+    if found.as_ref().is_some_and(|(_, stored)| decode::<u64>(stored) > record.sequence) {
+        return patch;
+    }
+    let imported = found.filter(|(id, _)| object.header.keys.open_ids().any(|open| open == *id));
+    let earlier = imported.map(|(id, stored)| Replaced::of(id, &stored));
     let lifetime = record.expires.since(now).max(MIN_LIFETIME);
     let id = file(txn, object, now, lifetime, earlier);
     let earlier = earlier.map(|it| it.id.row(name));

@@ -108,7 +108,8 @@ impl Migrations<'_, '_> {
         let named = key.id().rsplit_once('@').and_then(|(_, name)| map.site_named(name));
         let choices = [hints.hint, named, hints.origin].into_iter().flatten();
         let mut places = choices.filter_map(|site| Some((site, shard_in(map, site, key, &[])?)));
-        places.next().filter(|_| !object.is_kept())
+        let is_decided = object.header.placed || object.header.importing && !hints.is_first;
+        places.next().filter(|_| !is_decided)
     }
 
     /// Staying far from its users is better than waiting in the channel to a shard that is down.

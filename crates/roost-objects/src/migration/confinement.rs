@@ -40,10 +40,15 @@ pub(super) fn count_confinement(txn: &mut Txn<'_>, sites: &[SiteId], change: i64
 }
 
 pub fn publish_confinement(txn: &mut Txn<'_>) {
+    txn.confine(common_confinement(txn));
+}
+
+/// The sites that all the shard's objects allow. `None` allows any.
+pub(super) fn common_confinement(txn: &Txn<'_>) -> Option<Vec<SiteId>> {
     let rows = txn.space(&CONFINEMENTS).under(b"", None, usize::MAX);
     let sets = rows.iter().map(|(sites, _)| decode::<Vec<SiteId>>(sites));
-    txn.confine(sets.reduce(|mut common, sites| {
+    sets.reduce(|mut common, sites| {
         common.retain(|site| sites.contains(site));
         common
-    }));
+    })
 }

@@ -124,7 +124,9 @@ impl Migrations<'_, '_> {
             object.header.time = object.time(self.txn.cx.now.wall);
         }
         let move_number = object.header.move_number.next();
-        let header = Header { move_number, pinned, confined_to, ..object.header.clone() };
+        // The target may have joined since the last restore, and so lack its floor.
+        let version = object.header.version.max(self.txn.version_floor());
+        let header = Header { version, move_number, pinned, confined_to, ..object.header.clone() };
         let horizon = self.attempts.horizon();
         let handoff =
             Handoff { object: object.key.clone(), header, transfer, chunk, horizon, reason };

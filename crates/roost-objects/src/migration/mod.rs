@@ -7,6 +7,7 @@
 mod birth;
 mod bookmark;
 mod budget;
+mod claim;
 mod confinement;
 mod handoff;
 mod place;
@@ -23,6 +24,7 @@ use roost_types::time::Instant;
 
 pub use self::birth::BirthHints;
 pub use self::budget::MigrationBudget;
+pub use self::claim::ClaimPlaced;
 pub use self::confinement::{publish_confinement, set_confinement};
 pub use self::handoff::PastMove;
 use self::handoff::RecentMisses;

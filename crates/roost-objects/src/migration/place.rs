@@ -144,9 +144,7 @@ impl Migrations<'_, '_> {
         object: &mut Object,
         placement: Placement,
     ) -> Option<Result<(), Failure>> {
-        // Orders take turns. If each replaced the last, their retries would undo one another.
-        let transfer = self.state.transfers.get(&object.key);
-        if transfer.is_some_and(|transfer| transfer.destination.reason == MoveReason::Order) {
+        if self.is_moving_by_order(&object.key) {
             return None;
         }
         let destination = match self.destination(object, placement) {
@@ -163,6 +161,12 @@ impl Migrations<'_, '_> {
         self.save(object, Patch::default());
         self.begin_transfer(object, destination);
         None
+    }
+
+    /// Orders take turns. If each replaced the last, their retries would undo one another.
+    pub(super) fn is_moving_by_order(&self, key: &ObjectKey) -> bool {
+        let transfer = self.state.transfers.get(key);
+        transfer.is_some_and(|transfer| transfer.destination.reason == MoveReason::Order)
     }
 
     pub fn park(&mut self, order: Delivery) {

@@ -1,5 +1,5 @@
 //! Which backup files have been imported for an id, so that no import brings back what was deleted
-//! since.
+//! since. `backup::import` gives them, and says what each kind proves.
 //!
 //! The receipts are a row of the object, which a delete leaves. When the object retires they go to
 //! its registrar, and when the id is born again they come back. So they are in one place, and that

@@ -62,6 +62,12 @@ struct KeyGeneration {
     committed: LogIndex,
 }
 
+impl KeyGeneration {
+    fn is_closed(&self) -> bool {
+        self.limit == Timestamp::default()
+    }
+}
+
 /// Oldest first, and no id twice.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Generations(Vec<KeyGeneration>);
@@ -99,7 +105,7 @@ impl Generations {
         let limit = expires + lifetime;
         let fits = |it: &KeyGeneration| (expires..=limit).contains(&it.limit);
         let position = self.0.iter().position(fits).unwrap_or_else(|| {
-            if self.0.len() < MAX_GENERATIONS {
+            if self.0.len() < MAX_GENERATIONS || self.0.iter().all(KeyGeneration::is_closed) {
                 self.0.push(KeyGeneration { id: self.unused_id(), expires, limit, committed });
             }
             self.0.len() - 1
@@ -109,6 +115,16 @@ impl Generations {
         generation.expires = generation.expires.max(expires);
         generation.committed = committed;
         generation.id
+    }
+
+    /// Keeps later keys apart from all that there are now, so that they can be dropped alone.
+    pub fn close(&mut self) {
+        self.0.iter_mut().for_each(|it| it.limit = Timestamp::default());
+    }
+
+    /// Those that were begun since [`Self::close`].
+    pub fn open_ids(&self) -> impl Iterator<Item = GenerationId> {
+        self.0.iter().filter(|it| !it.is_closed()).map(|it| it.id)
     }
 
     /// Takes a key into a generation that lasts long enough for it already.

@@ -217,6 +217,12 @@ impl Tasks<'_, '_> {
         is_cancelled
     }
 
+    /// Does [`Self::drop_if_cancelled`] to the object's first task, before it is due.
+    pub fn drop_first_if_cancelled(&mut self, object: &mut Object) -> bool {
+        let first = object.header.next_task.and_then(|id| Some((id, self.task(object, id)?)));
+        first.is_some_and(|(id, (task, _))| self.drop_if_cancelled(object, id, &task))
+    }
+
     /// Does the object's first task, or returns it if that takes a handler.
     pub fn start_task(&mut self, object: &mut Object) -> Option<(Call, Caller, DueTask)> {
         let id = object.header.next_task?;

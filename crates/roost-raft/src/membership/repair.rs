@@ -194,7 +194,8 @@ impl<'a> Repair<'a> {
         let mut reach = |node| {
             let is_allowed = self.confinement.allows(map.node(node).site);
             if voters.contains(&node) {
-                if has_failed(node) { Reachability::Down } else { Reachability::Up }
+                // An import may confine a shard that has voters outside, to have them replaced.
+                if has_failed(node) || !is_allowed { Reachability::Down } else { Reachability::Up }
             } else if node == self.cx.me
                 || missed == Some(node)
                 || !is_allowed

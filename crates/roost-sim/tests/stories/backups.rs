@@ -266,8 +266,9 @@ fn a_late_page_does_not_bring_back_an_object_that_was_deleted_during_its_import(
     let mut sim = successor(sim);
     import(&mut sim, &log, pages[0].clone(), 1, 0).unwrap();
     delete(&mut sim, &log);
-    for (run, index) in [(1, 1), (1, 0), (2, 0)] {
-        assert!(is_refusal(&import(&mut sim, &log, pages[index].clone(), run, index), "exists"));
+    for (run, index) in [(1, 1), (1, 0), (2, 1)] {
+        let late = import(&mut sim, &log, pages[index].clone(), run, index);
+        assert!(is_refusal(&late, "import_lapsed"));
     }
     assert_eq!(entries(&mut sim, &log), json!([]));
 }

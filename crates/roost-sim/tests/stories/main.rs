@@ -37,6 +37,7 @@ mod removed_rows;
 mod replies;
 mod reservations;
 mod roll_calls;
+mod restores;
 mod routing;
 mod seeds;
 mod shortcuts;

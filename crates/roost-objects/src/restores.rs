@@ -1,0 +1,64 @@
+//! Serves the requests of an import, which reach across an object's tasks, rows and place.
+
+use roost_storage::Patch;
+use roost_types::request::{Operation, Placement, Problem, Verdict};
+
+use super::backup::import;
+use super::leader::Owner;
+use super::migration::ClaimPlaced;
+use super::object::{Applied, Object};
+use super::requests::{NULL, Serving};
+
+/// An import tries again if there are more.
+const CANCELLED_TIMERS_DROPPED_AT_ONCE: usize = 1024;
+
+impl Owner<'_> {
+    pub fn serve_import(&mut self, object: &mut Object, serving: Serving) {
+        let Operation::Import(page, number, file) = &serving.delivery.request.operation else {
+            unreachable!("only an import is served here")
+        };
+        if !self.drop_cancelled_timers(object) {
+            return self.ask_to_repeat(&serving);
+        }
+        let (result, applied) = import(&mut self.tasks(), object, page, *number, *file);
+        self.conclude(object, serving, result.map(|()| NULL), applied);
+    }
+
+    pub fn serve_claim_order(&mut self, object: &mut Object, serving: Serving, order: &Placement) {
+        let result = match self.migrations().place_claim(object, order) {
+            ClaimPlaced::Done => Ok(NULL),
+            ClaimPlaced::Moving => {
+                self.save(object, Patch::default());
+                return self.migrations().park(serving.delivery);
+            }
+            ClaimPlaced::NotYet => {
+                self.save(object, Patch::default());
+                return self.ask_to_repeat(&serving);
+            }
+            // No page will follow, so the id would be unavailable for good.
+            ClaimPlaced::Never(failure) => {
+                self.erase(object);
+                Err(failure)
+            }
+        };
+        self.conclude(object, serving, result, Some(Applied::default()));
+    }
+
+    /// What a delete left of its timers would pass for work. Says whether all of that has gone.
+    fn drop_cancelled_timers(&mut self, object: &mut Object) -> bool {
+        if object.header.schema.is_some() || object.header.importing {
+            return true;
+        }
+        let dropped = (0..CANCELLED_TIMERS_DROPPED_AT_ONCE)
+            .take_while(|_| self.tasks().drop_first_if_cancelled(object))
+            .count();
+        if dropped > 0 {
+            self.save(object, Patch::default());
+        }
+        dropped < CANCELLED_TIMERS_DROPPED_AT_ONCE
+    }
+
+    fn ask_to_repeat(&mut self, serving: &Serving) {
+        self.decline(serving.delivery.reply_to, Verdict::Declined(Problem::Unavailable));
+    }
+}
