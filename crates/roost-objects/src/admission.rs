@@ -3,6 +3,7 @@
 
 use roost_types::request::{Delivery, Location, Operation, Problem, ReplyTo, Verdict};
 
+use super::backup::Barred;
 use super::channel::has_received;
 use super::gates::{Excess, HeldOutput, WaitingRequest};
 use super::leader::{Lookup, Owner};
@@ -12,6 +13,27 @@ use super::object::Object;
 const MAX_FORWARDS: u8 = 4;
 
 impl Owner<'_> {
+    /// Admits a request that is new to this shard, unless it is a write that must wait for a cut.
+    pub fn on_delivery(&mut self, delivery: Delivery) {
+        let barrier = &mut self.state.cuts.barrier;
+        if !barrier.is_up() || !delivery.request.operation.writes() {
+            self.admit(delivery);
+        } else if barrier.is_full() {
+            self.shed(delivery.reply_to, Excess::OfAll);
+        } else {
+            barrier.keep(Barred::Write(delivery));
+        }
+    }
+
+    pub fn review_barrier(&mut self) {
+        for barred in self.state.cuts.barrier.lower_if_due(self.txn.cx.now.instant) {
+            match barred {
+                Barred::Write(delivery) => self.admit(delivery),
+                Barred::EffectResult(ticket, result) => self.on_effect_done(ticket, result),
+            }
+        }
+    }
+
     pub fn admit(&mut self, delivery: Delivery) {
         let now = self.txn.cx.now.instant;
         let admitted = match self.find(&delivery.request.object) {

@@ -7,6 +7,7 @@ use roost_types::cluster::Slot;
 use roost_types::ids::{ChannelSeq, ShardId};
 use roost_types::request::Via;
 
+use super::backup::Barred;
 use super::channel::has_received;
 use super::directory::{on_located, on_retire, on_slot};
 use super::gates::HeldOutput;
@@ -137,6 +138,9 @@ impl Owner<'_> {
 
     /// The result goes as mail, which finds the object even if it has moved meanwhile.
     pub fn on_effect_done(&mut self, ticket: EffectTicket, result: Result<Bytes, Failure>) {
+        if self.state.cuts.barrier.is_up() {
+            return self.state.cuts.barrier.keep(Barred::EffectResult(ticket, result));
+        }
         if self.txn.is_entry_full() {
             return; // As if it had been lost: the effect runs again.
         }

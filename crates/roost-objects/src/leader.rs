@@ -139,7 +139,7 @@ impl LeaderState {
             .filter_map(|(job, at)| Some(at?.max(cx.scheduler.ready_at(job))));
         // While the log is full, the commit that makes room is itself an input.
         let writes = background.chain(self.migrations.wake_at()).filter(|_| !self.log_full);
-        writes.chain(self.channels.wake_at()).min()
+        writes.chain(self.channels.wake_at()).chain(self.cuts.barrier.wake_at()).min()
     }
 
     pub fn send_slot(&mut self, txn: &mut Txn<'_>, stray: (Slot, ShardId)) {
@@ -157,7 +157,8 @@ impl LeaderState {
     ) {
         self.output.close(out, now, (shard, self.cuts.epoch()), committed, leader);
         let waiting = self.objects.into_waiting().chain(self.input.into_early());
-        for delivery in waiting.chain(self.migrations.into_orders()) {
+        let barred = self.cuts.barrier.into_writes();
+        for delivery in waiting.chain(self.migrations.into_orders()).chain(barred) {
             disown(out, shard, leader, delivery.reply_to);
         }
     }
@@ -341,6 +342,7 @@ impl<'t> Owner<'t> {
     /// Does the work that is due, and opens the output gate as far as is safe.
     pub fn flush(&mut self) {
         self.state.cuts.review(&mut self.txn);
+        self.review_barrier();
         self.state.log_full = !self.txn.log().has_room();
         if !self.state.log_full {
             self.do_background_work();

@@ -128,7 +128,7 @@ impl Owners {
         delivery: Delivery,
     ) {
         match self.owner(cx, shards, shard) {
-            Some(mut owner) => owner.admit(delivery),
+            Some(mut owner) => owner.on_delivery(delivery),
             None => disown(&mut self.outputs, shard, shards.leader_hint(shard), delivery.reply_to),
         }
     }
@@ -174,6 +174,12 @@ impl Owners {
     /// Every node runs a build with these spans, which are this build's.
     pub fn on_deployed(&mut self, lifespans: Lifespans) {
         self.shared.lifespans = Some(lifespans);
+    }
+
+    /// `None` unless this node leads the shard.
+    pub fn cut_status(&self, shards: &Shards, shard: ShardId) -> Option<backup::CutStatus> {
+        let (_, state) = self.leaders.get(&shard).filter(|_| shards.leads(shard))?;
+        Some(backup::CutStatus::of(&shards.storage().shard_view(shard), &state.cuts))
     }
 
     pub fn on_load(&mut self, cx: &mut Context, load: Load) {

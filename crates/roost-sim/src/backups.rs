@@ -32,21 +32,48 @@ fn idle(sim: &mut Sim) {
 
 impl Sim {
     pub fn export(&mut self) -> Backup {
-        self.export_while(&mut idle).expect("no member restarts")
+        let (epoch, time) = self.cut(&mut idle);
+        self.end_export(epoch, time, &mut idle).expect("no member restarts")
     }
 
-    /// `None` if all that kept some shard's part of the cut have restarted.
-    pub fn export_while(&mut self, meanwhile: Meanwhile<'_>) -> Option<Backup> {
-        let (epoch, time) = self.cut(meanwhile);
+    /// Reads the cut, and releases it. `None` if all that kept some shard's part have restarted.
+    pub fn end_export(
+        &mut self,
+        epoch: Epoch,
+        time: Timestamp,
+        meanwhile: Meanwhile<'_>,
+    ) -> Option<Backup> {
         let backup = self.read_cut(epoch, time, meanwhile);
         self.order(Order::ReleaseCut(epoch), meanwhile);
         backup
     }
 
-    /// Unlike the command, it goes on if some shards hear of the cut too late.
     pub fn cut(&mut self, meanwhile: Meanwhile<'_>) -> (Epoch, Timestamp) {
+        (0..100).find_map(|_| self.try_cut(meanwhile)).expect("the barriers hold at last")
+    }
+
+    /// `None` if a barrier fell, or its leader did, before the cut.
+    pub fn try_cut(&mut self, meanwhile: Meanwhile<'_>) -> Option<(Epoch, Timestamp)> {
+        let epoch = self.next_epoch(meanwhile);
+        let raised = self.order(Order::RaiseBarrier(epoch, secs(1)), meanwhile);
+        let time = self.true_time();
+        let made = self.order(Order::KeepCut(epoch), meanwhile);
+        if made.iter().zip(&raised).all(|(made, raised)| made.has_cut_behind(raised, epoch)) {
+            return Some((epoch, time));
+        }
+        self.order(Order::ReleaseCut(epoch), meanwhile);
+        None
+    }
+
+    fn next_epoch(&mut self, meanwhile: Meanwhile<'_>) -> Epoch {
         let highest = self.order(Order::Report, meanwhile).iter().map(|it| it.epoch).max();
-        let epoch = Epoch(highest.unwrap_or_default().0 + self.dice.u64(1..1 << 32));
+        Epoch(highest.unwrap_or_default().0 + self.dice.u64(1..1 << 32))
+    }
+
+    /// As while a node runs the last release. Unlike the command, it goes on if some shards hear of
+    /// the cut too late.
+    pub fn cut_by_clocks(&mut self, meanwhile: Meanwhile<'_>) -> (Epoch, Timestamp) {
+        let epoch = self.next_epoch(meanwhile);
         let notice = self.dice.span(ms(1)..ms(500));
         let (due, time) = (self.now + notice, self.true_time() + notice);
         self.order(Order::PlanCut(epoch, time), meanwhile);
@@ -116,8 +143,8 @@ impl Sim {
         let (began, mut obeyed) = (self.now, BTreeMap::new());
         loop {
             for (shard, id) in self.leases().collect::<Vec<_>>() {
-                let storage = self.core(id).expect("it holds a lease").shards().storage();
-                let status = CutStatus::of(&storage.shard_view(shard));
+                let core = self.core(id).expect("it holds a lease");
+                let Some(status) = core.owners().cut_status(core.shards(), shard) else { continue };
                 if status.has_obeyed(order) {
                     obeyed.insert(shard, status);
                 } else if self.dice.bool() {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use roost_core::cluster::NodeState;
 use roost_core::collections::Map;
 use roost_core::ids::{LogIndex, MoveNumber, NodeId, ObjectKey, ShardId, Term, Version};
+use roost_core::owner::TenantRows;
 use roost_sdk::runtime::{Direction, Rows};
 
 use crate::{PATROL_PERIOD, Sim};
@@ -135,13 +136,19 @@ impl Sim {
 
     fn assert_one_holder(&mut self, at: usize, leases: &[(ShardId, NodeId)]) {
         let object = self.invariants.followed[at].object.clone();
-        let held = |&(shard, id): &_| Some((shard, self.header(id, shard, &object)?));
+        let held = |&(shard, id): &_| Some((shard, id, self.header(id, shard, &object)?));
         let mut holders = leases.iter().filter_map(held);
-        let Some((shard, header)) = holders.next() else { return };
-        if let Some((rival, _)) = holders.next() {
+        let Some((shard, id, header)) = holders.next() else { return };
+        if let Some((rival, ..)) = holders.next() {
             panic!("{object:?} is in shards {shard} and {rival} at once");
         }
-        if !header.confined_to.is_empty() {
+        // An import's claim waits in its shard for the members to change, and has no data till then.
+        let is_bare_claim = header.importing && {
+            let storage = self.core(id).expect("it holds a lease").shards().storage();
+            let rows = TenantRows(storage.latest(shard, &(&object).into()));
+            rows.scan((Bound::Unbounded, Bound::Unbounded), Direction::Ascending, 1).is_empty()
+        };
+        if !header.confined_to.is_empty() && !is_bare_claim {
             let sites: Vec<_> = self.members(&object).iter().map(|id| self.site_of(*id)).collect();
             let is_within = sites.iter().all(|site| header.confined_to.contains(site));
             assert!(is_within, "{object:?} is in {sites:?}, outside {:?}", header.confined_to);

@@ -31,7 +31,10 @@ pub fn run_restore(seed: Seed) -> Tally {
     let (mut shop, mut tally) = (Shop::open(&mut sim), Tally::default());
     shop.run_for(&mut sim, dice.span(ms(200)..secs(2)));
     let backup = loop {
-        match sim.export_while(&mut |sim| shop.step(sim)) {
+        let cut = dice.pick(&[Sim::cut, Sim::cut_by_clocks]);
+        let meanwhile = &mut |sim: &mut Sim| shop.step(sim);
+        let (epoch, time) = cut(&mut sim, meanwhile);
+        match sim.end_export(epoch, time, meanwhile) {
             Some(backup) => break backup,
             None => tally.note("exports that lost their cut"),
         }

@@ -1,17 +1,21 @@
-//! Has every shard cut its log at one time, and keep the cut while it is read.
+//! Has every shard cut its log at one moment, and keep the cut while it is read.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use roost_client::Target;
-use roost_core::owner::backup::{CUT_LIFETIME, Epoch, Order};
+use roost_core::owner::backup::{CUT_LIFETIME, Epoch, LONGEST_BARRIER, Order};
 use roost_core::time::Timestamp;
 
-use super::shards::{PATIENCE, Shards};
+use super::shards::{PATIENCE, PAUSE, Shards};
 use crate::operator::random_bytes;
 use crate::remote::Remote;
 
-/// How far ahead a cut is first planned. Every shard must have committed the plan by then.
+/// How long writes may wait at the first try. They go on as soon as their shard has cut.
+const FIRST_BARRIER: Duration = Duration::from_secs(1);
+/// Silent nodes can make one try take most of the patience.
+const FEWEST_TRIES: u32 = 4;
+/// How far ahead a cut by clocks is first planned. Every shard must have committed the plan by then.
 const FIRST_NOTICE: Duration = Duration::from_millis(250);
 /// A shard that has not heard by then lets the cut go by itself.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -25,42 +29,70 @@ pub struct Cut {
 impl Cut {
     /// The cut has every write that was acknowledged before this call.
     pub async fn take(target: &Target) -> Result<Self> {
-        let (began, mut notice) = (Instant::now(), FIRST_NOTICE);
+        let (began, mut tries) = (Instant::now(), 0);
         loop {
             let shards = Shards::find(Remote::connect_agreed(target.clone()).await?).await?;
-            let (statuses, now) = shards.report().await?;
+            let (statuses, time) = shards.report().await?;
             let highest = statuses.iter().map(|status| status.epoch).max().unwrap_or_default();
             // Two exports that begin at once must not share a cut, or one would release the other's.
             let epoch = Epoch(highest.0 + 1 + u64::from(u32::from_le_bytes(random_bytes()?)));
-            let cut = Self { shards, epoch, time: now + notice };
-            match cut.make(target, notice).await {
+            let mut cut = Self { shards, epoch, time };
+            match cut.make(target, tries).await {
                 Ok(true) => return Ok(cut),
                 made => {
                     cut.release().await;
                     made?;
                 }
             }
-            ensure!(began.elapsed() < PATIENCE, "the cluster is too slow or unsettled to be cut");
-            notice *= 2;
+            tries += 1;
+            let may_try = tries < FEWEST_TRIES || began.elapsed() < PATIENCE;
+            ensure!(may_try, "the cluster is too slow or unsettled to be cut");
+            // Lets the writes that waited through, and parts exports that overtook each other.
+            tokio::time::sleep(PAUSE.mul_f64(1.0 + fastrand::f64())).await;
         }
     }
 
-    /// False if a shard heard of the cut too late, or may have been left out.
-    async fn make(&self, target: &Target, notice: Duration) -> Result<bool> {
-        let (due, known) = (tokio::time::Instant::now() + notice, self.shards.ids());
+    /// False if the cut may not be one state, or may lack a shard. Each try is given more time.
+    async fn make(&mut self, target: &Target, earlier_tries: u32) -> Result<bool> {
+        let (known, factor) = (self.shards.ids(), 1 << earlier_tries.min(5));
+        let is_made = match self.shards.may_run_last_release() {
+            true => self.make_by_clocks(FIRST_NOTICE * factor).await?,
+            false => self.make_behind_barriers(LONGEST_BARRIER.min(FIRST_BARRIER * factor)).await?,
+        };
+        if !is_made {
+            return Ok(false);
+        }
+        // Whatever shard had joined by the cut has joined by now.
+        let map = Remote::connect_agreed(target.clone()).await?.config.map;
+        let mut joined = map.shard_ids().filter(|&shard| !map.is_joining(map.shard(shard).anchor));
+        Ok(map.sites.len() == self.shards.remote.config.map.sites.len()
+            && self.shards.ids() == known
+            && joined.all(|shard| known.contains(&shard)))
+    }
+
+    async fn make_behind_barriers(&mut self, span: Duration) -> Result<bool> {
+        let (began, raise) = (Instant::now(), Order::RaiseBarrier(self.epoch, span));
+        let Ok(raised) = tokio::time::timeout(span, self.shards.order(raise)).await else {
+            return Ok(false);
+        };
+        let raised = raised?;
+        self.time = self.time + began.elapsed();
+        let made = self.shards.order(Order::KeepCut(self.epoch)).await?;
+        Ok(made.iter().all(|(shard, made)| {
+            raised.get(shard).is_some_and(|raised| made.has_cut_behind(raised, self.epoch))
+        }))
+    }
+
+    async fn make_by_clocks(&mut self, notice: Duration) -> Result<bool> {
+        let due = tokio::time::Instant::now() + notice;
+        self.time = self.time + notice;
         self.shards.order(Order::PlanCut(self.epoch, self.time)).await?;
         if due < tokio::time::Instant::now() {
             return Ok(false);
         }
         tokio::time::sleep_until(due).await;
-        let obeyed = self.shards.order(Order::KeepCut(self.epoch)).await?;
-        // Whatever shard had joined by the cut has joined by now.
-        let map = Remote::connect_agreed(target.clone()).await?.config.map;
-        let mut joined = map.shard_ids().filter(|&shard| !map.is_joining(map.shard(shard).anchor));
-        Ok(obeyed.iter().all(|it| it.status.kept.contains(&self.epoch))
-            && map.sites.len() == self.shards.remote.config.map.sites.len()
-            && self.shards.ids() == known
-            && joined.all(|shard| known.contains(&shard)))
+        let made = self.shards.order(Order::KeepCut(self.epoch)).await?;
+        Ok(made.values().all(|it| it.kept.contains(&self.epoch)))
     }
 
     /// Never returns.

@@ -1,8 +1,7 @@
 //! `roost export`: every object as it was at one cut through the cluster.
 
 use std::cell::RefCell;
-use std::fs::File;
-use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail};
@@ -13,7 +12,8 @@ use roost_core::owner::backup::{Export, Filter};
 use roost_node::admin::backup::Record;
 
 use super::cut::Cut;
-use super::format::{Header, Writer};
+use super::format::Header;
+use super::output::{Output, Spool};
 use super::progress::Progress;
 use crate::objects::check_filter;
 use crate::remote::Remote;
@@ -45,13 +45,17 @@ pub async fn run(args: Args) -> Result<()> {
         (path.parent().unwrap_or(Path::new("/")), || format!("cannot write {}", path.display()));
     anyhow::ensure!(!path.exists() || path.is_file(), "{} is not a plain file", path.display());
     let draft = tempfile::NamedTempFile::new_in(folder).with_context(cannot_write)?;
-    export(&args.target, filter, draft.as_file()).await?;
+    export(&args.target, filter, draft.as_file().try_clone()?).await?;
     draft.as_file().sync_all().with_context(cannot_write)?;
     draft.persist(&path).with_context(cannot_write)?;
     Ok(std::fs::File::open(folder)?.sync_all()?)
 }
 
-async fn export(target: &Target, filter: Filter, output: impl Write) -> Result<()> {
+async fn export(
+    target: &Target,
+    filter: Filter,
+    output: impl Write + Send + 'static,
+) -> Result<()> {
     let (mut stop, progress) = (StopSignals::listen()?, Progress::new("Exported", None));
     let cut = tokio::select! {
         cut = Cut::take(target) => cut.context("cannot cut the cluster")?,
@@ -68,32 +72,36 @@ async fn export(target: &Target, filter: Filter, output: impl Write) -> Result<(
 
 const INTERRUPTED: &str = "interrupted; there is no export";
 
-async fn write(cut: &Cut, filter: Filter, progress: Progress, output: impl Write) -> Result<()> {
+async fn write(
+    cut: &Cut,
+    filter: Filter,
+    progress: Progress,
+    output: impl Write + Send + 'static,
+) -> Result<()> {
     let reading = Reading {
         cut,
         shards: cut.shards.ids(),
         export: RefCell::new(Export::new(cut.shards.ids(), filter)),
     };
-    reading.round(&|_| unreachable!("the first round reads no object")).await?;
+    reading.round(None).await?;
     let floor = reading.export.borrow().version_floor();
     let header = Header::of_cut(&cut.shards.remote.config, cut.epoch, cut.time, floor);
-    let file = RefCell::new((Writer::begin(BufWriter::new(output), &header)?, progress));
-    let append = |record: &Record| {
-        let (writer, progress) = &mut *file.borrow_mut();
-        if record.page.last {
-            progress.count_one();
+    let began = header.began.clone();
+    let (output, written) = Output::begin(output, header, progress);
+    let read = async {
+        while reading.export.borrow_mut().next_round() {
+            reading.round(Some(&output)).await?;
         }
-        writer.write(record)
+        output.end().await;
+        Ok(())
     };
-    while reading.export.borrow_mut().next_round() {
-        reading.round(&append).await?;
-    }
-    let (writer, progress) = file.into_inner();
-    progress.finish(&format!("Exported {} objects as of {}", writer.finish()?, header.began));
+    let ((), (objects, progress)) = tokio::select! {
+        ended = async { tokio::try_join!(read, written) } => ended?,
+        stall = output.stall() => return Err(stall),
+    };
+    progress.finish(&format!("Exported {objects} objects as of {began}"));
     Ok(())
 }
-
-type Append<'a> = &'a dyn Fn(&Record) -> Result<()>;
 
 struct Reading<'a> {
     cut: &'a Cut,
@@ -102,12 +110,13 @@ struct Reading<'a> {
 }
 
 impl Reading<'_> {
-    async fn round(&self, append: Append<'_>) -> Result<()> {
-        let reads = stream::iter(&self.shards).map(|&shard| self.shard(shard, append));
+    async fn round(&self, output: Option<&Output>) -> Result<()> {
+        let reads = stream::iter(&self.shards).map(|&shard| self.shard(shard, output));
         reads.buffer_unordered(super::BATCHES_AT_ONCE).try_collect().await
     }
 
-    async fn shard(&self, shard: ShardId, append: Append<'_>) -> Result<()> {
+    /// Asks for more only once the output has taken the last answer.
+    async fn shard(&self, shard: ShardId, output: Option<&Output>) -> Result<()> {
         let Cut { shards, epoch, .. } = self.cut;
         let (next_query, mut spool) = (|| self.export.borrow().query(shard), Spool::default());
         while let Some(query) = next_query() {
@@ -117,32 +126,9 @@ impl Reading<'_> {
             let records =
                 pages.into_iter().filter_map(|it| Record::of(it, &shards.remote.config.map));
             for record in records {
-                spool.pass(&record, append)?;
+                spool.pass(record, output.expect("the first round reads no object")).await?;
             }
         }
         Ok(())
-    }
-}
-
-/// Keeps a large object's records in a temporary file until its last, so that they follow each other.
-#[derive(Default)]
-struct Spool(Option<File>);
-
-impl Spool {
-    fn pass(&mut self, record: &Record, append: Append<'_>) -> Result<()> {
-        if !record.page.last {
-            let file = match &mut self.0 {
-                Some(file) => file,
-                None => self.0.insert(tempfile::tempfile()?),
-            };
-            return Ok(file.write_all((serde_json::to_string(record)? + "\n").as_bytes())?);
-        }
-        if let Some(mut file) = self.0.take() {
-            file.rewind()?;
-            BufReader::new(file)
-                .lines()
-                .try_for_each(|line| append(&serde_json::from_str(&line?)?))?;
-        }
-        append(record)
     }
 }

@@ -5,10 +5,11 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufRead, BufReader};
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use roost_client::{Method, Target};
@@ -16,8 +17,10 @@ use roost_core::cluster::Slot;
 use roost_core::ids::{NodeId, ObjectKey, Version};
 use roost_core::owner::backup::{FileId, Order, PageNumber, floor_for_restore, wait_for_restore};
 use roost_node::admin::backup::{Imported, Record};
+use roost_node::admin::catalog::Summary;
 use roost_node::config::ConfigChange;
 use roost_sdk::shape::ShapeRecord;
+use tokio::sync::mpsc;
 
 use super::endings::Endings;
 use super::format::{Header, Reader};
@@ -29,6 +32,7 @@ use crate::remote::{Gateways, Remote};
 const BATCH_BYTES: usize = 256 << 10;
 /// Bounds the batches that are still filling, however many nodes there are.
 const WAITING_BYTES: usize = 32 << 20;
+const RECORDS_READ_AHEAD: usize = 64;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 const NOT_ONE_CUT: &str = "This file is from an earlier release and is not one cut: its objects \
@@ -51,7 +55,13 @@ pub struct Args {
 pub async fn run(args: Args) -> Result<()> {
     let remote = Remote::connect_agreed(args.target).await?;
     if super::is_pipe(&args.file) {
-        return import(remote, Reader::begin(std::io::stdin().lock())?, None, &args.retire).await;
+        return import(
+            remote,
+            Reader::begin(BufReader::new(std::io::stdin()))?,
+            None,
+            &args.retire,
+        )
+        .await;
     }
     let cannot_import = || format!("cannot import {}", args.file.display());
     let open = || Reader::begin(BufReader::new(File::open(&args.file)?));
@@ -96,7 +106,7 @@ async fn record_shapes(
 
 async fn import(
     mut remote: Remote,
-    (header, reader): (Header, Reader<impl BufRead>),
+    (header, reader): (Header, Reader<impl BufRead + Send + 'static>),
     total: Option<u64>,
     retired: &[String],
 ) -> Result<()> {
@@ -111,6 +121,7 @@ async fn import(
     let remote = &shards.remote;
     let import = Import {
         remote,
+        may_meet_last_release: shards.may_run_last_release(),
         file: header.file_id(),
         gateways: Gateways::new(remote),
         endings: Endings::new()?.into(),
@@ -132,6 +143,7 @@ async fn import(
 
 struct Import<'a> {
     remote: &'a Remote,
+    may_meet_last_release: bool,
     file: FileId,
     gateways: Gateways<'a>,
     endings: RefCell<Endings>,
@@ -143,6 +155,28 @@ struct Import<'a> {
 
 type Numbered = (Record, PageNumber);
 
+type Records = mpsc::Receiver<Result<Numbered>>;
+
+/// Reads on a thread of its own, or calls in flight would sit unread, and time out, while a slow
+/// pipe fills.
+fn read_ahead(mut records: impl Iterator<Item = Result<Numbered>> + Send + 'static) -> Records {
+    let (sender, receiver) = mpsc::channel(RECORDS_READ_AHEAD);
+    std::thread::spawn(move || {
+        let mut read = || {
+            // Or the channel would close as it does after a whole file.
+            let next = catch_unwind(AssertUnwindSafe(|| records.next()));
+            next.unwrap_or_else(|_| Some(Err(anyhow!("the file could not be read"))))
+        };
+        while let Some(record) = read() {
+            let is_sound = record.is_ok();
+            if sender.blocking_send(record).is_err() || !is_sound {
+                break;
+            }
+        }
+    });
+    receiver
+}
+
 #[derive(Default)]
 struct Batch {
     records: Vec<Numbered>,
@@ -150,18 +184,27 @@ struct Batch {
 }
 
 impl Import<'_> {
-    async fn file(&self, mut reader: Reader<impl BufRead>) -> Result<()> {
+    async fn file(&self, mut reader: Reader<impl BufRead + Send + 'static>) -> Result<()> {
         let first_page = PageNumber { run: u64::from_le_bytes(random_bytes()?), index: 0 };
-        let records = std::iter::from_fn(|| reader.next().transpose());
-        self.all(records.map(|record| Ok((record?, first_page)))).await?;
+        let records = std::iter::from_fn(move || reader.next().transpose());
+        self.all(read_ahead(records.map(move |record| Ok((record?, first_page))))).await?;
         let endings = self.endings.borrow_mut().read()?;
-        self.all(endings).await
+        self.all(read_ahead(endings)).await
     }
 
-    async fn all(&self, mut records: impl Iterator<Item = Result<Numbered>>) -> Result<()> {
+    async fn all(&self, mut records: Records) -> Result<()> {
         let batch_bytes = BATCH_BYTES.min(WAITING_BYTES / self.remote.config.map.nodes.len());
         let (mut filling, mut sent) = (BTreeMap::<NodeId, Batch>::new(), FuturesUnordered::new());
-        while let Some((mut record, number)) = records.next().transpose()? {
+        loop {
+            let next = tokio::select! {
+                biased;
+                next = records.recv() => next.transpose()?,
+                Some(ended) = sent.next() => {
+                    ended?;
+                    continue;
+                }
+            };
+            let Some((mut record, number)) = next else { break };
             let node = self.registrar(&record)?;
             if !record.page.last {
                 // Calls in flight would otherwise sit unread, and time out, while a large one
@@ -204,7 +247,7 @@ impl Import<'_> {
         &self,
         node: NodeId,
         (mut record, mut number): Numbered,
-        rest: &mut impl Iterator<Item = Result<Numbered>>,
+        rest: &mut Records,
     ) -> Result<()> {
         let mut outcome = Imported::Done;
         loop {
@@ -216,7 +259,8 @@ impl Import<'_> {
             if is_last {
                 return self.conclude((record, number), outcome);
             }
-            (record, _) = rest.next().expect("the reader refuses a file that ends in an object")?;
+            let next = rest.recv().await;
+            (record, _) = next.expect("the reader refuses a file that ends in an object")?;
             number = number.next();
         }
     }
@@ -227,7 +271,9 @@ impl Import<'_> {
         node: NodeId,
         mut records: Vec<Numbered>,
     ) -> Result<Vec<(Numbered, Imported)>> {
-        let (began, mut ended) = (Instant::now(), Vec::new());
+        let existing = self.take_out_existing(node, &mut records).await?;
+        let mut ended: Vec<_> = existing.into_iter().map(|it| (it, Imported::Exists)).collect();
+        let began = Instant::now();
         while !records.is_empty() {
             let outcomes: Vec<Imported> = self
                 .gateways
@@ -247,6 +293,25 @@ impl Import<'_> {
             }
         }
         Ok(ended)
+    }
+
+    /// An owner on the last release would give the file's receipt to an id in use, after which no
+    /// run could restore it. So such ids are not sent while there may be one.
+    async fn take_out_existing(
+        &self,
+        node: NodeId,
+        records: &mut Vec<Numbered>,
+    ) -> Result<Vec<Numbered>> {
+        let firsts = records.iter().filter(|(it, _)| self.may_meet_last_release && it.page.first);
+        let names: Vec<_> = firsts.map(|(record, _)| &record.name).collect();
+        if names.is_empty() {
+            return Ok(Vec::new());
+        }
+        let gateway = self.gateways.near(node)?;
+        let existing: Vec<Summary> =
+            gateway.request(Method::PUT, "/v1/admin/summaries", &names).await?;
+        let exists = |(record, _): &mut Numbered| existing.iter().any(|it| it.name == record.name);
+        Ok(records.extract_if(.., exists).collect())
     }
 
     fn conclude(&self, (record, number): Numbered, outcome: Imported) -> Result<()> {

@@ -5,6 +5,7 @@ mod endings;
 pub mod export;
 mod format;
 pub mod import;
+mod output;
 mod progress;
 mod shards;
 

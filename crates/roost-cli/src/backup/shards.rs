@@ -1,15 +1,17 @@
 //! Every shard of a cluster, reached through whichever node leads it or keeps its cut.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Context, Result, anyhow};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_client::{Client, Method};
+use roost_core::codec::WIRE_VERSION;
 use roost_core::ids::{NodeId, ShardId};
 use roost_core::owner::backup::{CutAnswer, CutStatus, Epoch, Order, Query};
 use roost_core::time::Timestamp;
+use roost_node::WireVersions;
 use roost_node::admin::cuts::{OrderDone, Packed, Reading};
 use tokio::sync::Mutex;
 
@@ -18,10 +20,15 @@ use crate::status::Survey;
 
 /// Longer than any failover.
 pub const PATIENCE: Duration = Duration::from_secs(20);
-const PAUSE: Duration = Duration::from_millis(250);
+pub const PAUSE: Duration = Duration::from_millis(250);
 const ORDER_PATH: &str = "/v1/admin/backup/order";
 const READ_PATH: &str = "/v1/admin/backup/read";
-const ORDERS_AT_ONCE: usize = 512;
+/// Writes wait until the last shard has heard of a cut.
+const ORDERS_AT_ONCE: usize = 4096;
+/// Longer than a node takes to answer an order, so that a silent one leaves time for the others.
+const ORDER_PATIENCE: Duration = Duration::from_secs(4);
+/// A read may wait long for a silent member, while another is about to lead.
+const FEWEST_ROUNDS: u32 = 3;
 
 pub struct Shards {
     pub remote: Remote,
@@ -31,6 +38,8 @@ pub struct Shards {
     /// One survey serves all the calls that have failed.
     surveying: Mutex<()>,
     surveyed: Cell<Instant>,
+    /// A node has said that it runs an earlier release.
+    has_old_node: Cell<bool>,
 }
 
 impl Shards {
@@ -43,6 +52,7 @@ impl Shards {
             members: RefCell::default(),
             surveying: Mutex::default(),
             surveyed: Instant::now().into(),
+            has_old_node: false.into(),
         };
         shards.survey().await;
         Ok(shards)
@@ -53,9 +63,14 @@ impl Shards {
         self.members.borrow().keys().copied().collect()
     }
 
+    /// If this is false, a node of that release that was silent still refuses what it does not know.
+    pub fn may_run_last_release(&self) -> bool {
+        self.has_old_node.get()
+    }
+
     /// Returns once every shard has committed the order.
-    pub async fn order(&self, order: Order) -> Result<Vec<OrderDone>> {
-        let give = async |shard| self.give(shard, order).await;
+    pub async fn order(&self, order: Order) -> Result<BTreeMap<ShardId, CutStatus>> {
+        let give = async |shard| Ok((shard, self.give(shard, order).await?.status));
         stream::iter(self.ids()).map(give).buffer_unordered(ORDERS_AT_ONCE).try_collect().await
     }
 
@@ -80,8 +95,7 @@ impl Shards {
         // a node may run, only one that leads before and after the read is known to be whole.
         let require_whole = async |client: &Client| {
             if !self.remote.config.map.wire_5_in_force() {
-                let report = (shard, Order::Report);
-                client.request::<OrderDone>(Method::POST, ORDER_PATH, &report).await?;
+                give_once(client, shard, Order::Report).await?;
             }
             anyhow::Ok(())
         };
@@ -94,9 +108,7 @@ impl Shards {
     }
 
     async fn give(&self, shard: ShardId, order: Order) -> Result<OrderDone> {
-        let body = (shard, order);
-        self.ask_members(shard, async |it| Ok(it.request(Method::POST, ORDER_PATH, &body).await?))
-            .await
+        self.ask_members(shard, async |client| give_once(client, shard, order).await).await
     }
 
     /// Asks each member in turn until one answers.
@@ -106,7 +118,7 @@ impl Shards {
         ask: impl AsyncFn(&Client) -> Result<R>,
     ) -> Result<R> {
         let (began, mut failure) = (Instant::now(), anyhow!("no member is known"));
-        while began.elapsed() < PATIENCE {
+        for _ in (0..).take_while(|&round| round < FEWEST_ROUNDS || began.elapsed() < PATIENCE) {
             let members = self.members.borrow()[&shard].clone();
             for (node, client) in members.iter().filter_map(|it| self.clients.get_key_value(it)) {
                 match ask(client).await {
@@ -127,9 +139,17 @@ impl Shards {
     }
 
     async fn survey(&self) {
-        for (shard, view) in Survey::take(&self.remote).await.shards {
+        let survey = Survey::take(&self.remote).await;
+        let answering: BTreeSet<_> = survey.answers().map(|(node, _)| node).collect();
+        let is_old = |wire: Option<WireVersions>| wire.is_none_or(|it| it.newest < WIRE_VERSION);
+        let has_old_node = survey.answers().any(|(_, report)| is_old(report.wire));
+        self.has_old_node.update(|had| had || has_old_node);
+        for (shard, view) in survey.shards {
             // A member that has been replaced may still keep a cut.
             view.members.into_iter().chain(view.leader).for_each(|node| self.prefer(shard, node));
+        }
+        for members in self.members.borrow_mut().values_mut() {
+            members.sort_by_key(|node| !answering.contains(node));
         }
         self.surveyed.set(Instant::now());
     }
@@ -140,4 +160,10 @@ impl Shards {
         members.retain(|&other| other != node);
         members.insert(0, node);
     }
+}
+
+async fn give_once(client: &Client, shard: ShardId, order: Order) -> Result<OrderDone> {
+    let body = (shard, order);
+    let given = client.request(Method::POST, ORDER_PATH, &body);
+    Ok(tokio::time::timeout(ORDER_PATIENCE, given).await.context("a member is silent")??)
 }

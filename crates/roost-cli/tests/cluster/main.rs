@@ -3,6 +3,7 @@
 mod harness;
 
 mod backup;
+mod backup_troubles;
 mod bench;
 mod checkout;
 mod dev;

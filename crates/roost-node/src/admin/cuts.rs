@@ -65,9 +65,7 @@ pub(super) async fn order(
     let obeyed = async {
         loop {
             let (status, time) = node.with_node(|core| {
-                let view =
-                    core.shards().leads(shard).then(|| core.shards().storage().shard_view(shard));
-                (view.as_ref().map(CutStatus::of), core.context().now.wall)
+                (core.owners().cut_status(core.shards(), shard), core.context().now.wall)
             });
             match status? {
                 status if status.has_obeyed(order) => return Some(OrderDone { status, time }),

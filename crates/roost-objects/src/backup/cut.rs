@@ -3,10 +3,11 @@
 //! A shard has an epoch, which its messages carry. It is cut before the entry that raises the
 //! epoch, and a message from a later epoch raises it before the message is acted on. So nothing
 //! that was sent or acknowledged after one shard's cut shows before another's, whatever the clocks
-//! say. Nothing waits for a cut.
+//! say.
 //!
-//! Clients carry causes too, and no epoch. So a cut is planned for one time in every shard, and a
-//! client can have a write in it, and an earlier one not, only within the error of the clocks.
+//! Clients carry causes too, and no epoch. So their writes wait at a [`Barrier`] for the cut. The
+//! last release has none, and plans a cut for one time in every shard, which is only as good as the
+//! clocks.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use roost_storage::{PINS, Patch, ShardView};
 use roost_types::time::{Instant, Now, Timestamp};
 use serde::{Deserialize, Serialize};
 
+use super::barrier::Barrier;
 use crate::messages::Epoch;
 use crate::rows::{CUTS, PatchExt, RowsExt, number};
 use crate::txn::Txn;
@@ -48,6 +50,7 @@ pub(crate) struct Cuts {
     schedule: CutSchedule,
     /// With when this leader was last asked for each. None is above the schedule's epoch.
     pinned: BTreeMap<Epoch, Instant>,
+    pub barrier: Barrier,
 }
 
 impl Cuts {
@@ -56,6 +59,7 @@ impl Cuts {
         Self {
             schedule: log.space(&CUTS).read(b"").unwrap_or_default(),
             pinned: pins.iter().map(|(pin, _)| (Epoch(number(pin)), now)).collect(),
+            barrier: Barrier::default(),
         }
     }
 
@@ -83,6 +87,7 @@ impl Cuts {
             txn.write(&PINS, Patch::default().with(epoch.pin(), &()));
         }
         self.schedule.epoch = epoch;
+        self.barrier.on_cut(epoch);
         self.save(txn);
     }
 

@@ -1,9 +1,10 @@
 //! Exports that are one state of the whole cluster, and imports that can be repeated.
 //!
-//! An export has every shard make a `cut`, which its members keep. It reads each shard's part
+//! An export has every shard make a `cut` behind a `barrier`, which its members keep. It reads each shard's part
 //! (`reading`), and puts the parts together into pages of objects (`export`). A restore raises the
 //! version `floor`, and puts the pages back (`import`).
 
+mod barrier;
 mod cut;
 mod export;
 mod floor;
@@ -12,6 +13,8 @@ mod listing;
 mod orders;
 mod reading;
 
+pub(crate) use self::barrier::Barred;
+pub use self::barrier::{BarrierId, LONGEST_BARRIER};
 pub use self::cut::CUT_LIFETIME;
 pub(crate) use self::cut::Cuts;
 pub use self::export::{Export, Exported, PartlyImported};

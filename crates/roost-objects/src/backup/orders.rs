@@ -3,11 +3,14 @@
 //! An order may be lost or repeated. Whoever gives it repeats it until the shard's committed
 //! [`CutStatus`] shows that it has been obeyed.
 
+use std::time::Duration;
+
 use roost_storage::{PINS, ShardView};
 use roost_types::ids::Version;
 use roost_types::time::Timestamp;
 use serde::{Deserialize, Serialize};
 
+use super::barrier::BarrierId;
 use super::cut::{CutSchedule, Cuts};
 use crate::messages::Epoch;
 use crate::rows::{RowsExt, VERSION_FLOOR, number, version_floor};
@@ -23,6 +26,8 @@ pub enum Order {
     KeepCut(Epoch),
     ReleaseCut(Epoch),
     RaiseFloor(Version),
+    /// Has new writes wait for that cut, for this long at most. The last release refuses it.
+    RaiseBarrier(Epoch, Duration),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,10 +37,12 @@ pub struct CutStatus {
     /// The cuts that can be read.
     pub kept: Vec<Epoch>,
     pub version_floor: Version,
+    #[serde(default)]
+    barriers: Vec<(Epoch, BarrierId)>,
 }
 
 impl CutStatus {
-    pub fn of(shard: &ShardView) -> Self {
+    pub(crate) fn of(shard: &ShardView, cuts: &Cuts) -> Self {
         let CutSchedule { epoch, planned } = CutSchedule::of(shard);
         let pins = shard.space(&PINS).under(b"", None, usize::MAX);
         Self {
@@ -43,7 +50,18 @@ impl CutStatus {
             planned: planned.into_keys().collect(),
             kept: pins.iter().map(|(pin, _)| Epoch(number(pin))).collect(),
             version_floor: version_floor(&shard.space(&VERSION_FLOOR)),
+            barriers: cuts.barrier.ids(),
         }
+    }
+
+    /// Whether the shard keeps the cut, and made it behind the barrier that `raised` shows.
+    pub fn has_cut_behind(&self, raised: &Self, epoch: Epoch) -> bool {
+        self.kept.contains(&epoch)
+            && self.barrier(epoch).is_some_and(|id| raised.barrier(epoch) == Some(id))
+    }
+
+    fn barrier(&self, epoch: Epoch) -> Option<BarrierId> {
+        self.barriers.iter().find(|(of, _)| *of == epoch).map(|&(_, id)| id)
     }
 
     /// Whether the order has no more to do. A cut that a later one overtook before it was planned
@@ -55,6 +73,7 @@ impl CutStatus {
             Order::KeepCut(epoch) => self.epoch >= epoch,
             Order::ReleaseCut(epoch) => self.epoch >= epoch && !self.kept.contains(&epoch),
             Order::RaiseFloor(floor) => self.version_floor >= floor,
+            Order::RaiseBarrier(epoch, _) => self.epoch >= epoch || self.barrier(epoch).is_some(),
         }
     }
 }
@@ -70,7 +89,11 @@ impl Cuts {
                 self.release(txn, epoch);
             }
             Order::RaiseFloor(floor) => txn.raise_version_floor(floor),
-            Order::Report => {}
+            Order::RaiseBarrier(epoch, span) if epoch > self.epoch() => {
+                let id = BarrierId(txn.cx.random.u64(..));
+                self.barrier.raise(epoch, id, txn.cx.now.instant, span);
+            }
+            Order::RaiseBarrier(..) | Order::Report => {}
         }
     }
 }

@@ -2,6 +2,7 @@
 
 mod backups;
 mod bad_disks;
+mod barriers;
 mod bugs;
 mod busy_shards;
 mod clean_stops;

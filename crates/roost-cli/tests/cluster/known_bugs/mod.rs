@@ -1,6 +1,5 @@
 //! Bugs that are still open, on real processes. Each test fails once its bug is gone.
 
-mod backups;
 mod commands;
 mod deploy_files;
 mod disks;

@@ -185,27 +185,37 @@ async fn the_first_release_stops_under_load_and_starts_as_this_one() {
     writers.verify(&cluster.client("nyc1-0")).await;
 }
 
-/// An owner on the last release skips an id that is in use, and the import is run again as advised.
+/// Two ids are in use on the last release. Its own command imports one of them, and this release's
+/// the other. Both imports are run again after the upgrade.
 #[tokio::test]
 #[ignore = "needs the last release's binary, which scripts/test builds"]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_an_import_that_the_last_release_left_short_succeeds_only_once_all_is_in() {
-    let (source, mut cluster) = tokio::join!(Cluster::production(), founded_by("ROOST_LAST"));
-    for (cluster, item) in [(&source, "ticket"), (&cluster, "poster")] {
-        let args = json!({"item": item, "qty": 1});
-        call(&cluster.client("nyc1-0"), "cart", "ann", "add", args).await;
+async fn an_import_that_the_last_release_left_short_succeeds_only_once_all_is_in() {
+    let (source, mut cluster) = tokio::join!(founded_by("ROOST_LAST"), founded_by("ROOST_LAST"));
+    let mut exports = Vec::new();
+    for (id, binary) in [("ann", cluster.binary.clone()), ("bob", ROOST.into())] {
+        for (cluster, item) in [(&source, "ticket"), (&cluster, "poster")] {
+            call(&cluster.client("nyc1-0"), "cart", id, "add", json!({"item": item, "qty": 1}))
+                .await;
+        }
+        let export = source.dir().join(id).display().to_string();
+        source.roost(&["export", &export]).await.ok();
+        cluster.binary = binary;
+        assert_eq!(cluster.roost(&["import", &export]).await.has_succeeded(), id == "ann");
+        exports.push(export);
     }
-    let export = source.dir().join("carts.jsonl").display().to_string();
-    source.roost(&["export", &export]).await.ok();
-    cluster.binary = ROOST.into();
-    cluster.roost(&["import", &export]).await.error();
 
     cluster.end(&NYC, Signal::TERM).await;
     cluster.start(&NYC);
     cluster.until_healthy(&NYC).await;
     finish_upgrade(&cluster).await;
-    let has_succeeded = cluster.roost(&["import", &export]).await.has_succeeded();
-    let items = read::<Value>(&cluster.client("nyc1-0"), "cart", "ann", "items").await;
-    let is_in = items.get("ticket").is_some();
-    assert!(is_in || !has_succeeded, "KNOWN BUG: the import succeeded, and the cart has {items}");
+    let client = cluster.client("nyc1-0");
+    for id in ["ann", "bob"] {
+        let error = cluster.roost(&["import", &exports[0]]).await.error();
+        assert!(error.contains("cart/ann") && error.contains("unproven"), "{error}");
+        client.object("cart", id).delete().await.unwrap();
+    }
+    cluster.roost(&["import", &exports[1]]).await.ok();
+    for id in ["ann", "bob"] {
+        assert!(read::<Value>(&client, "cart", id, "items").await.get("ticket").is_some());
+    }
 }

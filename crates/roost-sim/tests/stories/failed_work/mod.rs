@@ -4,6 +4,7 @@ mod builds;
 mod checkouts;
 mod delays;
 mod keeping;
+mod restores;
 
 use roost_core::ids::ObjectKey;
 use roost_core::owner::{FailedOrder, FailedPage, FailedReport};

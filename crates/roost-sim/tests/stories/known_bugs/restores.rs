@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use roost_core::ids::ObjectKey;
 use roost_sim::{Seed, Sim, metros, object_key, secs};
 use serde_json::json;
 
@@ -10,30 +9,6 @@ use crate::raw::{inspect, write};
 
 fn successor(sim: Sim, after: Duration) -> Sim {
     sim.into_successor(&metros(&[5, 5]), after)
-}
-
-fn append(sim: &mut Sim, log: &ObjectKey) {
-    write(sim, sim.node("nyc4"), log, "append", json!({"value": 0}));
-}
-
-/// One owner's clock is 100 ms ahead, which is too little to be outvoted.
-#[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_an_export_never_has_a_clients_second_write_without_its_first() {
-    let mut sim = Sim::new(Seed(7));
-    let logs = ["first@nyc1", "second@nyc2"].map(|id| object_key("log", id));
-    sim.step_clock(sim.node("nyc1"), 100);
-    sim.run_for(secs(3));
-    let write_both = &mut |sim: &mut Sim| logs.iter().for_each(|log| append(sim, log));
-    for _ in 0..5 {
-        write_both(&mut sim);
-        let backup = sim.export_while(write_both).unwrap();
-        let [first, second] = logs.each_ref().map(|log| backup.objects[log][0].version);
-        assert!(
-            second <= first,
-            "KNOWN BUG: the cut has {second:?} of one, and {first:?} before it"
-        );
-    }
 }
 
 /// A cart is imported a day after it expired in the old cluster.

@@ -1,18 +1,19 @@
-//! Exports that fail, and files that cannot be restored.
+//! Exports beside silent nodes and slow readers, and restores of confined objects.
 
 use std::process::Stdio;
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::process::Command;
 use tokio::time::timeout;
 
-use super::LONDON;
 use crate::backup::sealed;
-use crate::harness::{Cluster, NYC, ROOST, get, put, roost};
+use crate::harness::{Cluster, NYC, ROOST, get, put, roost, until};
 use crate::membership::start_added_node;
+
+const LONDON: &str = "lon1,lon2,lon3,lon4,lon5";
 
 async fn confine(cluster: &Cluster, sites: &str) {
     put(&cluster.client("lon1-0"), "private@lon1", "kept").await;
@@ -21,8 +22,7 @@ async fn confine(cluster: &Cluster, sites: &str) {
 
 /// The object is confined to the nine sites that have nodes. Then a nearer site gets one.
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_confined_object_is_restored_into_the_same_sites() {
+async fn a_confined_object_is_restored_into_the_same_sites() {
     let (mut old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
     old.roost(&["remove", "--site", "lon4"]).await.ok();
     confine(&old, "lon1,lon2,lon3,lon5,nyc1,nyc2,nyc3,nyc4,nyc5").await;
@@ -33,17 +33,15 @@ async fn known_bug_a_confined_object_is_restored_into_the_same_sites() {
     let file = old.dir().join("export.jsonl").display().to_string();
     old.roost(&["export", &file]).await.ok();
 
-    if let Some(error) = new.roost(&["import", &file]).await.failure() {
-        assert!(!error.contains("no_place"), "KNOWN BUG: {error}");
-        panic!("{error}");
-    }
+    new.roost(&["import", &file]).await.ok();
+    let report = new.roost(&["inspect", "register", "private@lon1", "--json"]).await.json();
+    assert!(report["site"] == "lon1" && !report.to_string().contains("lon4"), "{report}");
     assert_eq!(get(&new.client("lon1-0"), "private@lon1").await, "kept");
 }
 
 /// The new cluster lacks one of the five sites of a confinement.
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_an_object_that_an_import_refuses_stops_no_export() {
+async fn an_object_that_an_import_refuses_stops_no_export() {
     let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
     confine(&old, LONDON).await;
     let export = old.roost(&["export", "-"]).await.ok();
@@ -55,13 +53,13 @@ async fn known_bug_an_object_that_an_import_refuses_stops_no_export() {
     let refusal = new.roost(&["import", &file]).await.failure();
     assert!(refusal.is_none_or(|it| it.contains("register/private@lon1")));
     let failure = new.roost(&["export", "-"]).await.failure();
-    assert!(failure.is_none(), "KNOWN BUG: {failure:?}");
+    assert!(failure.is_none(), "{failure:?}");
+    assert!(get(&new.client("lon1-0"), "private@lon1").await.is_null());
 }
 
 /// One machine takes connections and says nothing. Another crashes as the export's survey ends.
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_an_export_outlasts_a_failover_beside_a_silent_site() {
+async fn an_export_outlasts_a_failover_beside_a_silent_site() {
     let mut cluster = Cluster::production().await;
     let token = cluster.token(&["admin", "backups"]).await;
     let trusted = cluster.target.authority.as_ref().unwrap().display().to_string();
@@ -82,13 +80,12 @@ async fn known_bug_an_export_outlasts_a_failover_beside_a_silent_site() {
         drop(survey);
     };
     let failure = tokio::join!(roost(&args), crash).0.failure();
-    assert!(failure.is_none(), "KNOWN BUG: {failure:?}");
+    assert!(failure.is_none(), "{failure:?}");
 }
 
-/// Its output is not read. It then polls nothing: neither a signal, as here, nor its nodes' replies.
+/// Its output is not read, and it must still hear its nodes' replies and, as here, a signal.
 #[tokio::test]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_an_export_goes_on_listening_while_its_output_waits() {
+async fn an_export_goes_on_listening_while_its_output_waits() {
     let cluster = Cluster::production().await;
     put(&cluster.client("nyc1-0"), "r", "x".repeat(900_000)).await;
     let mut command = Command::new(ROOST);
@@ -99,5 +96,28 @@ async fn known_bug_an_export_goes_on_listening_while_its_output_waits() {
 
     kill_process(Pid::from_raw(export.id().unwrap() as i32).unwrap(), Signal::TERM).unwrap();
     let ended = timeout(Duration::from_secs(10), export.wait()).await;
-    assert!(ended.is_ok(), "KNOWN BUG: a write to its output blocks its only thread");
+    assert!(ended.is_ok(), "a write to its output blocks its only thread");
+}
+
+/// Calls that it left unattended meanwhile would time out.
+#[tokio::test]
+async fn an_import_goes_on_with_its_calls_while_its_input_waits() {
+    let (old, new) = tokio::join!(Cluster::production(), Cluster::production());
+    put(&old.client("nyc1-0"), "r", "x".repeat(220_000)).await;
+    let export = old.roost(&["export", "-"]).await.ok();
+    let (records, trailer) = export.split_at(export.trim_end().rfind('\n').unwrap() + 1);
+    let mut command = Command::new(ROOST);
+    command.args(["import", "-", "--dir"]).arg(new.dir()).kill_on_drop(true);
+    let mut import = command.stdin(Stdio::piped()).spawn().unwrap();
+    let mut input = import.stdin.take().unwrap();
+
+    input.write_all(records.as_bytes()).await.unwrap();
+    until("the full batch is in", async || {
+        let report = new.roost(&["inspect", "register", "r", "--json"]).await;
+        (report.has_succeeded() && report.json()["exists"] == true).then_some(())
+    })
+    .await;
+    input.write_all(trailer.as_bytes()).await.unwrap();
+    drop(input);
+    assert!(import.wait().await.unwrap().success());
 }
