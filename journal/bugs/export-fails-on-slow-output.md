@@ -1,11 +1,14 @@
-**Open.** An export into a slow but steady pipe fails on a healthy cluster.
+# An export into a slow but steady pipe failed on a healthy cluster
 
-Covers `export-fails-on-slow-output`, found in this round by a model tester of the operator's tools.
+Found by a model tester of the operator's tools, and reported as `export-fails-on-slow-output`.
 
-**How it shows.** `roost export -` wrote 50 MB or more to a reader that took 50 to 250 kB/s. Within 2 to 4 minutes it failed with "no member that keeps the cut is left", in 7 runs of 7. Full speed, 700 kB/s for five minutes, and one stall of 130 s all worked.
+**How it showed.** `roost export -` wrote 50 MB or more to a reader that took 50 to 250 kB/s. Within 2 to 4 minutes it failed with "no member that keeps the cut is left", in 7 runs of 7. One whose output was blocked ignored SIGTERM.
 
-**Cause (read, not traced).** The output is written by blocking calls inside the futures that read the shards. Meanwhile the other replies are not read, and time out or are reset. The command blames each member in turn, and gives up after one round.
+**Cause.** The output was written by blocking calls on the command's only thread. Meanwhile the other replies were not read, and timed out, and no signal was heard.
 
-**A fix.** Write on another thread, and ask for a page only when there is room for it.
+**Fix.** A thread of its own writes whole objects from a short queue, and a shard is asked for more only when its last answer is in that. The command now goes on renewing its cut while it waits, so it gives up by itself
+on an output that has taken nothing for five minutes. The import had the same mistake with a slow input, and now reads on a thread too.
 
-**Test.** `known_bug_an_export_goes_on_listening_while_its_output_waits` shows the cause: a waiting export does not even obey SIGTERM. The failure itself takes minutes and has no test, so try a fix on a slow reader too.
+**Tests.** `an_export_goes_on_listening_while_its_output_waits` and `an_import_goes_on_with_its_calls_while_its_input_waits` show the cause. The failure itself takes minutes, so only the tester's script shows that.
+
+**Cost.** Up to 32 more records in an export's memory, and 64 in an import's.

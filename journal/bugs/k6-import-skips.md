@@ -24,7 +24,7 @@ had been passed over was never restored. That was the bug, so it now expects one
   `no_work_starts_while_an_outage_keeps_an_object_of_the_file_out` and `a_confined_object_that_cannot_be_placed_for_now_holds_up_no_other`.
 - `mixed-import-skips`: an owner that runs d031bd6 says "exists" of both, and the new command called that an earlier run. Until `finish-upgrade` it now fails for every such id. The test of the last release checks that.
 
-**What is left.** An object that is deleted between two cuts stays from a broken import of the first. An object that is refused a place stays unavailable. A receipt that d031bd6 gave to an id in use
-still passes for a restore. Deleting an id in use drops what was written to it, such as a ticket that another class's file has just sold, so the error advises a fresh cluster first.
+**What is left.** An object that is deleted between two cuts stays from a broken import of the first. [Objects that are refused a place](import-no-place.md) and
+[the receipts of d031bd6](advised-rerun-vouches-falsely.md) have been dealt with since. Deleting an id in use drops what was written to it, such as a ticket that another class's file has just sold, so the error advises a fresh cluster first.
 
 **Cost.** A script that imports over live objects now sees a failure.
