@@ -123,7 +123,7 @@ pub(crate) fn import(
         (lapsed_receipt(number.run), "import_lapsed", LAPSED),
     ];
     if let Some((_, code, detail)) = refusals.iter().find(|(it, ..)| earlier.contains(it)) {
-        return (Err(Failure::refused(*code, *detail)), None);
+        return (Err(Failure::refused(code, *detail)), None);
     }
     if is_in_use(&object.header) {
         // Clients of the old cluster may call it too. It gets no receipt, since the file is not in.
