@@ -69,4 +69,4 @@ adds about 20 bytes for each shard to it. Putting every node's `data/` back from
 ## What is left
 
 - A former member whose whole folder is restored, or that lost its disk before it noted a change, counts as a bad disk. No rule can do without that: five restored folders are a cluster.
-- [Fenced attesters](bugs/fenced-attesters-vouch.md) can confirm a whole restored folder.
+- [Fenced attesters](bugs/fenced-attesters-vouch.md) can confirm a whole folder that is restored from before `finish-upgrade`.

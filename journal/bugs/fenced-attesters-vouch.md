@@ -1,18 +1,23 @@
-# Fenced nodes vouch for a restored folder (open)
+# Fenced nodes vouched for a restored folder
 
 A lead from a model tester's list. The model that fixed recovery showed it on real processes.
 
-**How it shows.** A node stops cleanly while one member is dead. Two of its three attesters then freeze, and are declared lost and replaced. Later the node's *whole folder* is put back from that stop,
-the two thaw, and the three reach no other node. They vouch for it, elect a leader, and a read gives version 1 where version 2 was acknowledged.
+**How it showed.** A node stops cleanly while one member is dead. Two of its three attesters then freeze, and are declared lost and replaced. Later the node's *whole folder* is put back from that stop,
+the two thaw, and the three reach no other node. They vouched for it, elected a leader, and a read gave version 1 where version 2 was acknowledged.
 
-With only `data/` put back it is refused, since `charter.json` has the fence. It is also safe if either attester has restarted or seen the node's next start.
+**Cause.** The three hold exactly what they would hold had nothing happened since the stop.
 
-**Why it is open.** The three hold exactly what they would hold had nothing happened since the stop, and in that case the manual promises that they serve.
+**The fix.** We first took that for proof that the fix would end the promise about a dead site and two clean restarts. But in that case the *other* restarted member is there too. It cannot vouch, having restarted, but
+it knows of fences, which are on its disk: two are fenced only if the other three answer. So with only two vouchers, a third voter that has its rows must second them. The script now gets 503.
 
 | Option | Why not |
 |---|---|
-| Need three vouchers | That closes it, and ends the promise: a dead site and two clean restarts leave two. |
-| Let attesters forget after some minutes | The script takes 30 s. It narrows the case, and a long restart beside a dead site would need an operator. |
-| Tell the fenced nodes | Done, for those that answer. These do not. |
+| Need three vouchers | Three confirmed members need no vouching, so that deletes clean stops. |
+| Let attesters forget after some minutes | The script takes 30 s, and it would rest on clocks. |
+| Tie the receipts to a file's inode, or to a token in memory | A disk's snapshot keeps the first, and a reboot loses the second. |
 
-**Tests.** `fenced_attesters_do_not_confirm_old_data` passes. `known_bug_fenced_attesters_confirm_a_whole_old_folder` is expected to fail.
+**What is left.** A folder from before `finish-upgrade` goes by the old rule, since d031bd6 cannot second. A seconder whose whole folder is old too knows nothing, and nor does one that missed the fence's news though it took part in the recovery.
+
+**Cost.** Beside a dead site, two members that stopped must both return. One used to be enough.
+
+**Tests.** `fenced_attesters_do_not_confirm_a_whole_old_folder` and `fenced_attesters_do_not_confirm_old_data`.
