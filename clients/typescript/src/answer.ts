@@ -23,6 +23,7 @@ export interface Problem {
 
 export const UNAUTHORIZED = 401;
 const REFUSED = 409;
+export const STALE_STAMP = 412;
 export const OVERLOADED = 429;
 export const UNAVAILABLE = 503;
 

@@ -6,6 +6,7 @@
 import type { Socket } from "node:net";
 import WebSocket from "ws";
 import { type Answer, type Problem, RoostError } from "./answer.js";
+import type { Correction } from "./cluster-time.js";
 import { readJson } from "./json.js";
 import type { Exchange, Failure, Success } from "./request.js";
 import type { Trickle } from "./trickle.js";
@@ -17,7 +18,7 @@ const MAX_UNSENT_BYTES = 16 << 20;
 
 type Frame = { id: number | null } & (Answer | { error: FrameProblem });
 /** A frame has no `Retry-After`, so this says the seconds if they are more than one. */
-type FrameProblem = Problem & { retry_after?: number };
+type FrameProblem = Problem & Correction & { retry_after?: number };
 
 interface Waiter {
   resolve(reply: Success | Failure): void;
@@ -34,6 +35,7 @@ export class CallSocket {
   #arrivingSince: number | undefined;
   #hasAnswered = false;
   #isRetired = false;
+  #takesStamps = false;
 
   constructor(gateway: string, token: string | undefined, trickle: Trickle) {
     this.#socket = new WebSocket(`${gateway.replace(/^http/, "ws")}/v1/socket`, {
@@ -46,6 +48,9 @@ export class CallSocket {
         });
         request.end();
       },
+    });
+    this.#socket.on("upgrade", ({ headers }) => {
+      this.#takesStamps = "roost-time" in headers;
     });
     this.#socket.on("open", () => {
       this.#connection?.setTimeout(IDLE_MS, () => this.retire());
@@ -65,6 +70,11 @@ export class CallSocket {
 
   get hasAnswered(): boolean {
     return this.#hasAnswered;
+  }
+
+  /** A node of an earlier release would refuse a frame that has one. */
+  get takesStamps(): boolean {
+    return this.#takesStamps;
   }
 
   get isReady(): boolean {
@@ -114,6 +124,7 @@ export class CallSocket {
           ? {
               error: new RoostError(frame.error),
               retryAfterMs: (frame.error.retry_after ?? 1) * 1000,
+              correction: frame.error.time,
             }
           : { body: frame, owner: frame.owner };
       this.#heardAt = Date.now();

@@ -31,6 +31,7 @@ class CallSockets {
     gateway: string,
     token: string | undefined,
     request: Request,
+    stamp: bigint,
     trickle: Trickle,
   ): Exchange | undefined {
     // The wall clock, since the other stands still while a machine is suspended.
@@ -44,8 +45,9 @@ class CallSockets {
       this.#runToOpen = Math.min(2 * this.#runToOpen, MAX_RUN);
       this.#socket = new CallSocket(gateway, token, trickle);
     }
-    const frame = this.#socket?.isReady ? request.asFrame?.() : undefined;
-    return frame === undefined ? undefined : this.#socket?.send(frame);
+    if (!this.#socket?.isReady) return undefined;
+    const frame = request.asFrame?.(this.#socket.takesStamps ? stamp : undefined);
+    return frame === undefined ? undefined : this.#socket.send(frame);
   }
 
   #startRun(gateway: string, token: string | undefined): void {

@@ -41,12 +41,14 @@ export class Call {
   write(write: Write): Request {
     const { key, sequence, birthSite } = write;
     return {
-      overHttp: () => {
-        return { method: "POST", path: this.#path, headers: headersOf(write), body: this.#args };
+      overHttp: (stamp) => {
+        const headers = headersOf(write, stamp);
+        return { method: "POST", path: this.#path, headers, body: this.#args };
       },
-      asFrame: () => {
+      asFrame: (stamp) => {
         if (birthSite !== undefined || !PLAIN_KEY.test(key)) return undefined;
-        return this.#frame(`"key":${quote(key)},"sequence":${sequence ?? null}`);
+        const stamped = stamp === undefined ? "" : `,"stamp":${stamp}`;
+        return this.#frame(`"key":${quote(key)},"sequence":${sequence ?? null}${stamped}`);
       },
     };
   }
@@ -95,11 +97,11 @@ export function targetOf(givenClass: string, givenId: string): Target {
 }
 
 export function deletion({ path }: Target, write: Write): Request {
-  return { overHttp: () => ({ method: "DELETE", path, headers: headersOf(write) }) };
+  return { overHttp: (stamp) => ({ method: "DELETE", path, headers: headersOf(write, stamp) }) };
 }
 
-function headersOf({ key, sequence, birthSite }: Write): Record<string, string> {
-  const headers: Record<string, string> = { "idempotency-key": key };
+function headersOf({ key, sequence, birthSite }: Write, stamp: bigint): Record<string, string> {
+  const headers: Record<string, string> = { "idempotency-key": key, "roost-stamp": String(stamp) };
   if (sequence !== undefined) headers["idempotency-sequence"] = String(sequence);
   if (birthSite !== undefined) headers["roost-birth-site"] = birthSite;
   return headers;

@@ -4,6 +4,7 @@
 import { callSockets } from "#call-sockets";
 import { afterDoubt, OVERLOADED, RoostError, unanswered, unsent } from "./answer.js";
 import { backoffMs, sleep, within } from "./backoff.js";
+import { ClusterTime } from "./cluster-time.js";
 import type { Http } from "./http.js";
 import { optional } from "./inputs.js";
 import { LivenessProbe } from "./liveness-probe.js";
@@ -18,6 +19,8 @@ const UPLOAD_BYTES_PER_MS = 16;
 const MAX_UPLOAD_MS = 30_000;
 /** A retry is only safe while the object remembers its key, which it does for 15 minutes. */
 export const MAX_TIMEOUT_MS = 600_000;
+/** A gateway may tell one time, and the owner go by another. */
+const PROMPT_RESTAMPS = 3;
 /** After leaving one silent gateway, a call gives the next at least this long. */
 const FIRST_STAY_MS = 50;
 /** Calls come back after a mere stall and watches do not, so they wait this much longer. */
@@ -47,6 +50,7 @@ export class Gateways {
   readonly #timeoutMs: number;
   readonly #http: Http;
   readonly #sockets = callSockets();
+  readonly #time = new ClusterTime();
   #index = 0;
   /** Told of a gateway that the calls have left, and that has stayed silent since. */
   onGone: ((url: string) => void) | undefined;
@@ -87,7 +91,9 @@ export class Gateways {
     /** The latest error, with the outcome of all the attempts so far. */
     let verdict: RoostError | undefined;
     const progress: Progress = { request, signal, deadline, failures: 0, minStayMs: 0 };
-    for (; ; progress.failures++) {
+    let firstStamp: bigint | undefined;
+    let restamps = 0;
+    for (;;) {
       let token: string | undefined;
       try {
         token = await this.token(signal, deadline - performance.now());
@@ -99,17 +105,26 @@ export class Gateways {
       if (performance.now() >= deadline || Date.now() - began > MAX_TIMEOUT_MS) {
         throw verdict ?? unsent("the time ran out before the request was sent");
       }
+      const stamp = this.#time.now();
+      firstStamp ??= stamp;
+      // Only the cluster's time runs while a hypervisor stops every clock of this machine.
+      const mayKeyHaveExpired = (stamp ?? 0n) - (firstStamp ?? 0n) > MAX_TIMEOUT_MS;
+      if (verdict?.outcome === "unknown" && mayKeyHaveExpired) throw verdict;
       const gateway = this.#inUse;
-      const reply = await this.#attempt(gateway, token, progress);
+      // Zero asks for the time. A node that knows no stamps runs the write all the same.
+      const reply = await this.#attempt(gateway, token, stamp ?? 0n, progress);
+      this.#time.hear(reply.time);
       if ("body" in reply) return reply as Success<Body>;
 
-      const { error, retryAfterMs, dismissed, socketBroke } = reply;
+      const { error, retryAfterMs, correction, dismissed, socketBroke } = reply;
+      if (correction !== undefined) this.#time.correct(correction);
+      if (correction !== undefined && restamps++ < PROMPT_RESTAMPS) continue;
       // An overloaded object is just as overloaded through the next gateway.
       const overloaded = error.status === OVERLOADED;
       if (error.retryable && !overloaded && !dismissed && !socketBroke) this.abandon(gateway.url);
       // So that a call makes few copies, and a long upload that silences every gateway gets through.
       if (dismissed) progress.minStayMs = Math.max(FIRST_STAY_MS, 4 * progress.minStayMs);
-      const waitMs = backoffMs(progress.failures) + (overloaded ? retryAfterMs : 0);
+      const waitMs = backoffMs(progress.failures++) + (overloaded ? retryAfterMs : 0);
       verdict = verdict?.outcome === "unknown" ? afterDoubt(error) : error;
       if (!error.retryable || performance.now() + waitMs >= deadline) throw verdict;
       await sleep(waitMs, signal);
@@ -139,15 +154,16 @@ export class Gateways {
   async #attempt(
     gateway: LivenessProbe,
     token: string | undefined,
+    stamp: bigint,
     { request, signal, deadline, failures, minStayMs }: Progress,
   ): Promise<Success | FailedAttempt> {
     signal?.throwIfAborted();
     // Retries go by HTTP, so whatever ails a socket costs a call one attempt at most.
     const sockets = failures === 0 && !this.#http.isCustom ? this.#sockets : undefined;
     const { url, trickle } = gateway;
-    const bySocket = sockets?.send(url, token, request, trickle);
+    const bySocket = sockets?.send(url, token, request, stamp, trickle);
     const { reply, cancel, length } =
-      bySocket ?? this.#http.send(url, token, request.overHttp(), trickle);
+      bySocket ?? this.#http.send(url, token, request.overHttp(stamp), trickle);
 
     const began = performance.now();
     let [answered, dismissed, timedOut] = [false, false, false];

@@ -1,6 +1,7 @@
 // Single attempts over HTTP, by the caller's `fetch` or the global one.
 
-import { readError } from "./answer.js";
+import { isProblem, readError, STALE_STAMP } from "./answer.js";
+import type { Correction } from "./cluster-time.js";
 import { readJson } from "./json.js";
 import type { Exchange, Failure, HttpRequest, Success } from "./request.js";
 import type { Trickle } from "./trickle.js";
@@ -47,9 +48,12 @@ export class Http {
     const response = await this.fetch(url, init);
     const { ok, headers } = response;
     const owner = headers.get("roost-owner") ?? undefined;
-    if (ok) return { body: readJson(await readText(response, trickle)), owner };
+    const time = headers.get("roost-time") ?? undefined;
+    if (ok) return { body: readJson(await readText(response, trickle)), owner, time };
     const retryAfterMs = (Number(headers.get("retry-after")) || 0) * 1000;
-    return { error: await readError(response), retryAfterMs };
+    const isStale = response.status === STALE_STAMP && isProblem(response);
+    const correction = isStale ? (readJson(await response.clone().text()) as Correction) : {};
+    return { error: await readError(response), retryAfterMs, time, correction: correction.time };
   }
 }
 

@@ -9,21 +9,26 @@ export interface HttpRequest {
   body?: string;
 }
 
-/** Each form is made only if it is sent. */
+/** Each form is made only if it is sent. Only a write uses the stamp. */
 export interface Request {
-  overHttp(): HttpRequest;
+  overHttp(stamp: bigint): HttpRequest;
   /** The members of a WebSocket frame, less its `id`, if a frame can say exactly the same. */
-  asFrame?(): string | undefined;
+  asFrame?(stamp: bigint | undefined): string | undefined;
 }
 
 export interface Success<Body = unknown> {
   body: Body;
   owner: string | undefined;
+  /** The cluster's time, if the gateway told it. */
+  time?: string | undefined;
 }
 
 export interface Failure {
   error: RoostError;
   retryAfterMs: number;
+  time?: string | undefined;
+  /** If the attempt did nothing because of its stamp: the time that it should have had. */
+  correction?: number | bigint | undefined;
 }
 
 /** One attempt. */

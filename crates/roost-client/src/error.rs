@@ -38,6 +38,7 @@ impl Problem {
     /// The code of an error that is not in the cluster's format.
     const FOREIGN: &str = "unexpected_response";
     const REFUSED: u16 = 409;
+    pub(crate) const STALE_STAMP: u16 = 412;
     pub(crate) const OVERLOADED: u16 = 429;
     pub(crate) const UNAVAILABLE: u16 = 503;
 
@@ -101,6 +102,12 @@ impl Error {
     /// Whether the same request may fare better later.
     pub(crate) fn is_passing(&self) -> bool {
         matches!(self, Self::Unreachable { .. }) || self.problem().is_some_and(|it| it.retryable)
+    }
+
+    /// Whether the attempt did nothing but fetch the cluster's time.
+    pub(crate) fn is_stale_stamp(&self) -> bool {
+        self.problem()
+            .is_some_and(|it| it.status == Problem::STALE_STAMP && it.code == "stale_stamp")
     }
 
     /// Accounts for an earlier attempt that may have been applied.

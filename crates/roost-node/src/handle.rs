@@ -60,8 +60,10 @@ impl Handle {
     ) -> Self {
         let is_open = folder.config().mode.is_open();
         let workers = Arc::new(Workers::for_this_machine());
+        let clients = Clients::new(&folder);
+        clients.time.follow(&core.context().clock);
         Self(Arc::new(Shared {
-            clients: Clients::new(&folder),
+            clients,
             drains: Default::default(),
             watches: Arc::new(Watches::new(Arc::clone(&inbox), Arc::clone(&workers))),
             workers,

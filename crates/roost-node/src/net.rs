@@ -4,6 +4,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::Context;
+use rustix::io::Errno;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 const BACKLOG: u32 = 8192;
@@ -47,4 +48,18 @@ pub async fn accept(listener: &TcpListener) -> TcpStream {
             }
         }
     }
+}
+
+/// Closes every connection that is waiting to be accepted. It asks the kernel, since the runtime may
+/// not have heard of them yet.
+pub fn refuse_waiting(listener: &TcpListener) -> std::io::Result<()> {
+    // Any beyond a full queue have come since.
+    for _ in 0..=BACKLOG {
+        match rustix::net::accept(listener) {
+            Ok(_) | Err(Errno::CONNABORTED | Errno::INTR) => {}
+            Err(Errno::AGAIN) => break,
+            Err(why) => return Err(why.into()),
+        }
+    }
+    Ok(())
 }

@@ -34,6 +34,7 @@ impl Owner<'_> {
             );
         } else if is_due(object.keys_expire_at()) {
             expire_keys(&mut self.txn, &self.node.log_ages, object);
+            self.state.attempts.on_keys_expired(&self.txn);
         }
         self.save(object, Patch::default());
     }

@@ -7,7 +7,7 @@ use roost_storage::Patch;
 use roost_types::PreparedTurn;
 use roost_types::bugs::Bug;
 use roost_types::ids::Version;
-use roost_types::request::{Answer, Delivery, Operation, Problem, Timing, Verdict};
+use roost_types::request::{Answer, AttemptId, Delivery, Operation, Problem, Timing, Verdict};
 use roost_types::time::{Instant, Timestamp};
 
 use super::backup::is_bare_claim;
@@ -105,9 +105,12 @@ impl Owner<'_> {
             _ if !request.operation.writes() => return None,
             (Some(_), _) if Bug::ForgottenKeys.is_planted() => return None,
             (None, _) if Bug::ForgottenAttempts.is_planted() => return None,
-            (Some(key), _) => {
-                recall_key(&self.txn, object, request, key).map_err(Verdict::Declined)
-            }
+            (Some(key), attempt) => match (recall_key(&self.txn, object, request, key), attempt) {
+                (Ok(None), Some(AttemptId { stamp, .. })) => {
+                    self.state.attempts.check_age(stamp, self.txn.cx.now.wall).map(|()| None)
+                }
+                (recalled, _) => recalled.map_err(Verdict::Declined),
+            },
             (None, Some(attempt)) => {
                 self.state.attempts.recall(&object.key, attempt, self.txn.cx.now.wall)
             }

@@ -135,12 +135,17 @@ impl Sim {
         self.begin_request(gateway, plain_request(object, Operation::Place(placement)))
     }
 
-    fn submit(&mut self, gateway: NodeId, request: Request, ask: Option<Ask>) -> ClientId {
+    fn submit(&mut self, gateway: NodeId, mut request: Request, ask: Option<Ask>) -> ClientId {
         let client = self.clients.next_id();
-        let Some(excused) = self.process(gateway).map(|process| process.paused) else {
+        let Some(process) = self.process(gateway) else {
             self.clients.ended.insert(client, None);
             return client;
         };
+        let excused = process.paused;
+        if process.paused {
+            // As a node's connections do, which note when it last ran.
+            request.sent.get_or_insert(request::SendTime::After(process.node.context().now));
+        }
         self.tally.note("requests");
         self.invariants.follow(&request.object);
         let may_fail = self.clients.may_fail_at.as_ref().is_none_or(|it| it.contains(&gateway));
@@ -199,7 +204,7 @@ impl Sim {
 
     fn judge_failure(&mut self, waiting: &Waiting, ask: &Ask, problem: Problem) {
         let is_excused = match problem {
-            Problem::KeyReused | Problem::KeyAmbiguous => false,
+            Problem::KeyReused | Problem::KeyAmbiguous | Problem::StaleStamp(_) => false,
             Problem::KeySuperseded => {
                 self.tally.note("requests superseded");
                 ask.key.is_some_and(|(name, sequence)| self.clients.sequences[&name] > sequence)

@@ -53,7 +53,7 @@ impl Sub for Instant {
 }
 
 /// Both clocks, read after the input that they accompany had arrived.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
     pub instant: Instant,
     /// From a driver, the machine's wall clock, which may say anything. Inside the core, the time

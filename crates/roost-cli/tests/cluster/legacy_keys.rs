@@ -98,6 +98,7 @@ impl Cores {
             key: Some(IdempotencyKey { text: key.to_owned(), sequence: 0 }),
             birth_site: None,
             trace: None,
+            sent: None,
         };
         self.inputs.push((NodeId(0), Input::Request(ClientId(0), request)));
         loop {

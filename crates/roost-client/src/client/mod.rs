@@ -27,7 +27,7 @@ pub use self::watch::{Watch, WatchStatus};
 use crate::call::{Call, ObjectKey, RawReply, encode};
 use crate::gateways::lanes::Lanes;
 use crate::gateways::{Gateway, Gateways, upgrade};
-use crate::transport::http::{Http, KEY, request, with};
+use crate::transport::http::{Http, request};
 use crate::transport::{ATTEMPT_TIMEOUT, attempt_timeout_of};
 use crate::{Error, Protocol, json};
 
@@ -115,7 +115,8 @@ impl Client {
         let (method, key, body) = (&method, key.as_deref(), body.as_deref());
         let attempt = |gateway| async move {
             let Gateway { endpoint, .. }: &Gateway = gateway;
-            let head = with(http.head(method.clone(), endpoint, path), &KEY, key);
+            let head = http.head(method.clone(), endpoint, path);
+            let head = key.into_iter().fold(head, |head, key| http.keyed(head, key, None));
             http.exchange(endpoint, request(head, body)?).await
         };
         Ok(self.retrying(0, repeat, self.0.patience, attempt).await?.body)

@@ -10,7 +10,7 @@ use super::session::Floor;
 use crate::call::{Call, Mode, ObjectKey, RawReply, encode, path_of, version_of};
 use crate::gateways::Gateway;
 use crate::transport::ATTEMPT_TIMEOUT;
-use crate::transport::http::{KEY, SEQUENCE, request};
+use crate::transport::http::request;
 use crate::{Client, Error, Reply, Watch};
 
 /// One object, as seen by one client. Arguments are anything that serializes as a JSON object, or
@@ -131,7 +131,7 @@ impl<'a> Object<'a> {
         let attempt = |gateway| async move {
             let Gateway { endpoint, .. }: &Gateway = gateway;
             let head = http.head(method.clone(), endpoint, path);
-            let head = head.header(&KEY, loan.key()).header(&SEQUENCE, loan.sequence);
+            let head = http.keyed(head, &loan.key(), Some(loan.sequence));
             http.exchange(endpoint, request(head, body)?).await
         };
         let lane = self.client.0.lanes.of(self.class, self.id);

@@ -12,6 +12,8 @@ use crate::{Error, Outcome, Problem};
 
 /// A retry is only safe while the object remembers its key, which it does for 15 minutes.
 pub(crate) const MAX_PATIENCE: Duration = Duration::from_mins(10);
+/// A gateway may tell one time, and the owner go by another.
+const PROMPT_RESTAMPS: u8 = 3;
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 /// After leaving one silent gateway, a call gives the next at least this long.
@@ -35,6 +37,9 @@ pub(crate) struct Retries<'a> {
     pub deadline: Instant,
     /// By the wall clock, since the other stands still while a machine is suspended.
     began: SystemTime,
+    /// By the cluster's time, which runs on while a hypervisor stops both of the others.
+    first_stamp: Option<u64>,
+    restamps: u8,
     /// How far along the lane's order of gateways the call has come.
     turn: usize,
     failures: usize,
@@ -51,6 +56,8 @@ impl<'a> Retries<'a> {
             repeat,
             deadline: Instant::now() + client.patience,
             began: SystemTime::now(),
+            first_stamp: client.http.time.now(),
+            restamps: 0,
             turn: 0,
             failures: 0,
             backoff: FIRST_BACKOFF,
@@ -96,6 +103,14 @@ impl<'a> Retries<'a> {
 
     /// Waits until the next attempt is due, or returns the call's final error.
     pub async fn pause_after(&mut self, error: Error) -> Result<(), Error> {
+        self.first_stamp = self.first_stamp.or_else(|| self.client.http.time.now());
+        if error.is_stale_stamp()
+            && self.restamps < PROMPT_RESTAMPS
+            && self.has_time_after(Duration::ZERO)
+        {
+            self.restamps += 1;
+            return Ok(());
+        }
         self.failures += 1;
         let was_in_doubt = self.in_doubt;
         self.in_doubt |= error.outcome() == Outcome::Unknown;
@@ -124,6 +139,14 @@ impl<'a> Retries<'a> {
     fn has_time_after(&self, pause: Duration) -> bool {
         Instant::now() + pause < self.deadline
             && self.began.elapsed().unwrap_or_default() <= MAX_PATIENCE
+            && !(self.in_doubt && self.may_key_have_expired())
+    }
+
+    fn may_key_have_expired(&self) -> bool {
+        let stamps = self.first_stamp.zip(self.client.http.time.now());
+        stamps.is_some_and(|(first, now)| {
+            Duration::from_millis(now.saturating_sub(first)) > MAX_PATIENCE
+        })
     }
 
     fn choose_next(&mut self, error: &Error) -> Option<Duration> {

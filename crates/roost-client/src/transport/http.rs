@@ -17,6 +17,7 @@ use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tower_service::Service;
 
+use super::cluster_time::ClusterTime;
 use super::http2::Http2;
 use super::line::Line;
 use super::metered::Metered;
@@ -32,8 +33,9 @@ pub(crate) const KEEP_ALIVE: Duration = Duration::from_secs(5);
 /// Beyond this many HTTP/1.1 calls wait their turn, so a stall cannot use up file descriptors.
 const HTTP1_CONNECTIONS: usize = 512;
 
-pub(crate) static KEY: HeaderName = HeaderName::from_static("idempotency-key");
-pub(crate) static SEQUENCE: HeaderName = HeaderName::from_static("idempotency-sequence");
+static KEY: HeaderName = HeaderName::from_static("idempotency-key");
+static SEQUENCE: HeaderName = HeaderName::from_static("idempotency-sequence");
+static STAMP: HeaderName = HeaderName::from_static("roost-stamp");
 static BIRTH_SITE: HeaderName = HeaderName::from_static("roost-birth-site");
 static READ: HeaderName = HeaderName::from_static("roost-read");
 static MIN_VERSION: HeaderName = HeaderName::from_static("roost-min-version");
@@ -60,6 +62,7 @@ impl Endpoint {
 
 pub(crate) struct Http {
     pub authorization: Option<HeaderValue>,
+    pub time: Arc<ClusterTime>,
     http2_connector: HttpsConnector<HttpConnector>,
     /// Offers only HTTP/1.1 in the TLS handshake, as a WebSocket needs.
     http1_connector: HttpsConnector<HttpConnector>,
@@ -93,7 +96,7 @@ impl Http {
                 .build(http1_connector.clone()),
             connections: Semaphore::new(HTTP1_CONNECTIONS),
         });
-        Self { authorization, http2_connector, http1_connector, http1 }
+        Self { authorization, time: Arc::default(), http2_connector, http1_connector, http1 }
     }
 
     pub async fn connect_for_socket(&self, gateway: &str) -> Result<Transport, Error> {
@@ -105,12 +108,22 @@ impl Http {
         with(head, &AUTHORIZATION, self.authorization.as_ref())
     }
 
+    /// Makes a request one try of a write that applies once.
+    pub fn keyed(
+        &self,
+        head: request::Builder,
+        key: &str,
+        sequence: Option<u64>,
+    ) -> request::Builder {
+        with(head.header(&KEY, key).header(&STAMP, self.time.stamp()), &SEQUENCE, sequence)
+    }
+
     pub fn request_for(&self, gateway: &Endpoint, call: &Call<'_>) -> Result<Request, Error> {
         let (method, path, body) = call.over_http();
         let head = self.head(method, gateway, &path);
         let head = match call.mode {
             Mode::Write { key, sequence, birth_site } => {
-                with(with(head.header(&KEY, key), &SEQUENCE, sequence), &BIRTH_SITE, birth_site)
+                with(self.keyed(head, key, sequence), &BIRTH_SITE, birth_site)
             }
             Mode::Read => head,
             Mode::Snapshot { min_version } => {
@@ -128,7 +141,11 @@ impl Http {
             Some(http1) => http1.connections.acquire().await.ok(),
             None => None,
         };
-        self.send(gateway, request).await?.finish(gateway).await
+        let mut response = self.send(gateway, request).await?;
+        response.time.inspect(|&time| self.time.hear(time));
+        let reply = response.finish(gateway).await;
+        response.correction.inspect(|&it| self.time.correct(it));
+        reply
     }
 
     /// Sends a request, and returns its response as soon as that begins.

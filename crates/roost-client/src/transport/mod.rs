@@ -1,5 +1,6 @@
 //! Single attempts at one gateway, over HTTP or a WebSocket. Nothing here retries.
 
+mod cluster_time;
 pub mod events;
 pub mod http;
 mod http2;

@@ -9,12 +9,14 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tokio::time::Instant;
 
+use super::cluster_time::Correction;
 use super::http::Endpoint;
 use super::http2;
 use crate::call::RawReply;
 use crate::{Error, Outcome, Problem};
 
 static OWNER: HeaderName = HeaderName::from_static("roost-owner");
+static TIME: HeaderName = HeaderName::from_static("roost-time");
 static WATCH: HeaderName = HeaderName::from_static("roost-watch");
 
 /// Keeps only the headers that a client acts on.
@@ -22,6 +24,9 @@ pub(crate) struct Response {
     pub status: StatusCode,
     /// It begins a watch whose object the gateway cannot reach.
     pub is_stalled: bool,
+    pub time: Option<u64>,
+    /// Once it is finished, if it refuses a stamp.
+    pub correction: Option<Correction>,
     owner: Option<String>,
     retry_after_seconds: Option<u32>,
     body: Body,
@@ -37,6 +42,8 @@ impl From<http::Response<Body>> for Response {
         Self {
             status: response.status(),
             is_stalled: response.headers().get(&WATCH).is_some_and(|state| state == "stalled"),
+            time: time_in(response.headers()),
+            correction: None,
             owner: header(response.headers(), &OWNER),
             retry_after_seconds: header(response.headers(), &RETRY_AFTER),
             body: response.into_body(),
@@ -78,9 +85,17 @@ impl Response {
         if self.status.is_success() {
             return Ok(RawReply { body, owner: self.owner.take() });
         }
+        if self.status == Problem::STALE_STAMP {
+            self.correction = serde_json::from_slice(&body).ok();
+        }
         let retry_after = self.retry_after_seconds.map(|it| Duration::from_secs(it.into()));
         Err(Problem { retry_after, ..Problem::from_response(self.status, &body) }.into())
     }
+}
+
+/// The cluster's time, from a node that knows of stamps.
+pub(super) fn time_in(headers: &HeaderMap) -> Option<u64> {
+    header(headers, &TIME)
 }
 
 fn header<T: std::str::FromStr>(headers: &HeaderMap, name: &HeaderName) -> Option<T> {

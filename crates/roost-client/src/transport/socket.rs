@@ -18,9 +18,11 @@ use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
 use tokio_tungstenite::tungstenite::protocol::{CloseFrame, WebSocketConfig};
 use tokio_tungstenite::tungstenite::{self, Message};
 
+use super::cluster_time::{ClusterTime, Correction};
 use super::http::{Endpoint, Http, KEEP_ALIVE};
 use super::line::{Connection, Line};
 use super::metered::Metered;
+use super::response::time_in;
 use super::trickle::Trickle;
 use crate::call::{Call, Mode, RawReply};
 use crate::{Error, Outcome, Problem};
@@ -30,7 +32,6 @@ const READ_BUFFER_BYTES: usize = 16 << 10;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 type Stream = WebSocketStream<Metered>;
-type Commands = mpsc::UnboundedSender<Command>;
 /// Holds only the latest answer, which merges the updates of a watcher that is slow.
 type Latest = Option<Result<RawReply, Error>>;
 
@@ -41,9 +42,17 @@ pub(crate) struct SocketSlot {
     line: Line<Commands>,
 }
 
+/// A handle to the task that runs a socket.
+#[derive(Clone)]
+pub(crate) struct Commands {
+    sender: mpsc::UnboundedSender<Command>,
+    /// `None` if the node is of a release that would refuse a frame with a stamp.
+    time: Option<Arc<ClusterTime>>,
+}
+
 impl Connection for Commands {
     fn is_usable(&mut self) -> bool {
-        !self.is_closed()
+        !self.sender.is_closed()
     }
 }
 
@@ -81,7 +90,7 @@ impl From<Message> for Unsent {
 pub(crate) struct Answers {
     id: u64,
     latest: watch::Receiver<Latest>,
-    commands: Commands,
+    commands: mpsc::UnboundedSender<Command>,
 }
 
 impl SocketSlot {
@@ -108,17 +117,26 @@ impl SocketSlot {
         when_idle: WhenIdle,
     ) -> Result<Commands, Error> {
         let open = || async {
-            let (commands, inbox) = mpsc::unbounded_channel();
-            let socket = connect(http, gateway).await?;
-            tokio::spawn(serve(socket, gateway.trickle.clone(), inbox, when_idle));
-            Ok(commands)
+            let (sender, inbox) = mpsc::unbounded_channel();
+            let (socket, time) = connect(http, gateway).await?;
+            time.inspect(|&time| http.time.hear(time));
+            tokio::spawn(serve(
+                socket,
+                gateway.trickle.clone(),
+                http.time.clone(),
+                inbox,
+                when_idle,
+            ));
+            Ok(Commands { sender, time: time.map(|_| http.time.clone()) })
         };
         self.line.get(open).await
     }
 
     fn send_on(&self, commands: Commands, call: &Call<'_>) -> Option<Answers> {
         let id = self.last_id.fetch_add(1, Relaxed) + 1;
-        let frame = serde_json::to_string(&RequestFrame::new(id, call)).expect("frames are JSON");
+        let Commands { sender: commands, time } = commands;
+        let frame = serde_json::to_string(&RequestFrame::new(id, call, time.as_deref()))
+            .expect("frames are JSON");
         let (answers, latest) = watch::channel(None);
         let waiter = Waiter { answers, is_watch: matches!(call.mode, Mode::Watch) };
         commands.send(Command::Send { id, frame, waiter }).ok()?;
@@ -154,7 +172,8 @@ impl Drop for Answers {
     }
 }
 
-async fn connect(http: &Http, endpoint: &Endpoint) -> Result<Stream, Error> {
+/// Also gives the time that the node told, if any.
+async fn connect(http: &Http, endpoint: &Endpoint) -> Result<(Stream, Option<u64>), Error> {
     let gateway = &endpoint.url;
     let not_sent = |error: &(dyn std::error::Error + 'static)| {
         Error::unreachable(gateway, error, Outcome::NotApplied)
@@ -165,7 +184,7 @@ async fn connect(http: &Http, endpoint: &Endpoint) -> Result<Stream, Error> {
     request.headers_mut().extend(http.authorization.clone().map(|token| (AUTHORIZATION, token)));
     let config = Some(WebSocketConfig::default().read_buffer_size(READ_BUFFER_BYTES));
     match tokio_tungstenite::client_async_with_config(request, transport, config).await {
-        Ok((socket, _)) => Ok(socket),
+        Ok((socket, response)) => Ok((socket, time_in(response.headers()))),
         Err(tungstenite::Error::Http(response)) => {
             let body = response.body().as_deref().unwrap_or_default();
             Err(Problem::from_response(response.status(), body).into())
@@ -178,6 +197,7 @@ async fn connect(http: &Http, endpoint: &Endpoint) -> Result<Stream, Error> {
 async fn serve(
     socket: Stream,
     trickle: Arc<Trickle>,
+    time: Arc<ClusterTime>,
     mut commands: mpsc::UnboundedReceiver<Command>,
     when_idle: WhenIdle,
 ) -> Option<()> {
@@ -226,7 +246,7 @@ async fn serve(
                 heard = true;
                 is_between_messages.store(true, Relaxed);
                 if let Message::Text(text) = message?.ok()? {
-                    deliver(&mut waiters, text.into())?;
+                    deliver(&mut waiters, &time, text.into())?;
                 }
             }
             _ = check.tick() => {
@@ -245,8 +265,13 @@ async fn serve(
     tokio::time::timeout(KEEP_ALIVE, writing).await.ok()?
 }
 
-fn deliver(waiters: &mut HashMap<u64, Waiter>, body: Bytes) -> Option<()> {
+fn deliver(waiters: &mut HashMap<u64, Waiter>, time: &ClusterTime, body: Bytes) -> Option<()> {
     let AnswerFrame { id, error } = serde_json::from_slice(&body).ok()?;
+    if error.as_ref().is_some_and(|problem| problem.status == Problem::STALE_STAMP)
+        && let Ok(StaleFrame { error }) = serde_json::from_slice(&body)
+    {
+        time.correct(error);
+    }
     // An answer that nobody awaits belongs to a request that was cancelled.
     if let Some(waiter) = waiters.get(&id) {
         let answer = error.map_or(Ok(RawReply { body, owner: None }), |problem| {
@@ -269,6 +294,11 @@ struct AnswerFrame {
     error: Option<Problem>,
 }
 
+#[derive(Deserialize)]
+struct StaleFrame {
+    error: Correction,
+}
+
 #[derive(Default, Serialize)]
 struct RequestFrame<'a> {
     id: u64,
@@ -283,17 +313,21 @@ struct RequestFrame<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     sequence: Option<u64>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    stamp: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     read: Option<&'static str>,
     #[serde(skip_serializing_if = "Option::is_none")]
     min_version: Option<u64>,
 }
 
 impl<'a> RequestFrame<'a> {
-    fn new(id: u64, call: &Call<'a>) -> Self {
+    fn new(id: u64, call: &Call<'a>, time: Option<&ClusterTime>) -> Self {
         let Call { class, id: object, method, args, mode } = *call;
         let frame = Self { id, op: "call", class, object, method, args, ..Self::default() };
         match mode {
-            Mode::Write { key, sequence, .. } => Self { key: Some(key), sequence, ..frame },
+            Mode::Write { key, sequence, .. } => {
+                Self { key: Some(key), sequence, stamp: time.map(ClusterTime::stamp), ..frame }
+            }
             Mode::Read => Self { read: Some("linearizable"), ..frame },
             Mode::Snapshot { min_version } => Self { read: Some("snapshot"), min_version, ..frame },
             Mode::Watch => Self { op: "watch", ..frame },

@@ -5,6 +5,7 @@ mod live;
 mod outcomes;
 mod scripted;
 mod slow_links;
+mod stamps;
 mod upgrade;
 mod values;
 mod watch_paths;

@@ -11,9 +11,10 @@ use roost_types::cluster::Slot;
 use roost_types::collections::Map;
 use roost_types::ids::{NodeId, ObjectKey, ShardId};
 use roost_types::request::{
-    AttemptId, Location, Problem, Reply, ReplyTo, Request, Response, Verdict,
+    AttemptId, Location, Problem, Reply, ReplyTo, Request, Response, SendTime, Verdict,
+    is_long_pause,
 };
-use roost_types::time::{Era, Instant, Timestamp, backoff};
+use roost_types::time::{Era, Instant, Now, Timestamp, backoff};
 use roost_types::wire::{Address, Message};
 
 use super::dispatcher::Dispatcher;
@@ -78,9 +79,10 @@ impl Gateway {
         shards: &Shards,
         dispatcher: &mut Dispatcher,
         client: ClientId,
-        request: Request,
+        mut request: Request,
     ) {
         let now = cx.now.instant;
+        request.sent.get_or_insert(SendTime::After(cx.now));
         let pending = PendingRequest::new(client, request, now + DEADLINE);
         self.bytes += pending.bytes();
         if self.bytes > MAX_BYTES || !self.throttles.admit(now, &pending.request) {
@@ -273,7 +275,11 @@ impl Gateway {
             return self.park(cx, out, dispatcher, id, pending);
         }
         let first = ReplyTo { gateway: cx.me, try_id: id };
-        let Some(mut delivery) = pending.next_try(first, self.stamp(cx, shard)) else {
+        let fresh = self.stamp(cx, shard);
+        if has_outlasted_a_pause(cx, &pending.request, fresh) {
+            return self.fail(out, pending, Problem::Unavailable);
+        }
+        let Some(mut delivery) = pending.next_try(first, fresh) else {
             return self.fail(out, pending, Problem::Unavailable);
         };
         cx.counters.retries += u64::from(delivery.reply_to != first);
@@ -348,6 +354,15 @@ impl Gateway {
         self.bytes -= pending.bytes();
         out.respond(pending.client, response);
     }
+}
+
+/// Whether a stamp of this moment would pass an old write off as new. `fresh` has the shard's time,
+/// which may be the first sign that this machine's clocks have stood still.
+fn has_outlasted_a_pause(cx: &Context, request: &Request, fresh: AttemptId) -> bool {
+    let now = Now { wall: Era::split(fresh.stamp).1, ..cx.now };
+    let is_late = |since| is_long_pause(since, now, cx.clock.paused_at());
+    request.operation.writes()
+        && matches!(request.sent, Some(SendTime::After(since)) if is_late(since))
 }
 
 /// With `None`, the way is through the registrar.

@@ -8,14 +8,19 @@ use std::time::Duration;
 
 use roost_types::ids::{NodeId, ShardId};
 use roost_types::request::{
-    Answer, AttemptId, Delivery, Location, Operation, Outcome, Problem, ReplyTo, Request, Verdict,
+    Answer, AttemptId, Delivery, Location, Operation, Outcome, Problem, ReplyTo, Request, SendTime,
+    Verdict,
 };
-use roost_types::time::Instant;
+use roost_types::time::{Instant, Timestamp};
 
 use crate::io::ClientId;
 
 /// A request's tries are numbered within it by this many low bits.
 pub(super) const TRY_BITS: u32 = 6;
+
+/// The age that a write is given if its client does not stamp it. It may have waited through a pause
+/// that was too short to notice, and then for almost as long again.
+const UNSTAMPED_AGE: Duration = Duration::from_secs(30);
 
 pub(super) struct PendingRequest {
     pub client: ClientId,
@@ -96,7 +101,13 @@ impl PendingRequest {
             return None;
         }
         let writes = self.request.operation.writes();
-        if self.open == 0 && writes && self.request.key.is_none() {
+        if writes && self.request.key.is_some() {
+            let stamp = match self.request.sent {
+                Some(SendTime::At(stamp)) => stamp,
+                _ => Timestamp(fresh.stamp.0.saturating_sub(UNSTAMPED_AGE.as_millis() as u64)),
+            };
+            self.attempt = Some(AttemptId { stamp, nonce: 0 });
+        } else if writes && self.open == 0 {
             self.attempt = Some(fresh);
         }
         let reply_to = ReplyTo { try_id: first.try_id + u64::from(self.tries), ..first };
@@ -134,6 +145,11 @@ impl PendingRequest {
             // An earlier try may yet be answered, and a new one would be declined too.
             Verdict::Declined(Problem::Overloaded) | Verdict::OverShare => Next::Wait,
             Verdict::BadStamp { .. } if !is_settled => Next::Wait,
+            Verdict::BadStamp { shard_time }
+                if matches!(self.request.sent, Some(SendTime::At(_))) =>
+            {
+                Next::Fail(Problem::StaleStamp(shard_time))
+            }
             _ if is_last => Next::Resend,
             _ => Next::Wait,
         }
@@ -179,7 +195,6 @@ mod tests {
     use roost_types::ids::{ObjectKey, Version};
     use roost_types::request::IdempotencyKey;
     use roost_types::request::Operation;
-    use roost_types::time::Timestamp;
 
     const LEADERLESS: Verdict = Verdict::NotLeader { shard: ShardId(0), leader: None };
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use roost_core::time::Instant;
+use roost_core::time::{Instant, Now, Timestamp};
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::Notify;
 
@@ -43,6 +43,15 @@ pub struct Connections {
 struct Open {
     by_id: HashMap<u64, Arc<Activity>>,
     admitted: u64,
+    awake: Arc<Awake>,
+}
+
+/// When the node was last seen to run. A long pause stops it for good, and later connections get
+/// another, so whatever is read from the earlier ones counts as from before the pause.
+#[derive(Default)]
+struct Awake {
+    instant: AtomicU64,
+    wall: AtomicU64,
 }
 
 struct Activity {
@@ -82,6 +91,7 @@ struct Held {
     activity: Arc<Activity>,
     open: Arc<Mutex<Open>>,
     scrapes: Budget,
+    awake: Arc<Awake>,
 }
 
 /// Keeps its connection from being closed as idle.
@@ -133,7 +143,8 @@ impl Connections {
         open.admitted += 1;
         let id = open.admitted;
         open.by_id.insert(id, Arc::clone(&activity));
-        let held = Held { id, activity, open: Arc::clone(&self.open), scrapes: Budget::new(1) };
+        let (scrapes, awake) = (Budget::new(1), Arc::clone(&open.awake));
+        let held = Held { id, activity, open: Arc::clone(&self.open), scrapes, awake };
         Some(Place(Arc::new(held)))
     }
 
@@ -155,6 +166,19 @@ impl Connections {
         let deaf = open.by_id.iter().filter(|(_, activity)| activity.takes_nothing(now));
         let deaf: Vec<_> = deaf.map(|(&id, _)| ((), id)).collect();
         open.close(deaf);
+    }
+
+    pub fn note_awake(&self, now: Now) {
+        let awake = &self.open.lock().awake;
+        awake.instant.store(now.instant.0, Relaxed);
+        awake.wall.store(now.wall.0, Relaxed);
+    }
+
+    pub fn close_all_after_pause(&self) {
+        let mut open = self.open.lock();
+        open.awake = Arc::default();
+        let all: Vec<_> = open.by_id.keys().map(|&id| ((), id)).collect();
+        open.close(all);
     }
 
     pub fn count(&self) -> usize {
@@ -192,6 +216,12 @@ impl Place {
     /// Connections are numbered in the order that they came.
     pub fn number(&self) -> u64 {
         self.0.id
+    }
+
+    /// No request that is read from it now came much earlier than this.
+    pub fn awake_at(&self) -> Now {
+        let Awake { instant, wall } = &*self.0.awake;
+        Now { instant: Instant(instant.load(Relaxed)), wall: Timestamp(wall.load(Relaxed)) }
     }
 
     pub fn busy(&self) -> Busy {

@@ -13,9 +13,11 @@ mod methods;
 mod rate;
 pub mod reply;
 mod signatures;
+mod time;
 pub mod token;
 
 use self::gate::Gate;
+use self::time::CoreTime;
 use crate::config::NodeFolder;
 pub use body::{content, parse};
 pub use budget::{Budget, Share};
@@ -32,6 +34,7 @@ const MAX_HANDLERS: usize = 10_000;
 pub struct Clients {
     pub connections: Connections,
     pub gate: Gate,
+    pub time: CoreTime,
     /// Calls that wait for their answer.
     pub calls: Budget,
     pub admission: admission::Admission,
@@ -52,6 +55,7 @@ impl Clients {
         Self {
             connections: Connections::new(limits.connections),
             gate: Gate::default(),
+            time: CoreTime::default(),
             calls: Budget::new(MAX_CALLS),
             admission: admission::Admission::default(),
             log: call_log::CallLog::default(),

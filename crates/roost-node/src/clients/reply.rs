@@ -15,6 +15,7 @@ use http_body_util::{BodyExt, Either, Full, StreamBody};
 use hyper::body::{Body as _, Frame};
 use roost_core::ids::Version;
 use roost_core::request::{self, Answer, Outcome};
+use roost_core::time::Timestamp;
 use roost_sdk::edge;
 use roost_sdk::runtime::Failure;
 use serde::Serialize;
@@ -90,6 +91,9 @@ pub struct Problem {
     /// In seconds, if the client should wait for more than one.
     #[serde(skip_serializing_if = "Option::is_none")]
     retry_after: Option<u8>,
+    /// What a refused stamp should have been.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    time: Option<Timestamp>,
     /// A 405's `Allow`.
     #[serde(skip)]
     allowed: Option<Box<str>>,
@@ -106,6 +110,7 @@ impl Problem {
             outcome: "not_applied",
             version: None,
             retry_after: None,
+            time: None,
             allowed: None,
         }
     }
@@ -192,7 +197,7 @@ impl From<edge::Problem> for Problem {
 impl From<request::Problem> for Problem {
     fn from(problem: request::Problem) -> Self {
         use request::Problem::{
-            KeyAmbiguous, KeyReused, KeySuperseded, OldBuild, Overloaded, Unavailable,
+            KeyAmbiguous, KeyReused, KeySuperseded, OldBuild, Overloaded, StaleStamp, Unavailable,
         };
         match problem {
             Overloaded => Self::new(429, "overloaded", "too much is waiting; try again shortly"),
@@ -207,6 +212,10 @@ impl From<request::Problem> for Problem {
             KeyAmbiguous => {
                 let detail = "the key was used before an upgrade, by this caller or by another";
                 Self::new(422, "key_ambiguous", detail)
+            }
+            StaleStamp(time) => {
+                let stale = Self::new(412, "stale_stamp", "the stamp is not the cluster's time");
+                Self { retryable: true, time: Some(time), ..stale }
             }
         }
     }

@@ -191,6 +191,7 @@ impl Driver {
         }
         self.disks.follow(&core.context().map);
         clock::follow(core.context().clock.latest());
+        self.node.shared().clients.time.follow(&core.context().clock);
         for output in self.outputs.drain(..) {
             match output {
                 Output::Send(peer, message) => {

@@ -60,7 +60,9 @@ pub fn preflight(request: &Parts) -> Option<Response> {
 }
 
 pub fn allow(origin: HeaderValue, response: &mut Response) {
-    let exposed = HeaderValue::from_static("roost-owner, roost-watch, retry-after, server-timing");
+    let exposed = HeaderValue::from_static(
+        "roost-owner, roost-time, roost-watch, retry-after, server-timing",
+    );
     let headers = response.headers_mut();
     headers.insert(ACCESS_CONTROL_ALLOW_ORIGIN, origin);
     headers.insert(ACCESS_CONTROL_EXPOSE_HEADERS, exposed);

@@ -12,7 +12,7 @@ use http::StatusCode;
 use http_body_util::{Either, Full};
 use parking_lot::Mutex;
 use roost_core::ids::{ObjectKey, Version};
-use roost_core::request::{Outcome, Request};
+use roost_core::request::{Outcome, Request, SendTime};
 use roost_core::trace::TraceId;
 use roost_sdk::Caller;
 use roost_sdk::edge::{self, ObjectCall, Objects};
@@ -22,10 +22,10 @@ use tracing::{Instrument, Span};
 
 use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
-use super::{access, call, objects};
+use super::{access, call, objects, stamps};
 use crate::Handle;
 use crate::clients::token::Grant;
-use crate::clients::{Account, Problem, Response, call_log};
+use crate::clients::{Account, Place, Problem, Response, call_log};
 use crate::config::DEFAULT_TENANT;
 
 const ANSWERS_WITHIN: Duration = Duration::from_secs(30);
@@ -50,6 +50,9 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
         exchange.account().admit_write()?;
     }
     let body = if is_admitted { exchange.raw_body(MAX_BODY_BYTES).await? } else { Bytes::new() };
+    if is_admitted {
+        stamps::require_fresh(&node, stamps::stamp_in(&exchange.head.headers)?)?;
+    }
     let _busy = exchange.place.busy();
     let share = node.shared().clients.handlers.take(1).ok_or_else(Problem::overloaded)?;
 
@@ -60,6 +63,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
     let has_written = Arc::new(AtomicBool::new(false));
     let objects = TenantObjects {
         node: node.clone(),
+        place: exchange.place.clone(),
         grant,
         tenant,
         asker: asker.clone(),
@@ -86,6 +90,7 @@ pub async fn serve(exchange: &mut Exchange) -> Result<Response, Problem> {
 
 struct TenantObjects {
     node: Handle,
+    place: Place,
     grant: Option<Grant>,
     tenant: String,
     /// The caller of the route, whatever rights its handler calls with.
@@ -117,7 +122,8 @@ impl TenantObjects {
             call::operation(call, read_only, (snapshot && !self.has_session).then(least));
         let key = call::idempotency_key(idempotency_key, None)?;
         let trace = self.trace.map(Box::new);
-        let mut request = Request { object, operation, caller, key, birth_site: None, trace };
+        let sent = Some(SendTime::After(self.place.awake_at()));
+        let mut request = Request { key, trace, sent, ..Request::new(object, operation, caller) };
         call::scope_key(&self.node, &mut request, self.asker.as_ref());
         Ok(request)
     }

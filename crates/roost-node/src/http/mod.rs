@@ -18,6 +18,7 @@ mod server;
 mod socket;
 mod socket_calls;
 mod socket_meter;
+mod stamps;
 mod upload;
 mod watching;
 

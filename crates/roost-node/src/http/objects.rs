@@ -16,7 +16,7 @@ use serde_json::value::RawValue;
 use super::call::{self, Ended};
 use super::routes::Exchange;
 use super::upload::MAX_BODY_BYTES;
-use super::{access, events, watching};
+use super::{access, events, stamps, watching};
 use crate::Handle;
 use crate::clients::token::Grant;
 use crate::clients::{Problem, Response, call_log, content, parse, response, write_success};
@@ -140,7 +140,7 @@ fn text<'a>(headers: &'a HeaderMap, name: &HeaderName) -> Result<Option<&'a str>
     text.map_err(|_| Problem::new(400, "bad_header", format!("{name} is not UTF-8")))
 }
 
-fn number(headers: &HeaderMap, name: &HeaderName) -> Result<Option<u64>, Problem> {
+pub fn number(headers: &HeaderMap, name: &HeaderName) -> Result<Option<u64>, Problem> {
     let number = text(headers, name)?.map(str::parse).transpose();
     number.map_err(|_| Problem::new(400, "bad_header", format!("{name} is not a whole number")))
 }
@@ -182,7 +182,10 @@ fn send<'a>(
     }
     let min_version = if wrote { Version(0) } else { min_version(&head.headers)? };
     let trace = call_log::trace_in(&head.headers).map(Box::new);
-    let request = Request { object, operation, caller, key, birth_site, trace };
+    let sent =
+        wrote.then(|| stamps::sent(node, place, stamps::stamp_in(&head.headers)?, key.is_some()));
+    let request =
+        Request { object, operation, caller, key, birth_site, trace, sent: sent.transpose()? };
     let sent = call::send(node, Some(place), request)?;
     Ok(sent.map(move |ended| Ok(reply(node, ended.no_older_than(min_version)))))
 }

@@ -9,7 +9,7 @@ use serde_json::json as object;
 
 use super::server::MAX_HEAD_BYTES;
 use super::upload::{MAX_BODY_BYTES, Upload};
-use super::{access, call, cors, edge, events, health, objects, socket};
+use super::{access, call, cors, edge, events, health, objects, socket, stamps};
 use crate::clients::budget::attach;
 use crate::clients::token::Grant;
 use crate::clients::{Account, Methods, Place, Problem, Response, json, parse, reply, response};
@@ -121,6 +121,7 @@ pub fn respond(
 ) -> impl Future<Output = Response> {
     let (head, body) = request.into_parts();
     let is_probe = health::is_probe(head.uri.path());
+    let is_api = head.uri.path().starts_with("/v1/");
     let is_head = head.method == Method::HEAD;
     let (upload, may_overdraw) = (Upload::new(body), !head.method.is_safe());
     let mut exchange = Exchange { node, place, head, upload, grant: None, may_overdraw };
@@ -139,6 +140,9 @@ pub fn respond(
         };
         if !is_probe {
             exchange.node.shared().metrics.count_response(response.status().as_u16());
+        }
+        if is_api {
+            stamps::tell_time(&exchange.node, &mut response);
         }
         reply::forbid_caching_by_default(&mut response);
         if is_head { reply::without_body(response) } else { response }

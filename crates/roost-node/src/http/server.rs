@@ -10,6 +10,8 @@ use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use roost_core::request::is_long_pause;
+use roost_core::time::Now;
 use rustix::net::sockopt::set_tcp_user_timeout;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -19,8 +21,8 @@ use tokio_rustls::TlsAcceptor;
 use super::download::Download;
 use super::intake::Intake;
 use super::routes;
-use crate::clients::Place;
 use crate::clients::connections::TAKES_SOMETHING_WITHIN;
+use crate::clients::{Clients, Place};
 use crate::workers::Socket;
 use crate::{Handle, clock, net};
 
@@ -29,6 +31,7 @@ const STREAMS_PER_CONNECTION: u32 = 16_384;
 /// What one HTTP/2 connection may have sent and the node not yet read.
 const WINDOW_BYTES: u32 = 4 << 20;
 const SWEEP_EVERY: Duration = Duration::from_secs(5);
+const NOTE_AWAKE_EVERY: Duration = Duration::from_secs(1);
 /// How long a stopping node gives the requests that it has accepted.
 const FINISH_WITHIN: Duration = Duration::from_secs(2);
 
@@ -38,6 +41,9 @@ pub async fn serve(node: &Handle, listener: TcpListener, stop: impl Future<Outpu
     let graceful = GracefulShutdown::new();
     let (mut stop, mut sweeps) = (pin!(stop), interval(SWEEP_EVERY));
     sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut awake_at, mut notes) = (clients.time.now(), interval(NOTE_AWAKE_EVERY));
+    notes.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    clients.connections.note_awake(awake_at);
     loop {
         tokio::select! {
             socket = net::accept(&listener) => {
@@ -51,6 +57,7 @@ pub async fn serve(node: &Handle, listener: TcpListener, stop: impl Future<Outpu
                 }
             }
             _ = sweeps.tick() => clients.connections.close_expired(clock::instant()),
+            _ = notes.tick() => awake_at = note_awake(clients, &listener, awake_at),
             () = &mut stop => break,
         }
     }
@@ -62,6 +69,23 @@ pub async fn serve(node: &Handle, listener: TcpListener, stop: impl Future<Outpu
         clients.stopping.closed().await;
     };
     let _ = timeout(FINISH_WITHIN, finished).await;
+}
+
+/// After a long pause, any connection may hold a write whose client has had its answer elsewhere, and
+/// whose key is forgotten. So all of them go, with those that are yet to be accepted.
+fn note_awake(clients: &Clients, listener: &TcpListener, last: Now) -> Now {
+    let now = clients.time.now();
+    if is_long_pause(last, now, clients.time.paused_at()) {
+        clients.connections.close_all_after_pause();
+        if let Err(why) = net::refuse_waiting(listener) {
+            // Until that works, no connection counts as new.
+            tracing::warn!(%why, "cannot close the connections that wait");
+            return last;
+        }
+        tracing::warn!("closed all clients' connections, since the node has been paused");
+    }
+    clients.connections.note_awake(now);
+    now
 }
 
 fn prepare(socket: TcpStream, client: &Client) -> std::io::Result<Intake<Socket>> {

@@ -17,6 +17,7 @@ use hyper::upgrade::{OnUpgrade, Upgraded};
 use hyper_util::rt::TokioIo;
 use roost_core::ids::{ObjectKey, Version};
 use roost_core::request;
+use roost_core::time::Timestamp;
 use roost_core::trace::TraceId;
 use roost_sdk::runtime::Call;
 use serde::Deserialize;
@@ -37,7 +38,7 @@ use super::socket_calls::Calls;
 use super::socket_meter::Meter;
 use super::upload::MAX_BODY_BYTES;
 use super::watching::{self, Watching};
-use super::{access, events, objects};
+use super::{access, events, objects, stamps};
 use crate::clients::token::Grant;
 use crate::clients::{Account, Busy, Place, Problem, Response, parse, response, write_success};
 use crate::watch::{News, Update};
@@ -115,6 +116,7 @@ struct Command<'a> {
     args: Option<&'a RawValue>,
     key: Option<String>,
     sequence: Option<u64>,
+    stamp: Option<Timestamp>,
     read: Option<String>,
     #[serde(default)]
     min_version: Version,
@@ -236,8 +238,8 @@ impl Session {
                 message = socket.next() => match message.ok_or(Ending::ByClient)?? {
                     message @ (Message::Text(_) | Message::Binary(_)) => {
                         socket.get_mut().on_message();
-                        if let Err((id, problem)) = self.on_frame(&message.into_data()) {
-                            return Ok(self.error(id, &problem));
+                        if let Err(refusal) = self.on_frame(&message.into_data()) {
+                            return Ok(refusal);
                         }
                         if socket.get_ref().is_spent() {
                             // A socket is renewed after a write, and this one says nothing.
@@ -276,14 +278,14 @@ impl Session {
         text(error_frame(id, problem))
     }
 
-    fn on_frame(&mut self, frame: &[u8]) -> Result<(), (Option<u64>, Problem)> {
+    fn on_frame(&mut self, frame: &[u8]) -> Result<(), Message> {
         #[derive(Deserialize)]
         struct OnlyId {
             id: u64,
         }
 
-        let command: Command<'_> =
-            parse(frame).map_err(|problem| (parse(frame).ok().map(|OnlyId { id }| id), problem))?;
+        let command: Command<'_> = parse(frame)
+            .map_err(|problem| self.error(parse(frame).ok().map(|OnlyId { id }| id), &problem))?;
         let id = command.id;
         let done = match command.op {
             Op::Call if command.key.is_some() => {
@@ -300,7 +302,7 @@ impl Session {
                 Ok(())
             }
         };
-        done.map_err(|problem| (Some(id), problem))
+        done.map_err(|problem| self.error(Some(id), &problem))
     }
 
     /// Makes the checks of an HTTP request, and says whether the method is read-only.
@@ -329,6 +331,8 @@ impl Session {
         }
         let snapshot =
             call::wants_snapshot(command.read.as_deref())?.then_some(command.min_version);
+        let sent = (!read_only)
+            .then(|| stamps::sent(&self.node, &self.place, command.stamp, command.key.is_some()));
         let request = request::Request {
             object,
             operation: call::operation(call, read_only, snapshot),
@@ -336,6 +340,7 @@ impl Session {
             key: call::idempotency_key(command.key, command.sequence)?,
             birth_site: None,
             trace: command.trace,
+            sent: sent.transpose()?,
         };
         let sent = call::send(&self.node, Some(&self.place), request)?;
         let (node, account, id) = (self.node.clone(), self.account.clone(), command.id);

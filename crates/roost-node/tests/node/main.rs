@@ -10,6 +10,7 @@ mod effect_backlogs;
 mod expiry;
 mod http;
 mod known_bugs;
+mod late_copies;
 mod links;
 mod memory_shares;
 mod padded_keys;

@@ -14,7 +14,7 @@ use roost_storage::Patch;
 use roost_types::background::{Job, ROW_COST, Scheduler};
 use roost_types::codec;
 use roost_types::ids::ObjectKey;
-use roost_types::request::{Answer, AttemptId, Verdict};
+use roost_types::request::{Answer, AttemptId, STAMP_LIFE, Verdict, is_fresh};
 use roost_types::time::{Era, Now, Timestamp};
 
 use crate::messages::Attempt;
@@ -95,6 +95,22 @@ impl Attempts {
             return Err(Verdict::BadStamp { shard_time: era.stamp(time) });
         }
         Ok(None)
+    }
+
+    /// Refuses a try of a keyed write that is so old that its key may have come and gone.
+    pub fn check_age(&self, stamp: Timestamp, wall: Timestamp) -> Result<(), Verdict> {
+        // The horizon still refuses it if the time has gone back.
+        if is_fresh(stamp, wall) && stamp + STAMP_LIFE > self.horizon {
+            return Ok(());
+        }
+        Err(Verdict::BadStamp { shard_time: Era::split(self.horizon).0.stamp(wall) })
+    }
+
+    /// Puts every try that relied on keys which expire now behind the horizon.
+    pub fn on_keys_expired(&mut self, txn: &Txn<'_>) {
+        let era = txn.cx.clock.era().max(Era::split(self.horizon).0);
+        let refused_anyway = txn.cx.now.wall.0.saturating_sub(RETENTION.as_millis() as u64 + 1);
+        self.raise_horizon(era.stamp(Timestamp(refused_anyway)));
     }
 
     pub fn remember(&mut self, txn: &mut Txn<'_>, attempt: Attempt) {

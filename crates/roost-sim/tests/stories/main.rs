@@ -21,6 +21,7 @@ mod holds;
 mod kept_time;
 mod known_bugs;
 mod large_values;
+mod late_copies;
 mod leases;
 mod lifetimes;
 mod long_errors;

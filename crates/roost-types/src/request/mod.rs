@@ -1,6 +1,7 @@
 //! What a client asks of an object, and what comes back.
 
 mod admin;
+mod age;
 mod key_scope;
 
 use std::borrow::Cow;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::admin::{FailedOrder, FileId, ObjectPage, PageNumber};
+pub use self::age::{LONG_PAUSE, STAMP_LIFE, SendTime, is_fresh, is_long_pause};
 use crate::ids::{ChannelSeq, MoveNumber, NodeId, ObjectKey, ShardId, SiteId, Version};
 use crate::time::Timestamp;
 use crate::trace::TraceId;
@@ -26,12 +28,15 @@ pub struct Request {
     pub birth_site: Option<SiteId>,
     /// Boxed, since most requests have none.
     pub trace: Option<Box<TraceId>>,
+    /// For its gateway, which takes a write without it as just sent.
+    #[serde(skip)]
+    pub sent: Option<SendTime>,
 }
 
 impl Request {
     /// With nothing that is optional.
     pub fn new(object: ObjectKey, operation: Operation, caller: Caller) -> Self {
-        Self { object, operation, caller, key: None, birth_site: None, trace: None }
+        Self { object, operation, caller, key: None, birth_site: None, trace: None, sent: None }
     }
 
     pub fn flow(&self) -> Flow {
@@ -164,6 +169,9 @@ pub enum Problem {
     OldBuild,
     /// The key was used in a trusted call under wire version 4, which does not say for whom.
     KeyAmbiguous,
+    /// This try did nothing, since its client's stamp is too far from this time. Only a gateway says
+    /// so, and only to its client.
+    StaleStamp(Timestamp),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -204,7 +212,8 @@ pub struct Timing {
 pub struct Delivery {
     pub request: Request,
     pub reply_to: ReplyTo,
-    /// On every write without an idempotency key, and the same on each try of it.
+    /// On every write. Without an idempotency key it is the same on each try. With one, only its
+    /// stamp counts, as its [`SendTime`]. Wire version 4 leaves that out, and ignores it.
     pub attempt: Option<AttemptId>,
     /// An earlier try may still run. So even a refusal is recorded, and this one does not count as
     /// demand.

@@ -1,0 +1,54 @@
+// Each try of a write says when it was sent, by the cluster's time.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { answer, fakeGateway, hangUp, logAt, problem } from "./fake-gateway.js";
+
+/** Far from the machine's own time. */
+const TIME = 5_000_000;
+const A_MINUTE_MS = 60_000;
+
+function stale(time: number) {
+  return problem(412, "unknown", { code: "stale_stamp", retryable: true, time });
+}
+
+test("a first write asks for the time, and every later one bears it", async (t) => {
+  const gateway = await fakeGateway(t, stale(TIME), answer(null, 1));
+  const log = logAt(gateway);
+  await log.call("append", {});
+  await log.delete();
+  const [first, ...rest] = gateway.requests.map((it) => Number(it["roost-stamp"]));
+  assert.deepEqual([first, rest.length], [0, 2]);
+  assert.ok(rest.every((stamp) => stamp >= TIME && stamp < TIME + A_MINUTE_MS));
+});
+
+test("a refused stamp leaves no doubt", async (t) => {
+  const gateway = await fakeGateway(t, stale(TIME), problem(403, "not_applied"));
+  await assert.rejects(logAt(gateway).call("append", {}), { outcome: "not_applied" });
+});
+
+test("a write in doubt is given up once the cluster says its key may have expired", async (t) => {
+  const later = stale(TIME + 17 * A_MINUTE_MS);
+  const gateway = await fakeGateway(t, stale(TIME), hangUp, later, answer(null, 1));
+  await assert.rejects(logAt(gateway).call("append", {}), { outcome: "unknown" });
+  assert.equal(gateway.requests.length, 3);
+});
+
+test("a frame has a stamp only if its node told the time as the socket opened", async (t) => {
+  for (const tellsTime of [false, true]) {
+    const gateway = await fakeGateway(t, stale(TIME), answer(null, 1));
+    const frames: { stamp?: number }[] = [];
+    if (tellsTime) gateway.sockets.on("headers", (lines) => lines.push(`roost-time: ${TIME}`));
+    gateway.sockets.on("connection", (socket) => {
+      socket.on("message", (data) => {
+        const frame = JSON.parse(data.toString());
+        frames.push(frame);
+        socket.send(JSON.stringify({ id: frame.id, result: null, version: 1 }));
+      });
+    });
+    const log = logAt(gateway);
+    while (frames.length === 0) await log.call("append", {});
+    assert.equal((frames[0]?.stamp ?? 0) >= TIME, tellsTime);
+    for (const socket of gateway.sockets.clients) socket.terminate();
+  }
+});

@@ -1,0 +1,62 @@
+//! The cluster's time, with which each try of a write is stamped. The cluster refuses a try whose
+//! stamp is old, so a copy that was held up on its way cannot apply after its key is forgotten.
+//!
+//! It is heard from a node, and runs on by the monotonic clock. If that goes wrong, a try is refused
+//! with the right time.
+
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, SystemTime};
+
+use serde::Deserialize;
+use tokio::time::Instant;
+
+/// A wall clock that has gained this much suggests that the machine was suspended.
+const SUSPENSION: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct ClusterTime(Mutex<Option<Heard>>);
+
+/// The part of a problem that gives the time by which a stamp was refused.
+#[derive(Clone, Copy, Deserialize)]
+pub(crate) struct Correction {
+    time: u64,
+}
+
+struct Heard {
+    millis: u64,
+    at: Instant,
+    /// Only ever a reason to ask again.
+    at_wall: SystemTime,
+}
+
+impl ClusterTime {
+    pub fn now(&self) -> Option<u64> {
+        let mut heard = self.heard();
+        heard.take_if(|it| it.at_wall.elapsed().unwrap_or_default() > it.at.elapsed() + SUSPENSION);
+        heard.as_ref().map(|it| it.millis.saturating_add(it.at.elapsed().as_millis() as u64))
+    }
+
+    /// Zero asks for the time. A node that knows no stamps runs the write all the same.
+    pub fn stamp(&self) -> u64 {
+        self.now().unwrap_or(0)
+    }
+
+    /// Takes the time of any answer, for want of a better.
+    pub fn hear(&self, millis: u64) {
+        self.heard().get_or_insert_with(|| Heard::just_now(millis));
+    }
+
+    pub fn correct(&self, Correction { time }: Correction) {
+        *self.heard() = Some(Heard::just_now(time));
+    }
+
+    fn heard(&self) -> MutexGuard<'_, Option<Heard>> {
+        self.0.lock().expect("nothing panics under this lock")
+    }
+}
+
+impl Heard {
+    fn just_now(millis: u64) -> Self {
+        Self { millis, at: Instant::now(), at_wall: SystemTime::now() }
+    }
+}
