@@ -20,7 +20,8 @@ use crate::messages::{MailItem, ObjectPage, PageNumber};
 use crate::object::{Applied, Life, Object, raise_version, receipts, rise_to_floor};
 use crate::rows::{
     AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, FileId, Header, IMPORT_ROW, KEY,
-    Lineage, PatchExt, RECEIPTS, RowsExt, TASK, TIMER, TaskId, UNSENT, decode,
+    LAST_WRITE_ROW, LastWrite, Lineage, PatchExt, RECEIPTS, RowsExt, TASK, TIMER, TaskId, UNSENT,
+    decode,
 };
 use crate::tasks::{EffectRecord, Task, Tasks, is_failed_work_row};
 use crate::txn::Txn;
@@ -91,6 +92,7 @@ fn is_well_formed(row: &[u8], value: &[u8]) -> bool {
         KEY => holds::<KeyRecord<Timestamp>>(value),
         UNSENT => holds::<MailItem>(value),
         AWAITED => value.is_empty(),
+        LAST_WRITE_ROW => row == LAST_WRITE_ROW && holds::<(Version, Timestamp)>(value),
         _ => false,
     }
 }
@@ -184,6 +186,9 @@ pub(crate) fn is_bare_claim(txn: &Txn<'_>, object: &Object) -> bool {
 fn take_page(tasks: &mut Tasks<'_, '_>, object: &mut Object, page: &ObjectPage, file: FileId) {
     object.header.importing = !page.last;
     let mut patch = Patch::default();
+    if page.first {
+        patch = patch.remove(LAST_WRITE_ROW); // That of the id's earlier life.
+    }
     for (row, value) in &page.rows {
         let lineage = || Lineage::from_name(&(file, &object.key, row));
         if row.starts_with(KEY) {
@@ -205,7 +210,8 @@ fn take_page(tasks: &mut Tasks<'_, '_>, object: &mut Object, page: &ObjectPage, 
     if page.last {
         tasks.txn.cx.counters.births += 1;
         object.header.schema = page.schema;
-        object.last_write.at = object.header.time;
+        let exported = Header { version: page.version, time: page.time, ..Header::default() };
+        object.last_write = LastWrite::of(&exported, &tasks.txn.space(&object.space));
         tasks.adopt_failed_work(object);
     }
 }

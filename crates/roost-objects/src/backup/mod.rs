@@ -27,19 +27,24 @@ pub use crate::directory::SlotTraffic;
 pub use crate::messages::{Epoch, ObjectPage, PageNumber};
 pub use crate::rows::FileId;
 use crate::rows::{
-    AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, KEY, KEY_GENERATION, TASK, TIMER,
-    UNSENT,
+    AWAITED, DATA_PREFIX, EFFECT, FAILED, FAILED_EFFECTS_ROW, KEY, KEY_GENERATION, LAST_WRITE_ROW,
+    TASK, TIMER, UNSENT,
 };
 
 /// The rows that mean the same in another cluster, apart from idempotency keys.
-const PORTABLE: [&[u8]; 8] =
-    [DATA_PREFIX, TASK, TIMER, EFFECT, FAILED_EFFECTS_ROW, UNSENT, AWAITED, FAILED];
+const PORTABLE: [&[u8]; 9] =
+    [DATA_PREFIX, TASK, TIMER, EFFECT, FAILED_EFFECTS_ROW, UNSENT, AWAITED, FAILED, LAST_WRITE_ROW];
 
 /// A page stops with the row that reaches this.
 const PAGE_BYTES: usize = 256 << 10;
 
 fn is_portable(row: &[u8]) -> bool {
     PORTABLE.iter().chain(&[KEY, KEY_GENERATION]).any(|prefix| row.starts_with(prefix))
+}
+
+/// Whether the last release would refuse to import the row.
+fn needs_format_3(row: &[u8]) -> bool {
+    row == LAST_WRITE_ROW
 }
 
 /// Whether the row of an exported page is an idempotency record.

@@ -214,3 +214,17 @@ fn a_confined_import_draws_its_shard_within_its_sites_before_any_row_comes() {
         sim.nodes().filter(|&id| has_rows(id)).map(|id| sim.site_of(id)).collect();
     assert_eq!(holders, sites);
 }
+
+/// A cart is imported a day after it expired in the old cluster.
+#[test]
+fn an_import_does_not_start_an_objects_expiry_anew() {
+    let (mut sim, cart) = (Sim::new(Seed(7)), object_key("cart", "ann"));
+    let gateway = sim.node("nyc1");
+    write(&mut sim, gateway, &cart, "add", json!({"item": "poster", "qty": 1}));
+    let backup = sim.export();
+
+    let mut sim = successor(sim, Duration::from_hours(31 * 24));
+    assert_eq!(sim.import(&backup), 1);
+    sim.run_for(secs(20));
+    assert!(!inspect(&mut sim, &cart).exists, "it is back for another 30 days");
+}

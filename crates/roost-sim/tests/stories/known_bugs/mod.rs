@@ -14,7 +14,6 @@ mod lost_regions;
 mod orders;
 mod repairs;
 mod repeated_effects;
-mod restores;
 pub mod setup;
 mod slow_machines;
 mod unlisted_work;

@@ -180,3 +180,18 @@ fn a_shorter_expiry_that_some_nodes_lack_applies_only_to_later_writes() {
     deploy(&mut sim, App::new().with_class::<HourCode>());
     assert_eq!(secret(&mut sim), 4711);
 }
+
+#[test]
+fn a_restored_object_expires_an_hour_after_its_last_write_and_not_its_last_refusal() {
+    for (minutes_later, expected) in [(57, json!(4711)), (59, Value::Null)] {
+        let mut sim = issued_under::<HourCode>();
+        sim.run_for(secs(90));
+        guess_wrong(&mut sim, 1);
+        let backup = sim.export();
+        let mut sim = sim.into_successor(&roost_sim::metros(&[5, 5]), secs(minutes_later * 60));
+        deploy(&mut sim, App::new().with_class::<HourCode>());
+        assert_eq!(sim.import(&backup), 1);
+        sim.run_for(secs(3));
+        assert_eq!(secret(&mut sim), expected);
+    }
+}
