@@ -1,11 +1,11 @@
-**Open.** A new node cannot join while one of its founders is dead.
+# A new node could not join while one of its founders was dead
 
 Covers `operator/replace-two-dead`. Found by the model tester of the operator's tools.
 
-**How it shows.** Both replacements ran and stayed `joining`. `remove` said that fewer than five sites would be left, and `status` gave no cause. The way out is `declare-lost`. The script still showed it after [fences were checked](../fences.md).
+**How it showed.** With two of five sites dead, both replacements ran and stayed `joining`. `remove` said that fewer than five sites would be left, and the only way out was `declare-lost`.
 
-**Cause.** A new node's shards get five founders when it is added, a dead one as a last resort, and founding needs every founder that is not declared lost.
+**Cause.** A new node's shards get five founders when it is added, a dead one as a last resort, and founding needs every founder that is not declared lost. A node that crashed while founding on three emptied disks was stuck likewise.
 
-**A fix.** A change in the ledger, ordered against `Enlist`, could void those empty shards and issue new ones with running founders, joining nodes included. Founding by a majority is unsafe: a disk cannot tell "never founded" from "lost", so two histories could arise.
+**The fix.** After 10 s the node [voids its shards](../void-shards.md), and gets new ones on nodes that run, which may be joining too. This waits for `finish-upgrade`.
 
-**Test.** `known_bug_replacements_join_while_two_of_five_sites_are_dead`, in the simulator's stories.
+**Tests.** `two_dead_nodes_of_five_are_replaced_and_removed`, and `joins.rs` in the simulator's stories. A test of `remove` used to wait for `status` to name the dead founder, which is now true for only 10 s. That assertion moved to the first.

@@ -34,6 +34,7 @@ mod catch_up;
 mod election;
 mod health;
 mod host;
+mod joining;
 mod leader;
 mod log;
 mod member;
@@ -64,6 +65,7 @@ use self::health::Health;
 pub use self::health::Unhealthy;
 use self::host::Host;
 pub use self::host::{RaftOutputs, ShardEvent};
+pub use self::joining::Joining;
 use self::leader::Leadership;
 pub use self::leader::{Leader, ReadBarrier};
 pub use self::log::founding_preamble;
@@ -81,6 +83,8 @@ pub struct Shards {
     /// What the disk holds of shards that the map lacks. An old map is no fault of the disk, so they
     /// wait for news from a peer.
     unmapped: BTreeMap<ShardId, PersistentState>,
+    /// What it holds of void shards, which is kept only so that checkpoints stay whole.
+    void: Vec<PersistentState>,
     host: Host,
     /// Shards with lower ids are never founded here: if this disk lacks one, it has lost it.
     known_shards: u32,
@@ -102,6 +106,7 @@ impl Shards {
         let mut shards = Self {
             replicas: BTreeMap::new(),
             unmapped: restored.states,
+            void: Vec::new(),
             host: Host::new(cx.me, storage, now),
             known_shards: restored.known_shards.unwrap_or(0),
             heartbeat_at: now,
@@ -150,7 +155,7 @@ impl Shards {
             let shard = part.shard;
             let takes_us_for_member =
                 matches!(part.body, Rpc::AppendEntries(_) | Rpc::RequestVote(_));
-            if takes_us_for_member && shard.0 < self.known_shards && cx.map.has_shard(shard) {
+            if takes_us_for_member && shard.0 < self.known_shards && cx.map.is_live(shard) {
                 let blank = || Replica::new(cx, host, PersistentState::blank(shard));
                 self.replicas.entry(shard).or_insert_with(blank);
             }
@@ -242,7 +247,7 @@ impl Shards {
                 &mut cx.random,
                 preamble(
                     self.known_shards,
-                    states.chain(self.unmapped.values()),
+                    states.chain(self.unmapped.values()).chain(&self.void),
                     self.time_notes.last,
                 ),
             );
@@ -356,7 +361,8 @@ impl Shards {
 
     /// Whether every shard that is anchored here can commit.
     pub fn anchored_serve(&self, cx: &Context) -> bool {
-        let mut anchored = cx.map.shard_ids().filter(|&shard| cx.map.shard(shard).anchor == cx.me);
+        let mut anchored =
+            cx.map.live_shards().filter(|&shard| cx.map.shard(shard).anchor == cx.me);
         anchored.all(|shard| self.is_served(shard, cx.now.instant))
     }
 
@@ -451,11 +457,16 @@ impl Shards {
         self.replicas.values().filter(|replica| replica.is_member())
     }
 
+    /// Takes up the shards that the map now has, and lays down those that it has voided.
     fn resume_mapped(&mut self, cx: &Context) {
         for (shard, mut state) in self.unmapped.extract_if(.., |&shard, _| cx.map.has_shard(shard))
         {
             state.drop_unsendable_entries(&mut self.host.storage);
             self.replicas.insert(shard, Replica::new(cx, &self.host, state));
+        }
+        for (_, mut replica) in self.replicas.extract_if(.., |&shard, _| !cx.map.is_live(shard)) {
+            replica.withdraw(cx, &mut self.host, "the shard is void");
+            self.void.push(replica.into_state());
         }
     }
 
@@ -464,7 +475,7 @@ impl Shards {
     fn join_as_founder(&mut self, cx: &Context, may_found: bool) {
         let storage = &mut self.host.storage;
         let mut states = Vec::new();
-        for shard in cx.map.shard_ids().skip(self.known_shards as usize) {
+        for shard in cx.map.live_shards().filter(|shard| shard.0 >= self.known_shards) {
             let founders = &cx.map.shard(shard).founders;
             if founders.contains(&cx.me) && !self.replicas.contains_key(&shard) {
                 let state = states.push_mut(PersistentState::blank(shard));

@@ -90,10 +90,10 @@ impl Sim {
         time: Timestamp,
         meanwhile: Meanwhile<'_>,
     ) -> Option<Backup> {
-        let mut export = Export::new(self.map.shard_ids(), Filter::default());
+        let mut export = Export::new(self.map.live_shards(), Filter::default());
         let mut objects = BTreeMap::<_, Vec<ObjectPage>>::new();
         loop {
-            for shard in self.map.shard_ids() {
+            for shard in self.map.clone().live_shards() {
                 while let Some(query) = export.query(shard) {
                     let answer = self.ask_any_member(shard, epoch, query, meanwhile)?;
                     for Exported { object, page, .. } in
@@ -151,7 +151,7 @@ impl Sim {
                     self.deliver(id, Input::Backup(shard, order).into());
                 }
             }
-            if obeyed.len() == self.map.shards.len() {
+            if obeyed.len() == self.map.live_shards().count() {
                 return obeyed.into_values().collect();
             }
             assert!(self.now - began < secs(120), "{order:?} is never obeyed");

@@ -14,7 +14,8 @@ pub fn departures(sim: &mut Sim, traffic: &mut Traffic) {
     sim.wait_until_healthy();
     traffic.max_gap = secs(2);
     traffic.run_for(sim, ms(500));
-    let shard = sim.dice.choice(sim.map.shard_ids().collect::<Vec<_>>()).expect("there are shards");
+    let shard =
+        sim.dice.choice(sim.map.live_shards().collect::<Vec<_>>()).expect("there are shards");
     let mut founders = sim.map.shard(shard).founders.clone();
     sim.dice.shuffle(&mut founders);
     let old_disks: Vec<_> = founders.iter().map(|&id| sim.copy_disk(id)).collect();

@@ -143,7 +143,8 @@ impl Sim {
 
     /// Whether every shard has a lease, and every running node counts in all its shards.
     pub fn health(&self) -> Result<(), String> {
-        let mut unserved: Vec<_> = self.map.shard_ids().map(Some).collect();
+        let mut unserved: Vec<_> =
+            self.map.shard_ids().map(|it| self.map.is_live(it).then_some(it)).collect();
         self.leases().for_each(|(shard, _)| unserved[shard.0 as usize] = None);
         if let Some(shard) = unserved.into_iter().flatten().next() {
             return Err(format!("shard {shard} has no lease"));

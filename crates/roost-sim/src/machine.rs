@@ -44,6 +44,7 @@ pub struct Machine {
     pub map: Arc<ClusterMap>,
     /// It cannot save a newer one, and goes on with `map`.
     pub keeps_old_map: bool,
+    pub joining: roost_core::shard::Joining,
     /// Counts starts, so that nothing meant for one process reaches the next.
     pub life: u32,
     /// While there is no process, whether the machine is on and refuses connections.
@@ -129,6 +130,7 @@ impl Machine {
             clock,
             map,
             keeps_old_map: false,
+            joining: Default::default(),
             life: 0,
             refuses: false,
             packets: 0,

@@ -43,9 +43,17 @@ impl Sim {
 
     /// Returns false if that has to wait.
     pub fn try_enlist(&mut self, id: NodeId) -> bool {
-        let is_ready = |node: &Node| node.shards().anchored_serve(node.context());
-        if self.core(id).is_some_and(is_ready) {
-            self.try_change_map(&MapChange::Enlist(id));
+        let mut joining = std::mem::take(&mut self.machines[id.0 as usize].joining);
+        let is_current = |node: &&Node| node.context().map.shards.len() == self.map.shards.len();
+        let change = self.core(id).filter(is_current).and_then(|node| {
+            match node.shards().anchored_serve(node.context()) {
+                true => Some(MapChange::Enlist(id)),
+                false => joining.refounding(node.context(), node.shards()),
+            }
+        });
+        self.machines[id.0 as usize].joining = joining;
+        if let Some(change) = change.filter(|_| self.map.is_joining(id)) {
+            self.try_change_map(&change);
         }
         !self.map.is_joining(id)
     }
@@ -54,6 +62,10 @@ impl Sim {
     pub fn retire(&mut self, id: NodeId) {
         let retired = self.try_change_map(&MapChange::Retire(vec![id]));
         self.tally.add("nodes retired", retired.into());
+        // It fits only a node that was never in service.
+        if retired && self.try_change_map(&MapChange::Refound { node: id, absent: Vec::new() }) {
+            self.tally.note("nodes removed before they joined");
+        }
     }
 
     /// Changes the round trip between two sites, and with it who is nearest to whom.
@@ -90,7 +102,8 @@ impl Sim {
             })
         };
         let spared = self.leases().filter(is_spared).count();
-        if self.map.node(id).state == NodeState::Leaving && spared == self.map.shards.len() {
+        if self.map.node(id).state == NodeState::Leaving && spared == self.map.live_shards().count()
+        {
             self.kill(id);
             self.fence(id);
             self.tally.note("nodes removed");

@@ -64,7 +64,8 @@ impl Cut {
         }
         // Whatever shard had joined by the cut has joined by now.
         let map = Remote::connect_agreed(target.clone()).await?.config.map;
-        let mut joined = map.shard_ids().filter(|&shard| !map.is_joining(map.shard(shard).anchor));
+        let mut joined =
+            map.live_shards().filter(|&shard| !map.is_joining(map.shard(shard).anchor));
         Ok(map.sites.len() == self.shards.remote.config.map.sites.len()
             && self.shards.ids() == known
             && joined.all(|shard| known.contains(&shard)))

@@ -51,15 +51,16 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
         nodes.extend(map.node_ids().filter(|&node| map.node(node).site == site));
     }
     require_five_sites_without(&remote.config, &nodes)?;
-    // The shards of a node that never ran wait for it, and only a fence lets them be founded.
-    let joiners =
-        remote.reports_of(nodes.iter().copied().filter(|&node| map.is_joining(node))).await;
-    let no_shows: Vec<_> = joiners.into_iter().filter(|it| it.1.is_err()).map(|it| it.0).collect();
-    if !no_shows.is_empty() {
-        fence(&mut remote, &no_shows, Caution::Checked).await?;
+    if !map.wire_5_in_force() {
+        fence_no_shows(&mut remote, &nodes).await?;
     }
     if map.shards.iter().any(|shard| nodes.contains(&shard.anchor)) {
         remote.propose(ConfigChange::Map(MapChange::Retire(nodes.clone()))).await?;
+    }
+    for &node in &nodes {
+        if let Some(change) = remote.config.voiding(node) {
+            remote.propose(change).await?;
+        }
     }
     until_replaced(&mut remote, &nodes).await?;
     // A node that does not answer is serving no clients, so fencing it is enough.
@@ -72,6 +73,15 @@ pub async fn remove(args: RemoveArgs) -> Result<()> {
         remote.names(&nodes)
     );
     Ok(())
+}
+
+/// The shards of a node that never ran wait for it. Until they can be voided, only a fence ends that.
+async fn fence_no_shows(remote: &mut Remote, nodes: &[NodeId]) -> Result<()> {
+    let map = remote.config.map.clone();
+    let joiners =
+        remote.reports_of(nodes.iter().copied().filter(|&node| map.is_joining(node))).await;
+    let no_shows: Vec<_> = joiners.into_iter().filter(|it| it.1.is_err()).map(|it| it.0).collect();
+    if no_shows.is_empty() { Ok(()) } else { fence(remote, &no_shows, Caution::Checked).await }
 }
 
 /// The map counts sites too, but must not ask which are lost, since fences come in no order.
@@ -110,7 +120,7 @@ fn founders_to_fence_first(
 ) -> Option<Vec<NodeId>> {
     let map = &remote.config.map;
     let check = FenceCheck::of(map, survey);
-    let awaited: Vec<_> = map.shard_ids().flat_map(|it| check.awaited_founders(it)).collect();
+    let awaited: Vec<_> = map.live_shards().flat_map(|it| check.awaited_founders(it)).collect();
     let founders: Vec<_> = nodes.iter().copied().filter(|it| awaited.contains(it)).collect();
     let mut founded = survey.shards.iter().filter(|(shard, _)| !check.has_no_entries(**shard));
     let are_replaced =
@@ -134,7 +144,7 @@ fn hindrance(remote: &Remote, survey: &Survey, nodes: &[NodeId]) -> Option<Strin
     // founder that is down only keeps that from happening, until it is fenced.
     let leaving = survey.answers().filter(|(node, _)| nodes.contains(node));
     let held = leaving.flat_map(|(_, report)| &report.status.shards).map(|status| status.shard);
-    let mut unfounded = held.filter(|&it| map.has_shard(it) && !survey.shards.contains_key(&it));
+    let mut unfounded = held.filter(|&it| map.is_live(it) && !survey.shards.contains_key(&it));
     let check = FenceCheck::of(map, survey);
     if let Some(shard) = unfounded.next() {
         let anchor = map.shard(shard).anchor;

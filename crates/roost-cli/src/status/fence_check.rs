@@ -125,7 +125,7 @@ impl<'a> FenceCheck<'a> {
     }
 
     fn worst_objection(&self, nodes: &[NodeId]) -> Option<(Objection, ShardId)> {
-        self.map.shard_ids().filter_map(|it| Some((self.objection_of(it, nodes)?, it))).min()
+        self.map.live_shards().filter_map(|it| Some((self.objection_of(it, nodes)?, it))).min()
     }
 
     fn objection_of(&self, shard: ShardId, nodes: &[NodeId]) -> Option<Objection> {
@@ -180,7 +180,7 @@ impl<'a> FenceCheck<'a> {
         // Three voters took part in any change. One of any three knows of it, unless its disk is
         // old. Then three of the new five still know, and none of them has answered.
         let is_sure = is_known || !self.must_recover(shard);
-        let may_be_member = |&node: &NodeId| is_silent(node) && !self.map.is_joining(node);
+        let may_be_member = |&node: &NodeId| is_silent(node) && self.map.may_hold_data(node);
         let silent: Vec<_> = self.map.node_ids().filter(may_be_member).collect();
         (!is_sure && silent.len() >= QUORUM).then_some(Objection::MayHaveMoved(silent))
     }

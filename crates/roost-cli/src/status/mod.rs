@@ -161,13 +161,19 @@ fn general_advice(remote: &Remote, survey: &Survey, nodes: &[NodeLine]) -> Vec<S
     }
     let is_awaited = |node: &&NodeLine| node.state == State::Joining && !node.is_running();
     for NodeLine { name, .. } in nodes.iter().filter(is_awaited) {
-        // Its removal begins with a fence.
+        // Until shards can be voided, its removal begins with a fence.
         let node = Vec::from_iter(config.map.node_named(name));
-        let or_remove = match FenceCheck::of(&config.map, survey).objection(&node) {
+        let objection = FenceCheck::of(&config.map, survey).objection(&node);
+        let or_remove = match objection.filter(|_| !config.map.wire_5_in_force()) {
             None => format!(", or `roost remove {name}`"),
             Some(_) => String::new(),
         };
         advice.push(format!("{name} was added but is not running. Start it{or_remove}."));
+    }
+    let has_left = |&node: &NodeId| !config.admits(node) && config.voiding(node).is_some();
+    for node in config.map.node_ids().filter(has_left) {
+        let name = remote.name(node);
+        advice.push(format!("{name} never joined. `roost remove {name}` ends its empty shards."));
     }
     advice.extend(advice_on_founders(remote, survey));
     advice.extend(advice_on_builds(nodes));
@@ -196,7 +202,7 @@ fn advice_on_founders(remote: &Remote, survey: &Survey) -> BTreeSet<String> {
             format!("{name} cannot join while it waits for {names}. Start those{or_remove}.")
         })
     };
-    map.shard_ids().filter_map(advice).collect()
+    map.live_shards().filter_map(advice).collect()
 }
 
 /// Says which nodes run which build, unless all run one that lacks nothing.

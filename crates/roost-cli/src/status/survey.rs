@@ -13,7 +13,7 @@ use crate::remote::Remote;
 pub struct Survey {
     /// Of the nodes that are not gone.
     pub reports: Vec<(NodeId, Result<NodeReport, Error>)>,
-    /// Of every shard but those that wait for their node to join.
+    /// Of every shard but those that are void, or wait for their node to join.
     pub shards: BTreeMap<ShardId, ShardView>,
 }
 
@@ -86,7 +86,7 @@ impl Survey {
             None => ShardView::unheard(remote, &map.shard(shard).founders),
         };
         let mut shards: BTreeMap<_, _> =
-            map.shard_ids().map(|shard| (shard, view(shard))).collect();
+            map.live_shards().map(|shard| (shard, view(shard))).collect();
         shards.retain(|&shard, view| view.serving || !map.is_joining(map.shard(shard).anchor));
         Self { shards, reports }
     }

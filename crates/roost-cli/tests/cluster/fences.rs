@@ -21,7 +21,7 @@ fn fenced(cluster: &Cluster, by: &str) -> Vec<String> {
     gone.map(|node| config.map.node(node).name.clone()).collect()
 }
 
-async fn until_status_says(cluster: &Cluster, words: &str) -> String {
+pub async fn until_status_says(cluster: &Cluster, words: &str) -> String {
     let says = async || Some(cluster.roost(&["status"]).await.ok()).filter(|it| it.contains(words));
     until(&format!("status says {words:?}"), says).await
 }
@@ -160,24 +160,6 @@ async fn removing_a_fenced_node_leaves_alone_the_one_that_has_its_address_now() 
 }
 
 #[tokio::test]
-async fn a_node_that_never_started_is_not_fenced_if_that_would_end_its_shards() {
-    let mut cluster = Cluster::production().await;
-    let address = cluster.free_address();
-    let token = cluster.roost(&["add", "nyc1", &address]).await.ok();
-    roost(&["join", "--dir", cluster.dir().join("nyc1-1").to_str().unwrap(), &token]).await.ok();
-    for name in &NYC[1..3] {
-        cluster.kill(&[name]).await;
-        std::fs::remove_dir_all(cluster.data_dir(name)).unwrap();
-        cluster.start(&[name]);
-        cluster.until_healthy(&NYC).await;
-    }
-    until_status_says(&cluster, "nyc1-1 was added but is not running. Start it.").await;
-    let refusal = cluster.roost(&["remove", "nyc1-1"]).await.error();
-    assert!(refusal.contains("nothing was fenced"), "{refusal}");
-    start_added_node(&mut cluster, "nyc1-1").await;
-}
-
-#[tokio::test]
 async fn the_only_members_whose_disks_are_not_known_to_be_old_are_not_fenced() {
     let mut cluster = Cluster::dev().await;
     let (old, intact) = NYC.split_at(3);
@@ -213,7 +195,6 @@ async fn a_live_and_a_dead_founder_of_a_joining_nodes_shards_are_removed_togethe
     cluster.kill(&["nyc3-0"]).await;
     cluster.relist().await;
     cluster.start(&["nyc1-1"]);
-    until_status_says(&cluster, "nyc1-1 cannot join while it waits for nyc3-0").await;
 
     cluster.roost(&["remove", "nyc2-0", "nyc3-0"]).await.ok();
     until_status_says(&cluster, "is healthy").await;

@@ -10,6 +10,7 @@ mod dev;
 mod disks;
 mod fences;
 mod format_1;
+mod joining;
 mod known_bugs;
 mod legacy_keys;
 mod membership;

@@ -127,6 +127,10 @@ impl Inflows {
     pub fn widen(&mut self, cx: &Context, regions: &Regions) {
         for shard in cx.map.shard_ids() {
             let at = cx.now.instant + phase_of(WIDEN_WITHIN, cx, regions, shard);
+            if !cx.map.is_live(shard) {
+                self.update(shard, |it| it.renew_at = Instant(u64::MAX));
+                continue;
+            }
             let is_new = !self.by_shard.contains_key(&shard);
             self.update(shard, |it| it.renew_at = if is_new { at } else { it.renew_at.min(at) });
         }

@@ -115,8 +115,27 @@ pub async fn propose(node: &Handle, after: usize, change: ConfigChange) -> Resul
         _ => return Err(Problem::new(409, "overtaken", LedgerRefusal::Overtaken)),
     }
     let args = json!({"after": after, "amendment": text});
-    call::<()>(node, Operation::Write, "append", args).await?;
+    match call(node, Operation::Write, "append", args.clone()).await {
+        Err(problem) if problem.code == "overtaken" => {
+            refill(node).await?;
+            call::<()>(node, Operation::Write, "append", args).await?;
+        }
+        appended => appended?,
+    }
     refresh(node).await
+}
+
+/// Gives the ledger the changes that it has lost, as when every node's data is put back from a copy
+/// and its configuration is not. A node has only changes that were once recorded.
+async fn refill(node: &Handle) -> Result<(), Problem> {
+    let config = node.folder().config();
+    let kept: Vec<String> = call(node, Operation::Read, "since", json!({"after": 0})).await?;
+    for (after, change) in (kept.len()..).zip(config.changes_after(kept.len())) {
+        let text = serde_json::to_string(change).expect("a change has string keys");
+        let args = json!({"after": after, "amendment": text});
+        call::<()>(node, Operation::Write, "append", args).await?;
+    }
+    Ok(())
 }
 
 pub async fn invite(node: &Handle, id: &str, sealed: &str) -> Result<(), Problem> {

@@ -39,6 +39,6 @@ async fn all_have(node: &Handle, spans: &str) -> Result<bool, Problem> {
         having.push(node.me());
     }
     let map = node.map();
-    let may_own = |&id: &_| map.node(id).state != NodeState::Gone && !map.is_joining(id);
+    let may_own = |&id: &_| map.node(id).state != NodeState::Gone && map.may_hold_data(id);
     Ok(map.node_ids().filter(may_own).all(|id| having.contains(&id)))
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use futures_util::{StreamExt, stream};
 use roost_core::cluster::MapChange;
 use roost_core::ids::SiteId;
+use roost_core::shard::Joining;
 use roost_sdk::shape::Misfit;
 use rustix::process::{Signal, getpid, kill_process};
 use tokio::net::{TcpStream, lookup_host};
@@ -36,9 +37,17 @@ pub async fn enlist(node: Handle) {
     tokio::spawn(super::lifespans::await_agreement(node.clone()));
 
     let me = node.folder().me;
+    let mut joining = Joining::default();
     while node.map().is_joining(me) {
-        if NodeReport::of(&node).is_ready() {
-            propose(&node, ConfigChange::Map(MapChange::Enlist(me))).await;
+        // Either change is about the shards of this configuration, and holds only if none follows it.
+        let config = node.folder().config();
+        let is_current = node.with_node(|core| core.context().map.version >= config.map.version);
+        let change = match NodeReport::of(&node).is_ready() {
+            true => Some(MapChange::Enlist(me)),
+            false => node.with_node(|core| joining.refounding(core.context(), core.shards())),
+        };
+        if let Some(change) = change.filter(|_| is_current) {
+            propose_after(&node, &config, ConfigChange::Map(change)).await;
         }
         sleep(Duration::from_millis(250)).await;
     }

@@ -236,6 +236,17 @@ impl ClusterConfig {
         self.changes.contains(change)
     }
 
+    /// The change that voids a retired node's shards, if it was never in service and they are live.
+    pub fn voiding(&self, node: NodeId) -> Option<ConfigChange> {
+        let was_enlisted = self.has_made(&ConfigChange::Map(MapChange::Enlist(node)));
+        let change = ConfigChange::Map(MapChange::Refound { node, absent: Vec::new() });
+        (!was_enlisted && self.map.may_void(node)).then_some(change)
+    }
+
+    pub fn changes_after(&self, count: usize) -> &[ConfigChange] {
+        self.changes.get(count..).unwrap_or_default()
+    }
+
     pub fn config_version(&self) -> ConfigVersion {
         let digest = |node: &NodeId| xxhash_rust::xxh3::xxh3_64(&node.0.to_le_bytes());
         let lost_digest = self.lost.iter().map(digest).fold(0, u64::wrapping_add);
@@ -295,6 +306,11 @@ impl ClusterConfig {
         match &change {
             ConfigChange::Map(change) => {
                 ensure!(!matches!(change, MapChange::AddNode { .. }), "a node needs addresses");
+                // A map that the last release wrote does not show who has been enlisted.
+                if let &MapChange::Refound { node, .. } = change {
+                    let enlistment = ConfigChange::Map(MapChange::Enlist(node));
+                    ensure!(!self.has_made(&enlistment), "node {node} has been in service");
+                }
                 Arc::make_mut(&mut self.map).apply(change)?;
                 self.format = format_for(&self.map);
             }

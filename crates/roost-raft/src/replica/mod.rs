@@ -225,6 +225,10 @@ impl Replica {
         Leader::of(leadership, &self.member, host)
     }
 
+    pub fn into_state(self) -> PersistentState {
+        self.member.state
+    }
+
     pub fn member(&self) -> &Member {
         &self.member
     }

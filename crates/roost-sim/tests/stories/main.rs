@@ -18,6 +18,7 @@ mod far_objects;
 mod full_networks;
 mod full_nodes;
 mod holds;
+mod joins;
 mod kept_time;
 mod known_bugs;
 mod large_values;

@@ -92,6 +92,9 @@ pub struct ShardInfo {
     /// Its node was added and then enlisted, so every founder that is not fenced has logged an entry.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_enlisted: bool,
+    /// It never held anything and never will, so no node takes part in it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_void: bool,
 }
 
 impl ClusterMap {

@@ -1,7 +1,7 @@
 //! How a map comes to be, and how it changes.
 //!
 //! A change is a pure function of the map, so nodes that apply the same changes in the same order
-//! have the same map. Ids are never reused and shards never end, so an old map is only ever a
+//! have the same map. Ids are never reused, and no shard that has held anything ends, so an old map is only ever a
 //! worse hint, and never names the wrong thing.
 
 use std::collections::BTreeMap;
@@ -40,6 +40,9 @@ pub enum MapChange {
     UseRelays,
     /// Every node has been seen to speak this version.
     RaiseWireVersion(u16),
+    /// From wire version 5 on. Voids the shards of a node that was never enlisted, which therefore
+    /// hold nothing. Unless it has been retired, it gets new ones, founded without the `absent`.
+    Refound { node: NodeId, absent: Vec<NodeId> },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -56,6 +59,8 @@ pub enum MembershipError {
     TooFewSites,
     #[error("too few other sites are up to found a new node's shards")]
     TooManyAbsent,
+    #[error("{0} has no shards that are sure to be empty")]
+    NothingToVoid(String),
 }
 
 impl ClusterMap {
@@ -104,6 +109,7 @@ impl ClusterMap {
             MapChange::RoundTrips { from, rtt_micros } => self.set_rtts(*from, rtt_micros)?,
             MapChange::UseRelays => self.next_hops = Some(Vec::new()),
             &MapChange::RaiseWireVersion(to) => self.wire_version = self.wire_version.max(to),
+            MapChange::Refound { node, absent } => self.refound(*node, absent)?,
         }
         self.rank_sites();
         self.version += 1;
@@ -139,6 +145,73 @@ impl ClusterMap {
         self.node(node).state == NodeState::Active && !self.is_in_service(node)
     }
 
+    /// Whether the shard may hold data now or later. Its node may yet have to join.
+    pub fn is_live(&self, shard: ShardId) -> bool {
+        self.shards.get(shard.0 as usize).is_some_and(|shard| !shard.is_void)
+    }
+
+    pub fn live_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.shard_ids().filter(|&shard| self.is_live(shard))
+    }
+
+    /// A joining node holds no data, unless it has helped to found another's shards.
+    pub fn may_hold_data(&self, node: NodeId) -> bool {
+        let founded = |it: &ShardInfo| !it.is_void && it.founders[1..].contains(&node);
+        !self.is_joining(node) || self.shards.iter().any(founded)
+    }
+
+    /// The node and one in each of the four nearest sites that have one which is not `absent`. A
+    /// site with none in service may give a joining node.
+    pub fn running_founders(&self, node: NodeId, absent: &[NodeId]) -> Option<Vec<NodeId>> {
+        let home = self.node(node).site;
+        let mut sites: Vec<_> = self.site_ids().filter(|&site| site != home).collect();
+        sites.sort_by_cached_key(|&site| self.rtt(home, site));
+        let in_service = |site| {
+            let nodes =
+                self.counterpart(node, site).into_iter().chain(self.site(site).nodes.clone());
+            nodes.into_iter().find(|it| !absent.contains(it))
+        };
+        // Not by `is_joining`, since no change may depend on who is fenced.
+        let unenlisted = |site| {
+            let is_there = |&it: &NodeId| self.node(it).site == site && !absent.contains(&it);
+            self.node_ids().filter(is_there).find(|&it| !self.has_retired(it))
+        };
+        let others = sites.into_iter().filter_map(|it| in_service(it).or_else(|| unenlisted(it)));
+        let founders: Vec<_> = std::iter::once(node).chain(others).take(MEMBERS).collect();
+        (founders.len() == MEMBERS).then_some(founders)
+    }
+
+    /// Whether the node has live shards, and this map shows that they hold nothing.
+    pub fn may_void(&self, node: NodeId) -> bool {
+        let has_served = |it: ShardId| {
+            self.shard(it).was_enlisted || self.founding_shards.iter().any(|all| all.contains(&it))
+        };
+        self.wire_5_in_force()
+            && !self.is_in_service(node)
+            && !self.own_shards(node).any(has_served)
+            && self.own_shards(node).any(|shard| self.is_live(shard))
+    }
+
+    fn refound(&mut self, node: NodeId, absent: &[NodeId]) -> Result<(), MembershipError> {
+        let name = self.require_node(node)?.name.clone();
+        let own: Vec<_> = self.own_shards(node).collect();
+        if !self.may_void(node) {
+            return Err(MembershipError::NothingToVoid(name));
+        }
+        if !self.has_retired(node) {
+            let founders =
+                self.running_founders(node, absent).ok_or(MembershipError::TooManyAbsent)?;
+            let shard = ShardInfo { anchor: node, founders, was_enlisted: false, is_void: false };
+            self.shards.extend(std::iter::repeat_n(shard, SHARDS_PER_NODE));
+        }
+        own.into_iter().for_each(|shard| self.shards[shard.0 as usize].is_void = true);
+        Ok(())
+    }
+
+    fn has_retired(&self, node: NodeId) -> bool {
+        self.own_shards(node).any(|shard| self.shard(shard).anchor != node)
+    }
+
     fn add_site(&mut self, site: &TopologySite, rtt_micros: &[u32]) -> Result<(), MembershipError> {
         site.check()?;
         if self.sites.iter().any(|other| other.name.eq_ignore_ascii_case(&site.name)) {
@@ -172,7 +245,7 @@ impl ClusterMap {
 
     fn enlist(&mut self, node: NodeId) -> Result<(), MembershipError> {
         let NodeInfo { name, site, .. } = self.require_node(node)?.clone();
-        if self.own_shards(node).any(|shard| self.shard(shard).anchor != node) {
+        if self.has_retired(node) {
             return Err(MembershipError::Retired(name));
         }
         if !self.is_in_service(node) {
@@ -225,13 +298,14 @@ impl ClusterMap {
     /// move on.
     fn set_service(&mut self, site: SiteId, mut nodes: Vec<NodeId>) {
         nodes.sort_by_key(|&node| self.node(node).lane);
-        let own: Vec<Vec<_>> = nodes.iter().map(|&node| self.own_shards(node).collect()).collect();
+        let live = |&node| self.own_shards(node).filter(|&it| self.is_live(it)).collect();
+        let own: Vec<Vec<_>> = nodes.iter().map(live).collect();
         let deal = |round: usize| own.iter().map(move |shards| shards[round]);
         let info = self.site_mut(site);
         (info.nodes, info.shards) = (nodes, (0..SHARDS_PER_NODE).flat_map(deal).collect());
     }
 
-    /// The shards that were founded for the node.
+    /// The shards that were founded for the node, void ones included.
     fn own_shards(&self, node: NodeId) -> impl Iterator<Item = ShardId> {
         self.shard_ids().filter(move |&shard| self.shard(shard).founders[0] == node)
     }
@@ -254,8 +328,7 @@ impl ClusterMap {
     /// Gives the node the site's next number, and its lowest free lane.
     fn push_node(&mut self, site: SiteId) -> NodeId {
         let siblings: Vec<_> = self.node_ids().filter(|&id| self.node(id).site == site).collect();
-        let has_left = |node| self.own_shards(node).any(|shard| self.shard(shard).anchor != node);
-        let holds = |node, lane| self.node(node).lane == lane && !has_left(node);
+        let holds = |node, lane| self.node(node).lane == lane && !self.has_retired(node);
         let lane = (0..).find(|&lane| !siblings.iter().any(|&node| holds(node, lane)));
         self.nodes.push(NodeInfo {
             name: format!("{}-{}", self.site(site).name, siblings.len()),
@@ -275,7 +348,7 @@ impl ClusterMap {
         let present = self.candidates(anchor).filter_map(or_sibling);
         let last_resorts = self.candidates(anchor).filter(|&node| or_sibling(node).is_none());
         let founders = present.chain(last_resorts).take(MEMBERS).collect();
-        self.shards.push(ShardInfo { anchor, founders, was_enlisted: false });
+        self.shards.push(ShardInfo { anchor, founders, was_enlisted: false, is_void: false });
         ShardId(self.shards.len() as u32 - 1)
     }
 
