@@ -66,6 +66,19 @@ export function unsent(detail: string): RoostError {
   return new RoostError({ ...unanswered(detail), outcome: "not_applied" });
 }
 
+/**
+ * What the caller's own code threw, or aborted with. A `RoostError` from there is about another
+ * request, so it is wrapped: its refusal, outcome and version must never pass for this one's.
+ */
+export function foreign(source: string, error: unknown): unknown {
+  if (!(error instanceof RoostError)) return error;
+  const [detail, { retryable }] = [`${source}: ${error.message}`, error];
+  return new RoostError(
+    { status: 0, code: "interrupted", detail, retryable, outcome: "unknown" },
+    { cause: error },
+  );
+}
+
 /** Accounts for an earlier attempt, or another call under the same key, that may have applied. */
 export function afterDoubt(error: RoostError): RoostError {
   // A refusal is recorded under the key, so it speaks for the earlier attempts too.

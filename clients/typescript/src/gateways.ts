@@ -2,9 +2,10 @@
 // here must be safe to send twice.
 
 import { callSockets } from "#call-sockets";
-import { afterDoubt, OVERLOADED, RoostError, unanswered, unsent } from "./answer.js";
+import { afterDoubt, foreign, OVERLOADED, RoostError, unanswered, unsent } from "./answer.js";
 import { backoffMs, sleep, within } from "./backoff.js";
 import { ClusterTime } from "./cluster-time.js";
+import { Failback } from "./failback.js";
 import type { Http } from "./http.js";
 import { optional } from "./inputs.js";
 import { LivenessProbe } from "./liveness-probe.js";
@@ -51,6 +52,7 @@ export class Gateways {
   readonly #http: Http;
   readonly #sockets = callSockets();
   readonly #time = new ClusterTime();
+  readonly #failback = new Failback();
   #index = 0;
   /** Told of a gateway that the calls have left, and that has stayed silent since. */
   onGone: ((url: string) => void) | undefined;
@@ -72,13 +74,14 @@ export class Gateways {
 
   /** Moves on from `url`, unless another request that it failed has done so already. */
   abandon(url: string): void {
+    this.#failback.postpone();
     if (url === this.current) this.#index = (this.#index + 1) % this.#all.length;
   }
 
   /** A token may need a sign-in, which gets no longer than a call does. */
   async token(signal?: AbortSignal, limitMs = this.#timeoutMs): Promise<string | undefined> {
     signal?.throwIfAborted();
-    const given = typeof this.#token === "function" ? this.#token() : this.#token;
+    const given = typeof this.#token === "function" ? signIn(this.#token) : this.#token;
     const isReady = typeof given === "string" || given === undefined;
     const late = () => unsent("the token did not come in time");
     return isReady
@@ -110,6 +113,9 @@ export class Gateways {
       // Only the cluster's time runs while a hypervisor stops every clock of this machine.
       const mayKeyHaveExpired = (stamp ?? 0n) - (firstStamp ?? 0n) > MAX_TIMEOUT_MS;
       if (verdict?.outcome === "unknown" && mayKeyHaveExpired) throw verdict;
+      this.#failback.consider(this.#all, this.#index, (healthy) => {
+        this.#index = Math.min(this.#index, healthy);
+      });
       const gateway = this.#inUse;
       // Zero asks for the time. A node that knows no stamps runs the write all the same.
       const reply = await this.#attempt(gateway, token, stamp ?? 0n, progress);
@@ -139,6 +145,7 @@ export class Gateways {
     const at = this.#all.indexOf(suspect);
     const others = [...this.#all.slice(at + 1), ...this.#all.slice(0, at)];
     return probeAll(suspect, others, (from, to) => {
+      this.#failback.postpone();
       if (from === this.#inUse) this.#index = this.#all.indexOf(to);
       if (from === suspect) this.#reportIfStillSilent(suspect);
     });
@@ -194,6 +201,18 @@ export class Gateways {
       clearTimeout(timer);
       signal?.removeEventListener("abort", cancel);
     }
+  }
+}
+
+function signIn(token: Exclude<Token, string>): string | Promise<string> {
+  const fail = (error: unknown) => {
+    throw foreign("the token failed", error);
+  };
+  try {
+    const given = token();
+    return typeof given === "string" ? given : Promise.resolve(given).catch(fail);
+  } catch (error) {
+    return fail(error);
   }
 }
 

@@ -67,18 +67,18 @@ export class LivenessProbe {
     for (const leave of this.#calls) leave();
   }
 
-  /** Whether it answers at all. An unhealthy node is still a gateway, but a proxy is not. */
-  async probe(): Promise<boolean> {
+  /** An unhealthy node is still a gateway, but a proxy that answers in its place is not. */
+  async probe(): Promise<"healthy" | "unhealthy" | "absent"> {
     try {
       const signal = AbortSignal.timeout(PROBE_TIMEOUT_MS);
       const response = await this.#http.fetch(`${this.url}/healthz`, { signal });
       await response.arrayBuffer();
-      if (!response.ok && !isProblem(response)) return false;
+      if (!response.ok && !isProblem(response)) return "absent";
+      this.#hear();
+      return response.ok ? "healthy" : "unhealthy";
     } catch {
-      return false;
+      return "absent";
     }
-    this.#hear();
-    return true;
   }
 
   #hear(): void {

@@ -1,6 +1,6 @@
 // One object's methods, typed by the description that `roost-types` generates.
 
-import { type Answer, afterDoubt, RoostError } from "./answer.js";
+import { type Answer, afterDoubt, foreign, RoostError } from "./answer.js";
 import { Call, deletion, type Target, targetOf, type Write } from "./call.js";
 import type { Gateways } from "./gateways.js";
 import { optional, optionalText, optionsOf } from "./inputs.js";
@@ -151,6 +151,7 @@ export class ObjectHandle<Class extends Methods<Class>> {
       this.#saw(body);
       return { result: body.result, version: body.version, owner };
     } catch (error) {
+      if (signal?.aborted && error === signal.reason) throw foreign("the call was aborted", error);
       if (error instanceof RoostError) this.#saw(error);
       throw error;
     }

@@ -23,7 +23,7 @@ export async function probeAll(
   let standIn: LivenessProbe | undefined;
   const isOpen = () => standIn === undefined && suspect.answers === answers;
   const ask = async (gateway: LivenessProbe) => {
-    if (!(await gateway.probe())) return;
+    if ((await gateway.probe()) === "absent") return;
     if (isOpen()) {
       move(suspect, gateway);
       standIn = gateway;

@@ -3,7 +3,7 @@
 // Its feed runs whatever the user's loop is doing, and leaves only the newest answer for it. So a slow
 // loop skips versions. An answer is yielded only if the session has seen nothing newer by then.
 
-import { type Answer, RoostError, UNAUTHORIZED } from "./answer.js";
+import { type Answer, foreign, RoostError, UNAUTHORIZED } from "./answer.js";
 import { backoffMs, sleep } from "./backoff.js";
 import type { WatchSockets } from "./watch-sockets.js";
 import { StatusReporter, type WatchStatus } from "./watch-status.js";
@@ -54,7 +54,7 @@ export class Watch {
       try {
         onStatus?.(status);
       } catch (error) {
-        this.#fail(error);
+        this.#fail(foreign("onStatus failed", error));
       }
     };
     this.#status = new StatusReporter(onStatus && tell);
