@@ -1,15 +1,17 @@
 // The seats that this buyer holds. The public chart names no buyers, so the tab remembers its own.
 
+import type { Memory } from "./memory.js";
+
 export const HOLD_MS = 120_000;
 
 export class Holds {
-  readonly #storageKey: string;
+  readonly #memory: Memory;
   /** When each seat's hold ends, by this browser's clock. */
   readonly #ends: Map<number, number>;
 
-  constructor(sale: string, buyer: string) {
-    this.#storageKey = JSON.stringify(["holds", sale, buyer]);
-    this.#ends = new Map(JSON.parse(sessionStorage.getItem(this.#storageKey) ?? "[]"));
+  constructor(memory: Memory) {
+    this.#memory = memory;
+    this.#ends = new Map(memory.holds);
   }
 
   get seats(): number[] {
@@ -35,6 +37,6 @@ export class Holds {
   }
 
   #save(): void {
-    sessionStorage.setItem(this.#storageKey, JSON.stringify([...this.#ends]));
+    this.#memory.holds = [...this.#ends];
   }
 }

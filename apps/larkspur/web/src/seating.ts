@@ -4,7 +4,7 @@ import { RoostError } from "roost-client";
 import { drawHall, type Look, SEAT_COUNT, seatName } from "./hall.js";
 import { HOLD_MS, Holds } from "./holds.js";
 import { create, dollars, element, say, warnBy } from "./page.js";
-import { cartId, purchase, unfinishedOrder } from "./purchase.js";
+import { cartId, namesOf, newOrder, purchase } from "./purchase.js";
 import { timed, type Visit } from "./visit.js";
 
 export class Seating {
@@ -13,6 +13,8 @@ export class Seating {
   readonly #paint = drawHall((seat) => this.#pick(seat));
   /** Seats with a call in flight. A second hold would be refused as taken, by the first. */
   readonly #pending = new Set<number>();
+  /** When each seat was asked for, if no answer came. The buyer may hold it. */
+  readonly #unanswered = new Map<number, number>();
   #chart = "";
   #bought: number[] = [];
   #admitted = false;
@@ -20,7 +22,7 @@ export class Seating {
 
   constructor(visit: Visit) {
     this.#visit = visit;
-    this.#holds = new Holds(visit.sale, visit.buyer);
+    this.#holds = new Holds(visit.memory);
     say("price", dollars(visit.terms.seat_price_cents));
     element("buy").onclick = () => this.#buy();
     setInterval(() => this.#render(), 1000);
@@ -50,7 +52,7 @@ export class Seating {
 
   /** Follows the order that was under way when the page was reloaded, if any. */
   async resumePurchase(): Promise<void> {
-    if (unfinishedOrder(this.#visit)) await this.#buy();
+    if (this.#visit.memory.order) await this.#buy();
   }
 
   get #seatMap() {
@@ -68,9 +70,7 @@ export class Seating {
         await timed(this.#seatMap.call("release", choice));
         this.#holds.remove([seat]);
       } else {
-        const askedAt = Date.now();
-        await timed(this.#seatMap.call("hold", { ...choice, ttl_ms: HOLD_MS }));
-        this.#holds.add(seat, askedAt);
+        await this.#hold(seat);
       }
     } catch (error) {
       if (!(error instanceof RoostError && error.refused)) throw error;
@@ -83,14 +83,34 @@ export class Seating {
     this.#render();
   }
 
+  async #hold(seat: number): Promise<void> {
+    const { buyer } = this.#visit;
+    const earlierAt = this.#unanswered.get(seat);
+    const askedAt = Date.now();
+    try {
+      if (earlierAt !== undefined && askedAt < earlierAt + HOLD_MS) {
+        const { result } = await this.#seatMap.read("seat", { seat });
+        const isMine = result.state === "held" && result.buyer === buyer;
+        if (isMine) return this.#holds.add(seat, earlierAt);
+      }
+      this.#unanswered.set(seat, askedAt);
+      await timed(this.#seatMap.call("hold", { buyer, seats: [seat], ttl_ms: HOLD_MS }));
+      this.#holds.add(seat, askedAt);
+      this.#unanswered.delete(seat);
+    } catch (error) {
+      if (error instanceof RoostError && error.refused) this.#unanswered.delete(seat);
+      throw error;
+    }
+  }
+
   async #buy(): Promise<void> {
-    const { seats } = unfinishedOrder(this.#visit) ?? this.#holds;
     this.#buying = true;
     this.#render();
     try {
-      const end = await purchase(this.#visit, seats);
+      const order = this.#visit.memory.order ?? (await newOrder(this.#visit, this.#holds.seats));
+      const end = await purchase(this.#visit, order);
       // One lapsed hold fails the order and leaves the others standing.
-      if (!(end?.stage === "failed" && end.reason === "not_held")) this.#holds.remove(seats);
+      if (!(end?.stage === "failed" && end.reason === "not_held")) this.#holds.remove(order.seats);
     } finally {
       this.#buying = false;
       this.#render();
@@ -109,14 +129,16 @@ export class Seating {
       say(id, this.#chart === "" ? "–" : this.#chart.split(letter).length - 1);
     }
     const held = this.#holds.seats;
-    // After an error, the button goes on with the order whose outcome is unknown.
-    const wanted = unfinishedOrder(this.#visit)?.seats ?? held;
+    const { order } = this.#visit.memory;
+    const wanted = order?.seats ?? held;
     const tickets = [...this.#bought, ...held];
     element("basket").replaceChildren(
       ...tickets.map((seat) => create("li", this.#look(seat), seatName(seat))),
     );
     const total = dollars(wanted.length * this.#visit.terms.seat_price_cents);
-    say("buy", wanted.length > 0 ? `Buy ${wanted.length} for ${total}` : "Choose a seat");
+    // An order that an error has stopped comes first, and must not pass for one of the held seats.
+    if (order && !this.#buying) say("buy", `Go on with your order for ${namesOf(order)}`);
+    else say("buy", wanted.length > 0 ? `Buy ${wanted.length} for ${total}` : "Choose a seat");
     element<HTMLButtonElement>("buy").disabled = this.#buying || wanted.length === 0;
     say("countdown", held.length > 0 ? `held for ${clock(this.#holds.msUntilFirstEnds)}` : "");
   }

@@ -3,12 +3,14 @@
 import { type Answer, Roost } from "roost-client";
 import type { Api } from "./api.js";
 import { SEAT_COUNT } from "./hall.js";
+import { Memory } from "./memory.js";
 import { element, say } from "./page.js";
 
 export interface Visit {
   roost: Roost<Api>;
   sale: string;
   buyer: string;
+  memory: Memory;
   terms: { takes_cards: boolean; seat_price_cents: number };
 }
 
@@ -24,6 +26,7 @@ export async function beginVisit(): Promise<Visit> {
   const buyer = query.get("buyer") || sessionStorage.getItem("buyer") || randomName();
   sessionStorage.setItem("buyer", buyer);
   say("buyer", buyer);
+  const memory = new Memory(sale, buyer);
 
   const opening = JSON.stringify({ seats: SEAT_COUNT, admitted_per_second: 2 });
   const [terms, { nodes }] = await Promise.all([
@@ -31,9 +34,9 @@ export async function beginVisit(): Promise<Visit> {
     fetchJson<Cluster>("/v1/cluster"),
     fetchJson(`/shop/sales/${encodeURIComponent(sale)}`, { method: "POST", body: opening }),
   ]);
-  offerSites(nodes, new URLSearchParams({ sale, buyer }));
+  offerSites(nodes, new URLSearchParams({ sale, buyer }), memory);
   const gateways = [...new Set([location.origin, ...nodes.map(({ url }) => url)])];
-  return { roost: new Roost<Api>({ gateways }), sale, buyer, terms };
+  return { roost: new Roost<Api>({ gateways }), sale, buyer, memory, terms };
 }
 
 /** Shows how long a write took, and which site's object answered it. */
@@ -45,13 +48,14 @@ export async function timed<A extends Answer>(write: Promise<A>): Promise<A> {
   return answer;
 }
 
-function offerSites(nodes: Cluster["nodes"], query: URLSearchParams): void {
+function offerSites(nodes: Cluster["nodes"], query: URLSearchParams, memory: Memory): void {
   const sites = element<HTMLSelectElement>("site");
   const { port } = location;
   sites.append(
     ...nodes.map(({ site, url }) => new Option(site, url, false, new URL(url).port === port)),
   );
-  sites.onchange = () => location.assign(`${sites.value}/?${query}`);
+  // The Back button must not lead to this site's memory, which is about to fall behind.
+  sites.onchange = () => location.replace(`${sites.value}/?${query}${memory.asFragment}`);
 }
 
 async function fetchJson<Body>(path: string, init?: RequestInit): Promise<Body> {

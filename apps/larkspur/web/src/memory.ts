@@ -1,0 +1,66 @@
+// What a tab remembers of one buyer at one sale. It outlasts a reload.
+//
+// A browser keeps storage apart by origin, and each site is another origin. So when the buyer changes
+// site, the memory travels in the address's fragment, which no server sees.
+
+export interface Order {
+  id: string;
+  seats: number[];
+}
+
+interface Contents {
+  /** Each held seat, and when its hold ends by this browser's clock. */
+  holds: [number, number][];
+  /** From before it is sent until its end has been shown. */
+  order: Order | null;
+}
+
+export class Memory {
+  readonly #keyOf: (part: keyof Contents) => string;
+
+  constructor(sale: string, buyer: string) {
+    this.#keyOf = (part) => JSON.stringify([part, sale, buyer]);
+    const carried = readFragment(location.hash);
+    if (carried === undefined) return;
+    this.holds = carried.holds;
+    this.order = carried.order;
+    // A reload must not bring it back once it is out of date.
+    history.replaceState(null, "", location.pathname + location.search);
+  }
+
+  get holds(): Contents["holds"] {
+    return this.#read("holds") ?? [];
+  }
+
+  set holds(holds: Contents["holds"]) {
+    sessionStorage.setItem(this.#keyOf("holds"), JSON.stringify(holds));
+  }
+
+  get order(): Order | null {
+    return this.#read("order");
+  }
+
+  set order(order: Order | null) {
+    sessionStorage.setItem(this.#keyOf("order"), JSON.stringify(order));
+  }
+
+  get asFragment(): string {
+    const contents: Contents = { holds: this.holds, order: this.order };
+    return `#${encodeURIComponent(JSON.stringify(contents))}`;
+  }
+
+  #read<Part extends keyof Contents>(part: Part): Contents[Part] | null {
+    return JSON.parse(sessionStorage.getItem(this.#keyOf(part)) ?? "null");
+  }
+}
+
+function readFragment(fragment: string): Contents | undefined {
+  try {
+    const { holds, order }: Contents = JSON.parse(decodeURIComponent(fragment.slice(1)));
+    const areNumbers = (list: number[]) => list.every(Number.isSafeInteger);
+    const isOrder = order === null || (typeof order.id === "string" && areNumbers(order.seats));
+    return isOrder && holds.every(areNumbers) ? { holds, order } : undefined;
+  } catch {
+    return undefined;
+  }
+}
