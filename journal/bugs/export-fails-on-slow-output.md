@@ -7,8 +7,8 @@ Found by a model tester of the operator's tools, and reported as `export-fails-o
 **Cause.** The output was written by blocking calls on the command's only thread. Meanwhile the other replies were not read, and timed out, and no signal was heard.
 
 **Fix.** A thread of its own writes whole objects from a short queue, and a shard is asked for more only when its last answer is in that. The command now goes on renewing its cut while it waits, so it gives up by itself
-on an output that has taken nothing for five minutes. The import had the same mistake with a slow input, and now reads on a thread too.
+on an output that has taken nothing for five minutes. The import had the same mistake with a slow input, and now [takes a pipe in whole first](damaged-pipe-rerun-keeps-damage.md).
 
-**Tests.** `an_export_goes_on_listening_while_its_output_waits` and `an_import_goes_on_with_its_calls_while_its_input_waits` show the cause. The failure itself takes minutes, so only the tester's script shows that.
+**Test.** `an_export_goes_on_listening_while_its_output_waits` shows the cause. The failure itself takes minutes, so only the tester's script shows that.
 
-**Cost.** Up to 32 more records in an export's memory, and 64 in an import's.
+**Cost.** Up to 32 more records in an export's memory.

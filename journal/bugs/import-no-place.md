@@ -8,8 +8,8 @@ export failed with "is partly imported". A cluster that lacked one of the five s
 **Cause.** Three. The import's order had to pass the test for a new confinement: some site with its four nearest. One that exists need not, since repair keeps its shard inside. Nothing took a claim back. And a delete
 left the receipt of a file that had not been put in.
 
-**Fix.** The claim has no rows, so it goes to the object's shard unconfined. That shard takes the confinement on, repair replaces its voters outside, and only then is the order answered and the first row sent.
-If the confinement has fewer than five sites, alone or with those of the shard's other objects, the owner erases the claim in the same entry that refuses it. Dropping an unfinished import swaps the file's receipt for
+**Fix.** The claim has no rows, so it goes to the object's shard without the file's confinement. That shard takes the confinement on, repair replaces its voters outside, and only then is the order answered and the first row sent.
+If the confinement has fewer than five sites, alone or with those of the shard's other objects, the owner drops the claim in the same entry that refuses it. Dropping an unfinished import swaps the file's receipt for
 one of that run, so its late pages are still refused, and the next run restores the object.
 
 **Considered.** The review's "accept any shard inside the confinement" is not enough: in the tester's six sites there is none. Having the gateway delete the claim could delete an object that a second run had just

@@ -3,7 +3,7 @@
 use roost_storage::Patch;
 use roost_types::request::{Operation, Placement, Problem, Verdict};
 
-use super::backup::import;
+use super::backup::{discard_import, import};
 use super::leader::Owner;
 use super::migration::ClaimPlaced;
 use super::object::{Applied, Object};
@@ -37,7 +37,7 @@ impl Owner<'_> {
             }
             // No page will follow, so the id would be unavailable for good.
             ClaimPlaced::Never(failure) => {
-                self.erase(object);
+                discard_import(&mut self.txn, object);
                 Err(failure)
             }
         };

@@ -1,28 +1,28 @@
 //! `roost import`: puts objects back. It overwrites none, and imports a file into each id at most
-//! once, so it can always be run again. It succeeds only if every object of the file is in.
+//! once, so it can always be run again. It succeeds only if every object of the file is in, and
+//! only then starts their work.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::env::temp_dir;
 use std::fs::File;
-use std::io::{BufRead, BufReader};
-use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::PathBuf;
+use std::io::{BufRead, BufReader, Read, Seek};
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures_util::StreamExt;
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::stream::FuturesUnordered;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use roost_client::{Method, Target};
 use roost_core::cluster::Slot;
 use roost_core::ids::{NodeId, ObjectKey, Version};
 use roost_core::owner::backup::{FileId, Order, PageNumber, floor_for_restore, wait_for_restore};
 use roost_node::admin::backup::{Imported, Record};
-use roost_node::admin::catalog::Summary;
+use roost_node::admin::catalog::{Name, Summary};
 use roost_node::config::ConfigChange;
 use roost_sdk::shape::ShapeRecord;
-use tokio::sync::mpsc;
 
-use super::endings::Endings;
+use super::endings::{Ending, Endings};
 use super::format::{Header, Reader};
 use super::progress::Progress;
 use super::shards::Shards;
@@ -32,43 +32,59 @@ use crate::remote::{Gateways, Remote};
 const BATCH_BYTES: usize = 256 << 10;
 /// Bounds the batches that are still filling, however many nodes there are.
 const WAITING_BYTES: usize = 32 << 20;
-const RECORDS_READ_AHEAD: usize = 64;
+const WITHDRAWALS_AT_ONCE: usize = 256;
 const PATIENCE: Duration = Duration::from_secs(60);
 
 const NOT_ONE_CUT: &str = "This file is from an earlier release and is not one cut: its objects \
     are from different moments. A message between two of them may be lost or delivered twice, and \
     an effect may run again under a new key. Check the work that was under way when it was taken.";
 
+const HELD_BACK: &str = "that have timers, messages or effects, which could do harm without the \
+    rest of the cut. To restore any of those as it is, add `--start TENANT[/CLASS[/ID]]`";
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     target: Target,
-    /// From `roost export`, or - for standard input. A file is checked whole before any of it is
-    /// used
+    /// From `roost export`, or - for standard input, which is first copied to $TMPDIR. It is
+    /// checked whole before any of it is used
     file: PathBuf,
     /// A part of the app that the file has, and that has been retired since, named as for
     /// `roost retire`. May be repeated
     #[arg(long, value_name = "NAME")]
     retire: Vec<String>,
+    /// Restore these objects with their timers, messages and effects even if others are left out:
+    /// TENANT, TENANT/CLASS or TENANT/CLASS/ID. May be repeated
+    #[arg(long, value_name = "NAME")]
+    start: Vec<String>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let remote = Remote::connect_agreed(args.target).await?;
-    if super::is_pipe(&args.file) {
-        return import(
-            remote,
-            Reader::begin(BufReader::new(std::io::stdin()))?,
-            None,
-            &args.retire,
-        )
-        .await;
-    }
-    let cannot_import = || format!("cannot import {}", args.file.display());
-    let open = || Reader::begin(BufReader::new(File::open(&args.file)?));
-    // A pipe may have a path too, and can be read only once.
-    let total = args.file.is_file().then(|| open()?.1.verify());
-    let total = total.transpose().with_context(cannot_import)?;
-    import(remote, open().with_context(cannot_import)?, total, &args.retire).await
+    let checked = open_checked(&args.file);
+    let (header, reader, total) =
+        checked.with_context(|| format!("cannot import {}", args.file.display()))?;
+    let remote = Remote::connect_agreed(args.target.clone()).await?;
+    import(remote, (header, reader), total, &args).await
+}
+
+/// Also returns how many objects the file has. A pipe is kept in a temporary file, since an object
+/// that is damaged shows only at the end, and no later run would mend it.
+fn open_checked(path: &Path) -> Result<(Header, Reader<impl BufRead + use<>>, u64)> {
+    let keep = |mut pipe: Box<dyn Read>| {
+        let mut file = tempfile::tempfile()?;
+        std::io::copy(&mut pipe, &mut file)?;
+        file.rewind().map(|()| file)
+    };
+    let cannot_keep = || format!("cannot copy it to {}; set TMPDIR", temp_dir().display());
+    let mut file = match super::is_pipe(path) {
+        true => keep(Box::new(std::io::stdin())).with_context(cannot_keep)?,
+        false if path.is_file() => File::open(path)?,
+        false => keep(Box::new(File::open(path)?)).with_context(cannot_keep)?,
+    };
+    let total = Reader::begin(BufReader::new(&file))?.1.verify()?;
+    file.rewind()?;
+    let (header, reader) = Reader::begin(BufReader::new(file))?;
+    Ok((header, reader, total))
 }
 
 async fn raise_version_floor(shards: &Shards, header: &Header) -> Result<()> {
@@ -106,15 +122,15 @@ async fn record_shapes(
 
 async fn import(
     mut remote: Remote,
-    (header, reader): (Header, Reader<impl BufRead + Send + 'static>),
-    total: Option<u64>,
-    retired: &[String],
+    (header, reader): (Header, Reader<impl BufRead>),
+    total: u64,
+    args: &Args,
 ) -> Result<()> {
     if header.cut.is_none() {
         eprintln!("{NOT_ONE_CUT}");
     }
     if let Some(shapes) = header.shapes.clone() {
-        record_shapes(&mut remote, shapes, retired).await.context("nothing was imported")?;
+        record_shapes(&mut remote, shapes, &args.retire).await.context("nothing was imported")?;
     }
     let shards = Shards::find(remote).await?;
     raise_version_floor(&shards, &header).await.context("nothing was imported")?;
@@ -122,13 +138,17 @@ async fn import(
     let import = Import {
         remote,
         may_meet_last_release: shards.may_run_last_release(),
+        runs_only_this_release: shards.runs_only_this_release(),
         file: header.file_id(),
+        started_anyway: &args.start,
         gateways: Gateways::new(remote),
         endings: Endings::new()?.into(),
-        progress: Progress::new("Imported", total).into(),
+        progress: Progress::new("Imported", Some(total)).into(),
         imported: Cell::new(0),
         existing: Cell::new(0),
         refused: Cell::new(0),
+        lacks_an_object: Cell::new(false),
+        held_back: Cell::new(0),
     };
     let stopped = "the import stopped part of the way; run it again with the very same export, \
                    since another one needs a fresh cluster";
@@ -136,46 +156,32 @@ async fn import(
     let (imported, existing) = (import.imported.get(), import.existing.get());
     let summary = format!("Imported {imported} objects, beside {existing} from an earlier run,");
     import.progress.into_inner().finish(&summary);
-    let refused = import.refused.get();
-    ensure!(refused == 0, "{refused} objects were left out; remove the causes above and run again");
+    let (refused, held_back) = (import.refused.get(), import.held_back.get());
+    let left_out =
+        format!("{refused} objects were left out; remove the causes above and run again");
+    ensure!(held_back == 0, "{left_out}. So were {held_back} {HELD_BACK}");
+    ensure!(refused == 0, left_out);
     Ok(())
 }
 
 struct Import<'a> {
     remote: &'a Remote,
     may_meet_last_release: bool,
+    runs_only_this_release: bool,
     file: FileId,
+    started_anyway: &'a [String],
     gateways: Gateways<'a>,
     endings: RefCell<Endings>,
     progress: RefCell<Progress>,
     imported: Cell<u64>,
     existing: Cell<u64>,
     refused: Cell<u64>,
+    /// An id of the file is neither restored nor claimed, so work would not find the cut there.
+    lacks_an_object: Cell<bool>,
+    held_back: Cell<u64>,
 }
 
 type Numbered = (Record, PageNumber);
-
-type Records = mpsc::Receiver<Result<Numbered>>;
-
-/// Reads on a thread of its own, or calls in flight would sit unread, and time out, while a slow
-/// pipe fills.
-fn read_ahead(mut records: impl Iterator<Item = Result<Numbered>> + Send + 'static) -> Records {
-    let (sender, receiver) = mpsc::channel(RECORDS_READ_AHEAD);
-    std::thread::spawn(move || {
-        let mut read = || {
-            // Or the channel would close as it does after a whole file.
-            let next = catch_unwind(AssertUnwindSafe(|| records.next()));
-            next.unwrap_or_else(|_| Some(Err(anyhow!("the file could not be read"))))
-        };
-        while let Some(record) = read() {
-            let is_sound = record.is_ok();
-            if sender.blocking_send(record).is_err() || !is_sound {
-                break;
-            }
-        }
-    });
-    receiver
-}
 
 #[derive(Default)]
 struct Batch {
@@ -184,27 +190,47 @@ struct Batch {
 }
 
 impl Import<'_> {
-    async fn file(&self, mut reader: Reader<impl BufRead + Send + 'static>) -> Result<()> {
+    async fn file(&self, mut reader: Reader<impl BufRead>) -> Result<()> {
         let first_page = PageNumber { run: u64::from_le_bytes(random_bytes()?), index: 0 };
-        let records = std::iter::from_fn(move || reader.next().transpose());
-        self.all(read_ahead(records.map(move |record| Ok((record?, first_page))))).await?;
+        let records = std::iter::from_fn(|| reader.next().transpose());
+        self.all(records.map(|record| Ok((record?, first_page)))).await?;
+        let is_partial = self.lacks_an_object.get();
+        let is_held_back =
+            |it: &Ending| is_partial && it.has_work && !self.is_started_anyway(&it.record.name);
         let endings = self.endings.borrow_mut().read()?;
-        self.all(read_ahead(endings)).await
+        let endings = endings.filter(|it| !it.as_ref().is_ok_and(is_held_back));
+        self.all(endings.map(|it| it.map(|it| (it.record, it.number)))).await?;
+        let endings = self.endings.borrow_mut().read()?;
+        let held_back = endings.filter(|it| it.as_ref().map_or(true, is_held_back));
+        let withdrawals = stream::iter(held_back).map(async |ending| self.withdraw(ending?).await);
+        withdrawals.buffer_unordered(WITHDRAWALS_AT_ONCE).try_collect().await
     }
 
-    async fn all(&self, mut records: Records) -> Result<()> {
+    fn is_started_anyway(&self, Name { tenant, class, id }: &Name) -> bool {
+        let names = [tenant.clone(), format!("{tenant}/{class}"), format!("{tenant}/{class}/{id}")];
+        names.iter().any(|name| self.started_anyway.contains(name))
+    }
+
+    /// Frees the id, by having an empty object of a file that does not exist take it over.
+    async fn withdraw(&self, Ending { mut record, number, .. }: Ending) -> Result<()> {
+        (record.site, record.pinned, record.confined_to) = (None, false, Vec::new());
+        (record.page.first, record.page.schema) = (true, None);
+        let (node, name) = (self.registrar(&record)?, record.name.clone());
+        let number = PageNumber { run: !number.run, index: 0 };
+        match self.send(node, FileId(number.run), vec![(record, number)]).await?.pop() {
+            Some((_, Imported::Failed { detail, .. })) => {
+                eprintln!("held back {name}, and cannot free its id: {detail}");
+            }
+            _ => eprintln!("held back {name}"),
+        }
+        self.held_back.update(|count| count + 1);
+        Ok(())
+    }
+
+    async fn all(&self, mut records: impl Iterator<Item = Result<Numbered>>) -> Result<()> {
         let batch_bytes = BATCH_BYTES.min(WAITING_BYTES / self.remote.config.map.nodes.len());
         let (mut filling, mut sent) = (BTreeMap::<NodeId, Batch>::new(), FuturesUnordered::new());
-        loop {
-            let next = tokio::select! {
-                biased;
-                next = records.recv() => next.transpose()?,
-                Some(ended) = sent.next() => {
-                    ended?;
-                    continue;
-                }
-            };
-            let Some((mut record, number)) = next else { break };
+        while let Some((mut record, number)) = records.next().transpose()? {
             let node = self.registrar(&record)?;
             if !record.page.last {
                 // Calls in flight would otherwise sit unread, and time out, while a large one
@@ -238,8 +264,11 @@ impl Import<'_> {
 
     /// Objects of one record each.
     async fn small(&self, node: NodeId, records: Vec<Numbered>) -> Result<()> {
-        let outcomes = self.send(node, records).await?;
-        outcomes.into_iter().try_for_each(|(sent, outcome)| self.conclude(sent, outcome))
+        let outcomes = self.send(node, self.file, records).await?;
+        outcomes.into_iter().try_for_each(|(sent, outcome)| {
+            let has_work = sent.0.has_work();
+            self.conclude(sent, has_work, outcome)
+        })
     }
 
     /// An object's records, in order. Any of them may hold work, so none goes as the last.
@@ -247,20 +276,20 @@ impl Import<'_> {
         &self,
         node: NodeId,
         (mut record, mut number): Numbered,
-        rest: &mut Records,
+        rest: &mut impl Iterator<Item = Result<Numbered>>,
     ) -> Result<()> {
-        let mut outcome = Imported::Done;
+        let (mut outcome, mut has_work) = (Imported::Done, false);
         loop {
+            has_work |= record.has_work();
             let is_last = std::mem::take(&mut record.page.last);
             if outcome == Imported::Done {
-                let mut outcomes = self.send(node, vec![(record, number)]).await?;
+                let mut outcomes = self.send(node, self.file, vec![(record, number)]).await?;
                 ((record, _), outcome) = outcomes.pop().context("the node sent no outcome")?;
             }
             if is_last {
-                return self.conclude((record, number), outcome);
+                return self.conclude((record, number), has_work, outcome);
             }
-            let next = rest.recv().await;
-            (record, _) = next.expect("the reader refuses a file that ends in an object")?;
+            (record, _) = rest.next().expect("the reader refuses a file that ends in an object")?;
             number = number.next();
         }
     }
@@ -269,6 +298,7 @@ impl Import<'_> {
     async fn send(
         &self,
         node: NodeId,
+        file: FileId,
         mut records: Vec<Numbered>,
     ) -> Result<Vec<(Numbered, Imported)>> {
         let existing = self.take_out_existing(node, &mut records).await?;
@@ -278,7 +308,7 @@ impl Import<'_> {
             let outcomes: Vec<Imported> = self
                 .gateways
                 .near(node)?
-                .request(Method::PUT, "/v1/admin/import", &(self.file, &records))
+                .request(Method::PUT, "/v1/admin/import", &(file, &records))
                 .await?;
             for (sent, outcome) in std::mem::take(&mut records).into_iter().zip(outcomes) {
                 match outcome {
@@ -314,16 +344,22 @@ impl Import<'_> {
         Ok(records.extract_if(.., exists).collect())
     }
 
-    fn conclude(&self, (record, number): Numbered, outcome: Imported) -> Result<()> {
+    fn conclude(
+        &self,
+        (record, number): Numbered,
+        has_work: bool,
+        outcome: Imported,
+    ) -> Result<()> {
         match outcome {
             Imported::Done if !record.page.last => {
-                return self.endings.borrow_mut().add(record, number);
+                return self.endings.borrow_mut().add(record, number, has_work);
             }
             Imported::Done => self.imported.update(|count| count + 1),
             // An owner on the last release says this of any id that is in use.
-            Imported::Exists if !self.remote.config.map.wire_5_in_force() => {
+            Imported::Exists if !self.runs_only_this_release => {
                 let doubt =
-                    "it exists, and until `roost finish-upgrade` nothing shows from which file";
+                    "it exists, and until every node is upgraded nothing shows from which file";
+                self.lacks_an_object.set(true);
                 eprintln!("cannot vouch for {}: {doubt}", record.name);
                 self.refused.update(|count| count + 1);
             }
@@ -333,7 +369,8 @@ impl Import<'_> {
                 bail!("cannot import {}: {detail}", record.name)
             }
             // Stopping here would leave every object that waits for its last page unavailable.
-            Imported::Failed { detail, .. } => {
+            Imported::Failed { detail, is_claimed, .. } => {
+                self.lacks_an_object.update(|lacks| lacks || !is_claimed);
                 eprintln!("cannot import {}: {detail}", record.name);
                 self.refused.update(|count| count + 1);
             }

@@ -40,6 +40,8 @@ pub struct Shards {
     surveyed: Cell<Instant>,
     /// A node has said that it runs an earlier release.
     has_old_node: Cell<bool>,
+    /// Every node has answered one survey.
+    has_heard_all: Cell<bool>,
 }
 
 impl Shards {
@@ -53,6 +55,7 @@ impl Shards {
             surveying: Mutex::default(),
             surveyed: Instant::now().into(),
             has_old_node: false.into(),
+            has_heard_all: false.into(),
         };
         shards.survey().await;
         Ok(shards)
@@ -66,6 +69,11 @@ impl Shards {
     /// If this is false, a node of that release that was silent still refuses what it does not know.
     pub fn may_run_last_release(&self) -> bool {
         self.has_old_node.get()
+    }
+
+    pub fn runs_only_this_release(&self) -> bool {
+        self.remote.config.map.wire_5_in_force()
+            || self.has_heard_all.get() && !self.has_old_node.get()
     }
 
     /// Returns once every shard has committed the order.
@@ -144,6 +152,7 @@ impl Shards {
         let is_old = |wire: Option<WireVersions>| wire.is_none_or(|it| it.newest < WIRE_VERSION);
         let has_old_node = survey.answers().any(|(_, report)| is_old(report.wire));
         self.has_old_node.update(|had| had || has_old_node);
+        self.has_heard_all.update(|had| had || answering.len() == survey.reports.len());
         for (shard, view) in survey.shards {
             // A member that has been replaced may still keep a cut.
             view.members.into_iter().chain(view.leader).for_each(|node| self.prefer(shard, node));

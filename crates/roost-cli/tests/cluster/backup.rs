@@ -228,11 +228,11 @@ async fn an_object_is_exported_with_the_site_of_its_pin_while_a_neighbour_serves
 }
 
 #[tokio::test]
-async fn an_object_with_work_does_not_start_while_the_file_may_hold_one_that_it_would_create() {
+async fn a_pipe_that_is_cut_short_or_damaged_imports_nothing() {
     let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
     let client = old.client("nyc1-0");
     create_hall_with_hold(&client, "hall@nyc1").await;
-    // The registers fill the hall's batch, and the command sends that before a large object.
+    // Enough to fill a batch long before the end.
     for n in 0..6 {
         put(&client, &format!("{n}@nyc1"), "x".repeat(50_000)).await;
         call(&client, "log", "large", "append", json!({"value": "x".repeat(60_000)})).await;
@@ -242,12 +242,15 @@ async fn an_object_with_work_does_not_start_while_the_file_may_hold_one_that_it_
     let parts = ["roost_export", r#"class":"seatmap""#, r#"class":"register""#, r#"class":"log""#];
     let without_its_end: String = parts.into_iter().flat_map(lines_with).collect();
 
+    let damaged = export.replacen("eHh4", "eHh5", 1);
+
     let exists = async |class, id| {
         new.roost(&["inspect", class, id, "--json"]).await.json()["exists"] == json!(true)
     };
-    assert!(!import_from_pipe(&new, "-", &without_its_end));
-    assert!(new.roost(&["list", "register"]).await.ok().contains("@nyc1"));
-    assert!(!exists("seatmap", "hall@nyc1").await && !exists("log", "large").await);
+    for unsound in [without_its_end, damaged] {
+        assert!(!import_from_pipe(&new, "-", &unsound));
+        assert_eq!(contents(&new.roost(&["export", "-"]).await.ok()), [""; 0]);
+    }
     assert!(import_from_pipe(&new, "-", &export));
     assert!(exists("seatmap", "hall@nyc1").await && exists("log", "large").await);
 }
@@ -289,6 +292,9 @@ async fn an_object_that_is_refused_strands_no_other() {
 
     let error = new.roost(&["import", file.to_str().unwrap()]).await.error();
     assert!(error.contains("register/pinned") && error.contains("lacks"), "{error}");
+    assert!(error.contains("held back default/seatmap/hall"), "{error}");
+    new.roost(&["export", "-"]).await.ok();
+    new.roost(&["import", file.to_str().unwrap(), "--start", "default"]).await.error();
     assert_eq!(read::<Value>(&new.client("nyc1-0"), "seatmap", "hall", "counts").await["held"], 1);
 }
 

@@ -4,13 +4,13 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 use tokio::process::Command;
 use tokio::time::timeout;
 
 use crate::backup::sealed;
-use crate::harness::{Cluster, NYC, ROOST, get, put, roost, until};
+use crate::harness::{Cluster, NYC, ROOST, get, put, roost};
 use crate::membership::start_added_node;
 
 const LONDON: &str = "lon1,lon2,lon3,lon4,lon5";
@@ -99,25 +99,22 @@ async fn an_export_goes_on_listening_while_its_output_waits() {
     assert!(ended.is_ok(), "a write to its output blocks its only thread");
 }
 
-/// Calls that it left unattended meanwhile would time out.
 #[tokio::test]
-async fn an_import_goes_on_with_its_calls_while_its_input_waits() {
-    let (old, new) = tokio::join!(Cluster::production(), Cluster::production());
-    put(&old.client("nyc1-0"), "r", "x".repeat(220_000)).await;
-    let export = old.roost(&["export", "-"]).await.ok();
-    let (records, trailer) = export.split_at(export.trim_end().rfind('\n').unwrap() + 1);
-    let mut command = Command::new(ROOST);
-    command.args(["import", "-", "--dir"]).arg(new.dir()).kill_on_drop(true);
-    let mut import = command.stdin(Stdio::piped()).spawn().unwrap();
-    let mut input = import.stdin.take().unwrap();
+async fn an_import_lifts_no_confinement_that_the_id_has() {
+    let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
+    for (id, site) in [("outside", "nyc1"), ("inside", "lon2")] {
+        put(&old.client("nyc1-0"), id, "secret").await;
+        old.roost(&["move", "register", id, site, "--pin"]).await.ok();
+        new.roost(&["move", "register", id, "lon1", "--confine", LONDON]).await.ok();
+    }
+    let file = old.dir().join("export.jsonl").display().to_string();
+    old.roost(&["export", &file]).await.ok();
 
-    input.write_all(records.as_bytes()).await.unwrap();
-    until("the full batch is in", async || {
-        let report = new.roost(&["inspect", "register", "r", "--json"]).await;
-        (report.has_succeeded() && report.json()["exists"] == true).then_some(())
-    })
-    .await;
-    input.write_all(trailer.as_bytes()).await.unwrap();
-    drop(input);
-    assert!(import.wait().await.unwrap().success());
+    let error = new.roost(&["import", &file]).await.error();
+    assert!(error.contains("register/outside") && !error.contains("register/inside"), "{error}");
+    for (id, exists, site) in [("outside", false, "lon1"), ("inside", true, "lon2")] {
+        let report = new.roost(&["inspect", "register", id, "--json"]).await.json();
+        assert_eq!(report["confined_to"].as_array().unwrap().len(), 5, "{report}");
+        assert!(report["exists"] == exists && report["site"] == site, "{report}");
+    }
 }

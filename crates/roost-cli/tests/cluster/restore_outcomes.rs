@@ -1,14 +1,11 @@
 //! An import succeeds only if the whole file is in, and names what it left out.
 
-use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
 use serde_json::{Value, json};
-use tokio::io::AsyncWriteExt;
-use tokio::process::Command;
 
 use crate::backup::sealed;
-use crate::harness::{Cluster, ROOST, call, get, put, read, until};
+use crate::harness::{Cluster, call, get, put, read, roost, until};
 
 async fn export(cluster: &Cluster, name: &str) -> String {
     let file = cluster.dir().join(name).display().to_string();
@@ -107,31 +104,21 @@ async fn hall_has_started(cluster: &Cluster) -> bool {
 /// Its work could create the object that is missing, which no later run could then restore.
 #[tokio::test]
 async fn no_work_starts_while_an_outage_keeps_an_object_of_the_file_out() {
-    let (old, mut new) = tokio::join!(Cluster::dev(), Cluster::dev());
+    let (old, new) = tokio::join!(Cluster::dev(), Cluster::dev());
     create_hall_with_timer(&old).await;
     put(&old.client("lon1-0"), "r@lon1", 1).await;
-    let export = old.roost(&["export", "-"]).await.ok();
+    let file = new.dir().join("file").display().to_string();
+    old.roost(&["export", &file]).await.ok();
     drop(old);
-    let (header, records) = export.split_at(export.find('\n').unwrap() + 1);
 
-    let mut import = Command::new(ROOST);
-    import.args(["import", "-", "--dir"]).arg(new.dir()).stdin(Stdio::piped()).kill_on_drop(true);
-    let mut import = import.spawn().unwrap();
-    let mut input = import.stdin.take().unwrap();
-    input.write_all(header.as_bytes()).await.unwrap();
-    let client = new.client("lon1-0");
-    until("the import has raised every floor", async || {
-        for id in (0..100).map(|n| format!("unborn{n}@lon{}", n % 5 + 1)) {
-            let read = client.object("register", &id).read::<Value>("get", &()).await.unwrap();
-            (read.version > 1 << 40).then_some(())?;
-        }
-        Some(())
-    })
-    .await;
-    new.kill(&["lon3-0", "lon4-0", "lon5-0"]).await;
-    input.write_all(records.as_bytes()).await.unwrap();
-    drop(input);
-    assert!(!import.wait().await.unwrap().success());
+    // Every shard has a leader, but the id's registrar cannot reach its owner.
+    new.roost(&["move", "register", "r@lon1", "nyc2"]).await.ok();
+    let [nyc, lon] = ["nyc1,nyc2,nyc3,nyc4,nyc5", "lon1,lon2,lon3,lon4,lon5"];
+    new.roost(&["fault", "partition", nyc, lon]).await.ok();
+    let url = &new.node("lon1-0").url; // On the ledger's side.
+    let error = roost(&["import", &file, "--url", url]).await.error();
+    assert!(error.contains("stopped part of the way") && error.contains("r@lon1"), "{error}");
+    new.roost(&["fault", "heal"]).await.ok();
     assert!(!hall_has_started(&new).await);
 }
 
@@ -153,4 +140,26 @@ async fn a_confined_object_that_cannot_be_placed_for_now_holds_up_no_other() {
     .await;
     assert!(new.roost(&["import", &file]).await.error().contains("register/r@nyc1"));
     assert!(hall_has_started(&new).await);
+}
+
+/// As a checkout's would, which has ended since the cut, and would refund a seat that stays sold.
+#[tokio::test]
+async fn no_work_of_the_cut_starts_beside_objects_that_are_not_from_it_unless_it_is_named() {
+    let cluster = Cluster::production().await;
+    let client = cluster.client("nyc1-0");
+    create_hall_with_timer(&cluster).await;
+    for id in ["live", "precious"] {
+        put(&client, id, 1).await;
+    }
+    let file = export(&cluster, "file").await;
+    for (class, id) in [("seatmap", "hall@nyc1"), ("register", "precious")] {
+        client.object(class, id).delete().await.unwrap();
+    }
+
+    let error = cluster.roost(&["import", &file, "--start", "default/cart"]).await.error();
+    assert!(error.contains("register/live") && error.contains("seatmap/hall@nyc1"), "{error}");
+    assert!(get(&client, "precious").await == 1 && !hall_has_started(&cluster).await);
+    export(&cluster, "no id is left claimed").await;
+    cluster.roost(&["import", &file, "--start", "default/seatmap/hall@nyc1"]).await.error();
+    assert_eq!(read::<Value>(&client, "seatmap", "hall@nyc1", "counts").await["held"], 1);
 }

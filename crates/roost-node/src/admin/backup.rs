@@ -108,7 +108,8 @@ pub(super) async fn import(
             Err(problem) => Imported::Failed {
                 detail: problem.to_string(),
                 retryable: problem.retryable,
-                is_claimed,
+                // Any other refusal is of an id that no import has.
+                is_claimed: is_claimed && (problem.retryable || problem.code == "import_lapsed"),
             },
         }
     });
@@ -164,5 +165,7 @@ fn placement(
         let detail = "it is pinned or confined to sites that this cluster lacks";
         return Err(Problem::new(422, "no_such_site", detail));
     }
-    Ok(Placement { site, pin: Some(record.pinned), confine: Some(confine) })
+    // What the file lacks is not lifted from the id.
+    let (pin, confine) = (record.pinned.then_some(true), Some(confine).filter(|it| !it.is_empty()));
+    Ok(Placement { site, pin, confine })
 }

@@ -2,21 +2,22 @@
 //!
 //! A confinement that held in the old cluster may fit no shard here, since nearer sites have been
 //! added or round trips differ. The claim has no rows, so it may go to any shard. That shard then
-//! takes the confinement on, and replaces its members outside it before the rows come.
+//! takes the confinement on, and replaces its members outside it before the rows come. A pin or
+//! a confinement that the id has already stays in force.
 
 use roost_sdk::runtime::Failure;
 use roost_types::cluster::{ClusterMap, MEMBERS};
 use roost_types::ids::{ObjectKey, ShardId, SiteId};
 use roost_types::request::Placement;
 
-use super::confinement::{common_confinement, lies_within, set_confinement};
+use super::confinement::{common_confinement, lies_within, set_confinement, would_lie_within};
 use super::place::shard_in;
 use super::{Destination, Migrations};
 use crate::messages::MoveReason;
 use crate::object::Object;
 
-const NO_PLACE: &str = "its five copies need five sites within its confinement, among them the \
-                        site of its pin; add those that this cluster lacks";
+const NO_PLACE: &str = "it needs five sites, and that of any pin, within both the file's \
+                        confinement and any that its id has here";
 
 /// The caller saves the object after each.
 pub enum ClaimPlaced {
@@ -33,30 +34,31 @@ impl Migrations<'_, '_> {
         if self.is_moving_by_order(&object.key) {
             return ClaimPlaced::Moving;
         }
-        let never = || ClaimPlaced::Never(Failure::refused("no_place", NO_PLACE));
-        let mut sites = order.confine.clone().unwrap_or_else(|| object.header.confined_to.clone());
-        sites.sort_unstable();
-        sites.dedup();
-        let pinned = order.pin.unwrap_or(object.header.pinned);
-        let Some(shard) = self.shard_for_claim(&object.key, order.site, pinned, &sites) else {
-            return never();
-        };
+        let (header, here) = (&object.header, self.txn.shard);
+        let (earlier, was_pinned) = (header.confined_to.clone(), header.pinned);
+        let pinned = order.pin.unwrap_or(was_pinned);
+        let wanted = if was_pinned && pinned { Some(self.txn.site()) } else { order.site };
+        let place = narrowed(&earlier, order.confine.as_deref()).and_then(|sites| {
+            let shard = self.shard_for_claim(&object.key, wanted, pinned, &sites)?;
+            (shard == here || would_lie_within(&self.txn.cx.map, shard, &earlier))
+                .then_some((shard, sites))
+        });
+        let Some((shard, sites)) = place else { return refuse(object) };
         object.header.placed = true;
-        if shard != self.txn.shard {
-            let (reason, confined_to) = (MoveReason::Order, Vec::new());
-            self.begin_transfer(object, Destination { shard, reason, pinned, confined_to });
+        if shard != here {
+            self.begin_transfer(object, Destination::new(shard, MoveReason::Order, &object.header));
             return ClaimPlaced::Moving;
         }
         self.abort_transfer(&object.key);
-        object.header.pinned = pinned;
         set_confinement(self.txn, object, sites);
-        if lies_within(self.txn, &object.header.confined_to) {
-            ClaimPlaced::Done
-        } else if common_confinement(self.txn).is_none_or(|it| has_room(&self.txn.cx.map, &it)) {
-            ClaimPlaced::NotYet
-        } else {
-            never()
+        let is_within = lies_within(self.txn, &object.header.confined_to);
+        let common = common_confinement(self.txn);
+        if !is_within && common.is_some_and(|sites| !has_room(&self.txn.cx.map, &sites)) {
+            set_confinement(self.txn, object, earlier);
+            return refuse(object);
         }
+        object.header.pinned = pinned;
+        if is_within { ClaimPlaced::Done } else { ClaimPlaced::NotYet }
     }
 
     /// In the `wanted` site if that is allowed. Or else in the nearest that is, and if possible one
@@ -83,6 +85,22 @@ impl Migrations<'_, '_> {
         let nearest = || std::iter::once(start).chain(map.site(start).nearest.iter().copied());
         nearest().find_map(fitting).or_else(|| nearest().find_map(allowed))
     }
+}
+
+fn refuse(Object { header, .. }: &mut Object) -> ClaimPlaced {
+    header.placed = header.pinned || !header.confined_to.is_empty();
+    ClaimPlaced::Never(Failure::refused("no_place", NO_PLACE))
+}
+
+/// The sites that both the id's confinement and the order's allow, sorted. `None` if there are none.
+/// An order for no sites lifts it, as anywhere.
+fn narrowed(earlier: &[SiteId], ordered: Option<&[SiteId]>) -> Option<Vec<SiteId>> {
+    let mut sites = ordered.unwrap_or(earlier).to_vec();
+    let allows_any = sites.is_empty();
+    sites.retain(|site| earlier.is_empty() || earlier.contains(site));
+    sites.sort_unstable();
+    sites.dedup();
+    (allows_any || !sites.is_empty()).then_some(sites)
 }
 
 /// Whether all of a shard's members could lie within `sites`.
