@@ -7,6 +7,6 @@ Once [fences were checked](../fences.md), `remove` refused instead, and a cluste
 
 **Cause.** Its shards are not repaired until they are founded, and founding is a recovery, which refuses with three lost members even if the shard never held anything.
 
-**The fix.** `remove` retires the node and then [voids its shards](../void-shards.md), before any fence. It does the same for a node that is fenced already, and `status` advises that. This waits for `finish-upgrade`.
+**The fix.** `remove` retires the node and then [voids its shards](../void-shards.md), before any fence. It does the same for a node that is fenced already, and `status` advises that. Removing a founder of a joining node gives that node new shards, where it used to wait for it. This waits for `finish-upgrade`.
 
 **Tests.** `joining.rs` among the tests of real clusters, and `joins.rs` among the simulator's stories. The first replaces a test that expected the refusal, and still expects it of `declare-lost`.

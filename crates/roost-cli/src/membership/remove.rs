@@ -99,6 +99,12 @@ async fn until_replaced(remote: &mut Remote, nodes: &[NodeId]) -> Result<()> {
     loop {
         let survey = Survey::take_afresh(remote).await;
         let Some(hindrance) = hindrance(remote, &survey, nodes) else { return Ok(()) };
+        if let Some(change) = refounding(&remote.config, &survey, nodes) {
+            // The node may have joined meanwhile, and its shards then replace them as any do.
+            if remote.propose(change).await.is_ok() {
+                continue;
+            }
+        }
         if let Some(founders) = founders_to_fence_first(remote, &survey, nodes) {
             fence(remote, &founders, Caution::Checked).await?;
             continue;
@@ -109,6 +115,18 @@ async fn until_replaced(remote: &mut Remote, nodes: &[NodeId]) -> Result<()> {
         }
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
+}
+
+/// Gives a joining node new shards, if its own have yet to be founded and would need these nodes.
+fn refounding(config: &ClusterConfig, survey: &Survey, nodes: &[NodeId]) -> Option<ConfigChange> {
+    let map = &config.map;
+    let is_down = |node: &NodeId| survey.answers().all(|(other, _)| other != *node);
+    let absent: Vec<_> = map.node_ids().filter(is_down).collect();
+    let unfounded = map.live_shards().filter(|shard| !survey.shards.contains_key(shard));
+    let held = unfounded.map(|shard| map.shard(shard));
+    let mut anchors = held.filter(|it| it.founders.iter().any(|node| nodes.contains(node)));
+    let node = anchors.find(|it| map.running_founders(it.anchor, &absent).is_some())?.anchor;
+    map.may_void(node).then_some(ConfigChange::Map(MapChange::Refound { node, absent }))
 }
 
 /// Those of the nodes that are down, and that only unfounded shards still need. Such a shard can

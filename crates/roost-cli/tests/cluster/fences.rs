@@ -114,7 +114,7 @@ async fn a_fence_that_may_have_been_made_out_of_earshot_counts_even_after_a_powe
 }
 
 #[tokio::test]
-async fn remove_waits_until_the_shards_of_a_joining_node_have_replaced_its_nodes() {
+async fn remove_leaves_no_shard_of_a_joining_node_on_the_nodes_that_it_fences() {
     let mut cluster = Cluster::dev().await;
     let address = cluster.free_address();
     cluster.roost(&["add", "nyc1", &address]).await.ok();
@@ -123,8 +123,7 @@ async fn remove_waits_until_the_shards_of_a_joining_node_have_replaced_its_nodes
     let mut removal =
         command.stdout(Stdio::null()).stderr(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
     let mut remarks = BufReader::new(removal.stderr.take().unwrap()).lines();
-    while !remarks.next_line().await.unwrap().expect("it waits").contains("shards of nyc1-1") {}
-    assert!(fenced(&cluster, "nyc1-0").is_empty());
+    remarks.next_line().await.unwrap().expect("it waits");
 
     start_added_node(&mut cluster, "nyc1-1").await;
     let (client, ids) = (cluster.client("nyc1-1"), (0..16).map(|n| format!("{n}@nyc1")));

@@ -88,3 +88,14 @@ async fn the_cluster_can_be_changed_after_all_its_data_is_put_back_from_before_a
     cluster.until_healthy(&NYC).await;
     cluster.roost(&["tenant", "remove", "first"]).await.ok();
 }
+
+#[tokio::test]
+async fn a_node_that_starts_only_after_three_of_its_founders_were_removed_joins() {
+    let mut cluster = Cluster::dev().await;
+    let address = cluster.free_address();
+    cluster.roost(&["add", "nyc1", &address]).await.ok();
+    cluster.roost(&["remove", "nyc2-0", "nyc3-0", "nyc4-0"]).await.ok();
+    start_added_node(&mut cluster, "nyc1-1").await;
+    put(&cluster.client("nyc1-1"), ID, "sold").await;
+    until_status_says(&cluster, "is healthy").await;
+}
