@@ -1,14 +1,25 @@
 # After a restore, an effect with a `HashMap` in its arguments runs under another key
 
-**Open.** Covers `tenant/effect-key-changes-with-map-order`, found by the model tester of tenants' code.
+Covers `tenant/effect-key-changes-with-map-order`, found by the model tester of tenants' code.
 
 **How it showed.** A timer that was pending at an export ran a charge from stored state in both clusters. For 16 to 19 objects of 20 the keys differed, and for
 none with a `BTreeMap`.
 
-**Cause.** The key hashes the arguments' bytes (`rows/lineage.rs`), and a `HashMap` or a `HashSet` is written in a random order.
+**Cause.** The key hashed the arguments' bytes (`rows/lineage.rs`), and a `HashMap` or a `HashSet` is written in a random order.
 
-**A fix.** Sort members before hashing, and sets where a schema shows them. A new hash would charge again for every chain in an older export, so mark new
-chains, and let old ones keep the old hash for ever. Dropping the arguments, or sorting every array, would give different effects one key.
+**Fix.** It has two parts, since each misses something.
 
-**Test.** `known_bug_an_effect_with_equal_arguments_keeps_its_key_after_a_restore`. Its map has 100 entries, so that two orders never agree by chance. It holds
-with one.
+- The SDK sorts a `HashMap` or a `HashSet` with a random hasher as it writes any argument (`ordered.rs`). Those never had a stable key, and all other bytes are as
+  before, so this needs no new format and mends old chains too. It also gives an edge handler's repeated call with a set the same fingerprint.
+- A map that is flattened, or is all of a tagged variant, reaches a serializer as loose members. So a chain that begins after `finish-upgrade` is marked, in the last 32 bits of each name,
+  and its effects are named by the fingerprint that ignores the order of members. Unmarked chains keep the old hash for ever.
+
+**Tried, and dropped.** Sorting sets where a schema shows them: an effect need not have a schema. Sorting every array would give different effects one key, and
+sorting tables with a fixed hasher would change keys that an older export relies on. A flag beside the name would have changed every stored task.
+
+**What stays.** A list that a handler collects from a table, and the order in which it sends to one receiver, are the handler's own. A set is known by its type's
+name, which Rust does not promise to keep, so a test pins it. One old chain in 2^32 bears the mark by chance.
+
+**Cost.** A key has 96 bits that vary, not 128. An effect's arguments are parsed once more, and tables are sorted. Neither was measured.
+
+**Tests.** `an_effect_with_equal_arguments_keeps_its_key_after_a_restore` has a flattened map and a set, so it fails without either part. Unit tests pin the old bytes and keys.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roost_sdk::runtime::{Call, Caller, Changes, Completion, Failure};
+use roost_sdk::runtime::{Call, Caller, Changes, Completion, Effect, Failure};
 use roost_storage::Patch;
 use roost_types::PreparedTurn;
 use roost_types::background::{Job, OBJECT_COST, ROW_COST, SLICE};
@@ -13,6 +13,7 @@ use roost_types::request::{Delivery, Operation, Problem, Verdict};
 use roost_types::time::{Instant, Timestamp};
 use roost_types::trace::TraceId;
 
+use super::dedup::fingerprint;
 use super::leader::Owner;
 use super::object::{Applied, Life, Object, RunQueue, raise_version, rise_to_floor};
 use super::requests::Serving;
@@ -84,6 +85,14 @@ fn cost_of_step(object: &Object) -> Duration {
         Some(Operation::Import(page, ..)) => OBJECT_COST + ROW_COST * page.rows.len() as u32,
         _ => OBJECT_COST,
     }
+}
+
+fn step_to(effect: &Effect, cause: Lineage) -> LineageStep<'_> {
+    if !cause.is_marked() {
+        return effect.into();
+    }
+    let call = Call { method: effect.name.clone(), args: effect.args.clone() };
+    LineageStep::MarkedEffect(fingerprint(&call))
 }
 
 impl Owner<'_> {
@@ -294,7 +303,8 @@ impl Owner<'_> {
         }
         if sends || !timers.is_empty() {
             let (node, version) = (self.txn.cx.incarnation, object.header.version);
-            let new_chain = || Lineage::of_request(node, &object.key, version);
+            let is_marked = self.txn.cx.map.wire_5_in_force();
+            let new_chain = || Lineage::of_request(node, &object.key, version).marked_if(is_marked);
             let cause = match origin {
                 ChainStart::New(trace) => new_chain().traced(trace.copied()),
                 ChainStart::Task(_) if Bug::ForgottenLineage.is_planted() => new_chain(),
@@ -306,7 +316,8 @@ impl Owner<'_> {
                 self.tasks().set_timer(object, name, timer);
             }
             for effect in effects {
-                self.tasks().record_effect(object, descendants.next(&effect), effect);
+                let lineage = descendants.next(step_to(&effect, cause));
+                self.tasks().record_effect(object, lineage, effect);
             }
             for message in messages {
                 self.tasks().send_message(object, descendants.next(&message), message);

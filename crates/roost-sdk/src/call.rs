@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::ordered::Ordered;
 use crate::runtime::{self, Callback};
 use crate::{Failure, lossless};
 
@@ -90,7 +91,7 @@ impl Members {
 pub(crate) fn to_argument<T: Serialize + DeserializeOwned>(name: &str, value: &T) -> Bytes {
     let encode = || -> Result<Bytes, Box<dyn Error>> {
         let options_of_null = lossless::check(value, 1)?;
-        let json = to_json(value);
+        let json = to_json(&Ordered(value));
         lossless::check_read_back(&serde_json::from_slice::<T>(&json)?, options_of_null)?;
         Ok(json)
     };

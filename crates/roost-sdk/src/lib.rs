@@ -16,6 +16,7 @@ mod json;
 pub mod limits;
 #[doc(hidden)]
 pub mod lossless;
+mod ordered;
 pub mod runtime;
 pub mod shape;
 mod state;

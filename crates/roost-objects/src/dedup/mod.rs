@@ -9,6 +9,7 @@ mod keys;
 mod log_ages;
 
 pub use self::attempts::Attempts;
+pub use self::fingerprint::fingerprint;
 pub use self::keys::{
     KeyRecord, KeyRow, expire_keys, export_key, import_key, recall_key, record_key, record_log_age,
 };

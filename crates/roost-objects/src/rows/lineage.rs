@@ -15,6 +15,10 @@ use roost_types::trace::TraceId;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
+/// Ends every name of a chain in which the order of members makes no difference to an effect's key.
+/// Chains of wire version 4 have no mark, and keep the keys that they would have had.
+const MARK: [u8; 4] = [0x5e, 0xa7, 0xc0, 0xde];
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Lineage {
     name: [u8; 16],
@@ -41,6 +45,8 @@ pub enum LineageStep<'a> {
     Reply,
     /// Tells the equal steps of one turn apart.
     Repeat(u32),
+    /// An effect of a marked chain, by the fingerprint of its name and arguments.
+    MarkedEffect(u64),
 }
 
 impl<'a> From<&'a Message> for LineageStep<'a> {
@@ -66,9 +72,27 @@ impl Lineage {
         Self { name: xxh3_128(&codec::encode(name)).to_be_bytes(), trace: None }
     }
 
+    /// Carries a chain on from the effect that had this key.
+    pub fn after_effect(key: &str) -> Self {
+        let is_marked = key.ends_with(&format!("{:08x}", u32::from_be_bytes(MARK)));
+        Self::from_name(&key).marked_if(is_marked)
+    }
+
     #[must_use]
     pub fn then(self, step: LineageStep<'_>) -> Self {
-        Self::from_name(&(self, step)).traced(self.trace)
+        Self::from_name(&(self, step)).marked_if(self.is_marked()).traced(self.trace)
+    }
+
+    #[must_use]
+    pub fn marked_if(mut self, is_marked: bool) -> Self {
+        if is_marked {
+            *self.name.last_chunk_mut().expect("a name is longer than its mark") = MARK;
+        }
+        self
+    }
+
+    pub fn is_marked(self) -> bool {
+        self.name.ends_with(&MARK)
     }
 
     #[must_use]
@@ -134,6 +158,17 @@ mod tests {
         let (plain, trace) = (Lineage::from_name(&"order"), Some(TraceId::new(b"r1")));
         let traced = plain.traced(trace).then(LineageStep::Reply);
         assert_eq!((traced.trace, traced.name), (trace, plain.then(LineageStep::Reply).name));
+    }
+
+    #[test]
+    fn a_mark_follows_its_chain_through_an_effect_and_no_other_chain_gets_one() {
+        for is_marked in [false, true] {
+            let timer =
+                Lineage::from_name(&"order").marked_if(is_marked).then(LineageStep::Timer("t"));
+            assert_eq!(Lineage::after_effect(&timer.to_string()).is_marked(), is_marked);
+        }
+        let key = "3b6232d4bef1cc66e5b9d09bc047fee7";
+        assert_eq!(Lineage::after_effect(key).name, Lineage::from_name(&key.to_owned()).name);
     }
 
     #[test]

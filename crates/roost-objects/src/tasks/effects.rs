@@ -205,7 +205,7 @@ impl Tasks<'_, '_> {
         self.forget_failed(object, id);
         if let Some(callback) = &record.effect.then {
             let call = callback.call(result.as_deref());
-            let lineage = Lineage::from_name(&record.key).traced(record.trace);
+            let lineage = Lineage::after_effect(&record.key).traced(record.trace);
             self.schedule_now(object, &Task::callback(call), Some(lineage));
         }
         let mut patch = Patch::default().remove(effect_row(id));

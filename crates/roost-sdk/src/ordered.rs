@@ -1,0 +1,193 @@
+//! Writes hash maps and hash sets in one order, so that equal arguments are equal bytes.
+//!
+//! An effect's key is made from those bytes, and must come out the same in a restored cluster. All
+//! else is written as it always was, so work in an older export keeps its keys. That includes tables
+//! whose hasher has no random seed.
+
+use std::any::type_name;
+use std::fmt::Display;
+
+use serde::ser::{self, Serialize, Serializer};
+
+/// As a value, it sorts its tables at any depth. So it does as a serializer, for all that it is given.
+pub struct Ordered<T>(pub T);
+
+/// To serde a set is a list, so only its type's name says that its order means nothing.
+fn is_in_random_order<T>() -> bool {
+    let name = type_name::<T>().trim_start_matches('&');
+    let Some((path, parameters)) = name.split_once('<') else { return false };
+    let usual_count = match path.rsplit("::").next() {
+        Some("HashSet") => 1,
+        Some("HashMap") => 2,
+        _ => return false,
+    };
+    let mut depth = 0;
+    let mut parameters = parameters.split(|character| {
+        depth += i32::from("<([".contains(character)) - i32::from(">)]".contains(character));
+        depth == 0 && character == ','
+    });
+    // A name leaves out the default hasher, which is random.
+    parameters.nth(usual_count).is_none_or(|hasher| hasher.contains("RandomState"))
+}
+
+/// A value with no JSON form fails when it is written.
+fn rank(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(&Ordered(value)).unwrap_or_default()
+}
+
+impl<T: Serialize> Serialize for Ordered<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0.serialize(Ordered(serializer))
+    }
+}
+
+type Name = &'static str;
+
+macro_rules! leaves {
+    ($($method:ident($($name:ident: $kind:ty),*)),*) => {$(
+        #[inline]
+        fn $method(self $(, $name: $kind)*) -> Result<S::Ok, S::Error> {
+            self.0.$method($($name),*)
+        }
+    )*};
+}
+
+macro_rules! wrappers {
+    ($($method:ident($($name:ident: $kind:ty),*)),*) => {$(
+        fn $method<T: Serialize + ?Sized>(self, $($name: $kind,)* it: &T) -> Result<S::Ok, S::Error> {
+            self.0.$method($($name,)* &Ordered(it))
+        }
+    )*};
+}
+
+macro_rules! containers {
+    ($($method:ident($($name:ident: $kind:ty),*) -> $state:ident;)*) => {$(
+        type $state = Ordered<S::$state>;
+
+        #[inline]
+        fn $method(self $(, $name: $kind)*) -> Result<Self::$state, S::Error> {
+            self.0.$method($($name),*).map(Ordered)
+        }
+    )*};
+}
+
+impl<S: Serializer> Serializer for Ordered<S> {
+    type Ok = S::Ok;
+    type Error = S::Error;
+
+    leaves!(serialize_none(), serialize_unit(), serialize_unit_struct(name: Name),
+        serialize_unit_variant(name: Name, index: u32, variant: Name),
+        serialize_bool(it: bool), serialize_char(it: char), serialize_str(it: &str),
+        serialize_bytes(it: &[u8]), serialize_f32(it: f32), serialize_f64(it: f64),
+        serialize_u8(it: u8), serialize_u16(it: u16), serialize_u32(it: u32), serialize_u64(it: u64),
+        serialize_i8(it: i8), serialize_i16(it: i16), serialize_i32(it: i32), serialize_i64(it: i64),
+        serialize_u128(it: u128), serialize_i128(it: i128));
+
+    wrappers!(serialize_some(), serialize_newtype_struct(name: Name),
+        serialize_newtype_variant(name: Name, index: u32, variant: Name));
+
+    containers! {
+        serialize_seq(length: Option<usize>) -> SerializeSeq;
+        serialize_map(length: Option<usize>) -> SerializeMap;
+        serialize_tuple(length: usize) -> SerializeTuple;
+        serialize_tuple_struct(name: Name, length: usize) -> SerializeTupleStruct;
+        serialize_struct(name: Name, length: usize) -> SerializeStruct;
+        serialize_tuple_variant(name: Name, index: u32, variant: Name, length: usize) -> SerializeTupleVariant;
+        serialize_struct_variant(name: Name, index: u32, variant: Name, length: usize) -> SerializeStructVariant;
+    }
+
+    fn collect_str<T: Display + ?Sized>(self, it: &T) -> Result<S::Ok, S::Error> {
+        self.0.collect_str(it)
+    }
+
+    fn collect_seq<I: IntoIterator<Item: Serialize>>(self, items: I) -> Result<S::Ok, S::Error> {
+        let items = items.into_iter().map(Ordered);
+        if !is_in_random_order::<I>() {
+            return self.0.collect_seq(items);
+        }
+        let mut items = Vec::from_iter(items);
+        items.sort_by_cached_key(|Ordered(item)| rank(item));
+        self.0.collect_seq(items)
+    }
+
+    fn collect_map<K: Serialize, V: Serialize, I: IntoIterator<Item = (K, V)>>(
+        self,
+        entries: I,
+    ) -> Result<S::Ok, S::Error> {
+        let entries = entries.into_iter().map(|(key, value)| (key, Ordered(value)));
+        if !is_in_random_order::<I>() {
+            return self.0.collect_map(entries);
+        }
+        let mut entries = Vec::from_iter(entries);
+        entries.sort_by_cached_key(|(key, _)| rank(key));
+        self.0.collect_map(entries)
+    }
+}
+
+macro_rules! parts {
+    ($($state:ident: $($method:ident($($name:ident)?)),*;)*) => {$(
+        impl<S: ser::$state> ser::$state for Ordered<S> {
+            type Ok = S::Ok;
+            type Error = S::Error;
+
+            $(fn $method<T: Serialize + ?Sized>(&mut self, $($name: Name,)? part: &T) -> Result<(), S::Error> {
+                self.0.$method($($name,)? &Ordered(part))
+            })*
+
+            #[inline]
+            fn end(self) -> Result<S::Ok, S::Error> {
+                self.0.end()
+            }
+        }
+    )*};
+}
+
+parts! {
+    SerializeSeq: serialize_element();
+    SerializeTuple: serialize_element();
+    SerializeTupleStruct: serialize_field();
+    SerializeTupleVariant: serialize_field();
+    SerializeMap: serialize_key(), serialize_value();
+    SerializeStruct: serialize_field(name);
+    SerializeStructVariant: serialize_field(name);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+    use std::hash::{BuildHasherDefault, DefaultHasher};
+
+    use serde_json::value::RawValue;
+    use serde_json::{json, to_string};
+
+    use super::*;
+
+    type Seats = HashSet<(u64, String)>;
+
+    #[derive(serde::Serialize)]
+    enum Basket {
+        Lines { by_hall: Vec<Option<HashMap<u64, Seats>>> },
+    }
+
+    #[test]
+    fn equal_tables_are_written_alike_at_any_depth() {
+        let written = || {
+            let seats = || (0..50).map(|seat| (seat, seat.to_string())).collect();
+            let by_hall = vec![Some((0..50).map(|hall| (hall, seats())).collect())];
+            to_string(&Ordered(Basket::Lines { by_hall })).unwrap()
+        };
+        assert_eq!(written(), written());
+    }
+
+    #[test]
+    fn all_else_is_written_as_the_last_release_wrote_it() {
+        let unseeded: HashSet<u64, BuildHasherDefault<DefaultHasher>> = (0..50).collect();
+        let value = (
+            (vec![3, 1, 2], BTreeSet::from([10, 9]), BTreeMap::from([(10, 'a'), (9, 'b')])),
+            (unseeded, vec![HashSet::from([2]), HashSet::from([1])]),
+            (json!({"a": [1.5, null]}), RawValue::from_string("{ \"b\": 1e2 }".into()).unwrap()),
+            (u128::MAX, 0.1_f32, std::net::Ipv4Addr::LOCALHOST),
+        );
+        assert_eq!(to_string(&Ordered(&value)).unwrap(), to_string(&value).unwrap());
+    }
+}
