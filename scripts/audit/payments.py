@@ -47,8 +47,8 @@ def run_server(reporter: Connection, seed: int) -> None:
                 refunded.add(reference)
                 approved = True
             else:
-                approved = verdicts.setdefault(key, dice.random() < 0.85)
-                approved &= reference not in refunded
+                is_good = dice.random() < 0.85 and reference not in refunded
+                approved = verdicts.setdefault(key, is_good)
             unreported.append(Payment(path, key, reference, approved, body.get("card")))
             return approved
 

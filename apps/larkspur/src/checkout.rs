@@ -7,6 +7,9 @@
 //! Each step hands the order to the next. So it runs to its end even if its object is deleted, and
 //! its results are never taken for those of a later order with the same id.
 //!
+//! An order that comes from a backup refunds, and sells on no approval that it has yet to act on. The
+//! old cluster may have refunded the charge, and the payment server would still replay its answer.
+//!
 //! The card travels with the order only as far as the charge, and is never part of the state.
 
 use std::time::Duration;
@@ -17,7 +20,7 @@ use roost_sdk::{Caller, Cell, Class, Outcome, Refusal, State, Turn, class, data,
 use crate::cart::{Cart, Tickets};
 use crate::payments::{Charge, Refund, Verdict};
 use crate::queue::{Place, Queue};
-use crate::seatmap::{SeatMap, Seats};
+use crate::seatmap::{Payment, SeatMap, Seats};
 
 pub const SEAT_PRICE_CENTS: u64 = 4_500;
 const MAX_PAYMENT_TIME: Duration = Duration::from_mins(2);
@@ -31,7 +34,7 @@ pub struct Checkout {
 #[data]
 #[derive(Default)]
 struct Order {
-    /// Names the order to the seat map and the payment server, even if its id is used again.
+    /// Names the order to the seat map, even if its id is used again.
     reference: String,
     /// Of the object, when the order started.
     #[serde(default)]
@@ -46,6 +49,12 @@ struct Order {
     #[serde(default)]
     had_card: bool,
     pay_within: Duration,
+    /// What the seat map has named it for the payment server. Until then, `reference` does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    payment: Option<String>,
+    /// What it has yet to refund, since a cluster from before a restore may have charged it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    lost: Vec<String>,
 }
 
 /// How far an order has got. `sold`, `failed` and `refunded` are final.
@@ -137,6 +146,8 @@ impl Checkout {
             card,
             had_card: false,
             pay_within,
+            payment: None,
+            lost: Vec::new(),
         };
         self.order.set(&order.clone().without_card());
         self.stage.set(&Some(Stage::Reserving));
@@ -168,28 +179,68 @@ impl Checkout {
         let Ok(Some(Place { admitted: true, .. } | Place { admitting: true, .. })) = outcome else {
             return self.give_up(turn, order, Reason::NotAdmitted);
         };
+        if order.card.is_some() && order.is_restored(turn) {
+            // The buyer keeps the hold, and may order again.
+            return self.give_up(turn, order, Reason::NotHeld);
+        }
         let Order { reference, buyer, sale, seats, pay_within, .. } = &order;
-        let lock = SeatMap::CALL.lock(reference, buyer, seats.clone(), *pay_within);
-        turn.ask(sale, lock, Self::CALL.on_locked(order.clone()));
+        if order.card.is_some() && turn.is_upgrade_finished() {
+            let lock =
+                SeatMap::CALL.lock_to_pay(turn.id(), reference, buyer, seats.clone(), *pay_within);
+            turn.ask(sale, lock, Self::CALL.on_locked_to_pay(order.clone()));
+        } else {
+            let lock = SeatMap::CALL.lock(reference, buyer, seats.clone(), *pay_within);
+            turn.ask(sale, lock, Self::CALL.on_locked(order.clone()));
+        }
     }
 
     #[roost(internal)]
     fn on_locked(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<()>) {
-        if outcome.is_err() {
-            return self.give_up(turn, order, Reason::NotHeld);
+        match outcome {
+            Ok(()) => self.pay(turn, order),
+            Err(_) => self.give_up(turn, order, Reason::NotHeld),
         }
-        let Some(card) = order.card.clone() else { return order.sell(turn) };
-        let order = order.without_card();
-        let amount_cents = SEAT_PRICE_CENTS * order.seats.len() as u64;
-        let charge = Charge { reference: order.reference.clone(), card, amount_cents };
-        turn.run_then(charge, Self::CALL.on_charged(order.clone()));
-        self.enter(&order, Stage::Paying);
+    }
+
+    #[roost(internal)]
+    fn on_locked_to_pay(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Payment>) {
+        match outcome {
+            Ok(Payment { reference, lost }) => {
+                self.pay(turn, Order { payment: Some(reference), lost, ..order })
+            }
+            Err(_) => self.give_up(turn, order, Reason::NotHeld),
+        }
+    }
+
+    #[roost(internal)]
+    fn on_cleared(&mut self, turn: &mut Turn<Self>, mut order: Order, outcome: Outcome<()>) {
+        if outcome.is_err() {
+            order.unlock(turn);
+            return self.refund(turn, &order.without_card(), Reason::PaymentUnanswered);
+        }
+        order.lost.pop();
+        self.pay(turn, order);
+    }
+
+    #[roost(internal)]
+    fn on_lost_payments(
+        &mut self,
+        turn: &mut Turn<Self>,
+        order: Order,
+        reason: Reason,
+        outcome: Outcome<Vec<String>>,
+    ) {
+        self.end_unpaid(turn, Order { lost: outcome.unwrap_or_default(), ..order }, reason);
     }
 
     #[roost(internal)]
     fn on_charged(&mut self, turn: &mut Turn<Self>, order: Order, outcome: Outcome<Verdict>) {
         let order = order.without_card();
         match outcome {
+            Ok(Verdict::Approved) if order.is_restored(turn) => {
+                order.unlock(turn);
+                self.refund(turn, &order, Reason::PaidTooLate);
+            }
             Ok(Verdict::Approved) => order.sell(turn),
             Ok(Verdict::Declined) => {
                 order.unlock(turn);
@@ -226,27 +277,57 @@ impl Checkout {
         reason: Reason,
         outcome: Outcome<()>,
     ) {
-        let order = order.without_card();
-        match outcome {
-            Ok(()) => self.enter(&order, Stage::Refunded { reason }),
-            // The buyer is owed the money however long the payment server is down.
-            Err(_) => self.refund(turn, &order, reason),
+        let mut order = order.without_card();
+        // The buyer is owed the money however long the payment server is down.
+        if outcome.is_err() || order.lost.pop().is_some() {
+            self.refund(turn, &order, reason);
+        } else {
+            self.enter(&order, Stage::Refunded { reason });
         }
     }
 
-    /// Ends an order that has charged nothing here. But if it comes from a backup, the old cluster
-    /// may have gone on to charge it. Only a restore raises an order's version so far.
+    /// Takes an order that has its lock to the charge, by way of a refund of each lost payment.
+    fn pay(&mut self, turn: &mut Turn<Self>, mut order: Order) {
+        let Some(card) = order.card.clone() else { return order.sell(turn) };
+        if order.is_restored(turn) {
+            // The old cluster may have been of the last release, which named no payments.
+            order.lost.extend(order.payment.take());
+            order.unlock(turn);
+            return self.refund(turn, &order.without_card(), Reason::NotHeld);
+        }
+        if let Some(reference) = order.lost.last().cloned() {
+            turn.run_then(Refund { reference }, Self::CALL.on_cleared(order.clone()));
+        } else {
+            let amount_cents = SEAT_PRICE_CENTS * order.seats.len() as u64;
+            let charge = Charge { reference: order.charged_as().clone(), card, amount_cents };
+            turn.run_then(charge, Self::CALL.on_charged(order.clone().without_card()));
+        }
+        self.enter(&order, Stage::Paying);
+    }
+
+    /// Ends an order that has got no lock. In a restored cluster, where every version is high, the
+    /// old one may have charged it all the same.
     fn give_up(&mut self, turn: &mut Turn<Self>, order: Order, reason: Reason) {
         let order = order.without_card();
-        if order.had_card && turn.version() >= order.version + RESTORE_GAP {
+        if order.had_card && turn.version() >= RESTORE_GAP && turn.is_upgrade_finished() {
+            let lost = SeatMap::CALL.lost_payments(turn.id(), order.seats.clone());
+            turn.ask(&order.sale, lost, Self::CALL.on_lost_payments(order.clone(), reason));
+        } else {
+            self.end_unpaid(turn, order, reason);
+        }
+    }
+
+    fn end_unpaid(&mut self, turn: &mut Turn<Self>, order: Order, reason: Reason) {
+        if order.had_card && (order.is_restored(turn) || !order.lost.is_empty()) {
             self.refund(turn, &order, reason);
         } else {
             self.enter(&order, Stage::Failed { reason });
         }
     }
 
+    /// Each lost payment in turn, and then its own.
     fn refund(&mut self, turn: &mut Turn<Self>, order: &Order, reason: Reason) {
-        let refund = Refund { reference: order.reference.clone() };
+        let refund = Refund { reference: order.lost.last().unwrap_or(order.charged_as()).clone() };
         turn.run_then(refund, Self::CALL.on_refunded(order.clone(), reason.clone()));
         self.enter(order, Stage::Refunding { reason });
     }
@@ -263,6 +344,15 @@ impl Checkout {
 impl Order {
     fn without_card(self) -> Self {
         Self { had_card: self.had_card || self.card.is_some(), card: None, ..self }
+    }
+
+    /// Only a restore raises an order's version so far.
+    fn is_restored(&self, turn: &Turn<Checkout>) -> bool {
+        turn.version() >= self.version + RESTORE_GAP
+    }
+
+    fn charged_as(&self) -> &String {
+        self.payment.as_ref().unwrap_or(&self.reference)
     }
 
     fn sell(&self, turn: &mut Turn<Checkout>) {

@@ -1,8 +1,7 @@
 //! The effects that move money, and the client of the payment server that performs them.
 //!
-//! The server must give every repeat of an `Idempotency-Key` the first answer, with one exception:
-//! it must decline any charge whose reference has been refunded. A slow charge can arrive after its
-//! refund, and so can the repeat of one by a cluster that was restored from a backup.
+//! The server must give every repeat of an `Idempotency-Key` the first answer. It must decline a new
+//! charge whose reference has been refunded, since a slow charge can arrive after its refund.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -17,6 +16,8 @@ use roost_sdk::{App, Effect, EffectError, data, serde_json};
 
 /// The environment variable that holds the payment server's base URL.
 pub const URL_SETTING: &str = "LARKSPUR_PAYMENT_URL";
+/// Begins the last part of a reference that holds its charge's key.
+pub(crate) const KEY_MARK: &str = "pay-";
 const TIMEOUT: Duration = Duration::from_secs(3);
 
 /// `POST /charges`, answered with 200 or, for a declined card, 402.
@@ -25,6 +26,15 @@ pub struct Charge {
     pub reference: String,
     pub card: String,
     pub amount_cents: u64,
+}
+
+impl Charge {
+    /// Two clusters that are restored from one file give an order the same reference, and must not
+    /// both charge it. A reference of the last release is its order's alone, and has no key in it.
+    pub fn key<'a>(&'a self, effect_key: &'a str) -> &'a str {
+        let last = self.reference.rsplit('/').next();
+        last.filter(|part| part.starts_with(KEY_MARK)).unwrap_or(effect_key)
+    }
 }
 
 #[data]
@@ -77,17 +87,17 @@ impl PaymentServer {
     }
 
     async fn charge(self: Arc<Self>, key: String, charge: Charge) -> Result<Verdict, EffectError> {
-        match self.post("charges", key, serde_json::to_string(&charge)?).await? {
+        match self.post("charges", charge.key(&key), serde_json::to_string(&charge)?).await? {
             StatusCode::PAYMENT_REQUIRED => Ok(Verdict::Declined),
             status => expect_ok(status).map(|()| Verdict::Approved),
         }
     }
 
     async fn refund(self: Arc<Self>, key: String, refund: Refund) -> Result<(), EffectError> {
-        expect_ok(self.post("refunds", key, serde_json::to_string(&refund)?).await?)
+        expect_ok(self.post("refunds", &key, serde_json::to_string(&refund)?).await?)
     }
 
-    async fn post(&self, path: &str, key: String, json: String) -> Result<StatusCode, EffectError> {
+    async fn post(&self, path: &str, key: &str, json: String) -> Result<StatusCode, EffectError> {
         let url = self.url.as_ref().ok_or_else(|| format!("{URL_SETTING} is not set"))?;
         let request = Request::post(format!("{url}/{path}"))
             .header(CONTENT_TYPE, "application/json")

@@ -91,6 +91,7 @@ impl Sim {
             let Charge { token } = serde_json::from_slice(&run.args).expect("a diarist's effect");
             let first = *self.audit.effects.entry(run.key.clone()).or_insert(token);
             assert_eq!(first, token, "two effects ran under the key {}", run.key);
+            self.payments.keys_of_tokens.entry(token).or_default().insert(run.key.clone());
             "null".into()
         });
         self.tally.note("effect runs");

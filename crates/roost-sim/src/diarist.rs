@@ -69,6 +69,12 @@ impl Diarist {
         turn.run_then(Charge { token }, Self::CALL.settled(token));
     }
 
+    pub fn charge_after(&mut self, turn: &mut Turn<Self>, token: u64, after_ms: u64) {
+        self.diary.push(&Note::AlarmSet { token });
+        let due = turn.now() + Duration::from_millis(after_ms);
+        turn.set_timer(&token.to_string(), due, Self::CALL.charge(token));
+    }
+
     /// Rings `times` times, setting the same timer for "now" each time.
     pub fn chime(&mut self, turn: &mut Turn<Self>, times: u64) {
         if let Some(token) = times.checked_sub(1) {

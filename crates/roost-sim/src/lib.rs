@@ -43,7 +43,6 @@ mod nemesis;
 mod network;
 mod on_call;
 mod payments;
-mod replaying_bank;
 mod restores;
 mod run;
 mod scenario;

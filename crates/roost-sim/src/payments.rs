@@ -1,4 +1,5 @@
-//! Larkspur's payment server, which outlives any one cluster.
+//! Larkspur's payment server, which outlives any one cluster. It gives every repeat of a key its
+//! first answer, as real ones do, and declines a new charge of a reference that has been refunded.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,55 +8,58 @@ use larkspur::payments::{Charge, Refund, Verdict};
 use roost_core::io::EffectRun;
 use roost_sdk::Effect;
 
-use crate::replaying_bank::ReplayingBank;
-
 #[derive(Default)]
 pub struct Payments {
-    /// The effect that first came under each key.
-    effects: BTreeMap<String, (String, Bytes)>,
-    /// By the order's id.
+    /// The name and arguments of the effect that first came under each key, and its answer.
+    answers: BTreeMap<String, (String, Bytes, Bytes)>,
+    /// By reference.
     pub charged: BTreeSet<String>,
     pub refunded: BTreeSet<String>,
-    /// If set, it answers instead.
-    pub(crate) replaying: Option<ReplayingBank>,
-}
-
-fn order_of(reference: &str) -> String {
-    reference.split('/').next().unwrap_or_default().to_owned()
+    /// The keys under which each diarist's effect has run, by its token.
+    pub(crate) keys_of_tokens: BTreeMap<u64, BTreeSet<String>>,
 }
 
 impl Payments {
+    /// How many charges the orders with this id have had.
+    pub fn charges(&self, order: &str) -> usize {
+        self.references(order).count()
+    }
+
+    /// How many of those have not been refunded.
+    pub fn standing_charges(&self, order: &str) -> usize {
+        self.references(order).filter(|reference| !self.refunded.contains(*reference)).count()
+    }
+
+    fn references(&self, order: &str) -> impl Iterator<Item = &String> {
+        self.charged.range(format!("{order}/")..format!("{order}0"))
+    }
+
     /// `None` if the effect is not one of Larkspur's.
     pub(crate) fn serve(&mut self, run: &EffectRun) -> Option<Bytes> {
         let EffectRun { name, key, args, .. } = run;
         // A diarist's effect may have the same name, but it is for no order.
-        let is_for_an_order = serde_json::from_slice::<serde_json::Value>(args)
-            .is_ok_and(|args| args.get("reference").is_some());
-        if !(is_for_an_order && [Charge::NAME, Refund::NAME].contains(&name.as_str())) {
-            return None;
-        }
-        if let Some(bank) = &mut self.replaying {
-            return Some(bank.serve(run));
-        }
-        let effect = (name.clone(), args.clone());
-        let earlier = self.effects.insert(key.clone(), effect.clone());
-        assert!(earlier.as_ref().is_none_or(|it| *it == effect), "two effects had the key {key}");
-        if name == Refund::NAME {
-            let Refund { reference } = serde_json::from_slice(args).expect("a refund");
-            self.refunded.insert(order_of(&reference));
-            return Some("null".into());
-        }
-        let Charge { reference, .. } = serde_json::from_slice(args).expect("a charge");
-        let order = order_of(&reference);
-        let verdict = if self.refunded.contains(&order) {
-            Verdict::Declined
-        } else {
-            assert!(
-                self.charged.insert(order) || earlier.is_some(),
-                "{reference} is charged twice"
-            );
-            Verdict::Approved
+        let Refund { reference } = serde_json::from_slice(args).ok()?;
+        let charge: Option<Charge> = match name.as_str() {
+            Charge::NAME => Some(serde_json::from_slice(args).expect("a charge")),
+            Refund::NAME => None,
+            _ => return None,
         };
-        Some(serde_json::to_vec(&verdict).expect("it is plain data").into())
+        let key = charge.as_ref().map_or(key.as_str(), |charge| charge.key(key));
+        if let Some((first_name, first_args, answer)) = self.answers.get(key) {
+            assert!((first_name, first_args) == (name, args), "two effects had the key {key}");
+            return Some(answer.clone());
+        }
+        let verdict = if charge.is_none() {
+            self.refunded.insert(reference);
+            None
+        } else if self.refunded.contains(&reference) {
+            Some(Verdict::Declined)
+        } else {
+            assert!(self.charged.insert(reference.clone()), "{reference} is charged twice");
+            Some(Verdict::Approved)
+        };
+        let answer = Bytes::from(serde_json::to_vec(&verdict).expect("it is plain data"));
+        self.answers.insert(key.to_owned(), (name.clone(), args.clone(), answer.clone()));
+        Some(answer)
     }
 }

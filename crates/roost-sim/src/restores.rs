@@ -15,11 +15,15 @@ use roost_sdk::Class;
 use roost_sdk::runtime::Call;
 use serde_json::{Value, json};
 
+use crate::diarist::Diarist;
 use crate::dice::{Dice, ms, secs, us};
 use crate::{Backup, Hazards, NetworkFaults, Seed, Sim, Tally, metros, object_key, plain_request};
 
 const SALE: &str = "gig";
 const BUYER: &str = "ada";
+/// The token of a charge that a timer makes. No restored order charges anew, so it alone shows that
+/// work which is done again has its old keys.
+const SUBSCRIPTION: u64 = 1;
 const WORLDS: [&[usize]; 3] = [&[5], &[3, 2, 1], &[5, 5]];
 
 /// # Panics
@@ -52,6 +56,8 @@ pub fn run_restore(seed: Seed) -> Tally {
         for order in &orders {
             tally.note(check_order(&mut sim, order));
         }
+        let keys = sim.payments.keys_of_tokens.get(&SUBSCRIPTION);
+        assert!(keys.is_none_or(|keys| keys.len() == 1), "the subscription is charged twice");
     }
     tally
 }
@@ -86,8 +92,9 @@ fn check_order(sim: &mut Sim, order: &ObjectKey) -> &'static str {
         }
     });
     let (is_sold, seat) = (stage == Some(Stage::Sold), seat_of(id));
-    let (charged, refunded) =
-        (sim.payments.charged.contains(id), sim.payments.refunded.contains(id));
+    assert!(sim.payments.charges(id) <= 1, "{id} is charged twice");
+    let charged = sim.payments.charges(id) == 1;
+    let refunded = charged && sim.payments.standing_charges(id) == 0;
     assert_eq!(is_sold, charged && !refunded, "{id} is {stage:?}: {charged}, refunded: {refunded}");
     let seat = read(sim, &object_key(SeatMap::NAME, SALE), "seat", &json!({"seat": seat}));
     assert_eq!(is_sold, seat["state"] == "sold", "{id} is {stage:?}, and its seat {seat}");
@@ -146,6 +153,7 @@ impl Shop {
             (SeatMap::NAME, "create", json!({"seats": Self::SEATS})),
             (Queue::NAME, "join", json!({"buyer": BUYER})),
             (Queue::NAME, "admit", json!({"count": 1})),
+            (Diarist::NAME, "charge_after", json!({"token": SUBSCRIPTION, "after_ms": 2500})),
         ] {
             let client = begin_write(sim, class, SALE, method, &args);
             sim.wait_for(client)

@@ -5,6 +5,7 @@
 mod chart;
 mod claim;
 mod lapses;
+mod references;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -13,6 +14,8 @@ use roost_sdk::{Caller, Cell, Refusal, State, Table, Timestamp, Turn, class, dat
 
 use self::claim::{Claim, held_by, locked_by};
 use self::lapses::Lapse;
+use self::references::Life;
+pub use self::references::Payment;
 use crate::page::DEFAULT_PAGE;
 
 /// Servers choose freely, but a user must not keep a hall to themselves.
@@ -35,6 +38,9 @@ pub struct SeatMap {
     /// The first `admissions` buyers of the sale's queue. Only those with the present `roll` count.
     admitted: Table<String, Timestamp>,
     admissions: Cell<u64>,
+    life: Cell<Life>,
+    /// How many payments each order's id has had. An id may be used again after a delete.
+    payments: Table<String, u64>,
 }
 
 #[data]
@@ -102,18 +108,19 @@ type Result<T> = std::result::Result<T, SeatRefusal>;
 #[class(name = "seatmap")]
 impl SeatMap {
     /// Opens a hall whose seats are numbered from 0.
-    pub fn create(&mut self, seats: u64) -> Result<()> {
+    pub fn create(&mut self, turn: &mut Turn<Self>, seats: u64) -> Result<()> {
         if self.hall.get().is_some() {
             return Err(SeatRefusal::Exists);
         }
         self.hall.set(&Some(Hall { seats, ..Hall::default() }));
+        self.life.set(&Life::new(turn));
         Ok(())
     }
 
     /// Like `create`, but no user can hold seats until the queue's `guard_hall` lets them in.
     pub fn create_guarded(&mut self, turn: &mut Turn<Self>, seats: u64) -> Result<()> {
         self.is_guarded.set(&turn.is_upgrade_finished());
-        self.create(seats)
+        self.create(turn, seats)
     }
 
     /// Keeps free seats for the buyer for `ttl_ms`. A user gets ten seats and ten minutes at most,
@@ -212,6 +219,37 @@ impl SeatMap {
         self.change(turn, &seats, Some(locked), held_by(&buyer, turn.now()))
     }
 
+    /// Like `lock`, and names the payment of the checkout with this `id`.
+    #[roost(internal)]
+    pub fn lock_to_pay(
+        &mut self,
+        turn: &mut Turn<Self>,
+        id: String,
+        order: String,
+        buyer: String,
+        seats: Seats,
+        ttl: Duration,
+    ) -> Result<Payment> {
+        self.lock(turn, order, buyer, seats.clone(), ttl)?;
+        let payment = self.next_payment(turn, &id, &seats);
+        self.payments.insert(&id, &(self.payments.get(&id).unwrap_or(0) + 1));
+        Ok(payment)
+    }
+
+    /// What the checkout may have been charged under before a restore, if it gets no lock here.
+    #[roost(internal)]
+    pub fn lost_payments(
+        &mut self,
+        turn: &mut Turn<Self>,
+        id: String,
+        seats: Seats,
+    ) -> Vec<String> {
+        match self.hall.get() {
+            Some(_) => self.next_payment(turn, &id, &seats).lost,
+            None => Vec::new(),
+        }
+    }
+
     /// Refused once the order's lock has lapsed.
     #[roost(internal)]
     pub fn sell(
@@ -262,6 +300,13 @@ impl SeatMap {
         let Some(mut hall) = self.hall.get() else { return };
         self.remove_lapsed_holds(turn, &mut hall);
         self.hall.set(&Some(hall));
+    }
+
+    fn next_payment(&mut self, turn: &Turn<Self>, id: &String, seats: &Seats) -> Payment {
+        let mut life = self.life.get();
+        life.catch_up(turn);
+        self.life.set(&life);
+        life.payment(turn.id(), id, seats, self.payments.get(id).unwrap_or(0))
     }
 
     /// Counts `seats` towards the user's limit, beside those that they still hold or are paying

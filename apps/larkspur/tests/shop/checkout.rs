@@ -183,6 +183,27 @@ fn charge_of_a_deleted_order_does_not_pay_for_the_next_with_its_id() {
     assert_eq!((stage(&world, ORDER), chart(&world)), (Stage::Paying, "hh.".into()));
 }
 
+#[test]
+fn order_in_a_hall_that_was_made_again_does_not_get_the_last_ones_approval() {
+    let world = ann_paying();
+    let first = world.take_effect::<Charge>().unwrap().args;
+    world.delete::<Checkout>(ORDER);
+    world.delete::<SeatMap>(HALL);
+    world.advance(Duration::from_millis(1));
+    world.call(HALL, SeatMap::CALL.create(3)).unwrap();
+    ann_holds_two_seats(&world);
+    start(&world, ORDER, Some("visa"), CART).unwrap();
+    assert_ne!(world.take_effect::<Charge>().unwrap().args.key("k"), first.key("k"));
+}
+
+#[test]
+fn charge_that_an_earlier_release_recorded_keeps_its_key() {
+    for reference in ["ann~1/7", "ann~1/1799141400000.3", "ann~/pay-1/1799141400000.3"] {
+        let charge = Charge { reference: reference.into(), card: "visa".into(), amount_cents: 1 };
+        assert_eq!(charge.key("k"), "k");
+    }
+}
+
 /// As release 0.1.0 stored it, card and all.
 const RELEASED_ORDER: &str = r#"{"reference":"ann~1/7","buyer":"ann","sale":"hall","seats":[0],
     "cart":null,"card":"visa","pay_within":{"secs":120,"nanos":0}}"#;

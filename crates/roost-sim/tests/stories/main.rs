@@ -37,6 +37,7 @@ mod placement;
 mod raw;
 mod regions;
 mod removed_rows;
+mod repeated_effects;
 mod replies;
 mod reservations;
 mod restores;

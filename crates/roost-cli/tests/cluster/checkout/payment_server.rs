@@ -135,14 +135,12 @@ impl PaymentServer {
     fn act(&self, Request { is_refund, key, body }: &Request) -> u16 {
         let mut books = self.books.lock().unwrap();
         let reference = body["reference"].as_str().unwrap().to_owned();
-        let status = if !is_refund && books.refunds.contains(&reference) {
-            402
-        } else if let Some(&first) = books.answers_by_key.get(key) {
+        let status = if let Some(&first) = books.answers_by_key.get(key) {
             first
         } else if *is_refund {
             books.refunds.insert(reference);
             200
-        } else if body["card"] == DECLINED_CARD {
+        } else if body["card"] == DECLINED_CARD || books.refunds.contains(&reference) {
             402
         } else {
             books

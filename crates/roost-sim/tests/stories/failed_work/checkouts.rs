@@ -12,9 +12,9 @@ const ORDER: &str = "ada~1";
 
 /// By class, or with none an effect.
 const STEPS_BEFORE_THE_LOCK: [(Option<&str>, &str); 3] =
-    [(Some("queue"), "position"), (Some("checkout"), "on_place"), (Some("seatmap"), "lock")];
+    [(Some("queue"), "position"), (Some("checkout"), "on_place"), (Some("seatmap"), "lock_to_pay")];
 const STEPS_UNDER_THE_LOCK: [(Option<&str>, &str); 4] = [
-    (Some("checkout"), "on_locked"),
+    (Some("checkout"), "on_locked_to_pay"),
     (None, "charge"),
     (Some("checkout"), "on_charged"),
     (Some("seatmap"), "sell"),
@@ -57,8 +57,8 @@ fn assert_ends(mut sim: Sim, expected: &str, flaw: Flaw) {
     assert_eq!(status["stage"], expected, "{flaw:?}");
     assert_eq!(seat["state"], if is_sold { "sold" } else { "free" }, "{flaw:?}");
     assert_eq!(tickets.as_array().unwrap().len(), usize::from(is_sold), "{flaw:?}");
-    assert!(sim.payments().charged.contains(ORDER), "{flaw:?}");
-    assert_eq!(sim.payments().refunded.contains(ORDER), !is_sold, "{flaw:?}");
+    assert_eq!(sim.payments().charges(ORDER), 1, "{flaw:?}");
+    assert_eq!(sim.payments().standing_charges(ORDER), usize::from(is_sold), "{flaw:?}");
 }
 
 #[test]

@@ -13,7 +13,6 @@ mod loads;
 mod lost_regions;
 mod orders;
 mod repairs;
-mod repeated_effects;
 pub mod setup;
 mod slow_machines;
 mod unlisted_work;
