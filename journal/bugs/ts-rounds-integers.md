@@ -18,7 +18,7 @@ Writing had the mistake too: `JSON.stringify(2 ** 60)` gives digits that are ano
 | Generate `number \| bigint` for 64-bit results | Ordinary counts and positions are such results, so most programs would stop compiling. Results stay typed `number`, and arguments take both |
 | Match whole strings with one regular expression | Its backtracking grows with the escapes in a string of megabytes |
 
-**Still so.** A decimal with more digits than a double holds is read as the nearest double, since JavaScript has no type for it. Rust's `Value` does the same.
+[Long decimals](clients-round-long-decimals.md) were fixed later.
 
 **Test.** Three tests of large numbers in `inputs.test.ts`, which failed before.
 

@@ -2,12 +2,14 @@
 //
 // An integer beyond ±(2⁵³ - 1) is a `bigint`, both ways. A `number` of that size is a double that
 // may have been rounded, so it is written with an exponent, which no integer parameter takes.
+// Any other number that a double would change is a `LongDecimal`, both ways.
 
 import { kindOf } from "./inputs.js";
+import { LongDecimal, survivesAsDouble } from "./long-decimal.js";
 import { randomText } from "./random.js";
 
-/** No unsafe integer has fewer digits. */
-const LONG_DIGITS = /\d{16}/;
+/** A double holds every number that has neither this many digits nor this long an exponent. */
+const LONG_DIGITS = /[\d.]{16}|\d[eE][+-]?\d{3}/;
 /** Enough of JSON's tokens to tell a number from digits in a string. */
 const TOKENS = /\\.|"|-?\d[\d.eE+-]*/g;
 const INTEGER = /^-?\d+$/;
@@ -26,13 +28,19 @@ export function readJson(text: string): unknown {
   let isInString = false;
   const marked = text.replace(TOKENS, (token) => {
     if (token === '"') isInString = !isInString;
-    const isUnsafe = !isInString && INTEGER.test(token) && !Number.isSafeInteger(Number(token));
-    return isUnsafe ? `"${mark}${token}"` : token;
+    return !isInString && wouldChange(token) ? `"${mark}${token}"` : token;
   });
   if (marked.length === text.length) return JSON.parse(text);
-  return JSON.parse(marked, (_, value: unknown) =>
-    typeof value === "string" && value.startsWith(mark) ? BigInt(value.slice(mark.length)) : value,
-  );
+  return JSON.parse(marked, (_, value: unknown) => {
+    if (typeof value !== "string" || !value.startsWith(mark)) return value;
+    const number = value.slice(mark.length);
+    return INTEGER.test(number) ? BigInt(number) : new LongDecimal(number);
+  });
+}
+
+function wouldChange(token: string): boolean {
+  if (!LONG_DIGITS.test(token)) return false;
+  return INTEGER.test(token) ? !Number.isSafeInteger(Number(token)) : !survivesAsDouble(token);
 }
 
 /** Throws a `TypeError` for a value that would arrive as another, such as NaN or a promise. */
@@ -43,6 +51,7 @@ export function writeJson(args: unknown): string {
     return mark + number;
   };
   const text = JSON.stringify(args, function (this: Record<string, unknown>, name, value: unknown) {
+    if (value instanceof LongDecimal) return verbatim(value.text);
     if (isLost(this, name, value)) {
       const place = name === "" ? "the arguments" : `"${name}" in the arguments`;
       throw new TypeError(`JSON cannot hold ${kindOf(this[name])}, given as ${place}`);

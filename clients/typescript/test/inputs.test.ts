@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
-import { Roost } from "../src/index.js";
+import { LongDecimal, Roost } from "../src/index.js";
 import { answer, fakeGateway, hangUp, logAt, problem, type Step } from "./fake-gateway.js";
 
 /** Gets past the compiler, as plain JavaScript does. */
@@ -94,6 +94,25 @@ test("every digit of a large integer is read, and written back", async (t) => {
   const echo = await echoGateway(t);
   await logAt(echo).call("put", result as object);
   assert.deepEqual(echo.bodies, [stored]);
+});
+
+test("every digit of a long decimal is read, and written back", async (t) => {
+  const stored =
+    "[0.1234567890123456789012,-12345678.123456789012,1e-400,1E+400,9007199254740993.0]";
+  const source = await fakeGateway(t, (it) => it.end(`{"result":${stored},"version":1}`));
+  const value = (await logAt(source).read("get")).result as LongDecimal[];
+  assert.equal(`[${value}]`, stored);
+  assert.equal(Number(value[0]), 0.12345678901234568);
+  const echo = await echoGateway(t);
+  await logAt(echo).call("put", { value });
+  assert.deepEqual(echo.bodies, [`{"value":${stored}}`]);
+  assert.throws(() => new LongDecimal('1,"admin":true'), TypeError);
+});
+
+test("a decimal that a double holds is a number, however it is spelt", async (t) => {
+  const stored = "[1.50000000000000000000,0.000000000000000000012,1.7976931348623157e308,-0.0e100]";
+  const source = await fakeGateway(t, (it) => it.end(`{"result":${stored},"version":1}`));
+  assert.deepEqual((await logAt(source).read("get")).result, [1.5, 1.2e-20, Number.MAX_VALUE, -0]);
 });
 
 test("a large double comes back as itself, and never passes for an integer", async (t) => {

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::process::Command;
 
 use roost_client::{Error, Method};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
@@ -70,4 +72,35 @@ async fn a_number_that_json_would_turn_into_null_is_refused_unsent() {
         assert_eq!(client.object("register", "r").call::<()>("put", &args).await.is_ok(), is_sent);
     }
     assert_eq!(gateway.writes().len(), 1);
+}
+
+async fn read_as<R: DeserializeOwned>(result: &str) -> Result<R, Error> {
+    let client = Gateway::start(vec![(200, reply_of(result))]).await.client();
+    Ok(client.object("register", "r").read("get", &()).await?.result)
+}
+
+#[derive(Debug, Deserialize)]
+enum Entry {
+    Priced { total: u128, rate: f64, note: Option<Value> },
+}
+
+#[tokio::test]
+async fn a_value_refuses_a_number_that_it_would_round() {
+    for number in ["0.1234567890123456789012", "18446744073709551617", "-1e-400"] {
+        let result = format!(r#"{{"a\\":["\"",{number}]}}"#);
+        assert!(matches!(read_as::<Value>(&result).await, Err(Error::BadReply(_))), "{number}");
+        assert_eq!(read_as::<Box<RawValue>>(&result).await.unwrap().get(), result);
+        let entry = format!(r#"{{"Priced":{{"total":1,"rate":1,"note":{number}}}}}"#);
+        assert!(matches!(read_as::<Entry>(&entry).await, Err(Error::BadReply(_))), "{number}");
+    }
+}
+
+#[tokio::test]
+async fn long_numbers_are_read_wherever_they_are_kept_or_a_double_is_asked_for() {
+    let note = r#"[0.30000000000000004,0.500000000000000000000,1E2,"0.50000000000000000000001"]"#;
+    let members = r#""total":18446744073709551617,"rate":0.250000000000000000000001"#;
+    let entry = format!(r#"{{"Priced":{{{members},"note":{note}}}}}"#);
+    let Entry::Priced { total, rate, note: read } = read_as(&entry).await.unwrap();
+    assert_eq!((total, rate.to_string().as_str()), ((1 << 64) + 1, "0.25"));
+    assert_eq!(read, note.parse().ok());
 }
