@@ -15,4 +15,5 @@ In the tester's script, with nginx serving the new `shop.js`, counts were at mos
 
 **Cost.** Up to one more snapshot read in 1.5 s for each watch with no socket. The load was not measured.
 
-**Tests.** `watch-opening.test.ts`. Five older tests count on the order of their reads, so they now stop the interval timers.
+**Tests.** `watch-opening.test.ts`. Five older tests counted on the order of their reads, and at first stopped the interval timers, which a model reviewer
+judged weaker. They now run with polling on, and their gateways answer by the kind of request. [A later fix](polls-use-up-rate.md) changed the times above.

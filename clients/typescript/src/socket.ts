@@ -8,11 +8,13 @@ import { WebSocket } from "#websocket";
 import { type Answer, type Problem, RoostError, unanswered } from "./answer.js";
 import { readJson } from "./json.js";
 
+/** A socket is `open` until a ping has been answered, and then `prompt` or `late` as its pings are. */
+export type Contact = "open" | "prompt" | "late";
+
 export interface Listener {
   onAnswer(answer: Answer): void;
   onError(error: RoostError): void;
-  /** The gateway's frames come promptly, or have stopped doing so. */
-  onContact(isHeard: boolean): void;
+  onContact(contact: Contact): void;
 }
 
 type Frame = { id: number } & (Answer | { error: Problem });
@@ -23,6 +25,8 @@ const PING_EVERY_SECONDS = 3;
 /** If a ping takes this long, so do updates, whether the path is silent or backed up. */
 const LATE_SECONDS = 2;
 const MAX_SILENT_SECONDS = 9;
+/** A gap this long between two ticks means that the page, or its machine, was asleep. */
+const ASLEEP_MS = 5_000;
 const NORMAL_CLOSURE = 1000;
 const TOKEN_LAPSED = 1008;
 
@@ -33,11 +37,13 @@ export class Socket {
   readonly #watches = new Map<number, { frame: string; listener: Listener }>();
   readonly #ticker = setInterval(() => this.#tick(), 1000);
   #lastId = PING_ID;
-  /** Ticks are counted, so that a page whose timers were held up raises no false alarm. */
+  /** Ticks are counted, so that a page whose timers were held up keeps its socket. */
   #silentSeconds = 0;
   #secondsSincePing = 0;
   #awaitsPong = false;
-  #isHeard = false;
+  /** By the wall clock, since the other stands still while a machine sleeps. */
+  #tickedAt = Date.now();
+  #contact: Contact | undefined;
   #hasOpened = false;
   #isClosed = false;
 
@@ -60,7 +66,7 @@ export class Socket {
       this.#hasOpened = true;
       for (const [id, { frame }] of this.#watches) this.#send(id, frame);
       this.#silentSeconds = 0;
-      this.#setHeard(true);
+      this.#report("open");
     };
     this.#socket.onmessage = ({ data }) => this.#receive(data);
     this.#socket.onerror = () => this.break();
@@ -72,12 +78,17 @@ export class Socket {
     const id = ++this.#lastId;
     this.#watches.set(id, { frame, listener });
     this.#send(id, frame);
-    if (this.#isHeard) listener.onContact(true);
+    // Only the next ping can vouch for this watch.
+    if (this.#contact !== undefined && this.#contact !== "late") listener.onContact("open");
     return () => {
       if (!this.#watches.delete(id)) return;
       if (this.#watches.size === 0) this.break(false);
       else this.#send(id, `"op":"cancel"`);
     };
+  }
+
+  get hasOpened(): boolean {
+    return this.#hasOpened;
   }
 
   break(isGatewayAtFault = true): void {
@@ -111,10 +122,10 @@ export class Socket {
     }
   }
 
-  #setHeard(isHeard: boolean): void {
-    if (isHeard === this.#isHeard) return;
-    this.#isHeard = isHeard;
-    for (const { listener } of this.#watches.values()) listener.onContact(isHeard);
+  #report(contact: Contact): void {
+    if (contact === "late" && this.#contact === "late") return;
+    this.#contact = contact;
+    for (const { listener } of this.#watches.values()) listener.onContact(contact);
   }
 
   /**
@@ -129,15 +140,18 @@ export class Socket {
 
   #onPong(): void {
     this.#awaitsPong = false;
-    if (this.#secondsSincePing < LATE_SECONDS) this.#setHeard(true);
+    if (this.#secondsSincePing < LATE_SECONDS) this.#report("prompt");
     else this.#ping();
   }
 
   #tick(): void {
+    const hasSlept = Date.now() - this.#tickedAt >= ASLEEP_MS;
+    this.#tickedAt = Date.now();
     if (++this.#silentSeconds >= MAX_SILENT_SECONDS) this.break();
     if (this.#socket.readyState !== WebSocket.OPEN) return;
-    this.#secondsSincePing++;
+    this.#secondsSincePing += hasSlept ? PING_EVERY_SECONDS : 1;
+    if (hasSlept) this.#report("late");
     if (!this.#awaitsPong && this.#secondsSincePing >= PING_EVERY_SECONDS) this.#ping();
-    if (this.#awaitsPong && this.#secondsSincePing >= LATE_SECONDS) this.#setHeard(false);
+    if (this.#awaitsPong && this.#secondsSincePing >= LATE_SECONDS) this.#report("late");
   }
 }

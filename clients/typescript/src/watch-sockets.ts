@@ -2,12 +2,16 @@
 // present token, so it never runs under a token that has lapsed or was another user's.
 
 import { type RoostError, UNAVAILABLE } from "./answer.js";
+import { backoffMs, sleep } from "./backoff.js";
 import type { Gateways } from "./gateways.js";
 import { type Listener, Socket } from "./socket.js";
 
 export class WatchSockets {
   readonly #gateways: Gateways;
   readonly #open = new Map<string, Socket>();
+  /** Of sockets that did not open. All watches share one wait, since each try counts as a request. */
+  #failures = 0;
+  #retryAt = 0;
 
   constructor(gateways: Gateways) {
     this.#gateways = gateways;
@@ -22,6 +26,9 @@ export class WatchSockets {
     listener: Omit<Listener, "onError">,
     signal: AbortSignal,
   ): Promise<never> {
+    while (this.#retryAt > performance.now()) {
+      await sleep(this.#retryAt - performance.now(), signal);
+    }
     const token = await this.#gateways.token(signal);
     signal.throwIfAborted();
     const socket = this.#socketFor(this.#gateways.current, token);
@@ -46,10 +53,12 @@ export class WatchSockets {
 
   #socketFor(gateway: string, token: string | undefined): Socket {
     const name = JSON.stringify([gateway, token]);
-    const socket =
+    const socket: Socket =
       this.#open.get(name) ??
       new Socket(gateway, token, (isGatewayAtFault) => {
         this.#open.delete(name);
+        this.#failures = socket.hasOpened ? 0 : this.#failures + 1;
+        this.#retryAt = socket.hasOpened ? 0 : performance.now() + backoffMs(this.#failures);
         if (isGatewayAtFault) this.#gateways.abandon(gateway);
       });
     this.#open.set(name, socket);

@@ -3,8 +3,8 @@
 /** While a watch is `stalled`, the object may have changed without its user hearing of it. */
 export type WatchStatus = "current" | "stalled";
 
-/** For how long a read vouches for a watch that has no socket yet, and one may lag its session. */
-const GRACE_MS = 3_000;
+/** For how long a watch may wait for an answer, or lag its session. */
+export const GRACE_MS = 3_000;
 
 type Timer = ReturnType<typeof setTimeout>;
 
@@ -22,15 +22,19 @@ export class StatusReporter {
     this.#onStatus = onStatus;
   }
 
+  has(doubt: Doubt): boolean {
+    return this.#doubts.has(doubt);
+  }
+
   raise(doubt: Doubt): void {
     this.#doubts.add(doubt);
     this.#tell();
   }
 
   /** Raises it unless it is cleared in time. */
-  raiseSoon(doubt: Doubt): void {
+  raiseSoon(doubt: Doubt, inMs = GRACE_MS): void {
     if (this.#onStatus === undefined || this.#isStopped || this.#timers.has(doubt)) return;
-    const timer = setTimeout(() => this.raise(doubt), GRACE_MS);
+    const timer = setTimeout(() => this.raise(doubt), inMs);
     this.#timers.set(doubt, timer);
   }
 

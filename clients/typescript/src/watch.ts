@@ -5,13 +5,19 @@
 
 import { type Answer, foreign, RoostError, UNAUTHORIZED } from "./answer.js";
 import { backoffMs, sleep } from "./backoff.js";
+import type { Contact } from "./socket.js";
 import type { WatchSockets } from "./watch-sockets.js";
-import { StatusReporter, type WatchStatus } from "./watch-status.js";
+import { GRACE_MS, StatusReporter, type WatchStatus } from "./watch-status.js";
 
 /** A feed lags writes by less than this, so an answer that is behind is usually soon replaced. */
 const CATCH_UP_AFTER_MS = 250;
-/** Often enough that each read is answered while the one before it still vouches for the watch. */
-const POLL_EVERY_MS = 1_500;
+/** A read vouches for a watch for this long after it was sent, as a socket's ping does. */
+const VOUCHES_FOR_MS = 5_000;
+/**
+ * Each wait between reads is in this range, so that many watches do not read at once. A user's 100
+ * watches then take under 60 of that user's 100 requests a second.
+ */
+const POLL_AFTER_MS = { least: 1_500, most: 2_000 };
 
 /** What is watched, as one session sees it. */
 export interface Subject {
@@ -44,7 +50,7 @@ export class Watch {
   /** Since when each answer has been behind the session. */
   #behindSince: number | undefined;
   #isCatchingUp = false;
-  #stopPolling = () => {};
+  #polling: AbortController | undefined;
 
   constructor(subject: Subject, sockets: WatchSockets, { onStatus, signal }: WatchOptions) {
     this.#subject = subject;
@@ -90,7 +96,7 @@ export class Watch {
   }
 
   /**
-   * Each connection starts with a read, over HTTP, because a browser does not say why a socket
+   * Reads over HTTP come before each connection, because a browser does not say why a socket
    * failed to open, and a bad token must not be retried for ever.
    */
   async #feed(isMoreWanted: Promise<void>): Promise<void> {
@@ -98,21 +104,23 @@ export class Watch {
     this.#status.raiseSoon("unfed");
     for (let failures = 0; ; failures++) {
       if (failures > 0) await sleep(backoffMs(failures), signal);
-      this.#stopPolling();
-      if (!(await this.#refresh(signal))) continue;
-      await isMoreWanted;
-      this.#startPolling();
+      if (this.#polling === undefined) {
+        if (!(await this.#refresh(signal))) continue;
+        await isMoreWanted;
+        this.#startPolling();
+      }
 
       let hadContact = false;
       const onAnswer = (answer: Answer) => {
         failures = 0;
         this.#offer(answer);
       };
-      const onContact = (isHeard: boolean) => {
+      const onContact = (contact: Contact) => {
         hadContact = true;
         this.#stopPolling();
-        if (isHeard) this.#status.clear("unfed");
-        else this.#status.raise("unfed");
+        if (contact === "late") this.#status.raise("unfed");
+        // An open socket does not show that it has brought what was missed.
+        else if (contact === "prompt" || !this.#status.has("unfed")) this.#status.clear("unfed");
       };
       try {
         const frame = this.#subject.frame(this.#version);
@@ -126,31 +134,37 @@ export class Watch {
 
   /** Where no socket can open, these reads keep the watch current. */
   async #refresh(signal: AbortSignal): Promise<boolean> {
+    const sentAt = performance.now();
     if (!(await this.#read(true, signal)) || signal.aborted) return false;
-    this.#status.clear("unfed");
-    this.#status.raiseSoon("unfed");
+    const tookMs = performance.now() - sentAt;
+    if (tookMs >= GRACE_MS) this.#status.raise("unfed");
+    else {
+      this.#status.clear("unfed");
+      this.#status.raiseSoon("unfed", VOUCHES_FOR_MS - tookMs);
+    }
     return true;
   }
 
   /** A socket can take seconds to open or fail, above all in a browser where others have failed. */
   #startPolling(): void {
     if (this.#ended.signal.aborted) return;
-    const stopped = new AbortController();
-    let isReading = false;
-    const timer = setInterval(async () => {
-      if (isReading) return;
-      isReading = true;
-      try {
-        await this.#refresh(stopped.signal);
-      } catch (error) {
-        if (!stopped.signal.aborted) this.#fail(error);
-      }
-      isReading = false;
-    }, POLL_EVERY_MS);
-    this.#stopPolling = () => {
-      clearInterval(timer);
-      stopped.abort();
-    };
+    this.#polling = new AbortController();
+    const { signal } = this.#polling;
+    this.#poll(signal).catch((error) => {
+      if (!signal.aborted) this.#fail(error);
+    });
+  }
+
+  async #poll(signal: AbortSignal): Promise<never> {
+    const { least, most } = POLL_AFTER_MS;
+    for (let read: Promise<unknown> = Promise.resolve(); ; read = this.#refresh(signal)) {
+      await Promise.all([read, sleep(least + Math.random() * (most - least), signal)]);
+    }
+  }
+
+  #stopPolling(): void {
+    this.#polling?.abort();
+    this.#polling = undefined;
   }
 
   /** Whether a socket's error may be over by the next read, which then decides. */

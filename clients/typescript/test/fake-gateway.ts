@@ -21,6 +21,11 @@ export function problem(status: number, outcome: string, more: object = {}): Ste
   };
 }
 
+/** A watch may poll whenever its socket is slow to open, so its snapshots get a step of their own. */
+export function snapshotsApart(snapshot: Step, other: Step): Step {
+  return (response) => (response.req.headers["roost-read"] ? snapshot : other)(response);
+}
+
 export const hangUp: Step = (response) => response.destroy();
 
 /** Answers each request with the next step, and with the last one from then on, until frozen. */

@@ -5,7 +5,7 @@ import { once } from "node:events";
 import { type TestContext, test } from "node:test";
 import type { WebSocket } from "ws";
 import { Roost } from "../src/index.js";
-import { answer, fakeGateway, logAt, problem, type Step } from "./fake-gateway.js";
+import { answer, fakeGateway, logAt, problem, type Step, snapshotsApart } from "./fake-gateway.js";
 
 const LIMIT = { timeout: 20_000 };
 const STALLED = { status: 503, retryable: true };
@@ -79,8 +79,7 @@ test("a watch keeps the arguments that it was given", LIMIT, async (t) => {
 });
 
 test("a watch yields nothing behind its client's write, and asks the owner", LIMIT, async (t) => {
-  t.mock.timers.enable({ apis: ["setInterval"] });
-  const gateway = await watchedGateway(t, answer(null, 1), answer(null, 5));
+  const gateway = await watchedGateway(t, snapshotsApart(answer(null, 1), answer(null, 5)));
   const log = logAt(gateway);
   const { versions } = follow(t, log);
   const watch = await gateway.watch(0);
@@ -88,12 +87,12 @@ test("a watch yields nothing behind its client's write, and asks the owner", LIM
   watch.send({ version: 4 });
   await until(t, () => versions.length > 1);
   assert.deepEqual(versions, [1, 5]);
-  assert.equal(gateway.requests.at(-1)?.["roost-read"], undefined);
+  const ownerCalls = gateway.requests.filter((it) => it["roost-read"] === undefined);
+  assert.equal(ownerCalls.length, 2, "the write and one read");
 });
 
 test("an answer that waited for a slow loop is held to the session too", LIMIT, async (t) => {
-  t.mock.timers.enable({ apis: ["setInterval"] });
-  const gateway = await watchedGateway(t, answer(null, 1), answer(null, 5));
+  const gateway = await watchedGateway(t, snapshotsApart(answer(null, 1), answer(null, 5)));
   const log = logAt(gateway);
   const answers = log.watch("length", {}, { signal: t.signal });
   await answers.next();
@@ -107,13 +106,14 @@ test("an answer that waited for a slow loop is held to the session too", LIMIT, 
 });
 
 test("an update that follows an error does not stop a busy loop's watch", LIMIT, async (t) => {
-  t.mock.timers.enable({ apis: ["setInterval"] });
-  const gateway = await watchedGateway(t, answer(null, 1), answer(null, 9));
+  let read = answer(null, 1);
+  const gateway = await watchedGateway(t, (response) => read(response));
   const answers = logAt(gateway).watch("length", {}, { signal: t.signal });
   await answers.next();
   const [second, watch] = [answers.next(), await gateway.watch(0)];
   watch.send({ version: 2 });
   await second;
+  read = answer(null, 9);
   watch.send({ error: STALLED });
   watch.send({ version: 3 });
   await once(watch.socket, "close");
@@ -188,6 +188,44 @@ test("a watch is stalled while its path is silent or backed up", LIMIT, async (t
   second.send({ error: { status: 400, retryable: false } });
   await until(t, () => statuses.length > 2);
   assert.deepEqual([statuses.at(-1), gateway.watches.length], ["current", 1]);
+});
+
+test("a watch is stalled as soon as its machine wakes from sleep", LIMIT, async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval"] });
+  const gateway = await watchedGateway(t, answer(null, 1));
+  const { statuses } = follow(t, logAt(gateway));
+  await gateway.watch(0);
+  const inAnHour = Date.now() + 3_600_000;
+  t.mock.method(Date, "now", () => inAnHour);
+  t.mock.timers.tick(1_000);
+  assert.deepEqual(statuses, ["current", "stalled"]);
+  (await gateway.ping(0)).send({});
+  await until(t, () => statuses.at(-1) === "current");
+});
+
+test("neither a slow read nor an open socket vouches for a watch", LIMIT, async (t) => {
+  t.mock.timers.enable({ apis: ["setInterval"] });
+  const gateway = await watchedGateway(t, (response) => {
+    setTimeout(answer(null, 1), 3_100, response);
+  });
+  const { versions, statuses } = follow(t, logAt(gateway));
+  await gateway.watch(0);
+  assert.deepEqual([versions, statuses], [[1], ["stalled"]]);
+  t.mock.timers.tick(3_000);
+  (await gateway.ping(0)).send({});
+  await until(t, () => statuses.at(-1) === "current");
+});
+
+test("with no socket, a user's 100 watches leave room in the user's rate", LIMIT, async (t) => {
+  const gateway = await fakeGateway(t, answer(null, 1));
+  let sockets = 0;
+  gateway.sockets.shouldHandle = () => ++sockets < 0;
+  const [log, began] = [logAt(gateway), performance.now()];
+  for (let watches = 0; watches < 100; watches++) follow(t, log);
+  await until(t, () => gateway.requests.length >= 300);
+  const seconds = (performance.now() - began) / 1000;
+  assert(seconds >= 3, `each watch read three times in ${seconds} s`);
+  assert(sockets <= 20 + 2 * seconds, `${sockets} sockets were tried in ${seconds} s`);
 });
 
 test("where no socket can open, reads keep a watch current", LIMIT, async (t) => {

@@ -4,7 +4,7 @@ import type { ServerResponse } from "node:http";
 import { test } from "node:test";
 import type { WebSocket, WebSocketServer } from "ws";
 import { sleep } from "../src/backoff.js";
-import { answer, fakeGateway, logAt, problem } from "./fake-gateway.js";
+import { answer, fakeGateway, logAt, problem, snapshotsApart } from "./fake-gateway.js";
 
 /** The next socket to open, once it has sent its first frame. */
 async function nextWatch(sockets: WebSocketServer) {
@@ -24,7 +24,6 @@ function watchAt(gateways: { url: string }[], signal?: AbortSignal) {
 }
 
 test("a watch resumes at the next gateway with no step back", async (t) => {
-  t.mock.timers.enable({ apis: ["setInterval"] });
   const first = await fakeGateway(t, answer(null, 5));
   const second = await fakeGateway(t, answer(null, 5));
   const stop = new AbortController();
@@ -87,9 +86,9 @@ test("a watch follows the calls that have left a frozen gateway", {
 });
 
 test("a watch stays through a stall that moves a call", { timeout: 30_000 }, async (t) => {
-  t.mock.timers.enable({ apis: ["setInterval"] });
   const held: ServerResponse[] = [];
-  const stalled = await fakeGateway(t, answer(null, 1), (response) => held.push(response));
+  const hold = (response: ServerResponse) => held.push(response);
+  const stalled = await fakeGateway(t, snapshotsApart(answer(null, 1), hold));
   const spare = await fakeGateway(t, (response) => {
     // Only a write is a POST, and the stall ends as it arrives here.
     if (response.req.method === "POST") held.forEach(answer(null, 1));
