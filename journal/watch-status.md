@@ -25,7 +25,7 @@ Where no WebSocket can open, a TypeScript watch lives on its reads. Calling each
 | The gateway froze | 4.2 s, of 2 to 5 by design |
 | It thawed | 0.1 s |
 
-**Still slower.** The Rust ping shares a connection only with HTTP/2 watches, and only with one of their connections. Another that dies alone is noticed after 10 to 20 s.
+**Since replaced in part** by [heartbeats](watch-heartbeats.md). The Rust ping shared a connection only with HTTP/2 watches, so another that died alone was noticed after 10 to 20 s.
 A model tester then found where the status was wrong: on [a slow link](bugs/slow-link-watch-says-current.md), [behind nginx](bugs/rust-watch-current-behind-nginx.md)
 and [in Chromium with no sockets](bugs/chromium-watch-without-sockets.md).
 

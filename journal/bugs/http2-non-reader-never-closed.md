@@ -15,4 +15,4 @@ other streams, but needs a handle that hyper does not give. While the socket its
 **Tests.** `an_http2_client_that_takes_nothing_is_closed_and_gets_its_share_back`, which waits out the real 30 s, and `each_caller_keeps_only_its_share_of_answers_unread`. Both failed before the fix.
 
 **Cost.** An allocation for each 16 KiB sent over HTTP/2, not measured. A client that pauses its only large download for 30 s loses its connection's other streams too. One that reads some streams and not others stays open,
-as does an unread watch of small updates. Their caller's share and the limit on watches bound them.
+within its caller's share. [An unread watch of small updates](unread-http2-watch.md) was fixed later.

@@ -3,9 +3,10 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { once } from "node:events";
+import { readFileSync } from "node:fs";
 import { createServer, type ServerResponse } from "node:http";
-import type { AddressInfo } from "node:net";
-import { after, test } from "node:test";
+import { type AddressInfo, connect, createServer as createTcpServer } from "node:net";
+import { after, type TestContext, test } from "node:test";
 import type { Page } from "playwright-core";
 import { Roost } from "roost-client";
 import { startCluster } from "roost-client/testing";
@@ -106,5 +107,50 @@ test("an EventSource hears when its watch stalls, and when that ends with no cha
   await hears(/stalled$/);
   fault("heal");
   await hears(/^message( current)+( stalled)+ current/);
+  await page.close();
+});
+
+/** A way to the node on which all that the node sends comes `lagMs` late, as behind a queue. */
+async function laggingLink(t: TestContext, url: string) {
+  const link = { url: "", lagMs: 0 };
+  const proxy = createTcpServer((page) => {
+    const node = connect(Number(new URL(url).port), "127.0.0.1");
+    let passed: Promise<unknown> = Promise.resolve();
+    page.pipe(node).on("data", (bytes) => {
+      const due = new Promise((resolve) => setTimeout(resolve, link.lagMs));
+      passed = Promise.all([passed, due]).then(() => page.write(bytes));
+    });
+    for (const end of [page, node]) {
+      end.on("error", () => {});
+      t.after(() => end.destroy());
+    }
+  }).listen(0, "127.0.0.1");
+  await once(proxy, "listening");
+  t.after(() => proxy.close());
+  link.url = `http://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+  return link;
+}
+
+test("the manual's EventSource and the shop both say when their news comes late", async (t) => {
+  const [link, sale] = [await laggingLink(t, near), `late@${sites[0]}`];
+  const page = await enter(sale, link.url);
+  const manual = readFileSync("../../../docs/http.md", "utf8");
+  await page.evaluate(`{ ${/```js\n(function watch.*?)```/s.exec(manual)?.[1]}
+    watch("/v1/objects/seatmap/${sale}/counts",
+      ({ held }) => { document.body.dataset.held = held; },
+      (isStale) => { document.body.dataset.stale = isStale; }); }`);
+  const warning = page.getByText("These seats and counts may be out of date");
+  await page.locator('body[data-stale="false"]').waitFor();
+
+  link.lagMs = 4_000;
+  await page.locator('body[data-stale="true"]').waitFor();
+  await roost.object("seatmap", sale).call("hold", { buyer: "bob", seats: [0], ttl_ms: 120_000 });
+  await page.locator('body[data-held="1"]').waitFor();
+  assert.equal(await page.locator("body").getAttribute("data-stale"), "true");
+  await warning.waitFor();
+
+  link.lagMs = 0;
+  await page.locator('body[data-stale="false"]').waitFor();
+  await warning.waitFor({ state: "hidden" });
   await page.close();
 });

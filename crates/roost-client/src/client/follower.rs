@@ -16,6 +16,8 @@ use crate::gateways::Gateway;
 use crate::gateways::pulse::{self, Beat};
 use crate::transport::attempt_timeout_of;
 use crate::transport::events::Events;
+use crate::transport::http::Endpoint;
+use crate::transport::proof::{self, Proofs};
 use crate::transport::socket::Answers;
 use crate::{Client, Error, Problem, Protocol};
 
@@ -37,15 +39,22 @@ pub(super) struct Follower {
 }
 
 enum Feed {
-    Events(Events),
+    Events(Box<Events>),
     Socket(Answers),
 }
 
 impl Feed {
-    async fn next(&mut self, gateway: &str) -> Answer {
+    async fn next(&mut self, gateway: &Endpoint) -> Answer {
         match self {
             Self::Events(events) => events.next(gateway).await,
-            Self::Socket(answers) => answers.next(gateway).await,
+            Self::Socket(answers) => answers.next(&gateway.url).await,
+        }
+    }
+
+    fn proofs(&self) -> Option<Proofs> {
+        match self {
+            Self::Events(events) => events.proofs(),
+            Self::Socket(answers) => answers.proofs.clone(),
         }
     }
 }
@@ -95,11 +104,10 @@ impl Follower {
     async fn drain(&self, gateway: &Arc<Gateway>, mut feed: Feed) -> Error {
         let (shared, url) = (&self.client.0, &gateway.endpoint.url);
         let silent = || Error::lost(url, "it has fallen silent");
-        let mut beats = pulse::follow(gateway, &shared.http);
-        self.mailbox.set_gateway_late(*beats.borrow() == Beat::Late);
+        let proofs = feed.proofs();
         let answers = async {
             loop {
-                let answer = feed.next(url).await;
+                let answer = feed.next(&gateway.endpoint).await;
                 match version_of(&answer) {
                     Some(version) => self.mailbox.on_fed(version, answer),
                     None => {
@@ -110,16 +118,31 @@ impl Follower {
                 }
             }
         };
+        let set_late = |is_late| self.mailbox.set_gateway_late(is_late);
         let pulse_stopped = async {
+            if let Some(proofs) = proofs {
+                proof::judge(proofs, set_late).await;
+                // The feed has ended too, and says why.
+                return std::future::pending().await;
+            }
+            let mut beats = pulse::follow(gateway, &shared.http);
+            set_late(*beats.borrow() == Beat::Late);
             while beats.changed().await.is_ok() && *beats.borrow() != Beat::Missing {
-                self.mailbox.set_gateway_late(*beats.borrow() == Beat::Late);
+                set_late(*beats.borrow() == Beat::Late);
             }
             gateway.note(Some(&silent()));
         };
         tokio::select! {
             biased;
-            error = answers => error,
+            // First, so that no answer is called current before its lateness is known.
             () = pulse_stopped => silent(),
+            error = answers => {
+                // The next connection would wait for a frozen gateway all over again.
+                if self.mailbox.is_gateway_late() {
+                    gateway.note(Some(&error));
+                }
+                error
+            }
             () = shared.gateways.until_long_absent(gateway) => silent(),
         }
     }
@@ -140,7 +163,7 @@ impl Follower {
             } else {
                 let response =
                     http.send_among_watches(endpoint, http.request_for(endpoint, call)?).await?;
-                Feed::Events(Events::of(response, endpoint).await?)
+                Feed::Events(Box::new(Events::of(response, endpoint).await?))
             };
             Ok((shared.gateways.all[*index].clone(), feed))
         };

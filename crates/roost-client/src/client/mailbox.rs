@@ -99,6 +99,10 @@ impl Mailbox {
         self.change(|it| (it.feed, it.outage) = (WatchStatus::Stalled, None));
     }
 
+    pub fn is_gateway_late(&self) -> bool {
+        self.change(|contents| contents.is_gateway_late)
+    }
+
     pub fn set_gateway_late(&self, is_late: bool) {
         self.change(|contents| contents.is_gateway_late = is_late);
     }

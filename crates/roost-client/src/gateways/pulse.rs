@@ -1,7 +1,8 @@
-//! Tells the watches at a gateway whether it can still be heard.
+//! Tells the watches at an older node, whose event streams have no heartbeats, whether it can still
+//! be heard.
 //!
-//! A quiet object and a dead path look alike. So while a gateway has watches it is asked for a sign
-//! of life every few seconds, once for them all.
+//! While it has such watches it is asked for a sign of life every few seconds, once for them all.
+//! That is weaker than a heartbeat: a proxy may answer in its place, or by a path with no queue.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -14,10 +15,8 @@ use tokio::time::{Instant, sleep};
 use super::Gateway;
 use crate::transport::ATTEMPT_TIMEOUT;
 use crate::transport::http::{Http, request};
+use crate::transport::proof::{LATE_AFTER, PROVE_EVERY};
 
-const ASK_EVERY: Duration = Duration::from_secs(3);
-/// If an answer takes this long, so may a watch's updates.
-const LATE_AFTER: Duration = Duration::from_secs(2);
 /// After a request that failed, which may be the fault of its own connection.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(250);
 
@@ -75,7 +74,7 @@ async fn take_once(gateway: &Gateway, http: &Http) {
     let Gateway { endpoint, pulse: Pulse { beats, .. }, .. } = gateway;
     // Only a prompt answer ends a stall, so a late one is followed up at once.
     if *beats.borrow() != Beat::Late {
-        sleep(ASK_EVERY).await;
+        sleep(PROVE_EVERY).await;
     }
     let asked_at = Instant::now();
     let answered = async {

@@ -3,20 +3,29 @@
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
-use tokio::time::{Instant, timeout_at};
+use serde::Deserialize;
+use tokio::time::{Instant, sleep_until};
 
 use super::http::Endpoint;
+use super::proof::{Heartbeats, PROVE_EVERY, Proofs};
 use super::response::Response;
 use crate::call::RawReply;
 use crate::{Error, Problem};
 
-/// A gateway sends a comment every 15 s. Nothing else shows that one stream alone has died.
-const MAX_SILENCE: Duration = Duration::from_secs(20);
+/// A gateway that has no heartbeats sends a comment every 15 s.
+const MAX_SILENCE_WITHOUT_HEARTBEATS: Duration = Duration::from_secs(20);
+const MAX_SILENCE: Duration = PROVE_EVERY.saturating_mul(3);
 
 pub(crate) struct Events {
     response: Response,
     parser: Parser,
     heard: Instant,
+    heartbeats: Heartbeats,
+}
+
+#[derive(Deserialize)]
+struct Heartbeat {
+    elapsed_ms: u64,
 }
 
 impl Events {
@@ -26,29 +35,57 @@ impl Events {
         } else if response.is_stalled {
             return Err(Error::stalled());
         }
-        Ok(Self { response, parser: Parser::default(), heard: Instant::now() })
+        let heartbeats = Heartbeats::new(response.asked_at);
+        Ok(Self { response, parser: Parser::default(), heard: Instant::now(), heartbeats })
     }
 
-    pub async fn next(&mut self, gateway: &str) -> Result<RawReply, Error> {
+    /// `None` from an older node, which sends no heartbeats.
+    pub fn proofs(&self) -> Option<Proofs> {
+        self.response.has_heartbeats.then(|| self.heartbeats.proofs())
+    }
+
+    pub async fn next(&mut self, endpoint: &Endpoint) -> Result<RawReply, Error> {
+        let gateway = &endpoint.url;
         loop {
             let event = self.parser.next_event();
             if event.is_some() || self.parser.unread.is_empty() {
                 self.response.on_whole_message();
             }
             match event {
-                Some(Event { is_error: false, data }) => {
+                Some(Event { kind: Kind::Message, data }) => {
                     return Ok(RawReply { body: data.into(), owner: None });
                 }
-                Some(Event { data, .. }) => {
+                Some(Event { kind: Kind::Current, data }) => {
+                    let Heartbeat { elapsed_ms } =
+                        serde_json::from_slice(&data).map_err(Error::bad_reply)?;
+                    let is_kept = self.heartbeats.on_heartbeat(Duration::from_millis(elapsed_ms));
+                    if !is_kept && self.response.has_heartbeats {
+                        return Err(Error::lost(gateway, "the stream stays late"));
+                    }
+                    continue;
+                }
+                Some(Event { kind: Kind::Stalled, .. }) => return Err(Error::stalled()),
+                Some(Event { kind: Kind::Problem, data }) => {
                     let problem = serde_json::from_slice::<Problem>(&data);
                     return Err(problem.map_or_else(Error::bad_reply, Error::from));
                 }
                 None if self.parser.is_stalled => return Err(Error::stalled()),
                 None => {}
             }
-            let chunk = timeout_at(self.heard + MAX_SILENCE, self.response.chunk(gateway)).await;
-            let chunk =
-                chunk.map_err(|_| Error::lost(gateway, "the stream has fallen silent"))??;
+            let limit = match self.response.has_heartbeats {
+                true => MAX_SILENCE,
+                false => MAX_SILENCE_WITHOUT_HEARTBEATS,
+            };
+            let silence = async {
+                sleep_until(self.heard + limit).await;
+                // Its bytes may be queued behind a long answer.
+                endpoint.trickle.until_dry_for(MAX_SILENCE).await;
+            };
+            let chunk = tokio::select! {
+                biased;
+                chunk = self.response.chunk(gateway) => chunk?,
+                () = silence => return Err(Error::lost(gateway, "the stream has fallen silent")),
+            };
             let chunk = chunk.ok_or_else(|| Error::lost(gateway, "the stream ended"))?;
             self.heard = Instant::now();
             self.parser.unread.extend_from_slice(&chunk);
@@ -58,8 +95,17 @@ impl Events {
 
 #[derive(Default)]
 struct Event {
-    is_error: bool,
+    kind: Kind,
     data: Vec<u8>,
+}
+
+#[derive(Debug, Default, PartialEq)]
+enum Kind {
+    #[default]
+    Message,
+    Current,
+    Stalled,
+    Problem,
 }
 
 #[derive(Default)]
@@ -81,7 +127,12 @@ impl Parser {
             if let Some(data) = line.strip_prefix(b"data:") {
                 self.event.data.extend_from_slice(data);
             } else if let Some(name) = line.strip_prefix(b"event:") {
-                self.event.is_error = name.trim_ascii_start() != b"message";
+                self.event.kind = match name.trim_ascii_start() {
+                    b"message" => Kind::Message,
+                    b"current" => Kind::Current,
+                    b"stalled" => Kind::Stalled,
+                    _ => Kind::Problem,
+                };
             }
             self.is_stalled |= line == b": stalled";
             let complete = line.is_empty() && !self.event.data.is_empty();
@@ -108,9 +159,12 @@ mod tests {
             for chunk in stream.chunks(chunk_bytes) {
                 parser.unread.extend_from_slice(chunk);
                 let found = std::iter::from_fn(|| parser.next_event());
-                events.extend(found.map(|event| (event.is_error, event.data)));
+                events.extend(found.map(|event| (event.kind, event.data)));
             }
-            assert_eq!(events, [(false, b"[1]".to_vec()), (true, b"[2]".to_vec())]);
+            assert_eq!(
+                events,
+                [(Kind::Message, b"[1]".to_vec()), (Kind::Problem, b"[2]".to_vec())]
+            );
         }
     }
 }

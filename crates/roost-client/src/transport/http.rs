@@ -15,6 +15,7 @@ use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use serde_json::value::RawValue;
 use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 use tower_service::Service;
 
 use super::cluster_time::ClusterTime;
@@ -130,7 +131,7 @@ impl Http {
                 let head = head.header(&READ, HeaderValue::from_static("snapshot"));
                 with(head, &MIN_VERSION, min_version)
             }
-            Mode::Watch => head.header(ACCEPT, "text/event-stream"),
+            Mode::Watch => head.header(ACCEPT, "text/event-stream; heartbeats=on"),
         };
         request(head, body)
     }
@@ -173,7 +174,10 @@ impl Http {
             return self.send(gateway, request).await;
         }
         let connection = gateway.watches.get(self.open_http2(gateway)).await?;
-        send_on(connection, &gateway.url, request).await
+        let asked_at = Instant::now();
+        let mut response = send_on(connection, &gateway.url, request).await?;
+        response.asked_at = asked_at;
+        Ok(response)
     }
 
     async fn open_http2(&self, gateway: &Endpoint) -> Result<Http2, Error> {

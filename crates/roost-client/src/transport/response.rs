@@ -18,6 +18,7 @@ use crate::{Error, Outcome, Problem};
 static OWNER: HeaderName = HeaderName::from_static("roost-owner");
 static TIME: HeaderName = HeaderName::from_static("roost-time");
 static WATCH: HeaderName = HeaderName::from_static("roost-watch");
+static HEARTBEATS: HeaderName = HeaderName::from_static("roost-heartbeats");
 
 /// Keeps only the headers that a client acts on.
 pub(crate) struct Response {
@@ -27,6 +28,9 @@ pub(crate) struct Response {
     pub time: Option<u64>,
     /// Once it is finished, if it refuses a stamp.
     pub correction: Option<Correction>,
+    pub has_heartbeats: bool,
+    /// When its request left, if it may have queued behind other responses. Else when it began.
+    pub asked_at: Instant,
     owner: Option<String>,
     retry_after_seconds: Option<u32>,
     body: Body,
@@ -44,6 +48,8 @@ impl From<http::Response<Body>> for Response {
             is_stalled: response.headers().get(&WATCH).is_some_and(|state| state == "stalled"),
             time: time_in(response.headers()),
             correction: None,
+            has_heartbeats: response.headers().contains_key(&HEARTBEATS),
+            asked_at: Instant::now(),
             owner: header(response.headers(), &OWNER),
             retry_after_seconds: header(response.headers(), &RETRY_AFTER),
             body: response.into_body(),

@@ -12,6 +12,7 @@ use http::header::AUTHORIZATION;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::client::IntoClientRequest;
 use tokio_tungstenite::tungstenite::protocol::frame::coding::CloseCode;
@@ -22,6 +23,7 @@ use super::cluster_time::{ClusterTime, Correction};
 use super::http::{Endpoint, Http, KEEP_ALIVE};
 use super::line::{Connection, Line};
 use super::metered::Metered;
+use super::proof::{LATE_AFTER, PROVE_EVERY, Proofs};
 use super::response::time_in;
 use super::trickle::Trickle;
 use crate::call::{Call, Mode, RawReply};
@@ -30,6 +32,8 @@ use crate::{Error, Outcome, Problem};
 const READ_BUFFER_BYTES: usize = 16 << 10;
 /// What a node's `Retry-After` says. A frame has no headers.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// Requests are numbered from 1.
+const PING_ID: u64 = 0;
 
 type Stream = WebSocketStream<Metered>;
 /// Holds only the latest answer, which merges the updates of a watcher that is slow.
@@ -70,7 +74,14 @@ pub(crate) enum Command {
 
 pub(crate) struct Waiter {
     answers: watch::Sender<Latest>,
-    is_watch: bool,
+    /// Only a watch has them.
+    proofs: Option<watch::Sender<Instant>>,
+}
+
+impl Waiter {
+    fn is_watch(&self) -> bool {
+        self.proofs.is_some()
+    }
 }
 
 /// A message that waits for room in the socket.
@@ -91,6 +102,8 @@ pub(crate) struct Answers {
     id: u64,
     latest: watch::Receiver<Latest>,
     commands: mpsc::UnboundedSender<Command>,
+    /// Only a watch has them.
+    pub proofs: Option<Proofs>,
 }
 
 impl SocketSlot {
@@ -138,9 +151,11 @@ impl SocketSlot {
         let frame = serde_json::to_string(&RequestFrame::new(id, call, time.as_deref()))
             .expect("frames are JSON");
         let (answers, latest) = watch::channel(None);
-        let waiter = Waiter { answers, is_watch: matches!(call.mode, Mode::Watch) };
+        let is_watch = matches!(call.mode, Mode::Watch);
+        let (prover, proofs) = is_watch.then(|| watch::channel(Instant::now())).unzip();
+        let waiter = Waiter { answers, proofs: prover };
         commands.send(Command::Send { id, frame, waiter }).ok()?;
-        Some(Answers { id, latest, commands })
+        Some(Answers { id, latest, commands, proofs })
     }
 }
 
@@ -220,8 +235,14 @@ async fn serve(
         Some(())
     });
     let mut waiters = HashMap::<u64, Waiter>::default();
-    let mut check = tokio::time::interval_at(tokio::time::Instant::now() + KEEP_ALIVE, KEEP_ALIVE);
-    check.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    let (mut check, mut pings) = (every(KEEP_ALIVE), every(PROVE_EVERY));
+    // Of the one ping that is unanswered.
+    let mut pinged_at = None;
+    // A proxy may answer a WebSocket's own ping. Even an older node's error will do for this one.
+    let ping = || {
+        let frame = format!(r#"{{"id":{PING_ID},"op":"ping"}}"#);
+        outbox.send(Message::text(frame).into()).ok().map(|()| Instant::now())
+    };
     let (mut heard, mut used, mut takes_commands) = (true, true, true);
     while takes_commands || !waiters.is_empty() {
         tokio::select! {
@@ -235,7 +256,7 @@ async fn serve(
                     outbox.send(Unsent { message: Message::text(frame), answers }).ok()?;
                 }
                 Some(Command::Forget { id }) => {
-                    if waiters.remove(&id).is_some_and(|waiter| waiter.is_watch) {
+                    if waiters.remove(&id).is_some_and(|waiter| waiter.is_watch()) {
                         let cancel = format!(r#"{{"id":{id},"op":"cancel"}}"#);
                         outbox.send(Message::text(cancel).into()).ok()?;
                     }
@@ -245,8 +266,25 @@ async fn serve(
             message = source.next() => {
                 heard = true;
                 is_between_messages.store(true, Relaxed);
-                if let Message::Text(text) = message?.ok()? {
-                    deliver(&mut waiters, &time, text.into())?;
+                if let Message::Text(text) = message?.ok()?
+                    && deliver(&mut waiters, &time, text.into())? == PING_ID
+                    && let Some(at) = pinged_at.take()
+                {
+                    for proofs in waiters.values().filter_map(|waiter| waiter.proofs.as_ref()) {
+                        // A watch that was asked for after the ping knows of a later moment.
+                        if *proofs.borrow() <= at {
+                            proofs.send_replace(at);
+                        }
+                    }
+                    // Only a prompt answer ends a stall.
+                    if at.elapsed() >= LATE_AFTER {
+                        pings.reset_immediately();
+                    }
+                }
+            }
+            _ = pings.tick() => {
+                if pinged_at.is_none() && waiters.values().any(Waiter::is_watch) {
+                    pinged_at = Some(ping()?);
                 }
             }
             _ = check.tick() => {
@@ -265,7 +303,14 @@ async fn serve(
     tokio::time::timeout(KEEP_ALIVE, writing).await.ok()?
 }
 
-fn deliver(waiters: &mut HashMap<u64, Waiter>, time: &ClusterTime, body: Bytes) -> Option<()> {
+fn every(period: Duration) -> Interval {
+    let mut ticks = interval_at(Instant::now() + period, period);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    ticks
+}
+
+/// Returns the frame's id.
+fn deliver(waiters: &mut HashMap<u64, Waiter>, time: &ClusterTime, body: Bytes) -> Option<u64> {
     let AnswerFrame { id, error } = serde_json::from_slice(&body).ok()?;
     if error.as_ref().is_some_and(|problem| problem.status == Problem::STALE_STAMP)
         && let Ok(StaleFrame { error }) = serde_json::from_slice(&body)
@@ -276,16 +321,16 @@ fn deliver(waiters: &mut HashMap<u64, Waiter>, time: &ClusterTime, body: Bytes) 
     if let Some(waiter) = waiters.get(&id) {
         let answer = error.map_or(Ok(RawReply { body, owner: None }), |problem| {
             let wait = problem.retry_after.unwrap_or(RETRY_AFTER);
-            let retry_after = (problem.retryable && !waiter.is_watch).then_some(wait);
+            let retry_after = (problem.retryable && !waiter.is_watch()).then_some(wait);
             Err(Problem { retry_after, ..problem }.into())
         });
         waiter.answers.send_replace(Some(answer));
         // A watch may go on after an error, so it stays until it is cancelled.
-        if !waiter.is_watch {
+        if !waiter.is_watch() {
             waiters.remove(&id);
         }
     }
-    Some(())
+    Some(id)
 }
 
 #[derive(Deserialize)]

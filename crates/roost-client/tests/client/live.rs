@@ -1,7 +1,7 @@
 //! A gateway that keeps the rules of a node, for one object whose feed a test moves by hand.
 
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use roost_client::{Client, Protocol};
 use serde_json::{Value, json};
 use tokio::net::TcpStream;
 use tokio::sync::{broadcast, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_tungstenite::tungstenite::Message;
 
 use crate::scripted::{listen, problem, success};
@@ -47,7 +47,9 @@ pub struct Live {
     pub version: AtomicU64,
     fed: AtomicU64,
     updates: broadcast::Sender<u64>,
-    /// Answers over HTTP wait while this is true.
+    /// As an older node does, it sends no heartbeats and knows no ping.
+    pub is_old: AtomicBool,
+    /// Answers and heartbeats wait while this is true.
     pub frozen: watch::Sender<bool>,
     pub proxy: OnceLock<Proxy>,
     pub watches_begun: AtomicUsize,
@@ -62,6 +64,7 @@ impl Live {
             version: 1.into(),
             fed: 1.into(),
             updates: broadcast::Sender::new(1024),
+            is_old: false.into(),
             frozen: Default::default(),
             proxy: OnceLock::new(),
             watches_begun: 0.into(),
@@ -98,6 +101,21 @@ impl Live {
         stream::iter([self.fed.load(SeqCst)]).chain(later).boxed()
     }
 
+    async fn thawed(&self) {
+        drop(self.frozen.subscribe().wait_for(|frozen| !frozen).await);
+    }
+
+    fn heartbeats(self: Arc<Self>, asked_at: Instant) -> BoxStream<'static, String> {
+        let next = move |live: Arc<Self>| async move {
+            sleep(Duration::from_secs(3)).await;
+            live.thawed().await;
+            let status = if live.fed.load(SeqCst) == STALL { "stalled" } else { "current" };
+            let data = json!({"elapsed_ms": asked_at.elapsed().as_millis()});
+            Some((format!(": {status}\nevent: {status}\ndata: {data}\n\n"), live))
+        };
+        stream::unfold(self, next).boxed()
+    }
+
     fn call(&self, is_write: bool) -> u64 {
         self.version.fetch_add(is_write.into(), SeqCst) + u64::from(is_write)
     }
@@ -132,18 +150,29 @@ impl Live {
                 return Ok(response);
             }
             Some(Proxy::Balancer) if !is_watch => {}
-            _ => drop(self.frozen.subscribe().wait_for(|frozen| !frozen).await),
+            _ => self.thawed().await,
         }
         let event = |version| match version {
             STALL => ": stalled\n\n".to_owned(),
             _ => format!("data: {}\n\n", success(version).1),
         };
+        let has_heartbeats = is_watch
+            && request.headers()["accept"] == "text/event-stream; heartbeats=on"
+            && !self.is_old.load(SeqCst);
         let parts = match request.method() {
+            _ if has_heartbeats => {
+                stream::select(self.watch().map(event), self.heartbeats(Instant::now())).boxed()
+            }
             _ if is_watch => self.watch().map(event).boxed(),
             &Method::HEAD => stream::empty().boxed(),
             method => stream::iter([success(self.call(method == Method::POST)).1]).boxed(),
         };
-        Ok(Response::new(StreamBody::new(parts.map(|it| Ok(Frame::data(it.into()))).boxed())))
+        let body = StreamBody::new(parts.map(|it| Ok(Frame::data(it.into()))).boxed());
+        let mut response = Response::new(body);
+        if has_heartbeats {
+            response.headers_mut().insert("roost-heartbeats", "on".parse().unwrap());
+        }
+        Ok(response)
     }
 
     async fn serve_socket(&self, stream: TcpStream) -> Option<()> {
@@ -162,7 +191,17 @@ impl Live {
                 message = socket.next() => {
                     let Message::Text(text) = message?.ok()? else { continue };
                     let frame: Value = text.parse().unwrap();
+                    self.thawed().await;
                     let versions = match frame["op"].as_str()? {
+                        "ping" => {
+                            let mut pong = json!({"id": frame["id"]});
+                            if self.is_old.load(SeqCst) {
+                                pong["error"] = problem(400, "not_applied").1.parse().unwrap();
+                                pong["error"]["status"] = 400.into();
+                            }
+                            socket.send(pong.to_string().into()).await.ok()?;
+                            continue;
+                        }
                         "watch" => self.watch(),
                         "call" => stream::iter([self.call(frame["key"].is_string())]).boxed(),
                         _ => continue,

@@ -18,7 +18,7 @@ use crate::scripted::{drive_the_clock, listen};
 use crate::watch_status::until_it_is;
 use crate::watch_truth::{next_version, watch_of};
 
-/// A pulse is late within 5 s.
+/// A proof is overdue within 5 s.
 const NOTICED_WITHIN: Duration = Duration::from_secs(6);
 
 type Lag = watch::Sender<Duration>;
@@ -65,36 +65,87 @@ async fn stays_current_with_no_news(watch: &mut Watch<()>) -> bool {
     timeout(NOTICED_WITHIN, watch.next()).await.is_err() && *watch.status().borrow() == Current
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_late_answer_to_the_pulse_ends_no_stall() {
-    drive_the_clock();
+async fn node(is_old: bool) -> Arc<Live> {
     let live = Live::start().await;
-    let (client, lag) = lagging_client(&live, Protocol::Auto).await;
-    let watch = begun(&client).await;
-    lag.send_replace(Duration::from_secs(3));
-    until_it_is(&watch, Stalled).await;
-    let mut status = watch.status();
-    let is_current = status.wait_for(|&it| it == Current);
-    assert!(timeout(Duration::from_secs(2), is_current).await.is_err(), "it is still 3 s late");
-
-    lag.send_replace(Duration::ZERO);
-    until_it_is(&watch, Current).await;
-    assert_eq!(watch.reconnects(), 0);
+    live.is_old.store(is_old, SeqCst);
+    live
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_watch_that_begins_while_the_pulse_is_late_is_stalled() {
+async fn a_late_proof_ends_no_stall() {
     drive_the_clock();
-    let live = Live::start().await;
-    let client = live.client(Protocol::WebSocket);
+    let old = [Protocol::Auto, Protocol::WebSocket].map(|protocol| (protocol, true));
+    let cases = PROTOCOLS.map(|protocol| (protocol, false)).into_iter().chain(old);
+    join_all(cases.map(async |(protocol, is_old)| {
+        let (client, lag) = lagging_client(&*node(is_old).await, protocol).await;
+        let watch = begun(&client).await;
+        lag.send_replace(Duration::from_secs(3));
+        until_it_is(&watch, Stalled).await;
+        let mut status = watch.status();
+        let is_current = status.wait_for(|&it| it == Current);
+        assert!(timeout(Duration::from_secs(2), is_current).await.is_err(), "it is still 3 s late");
+
+        lag.send_replace(Duration::ZERO);
+        until_it_is(&watch, Current).await;
+        assert_eq!(watch.reconnects(), 0);
+    }))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_that_begins_while_an_old_nodes_pulse_is_late_is_stalled() {
+    drive_the_clock();
+    let (client, lag) = lagging_client(&*node(true).await, Protocol::Auto).await;
     let first = begun(&client).await;
-    live.frozen.send_replace(true);
+    lag.send_replace(Duration::from_secs(3));
     until_it_is(&first, Stalled).await;
     let second = begun(&client).await;
     assert_eq!(*second.status().borrow(), Stalled);
 
-    live.frozen.send_replace(false);
+    lag.send_replace(Duration::ZERO);
     until_it_is(&second, Current).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_that_begins_on_a_connection_with_a_steady_queue_is_stalled() {
+    drive_the_clock();
+    join_all([Protocol::Auto, Protocol::WebSocket].map(async |protocol| {
+        let (client, lag) = lagging_client(&*node(false).await, protocol).await;
+        let _first = begun(&client).await;
+        lag.send_replace(Duration::from_secs(3));
+        let mut second = begun(&client).await;
+        assert!(timeout(Duration::from_secs(4), second.next()).await.is_err());
+        assert_eq!(*second.status().borrow(), Stalled, "{protocol:?}");
+    }))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quiet_watch_stays_current() {
+    drive_the_clock();
+    let cases = [false, true].into_iter().flat_map(|is_old| PROTOCOLS.map(|it| (it, is_old)));
+    join_all(cases.map(async |(protocol, is_old)| {
+        let watch = begun(&node(is_old).await.client(protocol)).await;
+        let change = timeout(Duration::from_secs(12), watch.status().changed()).await;
+        assert!(change.is_err(), "{protocol:?}, {is_old}");
+    }))
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_watch_whose_connection_alone_dies_is_soon_stalled_and_then_takes_another() {
+    drive_the_clock();
+    join_all(PROTOCOLS.map(async |protocol| {
+        let live = node(false).await;
+        let (client, lag) = lagging_client(&live, protocol).await;
+        let mut watch = begun(&client).await;
+        lag.send_replace(Duration::from_hours(1));
+        live.feed(2);
+        assert!(!stays_current_with_no_news(&mut watch).await, "{protocol:?}");
+        assert_eq!(next_version(&mut watch).await, 2);
+        until_it_is(&watch, Current).await;
+    }))
+    .await;
 }
 
 async fn behind(proxy: Proxy, protocol: Protocol) -> (Arc<Live>, Watch<()>) {
@@ -107,8 +158,11 @@ async fn behind(proxy: Proxy, protocol: Protocol) -> (Arc<Live>, Watch<()>) {
 #[tokio::test(start_paused = true)]
 async fn a_proxy_that_passes_only_the_api_does_not_vouch_for_a_frozen_node() {
     drive_the_clock();
-    join_all(PROTOCOLS.map(async |protocol| {
-        let (live, mut watch) = behind(Proxy::OfTheApi, protocol).await;
+    let cases = [false, true].into_iter().flat_map(|is_old| PROTOCOLS.map(|it| (it, is_old)));
+    join_all(cases.map(async |(protocol, is_old)| {
+        let live = node(is_old).await;
+        assert!(live.proxy.set(Proxy::OfTheApi).is_ok());
+        let mut watch = begun(&live.client(protocol)).await;
         live.frozen.send_replace(true);
         assert!(!stays_current_with_no_news(&mut watch).await, "{protocol:?}");
 
@@ -120,31 +174,27 @@ async fn a_proxy_that_passes_only_the_api_does_not_vouch_for_a_frozen_node() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_another_node_behind_a_balancer_does_not_vouch_for_a_frozen_one() {
+async fn another_node_behind_a_balancer_does_not_vouch_for_a_frozen_one() {
     drive_the_clock();
     let (live, mut watch) = behind(Proxy::Balancer, Protocol::Auto).await;
     live.frozen.send_replace(true);
     live.version.store(2, SeqCst);
     let is_wrong = stays_current_with_no_news(&mut watch).await;
-    assert!(!is_wrong, "KNOWN BUG: the watch of a frozen node is current");
+    assert!(!is_wrong, "the watch of a frozen node is current");
 }
 
-/// The proxy has its own 404 for both paths at which the client asks for a sign of life.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_proxy_that_passes_only_objects_does_not_vouch_for_a_frozen_node() {
+async fn a_proxy_that_passes_only_objects_does_not_vouch_for_a_frozen_node() {
     drive_the_clock();
     let (live, mut watch) = behind(Proxy::OfObjects, Protocol::Auto).await;
     live.frozen.send_replace(true);
     live.version.store(2, SeqCst);
     let is_wrong = stays_current_with_no_news(&mut watch).await;
-    assert!(!is_wrong, "KNOWN BUG: the watch of a frozen node is current");
+    assert!(!is_wrong, "the watch of a frozen node is current");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "KNOWN BUG")]
-async fn known_bug_a_backed_up_watch_is_stalled_without_http2_too() {
+async fn a_backed_up_watch_is_stalled_without_http2_too() {
     drive_the_clock();
     let are_wrong = join_all([Protocol::Http1, Protocol::WebSocket].map(async |protocol| {
         let live = Live::start().await;
@@ -155,5 +205,5 @@ async fn known_bug_a_backed_up_watch_is_stalled_without_http2_too() {
         stays_current_with_no_news(&mut watch).await
     }))
     .await;
-    assert_eq!(are_wrong, [false; 2], "KNOWN BUG: a watch that is 30 s late is current");
+    assert_eq!(are_wrong, [false; 2], "a watch that is 30 s late is current");
 }

@@ -3,7 +3,8 @@
 //! A connection is *busy* while the node owes it something: an answer to a whole request, or a
 //! watch. Any other is closed in time, and sooner if a new client needs its place.
 //! An HTTP/2 stream that is owed nothing is *stalled*: it waits for its client to send or to read.
-//! A connection that takes nothing of the large bodies on offer is closed, busy or not.
+//! A connection that takes nothing of the large bodies on offer, or nothing at all of its watches, is
+//! closed, busy or not.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -62,23 +63,39 @@ struct Activity {
     closed: Notify,
     /// Its intake has a standing queue, in which the calls now being parsed waited too long.
     is_late: AtomicBool,
-    offers: AtomicUsize,
-    /// The [`Instant`] at which it is closed, if it still has offers and has taken none.
-    takes_by: AtomicU64,
+    /// By [`Offered`]. They are apart so that a watch which is read excuses no unread answer.
+    offers: [Offers; 2],
     /// Its socket takes no more for now. The kernel then knows better whether the client reads.
     is_full: AtomicBool,
 }
 
-impl Activity {
-    fn await_taking(&self, now: Instant) {
-        self.takes_by.store((now + TAKES_SOMETHING_WITHIN).0, Relaxed);
-    }
+#[derive(Clone, Copy)]
+pub enum Offered {
+    LargeBody,
+    Event,
+}
 
+#[derive(Default)]
+struct Offers {
+    count: AtomicUsize,
+    /// The [`Instant`] at which the connection is closed, if there are still some and none is taken.
+    taken_by: AtomicU64,
+}
+
+impl Offers {
+    fn await_taking(&self, now: Instant) {
+        self.taken_by.store((now + TAKES_SOMETHING_WITHIN).0, Relaxed);
+    }
+}
+
+impl Activity {
     fn takes_nothing(&self, now: Instant) -> bool {
-        if self.is_full.load(Relaxed) {
-            self.await_taking(now);
-        }
-        self.offers.load(Acquire) > 0 && Instant(self.takes_by.load(Relaxed)) <= now
+        self.offers.iter().any(|offers| {
+            if self.is_full.load(Relaxed) {
+                offers.await_taking(now);
+            }
+            offers.count.load(Acquire) > 0 && Instant(offers.taken_by.load(Relaxed)) <= now
+        })
     }
 }
 
@@ -97,8 +114,8 @@ struct Held {
 /// Keeps its connection from being closed as idle.
 pub struct Busy(Place);
 
-/// A piece of a large body, which is dropped once the client has taken it.
-pub struct Offer(Arc<Activity>);
+/// An event or a piece of a large body, which is dropped once the client has taken it.
+pub struct Offer(Arc<Activity>, Offered);
 
 /// One HTTP/2 stream, answered or not.
 pub struct Stream {
@@ -136,8 +153,7 @@ impl Connections {
             expires,
             closed: Notify::new(),
             is_late: false.into(),
-            offers: 0.into(),
-            takes_by: 0.into(),
+            offers: Default::default(),
             is_full: false.into(),
         });
         open.admitted += 1;
@@ -229,13 +245,13 @@ impl Place {
         Busy(self.clone())
     }
 
-    pub fn offer(&self) -> Offer {
-        let activity = &self.0.activity;
-        if activity.offers.load(Relaxed) == 0 {
-            activity.await_taking(clock::instant());
+    pub fn offer(&self, offered: Offered) -> Offer {
+        let offers = &self.0.activity.offers[offered as usize];
+        if offers.count.load(Relaxed) == 0 {
+            offers.await_taking(clock::instant());
         }
-        activity.offers.fetch_add(1, Release);
-        Offer(Arc::clone(activity))
+        offers.count.fetch_add(1, Release);
+        Offer(Arc::clone(&self.0.activity), offered)
     }
 
     /// Room for one answer of `/metrics`, which no other client can take.
@@ -286,8 +302,11 @@ impl Drop for Busy {
 
 impl Drop for Offer {
     fn drop(&mut self) {
-        self.0.await_taking(clock::instant());
-        self.0.offers.fetch_sub(1, Relaxed);
+        let (offers, now) = (&self.0.offers, clock::instant());
+        // A large event is taken piece by piece.
+        offers[Offered::Event as usize].await_taking(now);
+        offers[self.1 as usize].await_taking(now);
+        offers[self.1 as usize].count.fetch_sub(1, Relaxed);
     }
 }
 
@@ -348,8 +367,8 @@ mod tests {
         let places = [(); 3].map(|()| connections.admit().unwrap());
         let [deaf, served, backed_up] = &places;
         let _busy = places.each_ref().map(Place::busy);
-        let _offers = [deaf.offer(), backed_up.offer()];
-        drop(served.offer());
+        let _offers = [deaf.offer(Offered::LargeBody), backed_up.offer(Offered::LargeBody)];
+        drop(served.offer(Offered::LargeBody));
         backed_up.set_full(true);
         connections.close_expired(clock::instant() + FIRST_REQUEST_WITHIN);
         assert!(!is_lost(deaf));

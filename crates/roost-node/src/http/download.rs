@@ -10,6 +10,7 @@ use bytes::Bytes;
 use hyper::body::{Frame, SizeHint};
 
 use crate::clients::budget::attach;
+use crate::clients::connections::Offered;
 use crate::clients::reply::Body;
 use crate::clients::{Place, SMALL_BODY_BYTES};
 
@@ -51,7 +52,7 @@ impl hyper::body::Body for Download {
         let length = rest.len().min(PIECE_BYTES);
         let piece = rest.slice(..length);
         *rest = rest.slice(length..);
-        Poll::Ready(Some(Ok(Frame::data(attach(piece, place.offer())))))
+        Poll::Ready(Some(Ok(Frame::data(attach(piece, place.offer(Offered::LargeBody))))))
     }
 
     fn is_end_stream(&self) -> bool {

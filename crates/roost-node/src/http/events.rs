@@ -4,14 +4,16 @@
 //! A browser's `EventSource` gives up for good at any status but 200. So a watch that cannot reach
 //! its object is answered with 200 all the same, says that it is stalled, and goes on trying.
 //!
-//! `EventSource` also hides comments and headers, so browsers are told by named events whether the
-//! watch is current. Other clients are not, since they may take any named event for an error.
+//! `EventSource` also hides comments and headers, so browsers get heartbeats: named events that say
+//! whether the watch is current, and when that was. Other clients must ask for them, since they may
+//! take any named event for an error.
 
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::FutureExt;
-use futures_util::stream::{self, StreamExt};
+use futures_util::stream::{self, Stream, StreamExt};
 use http::header::{ACCEPT, USER_AGENT};
 use http::{HeaderMap, HeaderValue};
 use roost_core::ids::{ObjectKey, Version};
@@ -21,6 +23,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at};
 
 use super::routes::Exchange;
 use super::watching::Watching;
+use crate::clients::connections::Offered;
 use crate::clients::token::Grant;
 use crate::clients::{Place, Problem, Response, reply};
 use crate::watch::News;
@@ -28,13 +31,16 @@ use crate::{Handle, clock};
 
 /// Keeps proxies from closing a quiet stream, and shows the kernel a client that has vanished.
 const KEEPALIVE_EVERY: Duration = Duration::from_secs(15);
-/// A dead path sends nothing, so a page can tell it from a quiet object only by missing these.
-const HEARTBEAT_EVERY: Duration = Duration::from_secs(5);
+/// A dead path sends nothing, so a client can tell it from a quiet object only by missing these.
+const HEARTBEAT_EVERY: Duration = Duration::from_secs(3);
 const CONTENT_TYPE: &str = "text/event-stream";
 
 pub fn are_wanted(headers: &HeaderMap) -> bool {
-    let accepts = |value: &HeaderValue| value.to_str().is_ok_and(|it| it.contains(CONTENT_TYPE));
-    headers.get_all(ACCEPT).iter().any(accepts)
+    accepts(headers, CONTENT_TYPE)
+}
+
+fn accepts(headers: &HeaderMap, wish: &str) -> bool {
+    headers.get_all(ACCEPT).iter().any(|value| value.to_str().is_ok_and(|it| it.contains(wish)))
 }
 
 /// Browsers send `Sec-Fetch-Dest` only over HTTPS and to their own machine.
@@ -58,28 +64,49 @@ pub async fn watch(
     call: Call,
     after: Option<Version>,
 ) -> Result<Response, Problem> {
+    let asked_at = Instant::now();
     let (node, place, busy) =
         (exchange.node.clone(), exchange.place.clone(), exchange.place.busy());
     let watching = Watching::start(&node, &grant, &place, object, call, after).await?;
     let stopping = node.shared().clients.stopping.subscribe();
-    let (is_stalled, is_for_browser) =
-        (watching.is_stalled(), are_wanted_by_a_browser(&exchange.head.headers));
-    let keepalives = if is_for_browser { every(HEARTBEAT_EVERY) } else { keepalives() };
-    let mut events = Events { node, grant, place, watching, is_for_browser, keepalives, stopping };
-    // A page that resumes may have missed nothing, and would otherwise hear nothing for a while.
-    if is_for_browser && !is_stalled && after.is_some() {
-        events.keepalives.reset_immediately();
+    let (is_stalled, wishes) = (watching.is_stalled(), &exchange.head.headers);
+    let has_heartbeats = are_wanted_by_a_browser(wishes) || accepts(wishes, "heartbeats=on");
+    let mut ticks = if has_heartbeats { every(HEARTBEAT_EVERY) } else { keepalives() };
+    // Only a heartbeat shows that the first answer is fresh, or that a resumed watch missed nothing.
+    if has_heartbeats && !is_stalled {
+        ticks.reset_immediately();
     }
+    let events = Events { node, grant, place, watching, has_heartbeats, asked_at, ticks, stopping };
+    let reader = (exchange.head.version == http::Version::HTTP_2).then(|| exchange.place.clone());
     let first = is_stalled.then(|| events.status());
-    let events = stream::iter(first).chain(stream::unfold(events, Events::next));
+    let events = stream::iter(first).chain(stream::unfold(events, Events::next).flatten());
+    let events = on_offer(Box::pin(events), reader);
     let mut response = reply::keep_until_sent(reply::stream(CONTENT_TYPE, events.map(Ok)), busy);
     let headers = response.headers_mut();
     // By default nginx holds a response back until it has a buffer's worth.
     headers.insert("x-accel-buffering", HeaderValue::from_static("no"));
+    if has_heartbeats {
+        headers.insert("roost-heartbeats", HeaderValue::from_static("on"));
+    }
     if is_stalled {
         headers.insert("roost-watch", HeaderValue::from_static("stalled"));
     }
     Ok(response)
+}
+
+/// Shows an HTTP/2 `reader` that gives no window, whose socket looks healthy to the kernel. hyper
+/// asks for no more of a body that has none, so an event is on offer until the next is asked for.
+fn on_offer(
+    mut events: impl Stream<Item = Bytes> + Unpin,
+    reader: Option<Place>,
+) -> impl Stream<Item = Bytes> {
+    let mut offer = None;
+    stream::poll_fn(move |cx| {
+        drop(offer.take());
+        let event = ready!(events.poll_next_unpin(cx));
+        offer = reader.as_ref().map(|reader| reader.offer(Offered::Event));
+        Poll::Ready(event)
+    })
 }
 
 pub fn keepalives() -> Interval {
@@ -97,36 +124,40 @@ struct Events {
     grant: Grant,
     place: Place,
     watching: Watching,
-    is_for_browser: bool,
-    keepalives: Interval,
+    has_heartbeats: bool,
+    asked_at: Instant,
+    ticks: Interval,
     stopping: watch::Receiver<bool>,
 }
 
 impl Events {
-    async fn next(mut self) -> Option<(Bytes, Self)> {
-        let chunk = tokio::select! {
+    async fn next(mut self) -> Option<(impl Stream<Item = Bytes>, Self)> {
+        let (news, is_tick) = tokio::select! {
             biased;
-            () = self.stopping.wait_for(|&stopping| stopping).map(drop) => None,
-            news = self.watching.next() => Some(match news {
-                News::Update(update) => update.event(&self.place),
-                News::Stalled | News::Current => self.status(),
-            }),
-            _ = self.keepalives.tick() => Some(match self.is_for_browser {
-                true => self.status(),
-                false => Bytes::from_static(b":\n\n"),
-            }),
+            () = self.stopping.wait_for(|&stopping| stopping).map(drop) => return None,
+            // A heartbeat vouches for all that came before it, so it must not overtake any news.
+            _ = self.ticks.tick() => (self.watching.next().now_or_never(), true),
+            news = self.watching.next() => (Some(news), false),
+        };
+        let chunks = match news {
+            Some(News::Update(update)) => {
+                let heartbeat = (is_tick && self.has_heartbeats).then(|| self.status());
+                [Some(update.event(&self.place)), heartbeat]
+            }
+            None if !self.has_heartbeats => [Some(Bytes::from_static(b":\n\n")), None],
+            Some(News::Stalled | News::Current) | None => [Some(self.status()), None],
         };
         self.grant.check(&self.node.folder().config(), clock::wall()).ok()?;
-        Some((chunk?, self))
+        Some((stream::iter(chunks.into_iter().flatten()), self))
     }
 
     /// The events have no id, so they leave `Last-Event-ID` as it is.
     fn status(&self) -> Bytes {
-        Bytes::from_static(match (self.watching.is_stalled(), self.is_for_browser) {
-            (true, true) => b": stalled\nevent: stalled\ndata: {}\n\n",
-            (true, false) => b": stalled\n\n",
-            (false, true) => b": current\nevent: current\ndata: {}\n\n",
-            (false, false) => b": current\n\n",
-        })
+        let status = if self.watching.is_stalled() { "stalled" } else { "current" };
+        if !self.has_heartbeats {
+            return format!(": {status}\n\n").into();
+        }
+        let elapsed_ms = self.asked_at.elapsed().as_millis();
+        format!(": {status}\nevent: {status}\ndata: {{\"elapsed_ms\":{elapsed_ms}}}\n\n").into()
     }
 }

@@ -8,6 +8,7 @@ mod cluster;
 mod edge_answers;
 mod effect_backlogs;
 mod expiry;
+mod heartbeats;
 mod http;
 mod known_bugs;
 mod late_copies;

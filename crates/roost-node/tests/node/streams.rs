@@ -29,15 +29,21 @@ impl Events {
         Self { headers: head.headers, body, unread: String::new() }
     }
 
+    /// The next event or comment as it was sent, or `None` at the end of the stream.
+    pub async fn next_block(&mut self) -> Option<String> {
+        loop {
+            if let Some(end) = self.unread.find("\n\n") {
+                return Some(self.unread.drain(..end + 2).collect());
+            }
+            let chunk = self.body.frame().await?.unwrap().into_data().unwrap();
+            self.unread += str::from_utf8(&chunk).unwrap();
+        }
+    }
+
     /// The next event's data, or `None` at the end of the stream.
     pub async fn next(&mut self) -> Option<Value> {
         loop {
-            let Some(end) = self.unread.find("\n\n") else {
-                let chunk = self.body.frame().await?.unwrap().into_data().unwrap();
-                self.unread += str::from_utf8(&chunk).unwrap();
-                continue;
-            };
-            let event: String = self.unread.drain(..end + 2).collect();
+            let event = self.next_block().await?;
             if let Some((id, data)) = event.split_once("\ndata: ") {
                 let data: Value = serde_json::from_str(data).unwrap();
                 assert_eq!(id, format!("id: {}", data["version"]));

@@ -1,0 +1,114 @@
+//! Proof, from a watch's own connection, that the watch had missed nothing up to some moment.
+//!
+//! A quiet object, a dead path and a long queue look alike, and a proxy may answer any other request
+//! itself. So a watch is current only while such a moment is recent. On a WebSocket it is when an
+//! answered ping was sent. On an event stream it is when the node sent its last heartbeat.
+
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
+
+/// How often a socket is pinged, and a node sends a heartbeat.
+pub(crate) const PROVE_EVERY: Duration = Duration::from_secs(3);
+/// If a proof takes this long to come, so may a watch's updates.
+pub(crate) const LATE_AFTER: Duration = Duration::from_secs(2);
+/// The node's clock may lose one part in this many, which is twice what NTP may slew a clock by.
+const DRIFT_PARTS: u32 = 1000;
+
+/// The latest moment that is proved. At first it is when the watch was asked for.
+pub(crate) type Proofs = watch::Receiver<Instant>;
+
+/// Says at once whether the watch is late, and again at each proof and whenever one is overdue.
+/// Ends with the connection.
+pub(crate) async fn judge(mut proofs: Proofs, set_late: impl Fn(bool)) {
+    // A node may take seconds over its first answer.
+    let mut allowed = PROVE_EVERY + LATE_AFTER;
+    loop {
+        let proved_at = *proofs.borrow_and_update();
+        set_late(proved_at.elapsed() >= allowed);
+        allowed = LATE_AFTER;
+        let next = tokio::select! {
+            biased;
+            next = proofs.changed() => next,
+            () = sleep_until(proved_at + PROVE_EVERY + LATE_AFTER) => {
+                set_late(true);
+                proofs.changed().await
+            }
+        };
+        if next.is_err() {
+            return;
+        }
+    }
+}
+
+/// Dates an event stream's heartbeats by the client's own clock.
+pub(crate) struct Heartbeats {
+    /// When the node began to count. No heartbeat can come before it was sent, so one that seems
+    /// to moves this back.
+    origin: Instant,
+    late_since: Option<Instant>,
+    proofs: watch::Sender<Instant>,
+}
+
+impl Heartbeats {
+    pub fn new(asked_at: Instant) -> Self {
+        Self { origin: asked_at, late_since: None, proofs: watch::Sender::new(asked_at) }
+    }
+
+    pub fn proofs(&self) -> Proofs {
+        self.proofs.subscribe()
+    }
+
+    /// Takes one that was sent `elapsed` after the request came. Says whether to keep the stream.
+    ///
+    /// A request that was held up, or a slow clock, makes every heartbeat seem late, and only a new
+    /// stream mends that. A growing queue is left alone, since a new stream would wait behind it.
+    pub fn on_heartbeat(&mut self, elapsed: Duration) -> bool {
+        let (now, elapsed) = (Instant::now(), elapsed + elapsed / DRIFT_PARTS);
+        self.origin = self.origin.min(now.checked_sub(elapsed).unwrap_or(self.origin));
+        let lateness = (now - self.origin).saturating_sub(elapsed);
+        self.proofs.send_replace(now - lateness);
+        self.late_since = (lateness >= LATE_AFTER).then(|| self.late_since.unwrap_or(now));
+        self.late_since.is_none_or(|since| now - since < 2 * lateness)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    /// The greatest lateness of heartbeats that come `gap` apart, or `None` if the stream is left.
+    async fn worst_of(count: u32, first_after: Duration, gap: Duration) -> Option<Duration> {
+        let (mut heartbeats, mut worst) = (Heartbeats::new(Instant::now()), Duration::ZERO);
+        advance(first_after).await;
+        for sent in 0..count {
+            heartbeats.on_heartbeat(PROVE_EVERY * sent).then_some(())?;
+            worst = worst.max(heartbeats.proofs().borrow().elapsed());
+            advance(gap).await;
+        }
+        Some(worst)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn ordinary_drift_makes_no_heartbeat_late_in_a_day() {
+        for gap_ms in [2998, 3002] {
+            let worst = worst_of(30_000, Duration::ZERO, Duration::from_millis(gap_ms)).await;
+            assert_eq!(worst, Some(Duration::ZERO));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_that_stays_late_is_left_and_one_with_a_growing_queue_is_kept() {
+        assert_eq!(worst_of(4, Duration::from_secs(3), PROVE_EVERY).await, None);
+        let worst = worst_of(11, Duration::ZERO, 3 * PROVE_EVERY).await;
+        assert!(worst > Some(Duration::from_secs(59)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_queue_that_grows_by_a_hundredth_is_noticed() {
+        assert_eq!(worst_of(100, Duration::ZERO, Duration::from_millis(3030)).await, None);
+    }
+}
