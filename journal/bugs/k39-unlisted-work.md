@@ -1,11 +1,16 @@
 # Work that waits for a newer schema is not listed
 
-**Open.** Covers K39, which the manual admitted. It had only been read, and the test is the first to show it.
+Covers K39, which the manual admitted. It had only been read, and the test is the first to show it.
 
 **How it showed.** After a rollback, a timer on an object with a higher schema was a minute late, and the object's list of failed work was empty.
 
 **Cause.** Such an object runs nothing, and only work whose try has failed is listed.
 
-**A fix.** Not tried. An older build must not rewrite the object, so the list and the gauge would have to find such work without a record in it.
+**Fix.** When such an object's alarm rings, or its tasks change, the first eight due tasks get a record of failure where they stand (`newer_schema.rs`). No row of
+the tenant's changes.
 
-**Test.** `known_bug_work_that_waits_for_a_newer_schema_is_listed`. It holds if the older build only lacks the method.
+**Tried or weighed.** To try the work and let it fail would have needed no new code, but a failed timer is put off, so a call or a delete could pass it.
+
+**Cost.** Effects are not listed, and nor is a timer that falls due after the first, until the object's tasks change or it has a new owner.
+
+**Test.** `work_that_waits_for_a_newer_schema_is_listed` in `roost-sim`.

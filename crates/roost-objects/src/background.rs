@@ -33,7 +33,10 @@ impl Owner<'_> {
     /// Wakes the alarm's object, which queues it. An alarm without one is for a forwarding pointer.
     pub fn ring(&mut self, at: Timestamp, row: Bytes) {
         let key = object_of_alarm(&row);
-        let armed = self.with_object(&key, |_, object| object.header.alarm);
+        let armed = self.with_object(&key, |owner, object| {
+            owner.tasks().list_work_for_newer_build(object);
+            object.header.alarm
+        });
         if armed != Some(Some(at)) {
             self.txn.remove(&ALARMS, row);
         }

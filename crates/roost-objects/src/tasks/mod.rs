@@ -12,6 +12,7 @@ mod failed_index;
 mod failed_orders;
 mod held_mail;
 mod mail;
+mod newer_schema;
 mod queue;
 mod spinning;
 
@@ -82,6 +83,7 @@ pub struct Tasks<'a, 't> {
 
 impl Tasks<'_, '_> {
     fn save(&mut self, object: &mut Object, patch: Patch) -> LogIndex {
+        self.list_work_for_newer_build(object);
         save(self.txn, self.alarms, object, patch)
     }
 }

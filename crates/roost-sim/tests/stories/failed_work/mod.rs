@@ -4,6 +4,7 @@ mod builds;
 mod checkouts;
 mod delays;
 mod keeping;
+mod newer_schema;
 mod restores;
 
 use roost_core::ids::ObjectKey;

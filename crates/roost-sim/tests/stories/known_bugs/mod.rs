@@ -15,4 +15,3 @@ mod orders;
 mod repairs;
 pub mod setup;
 mod slow_machines;
-mod unlisted_work;

@@ -1,4 +1,4 @@
-//! Work that waits for another build should be shown to operators.
+//! Work that waits for another build is shown to operators.
 
 use roost_core::owner::{FailedOrder, FailedPage};
 use roost_core::request::Operation;
@@ -39,8 +39,7 @@ payout!(NewerPayout, 2, migrate);
 
 // A timer comes due after a rollback, on an object that the newer build stored with a higher schema.
 #[test]
-#[should_panic(expected = "KNOWN BUG")]
-fn known_bug_work_that_waits_for_a_newer_schema_is_listed() {
+fn work_that_waits_for_a_newer_schema_is_listed() {
     let mut sim = cluster_of(App::new().with_class::<NewerPayout>());
     let (payout, gateway) = (object_key("payout", "ann@nyc1"), sim.node("nyc4"));
     write(&mut sim, gateway, &payout, "plan", json!({}));
@@ -51,5 +50,11 @@ fn known_bug_work_that_waits_for_a_newer_schema_is_listed() {
     let list = plain_request(&payout, Operation::Failed(FailedOrder::List { after: 0 }));
     let page = answer(&mut sim, gateway, list).result.unwrap();
     let FailedPage { work, .. } = serde_json::from_slice(&page).unwrap();
-    assert!(work.len() == 1, "KNOWN BUG: a timer is a minute late, and the list is {work:?}");
+    assert!(work.len() == 1, "a timer is a minute late, and the list is {work:?}");
+
+    deploy(&mut sim, App::new().with_class::<NewerPayout>());
+    sim.run_for(secs(5));
+    assert_eq!(inspect(&mut sim, &payout).timers.len(), 0, "the timer has run");
+    let failed = sim.nodes().map(|id| sim.core(id).unwrap().owners().failed_work().total());
+    assert_eq!(failed.sum::<u64>(), 0);
 }
